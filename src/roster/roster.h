@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/endpoint.h"
+#include "common/result.h"
+#include "roster/keys.h"
+
+namespace tocsin {
+
+// A host's position in one roster version. Only the public key is stable across versions.
+using HostIndex = std::uint32_t;
+
+inline constexpr std::size_t max_roster_host_count = 250'000;
+inline constexpr std::size_t max_roster_site_count = 10'000;
+inline constexpr std::size_t max_roster_name_bytes = 253;
+inline constexpr std::size_t max_roster_bytes = std::size_t{32} << 20;
+
+struct RosterHost {
+  std::string name;
+  std::string site;
+  Endpoint address;  // Where the host's agent listens for peers.
+  PublicKey public_key;
+  bool is_intermittent = false;  // Often offline (a laptop): does not count towards leases.
+  bool is_installed = true;      // False until the roll-out reaches it: does not count either.
+
+  friend bool operator==(const RosterHost&, const RosterHost&) = default;
+};
+
+// A verified, immutable roster. Thread-safe.
+//
+// Hosts are decoded on demand from the signed encoding, so memory use is that encoding (43 bytes
+// plus the name for each IPv4 host) and 8 bytes of index per host.
+// Invariants: the signature is valid, there is at least one host, and public keys are unique.
+// Every `index` parameter must be less than get_host_count().
+class Roster {
+ public:
+  // Verifies the signature with `operator_key` before it parses anything else.
+  [[nodiscard]] static Result<std::shared_ptr<const Roster>> decode(Bytes encoding,
+                                                                    const PublicKey& operator_key);
+  [[nodiscard]] static Result<std::shared_ptr<const Roster>> load(const std::filesystem::path& path,
+                                                                  const PublicKey& operator_key);
+
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  // The signed encoding: the content of a roster file, and what peers exchange.
+  [[nodiscard]] const Bytes& get_encoding() const { return encoding_; }
+  [[nodiscard]] HostIndex get_host_count() const {
+    return static_cast<HostIndex>(record_offsets_.size());
+  }
+  [[nodiscard]] const std::vector<std::string>& get_site_names() const { return site_names_; }
+
+  [[nodiscard]] RosterHost get_host(HostIndex index) const;
+  // These two do not allocate. The view is valid for the lifetime of the roster.
+  [[nodiscard]] ByteView get_public_key_bytes(HostIndex index) const;
+  [[nodiscard]] std::uint16_t get_site_index(HostIndex index) const;
+  // Logarithmic in the host count.
+  [[nodiscard]] std::optional<HostIndex> find_host(const PublicKey& public_key) const;
+
+ private:
+  Roster() = default;
+  Result<void> parse_body(ByteView body);
+  Result<void> build_key_index();
+
+  Bytes encoding_;
+  std::uint64_t version_ = 0;
+  std::vector<std::string> site_names_;
+  std::vector<std::uint32_t> record_offsets_;  // Offsets into encoding_, by HostIndex.
+  std::vector<HostIndex> indexes_by_key_;      // Sorted by public key.
+};
+
+// Checks that a host or site name has 1..max_roster_name_bytes bytes of UTF-8 without control
+// characters. `parameter` names it in the error.
+[[nodiscard]] Result<void> validate_roster_name(std::string_view parameter, std::string_view name);
+
+// Checks the limits above, and that names, addresses and public keys are unique.
+[[nodiscard]] Result<void> validate_roster_hosts(const std::vector<RosterHost>& hosts);
+
+// Returns the signed encoding of `hosts`, whose order defines each HostIndex. `version` is >= 1.
+[[nodiscard]] Result<Bytes> sign_roster(std::uint64_t version, const std::vector<RosterHost>& hosts,
+                                        const PrivateKey& operator_key);
+
+// The key that `encoding` names as its signer. Unauthenticated: use it only for display.
+[[nodiscard]] Result<PublicKey> read_roster_signer(ByteView encoding);
+
+}  // namespace tocsin

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/result.h"
+#include "platform/file_descriptor.h"
+#include "store/records.h"
+#include "store/store_reader.h"
+
+namespace tocsin {
+
+// The SQLite database DATA/store.db, with blocking writes. The agent uses it through AsyncStore.
+//
+// Thread safety: one thread may call commit_transaction() and run_maintenance() while another calls
+// the remaining functions.
+class Store {
+ public:
+  // Creates `data_directory` (mode 0700) and the database if necessary, and verifies every record.
+  // Holds an exclusive lock on the directory until destruction, and fails if another process has
+  // it. Moves a damaged database to DATA/damaged-store-N/ and starts an empty one.
+  [[nodiscard]] static Result<std::unique_ptr<Store>> open(
+      const std::filesystem::path& data_directory);
+  ~Store();
+  Store(const Store&) = delete;
+  Store& operator=(const Store&) = delete;
+
+  // Random, and created with the database. A restored backup has the same identity but reuses
+  // sequence numbers, so a catch-up cursor must also carry the AlertId at its sequence.
+  [[nodiscard]] std::uint64_t get_identity() const { return identity_; }
+  // What was damaged and where it was moved, if open() set a database aside.
+  [[nodiscard]] const std::optional<std::string>& get_damage_report() const {
+    return damage_report_;
+  }
+  [[nodiscard]] StoreReader& get_reader() { return *reader_; }
+  // Returns a sequence number above all those in the log and all those returned before.
+  [[nodiscard]] std::uint64_t allocate_sequence() { return ++last_sequence_; }
+
+  // Durable on success, after exactly one fsync. After a failure (full disk, I/O error) the store
+  // stays usable and the transaction can be repeated.
+  [[nodiscard]] Result<void> commit_transaction(const StoreTransaction& transaction);
+  // Checkpoints the write-ahead log if it has grown. Call it after a commit has been reported, so
+  // that the checkpoint's fsync calls stay off the critical path.
+  [[nodiscard]] Result<void> run_maintenance();
+
+ private:
+  Store() = default;
+  Result<void> open_database(const std::filesystem::path& path);
+  Result<void> load_log_state();
+
+  FileDescriptor directory_lock_;
+  std::unique_ptr<Database> writer_;
+  std::unique_ptr<StoreReader> reader_;
+  std::uint64_t identity_ = 0;
+  std::uint64_t last_sequence_ = 0;
+  std::optional<std::string> damage_report_;
+};
+
+}  // namespace tocsin
