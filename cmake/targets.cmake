@@ -1,0 +1,72 @@
+# Functions that declare the project's targets.
+
+# Adds each directory that matches one of the glob patterns and has a CMakeLists.txt.
+function(tocsin_add_subdirectories)
+  list(TRANSFORM ARGN APPEND /CMakeLists.txt OUTPUT_VARIABLE patterns)
+  file(GLOB list_files CONFIGURE_DEPENDS ${patterns})
+  foreach(list_file IN LISTS list_files)
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+add_custom_target(tocsin_generated_headers)
+
+# Compiles MODULE/NAME.proto into the target; code includes "MODULE/NAME.pb.h".
+function(tocsin_add_proto target proto_file)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH import_root)
+  cmake_path(RELATIVE_PATH proto_file BASE_DIRECTORY ${import_root} OUTPUT_VARIABLE stem)
+  cmake_path(REMOVE_EXTENSION stem)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  set(outputs ${output_directory}/${stem}.pb.cc ${output_directory}/${stem}.pb.h)
+  file(MAKE_DIRECTORY ${output_directory})
+  add_custom_command(OUTPUT ${outputs} DEPENDS ${proto_file}
+    COMMAND protobuf::protoc --cpp_out=lite:${output_directory} -I${import_root} ${proto_file})
+  string(MAKE_C_IDENTIFIER generate_${stem} generator)
+  add_custom_target(${generator} DEPENDS ${outputs})
+  add_dependencies(tocsin_generated_headers ${generator})
+  add_dependencies(${target} ${generator})
+  target_sources(${target} PRIVATE ${outputs})
+  target_link_libraries(${target} PUBLIC protobuf::libprotobuf-lite)
+endfunction()
+
+# tocsin_add_library(NAME [SOURCES file...] [DEPENDS target...])
+# Declares the static library tocsin_NAME. SOURCES defaults to every .cpp and .proto file in the
+# current directory except *main.cpp.
+function(tocsin_add_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;DEPENDS")
+  if(NOT argument_SOURCES)
+    file(GLOB argument_SOURCES CONFIGURE_DEPENDS *.cpp *.proto)
+    list(FILTER argument_SOURCES EXCLUDE REGEX "[/_]main\\.cpp$")
+  endif()
+  add_library(tocsin_${name} STATIC)
+  foreach(source IN LISTS argument_SOURCES)
+    cmake_path(ABSOLUTE_PATH source)
+    if(source MATCHES "\\.proto$")
+      tocsin_add_proto(tocsin_${name} ${source})
+    else()
+      target_sources(tocsin_${name} PRIVATE ${source})
+    endif()
+  endforeach()
+  target_link_libraries(tocsin_${name} PUBLIC tocsin_options ${argument_DEPENDS})
+endfunction()
+
+# tocsin_add_executable(NAME SOURCES file... [DEPENDS target...])
+# Declares the executable bin/NAME.
+function(tocsin_add_executable name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;DEPENDS")
+  add_executable(${name} ${argument_SOURCES})
+  target_link_libraries(${name} PRIVATE tocsin_options ${argument_DEPENDS})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+endfunction()
+
+# tocsin_add_tests(NAME [DEPENDS target...])
+# Builds every *_test.cpp in the current directory into bin/NAME_tests and registers it with CTest.
+function(tocsin_add_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+  tocsin_add_executable(${name}_tests SOURCES ${sources}
+    DEPENDS ${argument_DEPENDS} tocsin_common GTest::gmock GTest::gtest_main rapidcheck)
+  gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+    DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
+endfunction()

@@ -1,0 +1,1 @@
+tocsin_add_library(alert DEPENDS tocsin_common)

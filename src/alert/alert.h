@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/digest.h"
+#include "common/result.h"
+#include "common/session.h"
+
+namespace tocsin {
+
+inline constexpr std::size_t kMaxServiceNameBytes = 64;
+inline constexpr std::size_t kMaxEncodedAlertBytes =
+    kMaxSessionBytes + 4 * kMaxSessionMessageCount + kMaxServiceNameBytes + 32;
+
+// Evidence of an exploit. It holds nothing that a receiver acts on before replaying it.
+struct Alert {
+  std::string service;
+  ViolationType type = ViolationType::ExecutionControl;
+  Session messages;
+  InputLocation location;  // The bytes that give control. May be empty for a buffer overflow.
+
+  bool operator==(const Alert&) const = default;
+};
+
+// A service name has 1 to 64 ASCII letters, digits, '-', '_' or '.', and does not start with '.'.
+[[nodiscard]] Result<> validate_service_name(std::string_view name);
+
+// Checks the name, the type, the session limits and that the location lies inside the session.
+[[nodiscard]] Result<> validate_alert(const Alert& alert);
+
+// The encoding (docs/alerts.md) is canonical: decode_alert accepts exactly one byte string for
+// each valid alert.
+[[nodiscard]] Bytes encode_alert(const Alert& alert);
+[[nodiscard]] Result<Alert> decode_alert(ByteView encoded_alert);
+
+// True if the bytes start like an encoded alert of any version.
+[[nodiscard]] bool has_alert_magic(ByteView bytes);
+
+// These use OpenSSL, so tocsin-worker must not call them.
+[[nodiscard]] AlertId compute_alert_id(ByteView encoded_alert);
+[[nodiscard]] BugId compute_bug_id(ViolationType type, std::string_view site);
+
+}  // namespace tocsin

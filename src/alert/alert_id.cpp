@@ -1,0 +1,12 @@
+// Separate from alert.cpp, so that a program can decode alerts without linking OpenSSL.
+#include "alert/alert.h"
+
+namespace tocsin {
+
+AlertId compute_alert_id(ByteView encoded_alert) { return {compute_sha256(encoded_alert).bytes}; }
+
+BugId compute_bug_id(ViolationType type, std::string_view site) {
+  return {compute_sha256(fmt::format("{} {}", to_string(type), site)).bytes};
+}
+
+}  // namespace tocsin

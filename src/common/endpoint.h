@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace tocsin {
+
+// A numeric IP address and a port.
+struct Endpoint {
+  std::string address;  // Canonical text, without brackets.
+  std::uint16_t port = 0;
+
+  bool operator==(const Endpoint&) const = default;
+};
+
+// Parses "127.0.0.1:7000" or "[::1]:7000". The port is in 1..65535.
+[[nodiscard]] Result<Endpoint> parse_endpoint(std::string_view text);
+[[nodiscard]] std::string to_string(const Endpoint& endpoint);
+[[nodiscard]] bool is_loopback(const Endpoint& endpoint);
+
+}  // namespace tocsin

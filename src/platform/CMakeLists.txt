@@ -1,0 +1,1 @@
+tocsin_add_library(platform DEPENDS tocsin_common seccomp)

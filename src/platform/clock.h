@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace tocsin {
+
+[[nodiscard]] TimePoint get_current_time();
+
+// Wall-clock time, for records and display only: it can be wrong or step in either direction.
+[[nodiscard]] std::int64_t get_unix_time_ns();
+
+}  // namespace tocsin

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/bytes.h"
+
+namespace tocsin {
+
+// Both read the operating system's CSPRNG.
+[[nodiscard]] Bytes generate_random_bytes(std::size_t length);
+[[nodiscard]] std::uint64_t generate_random_uint64();
+
+}  // namespace tocsin

@@ -1,0 +1,1 @@
+tocsin_add_tests(alert DEPENDS tocsin_alert)

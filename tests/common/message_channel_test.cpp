@@ -1,0 +1,51 @@
+#include "common/message_channel.h"
+
+#include <gtest/gtest.h>
+
+#include "platform/child_process.h"
+#include "platform/local_socket.h"
+#include "tests/support/result_matchers.h"
+#include "tests/support/wait_until.h"
+
+namespace tocsin {
+namespace {
+
+class MessageChannelTest : public testing::Test {
+ protected:
+  asio::io_context io_context_;
+  std::pair<FileDescriptor, FileDescriptor> sockets_ = require_value(create_socket_pair());
+  std::vector<Bytes> received_;
+  std::string close_reason_;
+  MessageChannel channel_{
+      io_context_,
+      std::move(sockets_.first),
+      {.on_message = [this](ByteView payload) { received_.emplace_back(payload); },
+       .on_close = [this](const Error& reason) { close_reason_ = reason.message; }}};
+};
+
+TEST_F(MessageChannelTest, preserves_messages_echoed_by_a_child_process) {
+  const int socket = sockets_.second.get();
+  const ChildProcess child = require_value(
+      ChildProcess::spawn({.arguments = {"cat"}, .descriptors = {{0, socket}, {1, socket}}}));
+  const std::vector<Bytes> expected = {"a", "", Bytes(3'000'000, 'x'), "b"};
+  for (const Bytes& message : expected) channel_.send_message(message);
+  ASSERT_TRUE(wait_until(io_context_, [&] { return received_.size() == expected.size(); }));
+  EXPECT_EQ(received_, expected);
+}
+
+TEST_F(MessageChannelTest, closes_on_an_oversized_header_after_earlier_messages) {
+  require_value(send_message(sockets_.second.get(), "first"));
+  require_value(send_all(sockets_.second.get(), "\xff\xff\xff\xff"));
+  ASSERT_TRUE(wait_until(io_context_, [&] { return !close_reason_.empty(); }));
+  EXPECT_THAT(received_, testing::ElementsAre("first"));
+  EXPECT_THAT(close_reason_, testing::HasSubstr("message_bytes=4294967295 exceeds"));
+}
+
+TEST(ChildProcess, reports_exit_status_and_exec_failure) {
+  EXPECT_EQ(
+      require_value(ChildProcess::spawn({.arguments = {"sh", "-c", "exit 7"}})).wait_for_exit(), 7);
+  EXPECT_TRUE(has_error(ChildProcess::spawn({.arguments = {"/missing"}}), "No such file"));
+}
+
+}  // namespace
+}  // namespace tocsin
