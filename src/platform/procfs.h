@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/time.h"
+
+// Observes other processes through /proc. A process can exit at any moment, so each function has
+// an empty result.
+namespace tocsin {
+
+struct MemoryMapping {
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  std::uint64_t file_offset = 0;
+  std::uint64_t inode = 0;
+  bool is_writable = false;
+  bool is_executable = false;
+  bool is_shared = false;
+  std::string path;  // Empty, "[stack]" and the like, or a path without the " (deleted)" suffix.
+};
+
+// The mappings are sorted by address.
+[[nodiscard]] std::vector<MemoryMapping> read_memory_mappings(int task_id);
+
+struct BlockedSyscall {
+  std::int64_t number = 0;
+  std::array<std::uint64_t, 6> arguments{};
+  std::uint64_t stack_pointer = 0;
+};
+
+// Returns the state letter of proc(5), such as 'R' or 'S', or 'X' if the task does not exist.
+[[nodiscard]] char read_task_state(int task_id);
+// Returns std::nullopt unless the task sleeps or is stopped inside a syscall.
+[[nodiscard]] std::optional<BlockedSyscall> read_blocked_syscall(int task_id);
+// Returns the value of a field of /proc/ID/status, such as "TracerPid".
+[[nodiscard]] std::string read_status_field(int task_id, std::string_view field_name);
+// Returns the target of /proc/ID/LINK_NAME, such as "cwd" or "fd/3".
+[[nodiscard]] std::string read_task_link(int task_id, std::string_view link_name);
+[[nodiscard]] bool has_signal_handler(int task_id, int signal_number);
+
+[[nodiscard]] Duration read_process_cpu_time(int process_id);
+[[nodiscard]] std::uint64_t read_resident_bytes(int process_id);
+
+}  // namespace tocsin

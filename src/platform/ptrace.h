@@ -1,0 +1,88 @@
+#pragma once
+
+#include <sys/user.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/bytes.h"
+#include "platform/file_descriptor.h"
+
+// ptrace on Linux x86-64. A tracee can be killed at any moment, so every read can fail, and
+// operations that return nothing ignore a tracee that no longer exists.
+namespace tocsin {
+
+using Registers = user_regs_struct;
+
+enum class TaskEventKind : std::uint8_t {
+  Exited,        // `value` is the exit status.
+  Killed,        // `value` is the fatal signal.
+  Signal,        // Signal-delivery stop; `value` is the signal.
+  GroupStop,     // `value` is the stopping signal.
+  Interrupted,   // PTRACE_INTERRUPT, or the first stop of a new task.
+  Syscall,       // Syscall-entry or syscall-exit stop.
+  Seccomp,       // SECCOMP_RET_TRACE; it follows the syscall-entry stop.
+  NewTask,       // fork or clone; `value` is the new task's ID.
+  NewVforkTask,  // Like NewTask, but the parent is suspended until the child execs or exits.
+  Exec,          // A successful execve; `value` is the task's former ID.
+};
+
+// A decoded wait status.
+struct TaskEvent {
+  int task_id = 0;
+  TaskEventKind kind = TaskEventKind::Exited;
+  int value = 0;
+
+  [[nodiscard]] bool is_termination() const {
+    return kind == TaskEventKind::Exited || kind == TaskEventKind::Killed;
+  }
+  [[nodiscard]] bool is_task_creation() const {
+    return kind == TaskEventKind::NewTask || kind == TaskEventKind::NewVforkTask;
+  }
+};
+
+enum class ResumeMode : std::uint8_t { Continue, StopAtSyscall };
+
+struct SignalInfo {
+  int code = 0;               // si_code; positive if the kernel raised the signal.
+  std::uint64_t address = 0;  // si_addr, for faults.
+};
+
+// Seizes a process and its future descendants. The kernel kills them when the caller exits.
+[[nodiscard]] Result<> seize_process(int process_id);
+
+// Returns the next event without blocking. process_group_id=0 selects every child and tracee.
+[[nodiscard]] std::optional<TaskEvent> poll_task_event(int process_group_id);
+// Blocks for the next event; returns std::nullopt when no such child or tracee remains.
+[[nodiscard]] std::optional<TaskEvent> wait_for_task_event(int process_group_id);
+
+void resume_task(int task_id, ResumeMode mode = ResumeMode::Continue, int signal_number = 0);
+// Lets the task behave as if it were not traced: delivers its signal or keeps its group-stop.
+void resume_transparently(const TaskEvent& event, ResumeMode mode = ResumeMode::Continue);
+void interrupt_task(int task_id);
+
+[[nodiscard]] std::optional<Registers> read_registers(int task_id);
+void write_registers(int task_id, const Registers& registers);
+[[nodiscard]] SignalInfo read_signal_info(int task_id);
+
+[[nodiscard]] inline std::array<std::uint64_t, 6> get_syscall_arguments(const Registers& values) {
+  return {values.rdi, values.rsi, values.rdx, values.r10, values.r8, values.r9};
+}
+// At a Seccomp stop: makes the syscall return `result` without running.
+void skip_syscall(int task_id, Registers registers, std::int64_t result);
+
+// Returns the longest readable prefix of the range.
+[[nodiscard]] Bytes read_task_memory(int task_id, std::uint64_t address, std::size_t length);
+[[nodiscard]] std::optional<std::uint64_t> read_task_word(int task_id, std::uint64_t address);
+// Reads up to the NUL terminator, an unreadable page or max_bytes.
+[[nodiscard]] std::string read_task_string(int task_id, std::uint64_t address,
+                                           std::size_t max_bytes);
+// Also writes to read-only pages. The task must be stopped.
+[[nodiscard]] Result<> write_task_memory(int task_id, std::uint64_t address, ByteView bytes);
+
+// Returns a duplicate of one of a process's descriptors, or an invalid descriptor.
+[[nodiscard]] FileDescriptor duplicate_process_descriptor(int process_id, int descriptor);
+
+}  // namespace tocsin

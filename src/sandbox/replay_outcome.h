@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "platform/ptrace.h"
+
+namespace tocsin {
+
+enum class BranchKind : std::uint8_t { Return, Call, Jump };
+
+// A branch to an address that is not executable.
+struct BadControlTransfer {
+  BranchKind kind = BranchKind::Return;
+  std::uint64_t target = 0;         // All 64 bits, also if non-canonical.
+  std::uint64_t stack_pointer = 0;  // Its value after the transfer.
+  // The branch instruction. A return or jump to a canonical address faults at the target, where the
+  // branch is no longer known: then branch_address is 0 and `site` is empty.
+  std::uint64_t branch_address = 0;
+  std::string site;
+};
+
+// An attempted execve or execveat. The arguments are truncated to kMaxExecArgumentBytes in total.
+inline constexpr std::size_t kMaxExecArgumentBytes = std::size_t{128} << 10;
+struct ObservedExec {
+  std::string path;
+  std::vector<std::string> arguments;
+  std::string site;  // The return address in the first caller outside libc.
+};
+
+enum class ReplayEnd : std::uint8_t {
+  Completed,           // The service is idle or has exited.
+  BadControlTransfer,  // See ReplayOutcome::transfer.
+  Trap,                // SIGTRAP or SIGILL from an instruction, or the breakpoint.
+  HardeningAbort,      // glibc's stack protector or fortify check reported an overflow.
+  Crash,               // Any other fatal signal, a plain abort() included.
+  LimitExceeded,       // CPU time, memory or task count: caused by the input.
+  Timeout,             // Wall time: the host may be the cause.
+  FinishedByHandler,   // A StopHandler returned StopAction::Finish.
+};
+
+[[nodiscard]] std::string_view to_string(ReplayEnd end);
+
+struct ReplayOutcome {
+  ReplayEnd end = ReplayEnd::Completed;
+  std::string detail;  // Names the limit, for LimitExceeded and Timeout.
+
+  // replies[i] holds what the service sent after message i was written; a greeting is part of
+  // replies[0]. Bytes past kMaxSessionBytes in total are discarded.
+  std::vector<Bytes> replies;
+  std::size_t sent_message_count = 0;  // Includes a message that was written in part.
+  // In order, at most 4096. An exec does not end the replay. Unless the operator listed the
+  // program, it does not run and the calling process exits with status 0.
+  std::vector<ObservedExec> exec_calls;
+
+  // The rest is set for BadControlTransfer, Trap, HardeningAbort and Crash.
+  int signal_number = 0;
+  Registers registers{};
+  // The branch, the faulting instruction, or for an abort the first caller outside libc.
+  std::string site;
+  std::optional<BadControlTransfer> transfer;
+  std::uint64_t trap_address = 0;  // The trapping instruction; for int3 this is rip - 1.
+  Bytes trap_code;                 // Up to 16 bytes at trap_address.
+};
+
+}  // namespace tocsin

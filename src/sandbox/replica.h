@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/session.h"
+#include "platform/ptrace.h"
+#include "sandbox/replay_outcome.h"
+#include "sandbox/replica_spec.h"
+
+namespace tocsin {
+
+class Sandbox;
+
+enum class StopAction : std::uint8_t {
+  // The replay treats the stop as it would without a handler (it records an exec, classifies a
+  // fault or delivers a signal) and resumes the task with ResumeMode::StopAtSyscall.
+  Default,
+  // The handler has resumed the task or will do so later. A stopped task does not count as idle.
+  Handled,
+  Finish,
+};
+
+// Lets a tracer take part in a replay. The replay still feeds the input, waits for events, keeps
+// the task list and enforces the limits; the handler must not call waitpid.
+class StopHandler {
+ public:
+  virtual ~StopHandler() = default;
+  // Receives every event of the service's tasks, starting with one Interrupted event for each
+  // frozen task. A new task's first stop is reported after its parent's NewTask event. For a
+  // termination, every action but Finish is equivalent.
+  [[nodiscard]] virtual StopAction handle_event(const TaskEvent& event) = 0;
+};
+
+struct ReplayOptions {
+  bool half_close = true;  // TCP: send FIN once the last message is consumed, and wait again.
+  // Reaching this address ends the replay with ReplayEnd::Trap.
+  std::optional<std::uint64_t> breakpoint_address;
+  std::optional<Duration> timeout;    // Replaces ReplicaLimits::replay_timeout.
+  std::optional<Duration> cpu_limit;  // Replaces ReplicaLimits::replay_cpu_limit.
+  StopHandler* stop_handler = nullptr;
+};
+
+// One confined copy of the service that has started, listens and has seen no input. Every task is
+// in a ptrace-stop just before the `syscall` instruction in which it was blocked. Address
+// randomisation is off, so all replicas of one spec have the same layout.
+// A replica is used once and must not outlive its pool. Destruction only kills its processes;
+// ReplicaPool::replenish does the rest of the teardown.
+class Replica {
+ public:
+  // Opens one connection or UDP flow and sends each message once the previous one is consumed and
+  // every task is blocked. An error means that the sandbox failed and says nothing about the input.
+  [[nodiscard]] Result<ReplayOutcome> replay(const Session& session,
+                                             const ReplayOptions& options = {});
+
+  [[nodiscard]] const ReplicaSpec& get_spec() const;
+  [[nodiscard]] std::vector<int> get_task_ids() const;
+  // Returns the thread group of a live task, or 0.
+  [[nodiscard]] int get_process_id(int task_id) const;
+
+ private:
+  friend class ReplicaPool;
+  struct Releaser {
+    void operator()(Sandbox* sandbox) const;
+  };
+  explicit Replica(Sandbox& sandbox) : sandbox_(&sandbox) {}
+
+  std::unique_ptr<Sandbox, Releaser> sandbox_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/endpoint.h"
+#include "common/time.h"
+
+namespace tocsin {
+
+// A file or directory of which every replica gets a fresh, writable copy.
+struct SeedData {
+  std::string source;       // Absolute path on the host.
+  std::string destination;  // Absolute path in the replica.
+
+  bool operator==(const SeedData&) const = default;
+};
+
+// A TCP server inside the sandbox that stands in for a back end of the service.
+struct BackendStub {
+  Endpoint endpoint;  // Any IPv4 address: the sandbox has its own network.
+  Bytes greeting;     // Sent on each new connection.
+  Bytes reply;        // Sent after each read.
+
+  bool operator==(const BackendStub&) const = default;
+};
+
+struct ReplicaLimits {
+  Duration startup_timeout = std::chrono::seconds(30);
+  Duration replay_timeout = std::chrono::seconds(5);          // Wall time of one replay.
+  Duration replay_cpu_limit = std::chrono::seconds(1);        // Sum over the replica's processes.
+  std::uint64_t max_memory_bytes = std::uint64_t{1} << 30;    // Sum of resident set sizes.
+  std::uint64_t max_scratch_bytes = std::uint64_t{64} << 20;  // In addition to the seed data.
+  std::uint32_t max_task_count = 512;
+
+  bool operator==(const ReplicaLimits&) const = default;
+};
+
+// What an operator can say about a service's replicas. Most services need none of it.
+struct ReplicaSettings {
+  // Absolute paths of files and directories that replicas can read. Their content is part of the
+  // build's identity. A listed program may also be executed during a replay.
+  std::vector<std::string> files;
+  // Absolute paths of directories that are empty and writable in each replica.
+  std::vector<std::string> scratch_directories;
+  std::vector<SeedData> seed_data;
+  std::vector<BackendStub> backend_stubs;
+  // A benign request for the self-test, and bytes that its reply must contain.
+  Bytes probe_request;
+  Bytes probe_reply;
+  // Sent on each connection before the session, such as a PROXY protocol header.
+  Bytes connection_preamble;
+  ReplicaLimits limits;
+
+  bool operator==(const ReplicaSettings&) const = default;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/session.h"
+#include "platform/file_descriptor.h"
+#include "sandbox/replica_settings.h"
+
+namespace tocsin {
+
+// The port that replaces "{port}" in a replica. Each replica has its own network.
+inline constexpr std::uint16_t kDefaultReplicaPort = 61000;
+
+enum class FileRole : std::uint8_t {
+  Code,           // An executable or library; part of the build's identity.
+  Configuration,  // A script or a listed file; part of the build's identity.
+  Support,        // Differs between hosts without changing the build, like /etc/ld.so.cache.
+  Seed,           // Writable, and restored for each replica.
+};
+
+// One regular file of a replica. Its content is fixed when the service starts, so replacing the
+// file on disk does not affect replicas.
+struct ReplicaFile {
+  FileRole role = FileRole::Code;
+  bool is_executable = false;
+  // Code and large files are held open. If `descriptor` is null, `content` is the file's content.
+  std::shared_ptr<const FileDescriptor> descriptor;
+  Bytes content;
+};
+
+// Everything needed to start replicas of one build of a service. Copies share the open files.
+struct ReplicaSpec {
+  std::string program;                   // Absolute path.
+  std::vector<std::string> arguments;    // From argv[0]; "{port}" stands for `port`.
+  std::vector<std::string> environment;  // NAME=VALUE
+  std::string working_directory = "/";
+  Protocol protocol = Protocol::Tcp;
+  std::uint16_t port = kDefaultReplicaPort;
+  std::uint32_t user_id = 0;  // The IDs that the live service starts with.
+  std::uint32_t group_id = 0;
+
+  // The replica's file system. All keys are absolute paths whose directories are not symlinks.
+  std::map<std::string, ReplicaFile> files;
+  std::map<std::string, std::string> symlinks;
+  std::set<std::string> scratch_directories;
+  // Directories of installed packages that are shared read-only, like an interpreter's library.
+  std::set<std::string> runtime_directories;
+  // Files that the live service read while starting and that replicas lack; for error messages.
+  std::set<std::string> unlisted_files;
+
+  ReplicaSettings settings;
+};
+
+// Returns `arguments` with every "{port}" replaced.
+[[nodiscard]] std::vector<std::string> substitute_port(std::vector<std::string> arguments,
+                                                       std::uint16_t port);
+
+// Transfers a spec with its open files over a Unix socket. Sending writes a few bytes only, so it
+// does not block on an idle socket. Receiving blocks, and reads nothing past the spec.
+[[nodiscard]] Result<> send_replica_spec(int socket, const ReplicaSpec& spec);
+[[nodiscard]] Result<ReplicaSpec> receive_replica_spec(int socket);
+
+// Describes a command that is not running, from the files now on disk and the caller's environment
+// and directory. It finds scripts, interpreters and linked libraries; libraries that the service
+// opens itself must be named in `command` or listed in settings.files.
+[[nodiscard]] Result<ReplicaSpec> make_replica_spec(const std::vector<std::string>& command,
+                                                    Protocol protocol,
+                                                    const ReplicaSettings& settings = {});
+
+}  // namespace tocsin

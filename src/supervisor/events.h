@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/digest.h"
+#include "common/endpoint.h"
+#include "common/time.h"
+#include "sandbox/replay_outcome.h"
+#include "sandbox/replica_spec.h"
+
+namespace tocsin {
+
+// A live service that accepts input.
+struct RunningService {
+  BuildId build_id;
+  ReplicaSpec replica_spec;
+  Endpoint backend;  // Where the guard connects.
+  int process_id = 0;
+};
+
+// A task of the live service faulted or aborted. It is reported before the signal is delivered, so
+// before the service's own handler runs and before its connections close.
+struct ServiceCrash {
+  TimePoint time;
+  int process_id = 0;
+  int signal_number = 0;
+  std::optional<BadControlTransfer> transfer;
+};
+
+// A task of the live service called execve after the service became ready. The call proceeds.
+struct ServiceExec {
+  TimePoint time;
+  int process_id = 0;
+  ObservedExec call;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/endpoint.h"
+#include "common/session.h"
+#include "sandbox/replica_settings.h"
+
+namespace tocsin {
+
+// How one live service is run. At least one of `command` and `backend` is set.
+struct SupervisorSettings {
+  std::string name;
+  Protocol protocol = Protocol::Tcp;
+  // "{port}" stands for the private port. Empty if `tocsin exec` starts the service.
+  std::vector<std::string> command;
+  // The service's fixed private endpoint. Without it the supervisor chooses a free port.
+  std::optional<Endpoint> backend;
+  // With `command`: the directory (empty: the agent's) and additional NAME=VALUE variables.
+  std::string working_directory;
+  std::vector<std::string> environment;
+  // Without `command`: the name or ID of the user that may run `tocsin exec` for this service, in
+  // addition to root and the agent's own user.
+  std::string user;
+  // Existing files and directories that neither the service nor its replicas can reach: the agent's
+  // key, configuration, roster, data directory and control socket. The agent fills this in.
+  std::vector<std::string> private_paths;
+  ReplicaSettings replica;
+
+  bool operator==(const SupervisorSettings&) const = default;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "platform/files.h"
+#include "supervisor/events.h"
+#include "supervisor/settings.h"
+
+namespace asio {
+class io_context;  // NOLINT(readability-identifier-naming): Asio's name.
+}
+
+namespace tocsin {
+
+// Where the agent and `tocsin exec` meet unless both are told otherwise.
+inline constexpr std::string_view kDefaultSupervisorSocketDirectory = "/run/tocsin/services";
+
+// The agent's end of one service's tocsin-supervisor. Not thread-safe. Handlers run from the event
+// loop only and never after destruction; any may be empty.
+class SupervisorClient {
+ public:
+  struct Handlers {
+    // The service listens: after each start, after a reconnection, and again whenever its build
+    // changes while it runs (dlopen, or new configuration after SIGHUP). Compare build_id.
+    std::function<void(const RunningService&)> on_ready;
+    std::function<void(const ServiceCrash&)> on_crash;
+    std::function<void(const ServiceExec&)> on_exec;
+    // The service ended or failed to start, or its supervisor was lost. It restarts by itself.
+    std::function<void(const std::string& reason)> on_stopped;
+  };
+
+  // With settings.command: spawns the supervisor, and again if it dies. Destruction of the client,
+  // or death of the agent, ends the service.
+  // Otherwise: accepts an authenticated `tocsin exec` on socket_directory/NAME.sock, and the
+  // service outlives the client. The service's user needs search permission on socket_directory.
+  [[nodiscard]] static Result<std::unique_ptr<SupervisorClient>> create(
+      asio::io_context& io_context, SupervisorSettings settings, const Path& socket_directory,
+      Handlers handlers);
+  virtual ~SupervisorClient() = default;
+
+  // Kills and restarts the live service, for example because an exploit reached it.
+  virtual void restart_service() = 0;
+};
+
+// Implements `tocsin exec`: replaces this process by a supervisor that runs `command`. Returns only
+// on failure.
+[[nodiscard]] Error exec_supervisor(const Path& socket_directory, const std::string& service_name,
+                                    const std::vector<std::string>& command);
+
+}  // namespace tocsin
