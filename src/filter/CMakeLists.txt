@@ -1,0 +1,1 @@
+tocsin_add_library(filter DEPENDS tocsin_common)
