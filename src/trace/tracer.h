@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "common/result.h"
+#include "common/session.h"
+#include "common/time.h"
+#include "sandbox/replica.h"
+#include "trace/trace.h"
+
+namespace tocsin {
+
+struct TraceOptions {
+  bool half_close = true;  // TCP: send FIN once the last message is consumed.
+  // The critical-call policy: returning true ends the trace with a function argument violation.
+  // If it is empty, calls are only recorded.
+  std::function<bool(const TracedExec&)> is_exec_violation;
+
+  // Exceeding any of these ends the trace with TraceEnd::LimitExceeded.
+  std::uint64_t max_instruction_count = 50'000'000;
+  std::uint64_t max_native_step_count = 100'000;  // System calls included.
+  std::size_t max_expression_count = 4'000'000;   // About 80 bytes each.
+  std::size_t max_page_count = 8192;              // 5 KiB each, or 21 KiB with input bytes.
+  std::optional<Duration> timeout;                // Replaces ReplicaLimits::replay_timeout.
+};
+
+// Replays a session while interpreting the service's instructions, and records how the input
+// flows. It keeps translated code between traces, so a worker uses one Tracer for all of them.
+// libVEX has global state: only one thread of a process may use tracers.
+class Tracer {
+ public:
+  Tracer();
+  ~Tracer();
+
+  // Uses up `replica`. An error means that the sandbox failed and says nothing about the input.
+  [[nodiscard]] Result<Trace> trace_session(Replica& replica, const Session& session,
+                                            const TraceOptions& options = {});
+
+  // Translates the code that most sessions run, which makes the next trace cheaper. Uses up
+  // `replica`. An error says why the service cannot be traced.
+  [[nodiscard]] Result<> warm_up(Replica& replica);
+
+ private:
+  struct Caches;
+  std::unique_ptr<Caches> caches_;
+};
+
+}  // namespace tocsin
