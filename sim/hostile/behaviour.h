@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "alert/alert.h"
+#include "common/result.h"
+#include "overlay/types.h"
+
+namespace tocsin::hostile {
+
+// What a hostile peer does once it is activated. Each one also withholds every true alert.
+enum class Behaviour : std::uint8_t {
+  Silent,         // Keeps its links and sends nothing.
+  Withhold,       // Answers heartbeats.
+  Garble,         // Forwards corrupted alerts, true alerts with false claims, and invalid frames.
+  Forge,          // Streams alerts that do not reproduce.
+  ForgeHanging,   // Streams alerts that make the replica run until its timeout.
+  ForgeRelayed,   // Streams signed forgeries that claim another build, for honest hosts to relay.
+  FloodVariants,  // Streams valid variants, once it has seen an honest alert.
+  Trickle,        // Sends its frames one byte at a time.
+  Reconnect,      // Forges, and reconnects after each forgery to reset its budget.
+  Lie,            // Offers alerts that it never delivers, and reports false lease states.
+};
+
+[[nodiscard]] std::string_view to_string(Behaviour behaviour);
+// Parses a comma-separated list of names, or "mixed" for every behaviour.
+[[nodiscard]] Result<std::vector<Behaviour>> parse_behaviours(std::string_view text);
+
+// The inert inputs that hostile peers share.
+struct AttackInputs {
+  overlay::ServiceBuild target;       // The vulnerable build, which the peer also claims to run.
+  std::optional<BugId> bug_id;        // If absent, it is learnt from the first alert received.
+  std::vector<Alert> forged_alerts;   // Benign sessions. Must not be empty. Copies are made unique.
+  std::vector<Alert> hanging_alerts;  // If empty, ForgeHanging sends forged_alerts.
+  std::vector<Alert> valid_alerts;    // If empty, FloodVariants repeats the alerts it receives.
+};
+
+}  // namespace tocsin::hostile

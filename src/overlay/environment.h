@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "alert/alert.h"
+#include "common/bytes.h"
+#include "common/time.h"
+#include "overlay/types.h"
+
+namespace tocsin::overlay {
+
+// The effects of a Node. No function of either interface may call the Node before it returns.
+
+// Links, the host key and the timer.
+class NetworkEnvironment {
+ public:
+  virtual ~NetworkEnvironment() = default;
+
+  // Makes one attempt, which ends with Node::handle_connected or Node::handle_disconnected.
+  virtual void connect_peer(HostIndex peer) = 0;
+  // Closes the link or cancels the attempt, without a later Node::handle_disconnected.
+  virtual void disconnect_peer(HostIndex peer) = 0;
+  // Messages arrive in order, or the link closes.
+  virtual void send_message(HostIndex peer, ByteView message) = 0;
+  [[nodiscard]] virtual std::size_t get_queued_bytes(HostIndex peer) = 0;
+
+  // `statement` starts with a domain separation prefix.
+  [[nodiscard]] virtual Bytes sign_statement(ByteView statement) = 0;
+  [[nodiscard]] virtual bool verify_statement(HostIndex signer, ByteView statement,
+                                              ByteView signature) = 0;
+
+  // Requests Node::handle_timer at `deadline`, and cancels the previous request.
+  virtual void set_timer(TimePoint deadline) = 0;
+};
+
+// The verifier, the store, the guard and the roster file.
+class HostEnvironment {
+ public:
+  virtual ~HostEnvironment() = default;
+
+  // Replays the alert in the sandbox. Must end with Node::handle_check_result. At most
+  // Settings::max_concurrent_check_count checks of one service run at once.
+  virtual void start_check(CheckId check_id, const AlertId& alert_id, const Alert& alert) = 0;
+  // Evaluates the filters derived on the running build, including those that the operator disabled.
+  [[nodiscard]] virtual Coverage get_coverage(const Alert& alert) = 0;
+  // Returns the encoding of a verified alert, saved or not, or std::nullopt if it is unreadable.
+  [[nodiscard]] virtual std::optional<Bytes> load_alert(const AlertId& alert_id) = 0;
+
+  // The guard may serve until `deadline`. It replaces the previous value and may be earlier. After
+  // a lapse it is renewed only once catch-up is complete and the resulting filters are enforced.
+  virtual void set_lease_deadline(TimePoint deadline) = 0;
+
+  // The signed encoding of the current roster; valid until the Node's current call returns.
+  [[nodiscard]] virtual ByteView get_roster_encoding() = 0;
+  // Offers untrusted bytes from a peer that reports a newer roster. If they are acceptable, the
+  // host installs them and then calls Node::set_membership.
+  virtual void offer_roster(Bytes encoding) = 0;
+
+  // This host's answer to a fleet query. Bytes past kMaxReportBytes are not sent.
+  [[nodiscard]] virtual Bytes get_self_report() = 0;
+};
+
+inline constexpr std::size_t kMaxReportBytes = 4096;
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/bytes.h"
+#include "overlay/types.h"
+
+namespace tocsin::overlay {
+
+// Identifies a host across roster versions, and determines its position in every ring.
+using HostId = std::uint64_t;
+
+// Requires a public key of at least 8 bytes.
+[[nodiscard]] HostId compute_host_id(ByteView public_key);
+
+struct Member {
+  HostId host_id = 0;
+  std::uint16_t site_index = 0;
+  bool is_counted = true;  // False for intermittent and not yet installed hosts.
+};
+
+inline constexpr std::size_t kSiteRingCount = 32;
+inline constexpr std::size_t kFleetRingCount = 96;
+
+// The overlay's view of one roster version: pseudorandom rings over each site and over the counted
+// hosts. Adding or removing a host changes only that host's adjacencies, and no host can choose
+// its own once it is enrolled. Immutable and thread-safe. Uses 28 bytes per host.
+class Membership {
+ public:
+  // Scanning costs one pass over a ring's hosts per query, which suits one agent. Indexing sorts
+  // every ring in advance (1 KiB per host), which suits a process that runs every host.
+  enum class RingLookup : std::uint8_t { Scan, Index };
+  // Successor and predecessor. Both equal the queried host if the ring has no other host.
+  using AdjacentHosts = std::array<HostIndex, 2>;
+
+  // `members` is ordered by HostIndex and is not empty.
+  Membership(std::uint64_t version, std::vector<Member> members,
+             RingLookup lookup = RingLookup::Scan);
+
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  [[nodiscard]] std::size_t get_host_count() const { return members_.size(); }
+  [[nodiscard]] std::size_t get_counted_host_count() const { return counted_hosts_.size(); }
+  [[nodiscard]] const Member& get_member(HostIndex host) const { return members_[host]; }
+  // The number of hosts in the site of `host`.
+  [[nodiscard]] std::size_t get_site_size(HostIndex host) const;
+  [[nodiscard]] bool is_same_site(HostIndex first, HostIndex second) const {
+    return members_[first].site_index == members_[second].site_index;
+  }
+  [[nodiscard]] std::optional<HostIndex> find_host(HostId host_id) const;
+
+  // Requires ring < kSiteRingCount.
+  [[nodiscard]] AdjacentHosts find_adjacent_in_site(HostIndex host, std::size_t ring) const;
+  // Returns counted hosts, also for a `host` that is not counted. Requires ring < kFleetRingCount.
+  [[nodiscard]] AdjacentHosts find_adjacent_in_fleet(HostIndex host, std::size_t ring) const;
+
+ private:
+  // Fleet rings are numbered after site rings.
+  static constexpr std::size_t kRingCount = kSiteRingCount + kFleetRingCount;
+
+  [[nodiscard]] std::uint64_t get_ring_position(HostIndex host, std::size_t ring) const;
+  [[nodiscard]] AdjacentHosts scan_ring(const std::vector<HostIndex>& hosts, HostIndex host,
+                                        std::size_t ring) const;
+  void index_ring(const std::vector<HostIndex>& hosts, std::size_t ring);
+
+  std::uint64_t version_;
+  std::vector<Member> members_;
+  std::vector<std::vector<HostIndex>> hosts_by_site_;
+  std::vector<HostIndex> counted_hosts_;
+  std::vector<HostIndex> hosts_by_id_;
+  std::vector<AdjacentHosts> ring_index_;  // At host * kRingCount + ring. Empty when scanning.
+};
+
+}  // namespace tocsin::overlay

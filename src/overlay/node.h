@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/result.h"
+#include "overlay/environment.h"
+#include "overlay/membership.h"
+#include "overlay/settings.h"
+#include "overlay/status.h"
+#include "overlay/types.h"
+
+namespace tocsin::overlay {
+
+// One host's overlay: topology, flooding, check scheduling, catch-up and the lease, as a
+// deterministic state machine without I/O (docs/overlay.md). Not thread-safe and not re-entrant.
+// `current_time` never decreases from one call to the next.
+//
+// For an alert from a peer, the calls are:
+//   HostEnvironment::start_check, handle_check_result, and after a proof handle_filter_enforced.
+// For an alert proved elsewhere (detector, operator, stored alert on a new build):
+//   publish_alert, handle_filter_enforced.
+class Node {
+ public:
+  // The environments must outlive the Node. `random_seed` must be secret in production.
+  Node(const Settings& settings, std::shared_ptr<const Membership> membership, HostIndex self,
+       std::uint64_t random_seed, NetworkEnvironment& network, HostEnvironment& host);
+  ~Node();
+
+  // Must be the first call. `stored_alerts` lists the store's records, of every build; the filters
+  // of the running builds must already be enforced.
+  void start(std::vector<ServiceBuild> services, const std::vector<VerifiedAlert>& stored_alerts,
+             TimePoint current_time);
+  // Replaces the services that can be checked, at most kMaxServiceCount. Alerts for other services
+  // are only relayed. A new name or build repeats catch-up, with the lease closed until it ends.
+  void set_services(std::vector<ServiceBuild> services, TimePoint current_time);
+  // Switches to the indexes of a new roster. `connected_peers` are the links that were kept; all
+  // attempts count as cancelled. Ends a running fleet query.
+  void set_membership(std::shared_ptr<const Membership> membership, HostIndex self,
+                      const std::vector<HostIndex>& connected_peers, TimePoint current_time);
+
+  void handle_connected(HostIndex peer, TimePoint current_time);
+  void handle_disconnected(HostIndex peer, TimePoint current_time);
+  // An error describes a malformed message, for the log. The sender has already been penalised
+  // and disconnected, so errors are rate-limited.
+  Result<> handle_message(HostIndex peer, ByteView message, TimePoint current_time);
+  void handle_timer(TimePoint current_time);
+
+  // `bug_id` is what the replay proved; it is ignored unless verdict is Verified. A verified alert
+  // is forwarded at once.
+  void handle_check_result(CheckId check_id, CheckVerdict verdict, const BugId& bug_id,
+                           TimePoint current_time);
+  // Floods an alert that this host proved on the running build. Idempotent.
+  void publish_alert(const Claim& claim, Bytes encoded_alert, TimePoint current_time);
+  // Reports that the guard enforces a filter for `claim`, new or not. Required after every proof:
+  // until then, checks with the same claim wait and a closed lease stays closed.
+  void handle_filter_enforced(const Claim& claim, TimePoint current_time);
+
+  // Asks each of `hosts` (which may include this one) for its self-report, over a direct link, in
+  // that order and 256 at a time. `handler` runs once, within `timeout`, inside a call to the Node.
+  // Fails if a query is already running.
+  [[nodiscard]] Result<> start_fleet_query(const std::vector<HostIndex>& hosts, Duration timeout,
+                                           FleetQueryHandler handler, TimePoint current_time);
+
+  // May be called from an environment function.
+  [[nodiscard]] NodeStatus get_status(TimePoint current_time) const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+inline constexpr std::size_t kMaxServiceCount = 256;
+
+}  // namespace tocsin::overlay

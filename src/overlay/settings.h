@@ -1,0 +1,32 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "common/time.h"
+
+namespace tocsin::overlay {
+
+// The guard serves for this long after the newest evidence of contact with the fleet.
+inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(2900);
+
+struct Settings {
+  // Flood links that a host keeps inside its site. Small sites make up the number over the WAN.
+  std::size_t neighbour_count = 16;
+  // Expected flood links between a site and all others.
+  std::size_t site_wan_link_count = 64;
+  // Flood links that a host keeps to hosts with the same build, for each service.
+  std::size_t cohort_link_count = 8;
+  // Checks of one service that may overlap when earlier ones are slow.
+  std::size_t max_concurrent_check_count = 3;
+  // A larger alert is announced to peers in other sites, which fetch it if they need it.
+  std::size_t max_wan_push_bytes = std::size_t{16} << 10;
+  // False suppresses all alert traffic and keeps the lease: the control in an experiment.
+  bool is_flooding_enabled = true;
+  // Also sends an alert through the relay queue before it is checked.
+  bool forwards_before_verifying = false;
+
+  bool operator==(const Settings&) const = default;
+};
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/time.h"
+#include "overlay/types.h"
+
+namespace tocsin::overlay {
+
+enum class LeaseState : std::uint8_t {
+  NoQuorum,    // Closed: too few sampled peers answer.
+  CatchingUp,  // Closed: enough peers answer, and their alerts are being processed.
+  Open,
+};
+
+// "no_quorum", "catching_up" or "open".
+[[nodiscard]] std::string_view to_string(LeaseState state);
+
+// Totals since the Node was constructed.
+struct Counters {
+  std::uint64_t dial_count = 0;
+  std::uint64_t sent_message_count = 0;
+  std::uint64_t received_message_count = 0;
+  std::uint64_t malformed_message_count = 0;
+  std::uint64_t rate_limited_message_count = 0;
+  std::uint64_t duplicate_alert_count = 0;
+  std::uint64_t covered_alert_count = 0;
+  std::uint64_t dropped_alert_count = 0;  // A queue was full.
+  std::uint64_t relayed_alert_count = 0;
+  std::uint64_t check_count = 0;
+  std::uint64_t penalty_count = 0;
+  std::uint64_t sample_round_count = 0;  // Lease renewals that probed the whole sample.
+  std::uint64_t lease_lapse_count = 0;
+};
+
+struct NodeStatus {
+  LeaseState lease_state = LeaseState::NoQuorum;
+  TimePoint lease_deadline;
+  std::size_t sampled_peer_count = 0;
+  std::size_t responsive_sampled_peer_count = 0;
+  std::size_t peer_count = 0;  // Established links.
+  std::size_t flood_peer_count = 0;
+  std::size_t queued_alert_count = 0;
+  std::vector<HostIndex> muted_hosts;
+  Counters counters;
+};
+
+// One host's result in a fleet query.
+struct HostReport {
+  enum class State : std::uint8_t { NotAsked, Unreachable, Answered };
+
+  HostIndex host = 0;
+  State state = State::NotAsked;  // NotAsked if the query ended first.
+  Bytes report;                   // Authenticated as the host's own, and otherwise untrusted.
+};
+
+using FleetQueryHandler = std::function<void(std::vector<HostReport>)>;
+
+}  // namespace tocsin::overlay

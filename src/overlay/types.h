@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/digest.h"
+
+namespace tocsin::overlay {
+
+// A host's position in one roster version.
+using HostIndex = std::uint32_t;
+// Identifies one sandbox check between HostEnvironment::start_check and its result.
+using CheckId = std::uint64_t;
+
+// The build of a service that a host runs.
+struct ServiceBuild {
+  std::string service;
+  BuildId build_id;
+
+  bool operator==(const ServiceBuild&) const = default;
+};
+
+// The statement "this alert triggers bug_id in build_id of service". A peer's claim is untrusted:
+// it selects a queue and assigns blame, and never causes a filter.
+struct Claim {
+  std::string service;
+  BuildId build_id;
+  BugId bug_id;
+
+  bool operator==(const Claim&) const = default;
+};
+
+// An alert that this host proved itself, with what it proved.
+struct VerifiedAlert {
+  AlertId alert_id;
+  Claim claim;
+};
+
+// What the filters of the running build do with an alert's session.
+enum class Coverage : std::uint8_t { None, Screened, Blocked };
+
+enum class CheckVerdict : std::uint8_t { Verified, Refuted, Inconclusive };
+
+}  // namespace tocsin::overlay
