@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "detector/detector_settings.h"
+#include "guard/observed_session.h"
+#include "worker/worker_pool.h"
+
+namespace tocsin {
+
+enum class DetectionSource : std::uint8_t { CrashMonitor, ExecMonitor, ShadowReplay, Screening };
+
+[[nodiscard]] std::string_view to_string(DetectionSource source);
+
+struct Detection {
+  Finding finding;
+  // The input reached the live service unless this is Screening.
+  DetectionSource source = DetectionSource::CrashMonitor;
+  Endpoint client;
+};
+
+struct DetectorCounters {
+  std::uint64_t crash_count = 0;
+  std::uint64_t exec_count = 0;
+  std::uint64_t investigation_count = 0;  // Each covers one or more events.
+  std::uint64_t shadow_replay_count = 0;
+  std::uint64_t shadow_skipped_count = 0;
+  std::uint64_t detection_count = 0;
+};
+
+// Turns the suspicious events of one live service into verified alerts, one for each new bug.
+// Not thread-safe. The pool must outlive it. No handler runs after destruction.
+class Detector {
+ public:
+  using SessionsHandler = std::function<void(std::vector<ObservedSession>)>;
+
+  struct Handlers {
+    // Requests the guard's session log. Must call its argument once, with no sessions on failure.
+    std::function<void(SessionsHandler)> get_recent_sessions;
+    std::function<void(Detection)> on_detection;
+  };
+
+  Detector(asio::io_context& io_context, WorkerPool& pool, Protocol protocol,
+           DetectorSettings settings, Handlers handlers);
+  Detector(const Detector&) = delete;
+  Detector& operator=(const Detector&) = delete;
+  ~Detector();
+
+  // target_address is that of the faulting control transfer, if the crash was one.
+  void report_crash(std::optional<std::uint64_t> target_address);
+  void report_exec(const std::string& path, const std::vector<std::string>& arguments);
+  void submit_shadow_sample(ObservedSession session);
+
+  // Calls the handler once. Verified: block. Refuted: pass, and give safe_paths to the guard.
+  // Inconclusive: do not pass. The proof of a new bug also leads to on_detection.
+  void screen_session(ObservedSession session, WorkerPool::SessionHandler handler);
+
+  [[nodiscard]] DetectorCounters get_counters() const;
+
+ private:
+  class Implementation;
+  std::shared_ptr<Implementation> implementation_;
+};
+
+}  // namespace tocsin

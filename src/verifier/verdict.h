@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/session.h"
+
+namespace tocsin {
+
+enum class Verdict : std::uint8_t {
+  Verified,
+  Refuted,       // The input ran to completion, or to its CPU limit, without proof.
+  Inconclusive,  // A replica failed or the host is overloaded. Says nothing about the input.
+};
+
+// The arguments of compute_bug_id.
+struct Bug {
+  ViolationType type = ViolationType::ExecutionControl;
+  std::string site;  // Printable ASCII, such as "freightd+0x1234".
+
+  bool operator==(const Bug&) const = default;
+};
+
+struct CheckResult {
+  Verdict verdict = Verdict::Inconclusive;
+  Bug bug;                  // Valid if verdict is Verified.
+  std::string description;  // Printable ASCII: what was proven, or why nothing was.
+};
+
+// How far a check trusts an alert's type and location.
+enum class ClaimMatching : std::uint8_t {
+  // Both must be right.
+  Exact,
+  // The alert was made on another build, where the same input may give control through other
+  // bytes or commit another type of violation. Any proven violation verifies it.
+  AnyViolation,
+};
+
+[[nodiscard]] std::string_view to_string(Verdict verdict);
+
+}  // namespace tocsin

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "alert/alert.h"
+#include "common/time.h"
+#include "filter/filter.h"
+#include "verifier/verdict.h"
+
+// What the worker pool reports, after validation. All text is printable ASCII.
+namespace tocsin {
+
+// In order of decreasing priority.
+enum class JobKind : std::uint8_t { Check, Analysis, Screening, Test, Shadow, Learning };
+inline constexpr std::size_t kJobKindCount = 6;
+
+[[nodiscard]] std::string_view to_string(JobKind kind);
+
+// An alert that this host made and verified, with its filter.
+struct Finding {
+  Alert alert;
+  Bug bug;
+  Filter filter;
+  std::size_t candidate_index = 0;  // The session that the alert was made from.
+};
+
+struct AnalysisResult {
+  std::optional<Finding> finding;
+  // The leading candidates that were replayed conclusively; the others are unexamined.
+  std::size_t examined_count = 0;
+  // The get_exec_signature values of the calls that those candidates made without a violation.
+  std::vector<Bytes> permitted_exec_signatures;
+  std::string description;
+};
+
+// The judgement of a session that makes no claim. Verified: it commits a violation.
+struct SessionResult {
+  CheckResult check;
+  // Encoded safe-path updates for the guard. Empty unless check.verdict is Refuted.
+  std::vector<Bytes> safe_paths;
+  Duration duration{};  // The time for which the job occupied a worker.
+};
+
+struct SelfTestResult {
+  bool has_started = false;
+  bool has_answered = false;  // False also if the service has no probe.
+  bool is_traceable = false;
+  Bytes reply;  // Arbitrary bytes.
+  Duration replay_duration{};
+  Duration trace_duration{};
+  std::uint64_t instruction_count = 0;
+  std::string error;  // Empty if the test passed.
+};
+
+}  // namespace tocsin

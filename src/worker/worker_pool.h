@@ -1,0 +1,105 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <functional>
+#include <memory>
+
+#include "detector/analysis_request.h"
+#include "platform/files.h"
+#include "sandbox/replica_spec.h"
+#include "verifier/call_policy_settings.h"
+#include "worker/job_results.h"
+
+namespace asio {
+class io_context;  // NOLINT(readability-identifier-naming): Asio's name.
+}
+
+namespace tocsin {
+
+struct WorkerPoolOptions {
+  std::string service;
+  ReplicaSpec replica_spec;
+  CallPolicySettings call_policy;
+  // The worker's command line. Empty selects tocsin-worker beside the running executable.
+  std::vector<std::string> worker_command;
+  // At least 2. Zero selects the number of cores, clamped to 4..16.
+  std::size_t max_worker_count = 0;
+  // A job that has waited this long behind busy workers starts another worker.
+  Duration scale_up_delay = std::chrono::milliseconds(25);
+  // All workers but one exit after this time without a job.
+  Duration idle_timeout = std::chrono::seconds(5);
+  // A worker that needs longer to start or to finish one job is replaced.
+  Duration job_timeout = std::chrono::seconds(30);
+};
+
+struct JobCounters {
+  std::uint64_t job_count = 0;           // Completed jobs; a retry is not a new job.
+  std::uint64_t inconclusive_count = 0;  // Jobs that ended without a verdict.
+  std::uint64_t native_run_count = 0;    // Each run uses one replica.
+  std::uint64_t traced_run_count = 0;
+};
+
+struct WorkerPoolStatus {
+  bool is_ready = false;  // A worker has started a replica.
+  std::string error;      // Why the service cannot be verified; empty if it can.
+  // Why the last tracing attempt fell back to native replay; empty if none has.
+  std::string tracing_error;
+  std::size_t worker_count = 0;
+  std::size_t queued_job_count = 0;
+  std::uint64_t worker_failure_count = 0;
+  std::uint64_t untraced_job_count = 0;
+  std::array<JobCounters, kJobKindCount> counters{};  // Indexed by JobKind.
+};
+
+struct CheckHandlers {
+  // Called exactly once, as soon as the verdict is known.
+  std::function<void(const CheckResult&)> on_verdict;
+  // Called exactly once after a Verified verdict; with the exact-match filter if derivation or the
+  // worker fails. If it is empty, no filter is derived.
+  std::function<void(Filter)> on_filter;
+};
+
+// Runs the sandbox jobs of one build of one service in tocsin-worker processes.
+// Not thread-safe. Handlers run from the event loop, never inside the call that submitted the job
+// and never after destruction; a handler may destroy the pool. Invariants:
+// - Every job completes: an inconclusive attempt, or the loss of its worker, is retried twice.
+// - Jobs start in the order of JobKind, and in submission order within a kind. Screening never
+//   takes the last worker; at most one shadow or learning job runs at a time.
+// - Each queue is bounded. A job that finds its queue full completes as Inconclusive.
+// - Worker output is untrusted: a worker that sends an invalid message is replaced.
+class WorkerPool {
+ public:
+  using SessionHandler = std::function<void(SessionResult)>;
+
+  WorkerPool(asio::io_context& io_context, WorkerPoolOptions options);
+  WorkerPool(const WorkerPool&) = delete;
+  WorkerPool& operator=(const WorkerPool&) = delete;
+  ~WorkerPool();
+
+  void check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers);
+
+  // Finds the first candidate that commits a violation other than a known bug.
+  void analyse_sessions(const AnalysisRequest& request,
+                        std::function<void(AnalysisResult)> handler);
+
+  // Replays each segmentation of one session and half-closes. kind is Screening, Test (for
+  // `filter test`), Shadow or Learning.
+  void judge_session(JobKind kind, const std::vector<Session>& segmentations,
+                     SessionHandler handler);
+
+  void run_self_test(std::function<void(SelfTestResult)> handler);
+
+  // A known bug has a filter on this build. The pool adds those for which it derives a filter; the
+  // caller adds those that it loads from the store.
+  void add_known_bug(const Bug& bug);
+  [[nodiscard]] bool is_known_bug(const Bug& bug) const;
+
+  [[nodiscard]] WorkerPoolStatus get_status() const;
+
+ private:
+  class Scheduler;
+  std::shared_ptr<Scheduler> scheduler_;
+};
+
+}  // namespace tocsin
