@@ -1,0 +1,1 @@
+tocsin_add_library(derivation DEPENDS tocsin_filter)

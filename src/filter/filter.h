@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/result.h"
+#include "common/session.h"
+#include "filter/specific_filter.h"
+
+namespace tocsin {
+
+inline constexpr std::size_t kMaxEncodedFilterBytes = std::size_t{3} << 19;
+inline constexpr std::size_t kMaxFilterTextBytes = 512;
+
+// What one host derived from one verified alert. While a service has any filter, input that
+// matches a specific filter is blocked, and all other input is screened unless it is known safe.
+struct Filter {
+  ViolationType type = ViolationType::ExecutionControl;
+  std::string site;  // The faulting instruction, such as "freightd+0x1234". Printable ASCII.
+  std::string write_location;  // The first corrupting write; empty if unknown. Printable ASCII.
+  // Identifies the code that performs the vulnerable write; 0 if unknown.
+  std::uint64_t sink_id = 0;
+  std::optional<SpecificFilter> specific;  // Empty: the filter only screens.
+};
+
+// The fallback for a binary that cannot be traced: blocks exactly `session`.
+[[nodiscard]] Filter make_exact_match_filter(ViolationType type, std::string_view site,
+                                             const Session& session);
+// For a filter of another build: the result blocks nothing and refers to no code of that build.
+[[nodiscard]] Filter demote_to_screening(Filter filter);
+
+// The encoding is versioned. decode_filter accepts untrusted bytes and checks every invariant.
+[[nodiscard]] Bytes encode_filter(const Filter& filter);
+[[nodiscard]] Result<Filter> decode_filter(ByteView encoding);
+
+// Returns the faulting location and the condition, as a bounded number of lines of printable ASCII.
+[[nodiscard]] std::string describe_filter(const Filter& filter);
+
+}  // namespace tocsin
