@@ -15,8 +15,8 @@ struct evp_pkey_st;  // OpenSSL's EVP_PKEY.
 
 namespace tocsin {
 
-inline constexpr std::size_t public_key_bytes = 32;
-inline constexpr std::size_t signature_bytes = 64;
+inline constexpr std::size_t kPublicKeyBytes = 32;
+inline constexpr std::size_t kSignatureBytes = 64;
 
 // An Ed25519 public key. Its text form is 64 hexadecimal digits.
 class PublicKey {
@@ -36,7 +36,7 @@ class PublicKey {
   }
 
  private:
-  std::array<char, public_key_bytes> bytes_{};
+  std::array<char, kPublicKeyBytes> bytes_{};
 };
 
 // An immutable Ed25519 private key. Copies share the key material. Thread-safe.
@@ -50,7 +50,7 @@ class PrivateKey {
   [[nodiscard]] static Result<PrivateKey> load_or_generate(const std::filesystem::path& path);
 
   [[nodiscard]] const PublicKey& get_public_key() const { return public_key_; }
-  // Returns signature_bytes bytes. The key also signs TLS handshakes, so `message` must start with
+  // Returns kSignatureBytes bytes. The key also signs TLS handshakes, so `message` must start with
   // a constant string that identifies its purpose.
   [[nodiscard]] Bytes sign_message(ByteView message) const;
   [[nodiscard]] evp_pkey_st* get_openssl_key() const { return key_.get(); }

@@ -19,10 +19,10 @@ namespace tocsin {
 // A host's position in one roster version. Only the public key is stable across versions.
 using HostIndex = std::uint32_t;
 
-inline constexpr std::size_t max_roster_host_count = 250'000;
-inline constexpr std::size_t max_roster_site_count = 10'000;
-inline constexpr std::size_t max_roster_name_bytes = 253;
-inline constexpr std::size_t max_roster_bytes = std::size_t{32} << 20;
+inline constexpr std::size_t kMaxRosterHostCount = 250'000;
+inline constexpr std::size_t kMaxRosterSiteCount = 10'000;
+inline constexpr std::size_t kMaxRosterNameBytes = 253;
+inline constexpr std::size_t kMaxRosterBytes = std::size_t{32} << 20;
 
 struct RosterHost {
   std::string name;
@@ -37,8 +37,8 @@ struct RosterHost {
 
 // A verified, immutable roster. Thread-safe.
 //
-// Hosts are decoded on demand from the signed encoding, so memory use is that encoding (43 bytes
-// plus the name for each IPv4 host) and 8 bytes of index per host.
+// Hosts are decoded on demand from the signed encoding, so memory use is that encoding (39 bytes
+// per host, plus its name and address) and 8 bytes of index per host.
 // Invariants: the signature is valid, there is at least one host, and public keys are unique.
 // Every `index` parameter must be less than get_host_count().
 class Roster {
@@ -63,11 +63,13 @@ class Roster {
   [[nodiscard]] std::uint16_t get_site_index(HostIndex index) const;
   // Logarithmic in the host count.
   [[nodiscard]] std::optional<HostIndex> find_host(const PublicKey& public_key) const;
+  // Like find_host, with an error that names the key and the roster version.
+  [[nodiscard]] Result<HostIndex> get_host_index(const PublicKey& public_key) const;
 
  private:
   Roster() = default;
-  Result<void> parse_body(ByteView body);
-  Result<void> build_key_index();
+  Result<> parse_body(ByteView body);
+  Result<> build_key_index();
 
   Bytes encoding_;
   std::uint64_t version_ = 0;
@@ -76,12 +78,12 @@ class Roster {
   std::vector<HostIndex> indexes_by_key_;      // Sorted by public key.
 };
 
-// Checks that a host or site name has 1..max_roster_name_bytes bytes of UTF-8 without control
+// Checks that a host or site name has 1..kMaxRosterNameBytes bytes of UTF-8 without control
 // characters. `parameter` names it in the error.
-[[nodiscard]] Result<void> validate_roster_name(std::string_view parameter, std::string_view name);
+[[nodiscard]] Result<> validate_roster_name(std::string_view parameter, std::string_view name);
 
 // Checks the limits above, and that names, addresses and public keys are unique.
-[[nodiscard]] Result<void> validate_roster_hosts(const std::vector<RosterHost>& hosts);
+[[nodiscard]] Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts);
 
 // Returns the signed encoding of `hosts`, whose order defines each HostIndex. `version` is >= 1.
 [[nodiscard]] Result<Bytes> sign_roster(std::uint64_t version, const std::vector<RosterHost>& hosts,

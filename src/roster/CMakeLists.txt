@@ -1,0 +1,1 @@
+tocsin_add_library(roster DEPENDS tocsin_common csv)

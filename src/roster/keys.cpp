@@ -1,0 +1,136 @@
+#include "roster/keys.h"
+
+#include <openssl/err.h>
+#include <openssl/evp.h>
+#include <openssl/pem.h>
+
+#include <new>
+
+#include "platform/private_files.h"
+
+namespace tocsin {
+namespace {
+
+using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+using DigestContext = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
+
+constexpr std::size_t kMaxKeyFileBytes = 16384;
+
+const unsigned char* as_unsigned(const char* data) {
+  return reinterpret_cast<const unsigned char*>(data);
+}
+unsigned char* as_unsigned(char* data) { return reinterpret_cast<unsigned char*>(data); }
+
+// Keeps OpenSSL from prompting on the terminal for an encrypted key.
+int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*context*/) {
+  return -1;
+}
+
+Result<Bytes> encode_pem(const EVP_PKEY* key) {
+  const Bio bio(BIO_new(BIO_s_mem()), BIO_free);
+  if (!bio ||
+      PEM_write_bio_PrivateKey(bio.get(), key, nullptr, nullptr, 0, nullptr, nullptr) != 1) {
+    return make_error("cannot encode the private key as PEM");
+  }
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(bio.get(), &data);
+  return Bytes(data, size);
+}
+
+}  // namespace
+
+Result<PublicKey> PublicKey::from_bytes(ByteView bytes) {
+  if (bytes.size() != kPublicKeyBytes) {
+    return make_error("public key has length={}, expected {}", bytes.size(), kPublicKeyBytes);
+  }
+  PublicKey key;
+  bytes.copy(key.bytes_.data(), kPublicKeyBytes);
+  return key;
+}
+
+Result<PublicKey> PublicKey::parse(std::string_view text) {
+  if (auto key = decode_hex(text).and_then(from_bytes)) {
+    return key;
+  }
+  return make_error("\"{}\" is not a public key: expected 64 hexadecimal digits",
+                    escape_bytes(text));
+}
+
+Result<PublicKey> PublicKey::from_openssl_key(const EVP_PKEY* key) {
+  PublicKey public_key;
+  std::size_t size = kPublicKeyBytes;
+  if (key == nullptr || EVP_PKEY_get_base_id(key) != EVP_PKEY_ED25519 ||
+      EVP_PKEY_get_raw_public_key(key, as_unsigned(public_key.bytes_.data()), &size) != 1) {
+    return make_error("the key is not an Ed25519 key");
+  }
+  return public_key;
+}
+
+std::string PublicKey::to_string() const { return encode_hex(get_bytes()); }
+
+bool PublicKey::verify_signature(ByteView message, ByteView signature) const {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, as_unsigned(bytes_.data()),
+                                  bytes_.size()),
+      EVP_PKEY_free);
+  const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const bool is_valid =
+      key && context && signature.size() == kSignatureBytes &&
+      EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
+      EVP_DigestVerify(context.get(), as_unsigned(signature.data()), signature.size(),
+                       as_unsigned(message.data()), message.size()) == 1;
+  ERR_clear_error();
+  return is_valid;
+}
+
+Result<PrivateKey> PrivateKey::adopt_key(EVP_PKEY* key) {
+  PrivateKey private_key;
+  private_key.key_.reset(key, EVP_PKEY_free);
+  TOCSIN_ASSIGN_OR_RETURN(public_key, PublicKey::from_openssl_key(key));
+  private_key.public_key_ = public_key;
+  return private_key;
+}
+
+Result<PrivateKey> PrivateKey::generate() {
+  return adopt_key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+}
+
+Result<PrivateKey> PrivateKey::load(const Path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(pem, read_file(path, kMaxKeyFileBytes));
+  const Bio bio(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  auto key = adopt_key(PEM_read_bio_PrivateKey(bio.get(), nullptr, refuse_passphrase, nullptr));
+  ERR_clear_error();
+  if (!key) {
+    return make_error("{} is not an unencrypted Ed25519 private key in PEM format", path.string());
+  }
+  std::error_code error;
+  const auto mode = static_cast<unsigned>(std::filesystem::status(path, error).permissions());
+  if ((mode & 0077) != 0) {
+    return make_error("private key {} has mode={:04o}, expected 0600", path.string(), mode);
+  }
+  return key;
+}
+
+Result<PrivateKey> PrivateKey::load_or_generate(const Path& path) {
+  if (std::error_code error; !std::filesystem::exists(path, error)) {
+    TOCSIN_ASSIGN_OR_RETURN(key, generate());
+    TOCSIN_ASSIGN_OR_RETURN(pem, encode_pem(key.get_openssl_key()));
+    TOCSIN_RETURN_IF_ERROR(create_private_file(path, pem));
+  }
+  // Reads the file back, because a concurrent process may have created it first.
+  return load(path);
+}
+
+Bytes PrivateKey::sign_message(ByteView message) const {
+  Bytes signature(kSignatureBytes, '\0');
+  std::size_t size = signature.size();
+  const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  if (!context || EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key_.get()) != 1 ||
+      EVP_DigestSign(context.get(), as_unsigned(signature.data()), &size,
+                     as_unsigned(message.data()), message.size()) != 1) {
+    throw std::bad_alloc();  // With a valid Ed25519 key only allocation can fail.
+  }
+  return signature;
+}
+
+}  // namespace tocsin
