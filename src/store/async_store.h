@@ -41,7 +41,7 @@ class AsyncStore {
  public:
   // Called with success exactly once, when the transaction is durable. Before that it is called at
   // most once with an error, when the first attempt fails; the transaction is still retried.
-  using CommitHandler = std::function<void(const Result<void>&)>;
+  using CommitHandler = std::function<void(const Result<>&)>;
 
   AsyncStore(asio::io_context& io_context, std::unique_ptr<Store> store,
              AsyncStoreOptions options = {});
@@ -51,8 +51,8 @@ class AsyncStore {
   AsyncStore& operator=(const AsyncStore&) = delete;
 
   // Fails, without calling `handler`, only if max_unsaved_bytes would be exceeded.
-  [[nodiscard]] Result<void> submit_transaction(StoreTransaction transaction,
-                                                CommitHandler handler = {});
+  [[nodiscard]] Result<> submit_transaction(StoreTransaction transaction,
+                                            CommitHandler handler = {});
   // Saves a value without a handler, replacing any unsaved value of the same name.
   void save_state_value(StateValue state_value);
 
@@ -75,7 +75,7 @@ class AsyncStore {
 
   void run_writer();
   bool commit_pending_transactions(std::unique_lock<std::mutex>& lock);
-  void post_result(const CommitHandler& handler, const Result<void>& result);
+  void post_result(CommitHandler handler, const Result<>& result);
   std::optional<StoredAlert> find_unsaved_alert(
       const std::function<bool(const AlertLogEntry&)>& predicate) const;
 

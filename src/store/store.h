@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "platform/file_descriptor.h"
+#include "store/database.h"
 #include "store/records.h"
 #include "store/store_reader.h"
 
@@ -21,7 +22,7 @@ class Store {
  public:
   // Creates `data_directory` (mode 0700) and the database if necessary, and verifies every record.
   // Holds an exclusive lock on the directory until destruction, and fails if another process has
-  // it. Moves a damaged database to DATA/damaged-store-N/ and starts an empty one.
+  // it. Moves a damaged database to DATA/damaged-store-N.db and starts an empty one.
   [[nodiscard]] static Result<std::unique_ptr<Store>> open(
       const std::filesystem::path& data_directory);
   ~Store();
@@ -41,15 +42,17 @@ class Store {
 
   // Durable on success, after exactly one fsync. After a failure (full disk, I/O error) the store
   // stays usable and the transaction can be repeated.
-  [[nodiscard]] Result<void> commit_transaction(const StoreTransaction& transaction);
+  [[nodiscard]] Result<> commit_transaction(const StoreTransaction& transaction);
   // Checkpoints the write-ahead log if it has grown. Call it after a commit has been reported, so
   // that the checkpoint's fsync calls stay off the critical path.
-  [[nodiscard]] Result<void> run_maintenance();
+  [[nodiscard]] Result<> run_maintenance();
 
  private:
   Store() = default;
-  Result<void> open_database(const std::filesystem::path& path);
-  Result<void> load_log_state();
+  Result<> open_connections(const std::filesystem::path& path, WalIndexLocation wal_index_location);
+  Result<> open_verified_writer(const std::filesystem::path& path,
+                                WalIndexLocation wal_index_location);
+  Result<> restart_wal();
 
   FileDescriptor directory_lock_;
   std::unique_ptr<Database> writer_;

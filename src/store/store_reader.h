@@ -25,15 +25,15 @@ class StoreReader {
   StoreReader& operator=(const StoreReader&) = delete;
 
   // Visits the entries with sequence > after_sequence, in order, without reading alert bodies.
-  [[nodiscard]] Result<void> visit_alert_log(std::uint64_t after_sequence,
-                                             const std::function<void(AlertLogEntry)>& visitor);
+  [[nodiscard]] Result<> visit_alert_log(std::uint64_t after_sequence,
+                                         const std::function<void(AlertLogEntry)>& visitor);
   // The newest log entry for `alert_id`; verified entries take precedence.
   [[nodiscard]] Result<std::optional<StoredAlert>> find_alert(const AlertId& alert_id);
   [[nodiscard]] Result<std::optional<StoredAlert>> find_alert(std::uint64_t sequence);
 
   // Visits the filters of every build of `service`.
-  [[nodiscard]] Result<void> visit_filters(std::string_view service,
-                                           const std::function<void(StoredFilter)>& visitor);
+  [[nodiscard]] Result<> visit_filters(std::string_view service,
+                                       const std::function<void(StoredFilter)>& visitor);
   [[nodiscard]] Result<std::optional<StoredFilter>> find_filter(const FilterKey& key);
 
   [[nodiscard]] Result<std::vector<AlertId>> list_non_reproducing_alerts(const BuildId& build_id);
