@@ -1,0 +1,1 @@
+tocsin_add_library(transport DEPENDS tocsin_roster OpenSSL::SSL)

@@ -1,0 +1,155 @@
+#include "transport/link_pool.h"
+
+#include <algorithm>
+#include <map>
+
+#include "platform/peer_socket.h"
+
+namespace tocsin {
+namespace {
+
+using asio::ip::tcp;
+
+// The pause after accept fails, for example because the process has no descriptor left.
+constexpr std::chrono::milliseconds kAcceptRetryInterval{100};
+
+// Returns the oldest handshake of the source address that has the most.
+LinkPointer select_handshake_to_evict(const std::vector<LinkPointer>& handshakes) {
+  std::map<asio::ip::address, std::size_t> counts_by_address;
+  for (const LinkPointer& link : handshakes) {
+    ++counts_by_address[link->get_peer().endpoint.address()];
+  }
+  return *std::max_element(handshakes.begin(), handshakes.end(),
+                           [&](const auto& left, const auto& right) {
+                             return counts_by_address[left->get_peer().endpoint.address()] <
+                                    counts_by_address[right->get_peer().endpoint.address()];
+                           });
+}
+
+}  // namespace
+
+Endpoint make_peer_endpoint(const asio::ip::address& address, std::uint16_t port) {
+  if (address.is_v6() && address.to_v6().is_v4_mapped()) {
+    return {asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6()).to_string(), port};
+  }
+  return {address.to_string(), port};
+}
+
+LinkPool::LinkPool(asio::io_context& io_context, std::shared_ptr<LinkContext> context)
+    : context_(std::move(context)), acceptor_(io_context), accept_retry_timer_(io_context) {}
+
+LinkPool::~LinkPool() {
+  context_->owner = nullptr;
+  for (const auto& weak_link : links_) {
+    if (const LinkPointer link = weak_link.lock()) {
+      link->close_link();
+    }
+  }
+}
+
+Result<> LinkPool::start_listening(const Endpoint& endpoint) {
+  try {
+    const tcp::endpoint local_endpoint(asio::ip::make_address(endpoint.address), endpoint.port);
+    acceptor_.open(local_endpoint.protocol());
+    tune_peer_socket(acceptor_.native_handle());
+    acceptor_.bind(local_endpoint);
+    acceptor_.listen();
+    listen_endpoint_ = acceptor_.local_endpoint();
+  } catch (const std::system_error& error) {
+    return make_error("cannot listen for peers on listen=\"{}\": {}", to_string(endpoint),
+                      error.code().message());
+  }
+  accept_connection();
+  return {};
+}
+
+void LinkPool::accept_connection() {
+  acceptor_.async_accept(
+      [this, context = context_](const std::error_code& error, tcp::socket socket) {
+        if (context->owner == nullptr) {
+          return;
+        }
+        if (!error) {
+          add_inbound_link(std::move(socket));
+          accept_connection();
+          return;
+        }
+        accept_retry_timer_.expires_after(kAcceptRetryInterval);
+        accept_retry_timer_.async_wait([this, context](const std::error_code&) {
+          if (context->owner != nullptr) {
+            accept_connection();
+          }
+        });
+      });
+}
+
+void LinkPool::add_inbound_link(tcp::socket socket) {
+  std::error_code error;
+  const tcp::endpoint endpoint = socket.remote_endpoint(error);
+  if (!error) {
+    add_link(std::move(socket), TlsRole::Server, {.endpoint = endpoint})->start_session();
+    enforce_inbound_limits();
+  }
+}
+
+LinkPointer LinkPool::create_outbound_link(const Endpoint& endpoint, const PublicKey& key) {
+  std::error_code error;
+  const tcp::endpoint remote_endpoint(asio::ip::make_address(endpoint.address, error),
+                                      endpoint.port);
+  LinkPointer link = add_link(tcp::socket(acceptor_.get_executor()), TlsRole::Client,
+                              {.endpoint = remote_endpoint, .key = key});
+  if (error) {
+    link->fail_link(LinkFailureType::Protocol,
+                    fmt::format("address=\"{}\" is not an IP address", endpoint.address));
+  }
+  return link;
+}
+
+LinkPointer LinkPool::add_link(tcp::socket socket, TlsRole role, LinkPeer peer) {
+  auto link = std::make_shared<Link>(context_, std::move(socket), role, std::move(peer));
+  link->set_deadline(context_->limits.handshake_timeout, "handshake_timeout");
+  std::erase_if(links_, [](const auto& weak_link) { return weak_link.expired(); });
+  links_.push_back(link);
+  return link;
+}
+
+void LinkPool::enforce_inbound_limits() {
+  std::vector<LinkPointer> handshakes;
+  std::vector<LinkPointer> admitted_links;
+  for (const auto& weak_link : links_) {
+    if (const LinkPointer link = weak_link.lock(); link && link->is_open() && link->is_inbound()) {
+      (link->get_peer().has_hello ? admitted_links : handshakes).push_back(link);
+    }
+  }
+  const TransportLimits& limits = context_->limits;
+  if (handshakes.size() > limits.max_inbound_handshake_count) {
+    select_handshake_to_evict(handshakes)
+        ->fail_link(LinkFailureType::Protocol,
+                    fmt::format("exceeded max_inbound_handshake_count={}",
+                                limits.max_inbound_handshake_count));
+  }
+  if (admitted_links.size() > limits.max_inbound_link_count) {
+    admitted_links[admitted_links.size() / 2]->fail_link(
+        LinkFailureType::Network,
+        fmt::format("exceeded max_inbound_link_count={}", limits.max_inbound_link_count));
+  }
+}
+
+void LinkPool::fail_largest_link() {
+  LinkPointer largest_link;
+  for (const auto& weak_link : links_) {
+    const LinkPointer link = weak_link.lock();
+    if (link &&
+        (!largest_link || link->get_buffered_bytes() > largest_link->get_buffered_bytes())) {
+      largest_link = link;
+    }
+  }
+  if (largest_link) {
+    largest_link->fail_link(
+        LinkFailureType::Protocol,
+        fmt::format("has the largest buffers while all links exceed max_total_buffered_bytes={}",
+                    context_->limits.max_total_buffered_bytes));
+  }
+}
+
+}  // namespace tocsin

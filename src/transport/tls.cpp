@@ -1,0 +1,178 @@
+#include "transport/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509.h>
+
+#include <array>
+#include <utility>
+
+namespace tocsin {
+namespace {
+
+using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+
+// X.509 requires a name and a validity period. Peers ignore both, so they are constants.
+Certificate create_certificate(EVP_PKEY* key) {
+  static constexpr std::array<unsigned char, 6> common_name = {'t', 'o', 'c', 's', 'i', 'n'};
+  Certificate certificate(X509_new(), X509_free);
+  X509* fields = certificate.get();
+  const bool is_complete =
+      fields != nullptr &&
+      X509_NAME_add_entry_by_NID(X509_get_subject_name(fields), NID_commonName, MBSTRING_ASC,
+                                 common_name.data(), common_name.size(), -1, 0) == 1 &&
+      X509_set_issuer_name(fields, X509_get_subject_name(fields)) == 1 &&
+      ASN1_TIME_set_string_X509(X509_getm_notBefore(fields), "19700101000000Z") == 1 &&
+      ASN1_TIME_set_string_X509(X509_getm_notAfter(fields), "99991231235959Z") == 1 &&
+      X509_set_pubkey(fields, key) == 1 && X509_sign(fields, key, nullptr) > 0;
+  if (!is_complete) {
+    certificate.reset();
+  }
+  return certificate;
+}
+
+std::string take_openssl_error() {
+  const auto error_code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_GET_REASON(error_code) == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE) {
+    return "the peer rejected this host's key: its roster does not list the key, or lists another "
+           "host at this address";
+  }
+  const char* reason = ERR_reason_error_string(error_code);
+  return reason != nullptr ? reason : "the peer ended the session";
+}
+
+}  // namespace
+
+Result<TlsContext> TlsContext::create(const PrivateKey& host_key) {
+  TlsContext result;
+  result.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = result.context_.get();
+  const Certificate certificate = create_certificate(host_key.get_openssl_key());
+  const bool is_configured = context != nullptr && certificate &&
+                             SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+                             SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+                             SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
+                             SSL_CTX_set_num_tickets(context, 0) == 1 &&
+                             SSL_CTX_use_certificate(context, certificate.get()) == 1 &&
+                             SSL_CTX_use_PrivateKey(context, host_key.get_openssl_key()) == 1;
+  if (!is_configured) {
+    return make_error("cannot configure TLS: {}", take_openssl_error());
+  }
+  constexpr long max_certificate_bytes = 2048;
+  SSL_CTX_set_max_cert_list(context, max_certificate_bytes);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Replaces chain validation only. OpenSSL still checks the CertificateVerify signature.
+  SSL_CTX_set_cert_verify_callback(context, TlsSession::verify_certificate, nullptr);
+  return result;
+}
+
+void TlsSession::Deleter::operator()(SSL* connection) const { SSL_free(connection); }
+
+Result<std::unique_ptr<TlsSession>> TlsSession::create(const TlsContext& context, TlsRole role,
+                                                       KeyVerifier key_verifier) {
+  std::unique_ptr<TlsSession> session(new TlsSession());
+  session->key_verifier_ = std::move(key_verifier);
+  session->connection_.reset(SSL_new(context.context_.get()));
+  SSL* connection = session->connection_.get();
+  BIO* bio = connection != nullptr ? BIO_new(get_bio_method()) : nullptr;
+  if (bio == nullptr) {
+    return make_error("cannot create a TLS session: {}", take_openssl_error());
+  }
+  BIO_set_data(bio, session.get());
+  BIO_set_init(bio, 1);
+  SSL_set_bio(connection, bio, bio);
+  if (role == TlsRole::Server) {
+    SSL_set_accept_state(connection);
+    return session;
+  }
+  ERR_clear_error();
+  TOCSIN_RETURN_IF_ERROR(session->check_return_value(SSL_connect(connection)));
+  return session;
+}
+
+Result<ByteView> TlsSession::decrypt_record(ByteView& ciphertext, std::span<char> buffer) {
+  input_ = ciphertext;
+  std::size_t byte_count = 0;
+  ERR_clear_error();  // SSL_get_error() requires it.
+  const int return_value =
+      is_authenticated_ ? SSL_read_ex(connection_.get(), buffer.data(), buffer.size(), &byte_count)
+                        : SSL_do_handshake(connection_.get());
+  ciphertext = std::exchange(input_, {});
+  TOCSIN_RETURN_IF_ERROR(check_return_value(return_value));
+  has_incomplete_record_ = return_value != 1;
+  is_authenticated_ = is_authenticated_ || return_value == 1;
+  return ByteView(buffer.data(), byte_count);
+}
+
+Result<> TlsSession::encrypt_bytes(ByteView plaintext) {
+  std::size_t byte_count = 0;
+  ERR_clear_error();
+  return check_return_value(
+      SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &byte_count));
+}
+
+Bytes TlsSession::take_output() { return std::exchange(output_, {}); }
+
+Result<> TlsSession::check_return_value(int return_value) {
+  if (return_value == 1 || SSL_get_error(connection_.get(), return_value) == SSL_ERROR_WANT_READ) {
+    return {};
+  }
+  return make_error("TLS: {}", key_rejection_.value_or(take_openssl_error()));
+}
+
+// OpenSSL's memory BIOs keep their peak capacity, and asio::ssl::stream keeps four 17 KiB buffers
+// per link. This BIO reads from the caller's buffer and appends to output_.
+const BIO_METHOD* TlsSession::get_bio_method() {
+  static const BIO_METHOD* const shared_method = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tocsin");
+    BIO_meth_set_read_ex(method, read_input);
+    BIO_meth_set_write_ex(method, write_output);
+    BIO_meth_set_ctrl(method, [](BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+      return command == BIO_CTRL_FLUSH ? 1L : 0L;
+    });
+    return method;
+  }();
+  return shared_method;
+}
+
+int TlsSession::read_input(BIO* bio, char* buffer, std::size_t capacity, std::size_t* byte_count) {
+  ByteView& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+  BIO_clear_retry_flags(bio);
+  *byte_count = input.copy(buffer, capacity);
+  if (*byte_count == 0) {
+    BIO_set_retry_read(bio);
+    return 0;
+  }
+  input.remove_prefix(*byte_count);
+  return 1;
+}
+
+int TlsSession::write_output(BIO* bio, const char* data, std::size_t size,
+                             std::size_t* byte_count) {
+  static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(data, size);
+  *byte_count = size;
+  return 1;
+}
+
+int TlsSession::verify_certificate(X509_STORE_CTX* store_context, void* /*unused*/) {
+  const auto* connection = static_cast<SSL*>(
+      X509_STORE_CTX_get_ex_data(store_context, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  auto* session = static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(connection)));
+  const auto key =
+      PublicKey::from_openssl_key(X509_get0_pubkey(X509_STORE_CTX_get0_cert(store_context)));
+  const Result<> verdict = key.and_then(session->key_verifier_);
+  if (!verdict) {
+    session->key_rejection_ = verdict.error().message;
+    X509_STORE_CTX_set_error(store_context, X509_V_ERR_CERT_REJECTED);
+    return 0;
+  }
+  session->peer_key_ = *key;
+  return 1;
+}
+
+}  // namespace tocsin
