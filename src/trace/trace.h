@@ -37,11 +37,14 @@ enum class ConditionKind : std::uint8_t {
 };
 
 // A 1-bit expression that is 1 for the traced input. Each expression is recorded once.
+// A pin has the form Equal(expression, Constant).
 struct PathCondition {
   ExpressionId expression{};
   ConditionKind kind = ConditionKind::Branch;
   CodeLocation location;
   CodeLocation caller;  // The innermost frame outside the runtime libraries; may equal location.
+  // Hash of the three innermost return addresses outside the runtime libraries.
+  std::uint64_t call_stack_hash = 0;
 };
 
 // One system call that returned client bytes or end of file (received_length == 0).
@@ -54,7 +57,15 @@ struct InputRead {
   CodeLocation caller;
 };
 
-// The stores of input-derived bytes that one caller made to one contiguous address range.
+// One system call that sent bytes to the client.
+struct OutputWrite {
+  std::size_t length = 0;
+  std::size_t read_count = 0;  // The number of entries of Trace::reads before it.
+  std::size_t condition_count = 0;
+};
+
+// Input-derived bytes that one loop, library call or read stored to one contiguous address range.
+// Rewriting a range starts a new copy.
 struct InputCopy {
   std::size_t input_begin = 0;  // The stored bytes derive from [input_begin, input_end).
   std::size_t input_end = 0;
@@ -63,13 +74,21 @@ struct InputCopy {
   std::size_t first_condition_count = 0;  // At the first store.
   std::size_t condition_count = 0;        // At the last store.
   CodeLocation caller;
+  std::uint64_t call_stack_hash = 0;
+  bool is_read = false;                   // The kernel stored the bytes.
+  std::vector<ExpressionId> expressions;  // One per destination byte, in address order.
 };
+
+// A CodePointer is identified only by its later use, so the store may have been within bounds.
+enum class CorruptedObject : std::uint8_t { ReturnAddress, StackCanary, CodePointer };
 
 // The first store of input-derived bytes over a live return address or stack canary, or over the
 // code pointer that the violation later used.
 struct CorruptingWrite {
+  CorruptedObject object = CorruptedObject::ReturnAddress;
   CodeLocation location;
   CodeLocation caller;
+  std::uint64_t call_stack_hash = 0;
   std::size_t condition_count = 0;
   std::size_t copy_index = 0;  // Index into Trace::copies.
   // The lowest overwritten byte of the canary or pointer, and the first input byte that it uses.
@@ -94,7 +113,9 @@ struct TracedExec {
 // Tracing stops at the violation, so all of Trace::conditions precede it.
 struct TracedViolation {
   ViolationType type{};
-  std::string site;  // Equal to the site that a native replay reports.
+  std::string site;     // Equal to the site that a native replay reports.
+  CodeLocation caller;  // As in PathCondition; for a buffer overflow, the call that failed.
+  std::uint64_t call_stack_hash = 0;
   // Execution control: the 8 bytes of the target, least significant first.
   // Code execution: up to 64 input-derived bytes, from the first one that would execute.
   // Function argument: empty; the call is Trace::exec_calls.back(). Buffer overflow: empty.
@@ -129,6 +150,7 @@ struct Trace {
   std::vector<std::string> module_names;
   std::vector<PathCondition> conditions;
   std::vector<InputRead> reads;
+  std::vector<OutputWrite> writes;
   std::vector<InputCopy> copies;
   std::vector<TracedExec> exec_calls;
   std::optional<CorruptingWrite> corrupting_write;
