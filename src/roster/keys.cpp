@@ -26,17 +26,6 @@ int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* 
   return -1;
 }
 
-Result<Bytes> encode_pem(const EVP_PKEY* key) {
-  const Bio bio(BIO_new(BIO_s_mem()), BIO_free);
-  if (!bio ||
-      PEM_write_bio_PrivateKey(bio.get(), key, nullptr, nullptr, 0, nullptr, nullptr) != 1) {
-    return make_error("cannot encode the private key as PEM");
-  }
-  char* data = nullptr;
-  const long size = BIO_get_mem_data(bio.get(), &data);
-  return Bytes(data, size);
-}
-
 }  // namespace
 
 Result<PublicKey> PublicKey::from_bytes(ByteView bytes) {
@@ -95,6 +84,11 @@ Result<PrivateKey> PrivateKey::generate() {
   return adopt_key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
 }
 
+Result<PrivateKey> PrivateKey::from_seed(ByteView seed) {
+  return adopt_key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, as_unsigned(seed.data()),
+                                                seed.size()));
+}
+
 Result<PrivateKey> PrivateKey::load(const Path& path) {
   TOCSIN_ASSIGN_OR_RETURN(pem, read_file(path, kMaxKeyFileBytes));
   const Bio bio(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
@@ -114,11 +108,22 @@ Result<PrivateKey> PrivateKey::load(const Path& path) {
 Result<PrivateKey> PrivateKey::load_or_generate(const Path& path) {
   if (std::error_code error; !std::filesystem::exists(path, error)) {
     TOCSIN_ASSIGN_OR_RETURN(key, generate());
-    TOCSIN_ASSIGN_OR_RETURN(pem, encode_pem(key.get_openssl_key()));
+    TOCSIN_ASSIGN_OR_RETURN(pem, key.encode_pem());
     TOCSIN_RETURN_IF_ERROR(create_private_file(path, pem));
   }
   // Reads the file back, because a concurrent process may have created it first.
   return load(path);
+}
+
+Result<Bytes> PrivateKey::encode_pem() const {
+  const Bio bio(BIO_new(BIO_s_mem()), BIO_free);
+  if (!bio ||
+      PEM_write_bio_PrivateKey(bio.get(), key_.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1) {
+    return make_error("cannot encode the private key as PEM");
+  }
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(bio.get(), &data);
+  return Bytes(data, size);
 }
 
 Bytes PrivateKey::sign_message(ByteView message) const {

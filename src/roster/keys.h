@@ -44,6 +44,8 @@ class PublicKey {
 class PrivateKey {
  public:
   [[nodiscard]] static Result<PrivateKey> generate();
+  // `seed` is the 32 secret bytes that determine the key (RFC 8032).
+  [[nodiscard]] static Result<PrivateKey> from_seed(ByteView seed);
   // Refuses a file that the group or other users can access.
   [[nodiscard]] static Result<PrivateKey> load(const std::filesystem::path& path);
   // Loads `path`, after creating it durably if it does not exist. Never overwrites a file.
@@ -53,6 +55,7 @@ class PrivateKey {
   // Returns kSignatureBytes bytes. The key also signs TLS handshakes, so `message` must start with
   // a constant string that identifies its purpose.
   [[nodiscard]] Bytes sign_message(ByteView message) const;
+  [[nodiscard]] Result<Bytes> encode_pem() const;
   [[nodiscard]] evp_pkey_st* get_openssl_key() const { return key_.get(); }
 
  private:

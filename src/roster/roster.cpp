@@ -194,6 +194,14 @@ RosterHost Roster::get_host(HostIndex index) const {
           .is_installed = (record.flags & kInstalledFlag) != 0};
 }
 
+std::vector<RosterHost> Roster::list_hosts() const {
+  std::vector<RosterHost> hosts;
+  for (HostIndex index = 0; index < get_host_count(); ++index) {
+    hosts.push_back(get_host(index));
+  }
+  return hosts;
+}
+
 ByteView Roster::get_public_key_bytes(HostIndex index) const {
   return ByteView(encoding_).substr(record_offsets_[index], kPublicKeyBytes);
 }

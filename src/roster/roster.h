@@ -19,6 +19,8 @@ namespace tocsin {
 // A host's position in one roster version. Only the public key is stable across versions.
 using HostIndex = std::uint32_t;
 
+inline constexpr std::uint16_t kDefaultPeerPort = 17400;
+
 inline constexpr std::size_t kMaxRosterHostCount = 250'000;
 inline constexpr std::size_t kMaxRosterSiteCount = 10'000;
 inline constexpr std::size_t kMaxRosterNameBytes = 253;
@@ -58,6 +60,7 @@ class Roster {
   [[nodiscard]] const std::vector<std::string>& get_site_names() const { return site_names_; }
 
   [[nodiscard]] RosterHost get_host(HostIndex index) const;
+  [[nodiscard]] std::vector<RosterHost> list_hosts() const;
   // These two do not allocate. The view is valid for the lifetime of the roster.
   [[nodiscard]] ByteView get_public_key_bytes(HostIndex index) const;
   [[nodiscard]] std::uint16_t get_site_index(HostIndex index) const;

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "roster/roster.h"
+
+// The operator's host inventory: a CSV file as a spreadsheet saves it. No I/O.
+namespace tocsin {
+
+inline constexpr std::size_t kMaxInventoryBytes = std::size_t{256} << 20;
+
+struct Inventory {
+  std::vector<RosterHost> hosts;
+  // Rows without a public key: hosts that the roll-out has not reached.
+  std::vector<std::string> unenrolled_names;
+};
+
+// Accepts UTF-8 with commas, semicolons or tabs, and ignores empty rows, rows above the header and
+// unknown columns. docs/enrolment.md lists the columns. Errors name the row, column and value.
+[[nodiscard]] Result<Inventory> parse_inventory(std::string_view text);
+
+// The inverse of parse_inventory. A cell that a spreadsheet would evaluate gets a leading
+// apostrophe.
+[[nodiscard]] std::string format_inventory(const std::vector<RosterHost>& hosts);
+
+}  // namespace tocsin
