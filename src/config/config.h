@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/endpoint.h"
+#include "detector/detector_settings.h"
+#include "guard/guard_settings.h"
+#include "overlay/settings.h"
+#include "platform/files.h"
+#include "roster/keys.h"
+#include "supervisor/settings.h"
+#include "verifier/call_policy_settings.h"
+
+// The agent's configuration file. docs/configuration.md describes each key.
+namespace tocsin {
+
+inline constexpr std::string_view kDefaultConfigPath = "/etc/tocsin/tocsin.toml";
+
+// One [[service]] table, divided by the module that uses each setting.
+struct ServiceConfig {
+  std::string name;
+  GuardServiceSettings guard;
+  // The agent adds supervisor.private_paths and supervisor.replica.connection_preamble.
+  SupervisorSettings supervisor;
+  DetectorSettings detector;
+  CallPolicySettings call_policy;
+  std::size_t max_worker_count = 0;  // Zero selects the worker pool's default.
+
+  bool operator==(const ServiceConfig&) const = default;
+};
+
+// Invariants: every path is absolute, and service names and listeners are unique.
+struct Config {
+  Path path;  // The configuration file.
+  Path data_directory;
+  Path key_file;
+  Path roster_file;
+  PublicKey operator_key;
+  std::optional<Endpoint> listen;  // For peers. HostIdentity::listen_endpoint applies the default.
+  Path control_socket;
+  std::optional<Path> guard_socket;  // Of a guard in its own unit. Without it the agent spawns one.
+  Path supervisor_socket_directory;
+  overlay::Settings overlay;
+  Endpoint metrics_listen{"127.0.0.1", 17399};  // For `tocsin metrics serve`.
+  std::vector<ServiceConfig> services;
+
+  bool operator==(const Config&) const = default;
+};
+
+// Parses `text` as the content of the absolute `path`, without I/O. The error has one line for each
+// mistake, in the form FILE:LINE: KEY=VALUE: REASON.
+[[nodiscard]] Result<Config> parse_config(std::string_view text, const Path& path);
+[[nodiscard]] Result<Config> load_config(const Path& path);
+// Reads only key_file, because a host generates its key before the rest of the file is complete.
+[[nodiscard]] Result<Path> load_key_path(const Path& config_path);
+
+// The error lists the configured names.
+[[nodiscard]] Result<ServiceConfig> get_service_config(const Config& config, std::string_view name);
+
+}  // namespace tocsin

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "config/config.h"
+#include "roster/roster.h"
+
+// The key and roster files that a configuration names. A host has up to two rosters: roster_file,
+// which provisioning supplies, and DATA/roster.signed, which holds updates. The newer one applies.
+namespace tocsin {
+
+struct HostIdentity {
+  PrivateKey key;
+  std::shared_ptr<const Roster> roster;
+  HostIndex index = 0;  // Of `key` in `roster`.
+  // Config::listen. By default it is the roster's port on every local address, so that the agent
+  // still starts after its address changes; a loopback roster address stays on loopback.
+  Endpoint listen_endpoint;
+};
+
+// Fails if the key is not in the roster.
+[[nodiscard]] Result<HostIdentity> load_host_identity(const Config& config);
+
+// Fails only if neither file is valid; logs a warning if one exists and is invalid.
+[[nodiscard]] Result<std::shared_ptr<const Roster>> load_newest_roster(const Config& config);
+
+// Replaces DATA/roster.signed. Blocks until it is durable.
+[[nodiscard]] Result<> save_roster_update(const Config& config, const Roster& roster);
+
+}  // namespace tocsin
