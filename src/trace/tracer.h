@@ -18,7 +18,7 @@ struct TraceOptions {
   bool half_close = true;  // TCP: send FIN once the last message is consumed.
   // The critical-call policy: returning true ends the trace with a function argument violation.
   // If it is empty, calls are only recorded.
-  std::function<bool(const TracedExec&)> is_exec_violation;
+  std::function<bool(const Trace& trace_so_far, const TracedExec&)> is_exec_violation;
 
   // Exceeding any of these ends the trace with TraceEnd::LimitExceeded.
   std::uint64_t max_instruction_count = 50'000'000;
