@@ -71,6 +71,4 @@ class Node {
   std::unique_ptr<Components> components_;
 };
 
-inline constexpr std::size_t kMaxServiceCount = 256;
-
 }  // namespace tocsin::overlay

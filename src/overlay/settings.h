@@ -16,7 +16,7 @@ struct Settings {
   // Expected flood links between a site and all others.
   std::size_t site_wan_link_count = 64;
   // Flood links that a host keeps to hosts with the same build, for each service.
-  std::size_t cohort_link_count = 8;
+  std::size_t cohort_link_count = 6;
   // Checks of one service that may overlap when earlier ones are slow.
   std::size_t max_concurrent_check_count = 3;
   // A larger alert is announced to peers in other sites, which fetch it if they need it.

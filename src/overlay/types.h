@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string>
 
@@ -11,6 +12,8 @@ namespace tocsin::overlay {
 using HostIndex = std::uint32_t;
 // Identifies one sandbox check between HostEnvironment::start_check and its result.
 using CheckId = std::uint64_t;
+
+inline constexpr std::size_t kMaxServiceCount = 256;
 
 // The build of a service that a host runs.
 struct ServiceBuild {

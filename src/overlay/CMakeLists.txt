@@ -1,0 +1,1 @@
+tocsin_add_library(overlay DEPENDS tocsin_alert tocsin_common)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "overlay/token_bucket.h"
+
+namespace tocsin::overlay {
+
+// Counts events, and restarts from zero after ten minutes without one.
+class RecentCount {
+ public:
+  static constexpr Duration kRetention = std::chrono::minutes(10);
+
+  [[nodiscard]] std::uint32_t get_count(TimePoint current_time) const {
+    return current_time - last_time_ < kRetention ? count_ : 0;
+  }
+  // Returns the count before this event.
+  std::uint32_t add_event(TimePoint current_time) {
+    count_ = get_count(current_time);
+    last_time_ = current_time;
+    return count_++;
+  }
+
+ private:
+  TimePoint last_time_ = kDistantPast;
+  std::uint32_t count_ = 0;
+};
+
+// The budgets and history of one host identity. They survive reconnection and roster changes.
+struct Account {
+  TimePoint last_use_time;
+
+  // One token per message and per 16 KiB, and 64 per connection. Exhaustion closes the link.
+  TokenBucket<4096, 1> message_budget;
+  TokenBucket<256, 100> sent_sync_budget;
+  TokenBucket<256, 100> answered_sync_budget;
+  TokenBucket<2048, 8> upload_budget;  // One token per 16 KiB of fetched alerts or roster.
+  TokenBucket<8, 4000> other_build_check_budget;
+  TokenBucket<32, 30'000> relay_budget;  // As the signing origin.
+
+  RecentCount short_link_count;
+  TimePoint redial_time = kDistantPast;
+
+  RecentCount penalty_count;  // Proven lies: refuted claims and malformed messages.
+  TimePoint mute_end_time = kDistantPast;
+  RecentCount inconclusive_count;  // Not proof of a lie; it lowers priority and spaces out checks.
+  TimePoint next_check_time = kDistantPast;
+  RecentCount other_build_refutation_count;
+  RecentCount relay_count;
+};
+
+}  // namespace tocsin::overlay

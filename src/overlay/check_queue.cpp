@@ -1,0 +1,43 @@
+#include "overlay/check_queue.h"
+
+namespace tocsin::overlay {
+namespace {
+
+constexpr std::size_t kMaxOriginAlertCount = 128;
+constexpr std::size_t kMaxOriginBytes = std::size_t{2} << 20;
+constexpr std::size_t kMaxAlertCount = 1024;
+constexpr std::size_t kMaxBytes = std::size_t{8} << 20;
+
+}  // namespace
+
+bool CheckQueue::add_alert(QueuedAlert&& entry) {
+  const std::size_t byte_count = entry.record.encoded_alert.size();
+  UsageByOrigin& usage_by_origin = get_usage(entry.source);
+  const auto found = usage_by_origin.find(entry.record.origin_id);
+  const Usage usage = found == usage_by_origin.end() ? Usage{} : found->second;
+  const bool is_reserved = usage.alert_count == 0 && entry.source == AlertSource::ChosenPeer;
+  const bool is_full = usage.alert_count >= kMaxOriginAlertCount ||
+                       usage.byte_count + byte_count > kMaxOriginBytes ||
+                       entries_.size() >= kMaxAlertCount || byte_count_ + byte_count > kMaxBytes;
+  if (is_full && !is_reserved) return false;
+
+  usage_by_origin[entry.record.origin_id] = {usage.alert_count + 1, usage.byte_count + byte_count};
+  byte_count_ += byte_count;
+  ++copy_counts_[entry.record.alert_id];
+  entries_.push_back(std::move(entry));
+  return true;
+}
+
+QueuedAlert CheckQueue::remove_alert(Iterator entry) {
+  QueuedAlert removed = std::move(*entry);
+  entries_.erase(entry);
+  const Record& record = removed.record;
+  Usage& usage = get_usage(removed.source).at(record.origin_id);
+  usage.byte_count -= record.encoded_alert.size();
+  byte_count_ -= record.encoded_alert.size();
+  if (--usage.alert_count == 0) get_usage(removed.source).erase(record.origin_id);
+  if (--copy_counts_.at(record.alert_id) == 0) copy_counts_.erase(record.alert_id);
+  return removed;
+}
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <list>
+#include <unordered_map>
+
+#include "alert/alert.h"
+#include "overlay/record.h"
+
+namespace tocsin::overlay {
+
+// In order of priority. Any host can connect to any other, but only the roster decides which peers
+// a host chooses.
+enum class AlertSource : std::uint8_t { ChosenPeer, OtherPeer, Relay };
+
+struct QueuedAlert {
+  Record record;  // Its origin is the host that is charged and blamed.
+  Alert alert;
+  AlertSource source = AlertSource::Relay;
+  std::uint64_t claim_key = 0;
+  std::uint64_t random_rank = 0;
+  bool is_running = false;
+  bool was_deferred = false;
+  Coverage coverage = Coverage::None;
+  std::uint64_t filter_generation = 0;  // The set of filters that `coverage` was computed with.
+};
+
+// Alerts that wait for a check, with a quota for each origin.
+//
+// An origin holds at most 128 alerts and 2 MiB, counted separately for relayed alerts so that
+// replaying an origin's signed records cannot displace its own. The whole queue holds 1,024 alerts
+// and 8 MiB; beyond that, each chosen peer may still hold one alert.
+class CheckQueue {
+ public:
+  using Iterator = std::list<QueuedAlert>::iterator;
+
+  // Returns false, without a change, if a limit would be exceeded.
+  [[nodiscard]] bool add_alert(QueuedAlert&& entry);
+  QueuedAlert remove_alert(Iterator entry);
+
+  [[nodiscard]] bool has_direct_alerts(HostId origin_id) const {
+    return usage_.verified.contains(origin_id);
+  }
+  [[nodiscard]] std::size_t count_copies(const AlertId& alert_id) const {
+    return copy_counts_.at(alert_id);
+  }
+
+  [[nodiscard]] Iterator begin() { return entries_.begin(); }
+  [[nodiscard]] Iterator end() { return entries_.end(); }
+  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+
+ private:
+  struct Usage {
+    std::size_t alert_count = 0;
+    std::size_t byte_count = 0;
+  };
+  using UsageByOrigin = std::unordered_map<HostId, Usage>;
+
+  UsageByOrigin& get_usage(AlertSource source) {
+    return source == AlertSource::Relay ? usage_.relayed : usage_.verified;
+  }
+
+  std::list<QueuedAlert> entries_;
+  std::size_t byte_count_ = 0;
+  PerLog<UsageByOrigin> usage_;  // Only origins that have alerts in the queue.
+  std::unordered_map<AlertId, std::size_t> copy_counts_;
+};
+
+}  // namespace tocsin::overlay

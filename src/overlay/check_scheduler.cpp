@@ -1,0 +1,328 @@
+#include "overlay/check_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tocsin::overlay {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A second check starts this long after the first, and a third twice as long after the second.
+constexpr Duration kOverlapDelay = 60ms;
+// After a proof, the queue waits for the filter, which will cover most of it.
+constexpr Duration kSameClaimPause = 10s;
+constexpr Duration kSameServicePause = 500ms;
+constexpr std::uint32_t kOtherBuildCheckCount = 3;
+constexpr std::uint32_t kImmediateAttemptCount = 4;
+constexpr std::uint32_t kMaxAttemptCount = 16;
+constexpr Duration kDeferredCheckInterval = 1min;
+
+}  // namespace
+
+CheckScheduler::CheckScheduler(Context& context, Handlers handlers)
+    : Component(context), handlers_(std::move(handlers)) {}
+
+bool CheckScheduler::needs_alert(const Record& offer) const {
+  if (context_.find_service(offer.claim.service) == nullptr ||
+      verified_ids_.contains(offer.alert_id) || histories_.get_value(offer.alert_id).is_refuted) {
+    return false;
+  }
+  // The filter for a claim screens every input that could reach its bug.
+  const auto enforced = enforced_claim_keys_.find(offer.claim.service);
+  return enforced == enforced_claim_keys_.end() ||
+         !enforced->second.contains(compute_claim_key(offer.claim));
+}
+
+bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource source) {
+  QueuedAlert entry{record, std::move(alert), source, compute_claim_key(record.claim),
+                    context_.random.draw_integer()};
+  const Disposition disposition = classify_alert(entry);
+  if (disposition == Disposition::Drop) return true;
+  if (disposition == Disposition::Defer) {
+    defer_alert(std::move(entry));
+    return true;
+  }
+  // A muted peer holds one alert. Its log keeps the others until the mute ends.
+  const bool is_muted = context_.get_account(record.origin_id).mute_end_time > get_time();
+  if ((is_muted && queue_.has_direct_alerts(record.origin_id)) ||
+      !queue_.add_alert(std::move(entry))) {
+    ++context_.counters.dropped_alert_count;
+    return false;
+  }
+  schedule_run();
+  return true;
+}
+
+std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdict verdict,
+                                                   const BugId& bug_id) {
+  const auto found =
+      std::find_if(running_checks_.begin(), running_checks_.end(),
+                   [&](const RunningCheck& check) { return check.check_id == check_id; });
+  if (found == running_checks_.end()) return std::nullopt;
+  const RunningCheck check = *found;
+  running_checks_.erase(found);
+  QueuedAlert& entry = *check.entry;
+  entry.is_running = false;
+  schedule_run();
+  if (check.is_obsolete) return std::nullopt;
+
+  entry.was_deferred = false;
+  if (verdict == CheckVerdict::Refuted) record_refutation(entry);
+  if (verdict == CheckVerdict::Inconclusive) {
+    record_inconclusive_check(entry, get_time() - check.start_time);
+  }
+  if (verdict != CheckVerdict::Verified) return std::nullopt;
+  const Claim& claim = entry.record.claim;
+  if (context_.runs_claimed_build(claim) && claim.bug_id != bug_id) record_false_claim(entry);
+  return Record{
+      .alert_id = entry.record.alert_id,
+      .claim = {claim.service, context_.find_service(claim.service)->build.build_id, bug_id},
+      .encoded_alert = entry.record.encoded_alert};
+}
+
+void CheckScheduler::add_stored_alert(const AlertId& alert_id, const Claim& claim,
+                                      std::uint64_t claim_key) {
+  verified_ids_.insert(alert_id);
+  if (context_.runs_claimed_build(claim)) enforced_claim_keys_[claim.service].insert(claim_key);
+}
+
+void CheckScheduler::add_proof(const AlertId& alert_id, const Claim& claim) {
+  verified_ids_.insert(alert_id);
+  const std::uint64_t claim_key = compute_claim_key(claim);
+  if (context_.runs_claimed_build(claim) &&
+      !enforced_claim_keys_[claim.service].contains(claim_key)) {
+    unenforced_proofs_.try_emplace(claim_key, Proof{claim.service, get_time()});
+  }
+  schedule_run();
+}
+
+void CheckScheduler::add_enforced_filter(const Claim& claim) {
+  const std::uint64_t claim_key = compute_claim_key(claim);
+  if (context_.runs_claimed_build(claim)) enforced_claim_keys_[claim.service].insert(claim_key);
+  unenforced_proofs_.erase(claim_key);
+  ++filter_generation_;
+  schedule_run();
+}
+
+void CheckScheduler::handle_build_change(std::string_view service) {
+  histories_ = {};
+  other_build_check_counts_ = {};
+  enforced_claim_keys_.erase(std::string(service));
+  std::erase_if(unenforced_proofs_,
+                [&](const auto& proof) { return proof.second.service == service; });
+  for (RunningCheck& check : running_checks_) {
+    if (check.entry->alert.service == service) check.is_obsolete = true;
+  }
+  ++filter_generation_;
+  schedule_run();
+}
+
+bool CheckScheduler::has_runnable_alerts() const {
+  return !running_checks_.empty() || (!queue_.empty() && get_due_time() < get_time() + 1s);
+}
+
+void CheckScheduler::run() {
+  if (await_time(next_deferred_time_)) resume_deferred_alert();
+  remove_resolved_alerts();
+  while (start_next_check()) remove_resolved_alerts();
+}
+
+void CheckScheduler::remove_resolved_alerts() {
+  const std::size_t previous_size = queue_.size();
+  for (auto next = queue_.begin(); next != queue_.end();) {
+    const auto entry = next++;
+    const Disposition disposition = entry->is_running ? Disposition::Check : classify_alert(*entry);
+    if (disposition == Disposition::Check) continue;
+    QueuedAlert removed = queue_.remove_alert(entry);
+    if (disposition == Disposition::Defer) defer_alert(std::move(removed));
+  }
+  if (queue_.size() != previous_size) handlers_.on_progress();
+}
+
+CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
+  const Record& record = entry.record;
+  if (context_.find_service(record.claim.service) == nullptr) return Disposition::Drop;
+  const AlertHistory history = histories_.get_value(record.alert_id);
+  if (verified_ids_.contains(record.alert_id) || history.is_refuted ||
+      history.inconclusive_count >= kMaxAttemptCount) {
+    ++context_.counters.duplicate_alert_count;
+    return Disposition::Drop;
+  }
+  if (std::exchange(entry.filter_generation, filter_generation_) != filter_generation_) {
+    entry.coverage = context_.host.get_coverage(entry.alert);
+  }
+  const bool is_screened = entry.coverage == Coverage::Screened;
+  const bool is_same_build = context_.runs_claimed_build(record.claim);
+  if (entry.coverage == Coverage::Blocked ||
+      (is_screened && enforced_claim_keys_[record.claim.service].contains(entry.claim_key))) {
+    ++context_.counters.covered_alert_count;
+    if (is_same_build) handlers_.on_covered(record);
+    return Disposition::Drop;
+  }
+  if (entry.was_deferred) return Disposition::Check;
+  if (history.inconclusive_count >= kImmediateAttemptCount) return Disposition::Defer;
+  if (is_same_build || history.inconclusive_count > 0 ||
+      (!is_screened && (record.is_contested || !context_.is_lease_open))) {
+    return Disposition::Check;
+  }
+  // A screened input is already stopped, so one check is enough to find out if the bug is new.
+  const std::uint32_t check_count =
+      other_build_check_counts_.get_value(entry.claim_key).get_count(get_time());
+  return check_count < (is_screened ? 1 : kOtherBuildCheckCount) ? Disposition::Check
+                                                                 : Disposition::Defer;
+}
+
+void CheckScheduler::defer_alert(QueuedAlert entry) {
+  entry.was_deferred = true;
+  entry.source = AlertSource::Relay;
+  if (!deferred_queue_.add_alert(std::move(entry))) ++context_.counters.dropped_alert_count;
+  next_deferred_time_ = std::min(next_deferred_time_, get_time() + kDeferredCheckInterval);
+  schedule_run(next_deferred_time_);
+}
+
+void CheckScheduler::resume_deferred_alert() {
+  while (!deferred_queue_.empty()) {
+    // Each host has its own order, so the hosts of one build soon check every deferred alert.
+    QueuedAlert entry = deferred_queue_.remove_alert(
+        std::next(deferred_queue_.begin(),
+                  static_cast<std::ptrdiff_t>(context_.random.draw_index(deferred_queue_.size()))));
+    if (classify_alert(entry) == Disposition::Drop) continue;
+    if (!queue_.add_alert(std::move(entry))) ++context_.counters.dropped_alert_count;
+    break;
+  }
+  next_deferred_time_ = deferred_queue_.empty() ? kNever : get_time() + kDeferredCheckInterval;
+  schedule_run(next_deferred_time_);
+}
+
+bool CheckScheduler::start_next_check() {
+  auto best_entry = queue_.end();
+  Rank best_rank{};
+  for (auto entry = queue_.begin(); entry != queue_.end(); ++entry) {
+    if (entry->is_running) continue;
+    const Account& account = context_.get_account(entry->record.origin_id);
+    if (!await_time(get_start_time(*entry, account))) continue;
+    const Rank rank = get_rank(*entry, account);
+    if (best_entry == queue_.end() || rank < best_rank) {
+      best_entry = entry;
+      best_rank = rank;
+    }
+  }
+  if (best_entry == queue_.end()) return false;
+
+  Account& account = context_.get_account(best_entry->record.origin_id);
+  const Budget budget = select_budget(*best_entry, account);
+  if (budget == Budget::PerPeer) account.other_build_check_budget.take_tokens(get_time());
+  if (budget == Budget::FirstUse) first_use_budget_.take_tokens(get_time());
+  if (budget == Budget::Repeated) repeated_budget_.take_tokens(get_time());
+  if (!context_.runs_claimed_build(best_entry->record.claim)) {
+    other_build_check_counts_[best_entry->claim_key].add_event(get_time());
+  }
+  best_entry->is_running = true;
+  running_checks_.push_back({++last_check_id_, best_entry, get_time()});
+  ++context_.counters.check_count;
+  context_.host.start_check(last_check_id_, best_entry->record.alert_id, best_entry->alert);
+  return true;
+}
+
+TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account& account) const {
+  TimePoint time = std::max(get_slot_time(entry, account),
+                            histories_.get_value(entry.record.alert_id).retry_time);
+  for (const auto& [claim_key, proof] : unenforced_proofs_) {
+    if (proof.service != entry.alert.service) continue;
+    time = std::max(
+        time, proof.time + (claim_key == entry.claim_key ? kSameClaimPause : kSameServicePause));
+  }
+  const Budget budget = select_budget(entry, account);
+  // A hostile host can sign a true alert, so a relayed alert is slowed by a mute but not held.
+  if (entry.source != AlertSource::Relay || budget != Budget::Repeated) {
+    time = std::max({time, account.mute_end_time, account.next_check_time});
+  }
+  switch (budget) {
+    case Budget::PerPeer:
+      return std::max(time, account.other_build_check_budget.get_available_time());
+    case Budget::FirstUse:
+      return std::max(time, first_use_budget_.get_available_time());
+    case Budget::Repeated:
+      return std::max(time, repeated_budget_.get_available_time());
+    case Budget::Unlimited:
+      break;
+  }
+  return time;
+}
+
+TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account& account) const {
+  std::int64_t running_count = 0;
+  TimePoint last_start_time = kDistantPast;
+  for (const RunningCheck& check : running_checks_) {
+    if (check.entry->record.alert_id == entry.record.alert_id ||
+        check.entry->record.origin_id == entry.record.origin_id) {
+      return kNever;
+    }
+    if (check.entry->alert.service != entry.alert.service) continue;
+    ++running_count;
+    last_start_time = check.start_time;
+  }
+  // Origins that have wasted a check share one slot, and the last slot is kept for chosen peers.
+  auto slot_count = static_cast<std::int64_t>(context_.settings.max_concurrent_check_count);
+  if (entry.source != AlertSource::ChosenPeer) --slot_count;
+  if (count_wasted_checks(account) > 0) slot_count = 1;
+  if (running_count > 0 && running_count >= slot_count) return kNever;
+  return last_start_time + running_count * kOverlapDelay;
+}
+
+CheckScheduler::Budget CheckScheduler::select_budget(const QueuedAlert& entry,
+                                                     const Account& account) const {
+  if (entry.source == AlertSource::Relay && count_wasted_checks(account) > 0) {
+    return Budget::Repeated;
+  }
+  if (context_.runs_claimed_build(entry.record.claim) || !context_.is_lease_open) {
+    return Budget::Unlimited;
+  }
+  if (entry.source == AlertSource::ChosenPeer) return Budget::PerPeer;
+  return account.other_build_refutation_count.get_count(get_time()) == 0 ? Budget::FirstUse
+                                                                         : Budget::Repeated;
+}
+
+CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
+                                              const Account& account) const {
+  const bool is_same_build = context_.runs_claimed_build(entry.record.claim);
+  return {count_wasted_checks(account),
+          is_same_build ? 0 : 1 + account.other_build_refutation_count.get_count(get_time()),
+          histories_.get_value(entry.record.alert_id).inconclusive_count,
+          static_cast<std::uint64_t>(entry.source),
+          ~queue_.count_copies(entry.record.alert_id),
+          entry.random_rank};
+}
+
+std::uint32_t CheckScheduler::count_wasted_checks(const Account& account) const {
+  return account.penalty_count.get_count(get_time()) +
+         account.inconclusive_count.get_count(get_time());
+}
+
+void CheckScheduler::record_refutation(const QueuedAlert& entry) {
+  histories_[entry.record.alert_id].is_refuted = true;
+  if (context_.runs_claimed_build(entry.record.claim)) {
+    record_false_claim(entry);
+  } else {
+    context_.get_account(entry.record.origin_id).other_build_refutation_count.add_event(get_time());
+  }
+}
+
+void CheckScheduler::record_inconclusive_check(const QueuedAlert& entry, Duration duration) {
+  AlertHistory& history = histories_[entry.record.alert_id];
+  history.retry_time = get_time() + compute_backoff(50ms, 2 * history.inconclusive_count++, 1s);
+  // The delay is proportional to the time used, so a replica that fails at once costs little.
+  Account& account = context_.get_account(entry.record.origin_id);
+  const std::uint32_t previous_count = account.inconclusive_count.add_event(get_time());
+  account.next_check_time = get_time() + compute_backoff(2 * duration, 2 * previous_count,
+                                                         std::min<Duration>(100 * duration, 2min));
+  if (context_.runs_claimed_build(entry.record.claim)) forgery_count_.add_event(get_time());
+}
+
+void CheckScheduler::record_false_claim(const QueuedAlert& entry) {
+  context_.penalise_host(entry.record.origin_id);
+  forgery_count_.add_event(get_time());
+}
+
+}  // namespace tocsin::overlay

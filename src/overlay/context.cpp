@@ -1,0 +1,56 @@
+#include "overlay/context.h"
+
+namespace tocsin::overlay {
+
+using namespace std::chrono_literals;
+
+Duration compute_backoff(Duration initial, std::uint32_t exponent, Duration maximum) {
+  return std::min(std::min(initial, maximum) * (1 << std::min(exponent, 16U)), maximum);
+}
+
+Peer& Context::get_peer(HostIndex index) {
+  Peer* peer = peers.find_peer(index);
+  return peer != nullptr ? *peer : peers.add_peer(index, !membership->is_same_site(self, index));
+}
+
+Account& Context::get_account(HostId host_id) {
+  Account& account = accounts[host_id];
+  account.last_use_time = current_time;
+  return account;
+}
+
+bool Context::is_muted(const Peer& peer) const {
+  if (counters.penalty_count == 0) return false;
+  const auto account = accounts.find(get_host_id(peer.index));
+  return account != accounts.end() && account->second.mute_end_time > current_time;
+}
+
+void Context::penalise_host(HostId host_id) {
+  ++counters.penalty_count;
+  Account& account = get_account(host_id);
+  const std::uint32_t previous_count = account.penalty_count.add_event(current_time);
+  account.mute_end_time = current_time + compute_backoff(2s, 2 * previous_count, 2min);
+}
+
+const LocalService* Context::find_service(std::string_view name) const {
+  for (const LocalService& service : services) {
+    if (service.build.service == name) return &service;
+  }
+  return nullptr;
+}
+
+bool Context::runs_claimed_build(const Claim& claim) const {
+  const LocalService* service = find_service(claim.service);
+  return service != nullptr && service->build.build_id == claim.build_id;
+}
+
+void Context::send_message(const Peer& peer, const Message& message) {
+  send_encoded_message(peer, encode_message(message));
+}
+
+void Context::send_encoded_message(const Peer& peer, ByteView encoding) {
+  ++counters.sent_message_count;
+  network.send_message(peer.index, encoding);
+}
+
+}  // namespace tocsin::overlay

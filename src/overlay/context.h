@@ -1,0 +1,106 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "overlay/account.h"
+#include "overlay/alert_log.h"
+#include "overlay/environment.h"
+#include "overlay/hashing.h"
+#include "overlay/peer_table.h"
+#include "overlay/settings.h"
+#include "overlay/status.h"
+
+namespace tocsin::overlay {
+
+// The interval of lease rounds and link maintenance.
+inline constexpr Duration kRoundInterval = std::chrono::milliseconds(1500);
+// Bulk data is sent only while a link has fewer unsent bytes than this.
+inline constexpr std::size_t kSendWatermarkBytes = std::size_t{256} << 10;
+
+// The cost of a message in Account::message_budget and Account::upload_budget.
+[[nodiscard]] inline std::int64_t count_tokens(std::size_t byte_count) {
+  return 1 + static_cast<std::int64_t>(byte_count >> 14);
+}
+
+// Returns initial * 2^exponent, up to `maximum`.
+[[nodiscard]] Duration compute_backoff(Duration initial, std::uint32_t exponent, Duration maximum);
+
+struct LocalService {
+  ServiceBuild build;
+  ServiceKeys keys;
+};
+
+// The state that all components of one Node share.
+struct Context {
+  Settings settings;
+  std::shared_ptr<const Membership> membership;
+  HostIndex self;
+  RandomGenerator random;
+  NetworkEnvironment& network;
+  HostEnvironment& host;
+
+  TimePoint current_time;
+  std::vector<LocalService> services;
+  PeerTable peers;
+  std::unordered_map<HostId, Account> accounts;  // At most one per enrolled host.
+  PerLog<AlertLog> logs;
+  Counters counters;
+  bool is_lease_open = false;      // Written by the lease.
+  bool suspects_partition = true;  // Written by the lease.
+
+  [[nodiscard]] HostId get_host_id(HostIndex index) const {
+    return membership->get_member(index).host_id;
+  }
+  // These two create the entry if necessary.
+  Peer& get_peer(HostIndex index);
+  Account& get_account(HostId host_id);
+  Account& get_account(const Peer& peer) { return get_account(get_host_id(peer.index)); }
+  [[nodiscard]] bool is_muted(const Peer& peer) const;
+  // Mutes a host for 2 s, and four times longer after each repetition, up to 2 minutes.
+  void penalise_host(HostId host_id);
+
+  [[nodiscard]] const LocalService* find_service(std::string_view name) const;
+  [[nodiscard]] bool runs_claimed_build(const Claim& claim) const;
+
+  void send_message(const Peer& peer, const Message& message);
+  void send_encoded_message(const Peer& peer, ByteView encoding);
+};
+
+// A part of a Node with deferred work. After each event, the Node runs every component that is due.
+class Component {
+ public:
+  explicit Component(Context& context) : context_(context) {}
+  virtual ~Component() = default;
+
+  [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
+  void schedule_run(TimePoint time) { due_time_ = std::min(due_time_, time); }
+  void schedule_run(Duration delay = Duration::zero()) { schedule_run(get_time() + delay); }
+
+  // Returns whether the component was due.
+  bool run_if_due() {
+    if (due_time_ > get_time()) return false;
+    due_time_ = kNever;
+    run();
+    return true;
+  }
+
+ protected:
+  // Must schedule its own next run, at a time later than get_time().
+  virtual void run() = 0;
+  [[nodiscard]] TimePoint get_time() const { return context_.current_time; }
+  // Returns whether `time` has come, and otherwise schedules a run for it.
+  [[nodiscard]] bool await_time(TimePoint time) {
+    if (time > get_time()) schedule_run(time);
+    return time <= get_time();
+  }
+
+  Context& context_;
+
+ private:
+  TimePoint due_time_ = kNever;
+};
+
+}  // namespace tocsin::overlay

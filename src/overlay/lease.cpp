@@ -1,0 +1,375 @@
+#include "overlay/lease.h"
+
+#include <algorithm>
+
+#include "overlay/log_receiver.h"
+
+namespace tocsin::overlay {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kQuorumLead = 16;
+// Allows for one TCP retransmission, on top of the round trips.
+constexpr Duration kRetransmissionAllowance = 290ms;
+constexpr Duration kMaxReplyTimeout = 700ms;
+constexpr Duration kUnresponsiveTimeout = 700ms;
+constexpr Duration kEvaluationDelay = 10ms;  // Coalesces the pongs of one round.
+constexpr Duration kClosedRoundInterval = 1s;
+constexpr Duration kPollInterval = 150ms;
+constexpr Duration kMaxOpeningEvidenceAge = 1700ms;
+// Once a quorum is caught up, other peers and pending dials may delay opening by this much.
+constexpr Duration kCatchUpGracePeriod = 1s;
+constexpr Duration kDialGracePeriod = 300ms;
+constexpr Duration kRevocationDelay = 600ms;
+constexpr Duration kWanFloodPingInterval = 15s;
+constexpr Duration kIdlePingInterval = 5min;
+constexpr double kSamplingSuspicionShare = 0.2;
+constexpr double kQuorumSuspicionShare = 0.75;
+
+}  // namespace
+
+Lease::Lease(Context& context, LinkManager& links, Topology& topology, const CheckScheduler& checks)
+    : Component(context),
+      links_(links),
+      topology_(topology),
+      checks_(checks),
+      reply_timeout_(kMaxReplyTimeout) {}
+
+void Lease::handle_evidence_change() {
+  if (!context_.is_lease_open || stage_ != Stage::Renewed) schedule_run(kEvaluationDelay);
+}
+
+void Lease::handle_neighbour_suspicion() {
+  if (!context_.is_lease_open) return;
+  const TimePoint reduced_deadline = std::max(quorum_deadline_, get_time() + kRevocationDelay);
+  if (get_suspicion_share() >= kQuorumSuspicionShare && reduced_deadline < deadline_) {
+    set_deadline(reduced_deadline);
+    start_sampling();
+    return;
+  }
+  if (stage_ == Stage::Sampling || quorum_deadline_ >= deadline_) return;
+  const auto neighbours = context_.peers.select_peers(
+      [](const Peer& peer) { return peer.interest == Interest::Flood; });
+  const auto suspecting_count =
+      std::count_if(neighbours.begin(), neighbours.end(),
+                    [](const Peer* peer) { return peer->link.remote_state.suspects_partition; });
+  if (static_cast<double>(suspecting_count) >=
+          kSamplingSuspicionShare * static_cast<double>(neighbours.size()) &&
+      suspicion_round_budget_.try_take_tokens(get_time())) {
+    start_sampling();
+  }
+}
+
+void Lease::handle_membership_change() {
+  // A routine round refers to peers by their old indexes.
+  if (context_.is_lease_open && stage_ != Stage::Renewed) start_sampling();
+  schedule_run();
+}
+
+void Lease::close_lease() {
+  if (deadline_ > get_time()) set_deadline(get_time());
+  context_.is_lease_open = false;
+  close_time_ = next_round_time_ = get_time();
+  caught_up_time_ = kNever;
+  set_suspicion(true);
+  links_.schedule_run();
+  schedule_run();
+}
+
+void Lease::fill_status(NodeStatus& status, TimePoint current_time) const {
+  if (context_.is_lease_open) {
+    status.lease_state = current_time < deadline_ ? LeaseState::Open : LeaseState::NoQuorum;
+  } else {
+    status.lease_state = has_contact_ ? LeaseState::CatchingUp : LeaseState::NoQuorum;
+  }
+  status.lease_deadline = deadline_;
+  status.sampled_peer_count = topology_.get_sample().size();
+  for (const Peer* peer : topology_.get_sample()) {
+    if (peer->is_ready() && !peer->is_unresponsive(current_time, kUnresponsiveTimeout)) {
+      ++status.responsive_sampled_peer_count;
+    }
+  }
+}
+
+void Lease::run() {
+  if (context_.is_lease_open && get_time() >= deadline_) {
+    ++context_.counters.lease_lapse_count;
+    close_lease();
+  }
+  if (get_time() >= next_round_time_) start_round();
+  if (!context_.is_lease_open) {
+    run_closed();
+  } else {
+    if (stage_ == Stage::Routine) evaluate_routine_round();
+    if (stage_ == Stage::Sampling) evaluate_sampling();
+  }
+  schedule_run(context_.is_lease_open ? std::min(next_round_time_, deadline_) : next_round_time_);
+}
+
+void Lease::run_closed() {
+  const TimePoint oldest_time = std::max(close_time_, get_time() - kMaxOpeningEvidenceAge);
+  has_contact_ =
+      has_quorum([&](const Peer& peer) { return peer.link.evidence_time >= oldest_time; });
+  TimePoint evidence_time = get_time();
+  const bool is_quorum_caught_up =
+      has_contact_ && has_quorum([&](const Peer& peer) {
+        if (peer.link.evidence_time < oldest_time || !is_caught_up(peer)) return false;
+        evidence_time = std::min(evidence_time, peer.link.evidence_time);
+        return true;
+      });
+  if (!is_quorum_caught_up) {
+    if (!has_contact_) caught_up_time_ = kNever;
+    widen_sample();
+    schedule_run(kPollInterval);
+    return;
+  }
+  caught_up_time_ = std::min(caught_up_time_, get_time());
+  if (checks_.has_unenforced_proof() ||
+      (get_time() < caught_up_time_ + kCatchUpGracePeriod && has_catch_up_work())) {
+    schedule_run(kPollInterval / 3);
+    return;
+  }
+  context_.is_lease_open = true;
+  set_suspicion(false);
+  renew_lease(evidence_time);
+  quorum_deadline_ = deadline_;
+  // Hosts that open together must not keep running their rounds together.
+  next_round_time_ =
+      get_time() + context_.random.draw_duration(std::max(next_round_time_ - get_time(), 0ns));
+}
+
+bool Lease::is_caught_up(const Peer& peer) const {
+  return is_fully_received(peer.link.sync.verified) &&
+         !checks_.has_direct_alerts(context_.get_host_id(peer.index));
+}
+
+// A quorum contains an honest peer, but only some other peer may hold an alert for a rare build.
+bool Lease::has_catch_up_work() const {
+  const bool is_dial_recent = get_time() < links_.get_last_dial_burst_time() + kDialGracePeriod;
+  const auto has_work = [&](const Peer& peer) {
+    if (peer.interest == Interest::None || peer.phase == LinkPhase::Down) return false;
+    if (peer.link.evidence_time < close_time_) {
+      return peer.phase == LinkPhase::Dialing
+                 ? is_dial_recent
+                 : peer.get_stall_duration(get_time()) < kDialGracePeriod;
+    }
+    if (peer.get_stall_duration(get_time()) >= kUnresponsiveTimeout) return false;
+    return !is_caught_up(peer) ||
+           (peer.interest >= Interest::Repair && !is_fully_received(peer.link.sync.relayed));
+  };
+  return checks_.has_runnable_alerts() || context_.peers.count_peers(has_work) > 0;
+}
+
+void Lease::start_round() {
+  topology_.schedule_run();
+  if (!context_.is_lease_open) {
+    next_round_time_ = get_time() + kClosedRoundInterval;
+    for (const auto& peer : context_.peers) {
+      if (peer->is_needed()) links_.send_ping(*peer);
+    }
+    return;
+  }
+  next_round_time_ = kNever;
+  adapt_sample_size();
+  start_routine_round();
+  const bool is_small_fleet = topology_.get_sample_candidates().get_population() <= kBaseSampleSize;
+  if (is_small_fleet || stage_ != Stage::Routine || context_.suspects_partition ||
+      get_suspicion_share() >= kQuorumSuspicionShare) {
+    start_sampling();
+  }
+}
+
+// Enters Stage::Routine, unless there is no peer to probe.
+void Lease::start_routine_round() {
+  stage_ = Stage::Renewed;
+  stage_start_time_ = get_time();
+  reply_timeout_ = kMaxReplyTimeout;
+  pinged_neighbours_.clear();
+  for (const auto& peer : context_.peers) {
+    if (!peer->is_ready() || peer->link.ping_time != kNever) continue;
+    const bool is_neighbour = peer->interest == Interest::Flood;
+    const Duration idle_duration = get_time() - peer->link.evidence_time;
+    if (is_neighbour && !peer->is_remote) {
+      pinged_neighbours_.push_back(peer->index);
+      links_.send_ping(*peer);
+    } else if (idle_duration >= (is_neighbour ? kWanFloodPingInterval : kIdlePingInterval)) {
+      links_.send_ping(*peer);
+    }
+  }
+  const auto sample = topology_.get_sample();
+  const bool needs_remote =
+      std::any_of(sample.begin(), sample.end(), [](const Peer* peer) { return peer->is_remote; });
+  for (std::size_t count = 0; count < sample.size(); ++count) {
+    Peer& peer = *sample[++probe_position_ % sample.size()];
+    if (!peer.is_ready() || peer.link.evidence_time == kDistantPast ||
+        peer.get_stall_duration(get_time()) > 0ns || peer.is_remote != needs_remote) {
+      continue;
+    }
+    links_.send_ping(peer);
+    probed_peer_ = peer.index;
+    reply_timeout_ =
+        std::min(kRetransmissionAllowance + 2 * peer.link.min_round_trip, kMaxReplyTimeout);
+    stage_ = Stage::Routine;
+    return;
+  }
+}
+
+void Lease::evaluate_routine_round() {
+  const auto has_answered = [&](HostIndex index) {
+    const Peer* peer = context_.peers.find_peer(index);
+    return peer != nullptr && peer->link.evidence_time >= stage_start_time_;
+  };
+  const std::size_t answer_count =
+      std::count_if(pinged_neighbours_.begin(), pinged_neighbours_.end(), has_answered);
+  if (has_answered(probed_peer_) && 3 * answer_count >= 2 * pinged_neighbours_.size() &&
+      get_suspicion_share() < kQuorumSuspicionShare) {
+    renew_lease(stage_start_time_);
+  } else if (await_time(stage_start_time_ + reply_timeout_)) {
+    start_sampling();
+  }
+}
+
+void Lease::start_sampling() {
+  ++context_.counters.sample_round_count;
+  stage_ = Stage::Sampling;
+  stage_start_time_ = get_time();
+  next_round_time_ = kNever;
+  for (Peer* peer : topology_.get_sample()) links_.send_ping(*peer);
+  schedule_run();
+}
+
+void Lease::evaluate_sampling() {
+  // A ping that was already unanswered when the stage began is evidence too, with its own date.
+  TimePoint evidence_time = stage_start_time_;
+  const auto has_answered = [&](const Peer& peer) {
+    if (peer.link.ping_time != kNever ||
+        peer.link.evidence_time < stage_start_time_ - kMaxReplyTimeout) {
+      return false;
+    }
+    evidence_time = std::min(evidence_time, peer.link.evidence_time);
+    return true;
+  };
+  if (has_quorum(has_answered)) {
+    set_suspicion(false);
+    renew_lease(evidence_time);
+    quorum_deadline_ = evidence_time + kLeaseDuration;
+    return;
+  }
+  std::size_t answer_count = 0;
+  bool lacks_remote_answer = false;
+  bool has_remote_answer = false;
+  for (const Peer* peer : topology_.get_sample()) {
+    const bool is_answered = has_answered(*peer);
+    answer_count += is_answered ? 1 : 0;
+    (is_answered ? has_remote_answer : lacks_remote_answer) |= peer->is_remote;
+  }
+  const std::size_t sample_size = topology_.get_sample().size();
+  const bool is_timed_out =
+      await_time(stage_start_time_ + reply_timeout_) || await_time(deadline_ - kPollInterval);
+  const bool has_half = 2 * answer_count >= sample_size;
+  const bool needs_quorum = topology_.get_sample_candidates().get_population() <= kBaseSampleSize ||
+                            (lacks_remote_answer && !has_remote_answer) ||
+                            get_suspicion_share() >= kQuorumSuspicionShare;
+  if (!needs_quorum && (has_half || (is_timed_out && 4 * answer_count >= sample_size))) {
+    set_suspicion(!has_half);
+    renew_lease(evidence_time);
+  } else if (is_timed_out) {
+    set_suspicion(true);
+    widen_sample();
+    schedule_run(kPollInterval);
+  }
+}
+
+void Lease::renew_lease(TimePoint evidence_time) {
+  stage_ = Stage::Renewed;
+  next_round_time_ = evidence_time + kRoundInterval;
+  set_deadline(evidence_time + kLeaseDuration);
+}
+
+void Lease::set_deadline(TimePoint deadline) {
+  deadline_ = deadline;
+  context_.host.set_lease_deadline(deadline);
+}
+
+void Lease::set_suspicion(bool suspects_partition) {
+  if (context_.suspects_partition != suspects_partition) links_.schedule_run();
+  context_.suspects_partition = suspects_partition;
+}
+
+bool Lease::has_quorum(const PeerPredicate& has_evidence) const {
+  if (find_leading_prefix(has_evidence) > 0) return true;
+  const std::size_t max_size = topology_.get_sample_candidates().get_max_size();
+  if (max_size == 0) return true;
+  const std::size_t self_count = context_.membership->get_member(context_.self).is_counted ? 1 : 0;
+  const auto sample = topology_.get_sample();
+  const std::size_t peer_count = std::count_if(
+      sample.begin(), sample.end(), [&](const Peer* peer) { return has_evidence(*peer); });
+  // The second condition ensures an honest peer when 30% of the hosts are hostile.
+  return 2 * (peer_count + self_count) >= max_size + self_count &&
+         10 * peer_count > 3 * (max_size + self_count);
+}
+
+std::size_t Lease::find_leading_prefix(const PeerPredicate& has_evidence) const {
+  int lead = 0;
+  std::size_t length = 0;
+  for (const Peer* peer : topology_.get_sample()) {
+    ++length;
+    lead += has_evidence(*peer) ? 1 : -1;
+    if (lead == kQuorumLead) return length;
+  }
+  return 0;
+}
+
+double Lease::get_suspicion_share() const {
+  double neighbour_count = 0;
+  double suspecting_count = 0;
+  for (const auto& peer : context_.peers) {
+    if (peer->interest != Interest::Flood) continue;
+    ++neighbour_count;
+    if (peer->link.remote_state.suspects_partition ||
+        peer->is_unresponsive(get_time(), kUnresponsiveTimeout)) {
+      ++suspecting_count;
+    }
+  }
+  return neighbour_count == 0 ? 1 : suspecting_count / neighbour_count;
+}
+
+// Dials more of the sample, but only if that is likely to produce a quorum.
+void Lease::widen_sample() {
+  const auto sample = topology_.get_sample();
+  std::size_t responsive_count = 0;
+  std::size_t unresponsive_count = 0;
+  std::size_t stalled_count = 0;
+  for (const Peer* peer : sample) {
+    if (peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
+      // A redial that is in progress decides nothing yet.
+      if (peer->phase == LinkPhase::Down ||
+          get_time() - peer->attempt_time >= kUnresponsiveTimeout) {
+        ++unresponsive_count;
+      }
+    } else if (peer->is_ready()) {
+      ++responsive_count;
+      const TimePoint start_time = std::max(peer->attempt_time, close_time_);
+      if (get_time() - start_time >= kUnresponsiveTimeout && !is_caught_up(*peer)) ++stalled_count;
+    }
+  }
+  // When nearly every peer is behind, the cause is this host's own backlog.
+  if (4 * stalled_count > 3 * responsive_count) stalled_count = 0;
+  const std::size_t failed_count = unresponsive_count + stalled_count;
+  if (sample.size() >= kQuorumLead + 2 * failed_count) return;
+  if (3 * responsive_count >= 2 * unresponsive_count || get_suspicion_share() < 0.5) {
+    topology_.set_sample_size(std::max(sample.size(), kQuorumLead + 4 * failed_count));
+  }
+}
+
+// Keeps enough of the sample connected that a quorum needs no new connection.
+void Lease::adapt_sample_size() {
+  constexpr std::size_t kSpareCount = 8;
+  const std::size_t size = topology_.get_sample().size();
+  const std::size_t length = find_leading_prefix(
+      [&](const Peer& peer) { return !peer.is_unresponsive(get_time(), kRoundInterval); });
+  topology_.set_sample_size(length == 0 ? size + 2 : std::min(size, length + kSpareCount));
+}
+
+}  // namespace tocsin::overlay

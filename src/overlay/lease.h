@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+
+#include "overlay/check_scheduler.h"
+#include "overlay/topology.h"
+
+namespace tocsin::overlay {
+
+// Decides until when the guard may serve. Evidence is an answered ping, dated when it was sent.
+//
+// A quorum is a prefix of the uniform sample in which peers with evidence lead the others by 16. A
+// side with a third of the fleet reaches that lead with probability 2^-16. Half of the complete
+// sample is also a quorum, which is the rule that small fleets use.
+//
+// A closed lease opens when a quorum is caught up. Pinging a quorum every round would exceed the
+// idle WAN budget, so an open lease is renewed by the cheapest evidence that suffices:
+// 1. Routine: two thirds of the site neighbours and one remote peer answer. Liars in a cut-off
+//    site cannot supply the remote answer.
+// 2. If they are late, the sample is pinged. A quarter of it, with a remote peer, renews the lease,
+//    but with under half the host tells its neighbours that it suspects a partition.
+// 3. If three quarters of its neighbours suspect one or are silent, only a quorum renews the lease.
+//    The neighbours' samples thus add up to a large one, without any new connection.
+class Lease : public Component {
+ public:
+  Lease(Context& context, LinkManager& links, Topology& topology, const CheckScheduler& checks);
+
+  // Reports a pong, a lost link or catch-up progress.
+  void handle_evidence_change();
+  void handle_neighbour_suspicion();
+  void handle_membership_change();
+  // Closes the lease until catch-up has been repeated with new evidence.
+  void close_lease();
+
+  void fill_status(NodeStatus& status, TimePoint current_time) const;
+
+ private:
+  enum class Stage : std::uint8_t { Renewed, Routine, Sampling };
+  using PeerPredicate = std::function<bool(const Peer&)>;
+
+  void run() override;
+  void run_closed();
+  [[nodiscard]] bool is_caught_up(const Peer& peer) const;
+  [[nodiscard]] bool has_catch_up_work() const;
+
+  void start_round();
+  void start_routine_round();
+  void evaluate_routine_round();
+  void start_sampling();
+  void evaluate_sampling();
+  void renew_lease(TimePoint evidence_time);
+  void set_deadline(TimePoint deadline);
+  void set_suspicion(bool suspects_partition);
+
+  [[nodiscard]] bool has_quorum(const PeerPredicate& has_evidence) const;
+  // The length of the shortest sample prefix with the lead of a quorum, or zero.
+  [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
+  // The share of flood neighbours that suspect a partition or are unresponsive.
+  [[nodiscard]] double get_suspicion_share() const;
+  void widen_sample();
+  void adapt_sample_size();
+
+  LinkManager& links_;
+  Topology& topology_;
+  const CheckScheduler& checks_;
+
+  TimePoint deadline_;
+  TimePoint quorum_deadline_ = kDistantPast;  // The part of the lease that a quorum justifies.
+  TimePoint close_time_ = kDistantPast;
+  TimePoint next_round_time_ = kDistantPast;
+  bool has_contact_ = false;           // While closed: a quorum answers.
+  TimePoint caught_up_time_ = kNever;  // While closed: since when a quorum is caught up.
+
+  Stage stage_ = Stage::Renewed;
+  TimePoint stage_start_time_;
+  Duration reply_timeout_;
+  std::vector<HostIndex> pinged_neighbours_;
+  HostIndex probed_peer_ = 0;
+  std::size_t probe_position_ = 0;
+  TokenBucket<3, 20'000> suspicion_round_budget_;
+};
+
+}  // namespace tocsin::overlay

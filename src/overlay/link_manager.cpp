@@ -1,0 +1,198 @@
+#include "overlay/link_manager.h"
+
+#include <utility>
+
+namespace tocsin::overlay {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Long enough that CPU overload does not turn into a storm of handshakes.
+constexpr Duration kLinkTimeout = 10s;
+constexpr Duration kShortLinkDuration = 30s;
+constexpr Duration kClosedProbeDialInterval = 150ms;
+// After a partition TCP may back off for many seconds, so a closed host replaces stalled links.
+constexpr Duration kProbeStallDuration = 1800ms;
+constexpr Duration kRedialStallDuration = 600ms;
+constexpr Duration kMinRedialInterval = 500ms;
+constexpr std::int64_t kConnectionTokenCount = 64;
+
+void reset_link(Peer& peer) {
+  peer.phase = LinkPhase::Down;
+  peer.has_failed = true;
+  peer.is_probe_dial = false;
+  peer.link = {};
+}
+
+}  // namespace
+
+void LinkManager::handle_connected(Peer& peer) {
+  if (peer.phase != LinkPhase::Dialing) peer.attempt_time = get_time();
+  peer.phase = LinkPhase::Connected;
+  peer.link = {.nonce = 1, .ping_time = get_time()};
+  auto& budget = context_.get_account(peer).message_budget;
+  if (budget.try_take_tokens(get_time(), kConnectionTokenCount)) {
+    send_hello(peer, peer.link.nonce);
+  } else {
+    reject_peer(peer);
+  }
+}
+
+void LinkManager::handle_disconnected(Peer& peer) {
+  // The backoff ends reconnection loops, such as that of two machines with one key. A restarted
+  // peer is not delayed, because it dials this host itself.
+  if (peer.phase >= LinkPhase::Connected && peer.is_needed() &&
+      get_time() - peer.attempt_time < kShortLinkDuration) {
+    Account& account = context_.get_account(peer);
+    account.redial_time =
+        get_time() + compute_backoff(100ms, account.short_link_count.add_event(get_time()), 1min);
+  }
+  reset_link(peer);
+}
+
+void LinkManager::handle_hello(Peer& peer, Hello hello) {
+  peer.phase = LinkPhase::Ready;
+  peer.link.roster_version = hello.roster_version;
+  peer.link.services = std::move(hello.services);
+  handle_link_state(peer, hello.link_state);
+  if (hello.nonce != 0) handle_ping(peer, hello.nonce);
+}
+
+void LinkManager::handle_link_state(Peer& peer, const LinkState& state) {
+  peer.link.remote_state = state;
+  if (state.interest == Interest::None || get_link_state(peer) != peer.link.sent_state) {
+    schedule_run(50ms);
+  }
+}
+
+void LinkManager::handle_ping(Peer& peer, std::uint32_t nonce) {
+  context_.send_message(
+      peer, Pong{nonce, {context_.logs.verified.get_head(), context_.logs.relayed.get_head()}});
+}
+
+void LinkManager::handle_pong(Peer& peer, std::uint32_t nonce) {
+  Link& link = peer.link;
+  if (nonce != link.nonce || link.ping_time == kNever) return;
+  link.evidence_time = std::exchange(link.ping_time, kNever);
+  link.min_round_trip = std::min(link.min_round_trip, get_time() - link.evidence_time);
+  peer.has_failed = false;
+  if (std::exchange(peer.is_probe_dial, false)) redial_failed_peers(peer.attempt_time);
+}
+
+void LinkManager::handle_local_overload() { overload_end_time_ = get_time() + 2s; }
+
+void LinkManager::send_ping(Peer& peer) {
+  if (!peer.is_ready() || peer.link.ping_time != kNever) return;
+  peer.link.ping_time = get_time();
+  context_.send_message(peer, Ping{++peer.link.nonce});
+}
+
+void LinkManager::broadcast_hello() {
+  for (const auto& peer : context_.peers) {
+    if (peer->phase >= LinkPhase::Connected) send_hello(*peer, 0);
+  }
+}
+
+void LinkManager::reject_peer(Peer& peer) {
+  context_.network.disconnect_peer(peer.index);
+  handle_disconnected(peer);
+}
+
+void LinkManager::run() {
+  for (const auto& peer : context_.peers) maintain_link(*peer);
+  context_.peers.remove_unused_peers();
+  // An open host probes when the lease round runs this function, so it needs no timer.
+  const Duration interval = context_.is_lease_open ? 1s : kClosedProbeDialInterval;
+  if (get_time() >= last_probe_dial_time_ + interval) send_probe_dial();
+  if (!context_.is_lease_open) schedule_run(last_probe_dial_time_ + interval);
+}
+
+void LinkManager::maintain_link(Peer& peer) {
+  if (peer.phase == LinkPhase::Down) {
+    if (!peer.is_needed() || peer.has_failed) return;
+    if (!peer.is_queried) {
+      if (!await_time(first_dial_budget_.get_available_time())) return;
+      first_dial_budget_.take_tokens(get_time());
+      last_dial_burst_time_ = get_time();
+    }
+    dial_peer(peer);
+    return;
+  }
+  const bool is_unused = !peer.is_needed() && peer.phase != LinkPhase::Connected &&
+                         peer.link.remote_state.interest == Interest::None;
+  const bool has_timed_out =
+      peer.get_stall_duration(get_time()) >= kLinkTimeout && get_time() >= overload_end_time_;
+  if (has_timed_out && peer.phase == LinkPhase::Connected) {
+    reject_peer(peer);
+  } else if (is_unused || has_timed_out) {
+    close_link(peer);
+  } else if (peer.phase != LinkPhase::Dialing && get_link_state(peer) != peer.link.sent_state) {
+    peer.link.sent_state = get_link_state(peer);
+    context_.send_message(peer, peer.link.sent_state);
+  }
+}
+
+void LinkManager::send_probe_dial() {
+  last_probe_dial_time_ = get_time();
+  const auto get_rank = [](const Peer& peer) {
+    return std::pair(peer.phase == LinkPhase::Dialing, peer.attempt_time);
+  };
+  Peer* selected = nullptr;
+  for (const auto& peer : context_.peers) {
+    if (can_redial(*peer, kProbeStallDuration) &&
+        (selected == nullptr || get_rank(*peer) < get_rank(*selected))) {
+      selected = peer.get();
+    }
+  }
+  if (selected == nullptr) return;
+  dial_peer(*selected);
+  selected->is_probe_dial = true;
+}
+
+void LinkManager::redial_failed_peers(TimePoint probe_time) {
+  if (get_time() < last_redial_time_ + kMinRedialInterval) return;
+  last_redial_time_ = last_dial_burst_time_ = get_time();
+  // A stall that began after the probe did may just be slow.
+  const Duration min_stall_duration = get_time() - probe_time + kRedialStallDuration;
+  for (const auto& peer : context_.peers) {
+    if (can_redial(*peer, min_stall_duration)) dial_peer(*peer);
+  }
+}
+
+bool LinkManager::can_redial(Peer& peer, Duration min_stall_duration) {
+  if (peer.interest == Interest::None) return false;
+  if (peer.phase == LinkPhase::Down) {
+    return peer.has_failed && context_.get_account(peer).redial_time <= get_time();
+  }
+  return !context_.is_lease_open && get_time() >= overload_end_time_ &&
+         peer.get_stall_duration(get_time()) >= min_stall_duration;
+}
+
+void LinkManager::dial_peer(Peer& peer) {
+  if (peer.phase != LinkPhase::Down) close_link(peer);
+  peer.phase = LinkPhase::Dialing;
+  peer.attempt_time = get_time();
+  ++context_.counters.dial_count;
+  context_.network.connect_peer(peer.index);
+}
+
+void LinkManager::close_link(Peer& peer) {
+  context_.network.disconnect_peer(peer.index);
+  reset_link(peer);
+}
+
+void LinkManager::send_hello(Peer& peer, std::uint32_t nonce) {
+  peer.link.sent_state = get_link_state(peer);
+  Hello hello{context_.membership->get_version(), {}, peer.link.sent_state, nonce};
+  for (const LocalService& service : context_.services) hello.services.push_back(service.keys);
+  context_.send_message(peer, std::move(hello));
+}
+
+LinkState LinkManager::get_link_state(const Peer& peer) const {
+  const bool is_flood_link =
+      std::max(peer.interest, peer.link.remote_state.interest) == Interest::Flood;
+  return {peer.is_queried ? std::max(peer.interest, Interest::Link) : peer.interest,
+          is_flood_link && context_.suspects_partition};
+}
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,191 @@
+#include "overlay/log_sender.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tocsin::overlay {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Repair waits until the flood is over, and is spread out to avoid a burst on the WAN.
+constexpr Duration kMinRepairDelay = 700ms;
+constexpr Duration kRepairJitter = 1s;
+constexpr Duration kFullLinkRetryDelay = 50ms;
+constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
+constexpr std::size_t kMaxAnnouncedRecordCount = 16;
+constexpr std::array kLogKinds{LogKind::Verified, LogKind::Relayed};
+
+}  // namespace
+
+void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
+  const std::uint64_t head = context_.logs[log].get_head();
+  Record& record = *context_.logs[log].find_record(head);
+  if (record.signature.empty()) {
+    // A fleet with one build never relays, so only the origin of an alert pays for a signature.
+    const auto keys = compute_service_keys(record.claim.service, record.claim.build_id);
+    const auto may_relay = [&](const Peer& peer) {
+      return peer.is_flooding() && !peer.runs_build(keys.build_key);
+    };
+    if (!bridged_services_.empty() || context_.settings.forwards_before_verifying ||
+        context_.peers.count_peers(may_relay) > 0) {
+      sign_record(record);
+    }
+  }
+  RecordBatch batch{log, head - 1, head, head, false, {record}};
+  batch.records[0].encoded_alert = encoded_alert;
+  const Bytes message = encode_message(std::move(batch));
+  const std::uint64_t alert_key = std::hash<AlertId>{}(record.alert_id);
+
+  for (const auto& peer : context_.peers) {
+    if (!peer->is_flooding()) continue;
+    SyncState& sync = peer->link.sync[log];
+    if (sync.last_received_key == alert_key ||
+        (peer->is_remote && encoded_alert.size() > context_.settings.max_wan_push_bytes) ||
+        context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
+      send_offers(*peer, log);
+    } else {
+      sync.announced_head = head;
+      context_.send_encoded_message(*peer, message);
+    }
+  }
+  schedule_repair();
+}
+
+void LogSender::announce_records(LogKind log) {
+  for (const auto& peer : context_.peers) {
+    if (peer->is_flooding()) send_offers(*peer, log);
+  }
+  schedule_repair();
+}
+
+void LogSender::include_other_builds(const ServiceKeys& service) {
+  if (std::count(bridged_services_.begin(), bridged_services_.end(), service) == 0) {
+    bridged_services_.push_back(service);
+  }
+}
+
+void LogSender::announce_heads(Peer& peer) {
+  for (const LogKind log : kLogKinds) {
+    const std::uint64_t head = context_.logs[log].get_head();
+    if (std::exchange(peer.link.sync[log].announced_head, head) != head) {
+      context_.send_message(peer, RecordBatch{.log = log, .head = head});
+    }
+  }
+}
+
+void LogSender::handle_sync_request(Peer& peer, SyncRequest request) {
+  const LogKind log = request.log;
+  peer.link.sync[log].unanswered_request = std::make_unique<SyncRequest>(std::move(request));
+  answer_requests(peer, log);
+}
+
+Result<> LogSender::handle_fetch_request(Peer& peer, const FetchRequest& request) {
+  auto& sequences = peer.link.sync[request.log].requested_sequences;
+  sequences.insert(sequences.end(), request.sequences.begin(), request.sequences.end());
+  if (sequences.size() > kMaxRequestedSequenceCount) {
+    return make_error("requested_sequence_count={} exceeds the limit of {}", sequences.size(),
+                      kMaxRequestedSequenceCount);
+  }
+  answer_requests(peer, request.log);
+  return {};
+}
+
+void LogSender::run() {
+  if (await_time(repair_time_)) send_repair_offers();
+  for (const auto& peer : context_.peers) {
+    for (const LogKind log : kLogKinds) answer_requests(*peer, log);
+  }
+}
+
+void LogSender::schedule_repair() {
+  if (repair_time_ != kNever) return;
+  repair_time_ = get_time() + kMinRepairDelay + context_.random.draw_duration(kRepairJitter);
+  schedule_run(repair_time_);
+}
+
+void LogSender::send_repair_offers() {
+  repair_time_ = kNever;
+  for (const auto& peer : context_.peers) {
+    const bool is_bridge =
+        std::any_of(bridged_services_.begin(), bridged_services_.end(),
+                    [&](const ServiceKeys& keys) { return peer->runs_other_build(keys); });
+    const bool needs_repair = peer->link.remote_state.interest >= Interest::Repair;
+    if (needs_repair || is_bridge) send_offers(*peer, LogKind::Verified);
+    if (needs_repair) send_offers(*peer, LogKind::Relayed);
+  }
+  bridged_services_.clear();
+}
+
+void LogSender::send_offers(Peer& peer, LogKind log) {
+  const std::uint64_t head = context_.logs[log].get_head();
+  const std::uint64_t after_sequence = std::exchange(peer.link.sync[log].announced_head, head);
+  if (after_sequence == head) return;
+  if (head - after_sequence <= kMaxAnnouncedRecordCount) {
+    context_.send_message(peer, context_.logs[log].list_offers({log, after_sequence}));
+  } else {
+    // The peer probably holds most of them, which a sync request finds out more cheaply.
+    context_.send_message(peer, RecordBatch{.log = log, .head = head});
+  }
+}
+
+void LogSender::answer_requests(Peer& peer, LogKind log) {
+  SyncState& sync = peer.link.sync[log];
+  while (sync.unanswered_request || !sync.requested_sequences.empty()) {
+    if (context_.network.get_queued_bytes(peer.index) >= kSendWatermarkBytes) {
+      schedule_run(kFullLinkRetryDelay);
+      return;
+    }
+    Account& account = context_.get_account(peer);
+    if (sync.unanswered_request) {
+      if (!await_time(account.answered_sync_budget.get_available_time())) return;
+      account.answered_sync_budget.take_tokens(get_time());
+      RecordBatch batch =
+          context_.logs[log].list_offers(*std::exchange(sync.unanswered_request, {}));
+      batch.is_sync_reply = true;
+      sync.announced_head = batch.head;
+      context_.send_message(peer, std::move(batch));
+    } else {
+      if (!await_time(account.upload_budget.get_available_time())) return;
+      const Bytes message =
+          encode_message(load_requested_records(peer, log, sync.requested_sequences));
+      account.upload_budget.take_tokens(get_time(), count_tokens(message.size()));
+      context_.send_encoded_message(peer, message);
+    }
+  }
+}
+
+RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
+                                              std::vector<std::uint64_t>& sequences) {
+  RecordBatch batch{.log = log};
+  std::size_t byte_count = 0;
+  auto sequence = sequences.begin();
+  for (; sequence != sequences.end() && byte_count < kSendWatermarkBytes &&
+         batch.records.size() + batch.missing_sequences.size() < kMaxBatchRecordCount;
+       ++sequence) {
+    Record* record = context_.logs[log].find_record(*sequence);
+    std::optional<Bytes> encoded_alert;
+    if (record != nullptr) {
+      encoded_alert = log == LogKind::Verified ? context_.host.load_alert(record->alert_id)
+                                               : record->encoded_alert;
+    }
+    if (record == nullptr || !encoded_alert) {
+      batch.missing_sequences.push_back(*sequence);
+      continue;
+    }
+    const auto keys = compute_service_keys(record->claim.service, record->claim.build_id);
+    if (!peer.runs_build(keys.build_key)) sign_record(*record);
+    byte_count += encoded_alert->size();
+    batch.records.emplace_back(*record).encoded_alert = std::move(*encoded_alert);
+  }
+  sequences.erase(sequences.begin(), sequence);
+  return batch;
+}
+
+void LogSender::sign_record(Record& record) {
+  if (record.signature.empty()) {
+    record.signature = context_.network.sign_statement(encode_statement(record));
+  }
+}
+
+}  // namespace tocsin::overlay

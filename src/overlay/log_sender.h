@@ -1,0 +1,41 @@
+#pragma once
+
+#include "overlay/context.h"
+
+namespace tocsin::overlay {
+
+// Sends this host's logs to peers: pushes new records over flood links, announces them over repair
+// links about a second later, and answers sync and fetch requests. A request is delayed by the
+// peer's budgets and by a full link, and is never dropped.
+class LogSender : public Component {
+ public:
+  using Component::Component;
+
+  // Floods the newest record of a log, with its alert where the link allows.
+  void push_newest_record(LogKind log, const Bytes& encoded_alert);
+  // Offers flood peers every record that they have not been told of.
+  void announce_records(LogKind log);
+  // Makes the next repair include the peers that run another build of `service`, which the peers
+  // with the same build may never reach because their filters already cover the alert.
+  void include_other_builds(const ServiceKeys& service);
+  // Tells a peer whose link became ready, or whose interest rose, the current heads.
+  void announce_heads(Peer& peer);
+
+  void handle_sync_request(Peer& peer, SyncRequest request);
+  [[nodiscard]] Result<> handle_fetch_request(Peer& peer, const FetchRequest& request);
+
+ private:
+  void run() override;
+  void schedule_repair();
+  void send_repair_offers();
+  void send_offers(Peer& peer, LogKind log);
+  void answer_requests(Peer& peer, LogKind log);
+  [[nodiscard]] RecordBatch load_requested_records(const Peer& peer, LogKind log,
+                                                   std::vector<std::uint64_t>& sequences);
+  void sign_record(Record& record);
+
+  TimePoint repair_time_ = kNever;
+  std::vector<ServiceKeys> bridged_services_;
+};
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,330 @@
+#include "overlay/node.h"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+#include "overlay/fleet_query.h"
+#include "overlay/lease.h"
+#include "overlay/log_receiver.h"
+#include "overlay/roster_exchange.h"
+
+namespace tocsin::overlay {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTopologyDelay = 100ms;  // Coalesces link changes.
+constexpr Duration kLateTimerThreshold = 100ms;
+// By then every budget of an account is full and every count has expired.
+constexpr Duration kAccountRetention = 20min;
+
+}  // namespace
+
+// Owns the components, and routes each event to those that it concerns.
+class Node::Components {
+ public:
+  explicit Components(Context initial_context)
+      : context(std::move(initial_context)),
+        checks(context,
+               {.on_covered = [this](const Record& record) { router.relay_covered_record(record); },
+                .on_progress = [this] { handle_check_progress(); }}) {}
+
+  // Runs `handle_event`, then the components that are due, and sets the timer.
+  template <typename Handler>
+  void process_event(TimePoint current_time, const Handler& handle_event) {
+    context.current_time = current_time;
+    if (timer_deadline_ < current_time - kLateTimerThreshold) links.handle_local_overload();
+    handle_event();
+    const std::array<Component*, 9> components{&checks, &relay, &receiver, &sender, &roster,
+                                               &query,  &lease, &topology, &links};
+    while (std::any_of(components.begin(), components.end(), std::mem_fn(&Component::run_if_due))) {
+    }
+    TimePoint deadline = kNever;
+    for (const Component* component : components) {
+      deadline = std::min(deadline, component->get_due_time());
+    }
+    if (std::exchange(timer_deadline_, deadline) != deadline) context.network.set_timer(deadline);
+  }
+
+  void handle_timer() {
+    timer_deadline_ = kNever;
+    if (context.current_time < next_account_expiry_time_) return;
+    next_account_expiry_time_ = context.current_time + 1min;
+    std::erase_if(context.accounts, [&](const auto& account) {
+      return context.current_time - account.second.last_use_time > kAccountRetention;
+    });
+  }
+
+  Result<> handle_message(HostIndex index, ByteView encoding) {
+    Peer* peer = context.peers.find_peer(index);
+    if (peer == nullptr || peer->phase < LinkPhase::Connected) return {};
+    ++context.counters.received_message_count;
+    auto& budget = context.get_account(*peer).message_budget;
+    Result<> result;
+    if (budget.try_take_tokens(context.current_time, count_tokens(encoding.size()))) {
+      result = dispatch_message(*peer, encoding);
+      if (result) return result;
+      ++context.counters.malformed_message_count;
+      context.penalise_host(context.get_host_id(index));
+    } else {
+      ++context.counters.rate_limited_message_count;
+    }
+    links.reject_peer(*peer);
+    handle_link_loss(*peer);
+    return result;
+  }
+
+  void handle_link_loss(const Peer& peer) {
+    query.handle_disconnected(peer);
+    topology.schedule_run(kTopologyDelay);
+    lease.handle_evidence_change();
+  }
+
+  void handle_check_progress() {
+    receiver.schedule_run();
+    if (!context.is_lease_open) lease.handle_evidence_change();
+  }
+
+  // Returns whether a name or build is new.
+  bool replace_services(std::vector<ServiceBuild> builds) {
+    assert(builds.size() <= kMaxServiceCount);
+    std::vector<LocalService> previous = std::exchange(context.services, {});
+    bool has_new_build = false;
+    for (ServiceBuild& build : builds) {
+      const auto is_unchanged = [&](const LocalService& service) { return service.build == build; };
+      if (std::erase_if(previous, is_unchanged) == 0) has_new_build = true;
+      const ServiceKeys keys = compute_service_keys(build.service, build.build_id);
+      context.services.push_back({std::move(build), keys});
+    }
+    for (const LocalService& service : previous) checks.handle_build_change(service.build.service);
+    return has_new_build;
+  }
+
+  void replace_membership(std::shared_ptr<const Membership> membership, HostIndex self,
+                          const std::vector<HostIndex>& connected_peers) {
+    query.finish_query();
+    const auto previous_membership = std::exchange(context.membership, std::move(membership));
+    const PeerTable previous_peers = std::exchange(context.peers, {});
+    context.self = self;
+    for (const HostIndex index : connected_peers) {
+      Peer& peer = context.get_peer(index);
+      const auto previous_index = previous_membership->find_host(context.get_host_id(index));
+      Peer* previous = previous_index ? previous_peers.find_peer(*previous_index) : nullptr;
+      if (previous != nullptr && previous->phase >= LinkPhase::Connected) {
+        peer.phase = previous->phase;
+        peer.attempt_time = previous->attempt_time;
+        peer.link = std::move(previous->link);
+      } else {
+        context.network.disconnect_peer(index);
+      }
+    }
+    topology.reset_candidates();
+    links.broadcast_hello();
+    roster.handle_membership_change();
+    lease.handle_membership_change();
+  }
+
+  Context context;
+  LinkManager links{context};
+  CohortDirectory cohorts{context};
+  Topology topology{context, links, cohorts};
+  CheckScheduler checks;
+  LogSender sender{context};
+  RelayQueue relay{context, sender};
+  AlertRouter router{context, checks, relay, sender};
+  LogReceiver receiver{context, router, checks};
+  Lease lease{context, links, topology, checks};
+  RosterExchange roster{context};
+  FleetQuery query{context, links};
+
+ private:
+  Result<> dispatch_message(Peer& peer, ByteView encoding) {
+    TOCSIN_ASSIGN_OR_RETURN(message, decode_message(encoding));
+    if (!peer.is_ready() && !std::holds_alternative<Hello>(message)) {
+      return make_error("first message has type_index={}, expected a hello", message.index());
+    }
+    if (auto* batch = std::get_if<RecordBatch>(&message)) {
+      if (!context.is_lease_open) handle_check_progress();
+      return receiver.handle_record_batch(peer, std::move(*batch));
+    }
+    if (const auto* request = std::get_if<FetchRequest>(&message)) {
+      return sender.handle_fetch_request(peer, *request);
+    }
+    if (auto* hello = std::get_if<Hello>(&message)) {
+      handle_hello(peer, std::move(*hello));
+    } else if (const auto* state = std::get_if<LinkState>(&message)) {
+      handle_link_state(peer, *state);
+    } else if (const auto* ping = std::get_if<Ping>(&message)) {
+      links.handle_ping(peer, ping->nonce);
+    } else if (const auto* pong = std::get_if<Pong>(&message)) {
+      links.handle_pong(peer, pong->nonce);
+      receiver.handle_heads(peer, pong->heads);
+      lease.handle_evidence_change();
+    } else if (auto* request = std::get_if<SyncRequest>(&message)) {
+      sender.handle_sync_request(peer, std::move(*request));
+    } else {
+      dispatch_management_message(peer, message);
+    }
+    return {};
+  }
+
+  void dispatch_management_message(Peer& peer, Message& message) {
+    if (const auto* cohort_request = std::get_if<CohortRequest>(&message)) {
+      cohorts.handle_request(peer, *cohort_request);
+    } else if (const auto* reply = std::get_if<CohortReply>(&message)) {
+      cohorts.handle_reply(peer, *reply);
+      topology.schedule_run(kTopologyDelay);
+    } else if (const auto* roster_request = std::get_if<RosterRequest>(&message)) {
+      roster.handle_request(peer, *roster_request);
+    } else if (const auto* chunk = std::get_if<RosterChunk>(&message)) {
+      roster.handle_chunk(peer, *chunk);
+    } else if (std::holds_alternative<ReportRequest>(message)) {
+      query.handle_request(peer);
+    } else if (auto* report = std::get_if<Report>(&message)) {
+      query.handle_report(peer, std::move(report->content));
+    }
+  }
+
+  void handle_hello(Peer& peer, Hello hello) {
+    const bool was_ready = peer.is_ready();
+    links.handle_hello(peer, std::move(hello));
+    if (!was_ready) {
+      // The pong that answered the hello carried the heads.
+      peer.link.sync.verified.announced_head = context.logs.verified.get_head();
+      peer.link.sync.relayed.announced_head = context.logs.relayed.get_head();
+      query.handle_link_ready(peer);
+    }
+    roster.handle_hello(peer);
+    topology.schedule_run(kTopologyDelay);
+  }
+
+  void handle_link_state(Peer& peer, const LinkState& state) {
+    links.handle_link_state(peer, state);
+    if (state.interest >= Interest::Repair) sender.announce_heads(peer);
+    if (state.suspects_partition) lease.handle_neighbour_suspicion();
+  }
+
+  TimePoint timer_deadline_ = kNever;
+  TimePoint next_account_expiry_time_ = kDistantPast;
+};
+
+Node::Node(const Settings& settings, std::shared_ptr<const Membership> membership, HostIndex self,
+           std::uint64_t random_seed, NetworkEnvironment& network, HostEnvironment& host)
+    : components_(std::make_unique<Components>(Context{
+          settings, std::move(membership), self, RandomGenerator(random_seed), network, host})) {}
+
+Node::~Node() = default;
+
+void Node::start(std::vector<ServiceBuild> services,
+                 const std::vector<VerifiedAlert>& stored_alerts, TimePoint current_time) {
+  Components& node = *components_;
+  node.process_event(current_time, [&] {
+    node.replace_services(std::move(services));
+    for (const VerifiedAlert& alert : stored_alerts) node.router.add_stored_alert(alert);
+    node.topology.reset_candidates();
+    node.lease.close_lease();
+  });
+}
+
+void Node::set_services(std::vector<ServiceBuild> services, TimePoint current_time) {
+  Components& node = *components_;
+  node.process_event(current_time, [&] {
+    if (node.replace_services(std::move(services))) {
+      node.lease.close_lease();
+      node.router.handle_build_change();
+      node.receiver.reset_cursors();
+    }
+    node.cohorts.clear_referrals();
+    node.links.broadcast_hello();
+    node.topology.schedule_run();
+  });
+}
+
+void Node::set_membership(std::shared_ptr<const Membership> membership, HostIndex self,
+                          const std::vector<HostIndex>& connected_peers, TimePoint current_time) {
+  components_->process_event(current_time, [&] {
+    components_->replace_membership(std::move(membership), self, connected_peers);
+  });
+}
+
+void Node::handle_connected(HostIndex peer, TimePoint current_time) {
+  Components& node = *components_;
+  node.process_event(current_time,
+                     [&] { node.links.handle_connected(node.context.get_peer(peer)); });
+}
+
+void Node::handle_disconnected(HostIndex peer, TimePoint current_time) {
+  Components& node = *components_;
+  node.process_event(current_time, [&] {
+    Peer& entry = node.context.get_peer(peer);
+    node.links.handle_disconnected(entry);
+    node.handle_link_loss(entry);
+  });
+}
+
+Result<> Node::handle_message(HostIndex peer, ByteView message, TimePoint current_time) {
+  Result<> result;
+  components_->process_event(current_time,
+                             [&] { result = components_->handle_message(peer, message); });
+  return result;
+}
+
+void Node::handle_timer(TimePoint current_time) {
+  components_->process_event(current_time, [&] { components_->handle_timer(); });
+}
+
+void Node::handle_check_result(CheckId check_id, CheckVerdict verdict, const BugId& bug_id,
+                               TimePoint current_time) {
+  Components& node = *components_;
+  node.process_event(current_time, [&] {
+    if (auto record = node.checks.finish_check(check_id, verdict, bug_id)) {
+      node.router.publish_record(std::move(*record));
+    }
+  });
+}
+
+void Node::publish_alert(const Claim& claim, Bytes encoded_alert, TimePoint current_time) {
+  Components& node = *components_;
+  node.process_event(current_time, [&] {
+    node.sender.include_other_builds(compute_service_keys(claim.service, claim.build_id));
+    const AlertId alert_id = compute_alert_id(encoded_alert);
+    node.router.publish_record(
+        {.alert_id = alert_id, .claim = claim, .encoded_alert = std::move(encoded_alert)});
+  });
+}
+
+void Node::handle_filter_enforced(const Claim& claim, TimePoint current_time) {
+  components_->process_event(current_time, [&] {
+    components_->checks.add_enforced_filter(claim);
+    components_->handle_check_progress();
+  });
+}
+
+Result<> Node::start_fleet_query(const std::vector<HostIndex>& hosts, Duration timeout,
+                                 FleetQueryHandler handler, TimePoint current_time) {
+  Result<> result;
+  components_->process_event(current_time, [&] {
+    result = components_->query.start_query(hosts, timeout, std::move(handler));
+  });
+  return result;
+}
+
+NodeStatus Node::get_status(TimePoint current_time) const {
+  const Context& context = components_->context;
+  NodeStatus status{.peer_count = context.peers.count_peers(std::mem_fn(&Peer::is_ready)),
+                    .flood_peer_count = context.peers.count_peers(std::mem_fn(&Peer::is_flooding)),
+                    .queued_alert_count = components_->checks.get_queued_count(),
+                    .counters = context.counters};
+  components_->lease.fill_status(status, current_time);
+  for (const auto& [host_id, account] : context.accounts) {
+    if (account.mute_end_time <= current_time) continue;
+    if (const auto host = context.membership->find_host(host_id)) {
+      status.muted_hosts.push_back(*host);
+    }
+  }
+  std::sort(status.muted_hosts.begin(), status.muted_hosts.end());
+  return status;
+}
+
+}  // namespace tocsin::overlay

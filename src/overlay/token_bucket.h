@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace tocsin::overlay {
+
+// Earlier than every clock reading, and far enough from the limit for arithmetic.
+inline constexpr TimePoint kDistantPast{-std::chrono::hours(24 * 3650)};
+inline constexpr TimePoint kNever = TimePoint::max();
+
+// Holds up to Capacity tokens, starts full, and gains one every RefillMilliseconds.
+template <std::int64_t Capacity, std::int64_t RefillMilliseconds>
+class TokenBucket {
+ public:
+  [[nodiscard]] TimePoint get_available_time(std::int64_t token_count = 1) const {
+    return full_time_ - (Capacity - token_count) * kRefillInterval;
+  }
+
+  // Takes the tokens even if that leaves a deficit.
+  void take_tokens(TimePoint current_time, std::int64_t token_count = 1) {
+    full_time_ = std::max(full_time_, current_time) + token_count * kRefillInterval;
+  }
+
+  [[nodiscard]] bool try_take_tokens(TimePoint current_time, std::int64_t token_count = 1) {
+    if (get_available_time(token_count) > current_time) return false;
+    take_tokens(current_time, token_count);
+    return true;
+  }
+
+ private:
+  static constexpr Duration kRefillInterval = std::chrono::milliseconds(RefillMilliseconds);
+
+  TimePoint full_time_ = kDistantPast;
+};
+
+}  // namespace tocsin::overlay
