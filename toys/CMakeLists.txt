@@ -1,13 +1,5 @@
 # Toy services with planted bugs. Their flags are part of each test case, so the project's own
 # options (build type, sanitizers, hardening) do not apply here.
-enable_language(C)
-set_directory_properties(PROPERTIES COMPILE_OPTIONS "" COMPILE_DEFINITIONS "" LINK_OPTIONS "")
-string(TOUPPER "${CMAKE_BUILD_TYPE}" build_type)
-set(CMAKE_C_FLAGS "")
-set(CMAKE_C_FLAGS_${build_type} "")
-set(CMAKE_EXE_LINKER_FLAGS "")
-unset(CMAKE_POSITION_INDEPENDENT_CODE)
-set(CMAKE_INTERPROCEDURAL_OPTIMIZATION OFF)
 
 set(TOY_ROOT ${CMAKE_CURRENT_SOURCE_DIR})
 set(TOY_UNPROTECTED_FLAGS -fno-stack-protector -U_FORTIFY_SOURCE -fcf-protection=none)

@@ -106,7 +106,7 @@ static void handle_event(int epoll_descriptor, int listener, struct Session* ses
     if (connection >= 0) {
       watch_descriptor(epoll_descriptor, connection, create_session(connection));
     }
-    return;  // NOLINT(clang-analyzer-unix.Malloc): the epoll registration owns the session.
+    return;
   }
   const enum SessionState state = read_session_input(session);
   if (state == SESSION_MARKED) {

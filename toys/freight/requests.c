@@ -132,7 +132,7 @@ static size_t seal_manifest(struct Manifest* manifest, char* reply) {
 static size_t get_depot_capacity(uint32_t depot, char* reply) {
   static const uint32_t standard_capacity = 500;
   const uint32_t* volatile capacity = depot == 0 && !TOY_PATCHED ? NULL : &standard_capacity;
-  return format_value(reply, "DEPOT", *capacity);  // NOLINT(clang-analyzer-core.NullDereference)
+  return format_value(reply, "DEPOT", *capacity);
 }
 
 // Planted hang: stride 0 never reaches ROUTE_LENGTH.

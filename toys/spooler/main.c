@@ -47,7 +47,7 @@ static void reply_through_shell(struct Session* session, const char* keyword, co
     *end++ = *argument;
   }
   stpcpy(stpcpy(end, argument), "'");
-  const int wait_status = system(command);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  const int wait_status = system(command);
 
   char output[MAX_COMMAND_BYTES];
   const ssize_t output_length = read(session->shell_output, output, sizeof output - 1);

@@ -31,7 +31,7 @@ static struct ConverterPage* create_converter_page(void) {
   static const uint8_t multiply_routine[] = {0x89, 0xf8, 0x0f, 0xaf, 0xc6, 0xc3};
   struct ConverterPage* page = mmap(NULL, sizeof *page, PROT_READ | PROT_WRITE | PROT_EXEC,
                                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (page == MAP_FAILED) {  // NOLINT(performance-no-int-to-ptr)
+  if (page == MAP_FAILED) {
     toy_exit_with_errno("mmap");
   }
   memcpy(page->routine, multiply_routine, sizeof multiply_routine);
