@@ -94,7 +94,8 @@ TOY_OWN_FRAME static size_t decode_value(const char* encoded, char* output, size
 // Planted bug: the capacity passed to decode_value is that of the request, not of `parcel`.
 TOY_OWN_FRAME static uint32_t look_up_parcel(const char* encoded) {
   char parcel[PARCEL_BYTES];
-  const size_t length = decode_value(encoded, parcel, TOY_PATCHED ? PARCEL_BYTES : MAX_REQUEST_BYTES);
+  const size_t length =
+      decode_value(encoded, parcel, TOY_PATCHED ? PARCEL_BYTES : MAX_REQUEST_BYTES);
   return toy_compute_checksum(parcel, length);
 }
 
