@@ -15,7 +15,7 @@ namespace tocsin::hostile {
 enum class Behaviour : std::uint8_t {
   Silent,         // Keeps its links and sends nothing.
   Withhold,       // Answers heartbeats.
-  Garble,         // Forwards corrupted alerts, true alerts with false claims, and invalid frames.
+  Garble,         // Forwards corrupted alerts, also under the true ID, and invalid frames.
   Forge,          // Streams alerts that do not reproduce.
   ForgeHanging,   // Streams alerts that make the replica run until its timeout.
   ForgeRelayed,   // Streams signed forgeries that claim another build, for honest hosts to relay.

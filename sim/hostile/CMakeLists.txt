@@ -1,0 +1,1 @@
+tocsin_add_library(hostile DEPENDS tocsin_overlay)

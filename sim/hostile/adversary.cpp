@@ -1,0 +1,217 @@
+#include "sim/hostile/adversary.h"
+
+#include <utility>
+
+namespace tocsin::hostile {
+namespace {
+
+using namespace std::chrono_literals;
+using overlay::HostIndex;
+using overlay::LogKind;
+using overlay::Record;
+using overlay::RecordBatch;
+
+constexpr Duration kAttackInterval = 250ms;
+constexpr Duration kTrickleByteInterval = 50ms;
+constexpr std::size_t kMaxDelayedMessageCount = 64;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
+// Starts the last message of every forgery. A random suffix makes each one unique.
+constexpr std::string_view kForgeryMarker = "inert-forgery-";
+
+}  // namespace
+
+Adversary::Adversary(std::shared_ptr<const AttackInputs> inputs, std::uint64_t random_seed,
+                     overlay::NetworkEnvironment& network,
+                     const std::vector<HostIndex>& connected_peers)
+    : inputs_(std::move(inputs)), random_(random_seed), network_(network) {
+  for (const HostIndex peer : connected_peers) victims_[peer];
+}
+
+void Adversary::activate(Behaviour behaviour, TimePoint current_time) {
+  behaviour_ = behaviour;
+  attack_time_ = current_time_ = current_time;
+  set_timer(node_deadline_);
+}
+
+void Adversary::handle_connected(overlay::Node& node, HostIndex peer, TimePoint current_time) {
+  current_time_ = current_time;
+  victims_[peer] = {};
+  node.handle_connected(peer, current_time);
+  if (behaviour_ == Behaviour::Reconnect) send_record(peer, make_forgery(inputs_->forged_alerts));
+}
+
+void Adversary::handle_disconnected(overlay::Node& node, HostIndex peer, TimePoint current_time) {
+  current_time_ = current_time;
+  victims_.erase(peer);
+  node.handle_disconnected(peer, current_time);
+}
+
+void Adversary::handle_message(overlay::Node& node, HostIndex peer, ByteView encoding,
+                               TimePoint current_time) {
+  current_time_ = current_time;
+  if (behaviour_) {
+    const auto message = overlay::decode_message(encoding).value_or(overlay::Message{});
+    if (const auto* batch = std::get_if<RecordBatch>(&message)) return observe_records(*batch);
+    if (const auto* request = std::get_if<overlay::SyncRequest>(&message)) {
+      return answer_sync_request(peer, *request);
+    }
+  }
+  static_cast<void>(node.handle_message(peer, encoding, current_time));
+}
+
+void Adversary::handle_timer(overlay::Node& node, TimePoint current_time) {
+  current_time_ = current_time;
+  node.handle_timer(current_time);
+  if (current_time < attack_time_) return;
+  attack_time_ = current_time + kAttackInterval / 2 + random_.draw_duration(kAttackInterval);
+  run_attack(node);
+  set_timer(node_deadline_);
+}
+
+void Adversary::disconnect_peer(HostIndex peer) {
+  victims_.erase(peer);
+  network_.disconnect_peer(peer);
+}
+
+void Adversary::send_message(HostIndex peer, ByteView encoding) {
+  if (!behaviour_) return network_.send_message(peer, encoding);
+  overlay::Message message = overlay::decode_message(encoding).value();
+  if (behaviour_ == Behaviour::Silent || std::holds_alternative<RecordBatch>(message)) return;
+  rewrite_message(peer, message);
+  Bytes rewritten = overlay::encode_message(message);
+  if (behaviour_ != Behaviour::Trickle) return network_.send_message(peer, rewritten);
+
+  auto& queue = victims_.at(peer).delayed_messages;
+  if (queue.size() == kMaxDelayedMessageCount) return;
+  const TimePoint start_time = queue.empty() ? current_time_ : queue.back().first;
+  const Duration duration = kTrickleByteInterval * static_cast<std::int64_t>(rewritten.size());
+  queue.emplace_back(start_time + duration, std::move(rewritten));
+}
+
+void Adversary::set_timer(TimePoint deadline) {
+  node_deadline_ = deadline;
+  network_.set_timer(std::min(deadline, attack_time_));
+}
+
+void Adversary::observe_records(const RecordBatch& batch) {
+  for (const Record& record : batch.records) {
+    if (record.claim.build_id != inputs_->target.build_id || !decode_alert(record.encoded_alert) ||
+        record.encoded_alert.find(kForgeryMarker) != Bytes::npos) {
+      continue;
+    }
+    const bool is_new_bug = !observed_record_ || observed_record_->claim != record.claim;
+    if (!observed_record_) first_bug_id_ = record.claim.bug_id;
+    observed_record_ = record;
+    if (is_new_bug && race_budget_.try_take_tokens(current_time_)) {
+      attack_time_ = current_time_;
+      set_timer(node_deadline_);
+    }
+  }
+}
+
+void Adversary::answer_sync_request(HostIndex peer, const overlay::SyncRequest& request) {
+  if (request.log != LogKind::Verified || !victims_.contains(peer)) return;
+  if (auto record = make_attack_record()) send_record(peer, std::move(*record), true);
+}
+
+void Adversary::rewrite_message(HostIndex peer, overlay::Message& message) {
+  if (auto* pong = std::get_if<overlay::Pong>(&message)) pong->heads = {victims_.at(peer).head, 0};
+  auto* hello = std::get_if<overlay::Hello>(&message);
+  auto* state = hello != nullptr ? &hello->link_state : std::get_if<overlay::LinkState>(&message);
+  if (state != nullptr && behaviour_ == Behaviour::Lie) {
+    state->suspects_partition = !state->suspects_partition;
+  }
+}
+
+void Adversary::run_attack(overlay::Node& node) {
+  const std::optional<Record> record = make_attack_record();
+  const bool is_connected = node.get_status(current_time_).lease_state == overlay::LeaseState::Open;
+  for (auto& [peer, victim] : victims_) {
+    if (record) send_record(peer, *record);
+    if (behaviour_ == Behaviour::Garble) send_garbled_record(peer);
+    if (behaviour_ == Behaviour::Lie) {
+      network_.send_message(peer, overlay::encode_message(
+                                      overlay::LinkState{overlay::Interest::Flood, is_connected}));
+    }
+    for (auto& queue = victim.delayed_messages;
+         !queue.empty() && queue.front().first <= current_time_; queue.pop_front()) {
+      network_.send_message(peer, queue.front().second);
+    }
+  }
+  if (behaviour_ == Behaviour::Reconnect) reconnect_to_victim(node);
+}
+
+void Adversary::reconnect_to_victim(overlay::Node& node) {
+  if (victims_.empty()) return;
+  const auto offset = static_cast<std::ptrdiff_t>(random_.draw_index(victims_.size()));
+  const HostIndex peer = std::next(victims_.begin(), offset)->first;
+  disconnect_peer(peer);
+  node.handle_disconnected(peer, current_time_);
+  network_.connect_peer(peer);
+}
+
+void Adversary::send_garbled_record(HostIndex peer) {
+  if (!observed_record_) return;
+  Alert alert = decode_alert(observed_record_->encoded_alert).value();
+  for (Bytes& message : alert.messages) std::reverse(message.begin(), message.end());
+  Record record = make_forgery({alert});
+  const std::uint64_t style = random_.draw_index(8);
+  if (style == 0) return network_.send_message(peer, "\xff\xff\xff");
+  if (style == 1) record.alert_id = observed_record_->alert_id;
+  send_record(peer, std::move(record));
+}
+
+void Adversary::send_record(HostIndex peer, Record record, bool is_sync_reply) {
+  const auto victim = victims_.find(peer);
+  if (victim == victims_.end() || network_.get_queued_bytes(peer) > kMaxQueuedBytes) return;
+  const std::uint64_t head = record.sequence = ++victim->second.head;
+  network_.send_message(
+      peer, overlay::encode_message(RecordBatch{
+                LogKind::Verified, head - 1, head, head, is_sync_reply, {std::move(record)}}));
+}
+
+std::optional<Record> Adversary::make_attack_record() {
+  if (behaviour_ == Behaviour::Forge || behaviour_ == Behaviour::Reconnect) {
+    return make_forgery(inputs_->forged_alerts);
+  }
+  if (behaviour_ == Behaviour::ForgeHanging) {
+    return make_forgery(inputs_->hanging_alerts.empty() ? inputs_->forged_alerts
+                                                        : inputs_->hanging_alerts);
+  }
+  if (behaviour_ == Behaviour::ForgeRelayed) {
+    Record record = make_forgery(inputs_->forged_alerts);
+    record.claim.build_id.bytes = record.alert_id.bytes;
+    record.is_contested = true;
+    record.signature = network_.sign_statement(overlay::encode_statement(record));
+    return record;
+  }
+  if (behaviour_ == Behaviour::Lie) {
+    Record offer = make_forgery(inputs_->forged_alerts);
+    if (observed_record_ && random_.draw_index(2) == 0) offer.alert_id = observed_record_->alert_id;
+    offer.encoded_alert.clear();
+    return offer;
+  }
+  if (behaviour_ != Behaviour::FloodVariants || !observed_record_) return std::nullopt;
+  const auto& variants = inputs_->valid_alerts;
+  if (variants.empty()) return make_record(decode_alert(observed_record_->encoded_alert).value());
+  Record record = make_record(variants[random_.draw_index(variants.size())]);
+  record.claim.bug_id = inputs_->bug_id.value_or(first_bug_id_);
+  return record;
+}
+
+Record Adversary::make_forgery(const std::vector<Alert>& templates) {
+  Alert alert = templates[random_.draw_index(templates.size())];
+  alert.messages.push_back(fmt::format("{}{:x}", kForgeryMarker, random_.draw_integer()));
+  return make_record(alert);
+}
+
+Record Adversary::make_record(const Alert& alert) const {
+  const BugId bug_id =
+      observed_record_ ? observed_record_->claim.bug_id : inputs_->bug_id.value_or(BugId{});
+  Record record{.claim = {alert.service, inputs_->target.build_id, bug_id},
+                .encoded_alert = encode_alert(alert)};
+  record.alert_id = compute_alert_id(record.encoded_alert);
+  return record;
+}
+
+}  // namespace tocsin::hostile

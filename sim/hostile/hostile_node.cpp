@@ -1,0 +1,74 @@
+#include "sim/hostile/hostile_node.h"
+
+#include <utility>
+
+#include "sim/hostile/adversary.h"
+
+namespace tocsin::hostile {
+namespace {
+
+// The Node runs with flooding disabled, so it never checks or loads an alert.
+class EmptyHost : public overlay::HostEnvironment {
+ public:
+  void start_check(overlay::CheckId /*check_id*/, const AlertId& /*alert_id*/,
+                   const Alert& /*alert*/) override {}
+  overlay::Coverage get_coverage(const Alert& /*alert*/) override { return {}; }
+  std::optional<Bytes> load_alert(const AlertId& /*alert_id*/) override { return std::nullopt; }
+  void set_lease_deadline(TimePoint /*deadline*/) override {}
+  ByteView get_roster_encoding() override { return {}; }
+  void offer_roster(Bytes /*encoding*/) override {}
+  Bytes get_self_report() override { return {}; }
+};
+
+}  // namespace
+
+class HostileNode::Components {
+ public:
+  Components(std::shared_ptr<const overlay::Membership> membership, overlay::HostIndex self,
+             std::shared_ptr<const AttackInputs> inputs, std::uint64_t random_seed,
+             overlay::NetworkEnvironment& network)
+      : target(inputs->target),
+        adversary(std::move(inputs), random_seed, network),
+        node({.is_flooding_enabled = false}, std::move(membership), self, ~random_seed, adversary,
+             host) {}
+
+  overlay::ServiceBuild target;
+  EmptyHost host;
+  Adversary adversary;
+  overlay::Node node;
+};
+
+HostileNode::HostileNode(std::shared_ptr<const overlay::Membership> membership,
+                         overlay::HostIndex self, std::shared_ptr<const AttackInputs> inputs,
+                         std::uint64_t random_seed, overlay::NetworkEnvironment& network)
+    : components_(std::make_unique<Components>(std::move(membership), self, std::move(inputs),
+                                               random_seed, network)) {}
+
+HostileNode::~HostileNode() = default;
+
+void HostileNode::start(TimePoint current_time) {
+  components_->node.start({components_->target}, {}, current_time);
+}
+
+void HostileNode::activate(Behaviour behaviour, TimePoint current_time) {
+  components_->adversary.activate(behaviour, current_time);
+}
+
+void HostileNode::handle_connected(overlay::HostIndex peer, TimePoint current_time) {
+  components_->adversary.handle_connected(components_->node, peer, current_time);
+}
+
+void HostileNode::handle_disconnected(overlay::HostIndex peer, TimePoint current_time) {
+  components_->adversary.handle_disconnected(components_->node, peer, current_time);
+}
+
+void HostileNode::handle_message(overlay::HostIndex peer, ByteView message,
+                                 TimePoint current_time) {
+  components_->adversary.handle_message(components_->node, peer, message, current_time);
+}
+
+void HostileNode::handle_timer(TimePoint current_time) {
+  components_->adversary.handle_timer(components_->node, current_time);
+}
+
+}  // namespace tocsin::hostile
