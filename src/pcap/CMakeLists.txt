@@ -1,0 +1,1 @@
+tocsin_add_library(pcap DEPENDS tocsin_common)
