@@ -142,6 +142,8 @@ Result<> Database::run_transaction(const std::function<Result<>()>& body) {
   return result;
 }
 
+bool Database::is_read_only() const { return sqlite3_db_readonly(connection_.get(), "main") == 1; }
+
 Result<> Database::check_result_code(int result_code) {
   if (result_code == SQLITE_OK || result_code == SQLITE_DONE) {
     return {};

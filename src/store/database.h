@@ -66,6 +66,7 @@ class Database {
   [[nodiscard]] Result<> run_transaction(const std::function<Result<>()>& body);
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
+  [[nodiscard]] bool is_read_only() const;
   // The primary SQLite result code of the latest failure.
   [[nodiscard]] int get_last_error_code() const { return last_error_code_; }
   // The length of the write-ahead log after this connection's latest commit.

@@ -111,6 +111,7 @@ Result<> ensure_schema(Database& database) {
 }
 
 Result<std::optional<std::string>> find_damage(Database& database) {
+  const bool is_file_writable = !database.is_read_only();
   std::optional<std::string> damage;
   const Result<> result =
       database.query_integer("PRAGMA user_version").and_then([&](std::int64_t format_version) {
@@ -122,6 +123,9 @@ Result<std::optional<std::string>> find_damage(Database& database) {
                                 : kFindDamage,
             {}, [&](const SqlRow& row) { damage = escape_bytes(row.get_bytes(0)); });
       });
+  if (is_file_writable && database.is_read_only()) {
+    return "the file header forbids writing";
+  }
   if (result) {
     return damage;
   }

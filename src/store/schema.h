@@ -12,8 +12,8 @@ namespace tocsin {
 // Creates the tables in an empty database. Fails if the database has another format version.
 [[nodiscard]] Result<> ensure_schema(Database& database);
 
-// Reads the whole database and describes the first damage found. An error means that the check
-// could not run (for example, an I/O error), which is not evidence of damage.
+// Reads all of a newly opened database and describes the first damage found. An error means that
+// the check could not run (for example, an I/O error), which is not evidence of damage.
 [[nodiscard]] Result<std::optional<std::string>> find_damage(Database& database);
 
 // Requires an open transaction.

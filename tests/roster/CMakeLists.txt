@@ -1,0 +1,1 @@
+tocsin_add_tests(roster DEPENDS tocsin_roster)

@@ -1,0 +1,89 @@
+#include "roster/inventory.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "tests/roster/sample_roster.h"
+
+namespace tocsin {
+namespace {
+
+// Replaces {0} and {1} by public keys.
+Result<Inventory> parse_with_keys(std::string_view text) {
+  return parse_inventory(fmt::format(fmt::runtime(text),
+                                     make_sample_key(0).get_public_key().to_string(),
+                                     make_sample_key(1).get_public_key().to_string()));
+}
+
+TEST(Inventory, reads_same_hosts_from_each_spreadsheet_dialect) {
+  const std::vector<RosterHost> expected_hosts = {
+      {"dock", "Hull, East", {"10.0.0.1", kDefaultPeerPort}, make_sample_key(0).get_public_key()},
+      {"laptop", "Leeds", {"fd00::2", 9000}, make_sample_key(1).get_public_key(), true}};
+  const std::vector<std::string> dialects = {
+      "name,site,address,public_key,intermittent\n"
+      "dock,\"Hull, East\",10.0.0.1,{0}\nlaptop,Leeds,[fd00::2]:9000,{1},yes",
+
+      "\xef\xbb\xbf\"Host Name\";Site;IP Address;Port;Public Key;Intermittent;Notes\r\n"
+      "dock;Hull, East;10.0.0.1;;{0};FALSE;\"two\r\nlines\"\r\n;;;;;;\r\n"
+      "laptop;Leeds;FD00:0::2;9000;{1};TRUE;\r\n",
+
+      "Depot hosts\r\r\tKEY\tHOST\tSITE\tIP\tintermittent\r"
+      "\t{0}\t dock\xc2\xa0\tHull, East\t10.0.0.1 \t\r\t'{1}\tlaptop\tLeeds\t[fd00::2]:9000\tx\r"};
+  for (const std::string& text : dialects) {
+    EXPECT_EQ(require_value(parse_with_keys(text)).hosts, expected_hosts) << text;
+  }
+}
+
+TEST(Inventory, omits_hosts_that_have_no_key_yet) {
+  const Inventory inventory = require_value(
+      parse_with_keys("name,site,address,public_key,installed\na,s,10.0.0.1,{0},no\nb,s,,,\n"));
+  ASSERT_EQ(inventory.hosts.size(), 1);
+  EXPECT_FALSE(inventory.hosts[0].is_installed);
+  EXPECT_THAT(inventory.unenrolled_names, testing::ElementsAre("b"));
+}
+
+TEST(Inventory, names_row_column_and_value_in_errors) {
+  const std::string header = "name,site,address,public_key,installed,port\r\n\r\n";
+  for (const auto& [row, expected_error] : std::vector<std::pair<std::string, std::string>>{
+           {"a,s,10.0.0.256,{0}", "row 3: address=\"10.0.0.256\""},
+           {"a,s,10.0.0.1:80,{0},,81", "row 3: address=\"10.0.0.1:80\" with port=\"81\""},
+           {"a,s,10.0.0.1,1.2E+63", "row 3: public_key=\"1.2E+63\""},
+           {"a,s,10.0.0.1,,yes", "row 3: public_key=\"\""},
+           {"a,s,10.0.0.1,{0},maybe", "row 3: installed=\"maybe\""},
+           {"a,,10.0.0.1,{0}", "row 3: site=\"\""},
+           {"a,s,10.0.0.1,{0},,,\"note\nb,s,10.0.0.2,{1}", "row 3: misplaced or unclosed"},
+           {std::string(20000, ','), "row 3: more than max_cell_count"}}) {
+    EXPECT_TRUE(has_error(parse_with_keys(header + row), expected_error));
+  }
+  EXPECT_TRUE(has_error(parse_inventory("name,site,address\n"), "no header row"));
+  EXPECT_TRUE(has_error(parse_inventory("name,site,site,address,key\n"), "\"site\" twice"));
+}
+
+TEST(Inventory, writes_formulas_as_text) {
+  std::vector<RosterHost> hosts = make_sample_hosts(1);
+  hosts[0].name = "=1+1";
+  EXPECT_THAT(format_inventory(hosts), testing::HasSubstr("\n'=1+1,"));
+}
+
+TEST(Inventory, parses_what_it_formats) {
+  std::vector<RosterHost> hosts = make_sample_hosts(4);
+  EXPECT_TRUE(rc::check([&] {
+    hosts[0].name = *rc::gen::nonEmpty(
+        rc::gen::container<std::string>(rc::gen::elementOf(std::string("a,;\"'=-@"))));
+    RC_ASSERT(require_value(parse_inventory(format_inventory(hosts))).hosts == hosts);
+  }));
+}
+
+TEST(Inventory, returns_signable_hosts_or_error_for_modified_text) {
+  const std::string valid_text = format_inventory(make_sample_hosts(3));
+  EXPECT_TRUE(rc::check([&](std::size_t offset, const std::string& insertion) {
+    const auto inventory =
+        parse_inventory(std::string(valid_text).insert(offset % valid_text.size(), insertion));
+    if (inventory) {
+      RC_ASSERT(make_sample_roster(inventory->hosts)->list_hosts() == inventory->hosts);
+    }
+  }));
+}
+
+}  // namespace
+}  // namespace tocsin

@@ -1,0 +1,192 @@
+#include <random>
+
+#include "tests/store/store_fixture.h"
+
+namespace tocsin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class StoreTest : public testing::Test {
+ public:
+  void reopen_store() {
+    store.reset();
+    store = require_value(Store::open(directory.get_path()));
+  }
+  void commit_writes(const StoreTransaction& writes) const {
+    require_value(store->commit_transaction(writes));
+  }
+  void commit_alerts(int alert_count) const {
+    for (int index = 0; index < alert_count; ++index) {
+      commit_writes(make_alert_transaction(store->allocate_sequence()));
+    }
+  }
+  // Closing checkpoints the log, so the result is the complete database.
+  Bytes close_and_read_database() {
+    store.reset();
+    return require_value(read_file(database_path));
+  }
+  void reopen_with_database(const Bytes& content) {
+    store.reset();
+    std::filesystem::remove(database_path.string() + "-wal");
+    require_value(write_file(database_path, content));
+    reopen_store();
+  }
+
+  InstrumentedDisk disk;
+  TemporaryDirectory directory;
+  Path database_path = directory.get_path() / "store.db";
+  std::unique_ptr<Store> store = require_value(Store::open(directory.get_path()));
+};
+
+TEST_F(StoreTest, keeps_log_identity_and_sequence_across_restart) {
+  commit_alerts(3);
+  const std::uint64_t identity = store->get_identity();
+  reopen_store();
+  EXPECT_EQ(store->get_damage_report(), std::nullopt);
+  EXPECT_EQ(store->get_identity(), identity);
+  EXPECT_EQ(store->allocate_sequence(), 4);
+  EXPECT_THAT(list_sequences(store->get_reader(), 1), ElementsAre(2, 3));
+  const auto alert =
+      require_value(store->get_reader().find_alert(make_identifier<AlertId>(2))).value();
+  EXPECT_EQ(alert.entry.key, make_filter_key(2));
+  EXPECT_EQ(alert.entry.first_seen_unix_ms, 1234);
+  EXPECT_EQ(alert.encoded_alert, Bytes(1000, 'a'));
+  EXPECT_EQ(alert.envelope, "envelope");
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
+    EXPECT_EQ(entry.status().permissions(), std::filesystem::perms{0600}) << entry;
+  }
+}
+
+TEST_F(StoreTest, commits_with_one_sync_and_survives_power_loss) {
+  int maintenance_sync_count = 0;
+  for (std::size_t alert_count = 1; alert_count <= 100; ++alert_count) {
+    disk.sync_count = 0;
+    commit_alerts(1);
+    ASSERT_EQ(disk.sync_count, 1) << alert_count;
+
+    const TemporaryDirectory recovered_directory;
+    disk.write_synced_files(recovered_directory.get_path());
+    const auto recovered_store = require_value(Store::open(recovered_directory.get_path()));
+    ASSERT_EQ(count_filters(recovered_store->get_reader()), alert_count);
+
+    disk.sync_count = 0;
+    require_value(store->run_maintenance());
+    maintenance_sync_count += disk.sync_count;
+    if (alert_count == 10) {
+      reopen_store();
+    }
+  }
+  EXPECT_GT(maintenance_sync_count, 0);
+}
+
+TEST_F(StoreTest, applies_no_write_of_a_failed_transaction) {
+  commit_alerts(1);
+  StoreTransaction transaction = make_alert_transaction(2);
+  transaction.emplace_back(StoredAlert{{.sequence = 1, .key = make_filter_key(3)}});
+  EXPECT_FALSE(store->commit_transaction(transaction));
+  EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1));
+  EXPECT_EQ(count_filters(store->get_reader()), 1);
+}
+
+TEST_F(StoreTest, ignores_repeated_transaction) {
+  commit_writes(make_alert_transaction(1));
+  commit_writes(make_alert_transaction(1));
+  EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1));
+}
+
+TEST_F(StoreTest, keeps_one_filter_per_build_and_bug) {
+  commit_writes({StoredFilter{make_filter_key(1, 1), {}, "old"},
+                 StoredFilter{make_filter_key(1, 2), {}, "other build"},
+                 StoredFilter{make_filter_key(1, 1), {}, "new"}});
+  StoreReader& reader = store->get_reader();
+  EXPECT_EQ(count_filters(reader), 2);
+  EXPECT_EQ(require_value(reader.find_filter(make_filter_key(1, 1)))->encoded_filter, "new");
+  EXPECT_FALSE(require_value(reader.find_filter(make_filter_key(1, 3))));
+}
+
+TEST_F(StoreTest, keeps_marks_disabled_filters_and_state_across_restart) {
+  const FilterKey key = make_filter_key(1);
+  const auto alert_id = make_identifier<AlertId>(1);
+  commit_writes({NonReproductionMark{alert_id, key.build_id}, StateValue{"empty", ""},
+                 DisabledFilter{"a", key.bug_id, 10, 20, "ticket 7"},
+                 DisabledFilter{"b", key.bug_id, 10, std::nullopt, ""},
+                 DisabledFilter{"c", key.bug_id}, FilterEnablement{"c", key.bug_id}});
+  reopen_store();
+  StoreReader& reader = store->get_reader();
+  EXPECT_THAT(require_value(reader.list_non_reproducing_alerts(key.build_id)),
+              ElementsAre(alert_id));
+  EXPECT_THAT(require_value(reader.list_non_reproducing_alerts({})), ElementsAre());
+  EXPECT_THAT(require_value(reader.list_disabled_filters()),
+              ElementsAre(testing::FieldsAre("a", key.bug_id, 10, 20, "ticket 7"),
+                          testing::FieldsAre("b", key.bug_id, 10, std::nullopt, "")));
+  EXPECT_EQ(require_value(reader.find_state_value("empty")), "");
+  EXPECT_EQ(require_value(reader.find_state_value("absent")), std::nullopt);
+}
+
+TEST_F(StoreTest, removes_only_relayed_alerts) {
+  commit_alerts(1);
+  commit_writes({StoredAlert{{.sequence = 2, .is_verified = false}}});
+  EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1, 2));
+  commit_writes({RelayedAlertRemoval{1}, RelayedAlertRemoval{2}});
+  EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1));
+}
+
+TEST_F(StoreTest, refuses_second_open_of_one_directory) {
+  EXPECT_TRUE(has_error(Store::open(directory.get_path()), "in use by another agent"));
+}
+
+TEST_F(StoreTest, refuses_newer_format_without_moving_it) {
+  Bytes content = close_and_read_database();
+  constexpr std::size_t kUserVersionLastByte = 63;
+  content[kUserVersionLastByte] = 2;
+  EXPECT_THAT([&] { reopen_with_database(content); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("format_version=2")));
+  EXPECT_EQ(require_value(read_file(database_path)), content);
+}
+
+TEST_F(StoreTest, sets_damaged_database_aside) {
+  commit_alerts(20);
+  const std::uint64_t identity = store->get_identity();
+  const Bytes content = close_and_read_database();
+  const std::vector<Bytes> damaged_contents = {
+      Bytes(8192, 'x'), content.substr(0, content.size() / 2),
+      Bytes(content).replace(content.rfind(Bytes(100, 'f')), 1, "g")};
+  int damage_count = 0;
+  for (const Bytes& damaged_content : damaged_contents) {
+    reopen_with_database(damaged_content);
+    const std::string file_name = fmt::format("damaged-store-{}.db", ++damage_count);
+    EXPECT_THAT(store->get_damage_report(), testing::Optional(HasSubstr(file_name)));
+    EXPECT_EQ(require_value(read_file(directory.get_path() / file_name)), damaged_content);
+    EXPECT_NE(store->get_identity(), identity);
+    commit_alerts(1);
+    EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1));
+  }
+}
+
+TEST_F(StoreTest, opens_intact_or_empty_and_writable_after_any_changed_byte) {
+  commit_alerts(3);
+  const Bytes content = close_and_read_database();
+  constexpr std::size_t kHeaderBytes = 100;
+  std::mt19937 random(1);
+  for (std::size_t index = 0; index < 400; ++index) {
+    const std::size_t offset = index < kHeaderBytes ? index : random() % content.size();
+    if (offset >= 60 && offset < 64) {
+      continue;  // The format version, which has its own test.
+    }
+    SCOPED_TRACE(offset);
+    Bytes damaged_content = content;
+    damaged_content[offset] ^= 0x55;
+    reopen_with_database(damaged_content);
+    commit_alerts(1);
+    std::size_t intact_count = 0;
+    require_value(store->get_reader().visit_filters("manifest", [&](const StoredFilter& filter) {
+      intact_count += filter.encoded_filter == Bytes(3000, 'f') ? 1 : 0;
+    }));
+    ASSERT_EQ(intact_count, store->get_damage_report() ? 1 : 4);
+  }
+}
+
+}  // namespace
+}  // namespace tocsin

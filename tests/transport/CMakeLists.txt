@@ -1,0 +1,1 @@
+tocsin_add_tests(transport DEPENDS tocsin_transport)
