@@ -67,7 +67,9 @@ def count_failed_requests(
     return len(session.exchanges) - correct_count
 
 
-def read_bug_evidence(toy: Toy, port: int, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> bytes | None:
+def read_bug_evidence(
+    toy: Toy, port: int, timeout: float = DEFAULT_TIMEOUT_SECONDS
+) -> bytes | None:
     """Return the service's status text, or None if the service does not answer.
 
     The text changes exactly when the service has restarted, a connection's process has died or a

@@ -118,7 +118,7 @@ class Toy(abc.ABC):
     def generate_variants(self, seed: int, count: int) -> Iterator[Session]:
         """Yield variants with random filler: each variation alone, then random combinations."""
         generator = Random(f"variants {seed}")
-        variations = list(Variation)
+        variations: list[Variation] = list(Variation)
         for index in range(count):
             variation = Variation.FILLER
             if index < len(variations):

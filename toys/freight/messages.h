@@ -10,15 +10,15 @@
 namespace tocsin::freight {
 
 // Control targets. The first is canonical and never mapped; the second is the marker function.
-inline constexpr std::uint64_t unmapped_address = 0x0000'4242'4242'4242;
-inline constexpr std::uint64_t marker_address = 0x1000'0000;
+inline constexpr std::uint64_t kUnmappedAddress = 0x0000'4242'4242'4242;
+inline constexpr std::uint64_t kMarkerAddress = 0x1000'0000;
 
-inline constexpr std::size_t header_bytes = 4;
-inline constexpr std::size_t label_bytes = 64;
-inline constexpr std::size_t manifest_bytes = 128;
-inline constexpr std::size_t max_item_bytes = 48;
+inline constexpr std::size_t kHeaderBytes = 4;
+inline constexpr std::size_t kLabelBytes = 64;
+inline constexpr std::size_t kManifestBytes = 128;
+inline constexpr std::size_t kMaxItemBytes = 48;
 // Offset of the return address in the name field of a label request.
-inline constexpr std::size_t label_control_offset = 72;
+inline constexpr std::size_t kLabelControlOffset = 72;
 
 inline std::string encode_big_endian(std::uint64_t value, std::size_t width) {
   std::string bytes;
@@ -35,7 +35,7 @@ inline std::string encode_address(std::uint64_t address) {
 
 // Requests and replies use the same framing.
 inline std::string encode_frame(std::string_view payload) {
-  return encode_big_endian(payload.size(), header_bytes).append(payload);
+  return encode_big_endian(payload.size(), kHeaderBytes).append(payload);
 }
 
 inline std::string encode_field(char tag, std::string_view value) {
@@ -47,16 +47,16 @@ inline std::string encode_request(char opcode, std::string_view fields = "") {
 }
 
 // Bug 1 (return address). The controlling bytes are message 0, offset 80, length 8.
-inline std::vector<std::string> build_label_trigger(std::uint64_t target = unmapped_address) {
-  const std::string name = std::string(label_control_offset, 'A') + encode_address(target);
+inline std::vector<std::string> build_label_trigger(std::uint64_t target = kUnmappedAddress) {
+  const std::string name = std::string(kLabelControlOffset, 'A') + encode_address(target);
   return {encode_request('L', encode_field('N', name))};
 }
 
 // Bug 2 (function pointer). The controlling bytes are message 3, offset 40, length 8.
-inline std::vector<std::string> build_manifest_trigger(std::uint64_t target = unmapped_address) {
-  const std::string full_item(max_item_bytes, 'A');
+inline std::vector<std::string> build_manifest_trigger(std::uint64_t target = kUnmappedAddress) {
+  const std::string full_item(kMaxItemBytes, 'A');
   const std::string last_item =
-      std::string(manifest_bytes - 2 * max_item_bytes, 'A') + encode_address(target);
+      std::string(kManifestBytes - 2 * kMaxItemBytes, 'A') + encode_address(target);
   return {encode_request('O'), encode_request('A', encode_field('N', full_item)),
           encode_request('A', encode_field('N', full_item)),
           encode_request('A', encode_field('N', last_item)), encode_request('S')};

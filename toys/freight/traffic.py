@@ -131,7 +131,9 @@ class FreightLabelToy(Toy):
         key = choose_skewed_key(generator, LABEL_BYTES)
         return {
             "longest legal label": [build_label_exchange(generator.randbytes(LABEL_BYTES))],
-            "trigger in a safe field": [build_label_exchange(key, encode_field(b"C", trigger_name))],
+            "trigger in a safe field": [
+                build_label_exchange(key, encode_field(b"C", trigger_name))
+            ],
             "trigger in a replaced field": [
                 build_label_exchange(key, encode_field(b"N", trigger_name))
             ],
