@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/time.h"
+
+namespace CLI {
+class App;
+class Option;
+}  // namespace CLI
+
+// What the drill and the simulator share: options, fleet layout, worm and summary.
+namespace tocsin::scenario {
+
+// add_scenario_options describes each member.
+struct ScenarioOptions {
+  std::size_t host_count = 48;
+  std::size_t site_count = 0;  // Zero selects one site per 12 hosts, and at most 8.
+  std::uint64_t seed = 1;
+  double hostile_share = 0;
+  std::string behaviours = "mixed";
+  double patched_share = 0;
+  std::optional<std::size_t> patched_site;
+  std::size_t origin_site_host_count = 0;  // Zero leaves the site sizes to Zipf's law.
+  std::size_t origin_site_hostile_count = 0;
+
+  std::size_t initial_infected_count = 1;
+  double detecting_share = 0.25;
+  Duration doubling_time = std::chrono::seconds(8);
+  Duration detection_delay = std::chrono::seconds(2);
+  std::size_t variant_count = 1;
+  Duration variant_period = std::chrono::seconds(1);
+  std::optional<Duration> second_bug_delay;
+
+  bool is_flooding_disabled = false;
+  bool is_json = false;
+};
+
+void add_scenario_options(CLI::App& parser, ScenarioOptions& options);
+
+// Adds an option whose value has a unit, such as 250ms.
+CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Duration& value,
+                                 const std::string& description);
+CLI::Option* add_duration_option(CLI::App& parser, const std::string& name,
+                                 std::optional<Duration>& value, const std::string& description);
+
+}  // namespace tocsin::scenario

@@ -1,0 +1,82 @@
+#include "drill/scenario/summary.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tocsin::scenario {
+
+void add_standard_failures(Summary& summary) {
+  if (summary.protected_count < summary.honest_count) {
+    summary.failures.push_back(fmt::format("protected_count={} is below honest_count={}",
+                                           summary.protected_count, summary.honest_count));
+  }
+  if (summary.benign_blocked_count > 0) {
+    summary.failures.push_back(
+        fmt::format("benign_blocked_count={}, expected 0", summary.benign_blocked_count));
+  }
+}
+
+nlohmann::json encode_summary(const Summary& summary) {
+  return {{"honest_count", summary.honest_count},
+          {"protected_count", summary.protected_count},
+          {"infected_count", summary.infected_count},
+          {"infected_after_detection_count", summary.infected_after_detection_count},
+          {"last_host_ms",
+           summary.last_host_ms ? nlohmann::json(*summary.last_host_ms) : nlohmann::json()},
+          {"benign_sent_count", summary.benign_sent_count},
+          {"benign_blocked_count", summary.benign_blocked_count},
+          {"max_sandbox_checks", summary.max_sandbox_checks},
+          {"failures", summary.failures},
+          {"passed", summary.failures.empty()}};
+}
+
+std::string format_summary(const nlohmann::json& report) {
+  const auto get_count = [&](const char* key) { return report.at(key).get<std::size_t>(); };
+  const nlohmann::json& last_host_ms = report.at("last_host_ms");
+  std::string text = fmt::format(
+      "Last protected host  {}\n"
+      "Protected hosts      {} of {} honest\n"
+      "Infected hosts       {} ({} after the first detection)\n"
+      "Benign requests      {} sent, {} blocked\n"
+      "Valid alert checks   at most {} per host\n"
+      "Result               {}\n",
+      last_host_ms.is_null() ? "never" : fmt::format("{:.1f} ms", last_host_ms.get<double>()),
+      get_count("protected_count"), get_count("honest_count"), get_count("infected_count"),
+      get_count("infected_after_detection_count"), get_count("benign_sent_count"),
+      get_count("benign_blocked_count"), get_count("max_sandbox_checks"),
+      report.at("passed").get<bool>() ? "passed" : "FAILED");
+  for (const nlohmann::json& failure : report.at("failures")) {
+    text += fmt::format("  {}\n", failure.get<std::string>());
+  }
+  return text;
+}
+
+nlohmann::json encode_timeline(const std::vector<double>& infection_times_ms,
+                               const std::vector<double>& protection_times_ms) {
+  constexpr std::size_t kMaxEntryCount = 500;
+  std::vector<std::pair<double, bool>> changes;  // Time, and whether it is an infection.
+  changes.reserve(infection_times_ms.size() + protection_times_ms.size());
+  for (const double time_ms : infection_times_ms) {
+    changes.emplace_back(time_ms, true);
+  }
+  for (const double time_ms : protection_times_ms) {
+    changes.emplace_back(time_ms, false);
+  }
+  std::sort(changes.begin(), changes.end());
+
+  const std::size_t stride = 1 + changes.size() / kMaxEntryCount;
+  nlohmann::json timeline = nlohmann::json::array();
+  std::size_t infected_count = 0;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    infected_count += changes[index].second ? 1 : 0;
+    if (index % stride == 0 || index + 1 == changes.size()) {
+      timeline.push_back({{"time_ms", changes[index].first},
+                          {"infected_count", infected_count},
+                          {"protected_count", index + 1 - infected_count}});
+    }
+  }
+  return timeline;
+}
+
+}  // namespace tocsin::scenario

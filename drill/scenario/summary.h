@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tocsin::scenario {
+
+// The figures that both the drill and the simulator report. Members are named as their JSON keys.
+struct Summary {
+  std::size_t honest_count = 0;  // Vulnerable hosts that are neither hostile nor infected.
+  std::size_t protected_count = 0;
+  std::size_t infected_count = 0;
+  std::size_t infected_after_detection_count = 0;
+  std::optional<double> last_host_ms;  // Absent (JSON null) if an honest host was missed.
+  std::size_t benign_sent_count = 0;
+  std::size_t benign_blocked_count = 0;
+  std::size_t max_sandbox_checks = 0;  // Of valid alerts, on any one host.
+  std::vector<std::string> failures;   // The run passed if this is empty.
+};
+
+// Appends to summary.failures if a host was missed or a benign request was blocked.
+void add_standard_failures(Summary& summary);
+
+// Also has the boolean key "passed".
+[[nodiscard]] nlohmann::json encode_summary(const Summary& summary);
+
+// Returns lines of text for the keys of encode_summary; `report` may have others.
+[[nodiscard]] std::string format_summary(const nlohmann::json& report);
+
+// Returns [{time_ms, infected_count, protected_count}], with at most about 500 entries.
+[[nodiscard]] nlohmann::json encode_timeline(const std::vector<double>& infection_times_ms,
+                                             const std::vector<double>& protection_times_ms);
+
+}  // namespace tocsin::scenario

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "drill/scenario/layout.h"
+#include "drill/scenario/seeded_random.h"
+
+// The synthetic worm as data: who would probe whom, and when. Times count from its release.
+namespace tocsin::scenario {
+
+struct Probe {
+  Duration time{};
+  std::size_t source = 0;
+  std::size_t target = 0;
+};
+
+// An endless Poisson sequence of candidate probes between uniformly random hosts. The caller sends
+// a probe only if its source is infected, so runs with and without flooding share one sequence.
+// The rate makes the infected count double every doubling_time while few hosts are infected.
+// Probes of detecting hosts are left out before detection_delay, so that the origin is the first.
+class ProbeSchedule {
+ public:
+  // Both arguments must outlive the schedule.
+  ProbeSchedule(const ScenarioOptions& options, const FleetLayout& layout);
+  [[nodiscard]] Probe draw_next_probe();
+
+ private:
+  const ScenarioOptions& options_;
+  const FleetLayout& layout_;
+  SeededRandom random_;
+  double probes_per_second_;
+  Duration time_{};
+};
+
+// A trigger that crashes an unprotected target, whatever the worm does.
+struct PlannedTrigger {
+  Duration time{};
+  std::size_t target = 0;
+  std::size_t bug_index = 0;  // 0, or 1 for the second bug.
+};
+
+// Returns one trigger for each variant and one for the second bug, ordered by time. The first goes
+// to the origin at detection_delay.
+[[nodiscard]] std::vector<PlannedTrigger> plan_triggers(const ScenarioOptions& options,
+                                                        const FleetLayout& layout);
+
+}  // namespace tocsin::scenario
