@@ -221,7 +221,9 @@ bool CheckScheduler::start_next_check() {
   best_entry->is_running = true;
   running_checks_.push_back({++last_check_id_, best_entry, get_time()});
   ++context_.counters.check_count;
-  context_.host.start_check(last_check_id_, best_entry->record.alert_id, best_entry->alert);
+  const AlertId& alert_id = best_entry->record.alert_id;
+  context_.host.start_check(last_check_id_, alert_id, best_entry->alert,
+                            histories_.get_value(alert_id).inconclusive_count);
   return true;
 }
 
