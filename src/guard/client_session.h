@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "guard/service_context.h"
+
+namespace tocsin {
+
+// What a TCP connection and a UDP flow have in common: the inspector, the waits for the gate and
+// for screening, and shadow sampling. Other objects wake a session only through its timers, so a
+// session is never entered twice and can destroy itself at the end of a handler.
+class ClientSession : private SessionInspector::Delegate {
+ public:
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+  ~ClientSession() override;
+
+ protected:
+  enum class WaitReason : std::uint8_t { None, Gate, Backend, Screening };
+
+  ClientSession(ServiceContext& service, const SocketAddress& client);
+
+  // These two may destroy the session.
+  virtual void resume_transfer() = 0;
+  virtual void abort_session() = 0;
+  virtual void send_to_backend(ByteView input) = 0;
+
+  // Registers for the wake-up that `reason` needs. A wait without progress ends at hold_timeout.
+  void set_wait_reason(WaitReason reason);
+  [[nodiscard]] WaitReason get_inspector_wait_reason() const;
+  // Requires service_.backend.
+  [[nodiscard]] Result<FileDescriptor> connect_to_backend() const;
+
+  ServiceContext& service_;
+  SessionInspector inspector_;
+  EventLoop::Timer resume_timer_;  // Calls resume_transfer.
+
+ private:
+  void forward_input(ByteView input) override;
+  void report_block(const BugId& bug_id, ByteView frame, bool is_screened) override;
+  void report_unscreened_frame(ByteView frame) override;
+
+  [[nodiscard]] std::optional<ObservedSession> start_screening();
+  void handle_verdict(const ScreeningVerdict& verdict);
+  void handle_hold_timeout();
+  void send_shadow_sample();
+
+  std::uint64_t wait_order_;  // The key in ServiceContext::waiting_sessions.
+  WaitReason wait_reason_ = WaitReason::None;
+  std::optional<std::uint64_t> screening_id_;
+  std::optional<Duration> shadow_delay_;  // Absent if the session is not sampled.
+  EventLoop::Timer hold_timer_;
+  EventLoop::Timer shadow_timer_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,168 @@
+#include "guard/guard_server.h"
+
+#include "guard/guard_wire.h"
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+using guard_wire::Command;
+using guard_wire::Response;
+
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+
+Result<> set_backend(ServiceContext& service, const Endpoint& endpoint) {
+  std::optional<SocketAddress> backend;
+  if (!endpoint.address.empty()) {
+    TOCSIN_ASSIGN_OR_RETURN(address, to_socket_address(endpoint));
+    backend = address;
+    service.gate.has_filters = true;
+  }
+  if (std::exchange(service.backend, backend) != backend) ++service.backend_generation;
+  service.wake_waiting_sessions();
+  service.screening.schedule_dispatch();
+  return {};
+}
+
+Result<> install_filter(ServiceContext& service, const guard_wire::FilterEntry& entry) {
+  TOCSIN_ASSIGN_OR_RETURN(filter_id, FilterId::from_bytes(entry.id()));
+  TOCSIN_ASSIGN_OR_RETURN(filter, decode_filter(entry.encoding()));
+  service.filters.add_filter(filter_id, std::move(filter));
+  service.filter_ids.insert(filter_id);
+  return {};
+}
+
+Result<> execute_service_command(ServiceContext& service, const Command& command,
+                                 Response& response) {
+  switch (command.action_case()) {
+    case Command::kBackend:
+      return set_backend(service, decode_message(command.backend()));
+    case Command::kInstallFilter:
+      return install_filter(service, command.install_filter());
+    case Command::kRemoveFilter:
+      return FilterId::from_bytes(command.remove_filter()).map([&](const FilterId& filter_id) {
+        service.filters.remove_filter(filter_id);
+      });
+    case Command::kSafePath:
+      return service.filters.add_safe_path(command.safe_path());
+    case Command::kDiscardSafePaths:
+      service.filters.clear_safe_paths();
+      return {};
+    case Command::kOverrideDeadline:
+      service.gate.override_deadline = TimePoint(Duration(command.override_deadline()));
+      service.wake_waiting_sessions();
+      return {};
+    case Command::kVerdict:
+      service.screening.apply_verdict(command.verdict().screening_id(),
+                                      decode_message(command.verdict()));
+      return {};
+    case Command::kQuerySessions:
+      encode_messages(service.log.get_recent_sessions(get_current_time()),
+                      response.mutable_sessions());
+      return {};
+    case Command::kQueryFilterHits:
+      encode_messages(service.blocks.get_filter_hits(), response.mutable_filter_hits());
+      return {};
+    default:
+      return make_error("the command is unknown to this guard; restart it after an upgrade");
+  }
+}
+
+}  // namespace
+
+GuardServer::GuardServer()
+    : agent_(loop_, {[this](const Command& command) { handle_command(command); },
+                     [this] { handle_agent_close(); }}),
+      agent_listener_(loop_, [this](EventLoop::Readiness) { accept_agent(); }),
+      accept_retry_timer_(loop_, [this] { agent_listener_.set_enabled(true); }),
+      services_(loop_, agent_) {}
+
+Result<> GuardServer::run_as_child(FileDescriptor channel) {
+  return agent_.open(std::move(channel)).map([this] { loop_.run(); });
+}
+
+Result<> GuardServer::run_detached(FileDescriptor agent_listener) {
+  return agent_listener_.open(std::move(agent_listener), EventLoop::Trigger::WhileReadable)
+      .map([this] { loop_.run(); });
+}
+
+// The next agent waits in the backlog until this one has gone.
+void GuardServer::accept_agent() {
+  agent_listener_.set_enabled(false);
+  SocketResult<FileDescriptor> channel = accept_client(agent_listener_.get_descriptor(), nullptr);
+  if (!channel || !agent_.open(std::move(*channel))) accept_retry_timer_.start(kAcceptRetryDelay);
+  is_new_agent_ = true;
+}
+
+void GuardServer::handle_agent_close() {
+  if (!agent_listener_.is_open()) return loop_.stop();
+  agent_listener_.set_enabled(true);
+  services_.visit_services(
+      [](ServiceContext& service) { service.screening.abandon_outstanding_requests(); });
+}
+
+void GuardServer::handle_command(const Command& command) {
+  // A connection that sends nothing, such as a second guard's test of the socket, changes nothing.
+  if (std::exchange(is_new_agent_, false)) {
+    lease_deadline_ = {};
+    services_.visit_services([](ServiceContext& service) {
+      service.gate = {};
+      for (const FilterId& filter_id : std::exchange(service.filter_ids, {})) {
+        service.filters.remove_filter(filter_id);
+      }
+      service.filters.clear_safe_paths();
+    });
+  }
+  guard_wire::Report report;
+  const Result<> result = execute_command(command, *report.mutable_response());
+  if (!result) report.mutable_response()->set_error(result.error().message);
+  if (command.needs_response()) {
+    agent_.send_report(report);
+  } else if (!result && diagnostic_limiter_.admit_event(get_current_time())) {
+    fmt::print(stderr, "tocsin-guard: {}\n", escape_bytes(result.error().message));
+  }
+}
+
+Result<> GuardServer::execute_command(const Command& command, Response& response) {
+  if (command.has_configure()) return configure_services(command.configure());
+  if (command.has_lease_deadline()) {
+    set_lease_deadline(TimePoint(Duration(command.lease_deadline())));
+    return {};
+  }
+  if (command.has_query_status()) {
+    services_.visit_services([&](const ServiceContext& service) {
+      *response.add_statuses() = encode_message(service.get_status());
+    });
+    return {};
+  }
+  ServiceContext* service = services_.find_service(command.service());
+  if (service == nullptr) return make_error("service \"{}\" is not configured", command.service());
+  return execute_service_command(*service, command, response);
+}
+
+Result<> GuardServer::configure_services(const guard_wire::Configuration& message) {
+  if (message.version() != kGuardProtocolVersion) {
+    return make_error("the agent has protocol version={} and the guard has {}; restart the guard",
+                      message.version(), kGuardProtocolVersion);
+  }
+  std::vector<GuardServiceSettings> configuration;
+  for (const guard_wire::ServiceSettings& entry : message.services()) {
+    Result<GuardServiceSettings> settings = decode_message(entry);
+    if (!settings) return make_error("service \"{}\": {}", entry.name(), settings.error().message);
+    configuration.push_back(std::move(*settings));
+  }
+  Result<> result = services_.apply_configuration(configuration);
+  set_lease_deadline(lease_deadline_);
+  return result;
+}
+
+void GuardServer::set_lease_deadline(TimePoint deadline) {
+  lease_deadline_ = deadline;
+  services_.visit_services([&](ServiceContext& service) {
+    const TimePoint current_time = get_current_time();
+    const bool was_expired = std::exchange(service.gate.lease_deadline, deadline) <= current_time;
+    if (was_expired && deadline > current_time) service.wake_waiting_sessions();
+  });
+}
+
+}  // namespace tocsin

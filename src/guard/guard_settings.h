@@ -1,0 +1,100 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/endpoint.h"
+#include "common/result.h"
+#include "common/session.h"
+#include "common/time.h"
+#include "guard/ip_network.h"
+
+namespace tocsin {
+
+// Limits on the held frames that one screening request adds to the retained session.
+inline constexpr std::size_t kMaxScreeningBatchBytes = kMaxSessionBytes / 4;
+inline constexpr std::size_t kMaxScreeningBatchFrameCount = 256;
+
+enum class Framing : std::uint8_t { Stream, Line, LengthPrefixed, Http, Datagram };
+
+// Observe forwards everything, and counts what Enforce would have blocked or held.
+enum class GuardMode : std::uint8_t { Enforce, Observe };
+
+// What happens to client input without a valid lease: it waits, or is screened first.
+enum class GatePolicy : std::uint8_t { Hold, Screen };
+
+// How the service learns the client's address. The PROXY protocol is for TCP only.
+enum class ClientAddressMode : std::uint8_t { None, ProxyV1, ProxyV2, Transparent };
+
+// A frame is `offset + width + value + adjustment` bytes long, where `value` is the unsigned
+// integer of `width` bytes at `offset`. A length that counts its own header needs
+// adjustment = -(offset + width).
+struct LengthPrefix {
+  std::uint32_t offset = 0;
+  std::uint32_t width = 4;  // 1 to 8
+  bool is_big_endian = true;
+  std::int32_t adjustment = 0;
+
+  bool operator==(const LengthPrefix&) const = default;
+};
+
+// The guard's settings for one service. All can be reloaded; an open connection keeps the
+// framing with which it was accepted.
+struct GuardServiceSettings {
+  std::string name;
+  Protocol protocol = Protocol::Tcp;
+  Endpoint listen;
+  Framing framing = Framing::Stream;  // Datagram if and only if protocol is Udp.
+  LengthPrefix length_prefix;
+
+  GuardMode mode = GuardMode::Enforce;
+  GatePolicy gate_policy = GatePolicy::Hold;
+  ClientAddressMode client_address = ClientAddressMode::None;
+  std::vector<IpNetwork> exempt_networks;  // Served without a lease; filters still apply.
+  std::vector<IpNetwork> allow;            // Clients that may connect; empty allows all.
+  std::vector<IpNetwork> trusted_proxies;  // These, and only these, send a PROXY header.
+
+  double shadow_share = 0.01;  // Share of sessions sampled for shadow replay, 0 to 1.
+
+  // TCP clients beyond the limit wait in the listen backlog; a UDP flow replaces the idlest one.
+  std::size_t max_connection_count = 65536;
+  // A longer frame is judged and forwarded in fragments.
+  std::size_t max_frame_bytes = std::size_t{64} * 1024;
+  // A session beyond either limit retains its head and its tail.
+  std::size_t max_session_bytes = std::size_t{512} * 1024;
+  std::size_t max_session_frame_count = 256;
+
+  // Longest wait of client input for the gate, a screening verdict or a restarting service.
+  Duration hold_timeout = std::chrono::seconds(60);
+  // An incomplete frame is judged and forwarded as a fragment after this much client silence.
+  Duration partial_frame_timeout = std::chrono::seconds(1);
+  // A connection that one side has shut down is closed after this much silence.
+  Duration half_close_timeout = std::chrono::seconds(60);
+  Duration udp_flow_timeout = std::chrono::seconds(30);
+
+  bool operator==(const GuardServiceSettings&) const = default;
+};
+
+bool sends_proxy_header(const GuardServiceSettings& settings);
+
+// Checks ranges and combinations. A listener on a non-loopback address needs client_address or
+// `allow`, because the service would otherwise treat every client as local.
+Result<> validate_guard_settings(const GuardServiceSettings& settings);
+
+// Configuration names. Each error lists the accepted names.
+Result<Framing> parse_framing(std::string_view name);  // stream line length-prefixed http datagram
+Result<GuardMode> parse_guard_mode(std::string_view name);    // enforce observe
+Result<GatePolicy> parse_gate_policy(std::string_view name);  // hold screen
+// none proxy-v1 proxy-v2 transparent
+Result<ClientAddressMode> parse_client_address_mode(std::string_view name);
+
+std::string_view to_string(Framing framing);
+std::string_view to_string(GuardMode mode);
+std::string_view to_string(GatePolicy policy);
+std::string_view to_string(ClientAddressMode mode);
+
+}  // namespace tocsin

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <asio/ip/address.hpp>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace tocsin {
+
+// An IPv4 or IPv6 CIDR block.
+struct IpNetwork {
+  asio::ip::address address;
+  unsigned prefix_length = 0;
+
+  bool operator==(const IpNetwork&) const = default;
+};
+
+// Parses "10.0.0.0/8", "fd00::/8" or a single address. Rejects bits set beyond the prefix.
+Result<IpNetwork> parse_ip_network(std::string_view text);
+std::string format_ip_network(const IpNetwork& network);
+
+// An IPv4-mapped IPv6 address matches IPv4 networks only.
+bool contains_address(std::span<const IpNetwork> networks, const asio::ip::address& address);
+
+}  // namespace tocsin

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/endpoint.h"
+#include "common/session.h"
+#include "common/time.h"
+
+namespace tocsin {
+
+// The client messages of one TCP connection or UDP flow, as far as the guard retains them.
+struct ObservedSession {
+  std::uint64_t session_id = 0;  // Unique within one service of one guard process.
+  Session messages;
+  // One entry per message: the service sent data between the previous message and this one.
+  // Where it did not, a TCP service may have read the two messages in one call. Always true
+  // for datagrams.
+  std::vector<bool> follows_reply;
+  Endpoint client;
+  TimePoint start_time;
+  TimePoint last_input_time;
+  bool is_answered = false;   // The service sent data after the last message.
+  bool is_truncated = false;  // Messages between the head and the tail are missing.
+};
+
+// Joins each message that does not follow a reply to its predecessor: the coarsest segmentation
+// in which a TCP service can have read the session.
+Session merge_unanswered_messages(const ObservedSession& session);
+
+}  // namespace tocsin

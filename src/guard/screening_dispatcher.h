@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "guard/agent_channel.h"
+#include "guard/screening_queue.h"
+#include "guard/session_inspector.h"
+
+namespace tocsin {
+
+// Sends the screening requests of one service to the agent, in the order of ScreeningQueue and at
+// most kMaxOutstandingCount at a time. Callbacks run from the event loop only.
+class ScreeningDispatcher {
+ public:
+  static constexpr std::size_t kMaxOutstandingCount = 4;
+
+  using VerdictHandler = std::function<void(const ScreeningVerdict&)>;
+
+  struct Request {
+    asio::ip::address client;
+    // Called at the request's turn. std::nullopt withdraws the request.
+    std::function<std::optional<ObservedSession>()> get_session;
+    VerdictHandler on_verdict;
+  };
+
+  ScreeningDispatcher(EventLoop& loop, AgentChannel& agent, InspectionContext& context);
+
+  // Returns the screening ID.
+  [[nodiscard]] std::uint64_t enqueue_request(Request request);
+  // No callback of the request runs afterwards. If it was sent, it keeps its slot until the
+  // verdict, so a client gains nothing by reconnecting.
+  void cancel_request(std::uint64_t screening_id);
+  [[nodiscard]] bool has_free_slot() const;
+  // For observe mode, where no session waits. Requires has_free_slot().
+  void send_unqueued_request(const LoggedSession& session, VerdictHandler on_verdict);
+
+  void apply_verdict(std::uint64_t screening_id, const ScreeningVerdict& verdict);
+  // The agent has gone: each outstanding request is inconclusive.
+  void abandon_outstanding_requests();
+  void schedule_dispatch();
+  void mark_attacker(const asio::ip::address& client);
+
+  [[nodiscard]] std::size_t get_session_count() const {
+    return queued_requests_.size() + outstanding_requests_.size();
+  }
+
+ private:
+  void dispatch_requests();
+  void send_request(std::uint64_t screening_id, Request request, const ObservedSession& session);
+
+  AgentChannel& agent_;
+  InspectionContext& context_;
+  EventLoop::Timer dispatch_timer_;
+  ScreeningQueue queue_;
+  std::map<std::uint64_t, Request> queued_requests_;
+  std::map<std::uint64_t, Request> outstanding_requests_;
+  std::uint64_t last_screening_id_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/digest.h"
+
+namespace tocsin {
+
+enum class ScreeningOutcome : std::uint8_t {
+  Inconclusive,  // The guard asks again, twice, and then drops the input.
+  Pass,
+  Block,
+};
+
+struct ScreeningVerdict {
+  ScreeningOutcome outcome = ScreeningOutcome::Inconclusive;
+  BugId bug_id;  // For Block: the proven bug.
+};
+
+}  // namespace tocsin

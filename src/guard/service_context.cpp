@@ -1,0 +1,83 @@
+#include "guard/service_context.h"
+
+#include "guard/guard_wire.h"
+#include "platform/clock.h"
+#include "platform/random.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxShadowBytesPerSecond = std::size_t{4} << 20;
+// The charge per sample, beyond its bytes, limits samples to about 1,000 per second.
+constexpr std::size_t kShadowSampleOverheadBytes = 4096;
+
+}  // namespace
+
+ServiceContext::ServiceContext(const GuardResources& shared_resources,
+                               GuardServiceSettings initial_settings)
+    : InspectionContext{std::move(initial_settings)},
+      resources(shared_resources),
+      screening(resources.loop, resources.agent, *this),
+      shadow_generator_(generate_random_uint64()),
+      shadow_limiter_(kMaxShadowBytesPerSecond) {}
+
+void ServiceContext::wake_waiting_sessions() {
+  for (const auto& [session_id, timer] : waiting_sessions) timer->start();
+}
+
+void ServiceContext::report_block(const BugId& bug_id, const SocketAddress& client, ByteView frame,
+                                  bool is_screened) {
+  const bool is_forwarded = settings.mode == GuardMode::Observe;
+  ++(is_forwarded ? counters.would_block_count : counters.blocked_count);
+  screening.mark_attacker(client.address());
+  const auto event = blocks.record_block({.bug_id = bug_id,
+                                          .client = to_endpoint(client),
+                                          .time_unix_ns = get_unix_time_ns(),
+                                          .sample = Bytes(frame.substr(0, kMaxBlockSampleBytes)),
+                                          .is_screened = is_screened,
+                                          .is_forwarded = is_forwarded},
+                                         get_current_time());
+  if (!event || !resources.agent.has_capacity()) return;
+  guard_wire::Report report;
+  report.set_service(settings.name);
+  *report.mutable_block() = encode_message(*event);
+  resources.agent.send_report(report);
+}
+
+bool ServiceContext::is_client_allowed(const asio::ip::address& client) const {
+  // A transparent connection cannot change its address family.
+  if (settings.client_address == ClientAddressMode::Transparent && backend &&
+      backend->address().is_v4() != client.is_v4()) {
+    return false;
+  }
+  return settings.allow.empty() || contains_address(settings.allow, client);
+}
+
+bool ServiceContext::draw_shadow_sample() {
+  return std::bernoulli_distribution(settings.shadow_share)(shadow_generator_);
+}
+
+void ServiceContext::send_shadow_sample(const LoggedSession& session) {
+  const std::size_t cost = session.record.get_view().bytes.size() + kShadowSampleOverheadBytes;
+  if (session.record.empty() || !resources.agent.has_capacity() ||
+      !shadow_limiter_.admit_event(get_current_time(), cost)) {
+    return;
+  }
+  guard_wire::Report report;
+  report.set_service(settings.name);
+  *report.mutable_shadow_sample() = encode_message(to_observed_session(session));
+  resources.agent.send_report(report);
+}
+
+GuardServiceStatus ServiceContext::get_status() const {
+  return {.name = settings.name,
+          .gate = gate.get_state(settings.gate_policy, get_current_time()),
+          .has_backend = backend.has_value(),
+          .open_session_count = open_session_count,
+          .waiting_session_count = waiting_sessions.size(),
+          .screening_session_count = screening.get_session_count(),
+          .session_log_bytes = log.get_allocated_bytes(),
+          .counters = counters};
+}
+
+}  // namespace tocsin

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+#include <span>
+
+#include "guard/agent_channel.h"
+#include "guard/block_statistics.h"
+#include "guard/screening_dispatcher.h"
+#include "guard/session_inspector.h"
+#include "platform/event_loop.h"
+
+namespace tocsin {
+
+class ServiceContext;
+
+inline constexpr std::size_t kTransferBufferBytes = std::size_t{256} << 10;
+
+// What all services of the process share.
+struct GuardResources {
+  EventLoop& loop;
+  AgentChannel& agent;
+  std::span<char> transfer_buffer;  // Its content is valid only within one event handler.
+  // The most sessions that the service may have open now.
+  std::function<std::size_t(const ServiceContext&)> get_session_limit;
+};
+
+// The state of one guarded service, and what its sessions need from the process.
+class ServiceContext : public InspectionContext {
+ public:
+  ServiceContext(const GuardResources& shared_resources, GuardServiceSettings initial_settings);
+
+  // Starts the timer of each session that waits for the gate or the back end, oldest first.
+  void wake_waiting_sessions();
+
+  void report_block(const BugId& bug_id, const SocketAddress& client, ByteView frame,
+                    bool is_screened);
+
+  [[nodiscard]] bool draw_shadow_sample();
+  void send_shadow_sample(const LoggedSession& session);
+
+  [[nodiscard]] bool is_client_allowed(const asio::ip::address& client) const;
+  [[nodiscard]] bool has_session_capacity() const {
+    return open_session_count < resources.get_session_limit(*this);
+  }
+  [[nodiscard]] GuardServiceStatus get_status() const;
+
+  const GuardResources& resources;
+  ScreeningDispatcher screening;
+  BlockStatistics blocks;
+  std::set<FilterId> filter_ids;  // Every filter that the current agent has installed.
+  std::map<std::uint64_t, EventLoop::Timer*> waiting_sessions;
+  std::size_t open_session_count = 0;
+  std::uint64_t backend_generation = 0;  // Changes whenever the service may have restarted.
+
+ private:
+  std::minstd_rand shadow_generator_;
+  RateLimiter shadow_limiter_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "guard/listener.h"
+#include "guard/service_context.h"
+
+namespace tocsin {
+
+// The services of the guard process, and the division of its descriptors among them.
+class ServiceTable {
+ public:
+  ServiceTable(EventLoop& loop, AgentChannel& agent);
+
+  // On an error the previous services stay as they were.
+  [[nodiscard]] Result<> apply_configuration(
+      const std::vector<GuardServiceSettings>& configuration);
+
+  [[nodiscard]] ServiceContext* find_service(const std::string& name);
+  void visit_services(const std::function<void(ServiceContext&)>& visitor);
+
+ private:
+  struct Service {
+    Service(const GuardResources& resources, const GuardServiceSettings& settings);
+    void apply_settings(const GuardServiceSettings& settings);
+
+    ServiceContext context;
+    std::unique_ptr<Listener> listener;
+  };
+
+  using SettingsByName = std::map<std::string, GuardServiceSettings>;
+  using SocketsByName = std::map<std::string, FileDescriptor>;
+
+  [[nodiscard]] std::vector<Service*> close_conflicting_sockets(const SettingsByName& target);
+  [[nodiscard]] Result<SocketsByName> open_new_sockets(const SettingsByName& target);
+  [[nodiscard]] std::size_t compute_session_limit(const ServiceContext& service) const;
+
+  std::unique_ptr<char[]> transfer_buffer_;
+  GuardResources resources_;
+  std::size_t descriptor_limit_;
+  std::map<std::string, Service> services_;
+};
+
+}  // namespace tocsin

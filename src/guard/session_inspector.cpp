@@ -1,0 +1,229 @@
+#include "guard/session_inspector.h"
+
+#include <algorithm>
+
+namespace tocsin {
+namespace {
+
+// The capacity of held_frames_ that an idle session keeps, so that requests need no allocation.
+constexpr std::size_t kMaxIdleFrameCapacity = 64;
+
+}  // namespace
+
+SessionInspector::SessionInspector(InspectionContext& context, Delegate& delegate,
+                                   const SocketAddress& client, TimePoint current_time)
+    : context_(context),
+      delegate_(delegate),
+      session_(context.log.open_session(context.next_session_id++, client, current_time)),
+      framer_(context.settings.framing, context.settings.length_prefix,
+              context.settings.max_frame_bytes) {}
+
+SessionInspector::~SessionInspector() { context_.log.close_session(session_); }
+
+void SessionInspector::add_input(ByteView input, TimePoint current_time) {
+  if (state_ == State::Terminated) return;
+  if (held_bytes_.empty()) {
+    framer_.split_input(input, held_frames_);
+    input.remove_prefix(process_frames(input, current_time));
+    if (!input.empty()) held_bytes_ = input;
+  } else {
+    hold_input(input);
+    release_frames(current_time);
+  }
+}
+
+void SessionInspector::hold_input(ByteView input) {
+  framer_.split_input(input, held_frames_);
+  held_bytes_ += input;
+}
+
+void SessionInspector::release_frames(TimePoint current_time) {
+  held_bytes_.erase(0, process_frames(held_bytes_, current_time));
+  if (held_bytes_.empty()) held_bytes_.shrink_to_fit();
+}
+
+void SessionInspector::flush_partial_frame() {
+  if (state_ != State::Terminated) framer_.flush_partial_frame(held_frames_);
+}
+
+Admission SessionInspector::get_admission(TimePoint current_time) const {
+  return context_.gate.admit_client(context_.settings, session_->client.address(), current_time);
+}
+
+bool SessionInspector::must_hold(Admission admission) const {
+  return (admission == Admission::Hold && context_.settings.mode == GuardMode::Enforce) ||
+         (is_datagram() && !context_.backend);
+}
+
+std::size_t SessionInspector::process_frames(ByteView input, TimePoint current_time) {
+  if (state_ == State::AwaitsVerdict || held_frames_.empty()) return 0;
+  const Admission admission = get_admission(current_time);
+  if (must_hold(admission)) {
+    state_ = State::NeedsGate;
+    return 0;
+  }
+  state_ = State::Idle;
+  std::size_t length = 0;
+  auto frame = held_frames_.begin();
+  for (; frame != held_frames_.end(); ++frame) {
+    const ByteView bytes = input.substr(length, frame->size);
+    const FilterAction action = admit_frame(bytes, frame->kind, admission);
+    if (action == FilterAction::Screen || (action == FilterAction::Block && !is_datagram())) {
+      state_ = action == FilterAction::Screen ? State::NeedsScreening : State::Terminated;
+      break;
+    }
+    length += bytes.size();
+    if (action == FilterAction::Block) continue;
+    session_->last_input_time = current_time;
+    if (is_datagram()) delegate_.forward_input(bytes);
+  }
+  if (!is_datagram() && length > 0) delegate_.forward_input(input.substr(0, length));
+
+  const bool is_terminated = state_ == State::Terminated;
+  held_frames_.erase(held_frames_.begin(), is_terminated ? held_frames_.end() : frame);
+  if (held_frames_.empty() && held_frames_.capacity() > kMaxIdleFrameCapacity) {
+    held_frames_.shrink_to_fit();
+  }
+  return is_terminated ? input.size() : length;
+}
+
+FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admission admission) {
+  append_to_log(bytes, kind);
+  if (approved_frame_count_ > 0) {
+    --approved_frame_count_;
+    ++context_.counters.screened_frame_count;
+  } else if (context_.settings.mode == GuardMode::Observe) {
+    observe_last_frame(bytes, admission);
+    has_unscreened_history_ = true;
+  } else {
+    SessionMatcher matcher = matcher_;
+    const FilterVerdict verdict = judge_last_frame(matcher, admission);
+    if (verdict.action != FilterAction::Pass) {
+      session_->record.remove_last_frame();
+      if (verdict.action == FilterAction::Block) {
+        delegate_.report_block(verdict.filter_id, bytes, false);
+      }
+      return verdict.action;
+    }
+    matcher_ = matcher;
+    has_unscreened_history_ = true;
+  }
+  session_->is_answered = false;
+  context_.log.enforce_limits(
+      session_, {context_.settings.max_session_bytes, context_.settings.max_session_frame_count});
+  ++context_.counters.frame_count;
+  context_.counters.input_bytes += bytes.size();
+  return FilterAction::Pass;
+}
+
+void SessionInspector::append_to_log(ByteView bytes, FrameKind kind) {
+  // Without framing, a reply is the only evidence that a request has ended.
+  const bool starts_request =
+      kind == FrameKind::Chunk ? session_->is_answered : kind != FrameKind::LaterFragment;
+  session_->record.append_frame(bytes, starts_request, session_->is_answered || is_datagram());
+}
+
+FilterVerdict SessionInspector::judge_last_frame(SessionMatcher& matcher,
+                                                 Admission admission) const {
+  FilterVerdict verdict = matcher.judge_frame(context_.filters, session_->record.get_view());
+  if (verdict.action == FilterAction::Pass && admission == Admission::Screen) {
+    verdict.action = FilterAction::Screen;
+  }
+  return verdict;
+}
+
+void SessionInspector::observe_last_frame(ByteView bytes, Admission admission) {
+  if (admission == Admission::Hold) ++context_.counters.would_hold_count;
+  const FilterVerdict verdict = judge_last_frame(matcher_, admission);
+  if (verdict.action == FilterAction::Block) {
+    delegate_.report_block(verdict.filter_id, bytes, false);
+  } else if (verdict.action == FilterAction::Screen) {
+    ++context_.counters.would_screen_count;
+    delegate_.report_unscreened_frame(bytes);
+  }
+}
+
+std::optional<ObservedSession> SessionInspector::start_screening(TimePoint current_time) {
+  // Safe paths or filters may have arrived while the session was queued.
+  const Frame first_frame = held_frames_.front();
+  append_to_log(ByteView(held_bytes_).substr(0, first_frame.size), first_frame.kind);
+  SessionMatcher matcher = matcher_;
+  const FilterAction action = judge_last_frame(matcher, get_admission(current_time)).action;
+  session_->record.remove_last_frame();
+  if (action != FilterAction::Screen) {
+    state_ = State::Idle;
+    return std::nullopt;
+  }
+
+  ObservedSession session = to_observed_session(*session_);
+  std::size_t length = 0;
+  batch_frame_count_ = 0;
+  while (batch_frame_count_ < std::min(max_batch_frame_count_, held_frames_.size())) {
+    const std::size_t size = held_frames_[batch_frame_count_].size;
+    if (length + size > kMaxScreeningBatchBytes) break;
+    session.messages.push_back(held_bytes_.substr(length, size));
+    session.follows_reply.push_back(std::exchange(session.is_answered, false) || is_datagram());
+    length += size;
+    ++batch_frame_count_;
+  }
+  session.last_input_time = current_time;
+  state_ = State::AwaitsVerdict;
+  return session;
+}
+
+void SessionInspector::apply_verdict(const ScreeningVerdict& verdict) {
+  state_ = State::Idle;
+  if (verdict.outcome == ScreeningOutcome::Inconclusive &&
+      ++inconclusive_count_ < kMaxScreeningAttemptCount) {
+    return;
+  }
+  inconclusive_count_ = 0;
+  if (verdict.outcome == ScreeningOutcome::Inconclusive) {
+    if (is_datagram()) ++context_.counters.dropped_datagram_count;
+    reject_first_frame();
+  } else if (verdict.outcome == ScreeningOutcome::Block) {
+    handle_proof(verdict.bug_id);
+  } else {
+    approved_frame_count_ = batch_frame_count_;
+    has_unscreened_history_ = false;
+    max_batch_frame_count_ = std::max<std::size_t>(max_batch_frame_count_, 1);
+  }
+}
+
+// A UDP flow outlives an exploit that it delivered earlier. Before a datagram is blamed, a batch of
+// no frames shows whether the history alone commits the violation.
+void SessionInspector::handle_proof(const BugId& bug_id) {
+  if (batch_frame_count_ == 0) return restart_history(session_->last_input_time);
+  if (batch_frame_count_ > 1 || (is_datagram() && has_unscreened_history_)) {
+    max_batch_frame_count_ = batch_frame_count_ / 2;
+    return;
+  }
+  delegate_.report_block(bug_id, ByteView(held_bytes_).substr(0, held_frames_.front().size), true);
+  reject_first_frame();
+}
+
+void SessionInspector::reject_first_frame() {
+  if (is_datagram()) {
+    held_bytes_.erase(0, held_frames_.front().size);
+    held_frames_.erase(held_frames_.begin());
+    max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
+  } else {
+    Bytes().swap(held_bytes_);
+    std::vector<Frame>().swap(held_frames_);
+    state_ = State::Terminated;
+  }
+}
+
+void SessionInspector::restart_history(TimePoint current_time) {
+  context_.log.close_session(std::exchange(
+      session_,
+      context_.log.open_session(context_.next_session_id++, session_->client, current_time)));
+  matcher_ = {};
+  has_unscreened_history_ = false;
+  approved_frame_count_ = 0;
+  max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
+  // An outstanding verdict is about the old history, so it must neither approve nor blame a frame.
+  batch_frame_count_ = 0;
+}
+
+}  // namespace tocsin

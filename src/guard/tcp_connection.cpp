@@ -1,0 +1,273 @@
+#include "guard/tcp_connection.h"
+
+#include <algorithm>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kProxyHeaderTimeout = seconds(5);
+constexpr Duration kMinReconnectDelay = milliseconds(5);
+constexpr Duration kMaxReconnectDelay = milliseconds(250);
+constexpr std::uint8_t kMaxUnusedConnectionCount = 2;
+
+// Closing a socket that has unread input resets it, which can destroy replies in transit. So the
+// input of a client that can no longer be served is read and discarded for this long.
+constexpr Duration kLingerTimeout = seconds(5);
+
+// Some services abandon their replies at the end of their input. After a block they receive it only
+// once they have been silent this long. HTTP answers every request, so waiting longer is justified.
+constexpr Duration kReplyGracePeriod = milliseconds(20);
+constexpr Duration kHttpReplyGracePeriod = seconds(1);
+
+// A stalled connection keeps one read in each direction, so reads shrink as connections multiply.
+constexpr std::size_t kReadBudgetBytes = std::size_t{64} << 20;
+constexpr std::size_t kMinReadBytes = std::size_t{16} << 10;
+
+}  // namespace
+
+TcpConnection::TcpConnection(ServiceContext& service, const SocketAddress& peer)
+    : ClientSession(service, peer),
+      client_(service.resources.loop, [this] { resume_transfer(); }),
+      backend_(service.resources.loop, [this] { resume_transfer(); }),
+      idle_timer_(service.resources.loop, [this] { run_idle_action(); }),
+      phase_(contains_address(service.settings.trusted_proxies, peer.address())
+                 ? Phase::ProxyHeader
+                 : Phase::Connecting) {}
+
+Result<> TcpConnection::start(FileDescriptor client, std::function<void()> on_finish) {
+  on_finish_ = std::move(on_finish);
+  TOCSIN_RETURN_IF_ERROR(client_.open(std::move(client)));
+  if (phase_ == Phase::ProxyHeader) {
+    idle_timer_.start(kProxyHeaderTimeout);
+  } else {
+    std::ignore = establish_backend();  // The client's first readiness event continues from here.
+  }
+  return {};
+}
+
+void TcpConnection::resume_transfer() {
+  if (phase_ == Phase::ProxyHeader && !read_proxy_header()) {
+    ++service_.counters.denied_count;
+    return abort_session();
+  }
+  if (phase_ == Phase::ProxyHeader) return;
+
+  relay_output();
+  WaitReason reason = phase_ == Phase::Connecting ? establish_backend() : WaitReason::None;
+  if (phase_ == Phase::Relaying && !is_discarding_input()) reason = relay_input();
+  if (is_discarding_input()) {
+    discard_input();
+  } else if (get_inspector_wait_reason() == WaitReason::Screening) {
+    reason = WaitReason::Screening;
+  }
+
+  if (client_.is_broken() && (is_input_complete() || reason == WaitReason::Gate)) {
+    return abort_session();
+  }
+  if (is_input_complete() && is_output_complete()) return on_finish_();
+  if (is_output_complete()) client_.end_output();
+  if (is_input_complete() && !is_terminated() && !backend_.has_output_ended()) {
+    backend_.end_output();
+    inspector_.get_session().last_input_time = get_current_time();  // Some bugs fire on this.
+  }
+
+  set_wait_reason(reason);
+  update_idle_timer(reason != WaitReason::None);
+}
+
+void TcpConnection::abort_session() {
+  client_.abort();
+  backend_.abort();
+  on_finish_();
+}
+
+Result<> TcpConnection::read_proxy_header() {
+  proxy_header_ += client_.receive(get_buffer());
+  TOCSIN_ASSIGN_OR_RETURN(header, parse_proxy_header(proxy_header_));
+  if (!header) {
+    if (client_.has_input_ended()) return make_error("the PROXY header is truncated");
+    return {};
+  }
+  SocketAddress& client = inspector_.get_session().client;
+  if (header->addresses) {
+    client = header->addresses->client;
+    proxied_server_ = header->addresses->server;
+  }
+  if (!service_.is_client_allowed(client.address())) {
+    return make_error("client={} is not allowed", client.address().to_string());
+  }
+  inspector_.hold_input(ByteView(proxy_header_).substr(header->size));
+  Bytes().swap(proxy_header_);
+  phase_ = Phase::Connecting;
+  return {};
+}
+
+TcpConnection::WaitReason TcpConnection::establish_backend() {
+  if (!backend_.is_open()) {
+    if (inspector_.is_gate_closed(get_current_time())) return WaitReason::Gate;
+    if (!service_.backend || resume_timer_.is_pending()) return WaitReason::Backend;
+    const Result<> result = connect_to_backend().and_then(
+        [this](FileDescriptor descriptor) { return backend_.open(std::move(descriptor)); });
+    if (!result) schedule_reconnect();
+  } else if (backend_.is_writable()) {
+    // Connecting to an unused port in the ephemeral range can connect a socket to itself.
+    if (get_local_address(backend_.get_descriptor()) == service_.backend) {
+      schedule_reconnect();
+      return WaitReason::Backend;
+    }
+    phase_ = Phase::Relaying;
+    if (sends_proxy_header(service_.settings)) {
+      const SocketAddress server =
+          proxied_server_.value_or(get_local_address(client_.get_descriptor()));
+      backend_.send(encode_proxy_header(service_.settings.client_address,
+                                        {inspector_.get_session().client, server}));
+    }
+    return WaitReason::None;
+  }
+  return WaitReason::Backend;
+}
+
+void TcpConnection::schedule_reconnect() {
+  backend_.abort();
+  phase_ = Phase::Connecting;
+  ++service_.counters.connect_failure_count;
+  reconnect_delay_ = std::clamp(2 * reconnect_delay_, kMinReconnectDelay, kMaxReconnectDelay);
+  resume_timer_.start(reconnect_delay_);
+}
+
+// A service that closes an unused connection may have exited, or may be refusing this client.
+bool TcpConnection::should_reconnect() {
+  if (!backend_.has_input_ended() || has_exchanged_data_ || backend_.has_output_ended())
+    return false;
+  return backend_.get_read_error() == SocketError::Failed ||
+         (!is_terminated() && unused_connection_count_++ < kMaxUnusedConnectionCount);
+}
+
+void TcpConnection::relay_output() {
+  client_.flush();
+  if (!client_.is_flushed() || !backend_.is_readable()) return;
+  const ByteView output = backend_.receive(get_buffer());
+  if (!output.empty()) {
+    client_.send(output);
+    inspector_.get_session().is_answered = true;
+    service_.counters.output_bytes += output.size();
+    has_exchanged_data_ = has_moved_data_ = true;
+    if (backend_.is_readable() && client_.is_flushed()) resume_timer_.start();
+  } else if (should_reconnect()) {
+    schedule_reconnect();
+  }
+}
+
+TcpConnection::WaitReason TcpConnection::relay_input() {
+  backend_.flush();
+  if (!backend_.is_flushed()) return WaitReason::None;
+  if (inspector_.get_held_frame_count() > 0) inspector_.release_frames(get_current_time());
+
+  const auto can_read = [this] {
+    return client_.is_readable() && backend_.is_flushed() &&
+           inspector_.get_state() == SessionInspector::State::Idle;
+  };
+  if (can_read()) {
+    // Input waits in the kernel while the gate is closed. add_input checks the gate again, because
+    // the process can be paused between this check and the read.
+    if (inspector_.is_gate_closed(get_current_time())) return WaitReason::Gate;
+    const ByteView input = client_.receive(get_buffer());
+    inspector_.add_input(input, get_current_time());
+    has_moved_data_ = true;
+    if (can_read()) resume_timer_.start();
+  }
+  if (client_.has_input_ended() && inspector_.get_held_bytes() > 0) {
+    inspector_.flush_partial_frame();
+    inspector_.release_frames(get_current_time());
+  }
+  return get_inspector_wait_reason();
+}
+
+void TcpConnection::send_to_backend(ByteView input) {
+  backend_.send(input);
+  has_exchanged_data_ = has_moved_data_ = true;
+}
+
+void TcpConnection::discard_input() {
+  backend_.flush();
+  std::ignore = client_.receive(get_buffer());
+  if (client_.is_readable()) resume_timer_.start();
+}
+
+std::span<char> TcpConnection::get_buffer() const {
+  return service_.resources.transfer_buffer.first(std::clamp(
+      kReadBudgetBytes / service_.open_session_count, kMinReadBytes, kTransferBufferBytes));
+}
+
+bool TcpConnection::is_terminated() const {
+  return inspector_.get_state() == SessionInspector::State::Terminated;
+}
+
+bool TcpConnection::is_discarding_input() const {
+  // Until should_reconnect has declined, the input may still be needed for another connection.
+  const bool has_lost_backend =
+      backend_.is_broken() && (has_exchanged_data_ || backend_.has_input_ended());
+  return phase_ == Phase::Relaying && (is_terminated() || has_lost_backend);
+}
+
+bool TcpConnection::is_input_complete() const {
+  return client_.has_input_ended() && phase_ == Phase::Relaying && backend_.is_flushed() &&
+         (inspector_.get_held_bytes() == 0 || backend_.is_broken());
+}
+
+bool TcpConnection::is_output_complete() const {
+  return backend_.has_input_ended() && client_.is_flushed();
+}
+
+std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action() const {
+  const GuardServiceSettings& settings = service_.settings;
+  // A peer that is slow to read is not idle. TCP itself detects one that has gone.
+  if (!client_.is_flushed() || !backend_.is_flushed()) return {IdleAction::None, {}};
+  if (is_discarding_input() && is_output_complete()) return {IdleAction::EndLinger, kLingerTimeout};
+  if (is_terminated() && !backend_.has_output_ended()) {
+    if (!has_exchanged_data_) return {IdleAction::EndInput, {}};
+    const bool expects_reply =
+        settings.framing == Framing::Http && !inspector_.get_session().is_answered;
+    return {IdleAction::EndInput, expects_reply ? kHttpReplyGracePeriod : kReplyGracePeriod};
+  }
+  if (inspector_.get_held_bytes() > 0 && !is_discarding_input()) {
+    return {IdleAction::FlushPartialFrame, settings.partial_frame_timeout};
+  }
+  if (client_.has_input_ended() || backend_.has_input_ended() || client_.is_broken() ||
+      is_discarding_input()) {
+    return {IdleAction::Close, settings.half_close_timeout};
+  }
+  return {IdleAction::None, {}};
+}
+
+void TcpConnection::update_idle_timer(bool is_waiting) {
+  const auto [action, delay] =
+      is_waiting ? std::pair<IdleAction, Duration>() : choose_idle_action();
+  if (action == IdleAction::None) {
+    idle_timer_.cancel();
+  } else if (has_moved_data_ || action != idle_action_) {
+    idle_timer_.start(delay);
+  }
+  idle_action_ = action;
+  has_moved_data_ = false;
+}
+
+void TcpConnection::run_idle_action() {
+  const IdleAction action = std::exchange(idle_action_, IdleAction::None);
+  if (action == IdleAction::EndInput) {
+    backend_.end_output();
+  } else if (action == IdleAction::FlushPartialFrame) {
+    inspector_.flush_partial_frame();
+  } else {
+    if (!is_output_complete()) client_.abort();
+    return on_finish_();
+  }
+  resume_transfer();
+}
+
+}  // namespace tocsin

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+
+#include "guard/client_session.h"
+#include "guard/proxy_protocol.h"
+#include "guard/stream_socket.h"
+
+namespace tocsin {
+
+// One client connection and its connection to the service.
+// - Each direction reads only when all that it read before has been sent, which passes
+//   backpressure on and limits its memory to one read.
+// - Each direction ends separately, after its last byte has been sent.
+// - Input is sent to the service at most once: the guard connects again only if the failed
+//   connection carried no data.
+class TcpConnection final : public ClientSession {
+ public:
+  TcpConnection(ServiceContext& service, const SocketAddress& peer);
+
+  // on_finish must destroy the connection.
+  [[nodiscard]] Result<> start(FileDescriptor client, std::function<void()> on_finish);
+
+ private:
+  enum class Phase : std::uint8_t { ProxyHeader, Connecting, Relaying };
+  enum class IdleAction : std::uint8_t { None, FlushPartialFrame, EndInput, EndLinger, Close };
+
+  void resume_transfer() override;
+  void abort_session() override;
+  void send_to_backend(ByteView input) override;
+
+  [[nodiscard]] Result<> read_proxy_header();
+  [[nodiscard]] WaitReason establish_backend();
+  void schedule_reconnect();
+  [[nodiscard]] bool should_reconnect();
+  void relay_output();
+  [[nodiscard]] WaitReason relay_input();
+  void discard_input();
+  [[nodiscard]] std::pair<IdleAction, Duration> choose_idle_action() const;
+  void update_idle_timer(bool is_waiting);
+  void run_idle_action();
+
+  [[nodiscard]] std::span<char> get_buffer() const;
+  [[nodiscard]] bool is_terminated() const;
+  [[nodiscard]] bool is_discarding_input() const;
+  [[nodiscard]] bool is_input_complete() const;
+  [[nodiscard]] bool is_output_complete() const;
+
+  StreamSocket client_;
+  StreamSocket backend_;
+  EventLoop::Timer idle_timer_;  // Restarts whenever data moves. Also limits the PROXY header.
+  std::function<void()> on_finish_;
+  Bytes proxy_header_;
+  std::optional<SocketAddress> proxied_server_;  // From a trusted proxy's header.
+  IdleAction idle_action_ = IdleAction::None;
+  Duration reconnect_delay_{};
+  Phase phase_;
+  std::uint8_t unused_connection_count_ = 0;  // That the service accepted and closed.
+  bool has_exchanged_data_ = false;
+  bool has_moved_data_ = false;  // Since idle_timer_ was last updated.
+};
+
+}  // namespace tocsin

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+
+#include "guard/client_session.h"
+
+namespace tocsin {
+
+// What the flows of one UDP listener share.
+struct UdpFlowGroup {
+  int listener_descriptor = -1;
+  std::size_t held_bytes = 0;
+  std::function<void(const DatagramAddresses&)> destroy_flow;
+};
+
+// The datagrams of one client address and port. Each flow has its own socket to the service, so
+// the service can tell clients apart and its replies identify their client.
+class UdpFlow final : public ClientSession {
+ public:
+  // Datagrams that would wait beyond these limits are dropped.
+  static constexpr std::size_t kMaxHeldDatagramCount = 16384;
+  static constexpr std::size_t kMaxHeldBytes = std::size_t{2} << 20;
+  static constexpr std::size_t kMaxGroupHeldBytes = std::size_t{32} << 20;
+
+  UdpFlow(ServiceContext& service, UdpFlowGroup& group, const DatagramAddresses& addresses);
+  ~UdpFlow() override;
+
+  void add_datagram(ByteView datagram);
+  [[nodiscard]] const DatagramAddresses& get_addresses() const { return addresses_; }
+
+ private:
+  void resume_transfer() override;
+  void abort_session() override;
+  void send_to_backend(ByteView input) override;
+
+  void follow_service_restart();
+  void update_wait();
+  void relay_replies();
+  void check_idle_timeout();
+
+  UdpFlowGroup& group_;
+  DatagramAddresses addresses_;
+  EventLoop::Watch backend_;
+  EventLoop::Timer idle_timer_;
+  TimePoint last_activity_time_;
+  std::uint64_t backend_generation_;
+  std::size_t accounted_held_bytes_ = 0;
+  std::size_t unanswered_count_ = 0;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "common/bytes.h"
+#include "common/endpoint.h"
+#include "common/session.h"
+#include "platform/file_descriptor.h"
+
+// Non-blocking TCP and UDP sockets for a proxy's data path. A transfer is one system call and
+// allocates nothing. Descriptors close on exec, and no call raises SIGPIPE.
+namespace tocsin {
+
+// A binary IP address and port, for either protocol.
+using SocketAddress = asio::ip::tcp::endpoint;
+
+[[nodiscard]] Result<SocketAddress> to_socket_address(const Endpoint& endpoint);
+[[nodiscard]] Endpoint to_endpoint(const SocketAddress& address);
+
+// These convert an IPv4-mapped IPv6 address to IPv4, and return any other address unchanged.
+[[nodiscard]] asio::ip::address unmap_address(const asio::ip::address& address);
+[[nodiscard]] SocketAddress unmap_address(const SocketAddress& address);
+
+enum class SocketError : std::uint8_t {
+  WouldBlock,
+  OutOfResources,  // No descriptor or kernel memory is available; a later call can succeed.
+  Reset,           // The connection was established, and the peer has aborted it.
+  Failed,
+};
+
+template <typename T>
+using SocketResult = tl::expected<T, SocketError>;
+
+// Accepted connections inherit TCP_NODELAY and keepalive. "[::]" also accepts IPv4.
+[[nodiscard]] Result<FileDescriptor> open_listener(Protocol protocol, const SocketAddress& address);
+
+// `peer` is null for a Unix socket.
+[[nodiscard]] SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer);
+
+// Starts to connect; a TCP socket becomes writable when that ends. With transparent_source the
+// socket takes that address even if it is not local, which needs CAP_NET_RAW.
+[[nodiscard]] Result<FileDescriptor> start_connect(
+    Protocol protocol, const SocketAddress& destination,
+    const std::optional<asio::ip::address>& transparent_source = std::nullopt);
+
+// Fails if this process may not use transparent_source.
+[[nodiscard]] Result<> check_transparent_permission();
+
+// The most descriptors that this process can have open.
+[[nodiscard]] std::size_t get_descriptor_limit();
+
+[[nodiscard]] SocketAddress get_local_address(int descriptor);
+
+// A length of 0 is the end of a TCP stream, or an empty datagram.
+[[nodiscard]] SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer);
+[[nodiscard]] SocketResult<std::size_t> send_some(int descriptor, ByteView data);
+
+void shut_down_output(int descriptor);
+// Makes closing the descriptor send a TCP reset.
+void enable_reset_on_close(int descriptor);
+
+struct DatagramAddresses {
+  SocketAddress peer;
+  asio::ip::address local;  // The address to which the peer sent, and from which replies come.
+
+  bool operator==(const DatagramAddresses&) const = default;
+};
+
+// Transfers on a UDP socket from open_listener. On an IPv6 socket IPv4 addresses stay mapped.
+[[nodiscard]] SocketResult<std::size_t> receive_datagram(int listener, std::span<char> buffer,
+                                                         DatagramAddresses& addresses);
+[[nodiscard]] SocketResult<std::size_t> send_datagram(int listener, ByteView data,
+                                                      const DatagramAddresses& addresses);
+
+}  // namespace tocsin
