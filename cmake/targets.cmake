@@ -11,6 +11,9 @@ function(tocsin_add_subdirectories)
 endfunction()
 
 add_custom_target(tocsin_generated_headers)
+# Everything that a drill needs: the executables outside tests/ and benchmarks/, and the toys.
+add_custom_target(programs)
+add_dependencies(programs toys)
 
 # Compiles MODULE/NAME.proto into the target; code includes "MODULE/NAME.pb.h".
 function(tocsin_add_proto target proto_file)
@@ -58,6 +61,10 @@ function(tocsin_add_executable name)
   add_executable(${name} ${argument_SOURCES})
   target_link_libraries(${name} PRIVATE tocsin_options ${argument_DEPENDS})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+  file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  if(NOT directory MATCHES "^(tests|benchmarks)")
+    add_dependencies(programs ${name})
+  endif()
 endfunction()
 
 # tocsin_add_tests(NAME [DEPENDS target...])

@@ -64,15 +64,20 @@ Result<> validate_service_name(std::string_view name) {
   return {};
 }
 
+Result<> validate_session(const Session& session) {
+  TOCSIN_RETURN_IF_ERROR(validate_message_count(session.size()));
+  if (const std::size_t size = count_session_bytes(session); size > kMaxSessionBytes) {
+    return make_error("session_bytes={} exceeds max_session_bytes={}", size, kMaxSessionBytes);
+  }
+  return {};
+}
+
 Result<> validate_alert(const Alert& alert) {
   TOCSIN_RETURN_IF_ERROR(validate_service_name(alert.service));
   if (alert.type < ViolationType::ExecutionControl || alert.type > ViolationType::BufferOverflow) {
     return make_error("alert type={} is unknown", static_cast<int>(alert.type));
   }
-  TOCSIN_RETURN_IF_ERROR(validate_message_count(alert.messages.size()));
-  if (const std::size_t size = count_session_bytes(alert.messages); size > kMaxSessionBytes) {
-    return make_error("session_bytes={} exceeds max_session_bytes={}", size, kMaxSessionBytes);
-  }
+  TOCSIN_RETURN_IF_ERROR(validate_session(alert.messages));
   return validate_location(alert);
 }
 

@@ -26,6 +26,9 @@ struct Alert {
 // A service name has 1 to 64 ASCII letters, digits, '-', '_' or '.', and does not start with '.'.
 [[nodiscard]] Result<> validate_service_name(std::string_view name);
 
+// Checks that the session has a message and is within the limits of common/session.h.
+[[nodiscard]] Result<> validate_session(const Session& session);
+
 // Checks the name, the type, the session limits and that the location lies inside the session.
 [[nodiscard]] Result<> validate_alert(const Alert& alert);
 

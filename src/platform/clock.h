@@ -10,5 +10,6 @@ namespace tocsin {
 
 // Wall-clock time, for records and display only: it can be wrong or step in either direction.
 [[nodiscard]] std::int64_t get_unix_time_ns();
+[[nodiscard]] inline std::int64_t get_unix_time_ms() { return get_unix_time_ns() / 1'000'000; }
 
 }  // namespace tocsin

@@ -1,0 +1,25 @@
+import pytest
+
+from tests.system.cluster import Cluster
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    """Return a factory of clusters. With `toy`, every host runs that toy and is already serving."""
+    clusters = []
+
+    def create(host_count, toy=None, site_count=1, **service_overrides):
+        cluster = Cluster(tmp_path / f"cluster-{len(clusters)}", host_count, site_count)
+        clusters.append(cluster)
+        if toy is not None:
+            for host in cluster:
+                host.add_toy(toy, **service_overrides)
+            cluster.start()
+        return cluster
+
+    yield create
+    for cluster in clusters:
+        cluster.close()
+        for host in cluster:
+            if host.log_path.exists():
+                print(f"{host.log_path}:\n{host.log_path.read_text(errors='replace')[-2000:]}")
