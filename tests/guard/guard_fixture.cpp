@@ -1,0 +1,209 @@
+#include "tests/guard/guard_fixture.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "filter/filter.h"
+
+namespace tocsin {
+namespace {
+
+void require_condition(asio::io_context& io_context, const std::function<bool()>& predicate) {
+  if (!wait_until(io_context, predicate)) throw std::runtime_error("wait_until timed out");
+}
+
+template <typename Value, typename Call>
+Value await_result(asio::io_context& io_context, const Call& call) {
+  std::optional<Value> result;
+  call([&](const Value& value) { result.emplace(value); });
+  require_condition(io_context, [&] { return result.has_value(); });
+  return *result;
+}
+
+}  // namespace
+
+void TestSocket::send_bytes(ByteView data) {
+  require_condition(*io_context_, [&] {
+    const SocketResult<std::size_t> length = send_some(get_descriptor(), data);
+    data.remove_prefix(length.value_or(0));
+    return length && data.empty();
+  });
+}
+
+Bytes TestSocket::receive_bytes(std::size_t length) {
+  Bytes data(length, '\0');
+  std::size_t offset = 0;
+  require_condition(*io_context_, [&] {
+    const auto count = receive_some(get_descriptor(), std::span(data).subspan(offset));
+    offset += count.value_or(0);
+    return offset == length || (count ? *count == 0 : count.error() != SocketError::WouldBlock);
+  });
+  return data.substr(0, offset);
+}
+
+Bytes TestSocket::receive_until_end() {
+  Bytes data;
+  require_condition(*io_context_, [&] {
+    std::array<char, 65536> buffer{};
+    SocketResult<std::size_t> count;
+    while ((count = receive_some(get_descriptor(), buffer)).value_or(0) > 0) {
+      data.append(buffer.data(), *count);
+    }
+    if (!count && count.error() == SocketError::WouldBlock) return false;
+    if (!count) data += "<reset>";
+    return true;
+  });
+  return data;
+}
+
+Bytes TestSocket::receive_datagram() {
+  require_condition(*io_context_, [&] { return has_input(); });
+  Bytes data(65536, '\0');
+  return data.substr(0, receive_some(get_descriptor(), data).value());
+}
+
+bool TestSocket::has_input() const {
+  pollfd entry{.fd = get_descriptor(), .events = POLLIN};
+  return poll(&entry, 1, 0) == 1;
+}
+
+void TestConnection::exchange_messages(ByteView request, ByteView reply) {
+  client.send_bytes(request);
+  EXPECT_EQ(service.receive_bytes(request.size()), request);
+  service.send_bytes(reply);
+  EXPECT_EQ(client.receive_bytes(reply.size()), reply);
+}
+
+void GuardFixture::start_guard() {
+  start_closed_guard();
+  guard_->set_backend(settings_.name, backend_);
+  open_gate();
+}
+
+void GuardFixture::start_closed_guard() {
+  if (backend_.port == 0) backend_ = allocate_endpoint(settings_.protocol);
+  service_socket_ = require_value(open_listener(settings_.protocol, *to_socket_address(backend_)));
+  if (settings_.listen.port == 0) settings_.listen = allocate_endpoint(settings_.protocol);
+  create_agent();
+  require_value(configure_guard({settings_}));
+}
+
+void GuardFixture::create_agent() {
+  GuardClient::Handlers handlers{
+      [this](const std::string&, ObservedSession session, GuardClient::VerdictSender send_verdict) {
+        if (is_screening_automatic_) return send_verdict(judge_by_marker(session));
+        screening_calls_.push_back({std::move(session), std::move(send_verdict)});
+      },
+      [this](const std::string&, ObservedSession session) {
+        shadow_samples_.push_back(std::move(session));
+      },
+      [this](const std::string&, const BlockEvent& event) { block_events_.push_back(event); },
+      [this](const Error& reason) { guard_losses_.push_back(reason); }};
+  guard_.reset();
+  guard_ = std::make_unique<GuardClient>(io_context_, options_, std::move(handlers));
+}
+
+Result<> GuardFixture::configure_guard(const std::vector<GuardServiceSettings>& services) {
+  return await_result<Result<>>(io_context_,
+                                [&](auto handler) { guard_->configure(services, handler); });
+}
+
+void GuardFixture::open_gate() {
+  guard_->set_lease_deadline(get_current_time() + std::chrono::hours(1));
+  get_status();
+}
+
+void GuardFixture::close_gate() {
+  guard_->set_lease_deadline({});
+  get_status();
+}
+
+void GuardFixture::add_exact_filter(const Session& session) {
+  const Filter filter =
+      make_exact_match_filter(ViolationType::ExecutionControl, "toy+0x1", session);
+  require_value(await_result<Result<>>(io_context_, [&](auto handler) {
+    guard_->add_filter(settings_.name, kTestBugId, encode_filter(filter), handler);
+  }));
+}
+
+GuardServiceStatus GuardFixture::get_status() {
+  return require_value(await_result<Result<std::vector<GuardServiceStatus>>>(
+                           io_context_, [&](auto handler) { guard_->get_status(handler); }))
+      .at(0);
+}
+
+std::vector<ObservedSession> GuardFixture::get_recent_sessions() {
+  return await_result<std::vector<ObservedSession>>(
+      io_context_, [&](auto handler) { guard_->get_recent_sessions(settings_.name, handler); });
+}
+
+std::size_t GuardFixture::count_guard_descriptors() {
+  using Iterator = std::filesystem::directory_iterator;
+  return std::distance(Iterator(fmt::format("/proc/{}/fd", guard_->get_guard_pid().value())), {});
+}
+
+TestSocket GuardFixture::connect_client(const std::string& source_address) {
+  const SocketAddress destination = require_value(to_socket_address(settings_.listen));
+  const int type = settings_.protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
+  FileDescriptor descriptor(
+      socket(destination.data()->sa_family, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (!source_address.empty()) {
+    const SocketAddress source = require_value(to_socket_address({source_address, 0}));
+    EXPECT_EQ(bind(descriptor.get(), source.data(), source.size()), 0);
+  }
+  EXPECT_TRUE(connect(descriptor.get(), destination.data(), destination.size()) == 0 ||
+              errno == EINPROGRESS);
+  return {io_context_, std::move(descriptor)};
+}
+
+TestSocket GuardFixture::accept_from_guard(SocketAddress* peer) {
+  SocketResult<FileDescriptor> descriptor;
+  run_until([&] { return (descriptor = accept_client(service_socket_.get(), peer)).has_value(); });
+  return {io_context_, std::move(*descriptor)};
+}
+
+TestConnection GuardFixture::open_connection(const std::string& source_address) {
+  return {connect_client(source_address), accept_from_guard()};
+}
+
+Bytes GuardFixture::echo_datagram(SocketAddress* peer) {
+  Bytes datagram(65536, '\0');
+  DatagramAddresses addresses;
+  SocketResult<std::size_t> length;
+  run_until([&] {
+    return (length = receive_datagram(service_socket_.get(), datagram, addresses)).has_value();
+  });
+  datagram.resize(*length);
+  EXPECT_TRUE(send_datagram(service_socket_.get(), datagram, addresses));
+  if (peer != nullptr) *peer = addresses.peer;
+  return datagram;
+}
+
+ScreeningCall GuardFixture::take_screening_call() {
+  run_until([&] { return !screening_calls_.empty(); });
+  ScreeningCall call = std::move(screening_calls_.front());
+  screening_calls_.pop_front();
+  return call;
+}
+
+void GuardFixture::run_until(const std::function<bool()>& predicate) {
+  require_condition(io_context_, predicate);
+}
+
+Endpoint GuardFixture::allocate_endpoint(Protocol protocol) {
+  const asio::ip::address_v4 address(0x7f400000 | getpid());
+  const FileDescriptor socket = require_value(open_listener(protocol, {address, 0}));
+  return to_endpoint(get_local_address(socket.get()));
+}
+
+ScreeningVerdict judge_by_marker(const ObservedSession& session) {
+  Bytes bytes;
+  for (const Bytes& message : session.messages) bytes += message;
+  if (bytes.find("TRIGGER") == Bytes::npos) return {ScreeningOutcome::Pass};
+  return {ScreeningOutcome::Block, kTestBugId};
+}
+
+}  // namespace tocsin

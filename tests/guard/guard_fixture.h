@@ -1,0 +1,97 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <asio/io_context.hpp>
+#include <deque>
+#include <memory>
+
+#include "guard/guard_client.h"
+#include "platform/inet_socket.h"
+#include "tests/support/result_matchers.h"
+#include "tests/support/wait_until.h"
+
+namespace tocsin {
+
+// One end of a TCP connection or UDP flow. Waiting runs the agent's event loop; a timeout throws.
+class TestSocket {
+ public:
+  TestSocket(asio::io_context& io_context, FileDescriptor descriptor)
+      : io_context_(&io_context), descriptor_(std::move(descriptor)) {}
+
+  void send_bytes(ByteView data);
+  Bytes receive_bytes(std::size_t length);
+  // A reset is reported as the suffix "<reset>".
+  Bytes receive_until_end();
+  Bytes receive_datagram();
+  // Whether data or the end of the stream has arrived. Consumes nothing.
+  [[nodiscard]] bool has_input() const;
+  void end_output() { shut_down_output(get_descriptor()); }
+  void close() { descriptor_.reset(); }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+ private:
+  asio::io_context* io_context_;
+  FileDescriptor descriptor_;
+};
+
+struct TestConnection {
+  TestSocket client;
+  TestSocket service;
+
+  // Sends a request and a reply, and checks that both arrive.
+  void exchange_messages(ByteView request = "request\n", ByteView reply = "reply\n");
+};
+
+struct ScreeningCall {
+  ObservedSession session;
+  GuardClient::VerdictSender send_verdict;
+};
+
+inline const BugId kTestBugId{{1}};
+
+// Blocks a session whose bytes contain "TRIGGER", and passes any other.
+ScreeningVerdict judge_by_marker(const ObservedSession& session);
+
+// A real guard process. The test plays the agent, the clients and the service.
+class GuardFixture : public testing::Test {
+ protected:
+  // Applies settings_, and sets the back end and a long lease.
+  void start_guard();
+  void start_closed_guard();
+  void create_agent();
+  Result<> configure_guard(const std::vector<GuardServiceSettings>& services);
+  void open_gate();
+  void close_gate();
+  void add_exact_filter(const Session& session);
+  // Also shows that the guard has carried out every earlier command.
+  GuardServiceStatus get_status();
+  std::vector<ObservedSession> get_recent_sessions();
+  std::size_t count_guard_descriptors();
+
+  TestSocket connect_client(const std::string& source_address = "");
+  TestSocket accept_from_guard(SocketAddress* peer = nullptr);
+  TestConnection open_connection(const std::string& source_address = "");
+  // Receives one datagram as the service, and sends it back.
+  Bytes echo_datagram(SocketAddress* peer = nullptr);
+  ScreeningCall take_screening_call();
+  // Throws after the timeout.
+  void run_until(const std::function<bool()>& predicate);
+
+  // Each test process has its own loopback address, so no other process takes a port it releases.
+  static Endpoint allocate_endpoint(Protocol protocol = Protocol::Tcp);
+
+  asio::io_context io_context_;
+  GuardClientOptions options_;
+  GuardServiceSettings settings_{.name = "toy", .shadow_share = 0};
+  Endpoint backend_;
+  FileDescriptor service_socket_;
+  std::unique_ptr<GuardClient> guard_;
+  bool is_screening_automatic_ = true;  // Otherwise requests collect in screening_calls_.
+  std::deque<ScreeningCall> screening_calls_;
+  std::vector<ObservedSession> shadow_samples_;
+  std::vector<BlockEvent> block_events_;
+  std::vector<Error> guard_losses_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,71 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "guard/session_log.h"
+#include "tests/guard/generators.h"
+
+namespace tocsin {
+namespace {
+
+constexpr RetentionLimits kLimits{.max_bytes = 16384, .max_frame_count = 32};
+
+RC_GTEST_PROP(SessionRecordProperty, retains_whole_requests_from_the_head_and_the_tail, ()) {
+  SessionRecord record;
+  Session requests;
+  const std::size_t request_count = draw_size(2, 150);
+  for (std::size_t index = 0; index < request_count; ++index) {
+    const bool is_long = index > 0 && index + 1 < request_count && draw_size(0, 20) == 0;
+    requests.push_back(
+        fmt::format("<{}:{}>", index, Bytes(draw_size(0, is_long ? 40000 : 100), '.')));
+    const std::size_t fragment_bytes = draw_size(10, 4096);
+    for (std::size_t offset = 0; offset < requests.back().size(); offset += fragment_bytes) {
+      record.append_frame(ByteView(requests.back()).substr(offset, fragment_bytes), offset == 0,
+                          offset == 0);
+      record.enforce_limits(kLimits);
+      const SessionView view = record.get_view();
+      RC_ASSERT(view.bytes.size() <= kLimits.max_bytes);
+      RC_ASSERT(view.frames.size() <= SessionRecord::kMinRetainedWeight / 5);
+      RC_ASSERT(view.frames.back().end_offset == view.bytes.size());
+    }
+  }
+  ByteView retained = record.get_view().bytes;
+  RC_ASSERT(retained.starts_with(requests.front()) && retained.ends_with(requests.back()));
+  std::size_t retained_count = 0;
+  for (const Bytes& request : requests) {
+    if (!retained.starts_with(request)) continue;
+    retained.remove_prefix(request.size());
+    ++retained_count;
+  }
+  RC_ASSERT(retained.empty());
+  RC_ASSERT(record.is_truncated() == (retained_count < request_count));
+}
+
+TEST(SessionRecordTest, retains_all_of_an_input_that_arrives_byte_by_byte) {
+  for (const auto& [is_answered, length] : {std::pair{false, 10'000U}, std::pair{true, 1'500U}}) {
+    SessionRecord record;
+    for (std::size_t index = 0; index < length; ++index) {
+      record.append_frame("x", is_answered, is_answered);
+      record.enforce_limits(kLimits);
+    }
+    EXPECT_EQ(record.get_view().bytes.size(), length);
+    EXPECT_LE(record.get_view().frames.size(), SessionRecord::kMinRetainedWeight / 2);
+  }
+}
+
+TEST(SessionLogTest, evicts_the_oldest_closed_sessions) {
+  SessionLog log;
+  for (int index = 1; index <= 1000; ++index) {
+    const auto session = log.open_session(index, {}, TimePoint(Duration(index)));
+    session->record.append_frame(Bytes(10'000, 'x'), true, false);
+    log.enforce_limits(session, kLimits);
+    log.close_session(session);
+  }
+  EXPECT_LE(log.get_allocated_bytes(), SessionLog::kMaxClosedBytes);
+  const std::vector<ObservedSession> sessions = log.get_recent_sessions({});
+  EXPECT_EQ(sessions.front().session_id, 1000U);
+  EXPECT_EQ(sessions.back().session_id, 1001 - sessions.size());
+  EXPECT_GT(sessions.size(), 400U);
+}
+
+}  // namespace
+}  // namespace tocsin

@@ -1,0 +1,236 @@
+#include <sys/socket.h>
+
+#include <random>
+
+#include "platform/child_process.h"
+#include "tests/guard/guard_fixture.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+using TcpProxyTest = GuardFixture;
+
+Bytes generate_payload(std::size_t length) {
+  std::minstd_rand generator(1);
+  Bytes payload(length, '\0');
+  for (char& byte : payload) byte = static_cast<char>(generator() >> 8);
+  return payload;
+}
+
+// Sends without reading until the path is full, then checks that every byte arrives.
+void check_backpressure(asio::io_context& io_context, TestSocket& sender, TestSocket& receiver) {
+  const Bytes payload = generate_payload(std::size_t{128} << 20);
+  ByteView unsent = payload;
+  const auto send_available = [&] {
+    while (const std::size_t length = send_some(sender.get_descriptor(), unsent).value_or(0)) {
+      unsent.remove_prefix(length);
+    }
+    return unsent.empty();
+  };
+  EXPECT_FALSE(wait_until(io_context, send_available, 500ms));
+
+  for (ByteView expected = payload; !expected.empty();) {
+    send_available();
+    const Bytes data = receiver.receive_bytes(expected.size() - unsent.size());
+    ASSERT_TRUE(expected.starts_with(data));
+    expected.remove_prefix(data.size());
+  }
+}
+
+TEST_F(TcpProxyTest, relays_a_service_that_speaks_first) {
+  start_guard();
+  TestConnection connection = open_connection();
+  connection.service.send_bytes("220 ready\n");
+  EXPECT_EQ(connection.client.receive_bytes(10), "220 ready\n");
+  connection.exchange_messages("HELO\n", "250\n");
+  const GuardCounters counters = get_status().counters;
+  EXPECT_EQ(counters.session_count, 1U);
+  EXPECT_EQ(counters.input_bytes, 5U);
+  EXPECT_EQ(counters.output_bytes, 14U);
+}
+
+TEST_F(TcpProxyTest, passes_backpressure_in_both_directions) {
+  start_guard();
+  auto [client, service] = open_connection();
+  check_backpressure(io_context_, client, service);
+  check_backpressure(io_context_, service, client);
+  EXPECT_LE(get_status().session_log_bytes, 4 * settings_.max_session_bytes);
+}
+
+TEST_F(TcpProxyTest, delivers_replies_after_a_half_close_and_releases_descriptors) {
+  settings_.framing = Framing::Line;
+  start_guard();
+  const std::size_t idle_descriptor_count = count_guard_descriptors();
+  const Bytes reply = generate_payload(100'000);
+  for (int index = 0; index < 50; ++index) {
+    auto [client, service] = open_connection();
+    client.send_bytes("line\nunterminated");
+    client.end_output();
+    ASSERT_EQ(service.receive_until_end(), "line\nunterminated");
+    service.send_bytes(reply);
+    service.close();
+    ASSERT_TRUE(client.receive_until_end() == reply);
+  }
+  run_until([&] { return count_guard_descriptors() == idle_descriptor_count; });
+}
+
+TEST_F(TcpProxyTest, forwards_input_after_the_service_half_closes) {
+  start_guard();
+  TestConnection connection = open_connection();
+  connection.exchange_messages();
+  connection.service.end_output();
+  EXPECT_EQ(connection.client.receive_until_end(), "");
+  connection.client.send_bytes("late");
+  connection.client.close();
+  EXPECT_EQ(connection.service.receive_until_end(), "late");
+}
+
+TEST_F(TcpProxyTest, closes_half_closed_connections_after_the_timeout) {
+  settings_.half_close_timeout = 50ms;
+  start_guard();
+  TestConnection closed_by_client = open_connection();
+  TestConnection closed_by_service = open_connection();
+  TestConnection idle = open_connection();
+  closed_by_client.client.end_output();
+  closed_by_service.exchange_messages();
+  closed_by_service.service.close();
+  run_until([&] { return get_status().open_session_count == 1; });
+  EXPECT_EQ(closed_by_client.client.receive_until_end(), "<reset>");
+  idle.exchange_messages();
+}
+
+TEST_F(TcpProxyTest, passes_a_client_reset_to_the_service) {
+  start_guard();
+  TestConnection connection = open_connection();
+  connection.exchange_messages();
+  enable_reset_on_close(connection.client.get_descriptor());
+  connection.client.close();
+  EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
+}
+
+TEST_F(TcpProxyTest, delivers_a_reply_that_precedes_a_service_reset) {
+  start_guard();
+  auto [client, service] = open_connection();
+  service.send_bytes("denied\n");
+  enable_reset_on_close(service.get_descriptor());
+  service.close();
+  EXPECT_EQ(client.receive_until_end(), "denied\n");
+}
+
+TEST_F(TcpProxyTest, reads_past_an_urgent_mark) {
+  start_guard();
+  auto [client, service] = open_connection();
+  close_gate();
+  client.send_bytes("before");
+  ASSERT_EQ(send(client.get_descriptor(), "!", 1, MSG_OOB), 1);
+  client.send_bytes("after");
+  client.end_output();
+  open_gate();
+  EXPECT_EQ(service.receive_until_end(), "beforeafter");
+}
+
+TEST_F(TcpProxyTest, holds_an_incomplete_frame_until_the_timeout) {
+  settings_.framing = Framing::Line;
+  settings_.partial_frame_timeout = 200ms;
+  start_guard();
+  TestConnection connection = open_connection();
+  const TimePoint start_time = get_current_time();
+  connection.exchange_messages("no delimiter");
+  EXPECT_GE(get_current_time() - start_time, settings_.partial_frame_timeout);
+}
+
+TEST_F(TcpProxyTest, relays_http_continue_and_upgrade_without_a_timeout) {
+  settings_.framing = Framing::Http;
+  settings_.partial_frame_timeout = 1h;
+  start_guard();
+  TestConnection connection = open_connection();
+  connection.exchange_messages(
+      "PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\n",
+      "HTTP/1.1 100 Continue\r\n\r\n");
+  connection.exchange_messages("body", "HTTP/1.1 204 No Content\r\n\r\n");
+  connection.exchange_messages("GET / HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: toy\r\n\r\n",
+                               "HTTP/1.1 101 Switching Protocols\r\n\r\n");
+  connection.exchange_messages("GET /not-http");
+}
+
+TEST_F(TcpProxyTest, makes_clients_wait_while_the_service_restarts) {
+  start_guard();
+  service_socket_.reset();
+  TestSocket client = connect_client();
+  client.send_bytes("request");
+  client.end_output();
+  run_until([&] { return get_status().counters.connect_failure_count >= 8; });
+
+  guard_->set_backend(settings_.name, std::nullopt);
+  EXPECT_FALSE(get_status().has_backend);
+  backend_ = allocate_endpoint();
+  service_socket_ = require_value(open_listener(Protocol::Tcp, *to_socket_address(backend_)));
+  guard_->set_backend(settings_.name, backend_);
+  EXPECT_EQ(accept_from_guard().receive_until_end(), "request");
+}
+
+TEST_F(TcpProxyTest, reconnects_only_a_connection_that_carried_no_data) {
+  start_guard();
+  TestConnection connection = open_connection();
+  connection.service.close();
+  connection.service = accept_from_guard();
+  connection.client.send_bytes("once");
+  EXPECT_EQ(connection.service.receive_bytes(4), "once");
+  connection.service.close();
+  EXPECT_EQ(connection.client.receive_until_end(), "");
+  EXPECT_EQ(get_status().counters.connect_failure_count, 1U);
+}
+
+TEST_F(TcpProxyTest, closes_a_client_that_the_service_keeps_refusing) {
+  start_guard();
+  TestSocket client = connect_client();
+  for (int attempt = 0; attempt < 3; ++attempt) accept_from_guard();
+  EXPECT_EQ(client.receive_until_end(), "");
+}
+
+TEST_F(TcpProxyTest, serves_every_client_when_descriptors_run_out) {
+  options_.guard_command = {"prlimit", "--nofile=40", get_sibling_path("tocsin-guard")};
+  start_guard();
+  std::vector<TestSocket> clients;
+  clients.reserve(100);
+  for (int index = 0; index < 100; ++index) clients.push_back(connect_client());
+  run_until([&] { return get_status().counters.accept_pause_count > 0; });
+  for (TestSocket& client : clients) client.end_output();
+  for (int index = 0; index < 100; ++index) accept_from_guard().send_bytes("served");
+  for (TestSocket& client : clients) ASSERT_EQ(client.receive_until_end(), "served");
+  EXPECT_TRUE(guard_losses_.empty());
+}
+
+TEST_F(TcpProxyTest, lists_the_unanswered_session_first) {
+  settings_.framing = Framing::Line;
+  start_guard();
+  const TimePoint start_time = get_current_time();
+  TestConnection suspect = open_connection("127.0.0.9");
+  suspect.exchange_messages("login\n");
+  suspect.client.send_bytes("a\nb\n");
+  suspect.service.receive_bytes(4);
+  open_connection().exchange_messages("older\n");
+  open_connection().exchange_messages("newer\n");
+
+  const std::vector<ObservedSession> sessions = get_recent_sessions();
+  ASSERT_EQ(sessions.size(), 3U);
+  EXPECT_EQ(sessions[0].messages, (Session{"login\n", "a\n", "b\n"}));
+  EXPECT_EQ(merge_unanswered_messages(sessions[0]), (Session{"login\n", "a\nb\n"}));
+  EXPECT_EQ(sessions[0].client.address, "127.0.0.9");
+  EXPECT_GT(sessions[0].last_input_time, start_time);
+  EXPECT_EQ(sessions[1].messages, Session{"newer\n"});
+  EXPECT_EQ(sessions[2].messages, Session{"older\n"});
+}
+
+TEST_F(TcpProxyTest, samples_a_session_that_stays_open) {
+  settings_.shadow_share = 1;
+  start_guard();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("sampled");
+  run_until([&] { return !shadow_samples_.empty(); });
+  EXPECT_EQ(shadow_samples_[0].messages, Session{"sampled"});
+}
+
+}  // namespace
+}  // namespace tocsin
