@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 
@@ -43,6 +44,10 @@ struct TaskEvent {
   }
 };
 
+// For a termination: the status that a shell would report, and "exited with status=1" or the like.
+[[nodiscard]] int get_exit_status(const TaskEvent& event);
+[[nodiscard]] std::string describe_termination(const TaskEvent& event);
+
 enum class ResumeMode : std::uint8_t { Continue, StopAtSyscall };
 
 struct SignalInfo {
@@ -62,6 +67,11 @@ void resume_task(int task_id, ResumeMode mode = ResumeMode::Continue, int signal
 // Lets the task behave as if it were not traced: delivers its signal or keeps its group-stop.
 void resume_transparently(const TaskEvent& event, ResumeMode mode = ResumeMode::Continue);
 void interrupt_task(int task_id);
+// At an Interrupted stop: moves a task that was blocked back to its `syscall` instruction.
+void rewind_interrupted_syscall(int task_id);
+// At a Signal stop: an interrupted wait restarts in full, not as restart_syscall, whose arguments
+// /proc does not show.
+void restart_with_original_syscall(int task_id);
 
 [[nodiscard]] std::optional<Registers> read_registers(int task_id);
 void write_registers(int task_id, const Registers& registers);
@@ -70,11 +80,20 @@ void write_registers(int task_id, const Registers& registers);
 [[nodiscard]] inline std::array<std::uint64_t, 6> get_syscall_arguments(const Registers& values) {
   return {values.rdi, values.rsi, values.rdx, values.r10, values.r8, values.r9};
 }
+[[nodiscard]] bool is_syscall_exit_stop(int task_id);
 // At a Seccomp stop: makes the syscall return `result` without running.
 void skip_syscall(int task_id, Registers registers, std::int64_t result);
 
 // Returns the longest readable prefix of the range.
 [[nodiscard]] Bytes read_task_memory(int task_id, std::uint64_t address, std::size_t length);
+template <typename Value>
+[[nodiscard]] std::optional<Value> read_task_value(int task_id, std::uint64_t address) {
+  const Bytes content = read_task_memory(task_id, address, sizeof(Value));
+  if (content.size() != sizeof(Value)) return std::nullopt;
+  Value value{};
+  std::memcpy(&value, content.data(), sizeof(Value));
+  return value;
+}
 [[nodiscard]] std::optional<std::uint64_t> read_task_word(int task_id, std::uint64_t address);
 // Reads up to the NUL terminator, an unreadable page or max_bytes.
 [[nodiscard]] std::string read_task_string(int task_id, std::uint64_t address,

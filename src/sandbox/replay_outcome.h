@@ -34,7 +34,7 @@ struct ObservedExec {
 enum class ReplayEnd : std::uint8_t {
   Completed,           // The service is idle or has exited.
   BadControlTransfer,  // See ReplayOutcome::transfer.
-  Trap,                // SIGTRAP or SIGILL from an instruction, or the breakpoint.
+  Trap,                // SIGTRAP or SIGILL from an instruction.
   HardeningAbort,      // glibc's stack protector or fortify check reported an overflow.
   Crash,               // Any other fatal signal, a plain abort() included.
   LimitExceeded,       // CPU time, memory or task count: caused by the input.

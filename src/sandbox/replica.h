@@ -35,8 +35,7 @@ class StopHandler {
 
 struct ReplayOptions {
   bool half_close = true;  // TCP: send FIN once the last message is consumed, and wait again.
-  // Reaching this address ends the replay with ReplayEnd::Trap.
-  std::optional<std::uint64_t> breakpoint_address;
+  bool use_low_priority = false;      // Runs the service at nice 19.
   std::optional<Duration> timeout;    // Replaces ReplicaLimits::replay_timeout.
   std::optional<Duration> cpu_limit;  // Replaces ReplicaLimits::replay_cpu_limit.
   StopHandler* stop_handler = nullptr;

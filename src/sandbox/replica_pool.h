@@ -40,6 +40,9 @@ class ReplicaPool {
 
   [[nodiscard]] virtual std::size_t get_warm_count() const = 0;
   [[nodiscard]] virtual const ReplicaSpec& get_spec() const = 0;
+
+ protected:
+  [[nodiscard]] static Replica make_replica(Sandbox& sandbox) { return Replica(sandbox); }
 };
 
 }  // namespace tocsin

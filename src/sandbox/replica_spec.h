@@ -15,6 +15,10 @@ namespace tocsin {
 // The port that replaces "{port}" in a replica. Each replica has its own network.
 inline constexpr std::uint16_t kDefaultReplicaPort = 61000;
 
+// Limits on one spec. Files that are not held open are copied.
+inline constexpr std::size_t kMaxReplicaFileCount = 8192;
+inline constexpr std::size_t kMaxCopiedFileBytes = std::size_t{256} << 20;
+
 enum class FileRole : std::uint8_t {
   Code,           // An executable or library; part of the build's identity.
   Configuration,  // A script or a listed file; part of the build's identity.

@@ -1,0 +1,194 @@
+#include "platform/namespaces.h"
+
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <pwd.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <charconv>
+#include <csignal>
+#include <sstream>
+
+namespace tocsin {
+namespace {
+
+using CapabilityData = std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3>;
+
+Result<> write_single_maps(const Path& process_directory, UserIdentity inner, UserIdentity outer) {
+  TOCSIN_RETURN_IF_ERROR(write_file(process_directory / "setgroups", "deny"));
+  TOCSIN_RETURN_IF_ERROR(write_file(process_directory / "gid_map",
+                                    fmt::format("{} {} 1", inner.group_id, outer.group_id)));
+  return write_file(process_directory / "uid_map",
+                    fmt::format("{} {} 1", inner.user_id, outer.user_id));
+}
+
+// Maps each ID that exists in the caller's namespace to itself.
+Result<> write_full_map(const Path& process_directory, const char* map_name) {
+  TOCSIN_ASSIGN_OR_RETURN(own_map, read_file(Path("/proc/self") / map_name));
+  std::istringstream ranges(own_map);
+  std::string map;
+  for (std::uint64_t first = 0, outer = 0, count = 0; ranges >> first >> outer >> count;) {
+    map += fmt::format("{0} {0} {1}\n", first, count);
+  }
+  return write_file(process_directory / map_name, map);
+}
+
+Result<> set_read_only(const Path& target, unsigned flags) {
+  mount_attr attributes{.attr_set = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID};
+  if (mount_setattr(AT_FDCWD, target.c_str(), flags, &attributes, sizeof(attributes)) != 0) {
+    return make_system_error("cannot make the mount at path={} read-only", target.string());
+  }
+  return {};
+}
+
+bool transfer_capabilities(long syscall_number, CapabilityData& data) {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  return syscall(syscall_number, &header, data.data()) == 0;
+}
+
+}  // namespace
+
+Result<int> fork_into_namespaces(NamespaceSet namespaces) {
+  long flags = SIGCHLD;
+  if (namespaces != NamespaceSet::None) flags |= CLONE_NEWUSER | CLONE_NEWNS | CLONE_NEWPID;
+  if (namespaces == NamespaceSet::All) flags |= CLONE_NEWNET | CLONE_NEWIPC;
+  const long process_id = syscall(SYS_clone, flags, nullptr, nullptr, nullptr, nullptr);
+  if (process_id >= 0) return static_cast<int>(process_id);
+  if (errno == EAGAIN || errno == ENOMEM) return make_system_error("cannot create a process");
+  return make_system_error(
+      "cannot create namespaces (see the sysctls user.max_*_namespaces and "
+      "kernel.unprivileged_userns_clone, and RestrictNamespaces= of the systemd unit)");
+}
+
+UserIdentity get_effective_identity() { return {geteuid(), getegid()}; }
+
+Result<std::uint32_t> find_user_id(const std::string& user) {
+  std::uint32_t user_id = 0;
+  const char* const end = user.data() + user.size();
+  const auto parsed = std::from_chars(user.data(), end, user_id);
+  if (parsed.ec == std::errc() && parsed.ptr == end) return user_id;
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, 16384> buffer{};
+  getpwnam_r(user.c_str(), &entry, buffer.data(), buffer.size(), &found);
+  if (found == nullptr) return make_error("user=\"{}\" does not exist", user);
+  return found->pw_uid;
+}
+
+Result<> map_own_identity(UserIdentity inner, UserIdentity outer) {
+  return write_single_maps("/proc/self", inner, outer);
+}
+
+Result<> map_identities_unchanged(int process_id) {
+  const Path directory = fmt::format("/proc/{}", process_id);
+  const UserIdentity identity = get_effective_identity();
+  if (identity.user_id == 0 && write_full_map(directory, "uid_map")) {
+    return write_full_map(directory, "gid_map");
+  }
+  return write_single_maps(directory, identity, identity);
+}
+
+Result<> isolate_mount_propagation() {
+  if (mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
+    return make_system_error("cannot change mount propagation");
+  }
+  return {};
+}
+
+Result<> mount_tmpfs(const Path& target, const std::string& options) {
+  if (mount("tmpfs", target.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, options.c_str()) != 0) {
+    return make_system_error("cannot mount tmpfs at path={} with options={}", target.string(),
+                             options);
+  }
+  return {};
+}
+
+Result<> mount_proc(const Path& target, bool is_read_only, const std::string& options) {
+  const unsigned long flags = MS_NOSUID | MS_NODEV | MS_NOEXEC | (is_read_only ? MS_RDONLY : 0);
+  if (mount("proc", target.c_str(), "proc", flags, options.c_str()) != 0) {
+    return make_system_error(
+        "cannot mount a private /proc (the kernel refuses if parts of /proc are covered, as by "
+        "systemd's ProtectKernelTunables=, ProtectKernelLogs= or a container runtime)");
+  }
+  return {};
+}
+
+Result<> bind_mount(const Path& source, const Path& target) {
+  if (mount(source.c_str(), target.c_str(), nullptr, MS_BIND | MS_REC, nullptr) != 0) {
+    return make_system_error("cannot bind source={} to target={}", source.string(),
+                             target.string());
+  }
+  return {};
+}
+
+Result<> bind_mount_read_only(const Path& source, const Path& target) {
+  TOCSIN_RETURN_IF_ERROR(bind_mount(source, target));
+  return set_read_only(target, AT_RECURSIVE);
+}
+
+Result<> make_mount_read_only(const Path& target) { return set_read_only(target, 0); }
+
+bool is_mount_point(const Path& path) {
+  struct statx status {};
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+Result<> replace_root(const Path& new_root) {
+  // pivot_root(".", ".") stacks the old root on the new one, from where it is detached.
+  if (chdir(new_root.c_str()) != 0 || syscall(SYS_pivot_root, ".", ".") != 0 ||
+      umount2(".", MNT_DETACH) != 0 || chdir("/") != 0) {
+    return make_system_error("cannot make path={} the root", new_root.string());
+  }
+  return {};
+}
+
+FileDescriptor open_mount_table() {
+  return FileDescriptor(open("/proc/self/mounts", O_RDONLY | O_CLOEXEC));
+}
+
+Result<> drop_bounding_capabilities(std::initializer_list<int> capabilities) {
+  for (const long capability : capabilities) {
+    if (prctl(PR_CAPBSET_DROP, capability, 0L, 0L, 0L) != 0) {
+      return make_system_error("cannot drop capability={}", capability);
+    }
+  }
+  return {};
+}
+
+Result<> inherit_port_capability() {
+  CapabilityData data{};
+  const bool is_read = transfer_capabilities(SYS_capget, data);
+  data[0].inheritable |= CAP_TO_MASK(CAP_NET_BIND_SERVICE);
+  if (!is_read || !transfer_capabilities(SYS_capset, data) ||
+      prctl(PR_CAP_AMBIENT, long{PR_CAP_AMBIENT_RAISE}, long{CAP_NET_BIND_SERVICE}, 0L, 0L) != 0) {
+    return make_system_error("cannot make CAP_NET_BIND_SERVICE ambient");
+  }
+  return {};
+}
+
+Result<> drop_all_capabilities() {
+  CapabilityData data{};
+  if (prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) != 0 || !transfer_capabilities(SYS_capset, data)) {
+    return make_system_error("cannot drop capabilities");
+  }
+  return {};
+}
+
+bool has_system_v_objects() {
+  shm_info segments{};
+  seminfo semaphores{};
+  shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&segments));
+  semctl(0, 0, SEM_INFO, &semaphores);
+  return segments.used_ids != 0 || semaphores.semusz != 0;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <string>
+
+#include "platform/files.h"
+
+// Linux namespaces, mounts and capabilities. None of this needs root.
+namespace tocsin {
+
+enum class NamespaceSet : std::uint8_t {
+  None,
+  UserMountPid,
+  All,  // Also network and IPC.
+};
+
+// Like fork: returns 0 in the child, which has PID 1 and every capability in its new namespaces.
+// The caller must be single-threaded.
+[[nodiscard]] Result<int> fork_into_namespaces(NamespaceSet namespaces);
+
+struct UserIdentity {
+  std::uint32_t user_id = 0;
+  std::uint32_t group_id = 0;
+};
+
+inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
+
+[[nodiscard]] UserIdentity get_effective_identity();
+// Accepts a user name or a decimal ID.
+[[nodiscard]] Result<std::uint32_t> find_user_id(const std::string& user);
+
+// In a new user namespace: makes the caller's `outer` identity appear as `inner`.
+[[nodiscard]] Result<> map_own_identity(UserIdentity inner, UserIdentity outer);
+// Maps IDs to themselves in a child's new user namespace: all of them if the caller is privileged,
+// so that the child can still change user, and otherwise the caller's own.
+[[nodiscard]] Result<> map_identities_unchanged(int process_id);
+
+// Stops mounts from propagating to the parent namespace.
+[[nodiscard]] Result<> isolate_mount_propagation();
+[[nodiscard]] Result<> mount_tmpfs(const Path& target, const std::string& options);
+[[nodiscard]] Result<> mount_proc(const Path& target, bool is_read_only,
+                                  const std::string& options = "");
+// Includes the mounts below `source`.
+[[nodiscard]] Result<> bind_mount(const Path& source, const Path& target);
+[[nodiscard]] Result<> bind_mount_read_only(const Path& source, const Path& target);
+// Leaves the mounts below `target` as they are.
+[[nodiscard]] Result<> make_mount_read_only(const Path& target);
+[[nodiscard]] bool is_mount_point(const Path& path);
+// Makes the mount at new_root the root and detaches every mount outside it.
+[[nodiscard]] Result<> replace_root(const Path& new_root);
+// Returns a descriptor that reports POLLPRI once after each change of the mount table.
+[[nodiscard]] FileDescriptor open_mount_table();
+
+// Removes capabilities from the bounding set, so that no later execve grants them.
+[[nodiscard]] Result<> drop_bounding_capabilities(std::initializer_list<int> capabilities);
+// Lets programs that the caller executes bind ports below 1024.
+[[nodiscard]] Result<> inherit_port_capability();
+// Irreversible: also sets no_new_privs.
+[[nodiscard]] Result<> drop_all_capabilities();
+
+// True if the caller's IPC namespace holds a System V segment or semaphore set.
+[[nodiscard]] bool has_system_v_objects();
+
+}  // namespace tocsin

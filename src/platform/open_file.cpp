@@ -1,0 +1,122 @@
+#include "platform/open_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cassert>
+#include <cstring>
+
+#include "platform/procfs.h"
+
+namespace tocsin {
+namespace {
+
+using ControlBuffer = std::array<char, CMSG_SPACE(kMaxDescriptorsPerMessage * sizeof(int))>;
+
+FileMetadata convert_status(const struct stat& status) {
+  return {status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
+          status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec, status.st_mode};
+}
+
+}  // namespace
+
+FileMetadata read_file_metadata(int descriptor) {
+  struct stat status {};
+  return fstat(descriptor, &status) == 0 ? convert_status(status) : FileMetadata{};
+}
+
+FileMetadata read_file_metadata(const Path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? convert_status(status) : FileMetadata{};
+}
+
+std::string read_descriptor_path(int descriptor) {
+  return read_task_link(getpid(), fmt::format("fd/{}", descriptor));
+}
+
+Result<FileDescriptor> open_regular_file(const Path& path) {
+  // Opening a device or FIFO has side effects, so the type is checked on an O_PATH descriptor.
+  const FileDescriptor location(open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (!location.is_valid()) return make_system_error("cannot open path={}", path.string());
+  if (!S_ISREG(read_file_metadata(location.get()).mode)) {
+    return make_error("path={} is not a regular file", path.string());
+  }
+  FileDescriptor file(
+      open(fmt::format("/proc/self/fd/{}", location.get()).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) return make_system_error("cannot read path={}", path.string());
+  return file;
+}
+
+Result<FileDescriptor> create_memory_file(ByteView content) {
+  FileDescriptor file(memfd_create("tocsin", MFD_CLOEXEC));
+  if (!file.is_valid() || fcntl(file.get(), F_SETFL, O_APPEND) != 0) {
+    return make_system_error("cannot create a memory file");
+  }
+  TOCSIN_RETURN_IF_ERROR(write_all(file.get(), content));
+  return file;
+}
+
+Result<Bytes> read_open_file(int descriptor, std::uint64_t offset, std::size_t max_bytes) {
+  const std::uint64_t file_bytes = read_file_metadata(descriptor).size_bytes;
+  Bytes content(std::min(file_bytes - std::min(file_bytes, offset), max_bytes), '\0');
+  for (std::size_t length = 0; length < content.size();) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pread(descriptor, &content[length], content.size() - length,
+                                 static_cast<off_t>(offset + length)));
+    if (count < 0) return make_system_error("cannot read descriptor={}", descriptor);
+    if (count == 0) content.resize(length);
+    length += count;
+  }
+  return content;
+}
+
+Result<> send_with_descriptors(int socket, ByteView payload, std::span<const int> descriptors) {
+  assert(!payload.empty() && descriptors.size() <= kMaxDescriptorsPerMessage);
+  iovec data{const_cast<char*>(payload.data()), payload.size()};
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1};
+  alignas(cmsghdr) ControlBuffer control{};
+  if (!descriptors.empty()) {
+    message.msg_control = control.data();
+    message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    *header = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
+  }
+  if (sendmsg(socket, &message, MSG_NOSIGNAL | MSG_DONTWAIT) != std::ssize(payload)) {
+    return make_system_error("cannot send payload_bytes={} with descriptor_count={}",
+                             payload.size(), descriptors.size());
+  }
+  return {};
+}
+
+Result<DescriptorMessage> receive_with_descriptors(int socket, std::size_t max_payload_bytes) {
+  DescriptorMessage received{Bytes(max_payload_bytes, '\0'), {}};
+  iovec data{received.payload.data(), max_payload_bytes};
+  alignas(cmsghdr) ControlBuffer control{};
+  msghdr message{.msg_iov = &data,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t length = TEMP_FAILURE_RETRY(recvmsg(socket, &message, MSG_CMSG_CLOEXEC));
+  if (length < 0) return make_system_error("cannot receive on socket={}", socket);
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); header && header->cmsg_type == SCM_RIGHTS) {
+    for (std::size_t offset = 0; CMSG_LEN(offset) < header->cmsg_len; offset += sizeof(int)) {
+      int descriptor = -1;
+      std::memcpy(&descriptor, CMSG_DATA(header) + offset, sizeof(int));
+      received.descriptors.emplace_back(descriptor);
+    }
+  }
+  if (length == 0) return make_error("the other process closed the connection");
+  if ((message.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
+    return make_error("a message exceeds max_payload_bytes={} or the limit on open descriptors",
+                      max_payload_bytes);
+  }
+  received.payload.resize(length);
+  return received;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "platform/files.h"
+
+// Files that are identified by a descriptor, so that they survive replacement of their path.
+namespace tocsin {
+
+struct FileMetadata {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t size_bytes = 0;
+  std::int64_t change_time_ns = 0;
+  unsigned mode = 0;  // Type and permission bits.
+
+  [[nodiscard]] bool is_same_file(const FileMetadata& other) const {
+    return device == other.device && inode == other.inode;
+  }
+  bool operator==(const FileMetadata&) const = default;
+};
+
+// Both return a zeroed value on failure. Symlinks are followed.
+[[nodiscard]] FileMetadata read_file_metadata(int descriptor);
+[[nodiscard]] FileMetadata read_file_metadata(const Path& path);
+
+// Returns the canonical path under which the file was opened.
+[[nodiscard]] std::string read_descriptor_path(int descriptor);
+
+// Opens for reading. Fails, without blocking, on a FIFO, socket, device or directory.
+[[nodiscard]] Result<FileDescriptor> open_regular_file(const Path& path);
+// Returns an anonymous file in append mode.
+[[nodiscard]] Result<FileDescriptor> create_memory_file(ByteView content);
+// Reads up to max_bytes from `offset` without moving the file position.
+[[nodiscard]] Result<Bytes> read_open_file(int descriptor, std::uint64_t offset = 0,
+                                           std::size_t max_bytes = SIZE_MAX);
+
+// The kernel's limit on descriptors in one message (SCM_MAX_FD).
+inline constexpr std::size_t kMaxDescriptorsPerMessage = 253;
+
+struct DescriptorMessage {
+  Bytes payload;
+  std::vector<FileDescriptor> descriptors;
+};
+
+// Each makes one transfer on a Unix socket. `payload` must not be empty. Sending never blocks.
+// Receiving blocks, and end of stream is an error.
+[[nodiscard]] Result<> send_with_descriptors(int socket, ByteView payload,
+                                             std::span<const int> descriptors = {});
+[[nodiscard]] Result<DescriptorMessage> receive_with_descriptors(int socket,
+                                                                 std::size_t max_payload_bytes);
+
+}  // namespace tocsin

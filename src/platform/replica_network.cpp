@@ -1,0 +1,183 @@
+#include "platform/replica_network.h"
+
+#include <arpa/inet.h>
+#include <linux/inet_diag.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <linux/tcp.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstring>
+
+namespace tocsin {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+// <netinet/tcp.h> defines the states, but its tcp_info lacks the newer fields.
+constexpr int kTcpSynSent = 2;
+constexpr int kTcpSynReceived = 3;
+
+Result<sockaddr_in> make_address(const Endpoint& endpoint) {
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
+  if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) {
+    return make_error("address={} is not an IPv4 address", endpoint.address);
+  }
+  return address;
+}
+
+template <typename Value>
+void set_option(int socket, int level, int option, const Value& value) {
+  setsockopt(socket, level, option, &value, sizeof(value));
+}
+
+Result<> configure_interface(const std::string& name, unsigned long operation, ifreq request) {
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM | kSocketFlags, 0));
+  if (ioctl(control.get(), operation, &request) != 0) {
+    return make_system_error("cannot configure interface={}", name);
+  }
+  return {};
+}
+
+std::optional<ServerSocketState> parse_diagnostics(const nlmsghdr* header, Protocol protocol) {
+  const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(header));
+  ServerSocketState state{.unread_bytes = summary->idiag_rqueue};
+  if (protocol == Protocol::Udp) return state;
+  if (summary->idiag_state == kTcpSynReceived) return ServerSocketState{.is_in_handshake = true};
+  if (summary->id.idiag_dport == 0) return std::nullopt;  // The lookup fell back to the listener.
+  auto length = static_cast<int>(header->nlmsg_len - NLMSG_LENGTH(sizeof(*summary)));
+  for (const auto* attribute = reinterpret_cast<const rtattr*>(summary + 1);
+       RTA_OK(attribute, length); attribute = RTA_NEXT(attribute, length)) {
+    if (attribute->rta_type != INET_DIAG_INFO) continue;
+    tcp_info info{};
+    std::memcpy(&info, RTA_DATA(attribute), std::min(sizeof(info), RTA_PAYLOAD(attribute)));
+    state.received_bytes = info.tcpi_bytes_received;
+    state.unsent_bytes = info.tcpi_notsent_bytes;
+    return state;
+  }
+  return std::nullopt;  // A socket in TIME_WAIT has no tcp_info.
+}
+
+}  // namespace
+
+Result<> enable_loopback_interface() {
+  ifreq request{};
+  request.ifr_flags = IFF_UP;
+  return configure_interface("lo", SIOCSIFFLAGS, request);
+}
+
+Result<> add_loopback_address(const std::string& address, std::size_t alias_index) {
+  TOCSIN_ASSIGN_OR_RETURN(socket_address, make_address({address, 0}));
+  ifreq request{};
+  std::memcpy(&request.ifr_addr, &socket_address, sizeof(socket_address));
+  return configure_interface(fmt::format("lo:{}", alias_index), SIOCSIFADDR, request);
+}
+
+Result<FileDescriptor> listen_on_ipv4(const Endpoint& endpoint) {
+  TOCSIN_ASSIGN_OR_RETURN(address, make_address(endpoint));
+  FileDescriptor listener(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
+  set_option(listener.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0 ||
+      listen(listener.get(), SOMAXCONN) != 0) {
+    return make_system_error("cannot listen on endpoint={}", to_string(endpoint));
+  }
+  return listener;
+}
+
+FileDescriptor accept_pending_connection(int listener) {
+  return FileDescriptor(accept4(listener, nullptr, nullptr, kSocketFlags));
+}
+
+Result<FileDescriptor> create_replay_client(Protocol protocol) {
+  const bool is_tcp = protocol == Protocol::Tcp;
+  FileDescriptor client(socket(AF_INET, (is_tcp ? SOCK_STREAM : SOCK_DGRAM) | kSocketFlags, 0));
+  if (!client.is_valid()) return make_system_error("cannot create a client socket");
+  if (is_tcp) {
+    set_option(client.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(client.get(), SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  }
+  return client;
+}
+
+Result<> connect_to_ipv4(int socket, const Endpoint& endpoint) {
+  TOCSIN_ASSIGN_OR_RETURN(address, make_address(endpoint));
+  if (connect(socket, reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0 &&
+      errno != EINPROGRESS) {
+    return make_system_error("cannot connect to endpoint={}", to_string(endpoint));
+  }
+  return {};
+}
+
+std::optional<std::size_t> send_available(int socket, ByteView data) {
+  const ssize_t length = send(socket, data.data(), data.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (length >= 0) return length;
+  if (errno == EAGAIN) return 0;
+  return std::nullopt;
+}
+
+bool send_end_of_stream(int socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length);
+  if (info.tcpi_state == kTcpSynSent) return false;
+  shutdown(socket, SHUT_WR);
+  return true;
+}
+
+AvailableData receive_available(int socket, Protocol protocol) {
+  AvailableData available;
+  std::array<char, 65536> buffer;
+  for (int read_count = 0; read_count < 16; ++read_count) {
+    const ssize_t length = recv(socket, buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (length <= 0) {
+      available.is_end_of_stream = length == 0 ? protocol == Protocol::Tcp : errno != EAGAIN;
+      break;
+    }
+    available.data.append(buffer.data(), length);
+    if (protocol == Protocol::Tcp) set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 1);
+  }
+  return available;
+}
+
+Result<FileDescriptor> open_socket_diagnostics() {
+  FileDescriptor diagnostics(socket(AF_NETLINK, SOCK_DGRAM | kSocketFlags, NETLINK_SOCK_DIAG));
+  if (!diagnostics.is_valid()) return make_system_error("cannot open a sock_diag socket");
+  return diagnostics;
+}
+
+std::optional<ServerSocketState> query_server_socket(int diagnostics_socket, int client_socket,
+                                                     const Endpoint& server, Protocol protocol) {
+  sockaddr_in source = make_address(server).value_or(sockaddr_in{});
+  sockaddr_in destination{};
+  socklen_t address_bytes = sizeof(destination);
+  getsockname(client_socket, reinterpret_cast<sockaddr*>(&destination), &address_bytes);
+  // tcp_diag takes the socket's own address as the source, and udp_diag takes its peer's.
+  if (protocol == Protocol::Udp) std::swap(source, destination);
+
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{};
+  request.header = {sizeof(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0};
+  request.body.sdiag_family = AF_INET;
+  request.body.sdiag_protocol = protocol == Protocol::Tcp ? IPPROTO_TCP : IPPROTO_UDP;
+  request.body.idiag_ext = 1 << (INET_DIAG_INFO - 1);
+  request.body.id = {source.sin_port,
+                     destination.sin_port,
+                     {source.sin_addr.s_addr},
+                     {destination.sin_addr.s_addr},
+                     0,
+                     {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
+  send(diagnostics_socket, &request, sizeof(request), 0);
+
+  alignas(nlmsghdr) std::array<char, 2048> reply{};
+  const ssize_t length = recv(diagnostics_socket, reply.data(), reply.size(), 0);
+  const auto* header = reinterpret_cast<const nlmsghdr*>(reply.data());
+  if (!NLMSG_OK(header, length) || header->nlmsg_type != SOCK_DIAG_BY_FAMILY) return std::nullopt;
+  return parse_diagnostics(header, protocol);
+}
+
+}  // namespace tocsin

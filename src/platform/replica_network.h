@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/endpoint.h"
+#include "common/session.h"
+#include "platform/file_descriptor.h"
+
+// Non-blocking IPv4 sockets for the private network of a replica. A socket stays in the network
+// namespace in which it was created, whichever process uses it.
+namespace tocsin {
+
+[[nodiscard]] Result<> enable_loopback_interface();
+// Makes any IPv4 address local. alias_index must differ between addresses.
+[[nodiscard]] Result<> add_loopback_address(const std::string& address, std::size_t alias_index);
+
+[[nodiscard]] Result<FileDescriptor> listen_on_ipv4(const Endpoint& endpoint);
+// Returns an invalid descriptor if no connection is pending.
+[[nodiscard]] FileDescriptor accept_pending_connection(int listener);
+
+// Closing a TCP client resets its connection, so the server's port is left without TIME_WAIT.
+[[nodiscard]] Result<FileDescriptor> create_replay_client(Protocol protocol);
+// Starts to connect; a TCP socket accepts no data until the handshake is complete.
+[[nodiscard]] Result<> connect_to_ipv4(int socket, const Endpoint& endpoint);
+
+// Returns the number of bytes accepted, or std::nullopt if the connection has ended.
+std::optional<std::size_t> send_available(int socket, ByteView data);
+// Returns false if the handshake is not complete yet.
+[[nodiscard]] bool send_end_of_stream(int socket);
+
+struct AvailableData {
+  Bytes data;
+  bool is_end_of_stream = false;
+};
+// Reads what is queued, up to about 1 MiB, and acknowledges it at once so that Nagle's algorithm
+// holds nothing back at the peer.
+[[nodiscard]] AvailableData receive_available(int socket, Protocol protocol);
+
+// The kernel's view of the server end of a connection (sock_diag(7)).
+struct ServerSocketState {
+  std::uint64_t unread_bytes = 0;    // For UDP this includes buffer overhead.
+  std::uint64_t received_bytes = 0;  // TCP only; FIN counts as one byte.
+  std::uint64_t unsent_bytes = 0;    // TCP only.
+  bool is_in_handshake = false;
+};
+
+[[nodiscard]] Result<FileDescriptor> open_socket_diagnostics();
+// Returns std::nullopt if the server end of client_socket no longer exists.
+[[nodiscard]] std::optional<ServerSocketState> query_server_socket(int diagnostics_socket,
+                                                                   int client_socket,
+                                                                   const Endpoint& server,
+                                                                   Protocol protocol);
+
+}  // namespace tocsin

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/endpoint.h"
+#include "common/session.h"
+#include "platform/file_descriptor.h"
+
+// Operations on a duplicate of a socket that belongs to a traced service.
+namespace tocsin {
+
+// Decodes a sockaddr_in or sockaddr_in6. An IPv4-mapped address becomes an IPv4 address.
+[[nodiscard]] std::optional<Endpoint> decode_socket_address(ByteView address);
+// Returns std::nullopt for a socket that is neither TCP nor UDP.
+[[nodiscard]] std::optional<Protocol> get_socket_protocol(int socket);
+[[nodiscard]] std::optional<Endpoint> get_bound_endpoint(int socket);
+
+// Both return 0 or an errno value.
+[[nodiscard]] int bind_socket_address(int socket, ByteView address);
+// Binds to endpoint, which is IPv4, even while the port is reserved. An IPv6 socket gets the mapped
+// address, or ::1 if it is IPv6-only.
+[[nodiscard]] int bind_private_endpoint(int socket, const Endpoint& endpoint);
+
+// Returns a socket that keeps a port of 127.0.0.1 (0: any) from other reservations, from ordinary
+// binds and from outgoing connections. It receives no traffic.
+[[nodiscard]] Result<FileDescriptor> reserve_port(Protocol protocol, std::uint16_t port);
+
+struct PeerCredentials {
+  int process_id = 0;
+  std::uint32_t user_id = 0;
+};
+// Returns the process that connected a Unix socket.
+[[nodiscard]] Result<PeerCredentials> read_peer_credentials(int socket);
+
+}  // namespace tocsin

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "common/time.h"
+
+namespace tocsin {
+
+// A blocking syscall that will return by itself.
+struct TimedWait {
+  // The task and its stack pointer, which tell one call site's waits from another's.
+  using Key = std::pair<int, std::uint64_t>;
+
+  Key key;
+  Duration timeout{};     // At least the remaining time.
+  bool is_sleep = false;  // It waits for nothing but time.
+};
+
+// If there was an instant at which all the tasks were blocked, returns those of their waits that
+// have a timeout. process_ids must cover the tasks.
+[[nodiscard]] std::optional<std::vector<TimedWait>> scan_blocked_tasks(
+    const std::vector<int>& task_ids, const std::vector<int>& process_ids);
+
+}  // namespace tocsin

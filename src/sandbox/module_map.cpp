@@ -1,0 +1,44 @@
+#include "sandbox/module_map.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tocsin {
+namespace {
+
+std::string_view get_file_name(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+}  // namespace
+
+const MemoryMapping* ModuleMap::find_mapping(std::uint64_t address) const {
+  const auto mapping =
+      std::partition_point(mappings_.begin(), mappings_.end(),
+                           [&](const MemoryMapping& entry) { return entry.end <= address; });
+  return mapping != mappings_.end() && mapping->start <= address ? &*mapping : nullptr;
+}
+
+const MemoryMapping* ModuleMap::find_module(std::uint64_t address) const {
+  const MemoryMapping* mapping = find_mapping(address);
+  if (mapping == nullptr || !(mapping->path.starts_with('/') || mapping->path == "[vdso]")) {
+    return nullptr;
+  }
+  return &*std::find_if(mappings_.begin(), mappings_.end(),
+                        [&](const MemoryMapping& entry) { return entry.path == mapping->path; });
+}
+
+std::string ModuleMap::describe_site(std::uint64_t address) const {
+  const MemoryMapping* module = find_module(address);
+  if (module == nullptr) return "anonymous";
+  return fmt::format("{}+{:#x}", get_file_name(module->path), address - module->start);
+}
+
+bool ModuleMap::is_runtime_library(std::uint64_t address) const {
+  static constexpr std::array kPrefixes = {"libc.so",      "libc-2.",     "ld-linux",   "ld-musl",
+                                           "libstdc++.so", "libgcc_s.so", "libpthread", "[vdso]"};
+  const MemoryMapping* mapping = find_mapping(address);
+  return mapping != nullptr && std::any_of(kPrefixes.begin(), kPrefixes.end(), [&](auto prefix) {
+           return get_file_name(mapping->path).starts_with(prefix);
+         });
+}
+
+}  // namespace tocsin

@@ -1,0 +1,51 @@
+#include "sandbox/owner_confinement.h"
+
+#include <cstdlib>
+
+#include "platform/local_socket.h"
+#include "platform/namespaces.h"
+#include "platform/open_file.h"
+#include "platform/process_control.h"
+#include "platform/ptrace.h"
+#include "sandbox/replica_root.h"
+#include "sandbox/syscall_policy.h"
+
+namespace tocsin {
+namespace {
+
+[[noreturn]] void exit_with_child(int child_id) {
+  while (const auto event = wait_for_task_event(0)) {
+    if (event->task_id == child_id) std::_Exit(get_exit_status(*event));
+  }
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+Result<> confine_pool_owner(ReplicaSpec& spec) {
+  TOCSIN_ASSIGN_OR_RETURN(policy, compile_pool_owner_policy());
+  const UserIdentity outer_identity = get_effective_identity();
+  // getppid cannot show the death of a parent outside the PID namespace; this socket pair does.
+  TOCSIN_ASSIGN_OR_RETURN(liveness, create_socket_pair());
+  TOCSIN_ASSIGN_OR_RETURN(child_id, fork_into_namespaces(NamespaceSet::All));
+  if (child_id != 0) {
+    close_other_descriptors({liveness.first.get()});
+    exit_with_child(child_id);
+  }
+  liveness.first.reset();
+  die_with_parent();
+  if (wait_until_readable(liveness.second.get(), Duration::zero())) std::_Exit(EXIT_FAILURE);
+
+  detach_from_terminal();
+  TOCSIN_RETURN_IF_ERROR(map_own_identity(kNobodyIdentity, outer_identity));
+  TOCSIN_RETURN_IF_ERROR(enter_replica_root(spec, RootPurpose::PoolOwner));
+  for (auto& [path, file] : spec.files) {
+    if (!file.descriptor) continue;
+    TOCSIN_ASSIGN_OR_RETURN(descriptor, open_regular_file(path));
+    file.descriptor = std::make_shared<const FileDescriptor>(std::move(descriptor));
+  }
+  TOCSIN_RETURN_IF_ERROR(drop_all_capabilities());
+  return policy.install();
+}
+
+}  // namespace tocsin

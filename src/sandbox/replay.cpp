@@ -1,0 +1,178 @@
+#include "sandbox/replay.h"
+
+#include <csignal>
+
+#include "platform/clock.h"
+#include "sandbox/input_feeder.h"
+#include "sandbox/violation_monitor.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kLimitCheckInterval = std::chrono::milliseconds(4);
+
+class Replay {
+ public:
+  Replay(Sandbox& sandbox, const Session& session, const ReplayOptions& options)
+      : sandbox_(sandbox),
+        tasks_(sandbox.get_tasks()),
+        limits_(sandbox.get_context().spec.settings.limits),
+        options_(options),
+        feeder_(sandbox.get_sockets(), sandbox.get_context().spec, sandbox.get_server_endpoint(),
+                session, options.half_close),
+        idle_policy_(sandbox.get_initial_waits()),
+        monitor_(sandbox) {}
+
+  Result<ReplayOutcome> run_to_end() {
+    const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
+    if (frozen_ids.empty()) return make_error("the replica has already been used");
+    if (tasks_.poll_event() || !tasks_.is_init_alive()) {
+      return make_error("the replica was killed before the replay");
+    }
+    TOCSIN_RETURN_IF_ERROR(feeder_.open_connection());
+    for (const int task_id : frozen_ids) {
+      if (options_.use_low_priority) lower_task_priority(task_id);
+      if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});
+    }
+    while (!outcome_) run_iteration();
+    // The out-of-memory killer may have ended the process that would have shown a violation.
+    if (outcome_->end == ReplayEnd::Completed && (has_killed_task_ || !tasks_.is_init_alive())) {
+      return make_error("a process of the replica was killed during the replay");
+    }
+    if (outcome_->end == ReplayEnd::Timeout || outcome_->end == ReplayEnd::LimitExceeded) {
+      tasks_.kill_service();
+    }
+    outcome_->replies = feeder_.take_replies();
+    outcome_->sent_message_count = feeder_.get_sent_message_count();
+    outcome_->exec_calls = monitor_.take_exec_calls();
+    return std::move(*outcome_);
+  }
+
+ private:
+  void run_iteration() {
+    pollfd client = feeder_.get_poll_entry();
+    sandbox_.get_context().wait_for_activity(
+        client, get_scan_interval(get_current_time() - last_activity_time_));
+    const bool has_resumed_task = handle_pending_events();
+    const bool has_moved_data = (client.revents != 0 || outcome_) && feeder_.transfer_data();
+    if (has_resumed_task || has_moved_data) last_activity_time_ = get_current_time();
+    if (outcome_) return;
+    if (tasks_.get_tasks().empty()) {
+      while (feeder_.transfer_data()) {
+      }
+      outcome_.emplace();
+    } else if (has_resumed_task || !is_service_idle()) {
+      if (!outcome_) outcome_ = check_limits();
+    } else if (feeder_.start_next_step()) {
+      idle_policy_.restart_waits();
+      last_activity_time_ = get_current_time();
+      outcome_ = check_limits();
+    } else {
+      outcome_.emplace();
+    }
+  }
+
+  // Returns true if the last event was a stop. The batch is bounded so that limits are checked.
+  bool handle_pending_events() {
+    bool has_resumed_task = false;
+    for (int count = 0; count < 16 && !outcome_; ++count) {
+      const auto event = tasks_.poll_event();
+      if (!event) break;
+      handle_event(*event);
+      has_resumed_task = !event->is_termination();
+    }
+    return has_resumed_task;
+  }
+
+  void handle_event(const TaskEvent& event) {
+    has_killed_task_ |= event.kind == TaskEventKind::Killed && event.value == SIGKILL;
+    StopHandler* const handler = options_.stop_handler;
+    const StopAction action = handler ? handler->handle_event(event) : StopAction::Default;
+    if (action == StopAction::Finish) {
+      outcome_ = {ReplayEnd::FinishedByHandler};
+    } else if (action == StopAction::Default || event.is_termination()) {
+      outcome_ = monitor_.observe_event(event);
+      if (outcome_) return;
+      if (event.kind == TaskEventKind::Signal) restart_with_original_syscall(event.task_id);
+      resume_transparently(event, handler ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+    }
+  }
+
+  bool is_service_idle() {
+    // The order matters: input that arrives after the scan would wake a task that looked blocked.
+    const auto delivery = feeder_.read_delivery_state();
+    if (!delivery) return false;
+    const TimePoint scan_time = get_current_time();
+    const auto waits = sandbox_.scan_tasks();
+    // A task that is blocked in write continues once its reply has been read.
+    if (!waits || feeder_.transfer_data() || feeder_.read_delivery_state() != delivery)
+      return false;
+    if (std::exchange(unread_bytes_, delivery->unread_bytes) != delivery->unread_bytes) {
+      idle_policy_.restart_waits();
+    }
+    return idle_policy_.is_idle(*waits, delivery->progress, scan_time);
+  }
+
+  std::optional<ReplayOutcome> check_limits() {
+    if (tasks_.get_tasks().size() > limits_.max_task_count) {
+      return {{ReplayEnd::LimitExceeded, fmt::format("max_task_count={}", limits_.max_task_count)}};
+    }
+    const TimePoint current_time = get_current_time();
+    if (current_time < next_limit_check_time_) return std::nullopt;
+    next_limit_check_time_ = current_time + kLimitCheckInterval;
+
+    std::uint64_t resident_bytes = 0;
+    for (const int process_id : tasks_.get_process_ids()) {
+      resident_bytes += read_resident_bytes(process_id);
+      Duration& last_sample = cpu_time_by_process_[process_id];
+      const Duration sample = std::max(last_sample, read_process_cpu_time(process_id));
+      used_cpu_time_ += sample - std::exchange(last_sample, sample);
+    }
+    const Duration cpu_limit = options_.cpu_limit.value_or(limits_.replay_cpu_limit);
+    const Duration timeout = options_.timeout.value_or(limits_.replay_timeout);
+    if (resident_bytes > limits_.max_memory_bytes) {
+      return {
+          {ReplayEnd::LimitExceeded, fmt::format("max_memory_bytes={}", limits_.max_memory_bytes)}};
+    }
+    if (used_cpu_time_ > cpu_limit) {
+      return {
+          {ReplayEnd::LimitExceeded, fmt::format("cpu_limit={}ms", to_milliseconds(cpu_limit))}};
+    }
+    if (current_time - start_time_ > timeout) {
+      return {{ReplayEnd::Timeout, fmt::format("timeout={}ms", to_milliseconds(timeout))}};
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::map<int, Duration> sample_cpu_times() const {
+    std::map<int, Duration> samples;
+    for (const int id : tasks_.get_process_ids()) samples[id] = read_process_cpu_time(id);
+    return samples;
+  }
+
+  Sandbox& sandbox_;
+  TaskTable& tasks_;
+  const ReplicaLimits& limits_;
+  const ReplayOptions& options_;
+  InputFeeder feeder_;
+  IdlePolicy idle_policy_;
+  ViolationMonitor monitor_;
+  std::optional<ReplayOutcome> outcome_;
+
+  const TimePoint start_time_ = get_current_time();
+  TimePoint last_activity_time_ = start_time_;
+  TimePoint next_limit_check_time_ = start_time_ + kLimitCheckInterval;
+  std::map<int, Duration> cpu_time_by_process_ = sample_cpu_times();
+  Duration used_cpu_time_{};
+  std::uint64_t unread_bytes_ = 0;
+  bool has_killed_task_ = false;
+};
+
+}  // namespace
+
+Result<ReplayOutcome> replay_session(Sandbox& sandbox, const Session& session,
+                                     const ReplayOptions& options) {
+  return Replay(sandbox, session, options).run_to_end();
+}
+
+}  // namespace tocsin

@@ -1,0 +1,156 @@
+#include "sandbox/replica_root.h"
+
+#include "platform/namespaces.h"
+#include "platform/open_file.h"
+
+namespace tocsin {
+namespace {
+
+// The new root is assembled on a directory that always exists and holds none of its sources.
+constexpr const char* kStagingDirectory = "/proc";
+constexpr std::uint64_t kPageBytes = 4096;
+constexpr std::size_t kMaxScratchInodeCount = 8192;
+
+Path get_staged_path(const std::string& path) { return kStagingDirectory + path; }
+
+Result<> create_directory_tree(const Path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return make_error("cannot create directory={}: {}", path.string(), error.message());
+  return {};
+}
+
+// Leaves room for the scratch space beside everything that is copied into the tmpfs.
+std::string make_tmpfs_options(const ReplicaSpec& spec, std::uint64_t copied_bytes) {
+  std::uint64_t size_bytes = spec.settings.limits.max_scratch_bytes + copied_bytes + kPageBytes;
+  for (const auto& [path, file] : spec.files) size_bytes += file.content.size() + kPageBytes;
+  return fmt::format("mode=755,size={},nr_inodes={}", size_bytes,
+                     kMaxScratchInodeCount + 4 * spec.files.size());
+}
+
+bool is_at_path(const ReplicaFile& file, const Path& path) {
+  return file.descriptor &&
+         read_file_metadata(path).is_same_file(read_file_metadata(file.descriptor->get()));
+}
+
+std::uint64_t count_replaced_bytes(const ReplicaSpec& spec) {
+  std::uint64_t total_bytes = 0;
+  for (const auto& [path, file] : spec.files) {
+    if (file.descriptor && !is_at_path(file, path)) {
+      total_bytes += read_file_metadata(file.descriptor->get()).size_bytes;
+    }
+  }
+  return total_bytes;
+}
+
+Result<> write_copy(const ReplicaFile& file, const Path& path) {
+  const unsigned mode = file.is_executable ? 0555 : 0444;
+  if (!file.descriptor) return write_file(path, file.content, mode);
+  TOCSIN_ASSIGN_OR_RETURN(content, read_open_file(file.descriptor->get()));
+  return write_file(path, content, mode);
+}
+
+// A runtime directory shows the file as it is now; a replaced one is covered by a copy.
+Result<> add_file_in_runtime_directory(const Path& target, const ReplicaFile& file) {
+  const FileMetadata metadata = read_file_metadata(target);
+  if (metadata.inode == 0 || is_at_path(file, target)) return {};
+  const Path copy = get_staged_path(fmt::format("/.replaced-{}", metadata.inode));
+  TOCSIN_RETURN_IF_ERROR(write_copy(file, copy));
+  return bind_mount_read_only(copy, target);
+}
+
+Result<> add_file(const ReplicaSpec& spec, const std::string& path, const ReplicaFile& file) {
+  const Path target = get_staged_path(path);
+  if (is_within_any_directory(path, spec.runtime_directories)) {
+    return add_file_in_runtime_directory(target, file);
+  }
+  TOCSIN_RETURN_IF_ERROR(create_directory_tree(target.parent_path()));
+  if (is_at_path(file, path)) {
+    TOCSIN_RETURN_IF_ERROR(write_file(target, ""));
+    TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(path, target));
+    if (!is_at_path(file, target)) return make_error("path={} was replaced during set-up", path);
+    return {};
+  }
+  TOCSIN_RETURN_IF_ERROR(write_copy(file, target));
+  if (!is_within_any_directory(path, spec.scratch_directories)) return {};
+  return bind_mount_read_only(target, target);
+}
+
+Result<> add_symlink(const std::string& path, const std::string& link_target) {
+  const Path link = get_staged_path(path);
+  TOCSIN_RETURN_IF_ERROR(create_directory_tree(link.parent_path()));
+  std::error_code error;
+  std::filesystem::create_symlink(link_target, link, error);
+  if (error) return make_error("cannot create symlink={}: {}", path, error.message());
+  return {};
+}
+
+Result<> add_devices() {
+  TOCSIN_RETURN_IF_ERROR(add_symlink("/dev/fd", "/proc/self/fd"));
+  TOCSIN_RETURN_IF_ERROR(add_symlink("/dev/stdin", "fd/0"));
+  TOCSIN_RETURN_IF_ERROR(add_symlink("/dev/stdout", "fd/1"));
+  TOCSIN_RETURN_IF_ERROR(add_symlink("/dev/stderr", "fd/2"));
+  for (const char* device : {"/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"}) {
+    TOCSIN_RETURN_IF_ERROR(write_file(get_staged_path(device), ""));
+    TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(device, get_staged_path(device)));
+  }
+  return {};
+}
+
+Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
+  TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path("/proc")));
+  TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(spec.working_directory)));
+  for (const std::string& directory : spec.scratch_directories) {
+    TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(directory)));
+  }
+  if (purpose == RootPurpose::Replica) {
+    // These mounts stay writable when the root mount becomes read-only.
+    for (const std::string& directory : get_scratch_roots(spec)) {
+      TOCSIN_RETURN_IF_ERROR(bind_mount(get_staged_path(directory), get_staged_path(directory)));
+    }
+  }
+  for (const std::string& directory : spec.runtime_directories) {
+    if (read_file_metadata(directory).inode == 0) continue;  // Its package has been removed.
+    TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(directory)));
+    TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(directory, get_staged_path(directory)));
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_within_directory(std::string_view path, std::string_view directory) {
+  return path.starts_with(directory) &&
+         (path.size() == directory.size() || directory == "/" || path[directory.size()] == '/');
+}
+
+std::vector<std::string> get_scratch_roots(const ReplicaSpec& spec) {
+  std::vector<std::string> roots;
+  for (const std::string& directory : spec.scratch_directories) {
+    if (!is_within_any_directory(directory, roots)) roots.push_back(directory);
+  }
+  return roots;
+}
+
+Result<> enter_replica_root(const ReplicaSpec& spec, RootPurpose purpose) {
+  TOCSIN_RETURN_IF_ERROR(isolate_mount_propagation());
+  TOCSIN_RETURN_IF_ERROR(
+      mount_tmpfs(kStagingDirectory, make_tmpfs_options(spec, count_replaced_bytes(spec))));
+  TOCSIN_RETURN_IF_ERROR(add_devices());
+  TOCSIN_RETURN_IF_ERROR(add_directories(spec, purpose));
+  for (const auto& [path, file] : spec.files) {
+    if (file.role != FileRole::Seed) TOCSIN_RETURN_IF_ERROR(add_file(spec, path, file));
+  }
+  // Symlinks come last, so that nothing is written through one into the host's tree.
+  for (const auto& [path, link_target] : spec.symlinks) {
+    if (is_within_any_directory(path, spec.runtime_directories)) continue;
+    TOCSIN_RETURN_IF_ERROR(add_symlink(path, link_target));
+  }
+  TOCSIN_RETURN_IF_ERROR(
+      mount_proc(get_staged_path("/proc"), /*is_read_only=*/true,
+                 purpose == RootPurpose::Replica ? "subset=pid,hidepid=ptraceable" : ""));
+  TOCSIN_RETURN_IF_ERROR(make_mount_read_only(kStagingDirectory));
+  return replace_root(kStagingDirectory);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+
+#include "platform/files.h"
+#include "sandbox/replica_spec.h"
+
+namespace tocsin {
+
+// True if `path` is `directory` or lies below it. Both are absolute and normalised.
+[[nodiscard]] bool is_within_directory(std::string_view path, std::string_view directory);
+
+template <typename Container>
+[[nodiscard]] bool is_within_any_directory(std::string_view path, const Container& directories) {
+  return std::any_of(std::begin(directories), std::end(directories),
+                     [&](const auto& directory) { return is_within_directory(path, directory); });
+}
+
+// Returns the scratch directories that do not lie inside another one.
+[[nodiscard]] std::vector<std::string> get_scratch_roots(const ReplicaSpec& spec);
+
+enum class RootPurpose : std::uint8_t {
+  Replica,    // With scratch space, and a /proc that shows only the replica's own processes.
+  PoolOwner,  // Entirely read-only.
+};
+
+// Replaces the caller's root by a read-only tmpfs that holds only what the spec names. The caller
+// has just entered new user, mount and PID namespaces. An open file is bind-mounted if its path
+// still leads to it, so that it shares the page cache, and is copied otherwise.
+[[nodiscard]] Result<> enter_replica_root(const ReplicaSpec& spec, RootPurpose purpose);
+
+}  // namespace tocsin

@@ -1,0 +1,37 @@
+#include "sandbox/replica_spec.h"
+
+#include "sandbox/spec_builder.h"
+
+namespace tocsin {
+
+std::vector<std::string> substitute_port(std::vector<std::string> arguments, std::uint16_t port) {
+  constexpr std::string_view kPlaceholder = "{port}";
+  for (std::string& argument : arguments) {
+    for (std::size_t index = 0;
+         (index = argument.find(kPlaceholder, index)) != std::string::npos;) {
+      argument.replace(index, kPlaceholder.size(), std::to_string(port));
+    }
+  }
+  return arguments;
+}
+
+Result<ReplicaSpec> make_replica_spec(const std::vector<std::string>& command, Protocol protocol,
+                                      const ReplicaSettings& settings) {
+  TOCSIN_ASSIGN_OR_RETURN(spec, describe_command(command));
+  spec.protocol = protocol;
+  spec.settings = settings;
+  ReplicaSpecBuilder builder(spec);
+  TOCSIN_RETURN_IF_ERROR(builder.add_file_with_dependencies(spec.program));
+  TOCSIN_RETURN_IF_ERROR(builder.add_configured_paths());
+  // An interpreter's library is conventionally named after it: /usr/lib/python3.11.
+  for (const auto& [path, file] : builder.get_spec().files) {
+    const Path library = "/usr/lib" / Path(path).filename();
+    std::error_code error;
+    if (file.role == FileRole::Code && std::filesystem::is_directory(library, error)) {
+      builder.add_runtime_directory(library / "file");
+    }
+  }
+  return builder.get_spec();
+}
+
+}  // namespace tocsin

@@ -1,0 +1,195 @@
+#include "sandbox/sandbox.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "platform/clock.h"
+#include "platform/local_socket.h"
+#include "platform/open_file.h"
+#include "platform/service_socket.h"
+#include "sandbox/call_analysis.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kQuotedOutputBytes = 600;
+
+}  // namespace
+
+bool SandboxContext::wait_for_activity(pollfd& entry, Duration timeout) const {
+  std::array<pollfd, 2> entries = {entry, {child_signals.get_descriptor(), POLLIN, 0}};
+  poll_descriptors(entries, timeout);
+  entry = entries[0];
+  return entries[1].revents != 0 && child_signals.take_signal();
+}
+
+Duration get_scan_interval(Duration inactive_time) {
+  return std::clamp<Duration>(inactive_time, std::chrono::microseconds(50),
+                              std::chrono::milliseconds(4));
+}
+
+Result<std::unique_ptr<Sandbox>> Sandbox::create(SandboxContext& context) {
+  TOCSIN_ASSIGN_OR_RETURN(channel, create_socket_pair());
+  const UserIdentity identity = get_effective_identity();
+  TOCSIN_ASSIGN_OR_RETURN(process_id, fork_into_namespaces(NamespaceSet::All));
+  if (process_id == 0) {
+    run_sandbox_init(context.spec, context.policy, identity, channel.second.get());
+  }
+  start_process_group(process_id);
+  auto sandbox = std::make_unique<Sandbox>(context, process_id, std::move(channel.first));
+  if (const Result<> seized = seize_process(process_id); !seized) {
+    // An init process that has already failed cannot be seized, and has sent the reason.
+    if (!wait_until_readable(sandbox->channel_.get(), {})) return forward_error(seized);
+    return forward_error(receive_replay_sockets(sandbox->channel_.get()));
+  }
+  return sandbox;
+}
+
+Sandbox::Sandbox(SandboxContext& context, int init_process_id, FileDescriptor channel)
+    : context_(context), tasks_(init_process_id), channel_(std::move(channel)) {}
+
+Result<> Sandbox::start_replica() {
+  TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
+  replica_ = {get_current_time(), std::move(output)};
+  state_ = State::Starting;
+  // If the init process has failed, advance_state reports its reason.
+  const Result<> requested = request_replica(channel_.get(), replica_.output.get());
+  return requested || wait_until_readable(channel_.get(), {}) ? Result<>() : requested;
+}
+
+void Sandbox::stop_replica() {
+  tasks_.kill_service();
+  state_ = State::Stopping;
+  is_reused_ = true;
+}
+
+Result<> Sandbox::advance_state() {
+  if (state_ == State::Stopping) {
+    while (const auto event = tasks_.poll_event()) {
+      if (!event->is_termination()) tasks_.kill_service();
+    }
+    if (!tasks_.is_init_alive()) return make_error("the sandbox's init process has ended");
+    if (tasks_.get_tasks().empty()) {
+      replica_ = {};
+      state_ = State::Vacant;
+    }
+  }
+  if (state_ != State::Starting && state_ != State::Freezing) return {};
+
+  while (const auto event = tasks_.poll_event()) handle_startup_event(*event);
+  TOCSIN_RETURN_IF_ERROR(check_startup());
+  if (state_ == State::Freezing) {
+    if (replica_.frozen_ids.size() == tasks_.get_tasks().size()) state_ = State::Warm;
+  } else if (auto waits = replica_.listen_time ? scan_tasks() : std::nullopt) {
+    replica_.waits = std::move(*waits);
+    state_ = State::Freezing;
+    for (const auto& [task_id, task] : tasks_.get_tasks()) {
+      interrupt_task(task_id);
+      // A main thread that has exited never stops.
+      if (task_id == task.process_id && tasks_.get_tasks().size() > 1 &&
+          read_task_state(task_id) == 'Z') {
+        replica_.frozen_ids.insert(task_id);
+      }
+    }
+  }
+  return {};
+}
+
+Duration Sandbox::get_advance_timeout() const {
+  if (state_ != State::Starting && state_ != State::Freezing) return Duration::max();
+  const TimePoint current_time = get_current_time();
+  if (state_ == State::Starting && replica_.listen_time) {
+    return get_scan_interval(current_time - *replica_.listen_time);
+  }
+  return replica_.start_time + context_.spec.settings.limits.startup_timeout - current_time;
+}
+
+std::optional<std::vector<TimedWait>> Sandbox::scan_tasks() const {
+  std::vector<int> task_ids = tasks_.get_task_ids();
+  std::vector<int> process_ids = tasks_.get_process_ids();
+  if (!context_.spec.settings.backend_stubs.empty()) {
+    task_ids.push_back(tasks_.get_init_process_id());
+    process_ids.push_back(tasks_.get_init_process_id());
+  }
+  return scan_blocked_tasks(task_ids, process_ids);
+}
+
+void Sandbox::handle_startup_event(const TaskEvent& event) {
+  if (event.is_termination()) {
+    replica_.last_termination = event;
+    replica_.frozen_ids.erase(event.task_id);
+    return;
+  }
+  if (state_ == State::Freezing && event.kind == TaskEventKind::Interrupted) {
+    rewind_interrupted_syscall(event.task_id);
+    replica_.frozen_ids.insert(event.task_id);
+    return;
+  }
+  if (event.kind == TaskEventKind::Seccomp) observe_startup_syscall(event.task_id);
+  if (event.kind == TaskEventKind::Exec) {
+    // The init process cannot hold this limit, because its own CPU time accumulates.
+    const ReplicaLimits& limits = context_.spec.settings.limits;
+    const auto limit =
+        std::chrono::ceil<std::chrono::seconds>(limits.startup_timeout + limits.replay_cpu_limit);
+    set_resource_limit(event.task_id, RLIMIT_CPU, limit.count(), limit.count());
+  }
+  resume_transparently(event);
+  if (state_ == State::Freezing) interrupt_task(event.task_id);  // Any stop cancels an interrupt.
+}
+
+void Sandbox::observe_startup_syscall(int task_id) {
+  const auto registers = read_registers(task_id);
+  const ReplicaSpec& spec = context_.spec;
+  const bool is_tcp = spec.protocol == Protocol::Tcp;
+  if (!registers || registers->orig_rax != (is_tcp ? SYS_listen : SYS_bind)) return;
+  const FileDescriptor socket = duplicate_process_descriptor(
+      tasks_.get_tasks().at(task_id).process_id, static_cast<int>(registers->rdi));
+  auto endpoint = is_tcp ? get_bound_endpoint(socket.get())
+                         : decode_socket_address(read_bind_address(task_id, *registers));
+  if (!endpoint || endpoint->port != spec.port ||
+      get_socket_protocol(socket.get()) != spec.protocol) {
+    return;
+  }
+  replica_.listen_time = get_current_time();
+  replica_.endpoint = {"127.0.0.1", spec.port};
+}
+
+Result<> Sandbox::check_startup() {
+  // The init process answers before it creates the service's first task, or before it exits.
+  const bool has_started = !tasks_.get_tasks().empty() || replica_.last_termination.task_id != 0;
+  while (!tasks_.is_init_alive() || (has_started && !replica_.sockets.client.is_valid())) {
+    auto sockets = receive_replay_sockets(channel_.get());
+    if (!sockets) return make_error("cannot set up a sandbox: {}", sockets.error().message);
+    replica_.sockets = std::move(*sockets);
+  }
+  if (has_started && tasks_.get_tasks().empty()) {
+    return tl::make_unexpected(
+        describe_startup_failure(describe_termination(replica_.last_termination)));
+  }
+  const Duration timeout = context_.spec.settings.limits.startup_timeout;
+  if (get_current_time() < replica_.start_time + timeout) return {};
+  return tl::make_unexpected(describe_startup_failure(fmt::format(
+      "did not wait for input on {} port={} within startup_timeout={}ms",
+      to_string(context_.spec.protocol), context_.spec.port, to_milliseconds(timeout))));
+}
+
+Error Sandbox::describe_startup_failure(const std::string& reason) const {
+  std::string message = fmt::format("the replica of program={} {}", context_.spec.program, reason);
+  const std::uint64_t output_bytes = read_file_metadata(replica_.output.get()).size_bytes;
+  if (output_bytes > 0) {
+    const std::uint64_t offset = output_bytes - std::min(output_bytes, kQuotedOutputBytes);
+    const Bytes output =
+        read_open_file(replica_.output.get(), offset, kQuotedOutputBytes).value_or("");
+    message += fmt::format("; its output ends with \"{}\"", escape_bytes(output, output.size()));
+  }
+  if (!context_.spec.unlisted_files.empty()) {
+    message += fmt::format("; the live service reads files that replica.files does not list: {}",
+                           fmt::join(context_.spec.unlisted_files, ", "));
+  }
+  return {message};
+}
+
+}  // namespace tocsin

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "platform/process_control.h"
+#include "sandbox/blocked_tasks.h"
+#include "sandbox/sandbox_init.h"
+#include "sandbox/stack_unwinder.h"
+#include "sandbox/task_table.h"
+
+namespace tocsin {
+
+// What the sandboxes of one pool share.
+struct SandboxContext {
+  ReplicaSpec spec;
+  SeccompProgram policy;
+  SignalReceiver child_signals;
+  StackUnwinder unwinder;
+
+  // Waits for a possible task event or for `entry`. Returns true if there may be a task event.
+  bool wait_for_activity(pollfd& entry, Duration timeout) const;
+};
+
+// Returns how long to wait before scanning tasks again, given the time since the last activity.
+[[nodiscard]] Duration get_scan_interval(Duration inactive_time);
+
+// One set of namespaces with its init process. It holds one replica at a time and is reused for the
+// next, because creating and destroying namespaces costs more than starting a small service and is
+// serialised by kernel-wide locks.
+class Sandbox {
+ public:
+  enum class State : std::uint8_t { Vacant, Starting, Freezing, Warm, InUse, Stopping };
+
+  // `context` must outlive the sandbox.
+  [[nodiscard]] static Result<std::unique_ptr<Sandbox>> create(SandboxContext& context);
+  Sandbox(SandboxContext& context, int init_process_id, FileDescriptor channel);
+  Sandbox(const Sandbox&) = delete;
+  Sandbox& operator=(const Sandbox&) = delete;
+  ~Sandbox() { tasks_.kill_sandbox(); }
+
+  // Vacant to Starting.
+  [[nodiscard]] Result<> start_replica();
+  // Without blocking, moves from Stopping to Vacant, or from Starting through Freezing to Warm.
+  // After an error the sandbox must be destroyed.
+  [[nodiscard]] Result<> advance_state();
+  // The longest time that may pass before the next advance_state if no task event occurs.
+  [[nodiscard]] Duration get_advance_timeout() const;
+  // Warm to InUse.
+  void mark_in_use() { state_ = State::InUse; }
+  // InUse to Stopping.
+  void stop_replica();
+
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_reused() const { return is_reused_; }
+
+  // For the replay of a replica that is InUse.
+  [[nodiscard]] SandboxContext& get_context() const { return context_; }
+  [[nodiscard]] TaskTable& get_tasks() { return tasks_; }
+  [[nodiscard]] const ReplaySockets& get_sockets() const { return replica_.sockets; }
+  [[nodiscard]] const Endpoint& get_server_endpoint() const { return replica_.endpoint; }
+  [[nodiscard]] const std::vector<TimedWait>& get_initial_waits() const { return replica_.waits; }
+  [[nodiscard]] std::set<int> take_frozen_tasks() { return std::exchange(replica_.frozen_ids, {}); }
+  // scan_blocked_tasks for the service and its back-end stubs.
+  [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks() const;
+
+ private:
+  struct CurrentReplica {
+    TimePoint start_time;
+    FileDescriptor output;  // The service's stdout and stderr.
+    ReplaySockets sockets;
+    Endpoint endpoint;  // Its port is 0 until the service binds it.
+    std::optional<TimePoint> listen_time;
+    TaskEvent last_termination;
+    std::vector<TimedWait> waits;
+    std::set<int> frozen_ids;
+  };
+
+  void handle_startup_event(const TaskEvent& event);
+  void observe_startup_syscall(int task_id);
+  [[nodiscard]] Result<> check_startup();
+  [[nodiscard]] Error describe_startup_failure(const std::string& reason) const;
+
+  SandboxContext& context_;
+  TaskTable tasks_;
+  FileDescriptor channel_;
+  State state_ = State::Vacant;
+  bool is_reused_ = false;
+  CurrentReplica replica_;
+};
+
+}  // namespace tocsin

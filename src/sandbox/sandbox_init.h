@@ -1,0 +1,28 @@
+#pragma once
+
+#include "platform/namespaces.h"
+#include "platform/seccomp.h"
+#include "sandbox/replica_spec.h"
+
+// PID 1 of a sandbox. It confines itself once and then starts one replica after another. Replicas
+// inherit its namespaces, limits and seccomp filter, but not its capabilities, so they can neither
+// inspect nor change it.
+namespace tocsin {
+
+// Sockets in the sandbox's network, for one replay.
+struct ReplaySockets {
+  FileDescriptor client;
+  FileDescriptor diagnostics;
+  FileDescriptor delivery_probe;  // UDP only: a socket that is connected to itself.
+};
+
+// Runs in a process that has just entered new namespaces, and exits when `channel` closes.
+[[noreturn]] void run_sandbox_init(const ReplicaSpec& spec, const SeccompProgram& policy,
+                                   UserIdentity outer_identity, int channel);
+
+// Asks the init process to remove every trace of the last replica and to start another.
+[[nodiscard]] Result<> request_replica(int channel, int output_descriptor);
+// Blocks for the answer, which precedes the replica's start. An error is final for the sandbox.
+[[nodiscard]] Result<ReplaySockets> receive_replay_sockets(int channel);
+
+}  // namespace tocsin

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "sandbox/replica_spec.h"
+#include "sandbox/replica_spec.pb.h"
+
+namespace tocsin {
+
+[[nodiscard]] sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings);
+[[nodiscard]] ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message);
+
+// Appends the spec's open files to `descriptors`, which must accompany the message.
+[[nodiscard]] sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec,
+                                                     std::vector<int>& descriptors);
+// Checks that no path of the spec leads out of the replica's root. No I/O.
+[[nodiscard]] Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
+                                                      std::vector<FileDescriptor> descriptors);
+
+}  // namespace tocsin

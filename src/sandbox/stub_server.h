@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "platform/file_descriptor.h"
+#include "sandbox/replica_settings.h"
+
+namespace tocsin {
+
+// Serves a sandbox's back-end stubs from its init process. The limit on open descriptors bounds the
+// number of connections, and a connection is not read while a reply to it is unsent.
+class StubServer {
+ public:
+  // `stubs` must outlive the server.
+  [[nodiscard]] static Result<StubServer> create(const std::vector<BackendStub>& stubs);
+
+  void serve_until_readable(int descriptor);
+  // Also closes connections that have not been accepted yet.
+  void close_connections();
+
+ private:
+  struct StubSocket {
+    FileDescriptor socket;
+    const BackendStub* stub = nullptr;
+    ByteView unsent;
+  };
+
+  static void serve_connection(StubSocket& connection);
+
+  std::vector<StubSocket> listeners_;
+  std::vector<StubSocket> connections_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "platform/seccomp.h"
+
+// Seccomp allow-lists. A syscall that is not listed fails with ENOSYS, which makes libraries fall
+// back to older interfaces; namespaces decide what the listed ones can reach.
+namespace tocsin {
+
+// For a sandbox's init process and its replicas.
+[[nodiscard]] Result<SeccompProgram> compile_replica_policy();
+
+// For the process that owns a pool. Sandboxes inherit it, so it allows whatever they need.
+[[nodiscard]] Result<SeccompProgram> compile_pool_owner_policy();
+
+}  // namespace tocsin

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sandbox/fault_analysis.h"
+#include "sandbox/sandbox.h"
+
+namespace tocsin {
+
+// Observes the task events of one replay and decides which of them ends it.
+class ViolationMonitor {
+ public:
+  static constexpr std::size_t kMaxExecCallCount = 4096;
+  static constexpr std::size_t kMaxTotalExecBytes = std::size_t{16} << 20;
+
+  explicit ViolationMonitor(Sandbox& sandbox) : sandbox_(sandbox) {}
+
+  // Returns the outcome if the event ends the replay. The caller resumes the task otherwise.
+  [[nodiscard]] std::optional<ReplayOutcome> observe_event(const TaskEvent& event);
+  [[nodiscard]] std::vector<ObservedExec> take_exec_calls() { return std::move(exec_calls_); }
+
+ private:
+  [[nodiscard]] std::optional<ReplayOutcome> observe_syscall(int task_id);
+  [[nodiscard]] std::optional<ReplayOutcome> observe_fault(int task_id, const Fault& fault);
+  [[nodiscard]] bool is_listed_program(const Path& path) const;
+
+  Sandbox& sandbox_;
+  std::vector<ObservedExec> exec_calls_;
+  std::size_t total_exec_bytes_ = 0;
+  // Tasks in which glibc has reported a failed check and is about to abort.
+  std::map<int, std::string> hardening_sites_by_task_;
+  // Faults that went to the service's own handler. They are crashes only if the process then ends.
+  std::map<int, ReplayOutcome> handled_faults_by_process_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,165 @@
+#include <csignal>
+
+#include "platform/files.h"
+#include "platform/local_socket.h"
+#include "platform/process_control.h"
+#include "tests/sandbox/fixture_pool.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::string kBadReturn = fmt::format("return {}", kNonCanonicalAddress);
+
+class ServerModelTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(ServerModelTest, delivers_each_message_in_its_own_read) {
+  FixturePool pool(GetParam());
+  const ReplayOutcome outcome = pool.replay_session({"echo first", "echo second", "count"});
+  EXPECT_EQ(outcome.end, ReplayEnd::Completed);
+  EXPECT_THAT(outcome.replies, ElementsAre("first", "second", "3"));
+}
+
+TEST_P(ServerModelTest, reports_violation_in_last_message_and_reuses_the_port) {
+  FixturePool pool(GetParam());
+  for (int index = 0; index < 3; ++index) {
+    const ReplayOutcome outcome = pool.replay_session({"echo a", kBadReturn});
+    ASSERT_EQ(outcome.end, ReplayEnd::BadControlTransfer);
+    EXPECT_EQ(outcome.transfer->target, kNonCanonicalAddress);
+    EXPECT_EQ(outcome.sent_message_count, 2);
+    EXPECT_EQ(pool.run_command("count"), "1");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Models, ServerModelTest,
+                         testing::Values("single", "epoll", "threaded", "forking", "udp", "ipv6",
+                                         "daemon", "leaderless", "delayed", "timer", "polling"),
+                         [](const auto& parameter) { return parameter.param; });
+
+TEST(ReplayTest, waits_for_a_polling_thread_that_handles_input_after_the_reply) {
+  const ReplayOutcome outcome = FixturePool("queue").replay_session({kBadReturn});
+  EXPECT_EQ(outcome.end, ReplayEnd::BadControlTransfer);
+}
+
+TEST(ReplayTest, never_ends_before_a_threaded_service_has_handled_its_input) {
+  FixturePool pool("threaded");
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_EQ(pool.replay_session({"count", "at-end " + kBadReturn}).end,
+              ReplayEnd::BadControlTransfer);
+  }
+}
+
+TEST(ReplayTest, reaches_end_of_stream_only_with_half_close) {
+  FixturePool pool;
+  const Session session = {"at-end " + kBadReturn};
+  EXPECT_EQ(pool.replay_session(session).end, ReplayEnd::BadControlTransfer);
+  EXPECT_EQ(pool.replay_session(session, {.half_close = false}).end, ReplayEnd::Completed);
+}
+
+TEST(ReplayTest, delivers_a_message_larger_than_the_socket_buffers) {
+  const Session session = {Bytes(kMaxSessionBytes, 'x'), kBadReturn};
+  EXPECT_EQ(FixturePool().replay_session(session).end, ReplayEnd::BadControlTransfer);
+}
+
+TEST(ReplayTest, completes_an_empty_session_and_one_that_the_service_abandons) {
+  FixturePool pool("forking");
+  EXPECT_EQ(pool.replay_session({}).end, ReplayEnd::Completed);
+  EXPECT_EQ(pool.replay_session({"", "exit 0", "a", "b", "c"}).end, ReplayEnd::Completed);
+  EXPECT_EQ(FixturePool().replay_session({"exit 1", "a"}).end, ReplayEnd::Completed);
+}
+
+TEST(ReplayTest, gives_every_replica_the_same_addresses) {
+  FixturePool pool;
+  EXPECT_EQ(pool.run_command("layout"), pool.run_command("layout"));
+}
+
+TEST(ReplayTest, reports_syscall_stops_to_the_stop_handler) {
+  struct SyscallCounter : StopHandler {
+    StopAction handle_event(const TaskEvent& event) override {
+      if (event.kind == TaskEventKind::Syscall) ++stop_count;
+      return StopAction::Default;
+    }
+    int stop_count = 0;
+  } counter;
+  const auto outcome =
+      FixturePool("forking").replay_session({"echo a"}, {.stop_handler = &counter});
+  EXPECT_THAT(outcome.replies, ElementsAre("a"));
+  EXPECT_GE(counter.stop_count, 8);
+}
+
+TEST(ReplayTest, runs_a_service_behind_a_shell_script) {
+  const TemporaryDirectory directory;
+  const Path script = directory.get_path() / "start";
+  require_value(write_file(script, "#!/bin/sh\nexec \"$1\" single \"$2\"\n", 0755));
+  FixturePool pool(
+      require_value(make_replica_spec({script, FIXTURE_SERVICE, "{port}"}, Protocol::Tcp)));
+  EXPECT_EQ(pool.run_command("echo a"), "a");
+}
+
+TEST(ReplicaPoolTest, refuses_a_second_replay_on_one_replica) {
+  FixturePool pool;
+  Replica replica = require_value(pool.get_pool().acquire());
+  require_value(replica.replay({"count"}));
+  EXPECT_TRUE(has_error(replica.replay({"count"}), "already been used"));
+}
+
+TEST(ReplicaPoolTest, reports_an_error_when_a_replica_is_killed_from_outside) {
+  FixturePool pool;
+  Replica replica = require_value(pool.get_pool().acquire());
+  signal_process(replica.get_task_ids().at(0), SIGKILL);
+  EXPECT_FALSE(replica.replay({kBadReturn}));
+}
+
+TEST(ReplicaPoolTest, quotes_the_output_of_a_service_that_fails_to_start) {
+  FixturePool pool(require_value(make_replica_spec({FIXTURE_SERVICE}, Protocol::Tcp)));
+  EXPECT_TRUE(has_error(pool.get_pool().acquire(), "exited with status=2"));
+  EXPECT_TRUE(has_error(pool.get_pool().replenish(), "expected MODEL and PORT"));
+}
+
+TEST(ReplicaPoolTest, times_out_when_the_service_listens_on_another_port) {
+  const ReplicaSettings settings{.limits = {.startup_timeout = 100ms}};
+  FixturePool pool(
+      require_value(make_replica_spec({FIXTURE_SERVICE, "single", "80"}, Protocol::Tcp, settings)));
+  EXPECT_TRUE(has_error(pool.get_pool().acquire(), "startup_timeout=100ms"));
+}
+
+TEST(ReplicaPoolTest, stops_replenishing_when_the_interrupt_descriptor_is_readable) {
+  FixturePool pool;
+  const auto [reader, writer] = require_value(create_socket_pair());
+  require_value(send_all(writer.get(), "x"));
+  require_value(pool.get_pool().replenish(reader.get()));
+  EXPECT_EQ(pool.get_pool().get_warm_count(), 0);
+  require_value(pool.get_pool().replenish());
+  EXPECT_EQ(pool.get_pool().get_warm_count(), 1);
+}
+
+TEST(ReplicaSettingsTest, restores_seed_data_for_each_replica) {
+  const TemporaryDirectory directory;
+  require_value(write_file(directory.get_path() / "rows", "seeded"));
+  FixturePool pool("single", {.seed_data = {{directory.get_path(), "/var/lib/fixture"}}});
+  const Session session = {"read /var/lib/fixture/rows", "write /var/lib/fixture/rows",
+                           "read /var/lib/fixture/rows"};
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_THAT(pool.replay_session(session).replies, ElementsAre("seeded", "ok", "marker"));
+  }
+  EXPECT_EQ(read_file(directory.get_path() / "rows"), "seeded");
+}
+
+TEST(ReplicaSettingsTest, serves_a_backend_stub_at_an_address_of_the_private_network) {
+  FixturePool pool("single", {.backend_stubs = {{{"192.0.2.7", 543}, "hello,", "row"}}});
+  EXPECT_EQ(pool.run_command("query 192.0.2.7:543"), "hello,row");
+  EXPECT_EQ(pool.run_command("query 192.0.2.7:543"), "hello,row");
+}
+
+TEST(ReplicaSettingsTest, names_a_listed_file_that_is_missing) {
+  const auto spec =
+      make_replica_spec({FIXTURE_SERVICE}, Protocol::Tcp, {.files = {"/absent.conf"}});
+  ASSERT_FALSE(spec);
+  EXPECT_THAT(spec.error().message, HasSubstr("/absent.conf"));
+}
+
+}  // namespace
+}  // namespace tocsin
