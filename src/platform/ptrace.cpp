@@ -124,14 +124,16 @@ void resume_transparently(const TaskEvent& event, ResumeMode mode) {
 
 void interrupt_task(int task_id) { ptrace(PTRACE_INTERRUPT, task_id, nullptr, nullptr); }
 
+bool is_syscall_interrupted(const Registers& registers) {
+  const auto result = static_cast<std::int64_t>(registers.rax);
+  return is_in_syscall(registers) &&
+         (result == -EINTR || result == kRestartSys || result == kRestartNoInterrupt ||
+          result == kRestartNoHandler || result == kRestartBlock);
+}
+
 void rewind_interrupted_syscall(int task_id) {
   auto registers = read_registers(task_id);
-  if (!registers || !is_in_syscall(*registers)) return;
-  const auto result = static_cast<std::int64_t>(registers->rax);
-  if (result != -EINTR && result != kRestartSys && result != kRestartNoInterrupt &&
-      result != kRestartNoHandler && result != kRestartBlock) {
-    return;
-  }
+  if (!registers || !is_syscall_interrupted(*registers)) return;
   registers->rax = std::exchange(registers->orig_rax, ~0ULL);
   registers->rip -= kSyscallInstructionBytes;
   write_registers(task_id, *registers);

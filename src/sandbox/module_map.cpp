@@ -28,8 +28,16 @@ const MemoryMapping* ModuleMap::find_module(std::uint64_t address) const {
 
 std::string ModuleMap::describe_site(std::uint64_t address) const {
   const MemoryMapping* module = find_module(address);
-  if (module == nullptr) return "anonymous";
-  return fmt::format("{}+{:#x}", get_file_name(module->path), address - module->start);
+  if (module == nullptr) return format_site("", address);
+  return format_site(get_module_name(*module), address - module->start);
+}
+
+std::string get_module_name(const MemoryMapping& module) {
+  return std::string(get_file_name(module.path));
+}
+
+std::string format_site(std::string_view module_name, std::uint64_t offset) {
+  return module_name.empty() ? "anonymous" : fmt::format("{}+{:#x}", module_name, offset);
 }
 
 bool ModuleMap::is_runtime_library(std::uint64_t address) const {

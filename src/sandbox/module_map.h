@@ -31,4 +31,8 @@ class ModuleMap {
   std::vector<MemoryMapping> mappings_;
 };
 
+[[nodiscard]] std::string get_module_name(const MemoryMapping& module);
+// An empty module_name stands for memory outside every file.
+[[nodiscard]] std::string format_site(std::string_view module_name, std::uint64_t offset);
+
 }  // namespace tocsin

@@ -19,6 +19,9 @@ struct TraceOptions {
   // The critical-call policy: returning true ends the trace with a function argument violation.
   // If it is empty, calls are only recorded.
   std::function<bool(const Trace& trace_so_far, const TracedExec&)> is_exec_violation;
+  // Consulted for a call or jump to an input-derived target. Returning false pins the target and
+  // continues. If it is empty, every such transfer is a violation.
+  std::function<bool(const Trace& trace_so_far, const TracedViolation&)> is_transfer_violation;
 
   // Exceeding any of these ends the trace with TraceEnd::LimitExceeded.
   std::uint64_t max_instruction_count = 50'000'000;

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+#include <optional>
+
+// Linux's sources of time and randomness, as far as an interpreter of another process needs them.
+namespace tocsin {
+
+enum class VdsoFunction : std::uint8_t { ClockGetTime, GetTimeOfDay, Time };
+
+// Returns the clock function that starts at `offset` in the vDSO, which all processes share.
+[[nodiscard]] std::optional<VdsoFunction> find_vdso_function(std::uint64_t offset);
+
+// Returns std::nullopt for an invalid clock_id.
+[[nodiscard]] std::optional<timespec> read_clock(int clock_id);
+
+// Whether the descriptor refers to /dev/random or /dev/urandom.
+[[nodiscard]] bool is_random_device(int descriptor);
+
+}  // namespace tocsin

@@ -1,0 +1,3 @@
+find_library(VEX_LIBRARY vex-amd64-linux PATH_SUFFIXES valgrind REQUIRED)
+
+tocsin_add_library(trace DEPENDS tocsin_filter tocsin_sandbox ${VEX_LIBRARY} Zydis)

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "trace/call_stack.h"
+#include "trace/trace.h"
+#include "trace/value_builder.h"
+
+namespace tocsin {
+
+// Logs the stores of input-derived bytes, and turns the log into Trace::copies and
+// Trace::corrupting_write.
+class CopyRecorder {
+ public:
+  enum class Writer : std::uint8_t { Instruction, Kernel };
+
+  CopyRecorder(Trace& trace, ValueBuilder& values, const ExecutionPoint& point)
+      : trace_(trace), values_(values), point_(point) {}
+
+  // `shadows` describes the bytes from `address`; those that are not input-derived are ignored.
+  void record_store(std::uint64_t address, std::span<const Shadow> shadows, Writer writer);
+  // Notes where a pointer-sized value that is not concrete was loaded from.
+  void record_pointer_load(std::uint64_t address, std::span<const Shadow> shadows);
+  // Unless a corrupting write is known, takes the store that produced this branch target.
+  void note_hijacked_target(std::span<const Shadow> shadows);
+
+  [[nodiscard]] std::size_t get_stored_byte_count() const { return stored_shadows_.size(); }
+  [[nodiscard]] bool has_corruption() const { return corruption_.has_value(); }
+  // Fills in the trace. Call it once.
+  void finish_copies();
+
+ private:
+  struct Store {
+    std::uint64_t address = 0;
+    CodeContext context;
+    std::uint32_t size = 0;
+    std::uint32_t shadow_index = 0;  // Into stored_shadows_; grows with time.
+    std::uint32_t condition_count = 0;
+    bool is_runtime_library = false;
+    Writer writer = Writer::Instruction;
+  };
+  struct Corruption {
+    CorruptedObject object = CorruptedObject::ReturnAddress;
+    std::uint64_t address = 0;
+    Store store;
+  };
+  struct PointerLoad {
+    std::uint64_t address = 0;  // Of the first input-derived byte.
+    std::size_t store_count = 0;
+  };
+
+  void check_protected_objects(const Store& store);
+  void sort_library_stores();
+  [[nodiscard]] static bool is_continuation(const Store& previous, const Store& store);
+  bool repeats_bytes(const InputCopy& copy, const Store& store);
+  void append_store(InputCopy& copy, const Store& store);
+  CorruptingWrite describe_corruption(const Corruption& corruption, std::size_t copy_index);
+  ExpressionId get_byte_expression(const Store& store, std::size_t index);
+
+  Trace& trace_;
+  ValueBuilder& values_;
+  const ExecutionPoint& point_;
+  std::vector<Store> stores_;
+  std::vector<Shadow> stored_shadows_;
+  std::unordered_map<Shadow, PointerLoad> pointer_loads_;  // By first input-derived shadow.
+  std::optional<Corruption> corruption_;
+};
+
+}  // namespace tocsin

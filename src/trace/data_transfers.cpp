@@ -1,0 +1,187 @@
+#include "trace/data_transfers.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "platform/service_socket.h"
+
+namespace tocsin {
+
+DataTransfers::DataTransfers(TraceState& state, const Replica& replica, const Session& session)
+    : state_(state), replica_(replica) {
+  if (const ReplicaSpec& spec = replica.get_spec(); spec.protocol == Protocol::Tcp) {
+    unread_preamble_bytes_ = spec.settings.connection_preamble.size();
+  }
+  for (const Bytes& message : session) message_ends_.push_back(input_.append(message).size());
+}
+
+DataTransfers::Peer DataTransfers::classify_descriptor(const Task& task,
+                                                       std::uint64_t descriptor) const {
+  const FileDescriptor duplicate =
+      duplicate_process_descriptor(replica_.get_process_id(task.id), static_cast<int>(descriptor));
+  const ReplicaSpec& spec = replica_.get_spec();
+  if (const auto endpoint = get_bound_endpoint(duplicate.get())) {
+    const bool is_client =
+        endpoint->port == spec.port && get_socket_protocol(duplicate.get()) == spec.protocol;
+    return is_client ? Peer::Client : Peer::Other;
+  }
+  return is_random_device(duplicate.get()) ? Peer::RandomDevice : Peer::Other;
+}
+
+void DataTransfers::add_segment(Transfer& transfer, Segment buffer, std::uint64_t total_length) {
+  transfer.requested_length += buffer.size;
+  buffer.size = std::min(buffer.size, total_length - transfer.length);
+  transfer.length += buffer.size;
+  transfer.segments.push_back(buffer);
+}
+
+DataTransfers::Transfer DataTransfers::read_vector(AddressSpace& memory, std::uint64_t address,
+                                                   std::uint64_t count, std::uint64_t length) {
+  Transfer transfer;
+  ShadowedBuffer<sizeof(iovec)> element;
+  const auto pin_field = [&](std::size_t offset) {
+    return state_.path.pin_value(state_.values.load(element.at(offset), 64),
+                                 ConditionKind::SystemCall);
+  };
+  for (std::uint64_t index = 0; index < std::min<std::uint64_t>(count, IOV_MAX); ++index) {
+    if (!memory.load(address + index * sizeof(iovec), element.at(0), sizeof(iovec))) break;
+    add_segment(transfer,
+                {pin_field(offsetof(iovec, iov_base)), pin_field(offsetof(iovec, iov_len))},
+                length);
+  }
+  return transfer;
+}
+
+std::vector<DataTransfers::Transfer> DataTransfers::list_transfers(AddressSpace& memory,
+                                                                   const SystemCall& call,
+                                                                   std::uint64_t result) {
+  const auto read_message = [&](std::uint64_t header, std::uint64_t length) {
+    return read_vector(memory, memory.load_word(header + offsetof(msghdr, msg_iov)),
+                       memory.load_word(header + offsetof(msghdr, msg_iovlen)), length);
+  };
+  const std::uint64_t address = call.arguments[1];
+  std::vector<Transfer> transfers;
+  switch (get_system_call_signature(call.number).layout) {
+    case TransferLayout::Vector:
+      return {read_vector(memory, address, call.arguments[2], result)};
+    case TransferLayout::Message:
+      return {read_message(address, result)};
+    case TransferLayout::Messages:
+      for (std::uint64_t index = 0; index < result; ++index) {
+        const std::uint64_t header = address + index * sizeof(mmsghdr);
+        const std::uint32_t length = memory.load_word(header + offsetof(mmsghdr, msg_len));
+        transfers.push_back(read_message(header, length));
+      }
+      return transfers;
+    default:
+      add_segment(transfers.emplace_back(), {address, call.arguments[2]}, result);
+      return transfers;
+  }
+}
+
+void DataTransfers::complete_transfer(Task& task, const SystemCall& call, std::uint64_t result) {
+  const SystemCallSignature& signature = get_system_call_signature(call.number);
+  const Peer peer = classify_descriptor(task, call.arguments[0]);
+  AddressSpace& memory = task.get_memory();
+  std::size_t total_length = 0;
+  for (Transfer& transfer : list_transfers(memory, call, result)) {
+    total_length += transfer.length;
+    for (const auto [address, size] : transfer.segments) {
+      if (!signature.is_receive) {
+        if (peer != Peer::Client) export_range(memory, {address, size});
+      } else if (peer == Peer::RandomDevice) {
+        memory.mark_nondeterministic(address, size);
+      } else {
+        memory.clear_shadows(address, size);
+      }
+    }
+    if (signature.is_receive && peer == Peer::Client) {
+      receive_input(memory, std::move(transfer),
+                    signature.flags_index == 0 ? 0 : call.arguments[signature.flags_index]);
+    }
+  }
+  if (Trace& trace = state_.trace; !signature.is_receive && peer == Peer::Client) {
+    trace.writes.push_back({total_length, trace.reads.size(), trace.conditions.size()});
+  }
+  if (signature.is_receive && peer == Peer::Other && result > 0) {
+    state_.pin_input_values(std::exchange(exported_bytes_, {}), ConditionKind::SystemCall);
+  }
+}
+
+void DataTransfers::export_range(AddressSpace& memory, Segment segment) {
+  for (std::uint64_t offset = 0; offset < segment.size; offset += kPageSize) {
+    const std::uint64_t size = std::min(kPageSize, segment.size - offset);
+    if (!memory.may_have_shadows(segment.address + offset, size)) continue;
+    note_exported_bytes(state_.load_bytes(memory, segment.address + offset, size));
+  }
+}
+
+void DataTransfers::note_exported_bytes(const std::vector<Value>& bytes) {
+  std::copy_if(bytes.begin(), bytes.end(), std::back_inserter(exported_bytes_),
+               std::mem_fn(&Value::is_input_derived));
+  state_.enforce_limit("expression_count", exported_bytes_.size(),
+                       state_.options.max_expression_count);
+}
+
+void DataTransfers::skip_preamble(Transfer& transfer, bool is_peek) {
+  std::uint64_t remaining_bytes = unread_preamble_bytes_;
+  for (auto& [address, size] : transfer.segments) {
+    const std::uint64_t skipped_bytes = std::min(size, remaining_bytes);
+    address += skipped_bytes;
+    size -= skipped_bytes;
+    transfer.length -= skipped_bytes;
+    transfer.requested_length -= skipped_bytes;
+    remaining_bytes -= skipped_bytes;
+  }
+  if (!is_peek) unread_preamble_bytes_ = remaining_bytes;
+}
+
+void DataTransfers::receive_input(AddressSpace& memory, Transfer transfer, std::uint64_t flags) {
+  Trace& trace = state_.trace;
+  const bool is_peek = (flags & MSG_PEEK) != 0;
+  const bool is_stream = replica_.get_spec().protocol == Protocol::Tcp;
+  const bool is_end_of_file = transfer.length == 0 && transfer.requested_length > 0;
+  skip_preamble(transfer, is_peek);
+  if (is_stream && transfer.length == 0 && !is_end_of_file) return;
+
+  trace.reads.push_back({input_offset_, transfer.requested_length, transfer.length, is_peek,
+                         trace.conditions.size(), state_.point.get_context().caller});
+  std::size_t end_offset = input_offset_;
+  for (const Segment segment : transfer.segments) {
+    // On a stream, MSG_TRUNC discards the bytes.
+    if (!is_stream || (flags & MSG_TRUNC) == 0) label_input(memory, segment, end_offset);
+    end_offset += segment.size;
+  }
+  std::size_t message_count = datagram_count_ + 1;
+  if (is_stream) {
+    const auto last = std::lower_bound(message_ends_.begin(), message_ends_.end(), end_offset);
+    message_count = end_offset == 0 ? 0 : last - message_ends_.begin() + 1;
+  } else if (!is_peek && datagram_count_ < message_ends_.size()) {
+    end_offset = message_ends_[datagram_count_++];  // The rest of a truncated datagram is lost.
+  }
+  trace.consumed_message_count =
+      std::clamp(message_count, trace.consumed_message_count, message_ends_.size());
+  if (!is_peek) input_offset_ = end_offset;
+}
+
+void DataTransfers::label_input(AddressSpace& memory, Segment segment, std::size_t input_offset) {
+  std::vector<Shadow> shadows;
+  for (const Value byte : state_.load_bytes(memory, segment.address, segment.size)) {
+    const std::size_t offset = input_offset + shadows.size();
+    if (offset >= input_.size() || static_cast<std::uint8_t>(input_[offset]) != byte.bits) {
+      return state_.end_trace(
+          TraceEnd::Unsupported,
+          fmt::format("the service's port received bytes that differ from the session at "
+                      "input_offset={}",
+                      offset));
+    }
+    const Shadow shadow = make_shadow(state_.values.make_input_byte(offset, byte.bits).symbol, 0);
+    memory.set_shadow(segment.address + shadows.size(), shadow);
+    shadows.push_back(shadow);
+  }
+  state_.copies.record_store(segment.address, shadows, CopyRecorder::Writer::Kernel);
+}
+
+}  // namespace tocsin

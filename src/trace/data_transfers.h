@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "trace/system_call_table.h"
+#include "trace/trace_state.h"
+
+namespace tocsin {
+
+// Follows data through descriptors. Bytes from the client's socket, under any descriptor number,
+// become input. Input-derived bytes that go anywhere but to the client can come back without their
+// shadows, so they are pinned when the service next reads from anything else.
+class DataTransfers {
+ public:
+  DataTransfers(TraceState& state, const Replica& replica, const Session& session);
+
+  // Call after a successful system call whose signature has a TransferLayout.
+  void complete_transfer(Task& task, const SystemCall& call, std::uint64_t result);
+  void note_exported_bytes(const std::vector<Value>& bytes);
+  [[nodiscard]] bool is_client_socket(const Task& task, std::uint64_t descriptor) const {
+    return classify_descriptor(task, descriptor) == Peer::Client;
+  }
+
+ private:
+  enum class Peer : std::uint8_t { Client, RandomDevice, Other };
+  struct Segment {
+    std::uint64_t address = 0;
+    std::uint64_t size = 0;
+  };
+  struct Transfer {
+    std::vector<Segment> segments;  // Only the bytes that were transferred.
+    std::uint64_t requested_length = 0;
+    std::uint64_t length = 0;
+  };
+
+  [[nodiscard]] Peer classify_descriptor(const Task& task, std::uint64_t descriptor) const;
+  std::vector<Transfer> list_transfers(AddressSpace& memory, const SystemCall& call,
+                                       std::uint64_t result);
+  Transfer read_vector(AddressSpace& memory, std::uint64_t address, std::uint64_t count,
+                       std::uint64_t length);
+  static void add_segment(Transfer& transfer, Segment buffer, std::uint64_t total_length);
+  void export_range(AddressSpace& memory, Segment segment);
+  void skip_preamble(Transfer& transfer, bool is_peek);
+  void receive_input(AddressSpace& memory, Transfer transfer, std::uint64_t flags);
+  void label_input(AddressSpace& memory, Segment segment, std::size_t input_offset);
+
+  TraceState& state_;
+  const Replica& replica_;
+  Bytes input_;                            // The concatenated session.
+  std::vector<std::size_t> message_ends_;  // Offsets into input_.
+  std::size_t unread_preamble_bytes_ = 0;
+  std::size_t input_offset_ = 0;    // Of the next unread byte.
+  std::size_t datagram_count_ = 0;  // Datagrams read so far.
+  std::vector<Value> exported_bytes_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,156 @@
+#include "trace/system_calls.h"
+
+#include <sys/mman.h>
+#include <sys/random.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+
+namespace tocsin {
+namespace {
+
+using Role = BufferArgument::Role;
+
+std::uint64_t get_buffer_size(const BufferArgument& buffer, const SystemCall& call,
+                              std::uint64_t result) {
+  if (buffer.count_index == BufferArgument::kSingle) return buffer.element_size;
+  const bool is_result = buffer.count_index == BufferArgument::kResult;
+  return buffer.element_size * (is_result ? result : call.arguments[buffer.count_index]);
+}
+
+// glibc's malloc draws a key with which free detects double frees. Comparisons with it have the
+// same outcome in practically every run.
+bool is_allocator_key_request(const Task& task, const SystemCall& call) {
+  return call.number == SYS_getrandom && call.arguments[1] == sizeof(std::uint64_t) &&
+         call.arguments[2] == GRND_NONBLOCK && task.call_stack.is_called_from_runtime_library();
+}
+
+void update_mappings(Process& process, const SystemCall& call, std::uint64_t result) {
+  const auto round_up = [](std::uint64_t size) { return (size + kPageSize - 1) & -kPageSize; };
+  const auto discard_range = [&process](std::uint64_t start, std::uint64_t length) {
+    process.memory.clear_shadows(start, length);
+    process.invalidate_mappings(start, length);
+  };
+  const std::uint64_t address = call.arguments[0];
+  const std::uint64_t size = round_up(call.arguments[1]);
+  switch (call.number) {
+    case SYS_mmap:
+      return discard_range(result, size);
+    case SYS_munmap:
+      return discard_range(address, size);
+    case SYS_mprotect:
+    case SYS_pkey_mprotect:
+      return process.invalidate_mappings(address, size);
+    case SYS_madvise:
+      if (call.arguments[2] == MADV_DONTNEED) process.memory.clear_shadows(address, size);
+      return;
+    case SYS_mremap: {
+      const std::uint64_t new_size = round_up(call.arguments[2]);
+      process.memory.move_pages(address, result, std::min(size, new_size));
+      process.invalidate_mappings(address, size);
+      return process.invalidate_mappings(result, new_size);
+    }
+    default:
+      return;
+  }
+}
+
+}  // namespace
+
+SystemCall SystemCalls::prepare_call(Task& task) {
+  SystemCall call{task.registers.get_word(kRaxOffset)};
+  const SystemCallSignature& signature = get_system_call_signature(call.number);
+  std::vector<Value> arguments{state_.values.load(task.registers.at(kRaxOffset), 64)};
+  for (std::size_t index = 0; index < signature.argument_count; ++index) {
+    arguments.push_back(state_.values.load(task.registers.at(kSyscallArgumentOffsets[index]), 64));
+    call.arguments[index] = arguments.back().bits;
+  }
+  state_.pin_input_values(arguments, ConditionKind::SystemCall);
+
+  AddressSpace& memory = task.get_memory();
+  for (const BufferArgument& buffer : signature.buffers) {
+    const std::uint64_t address = call.arguments[buffer.address_index];
+    if (buffer.role == Role::Path) {
+      state_.pin_input_values(state_.load_string(memory, address, PATH_MAX),
+                              ConditionKind::SystemCall);
+    } else if (buffer.role == Role::Input) {
+      const std::uint64_t size = std::min(get_buffer_size(buffer, call, 0), kPageSize);
+      state_.pin_input_values(state_.load_bytes(memory, address, size), ConditionKind::SystemCall);
+    }
+  }
+  if (call.number == SYS_execve) record_exec(task, call.arguments[0], call.arguments[1]);
+  if (call.number == SYS_execveat) record_exec(task, call.arguments[1], call.arguments[2]);
+  return call;
+}
+
+void SystemCalls::complete_call(Task& task, const SystemCall& call, std::int64_t result) {
+  const bool is_time = call.number == SYS_time || call.number == SYS_times;
+  ValueBuilder::store(task.registers.at(kRaxOffset),
+                      {static_cast<std::uint64_t>(result),
+                       is_time ? kNondeterministicSymbol : kConcreteSymbol, 64});
+  task.registers.set_word(kR11Offset, task.registers.get_flags());
+  if (result < 0) return;
+
+  const SystemCallSignature& signature = get_system_call_signature(call.number);
+  for (const BufferArgument& buffer : signature.buffers) {
+    const std::uint64_t address = call.arguments[buffer.address_index];
+    const std::uint64_t size = get_buffer_size(buffer, call, result);
+    if (buffer.role == Role::Output || is_allocator_key_request(task, call)) {
+      task.get_memory().clear_shadows(address, size);
+    } else if (buffer.role == Role::Nondeterministic && address != 0) {
+      task.get_memory().mark_nondeterministic(address, size);
+    }
+  }
+  if (signature.layout != TransferLayout::None) transfers_.complete_transfer(task, call, result);
+  update_mappings(*task.process, call, result);
+  reject_unobservable_input(task, call);
+}
+
+void SystemCalls::reject_unobservable_input(const Task& task, const SystemCall& call) {
+  if (call.number == SYS_io_uring_enter || call.number == SYS_io_submit ||
+      (call.number == SYS_splice && transfers_.is_client_socket(task, call.arguments[0]))) {
+    state_.end_trace(TraceEnd::Unsupported,
+                     fmt::format("syscall_number={} (io_uring, AIO or splice) can move client "
+                                 "bytes without a read",
+                                 call.number));
+  }
+}
+
+TracedBytes SystemCalls::read_exec_string(AddressSpace& memory, std::uint64_t address,
+                                          std::size_t max_size) {
+  std::vector<Value> bytes = state_.load_string(memory, address, max_size);
+  transfers_.note_exported_bytes(bytes);
+  exec_byte_count_ += bytes.size();
+  if (!bytes.empty() && bytes.back().bits == 0) {
+    state_.path.pin_value(bytes.back(), ConditionKind::SystemCall);
+    bytes.pop_back();
+  }
+  TracedBytes string(bytes.size());
+  std::transform(bytes.begin(), bytes.end(), string.begin(), describe_byte);
+  return string;
+}
+
+void SystemCalls::record_exec(Task& task, std::uint64_t path_address,
+                              std::uint64_t arguments_address) {
+  AddressSpace& memory = task.get_memory();
+  TracedExec exec{read_exec_string(memory, path_address, PATH_MAX)};
+  for (std::size_t total_size = 0; total_size < kMaxExecArgumentBytes; arguments_address += 8) {
+    state_.pin_input_values(state_.load_bytes(memory, arguments_address, 8),
+                            ConditionKind::Address);
+    const std::uint64_t address = memory.load_word(arguments_address);
+    if (address == 0) break;
+    exec.arguments.push_back(read_exec_string(memory, address, kMaxExecArgumentBytes - total_size));
+    total_size += exec.arguments.back().size() + 1;
+  }
+  Trace& trace = state_.trace;
+  exec.site = describe_location(trace, state_.point.get_context().caller);
+  exec.condition_count = trace.conditions.size();
+  const TracedExec& recorded = trace.exec_calls.emplace_back(std::move(exec));
+  if (state_.options.is_exec_violation && state_.options.is_exec_violation(trace, recorded)) {
+    state_.report_violation({.type = ViolationType::FunctionArgument, .site = recorded.site});
+  }
+  state_.enforce_limit("expression_count", exec_byte_count_, state_.options.max_expression_count);
+}
+
+}  // namespace tocsin

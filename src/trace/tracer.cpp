@@ -1,0 +1,81 @@
+#include "trace/tracer.h"
+
+#include "trace/task_scheduler.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxRetainedBlockCount = 10'000;  // About 8 MiB.
+
+// The replay's sites replace the tracer's, so that they equal those of a native run.
+void adopt_exec_sites(Trace& trace, const ReplayOutcome& outcome) {
+  if (outcome.exec_calls.size() != trace.exec_calls.size()) return;
+  for (std::size_t index = 0; index < trace.exec_calls.size(); ++index) {
+    trace.exec_calls[index].site = outcome.exec_calls[index].site;
+  }
+  if (trace.violation && trace.violation->type == ViolationType::FunctionArgument) {
+    trace.violation->site = trace.exec_calls.back().site;
+  }
+}
+
+void adopt_replay_end(TraceState& state, const ReplayOutcome& outcome) {
+  switch (outcome.end) {
+    case ReplayEnd::Completed:
+    case ReplayEnd::FinishedByHandler:
+      return;
+    case ReplayEnd::HardeningAbort:
+      return state.report_violation({.type = ViolationType::BufferOverflow, .site = outcome.site});
+    case ReplayEnd::LimitExceeded:
+      return state.end_trace(TraceEnd::LimitExceeded, outcome.detail);
+    case ReplayEnd::Timeout:
+      return state.end_trace(TraceEnd::Timeout, outcome.detail);
+    case ReplayEnd::BadControlTransfer:
+    case ReplayEnd::Trap:
+    case ReplayEnd::Crash:
+      return state.end_trace(TraceEnd::Crash,
+                             fmt::format("{} with signal={} at site=\"{}\"", to_string(outcome.end),
+                                         outcome.signal_number, outcome.site));
+  }
+}
+
+}  // namespace
+
+struct Tracer::Caches {
+  BlockCache blocks;
+};
+
+Tracer::Tracer() : caches_(std::make_unique<Caches>()) {}
+Tracer::~Tracer() = default;
+
+Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
+                                    const TraceOptions& options) {
+  BlockCache& blocks = caches_->blocks;
+  const std::uint64_t initial_lifted_count = blocks.get_lifted_instruction_count();
+  TraceState state(options);
+  TaskScheduler scheduler(state, blocks, replica, session);
+  Result<ReplayOutcome> outcome = replica.replay(
+      session,
+      {.half_close = options.half_close, .timeout = options.timeout, .stop_handler = &scheduler});
+  blocks.trim_blocks(kMaxRetainedBlockCount);
+  if (!outcome) return forward_error(outcome);
+
+  adopt_replay_end(state, *outcome);
+  adopt_exec_sites(state.trace, *outcome);
+  state.copies.finish_copies();
+  state.trace.replies = std::move(outcome->replies);
+  state.trace.statistics.lifted_instruction_count =
+      blocks.get_lifted_instruction_count() - initial_lifted_count;
+  return std::move(state.trace);
+}
+
+Result<> Tracer::warm_up(Replica& replica) {
+  const Bytes& probe = replica.get_spec().settings.probe_request;
+  // Without a probe, a short line takes the service through accepting, reading and rejecting.
+  TOCSIN_ASSIGN_OR_RETURN(trace, trace_session(replica, {probe.empty() ? Bytes("\r\n") : probe}));
+  if (trace.end != TraceEnd::Completed) {
+    return make_error("tracing a probe request failed: {}", trace.end_description);
+  }
+  return {};
+}
+
+}  // namespace tocsin
