@@ -1,0 +1,2 @@
+pkg_check_modules(TOMLPLUSPLUS REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
+tocsin_add_library(config DEPENDS tocsin_alert tocsin_guard tocsin_roster PkgConfig::TOMLPLUSPLUS)

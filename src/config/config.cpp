@@ -1,0 +1,154 @@
+#include "config/config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/service_config.h"
+#include "supervisor/supervisor_client.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxConfigBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxServiceCount = 256;
+constexpr std::size_t kMaxReportedErrorCount = 20;
+// toml++ limits the nesting of values, but recurses without a limit on the parts of dotted keys.
+constexpr std::ptrdiff_t kMaxDotCount = 20'000;
+
+void read_overlay_settings(TableReader& reader, overlay::Settings& settings) {
+  reader.read_integer("neighbour_count", settings.neighbour_count, 2, 128);
+  reader.read_integer("site_wan_link_count", settings.site_wan_link_count, 1, 4096);
+  reader.read_integer("cohort_link_count", settings.cohort_link_count, 0, 64);
+  reader.read_integer("max_concurrent_check_count", settings.max_concurrent_check_count, 1, 64);
+  reader.read_integer("max_wan_push_bytes", settings.max_wan_push_bytes);
+  reader.read_boolean("flooding", settings.is_flooding_enabled);
+  reader.read_boolean("forward_before_verifying", settings.forwards_before_verifying);
+}
+
+void validate_service_is_unique(TableReader& reader, const ServiceConfig& service,
+                                const Config& config) {
+  const auto check_endpoint = [&](const std::optional<Endpoint>& other_endpoint,
+                                  std::string_view owner) {
+    for (const auto& [key, endpoint] : {std::pair("listen", std::optional(service.guard.listen)),
+                                        std::pair("backend", service.supervisor.backend)}) {
+      if (endpoint && other_endpoint && are_endpoints_conflicting(*endpoint, *other_endpoint)) {
+        reader.report_error(key, fmt::format("the port is already used by {}", owner));
+      }
+    }
+  };
+  if (service.guard.protocol == Protocol::Tcp) {
+    check_endpoint(config.listen, "the agent's listener for peers");
+  }
+  for (const ServiceConfig& other_service : config.services) {
+    if (other_service.name == service.name) {
+      reader.report_error("name", "another service has this name");
+    } else if (other_service.guard.protocol == service.guard.protocol) {
+      const std::string owner = fmt::format("service \"{}\"", other_service.name);
+      check_endpoint(other_service.guard.listen, owner);
+      check_endpoint(other_service.supervisor.backend, owner);
+    }
+  }
+}
+
+void read_config(TableReader& reader, Config& config) {
+  const auto parse_path = reader.make_path_parser();
+  reader.require_keys({"data_directory", "key_file", "roster_file", "operator_key"});
+  reader.read_parsed("data_directory", config.data_directory, parse_path);
+  reader.read_parsed("key_file", config.key_file, parse_path);
+  reader.read_parsed("roster_file", config.roster_file, parse_path);
+  reader.read_parsed("operator_key", config.operator_key, PublicKey::parse);
+  reader.read_parsed("listen", config.listen, parse_endpoint);
+  config.control_socket = config.data_directory / "control.sock";
+  reader.read_parsed("control_socket", config.control_socket, parse_path);
+  reader.read_parsed("guard_socket", config.guard_socket, parse_path);
+  config.supervisor_socket_directory = kDefaultSupervisorSocketDirectory;
+  reader.read_parsed("supervisor_socket_directory", config.supervisor_socket_directory, parse_path);
+  reader.read_table("overlay",
+                    [&](TableReader& table) { read_overlay_settings(table, config.overlay); });
+  reader.read_table("metrics", [&](TableReader& table) {
+    table.read_parsed("listen", config.metrics_listen, parse_endpoint);
+  });
+  reader.read_table_list("service", [&](TableReader& table) {
+    ServiceConfig service = read_service_config(table);
+    if (config.services.size() == kMaxServiceCount) {
+      table.report_error("name", fmt::format("exceeds max_service_count={}", kMaxServiceCount));
+    }
+    if (!table.has_errors()) {
+      validate_service_is_unique(table, service, config);
+      config.services.push_back(std::move(service));
+    }
+  });
+}
+
+std::string_view get_line(std::string_view text, std::size_t line_number) {
+  for (; line_number > 1 && text.find('\n') != std::string_view::npos; --line_number) {
+    text.remove_prefix(text.find('\n') + 1);
+  }
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
+Result<toml::table> parse_toml(std::string_view text, const Path& path) {
+  if (const auto dot_count = std::count(text.begin(), text.end(), '.'); dot_count > kMaxDotCount) {
+    return make_error("{}: dot_count={} exceeds max_dot_count={}, which bounds the nesting of keys",
+                      path.string(), dot_count, kMaxDotCount);
+  }
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    const std::size_t line_number = error.source().begin.line;
+    return make_error("{}:{}: invalid TOML in `{}`: {}", path.string(), line_number,
+                      escape_bytes(get_line(text, line_number)), escape_bytes(error.description()));
+  }
+}
+
+}  // namespace
+
+Result<Config> parse_config(std::string_view text, const Path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(table, parse_toml(text, path));
+  Config config{.path = path};
+  std::vector<std::string> errors;
+  TableReader::visit_table(table, path, "", errors,
+                           [&](TableReader& reader) { read_config(reader, config); });
+  if (!errors.empty()) {
+    errors.resize(std::min(errors.size(), kMaxReportedErrorCount));
+    return make_error("{}", fmt::join(errors, "\n"));
+  }
+  return config;
+}
+
+Result<Config> load_config(const Path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(path, kMaxConfigBytes));
+  // Resolves symbolic links in the directory, so that ".." in a value means what it does in a
+  // shell.
+  std::error_code error;
+  const Path directory = std::filesystem::canonical(path.parent_path() / ".", error);
+  if (error) {
+    return make_error("cannot resolve the directory of {}: {}", path.string(), error.message());
+  }
+  return parse_config(text, directory / path.filename());
+}
+
+Result<Path> load_key_path(const Path& config_path) {
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path, kMaxConfigBytes));
+  TOCSIN_ASSIGN_OR_RETURN(table, parse_toml(text, config_path));
+  const auto key_file = parse_text(table["key_file"].value_or(std::string_view()));
+  if (!key_file || key_file->empty()) {
+    return make_error("{}: key_file is missing or is not a path", config_path.string());
+  }
+  return config_path.parent_path() / *key_file;
+}
+
+Result<ServiceConfig> get_service_config(const Config& config, std::string_view name) {
+  std::vector<std::string_view> names;
+  for (const ServiceConfig& service : config.services) {
+    if (service.name == name) {
+      return service;
+    }
+    names.push_back(service.name);
+  }
+  return make_error("{} has no service with name=\"{}\"; it has [{}]", config.path.string(),
+                    escape_bytes(name), fmt::join(names, ", "));
+}
+
+}  // namespace tocsin

@@ -1,0 +1,66 @@
+#include "config/host_identity.h"
+
+#include <spdlog/spdlog.h>
+
+#include "platform/private_files.h"
+
+namespace tocsin {
+namespace {
+
+Path get_roster_update_path(const Config& config) {
+  return config.data_directory / "roster.signed";
+}
+
+Endpoint get_default_listen_endpoint(const Endpoint& roster_address) {
+  if (is_loopback(roster_address)) {
+    return roster_address;
+  }
+  const bool is_ipv6 = roster_address.address.find(':') != std::string::npos;
+  return {is_ipv6 ? "::" : "0.0.0.0", roster_address.port};
+}
+
+tl::unexpected<Error> make_file_error(const Config& config, std::string_view key, const Path& value,
+                                      const Error& error) {
+  return make_error("{}: {}=\"{}\": {}", config.path.string(), key, value.string(), error.message);
+}
+
+}  // namespace
+
+Result<HostIdentity> load_host_identity(const Config& config) {
+  const auto key = PrivateKey::load(config.key_file);
+  if (!key) {
+    return make_file_error(config, "key_file", config.key_file, key.error());
+  }
+  TOCSIN_ASSIGN_OR_RETURN(roster, load_newest_roster(config));
+  const auto index = roster->get_host_index(key->get_public_key());
+  if (!index) {
+    return make_file_error(config, "key_file", config.key_file, index.error());
+  }
+  return HostIdentity{
+      *key, roster, *index,
+      config.listen.value_or(get_default_listen_endpoint(roster->get_host(*index).address))};
+}
+
+Result<std::shared_ptr<const Roster>> load_newest_roster(const Config& config) {
+  const Path update_path = get_roster_update_path(config);
+  const auto provisioned = Roster::load(config.roster_file, config.operator_key);
+  const auto update = Roster::load(update_path, config.operator_key);
+  if (provisioned && update) {
+    return (*update)->get_version() > (*provisioned)->get_version() ? update : provisioned;
+  }
+  if (!provisioned && !update) {
+    return make_file_error(config, "roster_file", config.roster_file, provisioned.error());
+  }
+  if (std::error_code error;
+      std::filesystem::exists(update ? config.roster_file : update_path, error)) {
+    spdlog::warn("ignored a roster: {}", (update ? provisioned : update).error().message);
+  }
+  return update ? update : provisioned;
+}
+
+Result<> save_roster_update(const Config& config, const Roster& roster) {
+  TOCSIN_RETURN_IF_ERROR(create_private_directory(config.data_directory));
+  return write_file_atomically(get_roster_update_path(config), roster.get_encoding());
+}
+
+}  // namespace tocsin

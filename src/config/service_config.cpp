@@ -1,0 +1,196 @@
+#include "config/service_config.h"
+
+#include <algorithm>
+
+#include "alert/alert.h"
+
+namespace tocsin {
+namespace {
+
+Result<std::string> parse_service_name(std::string_view text) {
+  TOCSIN_RETURN_IF_ERROR(validate_service_name(text));
+  return std::string(text);
+}
+
+Result<Protocol> parse_protocol(std::string_view text) {
+  for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp}) {
+    if (text == to_string(protocol)) {
+      return protocol;
+    }
+  }
+  return make_error(R"(expected "tcp" or "udp")");
+}
+
+Result<bool> parse_is_big_endian(std::string_view text) {
+  if (text != "big" && text != "little") {
+    return make_error(R"(expected "big" or "little")");
+  }
+  return text == "big";
+}
+
+Result<std::string> parse_environment_variable(std::string_view text) {
+  if (text.starts_with('=') || text.find('=') == std::string_view::npos) {
+    return make_error("expected NAME=VALUE");
+  }
+  return parse_text(text);
+}
+
+Result<Endpoint> parse_ipv4_endpoint(std::string_view text) {
+  return text.starts_with('[') ? make_error("expected an IPv4 address") : parse_endpoint(text);
+}
+
+// validate_guard_settings() checks the ranges.
+void read_guard_settings(TableReader& reader, GuardServiceSettings& settings) {
+  reader.read_parsed("protocol", settings.protocol, parse_protocol);
+  reader.read_parsed("listen", settings.listen, parse_endpoint);
+  if (settings.protocol == Protocol::Udp) {
+    settings.framing = Framing::Datagram;
+  }
+  reader.read_parsed("framing", settings.framing, parse_framing);
+  reader.read_table("length_prefix", [&](TableReader& prefix) {
+    if (settings.framing != Framing::LengthPrefixed && !reader.has_errors()) {
+      reader.report_error("length_prefix", R"(requires framing="length-prefixed")");
+    }
+    prefix.read_integer("offset", settings.length_prefix.offset);
+    prefix.read_integer("width", settings.length_prefix.width);
+    prefix.read_parsed("byte_order", settings.length_prefix.is_big_endian, parse_is_big_endian);
+    prefix.read_integer("adjustment", settings.length_prefix.adjustment);
+  });
+  reader.read_parsed("mode", settings.mode, parse_guard_mode);
+  reader.read_parsed("gate_policy", settings.gate_policy, parse_gate_policy);
+  reader.read_parsed("client_address", settings.client_address, parse_client_address_mode);
+  reader.read_parsed_list("exempt_networks", settings.exempt_networks, parse_ip_network);
+  reader.read_parsed_list("allow", settings.allow, parse_ip_network);
+  if (reader.has_key("allow") && settings.allow.empty() && !reader.has_errors()) {
+    reader.report_error("allow",
+                        "expected at least one network; omit the key to allow all clients");
+  }
+  reader.read_parsed_list("trusted_proxies", settings.trusted_proxies, parse_ip_network);
+  reader.read_share("shadow_share", settings.shadow_share);
+  reader.read_integer("max_connection_count", settings.max_connection_count);
+  reader.read_integer("max_frame_bytes", settings.max_frame_bytes);
+  reader.read_integer("max_session_bytes", settings.max_session_bytes);
+  reader.read_integer("max_session_frame_count", settings.max_session_frame_count);
+  reader.read_duration("hold_timeout", settings.hold_timeout);
+  reader.read_duration("partial_frame_timeout", settings.partial_frame_timeout);
+  reader.read_duration("half_close_timeout", settings.half_close_timeout);
+  reader.read_duration("udp_flow_timeout", settings.udp_flow_timeout);
+}
+
+void read_replica_settings(TableReader& reader, ReplicaSettings& settings) {
+  const auto parse_path = reader.make_path_parser();
+  reader.read_parsed_list("files", settings.files, parse_path);
+  reader.read_parsed_list("scratch_directories", settings.scratch_directories, parse_path);
+  reader.read_table_list("seed_data", [&](TableReader& table) {
+    SeedData& seed = settings.seed_data.emplace_back();
+    table.require_keys({"source", "destination"});
+    table.read_parsed("source", seed.source, parse_path);
+    table.read_parsed("destination", seed.destination, parse_path);
+  });
+  reader.read_table_list("backend_stubs", [&](TableReader& table) {
+    BackendStub& stub = settings.backend_stubs.emplace_back();
+    table.require_keys({"endpoint"});
+    table.read_parsed("endpoint", stub.endpoint, parse_ipv4_endpoint);
+    table.read_bytes("greeting", stub.greeting);
+    table.read_bytes("reply", stub.reply);
+  });
+  reader.read_bytes("probe_request", settings.probe_request);
+  reader.read_bytes("probe_reply", settings.probe_reply);
+
+  constexpr std::uint64_t kMinBytes = std::uint64_t{1} << 20;
+  constexpr std::uint64_t kMaxBytes = std::uint64_t{1} << 40;
+  ReplicaLimits& limits = settings.limits;
+  reader.read_duration("startup_timeout", limits.startup_timeout);
+  reader.read_duration("replay_timeout", limits.replay_timeout);
+  reader.read_duration("replay_cpu_limit", limits.replay_cpu_limit);
+  reader.read_integer("max_memory_bytes", limits.max_memory_bytes, kMinBytes, kMaxBytes);
+  reader.read_integer("max_scratch_bytes", limits.max_scratch_bytes, kMinBytes, kMaxBytes);
+  reader.read_integer("max_task_count", limits.max_task_count, 1, 32768);
+}
+
+void read_supervisor_settings(TableReader& reader, SupervisorSettings& settings) {
+  reader.read_parsed_list("command", settings.command, parse_text);
+  reader.read_parsed("backend", settings.backend, parse_endpoint);
+  reader.read_parsed("working_directory", settings.working_directory, reader.make_path_parser());
+  reader.read_parsed_list("environment", settings.environment, parse_environment_variable);
+  reader.read_parsed("user", settings.user, parse_text);
+  reader.read_table("replica",
+                    [&](TableReader& table) { read_replica_settings(table, settings.replica); });
+}
+
+void validate_command(TableReader& reader, const SupervisorSettings& settings) {
+  const auto& command = settings.command;
+  if (command.empty()) {
+    if (!settings.backend) {
+      reader.report_error("command",
+                          "a service needs `command`, or `backend` if `tocsin exec` starts it");
+    }
+    for (const char* key : {"working_directory", "environment"}) {
+      if (reader.has_key(key)) {
+        reader.report_error(key,
+                            "requires `command`; with `tocsin exec` set it in the service's unit");
+      }
+    }
+    return;
+  }
+  const bool has_port = std::any_of(
+      command.begin(), command.end(),
+      [](const std::string& argument) { return argument.find("{port}") != std::string::npos; });
+  if (command.front().empty()) {
+    reader.report_error("command", "the program name is empty");
+  } else if (!has_port && !settings.backend) {
+    reader.report_error("command",
+                        R"(expected "{port}" in an argument, or the fixed port in `backend`)");
+  }
+  if (reader.has_key("user")) {
+    reader.report_error("user",
+                        "applies only to `tocsin exec`; `command` runs as the agent's user");
+  }
+}
+
+void validate_service(TableReader& reader, const ServiceConfig& service) {
+  if (const Result<> result = validate_guard_settings(service.guard); !result) {
+    reader.report_table_error(
+        fmt::format("service \"{}\": {}", service.name, result.error().message));
+  }
+  validate_command(reader, service.supervisor);
+  const auto& backend = service.supervisor.backend;
+  if (backend && !is_loopback(*backend)) {
+    reader.report_error("backend",
+                        "expected a loopback address, so that clients cannot bypass the guard");
+  } else if (backend && are_endpoints_conflicting(*backend, service.guard.listen)) {
+    reader.report_error(
+        "backend", fmt::format("conflicts with listen=\"{}\"", to_string(service.guard.listen)));
+  }
+}
+
+}  // namespace
+
+bool are_endpoints_conflicting(const Endpoint& left, const Endpoint& right) {
+  const auto is_covered = [](const std::string& address, const std::string& other_address) {
+    return address == other_address || other_address == "::" ||
+           (other_address == "0.0.0.0" && address.find(':') == std::string::npos);
+  };
+  return left.port == right.port &&
+         (is_covered(left.address, right.address) || is_covered(right.address, left.address));
+}
+
+ServiceConfig read_service_config(TableReader& reader) {
+  ServiceConfig service;
+  reader.require_keys({"name", "listen"});
+  reader.read_parsed("name", service.name, parse_service_name);
+  read_guard_settings(reader, service.guard);
+  read_supervisor_settings(reader, service.supervisor);
+  reader.read_share("shadow_cpu_share", service.detector.shadow_cpu_share);
+  reader.read_parsed_list("allowed_programs", service.call_policy.allowed_programs, parse_text);
+  reader.read_integer("max_worker_count", service.max_worker_count, 2, 256);
+  service.guard.name = service.name;
+  service.supervisor.name = service.name;
+  service.supervisor.protocol = service.guard.protocol;
+  if (!reader.has_errors()) {
+    validate_service(reader, service);
+  }
+  return service;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,1 @@
+tocsin_add_tests(config DEPENDS tocsin_config)
