@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+
+// Each function is defined in its own file, and called from main().
+namespace tocsin {
+
+void add_init_command(CLI::App& program);
+void add_up_command(CLI::App& program);
+void add_key_commands(CLI::App& program);
+void add_roster_commands(CLI::App& program);
+void add_config_commands(CLI::App& program);
+
+// Lists, for --help, the commands that are separate executables beside this one.
+void add_sibling_commands(CLI::App& program);
+// Replaces this process if arguments[0] is one of those commands, and otherwise succeeds.
+[[nodiscard]] Result<> execute_sibling_command(std::vector<std::string> arguments);
+
+}  // namespace tocsin

@@ -1,0 +1,64 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command_groups.h"
+#include "config/host_identity.h"
+
+namespace tocsin {
+namespace {
+
+struct CheckOptions {
+  std::string config_path;
+  bool is_syntax_only = false;
+  bool is_json = false;
+};
+
+// Checks the files that the configuration names.
+Result<> check_files(const Config& config) {
+  TOCSIN_RETURN_IF_ERROR(load_host_identity(config));
+  return {};
+}
+
+Result<> check_config(const CheckOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
+  if (!options.is_syntax_only) {
+    TOCSIN_RETURN_IF_ERROR(check_files(config));
+  }
+  nlohmann::json services = nlohmann::json::array();
+  std::string text = fmt::format("{} is valid, with service_count={}\n", config.path.string(),
+                                 config.services.size());
+  for (const ServiceConfig& service : config.services) {
+    const GuardServiceSettings& guard = service.guard;
+    services.push_back({{"name", service.name},
+                        {"protocol", to_string(guard.protocol)},
+                        {"listen", to_string(guard.listen)},
+                        {"framing", to_string(guard.framing)},
+                        {"mode", to_string(guard.mode)},
+                        {"gate_policy", to_string(guard.gate_policy)}});
+    text +=
+        fmt::format("  {}: {} {}, framing={}, mode={}, gate_policy={}\n", service.name,
+                    to_string(guard.protocol), to_string(guard.listen), to_string(guard.framing),
+                    to_string(guard.mode), to_string(guard.gate_policy));
+  }
+  if (options.is_json) {
+    print_json({{"valid", true}, {"services", services}});
+  } else {
+    fmt::print("{}", text);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_config_commands(CLI::App& program) {
+  CLI::App& group = add_command_group(program, "config", "Work with configuration files");
+  auto [parser, options] =
+      add_command(group, "check",
+                  "Validate a configuration, and the key, roster and service files that it names",
+                  check_config);
+  add_config_option(parser, options.config_path);
+  parser.add_flag("--syntax-only", options.is_syntax_only,
+                  "Read no other file, as when the configuration is for another host");
+  add_json_flag(parser, options.is_json);
+}
+
+}  // namespace tocsin

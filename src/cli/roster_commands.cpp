@@ -1,0 +1,204 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command_groups.h"
+#include "config/host_identity.h"
+#include "roster/inventory.h"
+#include "roster/roster_update.h"
+#include "roster/unsigned_roster.h"
+
+namespace tocsin {
+namespace {
+
+// Each subcommand uses some of these.
+struct RosterOptions {
+  std::string input_path;
+  std::string output_path;
+  std::string previous_path;
+  std::string key_path;
+  std::string config_path;
+  std::uint64_t version = 0;
+  std::size_t allowed_removal_count = 0;
+  bool is_json = false;
+};
+
+template <typename Value>
+Result<Value> parse_file(const std::string& path, Result<Value> (*parse)(std::string_view)) {
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(path, kMaxInventoryBytes));
+  Result<Value> value = parse(text);
+  if (!value) {
+    return make_error("{}: {}", path, value.error().message);
+  }
+  return value;
+}
+
+// Checks the signature against the key that the encoding names, which proves integrity only.
+Result<std::shared_ptr<const Roster>> decode_untrusted_roster(ByteView encoding) {
+  TOCSIN_ASSIGN_OR_RETURN(signer, read_roster_signer(encoding));
+  return Roster::decode(Bytes(encoding), signer);
+}
+
+// A mistyped --output must not destroy the operator key or the inventory.
+Result<> write_output(const RosterOptions& options, ByteView content) {
+  for (const std::string& input_path :
+       {options.input_path, options.previous_path, options.key_path}) {
+    if (std::error_code error;
+        std::filesystem::equivalent(input_path, options.output_path, error)) {
+      return make_error("--output={} is also an input of this command", options.output_path);
+    }
+  }
+  return write_file_atomically(options.output_path, content);
+}
+
+void print_result(const RosterOptions& options, std::uint64_t version, std::size_t host_count,
+                  std::string_view outcome) {
+  if (options.is_json) {
+    print_json({{"version", version}, {"host_count", host_count}, {"outcome", outcome}});
+  } else {
+    fmt::print("Roster version={} with host_count={}: {}\n", version, host_count, outcome);
+  }
+}
+
+Result<> build_roster(const RosterOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(inventory, parse_file(options.input_path, parse_inventory));
+  UnsignedRoster roster{std::max<std::uint64_t>(options.version, 1), std::move(inventory.hosts)};
+  if (!options.previous_path.empty()) {
+    TOCSIN_ASSIGN_OR_RETURN(previous, parse_file(options.previous_path, decode_untrusted_roster));
+    roster.version = options.version != 0 ? options.version : previous->get_version() + 1;
+    TOCSIN_RETURN_IF_ERROR(check_roster_version(*previous, roster.version));
+    TOCSIN_RETURN_IF_ERROR(
+        check_roster_removals(*previous, roster.hosts, options.allowed_removal_count));
+  }
+  TOCSIN_RETURN_IF_ERROR(write_output(options, encode_unsigned_roster(roster).dump(2) + "\n"));
+  if (!inventory.unenrolled_names.empty()) {
+    fmt::print(stderr, "tocsin: omitted {} hosts that have no public_key, starting with {}\n",
+               inventory.unenrolled_names.size(), inventory.unenrolled_names.front());
+  }
+  print_result(options, roster.version, roster.hosts.size(), "written to " + options.output_path);
+  return {};
+}
+
+Result<> sign_roster_file(const RosterOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(roster, parse_file(options.input_path, parse_unsigned_roster));
+  TOCSIN_ASSIGN_OR_RETURN(operator_key, PrivateKey::load(options.key_path));
+  TOCSIN_ASSIGN_OR_RETURN(encoding, sign_roster(roster.version, roster.hosts, operator_key));
+  TOCSIN_RETURN_IF_ERROR(write_output(options, encoding));
+  print_result(options, roster.version, roster.hosts.size(),
+               "signed and written to " + options.output_path);
+  return {};
+}
+
+// Checks `roster` against the host's current one, and saves it. Saving it again changes nothing.
+Result<> install_roster(const Config& config, const Roster& roster,
+                        std::size_t allowed_removal_count) {
+  TOCSIN_ASSIGN_OR_RETURN(host_key, PrivateKey::load(config.key_file));
+  const auto current = load_newest_roster(config);
+  if (current && (*current)->get_encoding() != roster.get_encoding()) {
+    TOCSIN_RETURN_IF_ERROR(check_roster_version(**current, roster.get_version()));
+    TOCSIN_RETURN_IF_ERROR(
+        check_roster_removals(**current, roster.list_hosts(), allowed_removal_count));
+  }
+  if (const auto index = roster.get_host_index(host_key.get_public_key()); !index) {
+    return make_error("this host's {}; apply the roster on a host that it lists",
+                      index.error().message);
+  }
+  return current ? save_roster_update(config, roster)
+                 : write_file_atomically(config.roster_file, roster.get_encoding());
+}
+
+Result<> apply_roster(const RosterOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(roster, Roster::load(options.input_path, config.operator_key));
+  if (const Result<> result = install_roster(config, *roster, options.allowed_removal_count);
+      !result) {
+    return make_error("{}: {}", options.input_path, result.error().message);
+  }
+  print_result(options, roster->get_version(), roster->get_host_count(), "saved");
+  return {};
+}
+
+Result<> show_roster(const RosterOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(roster,
+                          options.input_path.empty()
+                              ? load_config(options.config_path).and_then(load_newest_roster)
+                              : parse_file(options.input_path, decode_untrusted_roster));
+  TOCSIN_ASSIGN_OR_RETURN(signer, read_roster_signer(roster->get_encoding()));
+  if (options.is_json) {
+    nlohmann::json document = encode_unsigned_roster({roster->get_version(), roster->list_hosts()});
+    document["operator_key"] = signer.to_string();
+    print_json(document);
+  } else {
+    print_result(options, roster->get_version(), roster->get_host_count(),
+                 "signed by " + signer.to_string());
+    fmt::print("{}", format_inventory(roster->list_hosts()));
+  }
+  return {};
+}
+
+void add_removal_option(CLI::App& parser, RosterOptions& options) {
+  parser
+      .add_option("--allow-removals", options.allowed_removal_count,
+                  "Number of hosts that may be removed (default: a tenth)")
+      ->check(CLI::Range(0, static_cast<int>(kMaxRosterHostCount)));
+}
+
+void add_build_command(CLI::App& group) {
+  auto [parser, options] =
+      add_command(group, "build", "Convert a CSV inventory to an unsigned roster", build_roster);
+  parser
+      .add_option("INVENTORY", options.input_path,
+                  "CSV file with the columns name, site, address and public_key, and optionally "
+                  "port, intermittent and installed")
+      ->required();
+  parser.add_option("-o,--output", options.output_path, "Output file")->default_val("roster.json");
+  parser.add_option("--previous", options.previous_path,
+                    "The signed roster that this one replaces");
+  parser
+      .add_option("--version", options.version,
+                  "Roster version (default: the previous one + 1, or 1)")
+      ->check(CLI::Range(std::int64_t{1}, std::int64_t{1} << 53));
+  add_removal_option(parser, options);
+  add_json_flag(parser, options.is_json);
+}
+
+void add_sign_command(CLI::App& group) {
+  auto [parser, options] =
+      add_command(group, "sign", "Sign a roster with the operator key", sign_roster_file);
+  parser.add_option("ROSTER", options.input_path, "Unsigned roster from `roster build`")
+      ->required();
+  parser.add_option("--key", options.key_path, "The operator's private key file")->required();
+  parser.add_option("-o,--output", options.output_path, "Output file")
+      ->default_val("roster.signed");
+  add_json_flag(parser, options.is_json);
+}
+
+void add_apply_command(CLI::App& group) {
+  auto [parser, options] = add_command(
+      group, "apply", "Install a signed roster on this host, whose agent spreads it to the fleet",
+      apply_roster);
+  parser.add_option("ROSTER", options.input_path, "Signed roster")->required();
+  add_config_option(parser, options.config_path);
+  add_removal_option(parser, options);
+  add_json_flag(parser, options.is_json);
+}
+
+void add_show_command(CLI::App& group) {
+  auto [parser, options] = add_command(
+      group, "show", "Print a signed roster, in a form that `roster build` reads", show_roster);
+  CLI::Option* file_option = parser.add_option("ROSTER", options.input_path,
+                                               "Signed roster (default: the host's current one)");
+  add_config_option(parser, options.config_path)->excludes(file_option);
+  add_json_flag(parser, options.is_json);
+}
+
+}  // namespace
+
+void add_roster_commands(CLI::App& program) {
+  CLI::App& group = add_command_group(program, "roster",
+                                      "Build, sign, apply and show the list of enrolled hosts");
+  add_build_command(group);
+  add_sign_command(group);
+  add_apply_command(group);
+  add_show_command(group);
+}
+
+}  // namespace tocsin

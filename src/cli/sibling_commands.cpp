@@ -1,0 +1,39 @@
+#include <array>
+
+#include "cli/command_groups.h"
+#include "platform/child_process.h"
+#include "platform/replace_process.h"
+
+namespace tocsin {
+namespace {
+
+struct SiblingCommand {
+  const char* name;  // The executable is tocsin-NAME.
+  const char* description;
+};
+
+// These contain toy services and hostile behaviour, which stay out of the agent's executable.
+constexpr std::array<SiblingCommand, 2> kSiblingCommands = {{
+    {"drill", "Run a synthetic worm against real agents on this machine"},
+    {"simulate", "Simulate an outbreak in a large fleet"},
+}};
+
+}  // namespace
+
+void add_sibling_commands(CLI::App& program) {
+  for (const SiblingCommand& command : kSiblingCommands) {
+    program.add_subcommand(command.name, command.description);
+  }
+}
+
+Result<> execute_sibling_command(std::vector<std::string> arguments) {
+  for (const SiblingCommand& command : kSiblingCommands) {
+    if (!arguments.empty() && arguments.front() == command.name) {
+      arguments.front() = get_sibling_path(fmt::format("tocsin-{}", command.name));
+      return replace_process(arguments);
+    }
+  }
+  return {};
+}
+
+}  // namespace tocsin
