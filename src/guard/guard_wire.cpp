@@ -8,7 +8,7 @@ namespace {
 using TextList = google::protobuf::RepeatedPtrField<std::string>;
 
 void encode_networks(const std::vector<IpNetwork>& networks, TextList* texts) {
-  for (const IpNetwork& network : networks) texts->Add(format_ip_network(network));
+  for (const IpNetwork& network : networks) texts->Add(to_string(network));
 }
 
 Result<std::vector<IpNetwork>> decode_networks(const TextList& texts) {

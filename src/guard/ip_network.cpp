@@ -50,7 +50,7 @@ Result<IpNetwork> parse_ip_network(std::string_view text) {
   return network;
 }
 
-std::string format_ip_network(const IpNetwork& network) {
+std::string to_string(const IpNetwork& network) {
   return fmt::format("{}/{}", network.address.to_string(), network.prefix_length);
 }
 

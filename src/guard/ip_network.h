@@ -19,7 +19,7 @@ struct IpNetwork {
 
 // Parses "10.0.0.0/8", "fd00::/8" or a single address. Rejects bits set beyond the prefix.
 Result<IpNetwork> parse_ip_network(std::string_view text);
-std::string format_ip_network(const IpNetwork& network);
+std::string to_string(const IpNetwork& network);
 
 // An IPv4-mapped IPv6 address matches IPv4 networks only.
 bool contains_address(std::span<const IpNetwork> networks, const asio::ip::address& address);
