@@ -41,8 +41,8 @@ Result<> write_full_map(const Path& process_directory, const char* map_name) {
   return write_file(process_directory / map_name, map);
 }
 
-Result<> set_read_only(const Path& target, unsigned flags) {
-  mount_attr attributes{.attr_set = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID};
+Result<> set_read_only(const Path& target, unsigned flags, std::uint64_t other_attributes = 0) {
+  mount_attr attributes{.attr_set = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | other_attributes};
   if (mount_setattr(AT_FDCWD, target.c_str(), flags, &attributes, sizeof(attributes)) != 0) {
     return make_system_error("cannot make the mount at path={} read-only", target.string());
   }
@@ -83,8 +83,8 @@ Result<std::uint32_t> find_user_id(const std::string& user) {
   return found->pw_uid;
 }
 
-Result<> map_own_identity(UserIdentity inner, UserIdentity outer) {
-  return write_single_maps("/proc/self", inner, outer);
+Result<> map_own_identity(UserIdentity inner, UserIdentity outer, const Path& proc_directory) {
+  return write_single_maps(proc_directory / "self", inner, outer);
 }
 
 Result<> map_identities_unchanged(int process_id) {
@@ -121,6 +121,15 @@ Result<> mount_proc(const Path& target, bool is_read_only, const std::string& op
   return {};
 }
 
+Result<FileDescriptor> open_detached_proc() {
+  TOCSIN_RETURN_IF_ERROR(mount_proc("/proc", /*is_read_only=*/false, "subset=pid"));
+  FileDescriptor directory(open("/proc", O_PATH | O_CLOEXEC));
+  if (!directory.is_valid() || umount2("/proc", MNT_DETACH) != 0) {
+    return make_system_error("cannot detach a private /proc");
+  }
+  return directory;
+}
+
 Result<> bind_mount(const Path& source, const Path& target) {
   if (mount(source.c_str(), target.c_str(), nullptr, MS_BIND | MS_REC, nullptr) != 0) {
     return make_system_error("cannot bind source={} to target={}", source.string(),
@@ -135,6 +144,16 @@ Result<> bind_mount_read_only(const Path& source, const Path& target) {
 }
 
 Result<> make_mount_read_only(const Path& target) { return set_read_only(target, 0); }
+
+Result<> hide_directory(const Path& path) {
+  TOCSIN_RETURN_IF_ERROR(mount_tmpfs(path, "mode=000"));
+  return make_mount_read_only(path);
+}
+
+Result<> hide_file(const Path& path) {
+  TOCSIN_RETURN_IF_ERROR(bind_mount("/dev/null", path));
+  return set_read_only(path, 0, MOUNT_ATTR_NODEV);
+}
 
 bool is_mount_point(const Path& path) {
   struct statx status {};

@@ -31,7 +31,8 @@ inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
 [[nodiscard]] Result<std::uint32_t> find_user_id(const std::string& user);
 
 // In a new user namespace: makes the caller's `outer` identity appear as `inner`.
-[[nodiscard]] Result<> map_own_identity(UserIdentity inner, UserIdentity outer);
+[[nodiscard]] Result<> map_own_identity(UserIdentity inner, UserIdentity outer,
+                                        const Path& proc_directory = "/proc");
 // Maps IDs to themselves in a child's new user namespace: all of them if the caller is privileged,
 // so that the child can still change user, and otherwise the caller's own.
 [[nodiscard]] Result<> map_identities_unchanged(int process_id);
@@ -41,11 +42,16 @@ inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
 [[nodiscard]] Result<> mount_tmpfs(const Path& target, const std::string& options);
 [[nodiscard]] Result<> mount_proc(const Path& target, bool is_read_only,
                                   const std::string& options = "");
+// Returns a writable /proc that shows only processes and belongs to no mount namespace.
+[[nodiscard]] Result<FileDescriptor> open_detached_proc();
 // Includes the mounts below `source`.
 [[nodiscard]] Result<> bind_mount(const Path& source, const Path& target);
 [[nodiscard]] Result<> bind_mount_read_only(const Path& source, const Path& target);
 // Leaves the mounts below `target` as they are.
 [[nodiscard]] Result<> make_mount_read_only(const Path& target);
+// Both cover a path with something that cannot be read or written.
+[[nodiscard]] Result<> hide_directory(const Path& path);
+[[nodiscard]] Result<> hide_file(const Path& path);
 [[nodiscard]] bool is_mount_point(const Path& path);
 // Makes the mount at new_root the root and detaches every mount outside it.
 [[nodiscard]] Result<> replace_root(const Path& new_root);

@@ -174,4 +174,13 @@ Error exec_program(const ProgramInvocation& invocation) {
   return make_system_error("cannot execute program={}", invocation.program).value();
 }
 
+void set_close_on_exec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
+
+Result<> enter_directory(const std::string& working_directory) {
+  if (chdir(working_directory.c_str()) != 0) {
+    return make_system_error("cannot enter working_directory={}", working_directory);
+  }
+  return {};
+}
+
 }  // namespace tocsin

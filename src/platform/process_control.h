@@ -81,4 +81,7 @@ struct ProgramInvocation {
 [[nodiscard]] Result<int> spawn_program(const ProgramInvocation& invocation);
 [[nodiscard]] Error exec_program(const ProgramInvocation& invocation);
 
+void set_close_on_exec(int descriptor);
+[[nodiscard]] Result<> enter_directory(const std::string& working_directory);
+
 }  // namespace tocsin

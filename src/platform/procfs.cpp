@@ -97,6 +97,10 @@ std::string read_status_field(int task_id, std::string_view field_name) {
   return {};
 }
 
+int read_status_number(int task_id, std::string_view field_name) {
+  return static_cast<int>(parse_number(read_status_field(task_id, field_name), 10));
+}
+
 std::string read_task_link(int task_id, std::string_view link_name) {
   std::error_code error;
   const Path link = fmt::format("/proc/{}/{}", task_id, link_name);

@@ -38,6 +38,8 @@ struct BlockedSyscall {
 [[nodiscard]] std::optional<BlockedSyscall> read_blocked_syscall(int task_id);
 // Returns the value of a field of /proc/ID/status, such as "TracerPid".
 [[nodiscard]] std::string read_status_field(int task_id, std::string_view field_name);
+// Like read_status_field for a numeric field. Returns 0 if the task does not exist.
+[[nodiscard]] int read_status_number(int task_id, std::string_view field_name);
 // Returns the target of /proc/ID/LINK_NAME, such as "cwd" or "fd/3".
 [[nodiscard]] std::string read_task_link(int task_id, std::string_view link_name);
 [[nodiscard]] bool has_signal_handler(int task_id, int signal_number);

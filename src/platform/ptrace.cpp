@@ -104,6 +104,11 @@ std::optional<TaskEvent> wait_for_task_event(int process_group_id) {
   return receive_task_event(process_group_id, 0);
 }
 
+bool is_unreaped_task(int task_id) {
+  siginfo_t info{};
+  return waitid(P_PID, task_id, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0;
+}
+
 void resume_task(int task_id, ResumeMode mode, int signal_number) {
   ptrace(mode == ResumeMode::Continue ? PTRACE_CONT : PTRACE_SYSCALL, task_id, nullptr,
          static_cast<long>(signal_number));

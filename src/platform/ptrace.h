@@ -63,6 +63,9 @@ struct SignalInfo {
 // Blocks for the next event; returns std::nullopt when no such child or tracee remains.
 [[nodiscard]] std::optional<TaskEvent> wait_for_task_event(int process_group_id);
 
+// True for a child or tracee whose termination the caller has not received yet.
+[[nodiscard]] bool is_unreaped_task(int task_id);
+
 void resume_task(int task_id, ResumeMode mode = ResumeMode::Continue, int signal_number = 0);
 // Lets the task behave as if it were not traced: delivers its signal or keeps its group-stop.
 void resume_transparently(const TaskEvent& event, ResumeMode mode = ResumeMode::Continue);

@@ -74,8 +74,9 @@ int bind_private_endpoint(int socket, const Endpoint& endpoint) {
     if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) return EINVAL;
     return bind_socket_address(socket, view_address(address));
   }
-  const bool is_ipv6_only = get_integer_option(socket, IPPROTO_IPV6, IPV6_V6ONLY) == 1;
-  const std::string text = is_ipv6_only ? "::1" : "::ffff:" + endpoint.address;
+  const int is_ipv6_only = 0;
+  setsockopt(socket, IPPROTO_IPV6, IPV6_V6ONLY, &is_ipv6_only, sizeof(is_ipv6_only));
+  const std::string text = "::ffff:" + endpoint.address;
   sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
   if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return EINVAL;
   return bind_socket_address(socket, view_address(address));

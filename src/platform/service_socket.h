@@ -18,8 +18,8 @@ namespace tocsin {
 
 // Both return 0 or an errno value.
 [[nodiscard]] int bind_socket_address(int socket, ByteView address);
-// Binds to endpoint, which is IPv4, even while the port is reserved. An IPv6 socket gets the mapped
-// address, or ::1 if it is IPv6-only.
+// Binds to an IPv4 endpoint, even while its port is reserved. An IPv6 socket gets the mapped
+// address.
 [[nodiscard]] int bind_private_endpoint(int socket, const Endpoint& endpoint);
 
 // Returns a socket that keeps a port of 127.0.0.1 (0: any) from other reservations, from ordinary

@@ -112,4 +112,8 @@ std::optional<std::vector<TimedWait>> scan_blocked_tasks(const std::vector<int>&
   return waits;
 }
 
+Duration get_scan_interval(Duration inactive_time) {
+  return std::clamp<Duration>(inactive_time, microseconds(50), milliseconds(4));
+}
+
 }  // namespace tocsin

@@ -23,4 +23,7 @@ struct TimedWait {
 [[nodiscard]] std::optional<std::vector<TimedWait>> scan_blocked_tasks(
     const std::vector<int>& task_ids, const std::vector<int>& process_ids);
 
+// Returns how long to wait before the next scan, given the time since the last activity.
+[[nodiscard]] Duration get_scan_interval(Duration inactive_time);
+
 }  // namespace tocsin

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "platform/local_socket.h"
+#include "platform/process_control.h"
 
 // A message is a header (payload length and descriptor count, 32 bits each) with the first
 // descriptors, the payload if it is small, and one byte for each further batch of descriptors.
@@ -11,6 +12,7 @@ namespace {
 
 constexpr std::size_t kHeaderBytes = 8;
 constexpr std::size_t kMaxInlinePayloadBytes = 4096;
+constexpr Duration kBatchTimeout = std::chrono::milliseconds(100);
 
 Result<> check_limits(std::size_t payload_bytes, std::size_t descriptor_count) {
   if (payload_bytes > kMaxDescriptorMessageBytes || descriptor_count > kMaxMessageDescriptorCount) {
@@ -55,6 +57,7 @@ Result<DescriptorMessage> receive_descriptor_message(int socket) {
   Result<Bytes> payload = receive_exactly(socket, is_inline ? payload_bytes : 0);
   std::vector<FileDescriptor>& descriptors = message.descriptors;
   while (payload && descriptors.size() < count) {
+    std::ignore = wait_until_readable(socket, kBatchTimeout);  // The socket may be non-blocking.
     TOCSIN_ASSIGN_OR_RETURN(batch, receive_with_descriptors(socket, 1));
     if (batch.descriptors.empty()) return make_error("descriptor_count={} is too large", count);
     std::move(batch.descriptors.begin(), batch.descriptors.end(), std::back_inserter(descriptors));

@@ -22,7 +22,7 @@ namespace {
 
 }  // namespace
 
-Result<> confine_pool_owner(ReplicaSpec& spec) {
+Result<FileDescriptor> confine_pool_owner(ReplicaSpec& spec) {
   TOCSIN_ASSIGN_OR_RETURN(policy, compile_pool_owner_policy());
   const UserIdentity outer_identity = get_effective_identity();
   // getppid cannot show the death of a parent outside the PID namespace; this socket pair does.
@@ -38,6 +38,7 @@ Result<> confine_pool_owner(ReplicaSpec& spec) {
 
   detach_from_terminal();
   TOCSIN_RETURN_IF_ERROR(map_own_identity(kNobodyIdentity, outer_identity));
+  TOCSIN_ASSIGN_OR_RETURN(writable_proc, open_detached_proc());
   TOCSIN_RETURN_IF_ERROR(enter_replica_root(spec, RootPurpose::PoolOwner));
   for (auto& [path, file] : spec.files) {
     if (!file.descriptor) continue;
@@ -45,7 +46,8 @@ Result<> confine_pool_owner(ReplicaSpec& spec) {
     file.descriptor = std::make_shared<const FileDescriptor>(std::move(descriptor));
   }
   TOCSIN_RETURN_IF_ERROR(drop_all_capabilities());
-  return policy.install();
+  TOCSIN_RETURN_IF_ERROR(policy.install());
+  return writable_proc;
 }
 
 }  // namespace tocsin

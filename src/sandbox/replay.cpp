@@ -1,7 +1,5 @@
 #include "sandbox/replay.h"
 
-#include <csignal>
-
 #include "platform/clock.h"
 #include "sandbox/input_feeder.h"
 #include "sandbox/violation_monitor.h"
@@ -36,7 +34,8 @@ class Replay {
     }
     while (!outcome_) run_iteration();
     // The out-of-memory killer may have ended the process that would have shown a violation.
-    if (outcome_->end == ReplayEnd::Completed && (has_killed_task_ || !tasks_.is_init_alive())) {
+    if (outcome_->end == ReplayEnd::Completed &&
+        (monitor_.was_killed_from_outside() || !tasks_.is_init_alive())) {
       return make_error("a process of the replica was killed during the replay");
     }
     if (outcome_->end == ReplayEnd::Timeout || outcome_->end == ReplayEnd::LimitExceeded) {
@@ -50,6 +49,7 @@ class Replay {
 
  private:
   void run_iteration() {
+    const auto previous_sleep_time = std::exchange(last_sleep_time_, std::nullopt);
     pollfd client = feeder_.get_poll_entry();
     sandbox_.get_context().wait_for_activity(
         client, get_scan_interval(get_current_time() - last_activity_time_));
@@ -61,7 +61,7 @@ class Replay {
       while (feeder_.transfer_data()) {
       }
       outcome_.emplace();
-    } else if (has_resumed_task || !is_service_idle()) {
+    } else if (has_resumed_task || !is_service_idle(previous_sleep_time)) {
       if (!outcome_) outcome_ = check_limits();
     } else if (feeder_.start_next_step()) {
       idle_policy_.restart_waits();
@@ -85,7 +85,6 @@ class Replay {
   }
 
   void handle_event(const TaskEvent& event) {
-    has_killed_task_ |= event.kind == TaskEventKind::Killed && event.value == SIGKILL;
     StopHandler* const handler = options_.stop_handler;
     const StopAction action = handler ? handler->handle_event(event) : StopAction::Default;
     if (action == StopAction::Finish) {
@@ -98,7 +97,7 @@ class Replay {
     }
   }
 
-  bool is_service_idle() {
+  bool is_service_idle(std::optional<TimePoint> previous_sleep_time) {
     // The order matters: input that arrives after the scan would wake a task that looked blocked.
     const auto delivery = feeder_.read_delivery_state();
     if (!delivery) return false;
@@ -110,6 +109,8 @@ class Replay {
     if (std::exchange(unread_bytes_, delivery->unread_bytes) != delivery->unread_bytes) {
       idle_policy_.restart_waits();
     }
+    used_sleep_time_ += scan_time - previous_sleep_time.value_or(scan_time);
+    last_sleep_time_ = scan_time;
     return idle_policy_.is_idle(*waits, delivery->progress, scan_time);
   }
 
@@ -138,6 +139,10 @@ class Replay {
       return {
           {ReplayEnd::LimitExceeded, fmt::format("cpu_limit={}ms", to_milliseconds(cpu_limit))}};
     }
+    if (used_cpu_time_ + used_sleep_time_ > options_.work_limit.value_or(Duration::max())) {
+      return {{ReplayEnd::Timeout,
+               fmt::format("work_limit={}ms", to_milliseconds(*options_.work_limit))}};
+    }
     if (current_time - start_time_ > timeout) {
       return {{ReplayEnd::Timeout, fmt::format("timeout={}ms", to_milliseconds(timeout))}};
     }
@@ -164,8 +169,10 @@ class Replay {
   TimePoint next_limit_check_time_ = start_time_ + kLimitCheckInterval;
   std::map<int, Duration> cpu_time_by_process_ = sample_cpu_times();
   Duration used_cpu_time_{};
+  Duration used_sleep_time_{};
+  std::optional<TimePoint> last_sleep_time_;  // Set if the last iteration found all tasks blocked.
+
   std::uint64_t unread_bytes_ = 0;
-  bool has_killed_task_ = false;
 };
 
 }  // namespace

@@ -38,6 +38,9 @@ struct ReplayOptions {
   bool use_low_priority = false;      // Runs the service at nice 19.
   std::optional<Duration> timeout;    // Replaces ReplicaLimits::replay_timeout.
   std::optional<Duration> cpu_limit;  // Replaces ReplicaLimits::replay_cpu_limit.
+  // Ends the replay with Timeout once the service's CPU time and the time that it spends sleeping
+  // exceed this. Time spent waiting for a CPU does not count, so the limit can be short.
+  std::optional<Duration> work_limit;
   StopHandler* stop_handler = nullptr;
 };
 

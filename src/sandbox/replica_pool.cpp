@@ -16,8 +16,13 @@ using State = Sandbox::State;
 // A pool has as many sandboxes as were ever warm or in use at once.
 class SandboxPool final : public ReplicaPool {
  public:
-  SandboxPool(ReplicaSpec spec, SeccompProgram policy, std::size_t warm_count)
-      : context_{std::move(spec), std::move(policy), SignalReceiver({SIGCHLD}), {}},
+  SandboxPool(ReplicaSpec spec, SeccompProgram policy, FileDescriptor writable_proc,
+              std::size_t warm_count)
+      : context_{std::move(spec),
+                 std::move(policy),
+                 std::move(writable_proc),
+                 SignalReceiver({SIGCHLD}),
+                 {}},
         warm_count_(warm_count) {}
 
   Result<Replica> acquire() override {
@@ -98,9 +103,12 @@ class SandboxPool final : public ReplicaPool {
 
 Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
                                                          const ReplicaPoolOptions& options) {
+  if (!spec.setup_error.empty()) return make_error("{}", spec.setup_error);
   TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy());
-  if (options.confine_caller) TOCSIN_RETURN_IF_ERROR(confine_pool_owner(spec));
-  return std::make_unique<SandboxPool>(std::move(spec), std::move(policy), options.warm_count);
+  TOCSIN_ASSIGN_OR_RETURN(writable_proc,
+                          options.confine_caller ? confine_pool_owner(spec) : FileDescriptor());
+  return std::make_unique<SandboxPool>(std::move(spec), std::move(policy), std::move(writable_proc),
+                                       options.warm_count);
 }
 
 }  // namespace tocsin

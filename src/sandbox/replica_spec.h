@@ -55,6 +55,8 @@ struct ReplicaSpec {
   std::set<std::string> runtime_directories;
   // Files that the live service read while starting and that replicas lack; for error messages.
   std::set<std::string> unlisted_files;
+  // If not empty, the reason why the spec is incomplete. No pool is created from it.
+  std::string setup_error;
 
   ReplicaSettings settings;
 };

@@ -2,15 +2,12 @@
 
 #include <fmt/format.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 
 #include "platform/clock.h"
 #include "platform/local_socket.h"
 #include "platform/open_file.h"
-#include "platform/service_socket.h"
-#include "sandbox/call_analysis.h"
 
 namespace tocsin {
 namespace {
@@ -26,17 +23,15 @@ bool SandboxContext::wait_for_activity(pollfd& entry, Duration timeout) const {
   return entries[1].revents != 0 && child_signals.take_signal();
 }
 
-Duration get_scan_interval(Duration inactive_time) {
-  return std::clamp<Duration>(inactive_time, std::chrono::microseconds(50),
-                              std::chrono::milliseconds(4));
-}
-
 Result<std::unique_ptr<Sandbox>> Sandbox::create(SandboxContext& context) {
   TOCSIN_ASSIGN_OR_RETURN(channel, create_socket_pair());
   const UserIdentity identity = get_effective_identity();
   TOCSIN_ASSIGN_OR_RETURN(process_id, fork_into_namespaces(NamespaceSet::All));
   if (process_id == 0) {
-    run_sandbox_init(context.spec, context.policy, identity, channel.second.get());
+    const int proc = context.writable_proc.get();
+    run_sandbox_init(context.spec, context.policy, identity,
+                     proc < 0 ? "/proc" : fmt::format("/proc/self/fd/{}", proc),
+                     channel.second.get());
   }
   start_process_group(process_id);
   auto sandbox = std::make_unique<Sandbox>(context, process_id, std::move(channel.first));
@@ -54,6 +49,7 @@ Sandbox::Sandbox(SandboxContext& context, int init_process_id, FileDescriptor ch
 Result<> Sandbox::start_replica() {
   TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
   replica_ = {get_current_time(), std::move(output)};
+  replica_.port.emplace(context_.spec.protocol, Endpoint{"127.0.0.1", context_.spec.port});
   state_ = State::Starting;
   // If the init process has failed, advance_state reports its reason.
   const Result<> requested = request_replica(channel_.get(), replica_.output.get());
@@ -142,19 +138,9 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
 
 void Sandbox::observe_startup_syscall(int task_id) {
   const auto registers = read_registers(task_id);
-  const ReplicaSpec& spec = context_.spec;
-  const bool is_tcp = spec.protocol == Protocol::Tcp;
-  if (!registers || registers->orig_rax != (is_tcp ? SYS_listen : SYS_bind)) return;
-  const FileDescriptor socket = duplicate_process_descriptor(
-      tasks_.get_tasks().at(task_id).process_id, static_cast<int>(registers->rdi));
-  auto endpoint = is_tcp ? get_bound_endpoint(socket.get())
-                         : decode_socket_address(read_bind_address(task_id, *registers));
-  if (!endpoint || endpoint->port != spec.port ||
-      get_socket_protocol(socket.get()) != spec.protocol) {
-    return;
-  }
-  replica_.listen_time = get_current_time();
-  replica_.endpoint = {"127.0.0.1", spec.port};
+  if (!registers) return;
+  replica_.port->handle_syscall(task_id, tasks_.get_tasks().at(task_id).process_id, *registers);
+  if (replica_.port->is_listening()) replica_.listen_time = get_current_time();
 }
 
 Result<> Sandbox::check_startup() {

@@ -6,6 +6,7 @@
 
 #include "platform/process_control.h"
 #include "sandbox/blocked_tasks.h"
+#include "sandbox/private_port.h"
 #include "sandbox/sandbox_init.h"
 #include "sandbox/stack_unwinder.h"
 #include "sandbox/task_table.h"
@@ -16,15 +17,13 @@ namespace tocsin {
 struct SandboxContext {
   ReplicaSpec spec;
   SeccompProgram policy;
+  FileDescriptor writable_proc;  // Set if /proc is read-only.
   SignalReceiver child_signals;
   StackUnwinder unwinder;
 
   // Waits for a possible task event or for `entry`. Returns true if there may be a task event.
   bool wait_for_activity(pollfd& entry, Duration timeout) const;
 };
-
-// Returns how long to wait before scanning tasks again, given the time since the last activity.
-[[nodiscard]] Duration get_scan_interval(Duration inactive_time);
 
 // One set of namespaces with its init process. It holds one replica at a time and is reused for the
 // next, because creating and destroying namespaces costs more than starting a small service and is
@@ -59,7 +58,9 @@ class Sandbox {
   [[nodiscard]] SandboxContext& get_context() const { return context_; }
   [[nodiscard]] TaskTable& get_tasks() { return tasks_; }
   [[nodiscard]] const ReplaySockets& get_sockets() const { return replica_.sockets; }
-  [[nodiscard]] const Endpoint& get_server_endpoint() const { return replica_.endpoint; }
+  [[nodiscard]] const Endpoint& get_server_endpoint() const {
+    return replica_.port->get_endpoint();
+  }
   [[nodiscard]] const std::vector<TimedWait>& get_initial_waits() const { return replica_.waits; }
   [[nodiscard]] std::set<int> take_frozen_tasks() { return std::exchange(replica_.frozen_ids, {}); }
   // scan_blocked_tasks for the service and its back-end stubs.
@@ -70,7 +71,7 @@ class Sandbox {
     TimePoint start_time;
     FileDescriptor output;  // The service's stdout and stderr.
     ReplaySockets sockets;
-    Endpoint endpoint;  // Its port is 0 until the service binds it.
+    std::optional<PrivatePort> port;
     std::optional<TimePoint> listen_time;
     TaskEvent last_termination;
     std::vector<TimedWait> waits;

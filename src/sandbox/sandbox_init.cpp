@@ -49,16 +49,15 @@ void set_kernel_limits(const ReplicaSpec& spec) {
   set_resource_limit(0, RLIMIT_NOFILE, 1024, 16384);
 }
 
-Result<> confine_init(const ReplicaSpec& spec, UserIdentity outer_identity, int channel) {
+Result<> confine_init(const ReplicaSpec& spec, UserIdentity outer_identity,
+                      const Path& writable_proc, int channel) {
   // A service that is root outside would get every capability from execve.
   const UserIdentity identity =
       spec.user_id == 0 ? kNobodyIdentity : UserIdentity{spec.user_id, spec.group_id};
-  TOCSIN_RETURN_IF_ERROR(map_own_identity(identity, outer_identity));
+  TOCSIN_RETURN_IF_ERROR(map_own_identity(identity, outer_identity, writable_proc));
   TOCSIN_RETURN_IF_ERROR(enter_replica_root(spec, RootPurpose::Replica));
   close_other_descriptors({channel});
-  std::error_code error;
-  std::filesystem::current_path(spec.working_directory, error);
-  if (error) return make_error("cannot enter working_directory={}", spec.working_directory);
+  TOCSIN_RETURN_IF_ERROR(enter_directory(spec.working_directory));
   set_kernel_limits(spec);
   TOCSIN_RETURN_IF_ERROR(enable_loopback_interface());
   TOCSIN_RETURN_IF_ERROR(inherit_port_capability());
@@ -96,8 +95,8 @@ Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, i
 }  // namespace
 
 void run_sandbox_init(const ReplicaSpec& spec, const SeccompProgram& policy,
-                      UserIdentity outer_identity, int channel) {
-  const Result<> result = confine_init(spec, outer_identity, channel).and_then([&] {
+                      UserIdentity outer_identity, const Path& writable_proc, int channel) {
+  const Result<> result = confine_init(spec, outer_identity, writable_proc, channel).and_then([&] {
     return serve_requests(spec, policy, channel);
   });
   std::ignore = send_with_descriptors(channel, result.error().message.substr(0, kMaxErrorBytes));

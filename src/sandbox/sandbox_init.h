@@ -18,7 +18,8 @@ struct ReplaySockets {
 
 // Runs in a process that has just entered new namespaces, and exits when `channel` closes.
 [[noreturn]] void run_sandbox_init(const ReplicaSpec& spec, const SeccompProgram& policy,
-                                   UserIdentity outer_identity, int channel);
+                                   UserIdentity outer_identity, const Path& writable_proc,
+                                   int channel);
 
 // Asks the init process to remove every trace of the last replica and to start another.
 [[nodiscard]] Result<> request_replica(int channel, int output_descriptor);

@@ -75,9 +75,11 @@ Path ReplicaSpecBuilder::add_symlinks(const Path& path) {
     std::error_code error;
     const Path target = is_kernel_path(next) ? Path() : filesystem::read_symlink(next, error);
     if (target.empty() || ++link_count > kMaxSymlinkCount) {
+      if (error == std::errc::invalid_argument) spec_.symlinks.erase(next);  // Not a symlink now.
       resolved = next;
     } else {
-      spec_.symlinks.try_emplace(next, target);
+      spec_.files.erase(next);
+      spec_.symlinks[next] = target;
       components.insert(components.begin(), target.begin(), target.end());
     }
   }
@@ -122,6 +124,21 @@ Result<> ReplicaSpecBuilder::add_open_file(const Path& path, FileDescriptor file
   return insert_file(add_symlinks(path), std::move(file), role);
 }
 
+Result<> ReplicaSpecBuilder::replace_file(const Path& path, FileDescriptor file, FileRole role) {
+  const Path canonical_path = add_symlinks(path);
+  if (const auto entry = spec_.files.extract(canonical_path))
+    copied_bytes_ -= entry.mapped().content.size();
+  return insert_file(canonical_path, std::move(file), role);
+}
+
+Result<> ReplicaSpecBuilder::apply_settings(const ReplicaSettings& settings) {
+  spec_.settings = settings;
+  std::erase_if(spec_.files, [](const auto& entry) { return entry.second.role == FileRole::Seed; });
+  copied_bytes_ = 0;
+  for (const auto& [path, file] : spec_.files) copied_bytes_ += file.content.size();
+  return add_configured_paths();
+}
+
 Result<> ReplicaSpecBuilder::add_file(const Path& path, FileRole role) {
   TOCSIN_ASSIGN_OR_RETURN(file, open_regular_file(spec_.working_directory / path));
   return add_open_file(path, std::move(file), role);
@@ -129,10 +146,8 @@ Result<> ReplicaSpecBuilder::add_file(const Path& path, FileRole role) {
 
 Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
   const Path canonical_path = add_symlinks(path);
-  if (const auto existing = spec_.files.find(canonical_path); existing != spec_.files.end()) {
-    existing->second.role = std::min(existing->second.role, FileRole::Configuration);
-    return {};
-  }
+  const auto existing = spec_.files.find(canonical_path);
+  if (existing != spec_.files.end() && existing->second.role != FileRole::Support) return {};
   if (const auto elf = ElfFile::open(canonical_path)) {
     TOCSIN_RETURN_IF_ERROR(add_file(canonical_path, FileRole::Code));
     const std::string loader = elf->read_interpreter();

@@ -20,6 +20,7 @@ class ReplicaSpecBuilder {
   [[nodiscard]] Result<> add_file(const Path& path, FileRole role);
   // Like add_file for a file that is already open under that path.
   [[nodiscard]] Result<> add_open_file(const Path& path, FileDescriptor file, FileRole role);
+  [[nodiscard]] Result<> replace_file(const Path& path, FileDescriptor file, FileRole role);
   // Adds an ELF file with its loader and libraries, a script with its interpreter, and any other
   // file as configuration.
   [[nodiscard]] Result<> add_file_with_dependencies(const Path& path);
@@ -32,6 +33,8 @@ class ReplicaSpecBuilder {
   // programs, libraries, scripts and configuration files, and the directories of all other paths as
   // scratch space. Data files are not added.
   [[nodiscard]] Result<> add_configured_paths();
+  // Replaces the settings and the seed data, and adds newly listed paths.
+  [[nodiscard]] Result<> apply_settings(const ReplicaSettings& settings);
 
   // Returns the canonical form of a path, and records the symlinks in it.
   Path add_symlinks(const Path& path);

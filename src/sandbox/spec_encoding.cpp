@@ -124,6 +124,7 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
   encode_strings(spec.scratch_directories, message.mutable_scratch_directories());
   encode_strings(spec.runtime_directories, message.mutable_runtime_directories());
   encode_strings(spec.unlisted_files, message.mutable_unlisted_files());
+  message.set_setup_error(spec.setup_error);
   *message.mutable_settings() = encode_replica_settings(spec.settings);
   return message;
 }
@@ -139,6 +140,7 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
                    .port = static_cast<std::uint16_t>(message.port()),
                    .user_id = message.user_id(),
                    .group_id = message.group_id(),
+                   .setup_error = message.setup_error(),
                    .settings = decode_replica_settings(message.settings())};
   decode_strings(message.arguments(), spec.arguments);
   decode_strings(message.environment(), spec.environment);

@@ -7,6 +7,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
+
 namespace tocsin {
 namespace {
 
@@ -84,9 +86,9 @@ void allow_processes(SeccompPolicy& policy) {
                                    SYS_waitid, SYS_set_tid_address, SYS_set_robust_list, SYS_rseq,
                                    SYS_arch_prctl, SYS_seccomp});
   policy.add_rules(kAllowSyscall,
-                   {SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigaction, SYS_rt_sigprocmask,
-                    SYS_rt_sigreturn, SYS_rt_sigpending, SYS_rt_sigsuspend, SYS_rt_sigtimedwait,
-                    SYS_rt_sigqueueinfo, SYS_sigaltstack, SYS_signalfd, SYS_signalfd4});
+                   {SYS_tkill, SYS_tgkill, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn,
+                    SYS_rt_sigpending, SYS_rt_sigsuspend, SYS_rt_sigtimedwait, SYS_rt_sigqueueinfo,
+                    SYS_sigaltstack, SYS_signalfd, SYS_signalfd4});
   policy.add_rules(kAllowSyscall, {SYS_getpid, SYS_gettid, SYS_getppid, SYS_getpgrp, SYS_getpgid,
                                    SYS_getsid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid,
                                    SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget});
@@ -118,6 +120,9 @@ Result<SeccompProgram> compile_replica_policy() {
   // glibc reports a failed hardening check with writev on stderr.
   policy.add_rule(kTraceSyscall, SYS_writev, {{0, Condition::Equal, STDERR_FILENO}});
   policy.add_rule(kAllowSyscall, SYS_writev, {{0, Condition::NotEqual, STDERR_FILENO}});
+  // The replay must tell the service's own SIGKILL from one that comes from outside.
+  policy.add_rule(kTraceSyscall, SYS_kill, {{1, Condition::Equal, SIGKILL}});
+  policy.add_rule(kAllowSyscall, SYS_kill, {{1, Condition::NotEqual, SIGKILL}});
   // A process that is not dumpable could not be inspected through /proc.
   policy.add_rule(kReturnSuccess, SYS_prctl, {{0, Condition::Equal, PR_SET_DUMPABLE}});
   policy.add_rule(kAllowSyscall, SYS_prctl, {{0, Condition::NotEqual, PR_SET_DUMPABLE}});
@@ -135,7 +140,7 @@ Result<SeccompProgram> compile_pool_owner_policy() {
   SeccompPolicy policy = make_common_policy();
   policy.add_rules(kAllowSyscall, kIdentitySyscalls);
   policy.add_rules(kAllowSyscall, kObservedSyscalls);
-  policy.add_rules(kAllowSyscall, {SYS_writev, SYS_prctl, SYS_prlimit64, SYS_clone});
+  policy.add_rules(kAllowSyscall, {SYS_writev, SYS_kill, SYS_prctl, SYS_prlimit64, SYS_clone});
   // Building a sandbox.
   policy.add_rules(kAllowSyscall, {SYS_mount, SYS_umount2, SYS_mount_setattr, SYS_pivot_root,
                                    SYS_personality, SYS_memfd_create});

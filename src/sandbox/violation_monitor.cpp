@@ -18,6 +18,8 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& ev
   if (event.kind == TaskEventKind::Seccomp) return observe_syscall(event.task_id);
   if (const auto fault = analyze_fault(event)) return observe_fault(event.task_id, *fault);
   if (!event.is_termination()) return std::nullopt;
+  was_killed_from_outside_ |=
+      event.kind == TaskEventKind::Killed && event.value == SIGKILL && !has_service_sent_kill_;
   if (auto entry = handled_faults_by_process_.extract(event.task_id)) return entry.mapped();
   return std::nullopt;
 }
@@ -25,6 +27,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& ev
 std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   auto registers = read_registers(task_id);
   if (!registers) return std::nullopt;
+  has_service_sent_kill_ |= registers->orig_rax == SYS_kill;
   StackUnwinder& unwinder = sandbox_.get_context().unwinder;
   if (auto site = find_hardening_site(unwinder, task_id, *registers)) {
     hardening_sites_by_task_[task_id] = std::move(*site);

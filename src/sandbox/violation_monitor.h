@@ -20,6 +20,7 @@ class ViolationMonitor {
 
   // Returns the outcome if the event ends the replay. The caller resumes the task otherwise.
   [[nodiscard]] std::optional<ReplayOutcome> observe_event(const TaskEvent& event);
+  [[nodiscard]] bool was_killed_from_outside() const { return was_killed_from_outside_; }
   [[nodiscard]] std::vector<ObservedExec> take_exec_calls() { return std::move(exec_calls_); }
 
  private:
@@ -30,6 +31,8 @@ class ViolationMonitor {
   Sandbox& sandbox_;
   std::vector<ObservedExec> exec_calls_;
   std::size_t total_exec_bytes_ = 0;
+  bool has_service_sent_kill_ = false;
+  bool was_killed_from_outside_ = false;
   // Tasks in which glibc has reported a failed check and is about to abort.
   std::map<int, std::string> hardening_sites_by_task_;
   // Faults that went to the service's own handler. They are crashes only if the process then ends.

@@ -3,10 +3,14 @@
 #include <memory>
 #include <string>
 
+#include "platform/child_process.h"
 #include "sandbox/replica_pool.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {
+
+inline const std::string kFixtureService = get_sibling_path("sandbox-fixtures/fixture_service");
+inline const std::string kStaticFixtureService = kFixtureService + "_static";
 
 // Markers: neither address is ever mapped.
 inline constexpr std::uint64_t kUnmappedAddress = 0x414243444546;
@@ -18,7 +22,7 @@ class FixturePool {
   explicit FixturePool(ReplicaSpec spec)
       : pool_(require_value(ReplicaPool::create(std::move(spec), {.warm_count = 1}))) {}
   explicit FixturePool(const std::string& model = "single", const ReplicaSettings& settings = {},
-                       const std::string& program = FIXTURE_SERVICE)
+                       const std::string& program = kFixtureService)
       : FixturePool(require_value(make_replica_spec({program, model, "{port}"},
                                                     model == "udp" ? Protocol::Udp : Protocol::Tcp,
                                                     settings))) {}

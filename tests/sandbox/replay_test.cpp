@@ -95,7 +95,7 @@ TEST(ReplayTest, runs_a_service_behind_a_shell_script) {
   const Path script = directory.get_path() / "start";
   require_value(write_file(script, "#!/bin/sh\nexec \"$1\" single \"$2\"\n", 0755));
   FixturePool pool(
-      require_value(make_replica_spec({script, FIXTURE_SERVICE, "{port}"}, Protocol::Tcp)));
+      require_value(make_replica_spec({script, kFixtureService, "{port}"}, Protocol::Tcp)));
   EXPECT_EQ(pool.run_command("echo a"), "a");
 }
 
@@ -114,7 +114,7 @@ TEST(ReplicaPoolTest, reports_an_error_when_a_replica_is_killed_from_outside) {
 }
 
 TEST(ReplicaPoolTest, quotes_the_output_of_a_service_that_fails_to_start) {
-  FixturePool pool(require_value(make_replica_spec({FIXTURE_SERVICE}, Protocol::Tcp)));
+  FixturePool pool(require_value(make_replica_spec({kFixtureService}, Protocol::Tcp)));
   EXPECT_TRUE(has_error(pool.get_pool().acquire(), "exited with status=2"));
   EXPECT_TRUE(has_error(pool.get_pool().replenish(), "expected MODEL and PORT"));
 }
@@ -122,7 +122,7 @@ TEST(ReplicaPoolTest, quotes_the_output_of_a_service_that_fails_to_start) {
 TEST(ReplicaPoolTest, times_out_when_the_service_listens_on_another_port) {
   const ReplicaSettings settings{.limits = {.startup_timeout = 100ms}};
   FixturePool pool(
-      require_value(make_replica_spec({FIXTURE_SERVICE, "single", "80"}, Protocol::Tcp, settings)));
+      require_value(make_replica_spec({kFixtureService, "single", "80"}, Protocol::Tcp, settings)));
   EXPECT_TRUE(has_error(pool.get_pool().acquire(), "startup_timeout=100ms"));
 }
 
@@ -156,7 +156,7 @@ TEST(ReplicaSettingsTest, serves_a_backend_stub_at_an_address_of_the_private_net
 
 TEST(ReplicaSettingsTest, names_a_listed_file_that_is_missing) {
   const auto spec =
-      make_replica_spec({FIXTURE_SERVICE}, Protocol::Tcp, {.files = {"/absent.conf"}});
+      make_replica_spec({kFixtureService}, Protocol::Tcp, {.files = {"/absent.conf"}});
   ASSERT_FALSE(spec);
   EXPECT_THAT(spec.error().message, HasSubstr("/absent.conf"));
 }

@@ -8,7 +8,7 @@ namespace {
 using testing::ElementsAre;
 using testing::StartsWith;
 
-class ViolationTest : public testing::TestWithParam<const char*> {
+class ViolationTest : public testing::TestWithParam<std::string> {
  protected:
   BadControlTransfer replay_branch(std::string_view command, std::uint64_t target) {
     const ReplayOutcome outcome = pool_.replay_session({fmt::format("{} {}", command, target)});
@@ -100,7 +100,7 @@ TEST_P(ViolationTest, runs_a_listed_program) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Linking, ViolationTest,
-                         testing::Values(FIXTURE_SERVICE, STATIC_FIXTURE_SERVICE),
+                         testing::Values(kFixtureService, kStaticFixtureService),
                          [](const auto& parameter) {
                            return parameter.index == 0 ? "dynamic" : "static";
                          });

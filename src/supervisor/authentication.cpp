@@ -1,0 +1,30 @@
+#include "supervisor/authentication.h"
+
+#include "platform/namespaces.h"
+#include "platform/procfs.h"
+#include "platform/service_socket.h"
+
+namespace tocsin {
+
+Result<> authenticate_supervisor(int socket, std::optional<std::uint32_t> service_user_id) {
+  TOCSIN_ASSIGN_OR_RETURN(peer, read_peer_credentials(socket));
+  if (peer.user_id != 0 && peer.user_id != get_effective_identity().user_id &&
+      peer.user_id != service_user_id) {
+    return make_error("uid={} is not root, the agent's user or the service's `user`", peer.user_id);
+  }
+  const std::string tracer_id = read_status_field(peer.process_id, "TracerPid");
+  if (tracer_id.empty()) {
+    return make_error("the agent cannot read /proc/{}/status (see ProtectProc= of its unit)",
+                      peer.process_id);
+  }
+  if (tracer_id != "0") return make_error("pid={} is traced by pid={}", peer.process_id, tracer_id);
+  // The process that connected may have exited, and an unrelated one may now have its ID. The
+  // kernel truncates the name to 15 characters.
+  if (read_status_field(peer.process_id, "Name") != "tocsin-supervis" ||
+      !read_status_field(peer.process_id, "Uid").starts_with(fmt::format("{}\t", peer.user_id))) {
+    return make_error("pid={} is not a tocsin-supervisor of uid={}", peer.process_id, peer.user_id);
+  }
+  return {};
+}
+
+}  // namespace tocsin

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/result.h"
+
+namespace tocsin {
+
+// Decides whether the process that connected `socket` may supervise a service. It must run as root,
+// as the agent's user or as service_user_id, and must not be traced. Every process of a supervised
+// service is traced for its whole life, so an exploited service cannot pass, even by executing the
+// real tocsin-supervisor.
+[[nodiscard]] Result<> authenticate_supervisor(int socket,
+                                               std::optional<std::uint32_t> service_user_id);
+
+}  // namespace tocsin

@@ -1,0 +1,191 @@
+#include "supervisor/build_recorder.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+
+#include <climits>
+
+#include "platform/open_file.h"
+#include "platform/procfs.h"
+#include "sandbox/elf_file.h"
+#include "sandbox/replica_root.h"
+
+namespace tocsin {
+namespace {
+
+struct OpenCall {
+  Path path;
+  bool is_write = false;
+  int descriptor = -1;
+};
+
+Path make_absolute(int task_id, const Path& path, int directory_descriptor = AT_FDCWD) {
+  if (path.is_absolute()) return path;
+  const bool is_cwd = directory_descriptor == AT_FDCWD;
+  return read_task_link(task_id, is_cwd ? "cwd" : fmt::format("fd/{}", directory_descriptor)) /
+         path;
+}
+
+// The path is the first argument, or the second after a directory descriptor.
+Path read_path_argument(int task_id, const Registers& registers, bool has_directory) {
+  return make_absolute(
+      task_id, read_task_string(task_id, has_directory ? registers.rsi : registers.rdi, PATH_MAX),
+      has_directory ? static_cast<int>(registers.rdi) : AT_FDCWD);
+}
+
+std::optional<OpenCall> read_successful_open(int task_id, const Registers& registers) {
+  const bool is_openat = registers.orig_rax == SYS_openat;
+  const bool is_creat = registers.orig_rax == SYS_creat;
+  const auto descriptor = static_cast<int>(registers.rax);
+  if (descriptor < 0 || !(is_openat || is_creat || registers.orig_rax == SYS_open))
+    return std::nullopt;
+  const std::uint64_t flags = is_openat ? registers.rdx : registers.rsi;
+  return OpenCall{read_path_argument(task_id, registers, is_openat),
+                  is_creat || (flags & (O_ACCMODE | O_CREAT)) != 0, descriptor};
+}
+
+Result<FileDescriptor> reopen_descriptor(int task_id, int descriptor) {
+  return open_regular_file(fmt::format("/proc/{}/fd/{}", task_id, descriptor));
+}
+
+// glibc loads these according to the host's name service and locale settings.
+bool is_libc_plugin(const Path& path) {
+  return path.filename().native().starts_with("libnss_") ||
+         path.parent_path().filename() == "gconv";
+}
+
+bool is_public_system_file(const Path& path, int descriptor) {
+  if (!is_within_directory(path.lexically_normal().native(), "/etc")) return false;
+  const Path real_path = read_descriptor_path(descriptor);
+  bool is_public =
+      !is_kernel_path(real_path) && (read_file_metadata(descriptor).mode & S_IROTH) != 0;
+  for (Path parent = real_path.parent_path(); is_public && parent.has_relative_path();
+       parent = parent.parent_path()) {
+    is_public = (read_file_metadata(parent).mode & S_IXOTH) != 0;
+  }
+  return is_public;
+}
+
+}  // namespace
+
+BuildRecorder::BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_paths,
+                             const std::set<std::string>& late_libraries)
+    : builder_(std::move(spec), std::move(private_paths)) {
+  keep_first_error(builder_.add_configured_paths());
+  for (const std::string& path : late_libraries) {
+    if (auto file = open_regular_file(path)) add_library(path, std::move(*file), false);
+  }
+}
+
+void BuildRecorder::apply_settings(const ReplicaSettings& settings) {
+  first_error_.clear();
+  keep_first_error(builder_.apply_settings(settings));
+}
+
+void BuildRecorder::keep_first_error(const Result<>& result) {
+  if (!result && first_error_.empty()) first_error_ = result.error().message;
+}
+
+ReplicaSpec BuildRecorder::get_spec() const {
+  ReplicaSpec spec = builder_.get_spec();
+  spec.setup_error = first_error_;
+  return spec;
+}
+
+void BuildRecorder::record_exec_call(int task_id, const std::string& path) {
+  const Path program = make_absolute(task_id, path);
+  const auto file = open_regular_file(program);
+  if (!file || is_kernel_path(program)) return;
+  builder_.add_symlinks(program);
+  if (!is_elf_file(file->get())) keep_first_error(builder_.add_file_with_dependencies(program));
+}
+
+void BuildRecorder::record_executable(int task_id) {
+  const Path link = fmt::format("/proc/{}/exe", task_id);
+  keep_first_error(open_regular_file(link).and_then([&](FileDescriptor file) {
+    return builder_.add_open_file(read_task_link(task_id, "exe"), std::move(file), FileRole::Code);
+  }));
+  const auto executable = ElfFile::open(link);
+  const std::string loader = executable ? executable->read_interpreter() : "";
+  if (!loader.empty()) keep_first_error(builder_.add_file(loader, FileRole::Code));
+}
+
+void BuildRecorder::record_socket_path(int task_id, ByteView bind_address) {
+  sockaddr_un address{};
+  bind_address.copy(reinterpret_cast<char*>(&address), sizeof(address) - 1);
+  if (address.sun_family != AF_UNIX || address.sun_path[0] == '\0') return;
+  builder_.add_scratch_directory(make_absolute(task_id, address.sun_path).parent_path());
+}
+
+void BuildRecorder::record_startup_syscall(int task_id, const Registers& registers) {
+  const std::uint64_t number = registers.orig_rax;
+  if (number == SYS_chdir || number == SYS_mkdir || number == SYS_mkdirat) {
+    const Path path =
+        builder_.add_symlinks(read_path_argument(task_id, registers, number == SYS_mkdirat));
+    const auto result = static_cast<std::int64_t>(registers.rax);
+    const bool has_created = number != SYS_chdir && result == 0;
+    if (result == 0 || result == -EEXIST) {
+      builder_.add_scratch_directory(has_created ? path.parent_path() : path);
+    }
+  } else if (const auto call = read_successful_open(task_id, registers)) {
+    if (is_kernel_path(call->path)) return;
+    if (call->is_write) {
+      builder_.add_scratch_directory(call->path.parent_path());
+    } else if (auto file = reopen_descriptor(task_id, call->descriptor)) {
+      record_read_file(call->path, std::move(*file));
+    }
+  }
+}
+
+void BuildRecorder::record_read_file(const Path& path, FileDescriptor file) {
+  if (is_elf_file(file.get())) {
+    builder_.add_symlinks(path);  // record_library adds the file if it is mapped.
+  } else if (is_public_system_file(path, file.get())) {
+    keep_first_error(builder_.add_open_file(path, std::move(file), FileRole::Support));
+  } else if (!builder_.add_runtime_directory(path)) {
+    builder_.add_unlisted_file(read_descriptor_path(file.get()));
+  }
+}
+
+bool BuildRecorder::record_reload_syscall(int task_id, const Registers& registers) {
+  const auto call = read_successful_open(task_id, registers);
+  if (!call || call->is_write) return false;
+  auto file = reopen_descriptor(task_id, call->descriptor);
+  if (!file || is_elf_file(file->get())) return false;
+  const ReplicaSpec& spec = builder_.get_spec();
+  const auto known = spec.files.find(read_descriptor_path(file->get()));
+  const bool is_listed =
+      is_within_any_directory(call->path.lexically_normal().native(), spec.settings.files);
+  if (known == spec.files.end() ? !is_listed : known->second.role == FileRole::Seed) return false;
+  const FileRole role = is_listed ? FileRole::Configuration : known->second.role;
+  keep_first_error(builder_.replace_file(call->path, std::move(*file), role));
+  return true;
+}
+
+bool BuildRecorder::record_library(int task_id, int descriptor, bool is_starting) {
+  const auto& files = builder_.get_spec().files;
+  // Programs that the running service executes are not part of its build.
+  if (!is_starting && !files.contains(read_task_link(task_id, "exe"))) return false;
+  auto file = reopen_descriptor(task_id, descriptor);
+  if (!file || !is_elf_file(file->get())) return false;
+  const std::string path = read_descriptor_path(file->get());
+  if (path.starts_with("/memfd:") || (!is_starting && files.contains(path))) return false;
+  add_library(path, std::move(*file), is_starting);
+  return true;
+}
+
+void BuildRecorder::add_library(const Path& path, FileDescriptor file, bool is_starting) {
+  const FileRole role = is_libc_plugin(path) ? FileRole::Support : FileRole::Code;
+  const Result<> added = builder_.add_open_file(path, std::move(file), role);
+  keep_first_error(added);
+  if (is_starting || !added) return;
+  late_libraries_.insert(path);
+  // The open was not observed. Its path is conventionally a symlink with fewer version components.
+  for (Path alias = path; alias.has_extension(); alias.replace_extension()) {
+    builder_.add_symlinks(alias);
+  }
+}
+
+}  // namespace tocsin

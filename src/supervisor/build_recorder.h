@@ -1,0 +1,46 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "platform/ptrace.h"
+#include "sandbox/spec_builder.h"
+
+namespace tocsin {
+
+// Builds the ReplicaSpec of a live service from what its tasks execute, map and open. Code is taken
+// from the task's own descriptors, so the spec holds the running build even if the files on disk
+// have been replaced. Data files are never added. The task is stopped during each call.
+class BuildRecorder {
+ public:
+  // Adds the configured paths, and the libraries that earlier runs loaded after their start.
+  BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_paths,
+                const std::set<std::string>& late_libraries);
+
+  void apply_settings(const ReplicaSettings& settings);
+
+  // While the service starts: before execve, after it, before bind, and after any syscall.
+  void record_exec_call(int task_id, const std::string& path);
+  void record_executable(int task_id);
+  void record_socket_path(int task_id, ByteView bind_address);
+  void record_startup_syscall(int task_id, const Registers& registers);
+
+  // After a syscall that follows SIGHUP. Returns true if the spec has changed.
+  bool record_reload_syscall(int task_id, const Registers& registers);
+  // Before a file is mapped as code. Returns true if the spec has changed.
+  bool record_library(int task_id, int descriptor, bool is_starting);
+
+  [[nodiscard]] ReplicaSpec get_spec() const;
+  [[nodiscard]] const std::set<std::string>& get_late_libraries() const { return late_libraries_; }
+
+ private:
+  void record_read_file(const Path& path, FileDescriptor file);
+  void add_library(const Path& path, FileDescriptor file, bool is_starting);
+  void keep_first_error(const Result<>& result);
+
+  ReplicaSpecBuilder builder_;
+  std::set<std::string> late_libraries_;
+  std::string first_error_;
+};
+
+}  // namespace tocsin

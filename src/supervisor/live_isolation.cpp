@@ -1,0 +1,81 @@
+#include "supervisor/live_isolation.h"
+
+#include <linux/capability.h>
+#include <sys/stat.h>
+
+#include <set>
+
+#include "platform/child_process.h"
+#include "platform/namespaces.h"
+#include "platform/open_file.h"
+#include "platform/process_control.h"
+
+namespace tocsin {
+
+LiveIsolation::LiveIsolation(std::vector<std::string> private_paths)
+    : private_paths_(std::move(private_paths)) {
+  for (const char* name : {"tocsin", "tocsin-guard", "tocsin-supervisor", "tocsin-worker"}) {
+    std::error_code error;
+    const Path path = std::filesystem::canonical(get_sibling_path(name), error);
+    if (!error) executable_paths_.push_back(path);
+  }
+}
+
+Result<> LiveIsolation::cover_paths() const {
+  for (const std::string& path : private_paths_) {
+    const unsigned mode = read_file_metadata(path).mode;
+    const bool is_covered = mode == S_IFDIR || S_ISCHR(mode);
+    if (mode == 0 || is_covered) continue;
+    TOCSIN_RETURN_IF_ERROR(S_ISDIR(mode) ? hide_directory(path) : hide_file(path));
+  }
+  for (const std::string& path : executable_paths_) {
+    if (read_file_metadata(path).mode == 0 || is_mount_point(path)) continue;
+    TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(path, path));
+  }
+  return {};
+}
+
+// By renaming a parent directory the service could put its own files at a private path. The kernel
+// refuses to rename a directory that is a mount point anywhere in the namespace. The mounts are
+// made in a copy of the tree, which the new /proc then covers, so that the service's own renames
+// and hard links cross no new mount.
+Result<> LiveIsolation::pin_parent_directories() const {
+  std::set<std::string, std::greater<>> deepest_first;
+  for (const auto* paths : {&private_paths_, &executable_paths_}) {
+    for (const Path path : *paths) {
+      for (Path parent = path.parent_path(); parent != "/"; parent = parent.parent_path()) {
+        if (S_ISDIR(read_file_metadata(parent).mode))
+          deepest_first.insert("/proc" + parent.native());
+      }
+    }
+  }
+  TOCSIN_RETURN_IF_ERROR(bind_mount("/", "/proc"));
+  std::string previous;
+  for (const std::string& directory : deepest_first) {
+    TOCSIN_RETURN_IF_ERROR(previous.empty() ? hide_directory(directory)
+                                            : bind_mount(previous, directory));
+    previous = directory;
+  }
+  return {};
+}
+
+Result<> LiveIsolation::apply_isolation() const {
+  TOCSIN_RETURN_IF_ERROR(isolate_mount_propagation());
+  TOCSIN_RETURN_IF_ERROR(pin_parent_directories());
+  TOCSIN_RETURN_IF_ERROR(mount_proc("/proc", /*is_read_only=*/false));
+  TOCSIN_RETURN_IF_ERROR(cover_paths());
+  return drop_bounding_capabilities({CAP_SYS_ADMIN, CAP_SYS_PTRACE});
+}
+
+Result<> LiveIsolation::maintain_isolation() const {
+  const FileDescriptor mount_table = open_mount_table();
+  pollfd change{mount_table.get(), POLLPRI, 0};
+  while (true) {
+    // A path can disappear between the check and the mount; a second failure is real.
+    if (!cover_paths()) TOCSIN_RETURN_IF_ERROR(cover_paths());
+    // Creating a path that was missing does not change the mount table.
+    poll_descriptors({&change, 1}, std::chrono::seconds(2));
+  }
+}
+
+}  // namespace tocsin

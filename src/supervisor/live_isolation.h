@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace tocsin {
+
+// The mounts that keep a live service, which has the agent's user ID, away from the agent's files.
+// The caller is PID 1 of new user, mount and PID namespaces.
+class LiveIsolation {
+ public:
+  // private_paths are canonical.
+  explicit LiveIsolation(std::vector<std::string> private_paths);
+
+  // Hides the private paths and other processes, makes Tocsin's executables read-only, keeps the
+  // directories above all of these from being renamed, and denies executed programs the
+  // capabilities that could undo it.
+  [[nodiscard]] Result<> apply_isolation() const;
+
+  // The kernel removes a mount when a process outside replaces the file beneath it, as editors do.
+  // This covers such a file again, and returns only on failure.
+  [[nodiscard]] Result<> maintain_isolation() const;
+
+ private:
+  [[nodiscard]] Result<> cover_paths() const;
+  [[nodiscard]] Result<> pin_parent_directories() const;
+
+  std::vector<std::string> private_paths_;
+  std::vector<std::string> executable_paths_;
+};
+
+}  // namespace tocsin

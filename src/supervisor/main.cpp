@@ -1,0 +1,33 @@
+// tocsin-supervisor                    Spawned by the agent, with its channel as descriptor 3.
+// tocsin-supervisor SOCKET COMMAND...  Executed by `tocsin exec`.
+
+#include <sys/stat.h>
+
+#include "platform/child_process.h"
+#include "platform/process_control.h"
+#include "supervisor/supervisor.h"
+
+namespace tocsin {
+namespace {
+
+Result<int> run_main(const std::vector<std::string>& arguments) {
+  if (arguments.empty() && S_ISSOCK(read_file_metadata(kChannelDescriptor).mode)) {
+    set_close_on_exec(kChannelDescriptor);
+    return run_supervisor(AgentLink(FileDescriptor(kChannelDescriptor)), {});
+  }
+  if (arguments.size() < 2)
+    return make_error("this program is started by `tocsin agent` or `tocsin exec`");
+  fmt::print(stderr, "tocsin exec: the service starts once the agent answers at socket={}\n",
+             arguments[0]);
+  return run_supervisor(AgentLink(Path(arguments[0])), {arguments.begin() + 1, arguments.end()});
+}
+
+}  // namespace
+}  // namespace tocsin
+
+int main(int argument_count, char** arguments) {
+  const tocsin::Result<int> exit_status =
+      tocsin::run_main({arguments + 1, arguments + argument_count});
+  if (!exit_status) fmt::print(stderr, "tocsin-supervisor: {}\n", exit_status.error().message);
+  return exit_status.value_or(1);
+}

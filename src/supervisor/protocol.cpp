@@ -1,0 +1,165 @@
+#include "supervisor/protocol.h"
+
+#include "sandbox/descriptor_message.h"
+#include "sandbox/spec_encoding.h"
+#include "supervisor/protocol.pb.h"
+
+namespace tocsin {
+namespace {
+
+namespace wire = supervisor_wire;
+
+constexpr std::uint32_t kProtocolVersion = 1;
+
+template <typename Message>
+Result<Message> parse_message(const Bytes& payload) {
+  Message message;
+  if (!message.ParseFromString(payload)) {
+    return make_error("supervisor message of payload_bytes={} is malformed", payload.size());
+  }
+  if (message.version() != kProtocolVersion) {
+    return make_error("supervisor message has version={}, expected {}", message.version(),
+                      kProtocolVersion);
+  }
+  return message;
+}
+
+void encode_settings(const SupervisorSettings& settings, wire::Settings& message) {
+  message.set_name(settings.name);
+  message.set_is_udp(settings.protocol == Protocol::Udp);
+  message.mutable_command()->Assign(settings.command.begin(), settings.command.end());
+  if (settings.backend) {
+    message.set_backend_address(settings.backend->address);
+    message.set_backend_port(settings.backend->port);
+  }
+  message.set_working_directory(settings.working_directory);
+  message.mutable_environment()->Assign(settings.environment.begin(), settings.environment.end());
+  message.mutable_private_paths()->Assign(settings.private_paths.begin(),
+                                          settings.private_paths.end());
+  *message.mutable_replica() = encode_replica_settings(settings.replica);
+}
+
+SupervisorSettings decode_settings(const wire::Settings& message) {
+  SupervisorSettings settings{
+      .name = message.name(),
+      .protocol = message.is_udp() ? Protocol::Udp : Protocol::Tcp,
+      .command = {message.command().begin(), message.command().end()},
+      .working_directory = message.working_directory(),
+      .environment = {message.environment().begin(), message.environment().end()},
+      .private_paths = {message.private_paths().begin(), message.private_paths().end()},
+      .replica = decode_replica_settings(message.replica())};
+  if (message.backend_port() != 0) {
+    settings.backend = {message.backend_address(),
+                        static_cast<std::uint16_t>(message.backend_port())};
+  }
+  return settings;
+}
+
+struct EventEncoder {
+  void operator()(const RunningService& service) {
+    message.set_process_id(service.process_id);
+    wire::Ready& ready = *message.mutable_ready();
+    ready.set_build_id(Bytes(service.build_id.as_bytes()));
+    *ready.mutable_spec() = encode_replica_spec(service.replica_spec, descriptors);
+    ready.set_backend_address(service.backend.address);
+    ready.set_backend_port(service.backend.port);
+  }
+
+  void operator()(const ServiceCrash& crash) {
+    message.set_time_ns(crash.time.time_since_epoch().count());
+    message.set_process_id(crash.process_id);
+    message.mutable_crash()->set_signal_number(crash.signal_number);
+    if (!crash.transfer) return;
+    wire::ControlTransfer& transfer = *message.mutable_crash()->mutable_transfer();
+    transfer.set_kind(static_cast<std::uint32_t>(crash.transfer->kind));
+    transfer.set_target(crash.transfer->target);
+    transfer.set_stack_pointer(crash.transfer->stack_pointer);
+    transfer.set_branch_address(crash.transfer->branch_address);
+    transfer.set_site(crash.transfer->site);
+  }
+
+  void operator()(const ServiceExec& exec) {
+    message.set_time_ns(exec.time.time_since_epoch().count());
+    message.set_process_id(exec.process_id);
+    message.mutable_exec()->set_path(exec.call.path);
+    message.mutable_exec()->mutable_arguments()->Assign(exec.call.arguments.begin(),
+                                                        exec.call.arguments.end());
+  }
+
+  void operator()(const ServiceStop& stop) { message.set_stop_reason(stop.reason); }
+
+  wire::SupervisorMessage message;
+  std::vector<int> descriptors;
+};
+
+Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
+                                  std::vector<FileDescriptor> descriptors) {
+  TOCSIN_ASSIGN_OR_RETURN(build_id, BuildId::from_bytes(ready.build_id()));
+  TOCSIN_ASSIGN_OR_RETURN(spec, decode_replica_spec(ready.spec(), std::move(descriptors)));
+  TOCSIN_ASSIGN_OR_RETURN(
+      backend, parse_endpoint(fmt::format("{}:{}", ready.backend_address(), ready.backend_port())));
+  return RunningService{build_id, std::move(spec), backend, process_id};
+}
+
+Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash) {
+  crash.signal_number = message.signal_number();
+  if (!message.has_transfer()) return crash;
+  const wire::ControlTransfer& transfer = message.transfer();
+  if (transfer.kind() > static_cast<std::uint32_t>(BranchKind::Jump)) {
+    return make_error("control transfer has an unknown kind={}", transfer.kind());
+  }
+  crash.transfer = {static_cast<BranchKind>(transfer.kind()), transfer.target(),
+                    transfer.stack_pointer(), transfer.branch_address(), transfer.site()};
+  return crash;
+}
+
+}  // namespace
+
+Result<> send_agent_request(int socket, const AgentRequest& request) {
+  wire::AgentMessage message;
+  message.set_version(kProtocolVersion);
+  if (const auto* settings = std::get_if<SupervisorSettings>(&request)) {
+    encode_settings(*settings, *message.mutable_settings());
+  } else if (const auto* refusal = std::get_if<SupervisorRefusal>(&request)) {
+    message.set_refusal(refusal->reason);
+  } else {
+    message.set_restart(true);
+  }
+  return send_descriptor_message(socket, message.SerializeAsString());
+}
+
+Result<AgentRequest> receive_agent_request(int socket) {
+  TOCSIN_ASSIGN_OR_RETURN(received, receive_descriptor_message(socket));
+  TOCSIN_ASSIGN_OR_RETURN(message, parse_message<wire::AgentMessage>(received.payload));
+  if (message.has_settings()) return decode_settings(message.settings());
+  if (message.has_refusal()) return SupervisorRefusal{message.refusal()};
+  if (message.has_restart()) return RestartRequest{};
+  return make_error("the agent's message has no known body");
+}
+
+Result<> send_service_event(int socket, const ServiceEvent& event) {
+  EventEncoder encoder;
+  encoder.message.set_version(kProtocolVersion);
+  std::visit(encoder, event);
+  return send_descriptor_message(socket, encoder.message.SerializeAsString(), encoder.descriptors);
+}
+
+Result<ServiceEvent> receive_service_event(int socket) {
+  return receive_descriptor_message(socket).and_then(decode_service_event);
+}
+
+Result<ServiceEvent> decode_service_event(DescriptorMessage received) {
+  TOCSIN_ASSIGN_OR_RETURN(message, parse_message<wire::SupervisorMessage>(received.payload));
+  const TimePoint time{Duration(message.time_ns())};
+  if (message.has_ready()) {
+    return decode_ready(message.ready(), message.process_id(), std::move(received.descriptors));
+  }
+  if (message.has_crash()) return decode_crash(message.crash(), {time, message.process_id()});
+  if (message.has_stop_reason()) return ServiceStop{message.stop_reason()};
+  if (!message.has_exec()) return make_error("the supervisor's message has no known body");
+  const auto& arguments = message.exec().arguments();
+  return ServiceExec{
+      time, message.process_id(), {message.exec().path(), {arguments.begin(), arguments.end()}}};
+}
+
+}  // namespace tocsin

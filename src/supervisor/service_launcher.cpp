@@ -1,0 +1,77 @@
+#include "supervisor/service_launcher.h"
+
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "platform/local_socket.h"
+#include "platform/namespaces.h"
+#include "platform/ptrace.h"
+
+namespace tocsin {
+namespace {
+
+constexpr int kLaunchFailureStatus = 127;
+
+// Returns only on failure.
+Result<> run_child(const ServiceLaunch& launch, const SeccompProgram& policy, int socket) {
+  // The parent writes once this process is traced; end of stream means that the parent has died.
+  TOCSIN_RETURN_IF_ERROR(receive_exactly(socket, 1));
+  if (launch.isolation) {
+    detach_from_terminal();  // kill(0, ...) reaches a process group across PID namespaces.
+    TOCSIN_RETURN_IF_ERROR(launch.isolation->apply_isolation());
+    reap_children_automatically();
+    TOCSIN_ASSIGN_OR_RETURN(service_id, fork_into_namespaces(NamespaceSet::None));
+    if (service_id != 0) {
+      close_other_descriptors({socket});
+      return launch.isolation->maintain_isolation();
+    }
+  }
+  TOCSIN_RETURN_IF_ERROR(enter_directory(launch.working_directory));
+  TOCSIN_RETURN_IF_ERROR(policy.install());
+  return tl::make_unexpected(exec_program(launch.invocation));
+}
+
+}  // namespace
+
+Result<SeccompProgram> compile_live_policy() {
+  using Condition = ArgumentCondition::Kind;
+  SeccompPolicy policy(kAllowSyscall);
+  policy.add_rules(kTraceSyscall, {SYS_execve, SYS_execveat, SYS_bind, SYS_listen});
+  // Loading a library.
+  policy.add_rule(
+      kTraceSyscall, SYS_mmap,
+      {{2, Condition::AllBitsSet, PROT_EXEC}, {3, Condition::AllBitsClear, MAP_ANONYMOUS}});
+  policy.add_rule(SyscallAction::return_error(EPERM), SYS_clone,
+                  {{0, Condition::AllBitsSet, CLONE_UNTRACED}});
+  // seccomp cannot read the flags of clone3; its callers fall back to clone.
+  policy.add_rule(SyscallAction::return_error(ENOSYS), SYS_clone3);
+  return policy.compile();
+}
+
+Result<LaunchedService> launch_service(const ServiceLaunch& launch, const SeccompProgram& policy) {
+  TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
+  set_dumpable(true);  // The child inherits this, and could not be seized without it.
+  const Result<int> child_id =
+      fork_into_namespaces(launch.isolation ? NamespaceSet::UserMountPid : NamespaceSet::None);
+  if (child_id == 0) {
+    sockets.first.reset();
+    const Result<> result = run_child(launch, policy, sockets.second.get());
+    std::ignore = send_all(sockets.second.get(), result.error().message);
+    std::_Exit(kLaunchFailureStatus);
+  }
+  set_dumpable(false);
+  TOCSIN_RETURN_IF_ERROR(child_id);
+  const Result<> released = (launch.isolation ? map_identities_unchanged(*child_id) : Result<>())
+                                .and_then([&] { return seize_process(*child_id); })
+                                .and_then([&] { return send_all(sockets.first.get(), "+"); });
+  if (released) return LaunchedService{*child_id, std::move(sockets.first)};
+  signal_process(*child_id, SIGKILL);
+  wait_for_all_children();
+  return forward_error(released);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,223 @@
+#include "supervisor/service_run.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "platform/clock.h"
+#include "platform/replica_network.h"
+#include "platform/service_socket.h"
+#include "sandbox/blocked_tasks.h"
+#include "sandbox/call_analysis.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A service that listens is ready once it accepts input or is idle, or after this time.
+constexpr Duration kMaxReadyDelay = 1s;
+constexpr Duration kReloadObservationTime = 500ms;
+// One dlopen can map several libraries.
+constexpr Duration kBuildReportDelay = 20ms;
+// A handler may fault again, and some language runtimes recover from faults all the time.
+constexpr Duration kMinFaultReportInterval = 1s;
+// Bounds the slowdown of a start or a reload to a few seconds.
+constexpr std::size_t kMaxSyscallStopCount = 100'000;
+constexpr int kMaxEventBatchCount = 256;
+constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
+
+bool is_input_syscall(std::uint64_t number, Protocol protocol) {
+  if (protocol == Protocol::Tcp) return number == SYS_accept || number == SYS_accept4;
+  return number == SYS_recvfrom || number == SYS_recvmsg || number == SYS_recvmmsg;
+}
+
+}  // namespace
+
+ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort port,
+                       BuildRecorder recorder, BuildHasher& hasher, EventSink report_event)
+    : error_socket_(std::move(launched.error_socket)),
+      init_process_id_(is_isolated ? launched.process_id : 0),
+      main_process_id_(is_isolated ? 0 : launched.process_id),
+      is_isolated_(is_isolated),
+      port_(std::move(port)),
+      recorder_(std::move(recorder)),
+      hasher_(hasher),
+      report_event_(std::move(report_event)) {
+  if (!is_isolated) task_ids_.insert(main_process_id_);
+}
+
+ServiceRun::~ServiceRun() {
+  signal_process(init_process_id_, SIGKILL);
+  for (const int task_id : task_ids_) signal_process(task_id, SIGKILL);
+  while (const auto event = wait_for_task_event(0)) {
+    if (!event->is_termination()) signal_process(event->task_id, SIGKILL);
+  }
+}
+
+void ServiceRun::process_events() {
+  has_pending_events_ = true;
+  for (int count = 0; count < kMaxEventBatchCount && has_pending_events_ && !end_; ++count) {
+    const auto event = poll_task_event(0);
+    has_pending_events_ = event.has_value();
+    if (event) handle_event(*event);
+  }
+  if (end_ || !build_report_time_) return;
+  if (get_current_time() >= *build_report_time_ ||
+      (!is_ready_ && scan_blocked_tasks({task_ids_.begin(), task_ids_.end()}, {}))) {
+    report_build();
+  }
+}
+
+Duration ServiceRun::get_poll_timeout() const {
+  if (has_pending_events_) return Duration::zero();
+  if (!build_report_time_) return Duration::max();
+  if (is_ready_) return *build_report_time_ - get_current_time();
+  return get_scan_interval(get_current_time() - listen_time_);
+}
+
+void ServiceRun::apply_settings(const ReplicaSettings& settings) {
+  recorder_.apply_settings(settings);
+  if (is_ready_) report_build();
+}
+
+void ServiceRun::forward_signal(int signal_number) const {
+  for (const int task_id : task_ids_) {
+    if (read_status_number(task_id, "Tgid") == task_id &&
+        !task_ids_.contains(read_status_number(task_id, "PPid"))) {
+      signal_process(task_id, signal_number);
+    }
+  }
+}
+
+bool ServiceRun::is_tracing_syscalls() const {
+  return syscall_stop_count_ < kMaxSyscallStopCount &&
+         (!is_ready_ || get_current_time() < reload_end_time_);
+}
+
+void ServiceRun::handle_event(const TaskEvent& event) {
+  if (event.is_termination()) return handle_termination(event);
+  // A new task's events can precede its parent's, so it may already have been reaped.
+  if (event.is_task_creation() && is_unreaped_task(event.value)) task_ids_.insert(event.value);
+  if (event.task_id == init_process_id_) {
+    if (event.is_task_creation()) main_process_id_ = event.value;
+    return resume_task(event.task_id);  // This discards any signal that the service sent to it.
+  }
+  task_ids_.insert(event.task_id);
+  if (event.kind == TaskEventKind::Signal) {
+    handle_signal(event);
+  } else if (event.kind == TaskEventKind::Exec) {
+    if (event.value != event.task_id) task_ids_.erase(event.value);
+    if (!is_ready_) recorder_.record_executable(event.task_id);
+  } else if (event.kind == TaskEventKind::Interrupted) {
+    rewind_interrupted_syscall(event.task_id);
+  } else if (event.kind == TaskEventKind::Seccomp || event.kind == TaskEventKind::Syscall) {
+    const auto registers = read_registers(event.task_id);
+    if (!registers) return;
+    if (event.kind == TaskEventKind::Seccomp) handle_seccomp_stop(event.task_id, *registers);
+    if (event.kind == TaskEventKind::Syscall) handle_syscall_stop(event.task_id, *registers);
+  }
+  resume_transparently(event,
+                       is_tracing_syscalls() ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+}
+
+void ServiceRun::handle_termination(const TaskEvent& event) {
+  const bool is_init = event.task_id == init_process_id_;
+  if (is_init) init_process_id_ = 0;
+  if (task_ids_.erase(event.task_id) == 0 && !is_init) return;
+  const bool has_faulted = fault_times_by_process_.erase(event.task_id) != 0;
+  const int exit_status = get_exit_status(event);
+  const bool is_main = event.task_id == main_process_id_;
+  if (!is_init && !task_ids_.empty() && (!is_main || exit_status == 0)) {
+    // The service has become a daemon.
+    if (is_main) main_process_id_ = read_status_number(*task_ids_.begin(), "Tgid");
+    return;
+  }
+  std::string reason = receive_available(error_socket_.get(), Protocol::Tcp).data;
+  if (reason.empty()) reason = "the service " + describe_termination(event);
+  end_ = {reason, exit_status, is_ready_, has_faulted && exit_status != 0};
+}
+
+void ServiceRun::handle_signal(const TaskEvent& event) {
+  if (const auto fault = analyze_fault(event)) return report_fault(event.task_id, *fault);
+  if (event.value != SIGHUP || !is_ready_) return;
+  reload_end_time_ = get_current_time() + kReloadObservationTime;
+  syscall_stop_count_ = 0;
+  for (const int task_id : task_ids_) {
+    if (task_id != event.task_id) interrupt_task(task_id);
+  }
+}
+
+void ServiceRun::report_fault(int task_id, const Fault& fault) {
+  const TimePoint current_time = get_current_time();
+  const int process_id = read_status_number(task_id, "Tgid");
+  const auto [previous, is_first] = fault_times_by_process_.try_emplace(process_id, current_time);
+  if (!is_first && !fault.transfer && current_time - previous->second < kMinFaultReportInterval)
+    return;
+  previous->second = current_time;
+  if (is_ready_ && build_report_time_) report_build();  // The fault may be in the new library.
+  report_event_(ServiceCrash{current_time, process_id, fault.signal_number, fault.transfer});
+}
+
+void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
+  if (registers.orig_rax == SYS_mmap) {
+    const bool has_changed =
+        recorder_.record_library(task_id, static_cast<int>(registers.r8), !is_ready_);
+    if (has_changed && is_ready_) schedule_build_report();
+  } else if (auto call = read_exec_call(task_id, registers)) {
+    if (!is_ready_) return recorder_.record_exec_call(task_id, call->path);
+    report_event_(
+        ServiceExec{get_current_time(), read_status_number(task_id, "Tgid"), std::move(*call)});
+  } else {
+    handle_bind_or_listen(task_id, registers);
+  }
+}
+
+void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) {
+  const int process_id = read_status_number(task_id, "Tgid");
+  const bool is_performed = port_.handle_syscall(task_id, process_id, registers);
+  if (is_ready_) return;
+  if (port_.is_listening() && !build_report_time_) {
+    listen_time_ = get_current_time();
+    build_report_time_ = listen_time_ + kMaxReadyDelay;
+  }
+  if (is_performed || registers.orig_rax != SYS_bind) return;
+  const Bytes address = read_bind_address(task_id, registers);
+  recorder_.record_socket_path(task_id, address);
+  // Its user namespace takes from the service the right to bind low ports that the agent has.
+  const auto endpoint = decode_socket_address(address);
+  if (is_isolated_ && endpoint && endpoint->port != 0 && endpoint->port < kFirstUnprivilegedPort) {
+    const auto socket = duplicate_process_descriptor(process_id, static_cast<int>(registers.rdi));
+    skip_syscall(task_id, registers, -bind_socket_address(socket.get(), address));
+  }
+}
+
+void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
+  ++syscall_stop_count_;
+  if (!is_syscall_exit_stop(task_id)) {
+    // The start must end before any input is read, or a client could influence the build.
+    if (!is_ready_ && port_.is_listening() &&
+        is_input_syscall(registers.orig_rax, port_.get_protocol())) {
+      report_build();
+    }
+  } else if (!is_ready_) {
+    recorder_.record_startup_syscall(task_id, registers);
+  } else if (recorder_.record_reload_syscall(task_id, registers)) {
+    schedule_build_report();
+  }
+}
+
+void ServiceRun::schedule_build_report() {
+  build_report_time_ = get_current_time() + kBuildReportDelay;
+}
+
+void ServiceRun::report_build() {
+  is_ready_ = true;
+  build_report_time_.reset();
+  ReplicaSpec spec = recorder_.get_spec();
+  const BuildId build_id = hasher_.compute_build_id(spec);
+  report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), main_process_id_});
+}
+
+}  // namespace tocsin

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "sandbox/fault_analysis.h"
+#include "sandbox/private_port.h"
+#include "supervisor/build_identity.h"
+#include "supervisor/build_recorder.h"
+#include "supervisor/protocol.h"
+#include "supervisor/service_launcher.h"
+
+namespace tocsin {
+
+struct ServiceEnd {
+  std::string reason;
+  int exit_status = 0;
+  bool was_ready = false;
+  bool has_crashed = false;  // The process whose end ended the service had faulted.
+};
+
+// Monitors one run of a live service, from its launch until its main process fails or its last
+// process exits. Every syscall is observed while the service starts and briefly after SIGHUP. At
+// other times a task stops only for signals, new tasks, exec, bind, listen and library loads.
+class ServiceRun {
+ public:
+  using EventSink = std::function<void(ServiceEvent)>;
+
+  // `hasher` must outlive the run.
+  ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort port, BuildRecorder recorder,
+             BuildHasher& hasher, EventSink report_event);
+  ServiceRun(const ServiceRun&) = delete;
+  ServiceRun& operator=(const ServiceRun&) = delete;
+  // Kills and reaps every process of the service.
+  ~ServiceRun();
+
+  // Handles pending task events and timers without blocking.
+  void process_events();
+  // The longest time that may pass before the next process_events if no SIGCHLD arrives.
+  [[nodiscard]] Duration get_poll_timeout() const;
+  void apply_settings(const ReplicaSettings& settings);
+  // Signals the processes whose parent is not part of the service.
+  void forward_signal(int signal_number) const;
+
+  [[nodiscard]] const std::optional<ServiceEnd>& get_end() const { return end_; }
+  [[nodiscard]] const BuildRecorder& get_recorder() const { return recorder_; }
+
+ private:
+  void handle_event(const TaskEvent& event);
+  void handle_termination(const TaskEvent& event);
+  void handle_signal(const TaskEvent& event);
+  void handle_seccomp_stop(int task_id, const Registers& registers);
+  void handle_bind_or_listen(int task_id, const Registers& registers);
+  void handle_syscall_stop(int task_id, const Registers& registers);
+  void report_fault(int task_id, const Fault& fault);
+  void schedule_build_report();
+  void report_build();
+  [[nodiscard]] bool is_tracing_syscalls() const;
+
+  FileDescriptor error_socket_;
+  int init_process_id_;  // 0 without isolation, and once the init process has been reaped.
+  int main_process_id_;
+  bool is_isolated_;
+  std::set<int> task_ids_;
+  PrivatePort port_;
+  BuildRecorder recorder_;
+  BuildHasher& hasher_;
+  EventSink report_event_;
+
+  bool is_ready_ = false;
+  bool has_pending_events_ = false;
+  std::size_t syscall_stop_count_ = 0;
+  TimePoint listen_time_;
+  TimePoint reload_end_time_;
+  std::optional<TimePoint> build_report_time_;
+  std::map<int, TimePoint> fault_times_by_process_;
+  std::optional<ServiceEnd> end_;
+};
+
+}  // namespace tocsin

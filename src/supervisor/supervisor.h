@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "supervisor/agent_link.h"
+
+namespace tocsin {
+
+// Runs a service once the agent has sent its settings, and returns the process's exit status.
+// - Without exec_command the settings hold the command. The service restarts whenever it ends,
+// until
+//   the link is lost.
+// - With exec_command the supervisor stands in for the service: it forwards signals, restarts the
+//   service after a crash, and otherwise exits with the service's status.
+[[nodiscard]] Result<int> run_supervisor(AgentLink link, std::vector<std::string> exec_command);
+
+}  // namespace tocsin

@@ -1,0 +1,191 @@
+#include "supervisor/supervisor_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "platform/child_process.h"
+#include "platform/clock.h"
+#include "platform/local_socket.h"
+#include "platform/namespaces.h"
+#include "platform/process_control.h"
+#include "platform/replica_network.h"
+#include "supervisor/authentication.h"
+#include "supervisor/protocol.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kSupervisorProgram = "tocsin-supervisor";
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMinWarningInterval = 10s;
+constexpr Duration kExitTimeout = 1s;
+
+Path get_socket_path(const Path& socket_directory, const std::string& service_name) {
+  return socket_directory / (service_name + ".sock");
+}
+
+class Client final : public SupervisorClient {
+ public:
+  Client(asio::io_context& io_context, SupervisorSettings settings, Handlers handlers)
+      : settings_(std::move(settings)),
+        handlers_(std::make_shared<const Handlers>(std::move(handlers))),
+        listener_(io_context),
+        channel_(io_context),
+        retry_timer_(io_context) {}
+
+  ~Client() override {
+    // A supervisor that sees the channel close reaps the service, whose port is then free.
+    channel_.close();
+    if (process_) std::ignore = process_->wait_for_exit(kExitTimeout);
+  }
+
+  void restart_service() override {
+    if (channel_.is_open())
+      std::ignore = send_agent_request(channel_.native_handle(), RestartRequest{});
+  }
+
+  Result<> spawn_supervisor() {
+    TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
+    TOCSIN_ASSIGN_OR_RETURN(empty_input, create_memory_file(""));
+    TOCSIN_ASSIGN_OR_RETURN(
+        process, ChildProcess::spawn(
+                     {{get_sibling_path(kSupervisorProgram)},
+                      {{0, empty_input.get()}, {kChannelDescriptor, sockets.second.get()}}}));
+    process_ = std::move(process);
+    open_channel(std::move(sockets.first));
+    return {};
+  }
+
+  Result<> listen_for_supervisor(const Path& socket_directory) {
+    if (!settings_.user.empty()) {
+      TOCSIN_ASSIGN_OR_RETURN(user_id, find_user_id(settings_.user));
+      service_user_id_ = user_id;
+    }
+    std::error_code ignored_error;  // listen_local_socket reports the missing directory.
+    std::filesystem::create_directories(socket_directory, ignored_error);
+    TOCSIN_ASSIGN_OR_RETURN(
+        socket, listen_local_socket(get_socket_path(socket_directory, settings_.name), 0666));
+    listener_.assign(socket.release());
+    listener_.non_blocking(true);
+    call_when_readable(listener_, &Client::accept_supervisor);
+    return {};
+  }
+
+ private:
+  using Method = void (Client::*)();
+
+  auto bind_method(Method method) {
+    return [this, method, lifetime = std::weak_ptr(lifetime_)](std::error_code error) {
+      if (!error && !lifetime.expired()) (this->*method)();
+    };
+  }
+
+  void call_when_readable(asio::posix::stream_descriptor& descriptor, Method method) {
+    descriptor.async_wait(asio::posix::descriptor_base::wait_read, bind_method(method));
+  }
+
+  void call_after_delay(Method method) {
+    retry_timer_.expires_after(kRetryDelay);
+    retry_timer_.async_wait(bind_method(method));
+  }
+
+  void accept_supervisor() {
+    FileDescriptor socket = accept_pending_connection(listener_.native_handle());
+    if (!socket.is_valid()) return call_after_delay(&Client::accept_supervisor);
+    call_when_readable(listener_, &Client::accept_supervisor);
+    Result<> accepted = authenticate_supervisor(socket.get(), service_user_id_);
+    if (accepted && channel_.is_open()) accepted = make_error("another supervisor is connected");
+    if (accepted) return open_channel(std::move(socket));
+    std::ignore = send_agent_request(socket.get(), SupervisorRefusal{accepted.error().message});
+    if (get_current_time() < next_warning_time_) return;
+    next_warning_time_ = get_current_time() + kMinWarningInterval;
+    spdlog::warn("service={}: refused a supervisor: {}", settings_.name, accepted.error().message);
+  }
+
+  void open_channel(FileDescriptor socket) {
+    // If the supervisor has already gone, receive_event reports it.
+    std::ignore = send_agent_request(socket.get(), settings_);
+    channel_.assign(socket.release());
+    channel_.non_blocking(true);
+    call_when_readable(channel_, &Client::receive_event);
+  }
+
+  void receive_event() {
+    if (!wait_until_readable(channel_.native_handle(), Duration::zero())) {
+      return call_when_readable(channel_, &Client::receive_event);
+    }
+    const Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
+    if (!event) return handle_loss(event.error());
+    call_when_readable(channel_, &Client::receive_event);
+    dispatch_event(*event);
+  }
+
+  void handle_loss(const Error& error) {
+    channel_.close();
+    process_.reset();
+    if (!settings_.command.empty()) call_after_delay(&Client::respawn_supervisor);
+    dispatch_event(ServiceStop{"the service's supervisor was lost: " + error.message});
+  }
+
+  void respawn_supervisor() {
+    if (const Result<> spawned = spawn_supervisor(); !spawned) handle_loss(spawned.error());
+  }
+
+  // A handler may destroy the client.
+  void dispatch_event(const ServiceEvent& event) const {
+    const std::shared_ptr<const Handlers> handlers = handlers_;
+    const auto call_handler = [](const auto& handler, const auto* argument) {
+      if (handler && argument) handler(*argument);
+    };
+    const auto* stop = std::get_if<ServiceStop>(&event);
+    call_handler(handlers->on_ready, std::get_if<RunningService>(&event));
+    call_handler(handlers->on_crash, std::get_if<ServiceCrash>(&event));
+    call_handler(handlers->on_exec, std::get_if<ServiceExec>(&event));
+    call_handler(handlers->on_stopped, stop ? &stop->reason : nullptr);
+  }
+
+  const SupervisorSettings settings_;
+  const std::shared_ptr<const Handlers> handlers_;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  asio::posix::stream_descriptor listener_;
+  asio::posix::stream_descriptor channel_;
+  asio::steady_timer retry_timer_;
+  std::optional<ChildProcess> process_;
+  std::optional<std::uint32_t> service_user_id_;
+  TimePoint next_warning_time_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SupervisorClient>> SupervisorClient::create(asio::io_context& io_context,
+                                                                   SupervisorSettings settings,
+                                                                   const Path& socket_directory,
+                                                                   Handlers handlers) {
+  std::erase(settings.private_paths, "");
+  for (std::string& path : settings.private_paths) {
+    std::error_code error;
+    const Path canonical_path = std::filesystem::weakly_canonical("." / Path(path), error);
+    if (error) return make_error("cannot resolve private path={}: {}", path, error.message());
+    path = canonical_path;
+  }
+  const bool is_spawned = !settings.command.empty();
+  auto client = std::make_unique<Client>(io_context, std::move(settings), std::move(handlers));
+  TOCSIN_RETURN_IF_ERROR(is_spawned ? client->spawn_supervisor()
+                                    : client->listen_for_supervisor(socket_directory));
+  return client;
+}
+
+Error exec_supervisor(const Path& socket_directory, const std::string& service_name,
+                      const std::vector<std::string>& command) {
+  const Path program = get_sibling_path(kSupervisorProgram);
+  std::vector<std::string> arguments = {program, get_socket_path(socket_directory, service_name)};
+  arguments.insert(arguments.end(), command.begin(), command.end());
+  return exec_program({program, arguments, get_environment()});
+}
+
+}  // namespace tocsin

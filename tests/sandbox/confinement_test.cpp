@@ -1,0 +1,156 @@
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "platform/local_socket.h"
+#include "platform/process_control.h"
+#include "platform/procfs.h"
+#include "platform/replica_network.h"
+#include "platform/service_socket.h"
+#include "tests/sandbox/fixture_pool.h"
+#include "tests/support/wait_until.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class ConfinementTest : public testing::Test {
+ protected:
+  ConfinementTest() {
+    require_value(write_file(key_path_, "secret"));
+    std::filesystem::copy_file(kFixtureService, program_);
+  }
+
+  const TemporaryDirectory directory_;
+  const std::string key_path_ = directory_.get_path() / "host.key";
+  const std::string program_ = directory_.get_path() / "service";
+  const FileDescriptor listener_ = require_value(listen_on_ipv4({"127.0.0.1", 0}));
+  const Endpoint listener_endpoint_ = get_bound_endpoint(listener_.get()).value();
+};
+
+TEST_F(ConfinementTest, replica_cannot_read_an_unlisted_file_even_if_its_command_names_it) {
+  FixturePool pool(
+      require_value(make_replica_spec({program_, "single", "{port}", key_path_}, Protocol::Tcp)));
+  for (const char* prefix : {"", "/..", "/proc/1/root", "/proc/self/root"}) {
+    EXPECT_EQ(pool.run_command("read " + (prefix + key_path_)), "failed") << prefix;
+  }
+}
+
+TEST_F(ConfinementTest, replica_writes_only_to_scratch_space) {
+  FixturePool pool("single", {.files = {key_path_}}, program_);
+  for (const std::string& path :
+       {key_path_, program_, {"/marker"}, {"/etc/marker"}, {"/proc/self/comm"}}) {
+    EXPECT_EQ(pool.run_command("write " + path), "failed") << path;
+    EXPECT_EQ(pool.run_command("chmod " + path), "failed") << path;
+    EXPECT_EQ(pool.run_command("remove " + path), "failed") << path;
+  }
+  EXPECT_EQ(pool.run_command("write /tmp/marker"), "ok");
+  pool.run_command("write " + key_path_ + ".new");
+  EXPECT_FALSE(std::filesystem::exists(key_path_ + ".new"));
+  EXPECT_EQ(pool.run_command("read " + key_path_), "secret");
+}
+
+TEST_F(ConfinementTest, replica_cannot_reach_listeners_of_the_host) {
+  const std::string socket_path = directory_.get_path() / "control.sock";
+  const FileDescriptor local_listener = require_value(listen_local_socket(socket_path, 0666));
+  FixturePool pool("single", {.files = {directory_.get_path()}});
+  EXPECT_EQ(pool.run_command("connect " + to_string(listener_endpoint_)), "failed");
+  EXPECT_EQ(pool.run_command("connect " + socket_path), "failed");
+  EXPECT_EQ(pool.run_command(fmt::format("socket {}", AF_VSOCK)), "failed");
+  EXPECT_FALSE(wait_until_readable(listener_.get(), 0ms));
+  EXPECT_FALSE(wait_until_readable(local_listener.get(), 0ms));
+}
+
+TEST_F(ConfinementTest, replica_cannot_leave_the_monitor_or_affect_other_processes) {
+  FixturePool pool;
+  for (const char* command :
+       {"unshare", "clone-untraced", "unmount /tmp", "trace 1", "limit 1", "read /proc/1/maps"}) {
+    EXPECT_EQ(pool.run_command(command), "failed") << command;
+  }
+  EXPECT_EQ(pool.run_command("signal -1"), "failed");  // No other process can be signalled.
+}
+
+TEST_F(ConfinementTest, next_replica_sees_nothing_that_the_previous_one_left) {
+  FixturePool pool("single", {.scratch_directories = {"/tmp/spool"}});
+  for (const char* command : {"write /tmp/spool/marker", "remove /tmp/spool", "chmod /tmp/spool",
+                              "rename /tmp/spool /tmp/other", "create-segment", "fork 3"}) {
+    SCOPED_TRACE(command);
+    EXPECT_EQ(pool.run_command(command), "ok");
+    EXPECT_THAT(pool.replay_session({"read /tmp/spool/marker", "write /tmp/spool/new",
+                                     "create-segment", "signal -1"})
+                    .replies,
+                ElementsAre("failed", "ok", "ok", "failed"));
+  }
+}
+
+TEST_F(ConfinementTest, replica_does_not_outlive_its_limits) {
+  const std::vector<std::tuple<std::string, ReplicaLimits, ReplayEnd, std::string>> cases = {
+      {"spin", {.replay_cpu_limit = 30ms}, ReplayEnd::LimitExceeded, "cpu_limit=30ms"},
+      {"allocate", {.max_memory_bytes = 32 << 20}, ReplayEnd::LimitExceeded, "max_memory_bytes"},
+      {"fork 64", {.max_task_count = 16}, ReplayEnd::LimitExceeded, "max_task_count=16"},
+      {"sleep 60000", {.replay_timeout = 50ms}, ReplayEnd::Timeout, "timeout=50ms"}};
+  for (const auto& [command, limits, expected_end, expected_detail] : cases) {
+    FixturePool pool("single", {.limits = limits});
+    std::optional<Replica> replica = require_value(pool.get_pool().acquire());
+    const ReplayOutcome outcome = require_value(replica->replay({command}));
+    EXPECT_EQ(outcome.end, expected_end) << command;
+    EXPECT_THAT(outcome.detail, HasSubstr(expected_detail));
+    const std::vector<int> task_ids = replica->get_task_ids();
+    replica.reset();
+    require_value(pool.get_pool().replenish());
+    for (const int task_id : task_ids) EXPECT_FALSE(is_unreaped_task(task_id));
+  }
+}
+
+TEST_F(ConfinementTest, work_limit_counts_both_running_and_sleeping) {
+  FixturePool pool;
+  for (const char* command : {"spin", "sleep 60000"}) {
+    EXPECT_EQ(pool.replay_session({command}, {.work_limit = 20ms}).detail, "work_limit=20ms");
+  }
+}
+
+TEST_F(ConfinementTest, replicas_run_the_original_build_after_the_file_is_replaced) {
+  FixturePool pool("single", {.files = {key_path_}}, program_);
+  EXPECT_EQ(pool.run_command("echo before"), "before");
+  require_value(write_file_atomically(program_, "not a program", 0755));
+  require_value(write_file(key_path_, "edited"));
+  EXPECT_EQ(pool.run_command("read " + key_path_), "secret");
+  EXPECT_EQ(FixturePool(pool.get_pool().get_spec()).run_command("echo after"), "after");
+}
+
+TEST_F(ConfinementTest, confined_owner_replays_but_reaches_nothing_of_the_host) {
+  const auto run_confined = [&, host_process_id = getpid()] {
+    const auto pool = require_value(ReplicaPool::create(
+        require_value(make_replica_spec({program_, "forking", "{port}"}, Protocol::Tcp)),
+        {.confine_caller = true}));
+    const bool can_signal = kill(host_process_id, 0) == 0;
+    const auto outcome = require_value(require_value(pool->acquire()).replay({"fill 64"}));
+    const FileDescriptor client = require_value(create_replay_client(Protocol::Tcp));
+    fmt::print(stderr, "{} at {}; read={} write={} connect={} signal={}", to_string(outcome.end),
+               outcome.site, read_file(key_path_).has_value(),
+               write_file("/tmp/marker", "").has_value(),
+               connect_to_ipv4(client.get(), listener_endpoint_).has_value(), can_signal);
+    std::_Exit(7);
+  };
+  EXPECT_EXIT(run_confined(), testing::ExitedWithCode(7),
+              "hardening abort at service.*; read=false write=false connect=false signal=false");
+}
+
+TEST_F(ConfinementTest, no_replica_survives_sigkill_of_its_owner) {
+  const auto kill_owner = [&] {
+    FixturePool pool;
+    const Replica replica = require_value(pool.get_pool().acquire());
+    require_value(write_file(key_path_, std::to_string(replica.get_task_ids().at(0))));
+    raise(SIGKILL);
+  };
+  EXPECT_EXIT(kill_owner(), testing::KilledBySignal(SIGKILL), "");
+  const int task_id = std::stoi(require_value(read_file(key_path_)));
+  EXPECT_TRUE(wait_until([&] { return read_task_link(task_id, "exe") != kFixtureService; }));
+}
+
+}  // namespace
+}  // namespace tocsin

@@ -1,0 +1,3 @@
+tocsin_add_tests(supervisor DEPENDS tocsin_supervisor)
+add_dependencies(supervisor_tests tocsin-supervisor fixture_service fixture_service_static)
+tocsin_add_unprivileged_run(supervisor $<TARGET_FILE:tocsin-supervisor>)

@@ -1,0 +1,68 @@
+#include "tests/supervisor/supervised_service.h"
+
+namespace tocsin {
+namespace {
+
+// A copy of the fixture service and its configuration in a directory of their own.
+struct Installation {
+  explicit Installation(const std::string& option = "size=1") {
+    std::filesystem::copy_file(kFixtureService, program);
+    const Path configuration = directory.get_path() / "service.conf";
+    require_value(write_file(configuration, option + " log=" + program + ".log"));
+    settings.command.push_back(configuration);
+  }
+
+  [[nodiscard]] BuildId read_build_id() const {
+    return SupervisedService(settings).wait_for_start().build_id;
+  }
+
+  const TemporaryDirectory directory;
+  const std::string program = directory.get_path() / "service";
+  SupervisorSettings settings = make_fixture_settings("single", program);
+};
+
+TEST(BuildIdentityTest, is_equal_across_ports_and_directories) {
+  EXPECT_EQ(Installation().read_build_id(), Installation().read_build_id());
+}
+
+TEST(BuildIdentityTest, depends_on_configuration_and_arguments) {
+  Installation installation;
+  const BuildId original = installation.read_build_id();
+  EXPECT_NE(Installation("size=2").read_build_id(), original);
+  installation.settings.command.emplace_back("--size=2");
+  EXPECT_NE(installation.read_build_id(), original);
+}
+
+TEST(BuildIdentityTest, follows_a_patch_and_a_rollback_only_when_the_service_restarts) {
+  const Installation installation;
+  SupervisedService service(installation.settings);
+  const RunningService original = service.wait_for_start();
+  const auto install_program = [&](const std::string& source) {
+    require_value(
+        write_file_atomically(installation.program, require_value(read_file(source)), 0755));
+  };
+
+  install_program(kStaticFixtureService);  // It ignores the dlopen command.
+  EXPECT_EQ(FixturePool(original.replica_spec).run_command("dlopen absent"), "failed");
+  service.client->restart_service();
+  const RunningService patched = service.wait_for_start(1);
+  EXPECT_NE(patched.build_id, original.build_id);
+  EXPECT_EQ(FixturePool(patched.replica_spec).run_command("dlopen absent"), "ok");
+
+  install_program(kFixtureService);
+  service.client->restart_service();
+  EXPECT_EQ(service.wait_for_start(2).build_id, original.build_id);
+}
+
+TEST(BuildIdentityTest, includes_a_library_that_is_loaded_late_even_after_a_restart) {
+  SupervisedService service(make_fixture_settings());
+  EXPECT_EQ(service.run_command("dlopen libseccomp.so.2"), "ok");
+  const RunningService extended = service.wait_for_start(1);
+  EXPECT_NE(extended.build_id, service.starts[0].build_id);
+  EXPECT_EQ(FixturePool(extended.replica_spec).run_command("dlopen libseccomp.so.2"), "ok");
+  service.client->restart_service();
+  EXPECT_EQ(service.wait_for_start(2).build_id, extended.build_id);
+}
+
+}  // namespace
+}  // namespace tocsin

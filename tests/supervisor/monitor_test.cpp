@@ -1,0 +1,109 @@
+#include <csignal>
+
+#include "platform/procfs.h"
+#include "platform/service_socket.h"
+#include "tests/supervisor/supervised_service.h"
+
+namespace tocsin {
+namespace {
+
+using testing::HasSubstr;
+
+class CrashMonitorTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(CrashMonitorTest, reports_the_crash_and_serves_again_on_the_same_port) {
+  SupervisedService service(make_fixture_settings(GetParam()));
+  const RunningService first = service.wait_for_start();
+  EXPECT_EQ(FixturePool(first.replica_spec).run_command("echo a"), "a");
+  EXPECT_EQ(service.run_command("handle-faults"), "ok");
+
+  const FileDescriptor client = require_value(create_replay_client(first.replica_spec.protocol));
+  require_value(connect_to_ipv4(client.get(), first.backend));
+  const std::string trigger = fmt::format("return {}", kNonCanonicalAddress);
+  ASSERT_TRUE(wait_until([&] { return send_available(client.get(), trigger) == trigger.size(); }));
+
+  const ServiceCrash crash = service.wait_for_event(service.crashes);
+  EXPECT_EQ(crash.signal_number, SIGSEGV);
+  EXPECT_EQ(crash.transfer.value().target, kNonCanonicalAddress);
+  EXPECT_EQ(crash.transfer->site, FixturePool(first.replica_spec).replay_session({trigger}).site);
+  if (GetParam() != "forking") {
+    EXPECT_EQ(service.wait_for_start(1).build_id, first.build_id);
+  }
+  EXPECT_EQ(service.run_command("count"), "1");
+}
+
+INSTANTIATE_TEST_SUITE_P(Models, CrashMonitorTest,
+                         testing::Values("single", "epoll", "threaded", "forking", "udp", "ipv6",
+                                         "daemon", "leaderless"),
+                         [](const auto& parameter) { return parameter.param; });
+
+TEST(SupervisorTest, reports_abort_in_a_static_executable) {
+  SupervisedService service(make_fixture_settings("single", kStaticFixtureService));
+  service.run_command("fill 64");
+  EXPECT_EQ(service.wait_for_event(service.crashes).signal_number, SIGABRT);
+  EXPECT_THAT(service.wait_for_event(service.stop_reasons), HasSubstr("SIGABRT"));
+}
+
+TEST(SupervisorTest, reports_exec_calls_and_lets_them_run) {
+  SupervisedService service(make_fixture_settings());
+  EXPECT_EQ(service.run_command("system exit 1"), "failed");
+  const ServiceExec exec = service.wait_for_event(service.execs);
+  EXPECT_EQ(exec.call.path, "/bin/sh");
+  EXPECT_EQ(exec.call.arguments.back(), "exit 1");
+}
+
+TEST(SupervisorTest, keeps_serving_and_keeps_a_crash_while_the_agent_reads_nothing) {
+  SupervisedService service(make_fixture_settings("forking"));
+  for (int index = 0; index < 300; ++index) ASSERT_EQ(service.run_command("exec /bin/true"), "ok");
+  service.run_command("abort");
+  EXPECT_EQ(service.wait_for_event(service.crashes).signal_number, SIGABRT);
+  EXPECT_EQ(service.starts.size(), 1);
+}
+
+TEST(SupervisorTest, does_not_interrupt_epoll_wait_with_an_ignored_signal) {
+  SupervisedService service(make_fixture_settings("epoll"));
+  const int process_id = service.wait_for_start().process_id;
+  signal_process(process_id, SIGWINCH);
+  EXPECT_EQ(service.run_command("echo a"), "a");
+  EXPECT_EQ(read_task_link(process_id, "exe"), kFixtureService);
+}
+
+TEST(SupervisorTest, binds_a_wildcard_service_to_one_loopback_address) {
+  for (const char* model : {"single", "ipv6"}) {
+    SupervisedService service(make_fixture_settings(model));
+    const std::uint16_t port = service.wait_for_start().backend.port;
+    EXPECT_EQ(send_request({"127.0.0.1", port}, "echo a"), "a");
+    EXPECT_EQ(send_request({"127.0.0.2", port}, "echo a"), "");
+  }
+}
+
+TEST(SupervisorTest, port_reservation_excludes_other_reservations) {
+  for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp}) {
+    const FileDescriptor reservation = require_value(reserve_port(protocol, 0));
+    const std::uint16_t port = get_bound_endpoint(reservation.get()).value().port;
+    EXPECT_TRUE(has_error(reserve_port(protocol, port), "already in use"));
+  }
+}
+
+TEST(SupervisorTest, restarts_the_service_on_request_and_after_losing_the_supervisor) {
+  SupervisedService service(make_fixture_settings());
+  service.wait_for_start();
+  service.client->restart_service();
+  const int init_id = read_status_number(service.wait_for_start(1).process_id, "PPid");
+  signal_process(read_status_number(init_id, "PPid"), SIGKILL);
+  EXPECT_EQ(send_request(service.wait_for_start(2).backend, "count"), "1");
+}
+
+TEST(SupervisorTest, explains_why_a_command_cannot_start) {
+  const std::map<std::string, std::vector<std::string>> commands_by_reason = {
+      {"program=/absent does not exist", {"/absent", "{port}"}},
+      {"lacks \"{port}\"", {kFixtureService, "single", "1"}},
+      {"exited with status=1", {"false", "{port}"}}};
+  for (const auto& [reason, command] : commands_by_reason) {
+    SupervisedService service({.name = "fixture", .command = command});
+    EXPECT_THAT(service.wait_for_event(service.stop_reasons, 1), HasSubstr(reason));
+  }
+}
+
+}  // namespace
+}  // namespace tocsin
