@@ -110,7 +110,8 @@ bool is_unreaped_task(int task_id) {
 }
 
 void resume_task(int task_id, ResumeMode mode, int signal_number) {
-  ptrace(mode == ResumeMode::Continue ? PTRACE_CONT : PTRACE_SYSCALL, task_id, nullptr,
+  constexpr std::array kRequests = {PTRACE_CONT, PTRACE_SYSCALL, PTRACE_SINGLESTEP};
+  ptrace(kRequests.at(static_cast<std::size_t>(mode)), task_id, nullptr,
          static_cast<long>(signal_number));
 }
 

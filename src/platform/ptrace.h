@@ -48,7 +48,7 @@ struct TaskEvent {
 [[nodiscard]] int get_exit_status(const TaskEvent& event);
 [[nodiscard]] std::string describe_termination(const TaskEvent& event);
 
-enum class ResumeMode : std::uint8_t { Continue, StopAtSyscall };
+enum class ResumeMode : std::uint8_t { Continue, StopAtSyscall, Step };
 
 struct SignalInfo {
   int code = 0;               // si_code; positive if the kernel raised the signal.

@@ -34,15 +34,17 @@ std::string find_caller_site(StackUnwinder& unwinder, int task_id, const Registe
                              const ModuleMap& modules, std::size_t static_skip_count,
                              std::size_t static_chain_length) {
   if (modules.is_runtime_library(registers.rip)) {
-    const auto frames = unwinder.unwind_stack(task_id, registers, modules, kMaxFrameCount);
-    return modules.describe_site(frames.back());
+    const auto frames = unwinder.list_frames(task_id, registers, modules, kMaxFrameCount,
+                                             /*stop_outside_runtime=*/true);
+    return modules.describe_site(frames.back().address);
   }
   const auto frames =
-      unwinder.unwind_stack(task_id, registers, modules, static_skip_count + static_chain_length);
+      unwinder.list_frames(task_id, registers, modules, static_skip_count + static_chain_length);
   if (frames.size() <= static_skip_count) return modules.describe_site(registers.rip);
-  std::string site = modules.describe_site(frames[static_skip_count]);
+  std::string site = modules.describe_site(frames[static_skip_count].address);
   for (std::size_t index = static_skip_count + 1; index < frames.size(); ++index) {
-    site += fmt::format(",{:#x}", frames[index] - modules.find_module(frames[index])->start);
+    site += fmt::format(",{:#x}",
+                        frames[index].address - modules.find_module(frames[index].address)->start);
   }
   return site;
 }

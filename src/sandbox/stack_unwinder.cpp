@@ -117,25 +117,25 @@ const StackUnwinder::FrameTable* StackUnwinder::find_frame_table(int task_id,
   return table.get();
 }
 
-std::vector<std::uint64_t> StackUnwinder::unwind_stack(int task_id, const Registers& registers,
-                                                       const ModuleMap& modules,
-                                                       std::size_t max_frame_count) {
-  const bool starts_in_runtime = modules.is_runtime_library(registers.rip);
-  std::vector<std::uint64_t> addresses;
+std::vector<StackFrame> StackUnwinder::list_frames(int task_id, const Registers& registers,
+                                                   const ModuleMap& modules,
+                                                   std::size_t max_frame_count,
+                                                   bool stop_outside_runtime) {
+  std::vector<StackFrame> frames;
   std::optional<DwarfRegisters> frame = convert_registers(registers);
-  while (frame && addresses.size() < max_frame_count) {
+  while (frame && frames.size() < max_frame_count) {
     const std::uint64_t address = (*frame)[kInstructionPointer];
     const MemoryMapping* module = modules.find_module(address);
     if (module == nullptr) break;
     // The return address of a call that never returns can lie past the end of its function.
-    const std::uint64_t module_offset = address - module->start - (addresses.empty() ? 0 : 1);
-    addresses.push_back(address);
-    if (starts_in_runtime && !modules.is_runtime_library(address)) break;
+    const std::uint64_t module_offset = address - module->start - (frames.empty() ? 0 : 1);
+    frames.push_back({address, (*frame)[kStackPointer]});
+    if (stop_outside_runtime && !modules.is_runtime_library(address)) break;
     const FrameTable* table = find_frame_table(task_id, module->path);
     if (table == nullptr) break;
     frame = table->unwind_frame(task_id, module_offset, *frame);
   }
-  return addresses;
+  return frames;
 }
 
 }  // namespace tocsin
