@@ -111,6 +111,7 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
   session_->is_answered = false;
   context_.log.enforce_limits(
       session_, {context_.settings.max_session_bytes, context_.settings.max_session_frame_count});
+  has_unscreened_history_ |= session_->record.is_truncated();
   ++context_.counters.frame_count;
   context_.counters.input_bytes += bytes.size();
   return FilterAction::Pass;
@@ -156,6 +157,7 @@ std::optional<ObservedSession> SessionInspector::start_screening(TimePoint curre
   }
 
   ObservedSession session = to_observed_session(*session_);
+  if (session.messages.empty()) approve_history();
   std::size_t length = 0;
   batch_frame_count_ = 0;
   while (batch_frame_count_ < std::min(max_batch_frame_count_, held_frames_.size())) {
@@ -185,16 +187,25 @@ void SessionInspector::apply_verdict(const ScreeningVerdict& verdict) {
     handle_proof(verdict.bug_id);
   } else {
     approved_frame_count_ = batch_frame_count_;
-    has_unscreened_history_ = false;
-    max_batch_frame_count_ = std::max<std::size_t>(max_batch_frame_count_, 1);
+    approve_history();
   }
 }
 
-// A UDP flow outlives an exploit that it delivered earlier. Before a datagram is blamed, a batch of
-// no frames shows whether the history alone commits the violation.
+void SessionInspector::approve_history() {
+  has_unscreened_history_ = false;
+  max_batch_frame_count_ = std::max<std::size_t>(max_batch_frame_count_, 1);
+}
+
+// The history alone can commit a violation: a UDP flow outlives an exploit that it delivered
+// earlier, and joining the head and tail of a benign session can form one. In both cases a batch of
+// no frames is screened before a frame is blamed.
 void SessionInspector::handle_proof(const BugId& bug_id) {
-  if (batch_frame_count_ == 0) return restart_history(session_->last_input_time);
-  if (batch_frame_count_ > 1 || (is_datagram() && has_unscreened_history_)) {
+  SessionRecord& record = session_->record;
+  if (batch_frame_count_ == 0) {
+    return record.is_truncated() ? record.widen_gap() : restart_history(session_->last_input_time);
+  }
+  if (batch_frame_count_ > 1 ||
+      (has_unscreened_history_ && (is_datagram() || record.is_truncated()))) {
     max_batch_frame_count_ = batch_frame_count_ / 2;
     return;
   }

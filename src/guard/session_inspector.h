@@ -97,6 +97,7 @@ class SessionInspector {
   void append_to_log(ByteView bytes, FrameKind kind);
   FilterVerdict judge_last_frame(SessionMatcher& matcher, Admission admission) const;
   void observe_last_frame(ByteView bytes, Admission admission);
+  void approve_history();
   void handle_proof(const BugId& bug_id);
   void reject_first_frame();
 
@@ -112,7 +113,7 @@ class SessionInspector {
   std::size_t max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
   int inconclusive_count_ = 0;
   State state_ = State::Idle;
-  // The log may hold an exploit that was forwarded before its bug was known.
+  // No screening has passed the log as it is now.
   bool has_unscreened_history_ = false;
 };
 

@@ -38,6 +38,14 @@ void SessionRecord::enforce_limits(const RetentionLimits& limits) {
   if (bytes_.capacity() > 4 * std::max(limits.max_bytes, bytes_.size())) bytes_.shrink_to_fit();
 }
 
+void SessionRecord::widen_gap() {
+  const std::size_t head_end = std::min(max_head_frame_count_, frames_.size());
+  std::size_t tail_begin = (head_end + frames_.size() + 1) / 2;
+  while (tail_begin < frames_.size() && starts_request_[tail_begin] == 0) ++tail_begin;
+  is_last_request_cut_ &= tail_begin < frames_.size();
+  erase_frames(head_end < tail_begin ? head_end : 0, tail_begin);
+}
+
 bool SessionRecord::fits_limits(std::size_t begin, std::size_t end, const RetentionLimits& limits,
                                 std::size_t eighth_count) const {
   const std::size_t frame_count = end - begin;

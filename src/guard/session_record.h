@@ -30,6 +30,8 @@ class SessionRecord {
   // Undoes the append_frame call that came last; enforce_limits must not come between them.
   void remove_last_frame();
   void enforce_limits(const RetentionLimits& limits);
+  // Widens the gap of a truncated record by the older half of its tail, or else by its whole head.
+  void widen_gap();
 
   [[nodiscard]] SessionView get_view() const {
     return {bytes_, frames_, total_frame_count_, gap_frame_index_};

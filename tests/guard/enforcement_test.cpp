@@ -148,6 +148,23 @@ TEST_F(EnforcementTest, screens_the_head_and_tail_of_a_session_that_outgrew_the_
   EXPECT_EQ(connection.service.receive_bytes(5), "last\n");
 }
 
+TEST_F(EnforcementTest, serves_a_session_whose_joined_head_and_tail_form_a_trigger) {
+  settings_.framing = Framing::Stream;
+  settings_.max_session_bytes = 4096;
+  settings_.max_frame_bytes = 1024;
+  start_guard();
+  TestConnection connection = open_connection();
+  connection.exchange_messages(Bytes(500, '.') + "TRIG");
+  connection.exchange_messages(Bytes(500, '.'));
+  for (int index = 0; index < 20; ++index) connection.exchange_messages("GER" + Bytes(500, '.'));
+  ASSERT_EQ(judge_by_marker(get_recent_sessions().at(0)).outcome, ScreeningOutcome::Block);
+
+  add_exact_filter({"TRIGGER"});
+  connection.exchange_messages();
+  connection.client.send_bytes("TRIGGER");
+  EXPECT_EQ(connection.service.receive_until_end(), "");
+}
+
 TEST_F(EnforcementTest, counts_every_hit_and_bounds_events_clients_and_samples) {
   start_guard();
   add_exact_filter({"TRIGGER\n"});
