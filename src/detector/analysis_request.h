@@ -7,11 +7,12 @@
 
 namespace tocsin {
 
-// Bounds on one analysis job. The detector splits a longer list into several jobs.
-inline constexpr std::size_t kMaxAnalysisCandidateCount = 16;
-
 struct AnalysisRequest {
   std::vector<Session> candidates;  // Most likely first.
+  // The analysis stops once it has explained this many events. A candidate that reaches a known bug
+  // explains one, and so does each of exec_signatures that a candidate produces by design.
+  std::size_t event_count = 1;
+  std::vector<Bytes> exec_signatures;
 };
 
 }  // namespace tocsin

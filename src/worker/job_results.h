@@ -35,12 +35,14 @@ struct AnalysisResult {
   std::size_t examined_count = 0;
   // The get_exec_signature values of the calls that those candidates made without a violation.
   std::vector<Bytes> permitted_exec_signatures;
-  std::string description;
+  std::size_t explained_event_count = 0;  // See AnalysisRequest. A finding explains one event.
+  std::string error;                      // Why the analysis was inconclusive; empty if it was not.
 };
 
 // The judgement of a session that makes no claim. Verified: it commits a violation.
 struct SessionResult {
   CheckResult check;
+  bool has_challenge_proof = false;  // An alert can be made from the session.
   // Encoded safe-path updates for the guard. Empty unless check.verdict is Refuted.
   std::vector<Bytes> safe_paths;
   Duration duration{};  // The time for which the job occupied a worker.

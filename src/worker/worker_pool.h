@@ -17,6 +17,8 @@ class io_context;  // NOLINT(readability-identifier-naming): Asio's name.
 
 namespace tocsin {
 
+class JobScheduler;
+
 struct WorkerPoolOptions {
   std::string service;
   ReplicaSpec replica_spec;
@@ -26,11 +28,14 @@ struct WorkerPoolOptions {
   // At least 2. Zero selects the number of cores, clamped to 4..16.
   std::size_t max_worker_count = 0;
   // A job that has waited this long behind busy workers starts another worker.
-  Duration scale_up_delay = std::chrono::milliseconds(25);
+  Duration scale_up_delay = std::chrono::milliseconds(100);
   // All workers but one exit after this time without a job.
   Duration idle_timeout = std::chrono::seconds(5);
-  // A worker that needs longer to start or to finish one job is replaced.
-  Duration job_timeout = std::chrono::seconds(30);
+  // A worker that needs longer to start or to finish one job is replaced. Zero selects the sum of
+  // the replicas' startup_timeout and 6 times their replay_timeout.
+  Duration job_timeout{};
+  // Without tracing, filters are exact matches and only hijacks that crash are recognised.
+  bool use_tracing = true;
 };
 
 struct JobCounters {
@@ -64,9 +69,7 @@ struct CheckHandlers {
 // Not thread-safe. Handlers run from the event loop, never inside the call that submitted the job
 // and never after destruction; a handler may destroy the pool. Invariants:
 // - Every job completes: an inconclusive attempt, or the loss of its worker, is retried twice.
-// - Jobs start in the order of JobKind, and in submission order within a kind. Screening never
-//   takes the last worker; at most one shadow or learning job runs at a time.
-// - Each queue is bounded. A job that finds its queue full completes as Inconclusive.
+// - Jobs start as JobQueue specifies. A job that finds its queue full completes as Inconclusive.
 // - Worker output is untrusted: a worker that sends an invalid message is replaced.
 class WorkerPool {
  public:
@@ -77,7 +80,10 @@ class WorkerPool {
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool();
 
-  void check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers);
+  // A caller that schedules its own retries passes attempt_index, counted from 0. It selects the
+  // replay budget, and an attempt that exceeds the budget or times out completes as Inconclusive.
+  void check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers,
+                   std::optional<std::size_t> attempt_index = std::nullopt);
 
   // Finds the first candidate that commits a violation other than a known bug.
   void analyse_sessions(const AnalysisRequest& request,
@@ -98,8 +104,7 @@ class WorkerPool {
   [[nodiscard]] WorkerPoolStatus get_status() const;
 
  private:
-  class Scheduler;
-  std::shared_ptr<Scheduler> scheduler_;
+  std::shared_ptr<JobScheduler> scheduler_;
 };
 
 }  // namespace tocsin

@@ -1,0 +1,53 @@
+#include "detector/candidates.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "verifier/session_input.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxShortSessionMessageCount = 8;
+// Bounds the time that ranking takes from the agent's event loop.
+constexpr std::size_t kMaxSearchedTailBytes = 4096;
+
+}  // namespace
+
+std::vector<Session> list_segmentations(const ObservedSession& session, Protocol protocol) {
+  std::vector<Session> segmentations = {session.messages};
+  if (protocol == Protocol::Tcp) {
+    Session merged = merge_unanswered_messages(session);
+    if (merged.size() != session.messages.size()) segmentations.push_back(std::move(merged));
+  }
+  return segmentations;
+}
+
+std::vector<Session> list_candidates(const ObservedSession& session, Protocol protocol) {
+  std::vector<Session> candidates = list_segmentations(session, protocol);
+  // The merged form has fewer messages, so every host replays its alert faster.
+  std::ranges::reverse(candidates);
+  const Session& coarsest = candidates.front();
+  if (coarsest.size() > (session.is_truncated ? 1 : kMaxShortSessionMessageCount)) {
+    candidates.insert(candidates.begin(), Session{coarsest.back()});
+  }
+  return candidates;
+}
+
+void rank_sessions(std::vector<ObservedSession>& sessions, const std::vector<Bytes>& hints) {
+  using Rank = std::tuple<std::ptrdiff_t, bool, TimePoint>;
+  std::multimap<Rank, ObservedSession, std::greater<>> ranked_sessions;
+  for (ObservedSession& session : sessions) {
+    const Bytes input = concatenate_messages(session.messages);
+    const std::size_t tail_offset = input.size() - std::min(input.size(), kMaxSearchedTailBytes);
+    const auto hint_count = std::ranges::count_if(
+        hints, [&](const Bytes& hint) { return input.find(hint, tail_offset) != Bytes::npos; });
+    const Rank rank{hint_count, !session.is_answered, session.last_input_time};
+    ranked_sessions.emplace(rank, std::move(session));
+  }
+  sessions.clear();
+  for (auto& [rank, session] : ranked_sessions) sessions.push_back(std::move(session));
+}
+
+}  // namespace tocsin

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "detector/analysis_request.h"
+#include "guard/observed_session.h"
+#include "worker/job_results.h"
+
+namespace tocsin {
+
+// Suspicious events of the live service that are investigated together.
+struct EventBatch {
+  static constexpr std::size_t kMaxHintCount = 16;
+  static constexpr std::size_t kMaxExecSignatureCount = 64;
+
+  std::size_t crash_count = 0;
+  std::vector<Bytes> exec_signatures;
+  std::vector<Bytes> hints;  // Bytes that a responsible session is likely to contain.
+
+  [[nodiscard]] std::size_t count_events() const { return crash_count + exec_signatures.size(); }
+};
+
+// Remembers which sessions were already replayed with their current content. It holds at most 8192
+// entries, and forgets the sessions with the oldest input first.
+class ExaminedSessions {
+ public:
+  void add_session(const ObservedSession& session);
+  [[nodiscard]] bool has_session(const ObservedSession& session) const;
+
+ private:
+  using Key = std::tuple<TimePoint, std::uint64_t, std::size_t>;
+  static Key make_key(const ObservedSession& session);
+
+  std::set<Key> keys_;
+};
+
+// The search of the guard's session log for the causes of one batch of events. It splits the most
+// likely sessions into small analysis jobs, so that checks can run between them. No I/O.
+class Investigation {
+ public:
+  static constexpr std::size_t kMaxCrashSessionCount = 128;
+  static constexpr std::size_t kMaxExecSessionCount = 32;
+  static constexpr std::size_t kMaxCandidatesPerJob = 8;
+
+  Investigation(EventBatch events, std::vector<ObservedSession> sessions, Protocol protocol,
+                ExaminedSessions& examined_sessions);
+
+  // True once every event is explained or no candidate remains.
+  [[nodiscard]] bool is_finished() const;
+  [[nodiscard]] AnalysisRequest make_request() const;
+  // Takes the result of the last request. Returns the client of its finding, if it has one.
+  Endpoint apply_result(const AnalysisResult& result);
+
+  [[nodiscard]] const EventBatch& get_events() const { return events_; }
+  [[nodiscard]] std::size_t get_unexplained_count() const { return unexplained_count_; }
+
+ private:
+  struct Candidate {
+    Session messages;
+    std::size_t session_index = 0;
+  };
+
+  EventBatch events_;
+  std::vector<ObservedSession> sessions_;
+  ExaminedSessions& examined_sessions_;
+  std::deque<Candidate> candidates_;
+  std::size_t unexplained_count_;
+};
+
+}  // namespace tocsin

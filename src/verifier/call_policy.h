@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/bytes.h"
+#include "verifier/call_policy_settings.h"
+#include "verifier/shell_lexer.h"
+
+// The critical-call policy: which bytes of an execve name a program, and when a client chose one.
+namespace tocsin {
+
+// Returns the path and the arguments, each followed by a NUL.
+[[nodiscard]] Bytes flatten_exec_call(const std::string& path,
+                                      const std::vector<std::string>& arguments);
+
+// Returns the path, the command words of a `sh -c` script, and the programs that wrappers such as
+// env, eval or timeout run. Offsets refer to the result of flatten_exec_call.
+[[nodiscard]] std::vector<SourceText> find_program_names(const std::string& path,
+                                                         const std::vector<std::string>& arguments);
+
+// Equal for two calls that run the same programs in the same order, whatever their other arguments.
+[[nodiscard]] Bytes get_exec_signature(const std::string& path,
+                                       const std::vector<std::string>& arguments);
+
+// Decides whether a client that supplies `name` from first_client_index on chooses the program.
+// It does not if the service's own prefix confines it to programs that the service provides, as
+// "/srv/cgi-bin/" or "report-" do.
+[[nodiscard]] bool is_program_chosen_by_client(std::string_view name,
+                                               std::size_t first_client_index,
+                                               const CallPolicySettings& settings);
+
+}  // namespace tocsin

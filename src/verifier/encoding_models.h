@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "verifier/sink_model.h"
+
+// Sink models that are guessed by searching the input for the sink under common encodings. They
+// serve where a trace is unavailable or has pinned the bytes. Only a challenge confirms a guess.
+namespace tocsin {
+
+enum class Encoding : std::uint8_t {
+  Raw,  // Also matches the other letter case.
+  Reversed,
+  Hex,
+  Percent,
+  // The sink starts 0, 2 or 4 bits into the first base64 character.
+  Base64Phase0,
+  Base64Phase1,
+  Base64Phase2,
+  DecimalNumber,
+  HexNumber,
+};
+
+[[nodiscard]] constexpr bool is_number(Encoding encoding) {
+  return encoding == Encoding::DecimalNumber || encoding == Encoding::HexNumber;
+}
+
+// input[input_begin, input_end) encodes sink[sink_begin, sink_begin + sink_length).
+struct EncodingMatch {
+  Encoding encoding = Encoding::Raw;
+  std::size_t input_begin = 0;
+  std::size_t input_end = 0;
+  std::size_t sink_begin = 0;
+  std::size_t sink_length = 0;
+};
+
+inline constexpr std::size_t kMaxEncodingMatchCount = 4096;
+inline constexpr std::size_t kMaxMatchedSinkBytes = 64;
+
+// Finds the encodings of all of sink[sink_begin, sink_begin + sink_length), which must not be
+// empty. Only the first kMaxMatchedSinkBytes of that range are matched.
+[[nodiscard]] std::vector<EncodingMatch> find_encoded_bytes(ByteView input, ByteView sink,
+                                                            std::size_t sink_begin,
+                                                            std::size_t sink_length);
+
+// Returns the 8 bytes of an address as they are in memory.
+[[nodiscard]] Bytes encode_address(std::uint64_t address);
+
+// Finds the encodings of an 8-byte little-endian address, or of at least 2 of its low bytes, most
+// plausible first.
+[[nodiscard]] std::vector<EncodingMatch> find_encoded_address(ByteView input, ByteView address);
+
+[[nodiscard]] std::unique_ptr<SinkModel> make_encoding_model(ByteView input, ByteView sink,
+                                                             const EncodingMatch& match);
+
+}  // namespace tocsin

@@ -1,0 +1,89 @@
+#include "verifier/path_evaluator.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tocsin {
+
+PathEvaluator::PathEvaluator(const Trace& trace, std::size_t condition_count,
+                             const TracedBytes& outputs, Bytes input)
+    : pool_(trace.expressions),
+      input_(std::move(input)),
+      is_enforced_(pool_.size()),
+      is_visited_(pool_.size()),
+      input_nodes_(input_.size()) {
+  std::vector<ExpressionId> roots;
+  for (const PathCondition& condition : std::span(trace.conditions).first(condition_count)) {
+    roots.push_back(condition.expression);
+    is_enforced_[condition.expression] = true;
+  }
+  for (const TracedByte& output : outputs) {
+    if (output.expression) roots.push_back(*output.expression);
+  }
+  index_users(pool_.list_subgraph(roots));
+  pool_.evaluate_all(input_, values_);
+}
+
+void PathEvaluator::index_users(std::span<const ExpressionId> nodes) {
+  user_begin_.assign(pool_.size() + 1, 0);
+  for (const ExpressionId id : nodes) {
+    const ExpressionNode& node = pool_.get_node(id);
+    for (const ExpressionId operand : node.get_operands()) ++user_begin_[operand];
+    if (node.operation == Operation::InputByte && node.immediate < input_.size()) {
+      input_nodes_[node.immediate] = id;
+    }
+  }
+  std::partial_sum(user_begin_.begin(), user_begin_.end(), user_begin_.begin());
+  users_.resize(user_begin_.back());
+  for (const ExpressionId id : nodes) {
+    for (const ExpressionId operand : pool_.get_node(id).get_operands()) {
+      users_[--user_begin_[operand]] = id;
+    }
+  }
+}
+
+const std::vector<ExpressionId>& PathEvaluator::find_dependents(std::size_t offset) {
+  if (recent_dependents_[0].offset != offset) {
+    std::swap(recent_dependents_[0], recent_dependents_[1]);
+  }
+  std::vector<ExpressionId>& nodes = recent_dependents_[0].nodes;
+  if (std::exchange(recent_dependents_[0].offset, offset) == offset) return nodes;
+  nodes.clear();
+  if (const auto& input_node = input_nodes_[offset]) nodes.push_back(*input_node);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const ExpressionId id = nodes[index];
+    for (std::uint32_t user_index = user_begin_[id]; user_index < user_begin_[id + 1];
+         ++user_index) {
+      const ExpressionId user = users_[user_index];
+      if (!is_visited_[user]) nodes.push_back(user);
+      is_visited_[user] = true;
+    }
+  }
+  for (const ExpressionId id : nodes) is_visited_[id] = false;
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+bool PathEvaluator::set_input_byte(std::size_t offset, std::uint8_t value) {
+  input_[offset] = static_cast<char>(value);
+  bool do_conditions_hold = true;
+  for (const ExpressionId id : find_dependents(offset)) {
+    const ExpressionNode& node = pool_.get_node(id);
+    values_[id] =
+        node.operation == Operation::InputByte
+            ? value
+            : pool_.evaluate_node(node, {values_[node.operands[0]], values_[node.operands[1]],
+                                         values_[node.operands[2]]});
+    if (values_[id] == 0 && is_enforced_[id]) do_conditions_hold = false;
+    ++evaluation_count_;
+  }
+  return do_conditions_hold;
+}
+
+std::vector<std::size_t> list_input_offsets(const ExpressionPool& pool, ExpressionId root) {
+  const ExpressionNode& node = pool.get_node(root);
+  if (node.input_end - node.input_begin == 1) return {node.input_begin};
+  return ExpressionEvaluator(pool, root).get_input_offsets();
+}
+
+}  // namespace tocsin

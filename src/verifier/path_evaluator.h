@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "trace/trace.h"
+
+namespace tocsin {
+
+// Re-evaluates the path conditions of a trace, and some other expressions, as single input bytes
+// change. A change costs time proportional to the number of nodes that depend on that byte.
+// The trace must outlive the evaluator.
+class PathEvaluator {
+ public:
+  // Covers the first condition_count conditions and the expressions of `outputs`.
+  PathEvaluator(const Trace& trace, std::size_t condition_count, const TracedBytes& outputs,
+                Bytes input);
+
+  // Always stores the value. Returns whether every enforced condition on that byte holds.
+  bool set_input_byte(std::size_t offset, std::uint8_t value);
+  // All covered conditions are enforced at first.
+  void set_enforced(ExpressionId condition, bool is_enforced) {
+    is_enforced_[condition] = is_enforced;
+  }
+
+  [[nodiscard]] const Bytes& get_input() const { return input_; }
+  // `id` is a covered expression or one of its operands.
+  [[nodiscard]] std::uint64_t get_value(ExpressionId id) const { return values_[id]; }
+  [[nodiscard]] std::size_t get_evaluation_count() const { return evaluation_count_; }
+
+ private:
+  void index_users(std::span<const ExpressionId> nodes);
+  // Returns the covered nodes that depend on the byte, in ascending order.
+  const std::vector<ExpressionId>& find_dependents(std::size_t offset);
+
+  struct Dependents {
+    std::size_t offset = SIZE_MAX;
+    std::vector<ExpressionId> nodes;
+  };
+
+  const ExpressionPool& pool_;
+  Bytes input_;
+  std::vector<std::uint64_t> values_;
+  std::vector<bool> is_enforced_;
+  std::vector<bool> is_visited_;
+  std::vector<std::optional<ExpressionId>> input_nodes_;  // Indexed by input offset.
+  // The users of node i are users_[user_begin_[i], user_begin_[i + 1]).
+  std::vector<std::uint32_t> user_begin_;
+  std::vector<ExpressionId> users_;
+  std::array<Dependents, 2> recent_dependents_;  // The solver alternates between two bytes.
+  std::size_t evaluation_count_ = 0;
+};
+
+// Returns the input bytes that the expression depends on, in ascending order.
+[[nodiscard]] std::vector<std::size_t> list_input_offsets(const ExpressionPool& pool,
+                                                          ExpressionId root);
+
+}  // namespace tocsin

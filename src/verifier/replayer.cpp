@@ -1,0 +1,95 @@
+#include "verifier/replayer.h"
+
+#include <algorithm>
+
+#include "verifier/session_input.h"
+
+namespace tocsin {
+
+void Replayer::begin_job(const ReplaySettings& settings) {
+  settings_ = settings;
+  statistics_ = {};
+  if (!settings.use_tracing) statistics_.tracing_error = "tracing was disabled for the job";
+}
+
+Result<Observation> Replayer::observe_session(const Session& session) {
+  Observation observation{.session = session, .input = concatenate_messages(session)};
+  bool should_trace = settings_.use_tracing;
+  if (settings_.budget_level > 0) {
+    // The input may loop forever, which a native run shows at a fraction of the cost.
+    TOCSIN_ASSIGN_OR_RETURN(outcome, replay_session(session));
+    should_trace = should_trace && outcome.end != ReplayEnd::LimitExceeded;
+    observation.native_outcome = std::move(outcome);
+  }
+  if (should_trace) {
+    TOCSIN_ASSIGN_OR_RETURN(new_trace, trace_session(session));
+    const Trace& trace = observation.trace.emplace(std::move(new_trace));
+    if (trace.end == TraceEnd::Completed || trace.end == TraceEnd::Violation) {
+      observation.suspects = find_traced_suspects(trace, observation.input, call_policy_);
+      return observation;
+    }
+    if (trace.end != TraceEnd::Crash) statistics_.tracing_error = trace.end_description;
+  }
+  if (!observation.native_outcome) {
+    TOCSIN_ASSIGN_OR_RETURN(outcome, replay_session(session));
+    observation.native_outcome = std::move(outcome);
+  }
+  observation.suspects =
+      find_native_suspects(*observation.native_outcome, observation.input, call_policy_);
+  return observation;
+}
+
+Result<ReplayOutcome> Replayer::replay_session(const Session& session) {
+  TOCSIN_ASSIGN_OR_RETURN(replica, replicas_.acquire());
+  const Duration max_cpu_limit = replicas_.get_spec().settings.limits.replay_cpu_limit;
+  ReplayOptions options;
+  options.cpu_limit =
+      std::min(kReplayBudgets.at(settings_.budget_level).native_cpu_limit, max_cpu_limit);
+  options.use_low_priority = settings_.use_low_priority;
+  ++statistics_.native_run_count;
+  TOCSIN_ASSIGN_OR_RETURN(outcome, replica.replay(session, options));
+  if (outcome.end == ReplayEnd::Timeout) return make_error("replay timed out: {}", outcome.detail);
+  if (outcome.end == ReplayEnd::LimitExceeded && options.cpu_limit < max_cpu_limit) {
+    return report_exceeded_budget(outcome.detail);
+  }
+  return outcome;
+}
+
+Result<Trace> Replayer::trace_session(const Session& session) {
+  TOCSIN_ASSIGN_OR_RETURN(replica, replicas_.acquire());
+  const ReplayBudget& budget = kReplayBudgets.at(settings_.budget_level);
+  const Bytes input = concatenate_messages(session);
+  TraceOptions options;
+  options.max_instruction_count = budget.max_traced_instruction_count;
+  options.max_native_step_count = budget.max_native_step_count;
+  options.is_exec_violation = [&](const Trace& partial_trace, const TracedExec& call) {
+    return find_chosen_program(partial_trace, call, input, call_policy_).has_value();
+  };
+  options.is_transfer_violation = [&](const Trace& partial_trace, const TracedViolation& transfer) {
+    return !is_computed_dispatch(partial_trace, transfer, input);
+  };
+  ++statistics_.traced_run_count;
+  TOCSIN_ASSIGN_OR_RETURN(trace, tracer_.trace_session(replica, session, options));
+  if (trace.end == TraceEnd::Timeout) {
+    return make_error("trace timed out: {}", trace.end_description);
+  }
+  if (trace.end == TraceEnd::LimitExceeded && settings_.budget_level == 0) {
+    return report_exceeded_budget(trace.end_description);
+  }
+  return trace;
+}
+
+Result<> Replayer::warm_up() {
+  TOCSIN_ASSIGN_OR_RETURN(replica, replicas_.acquire());
+  if (const Result<> result = tracer_.warm_up(replica); !result) {
+    statistics_.tracing_error = result.error().message;
+  }
+  return {};
+}
+
+tl::unexpected<Error> Replayer::report_exceeded_budget(const std::string& detail) {
+  statistics_.has_exceeded_budget = true;
+  return make_error("the replay exceeded budget_level={}: {}", settings_.budget_level, detail);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sandbox/replica_pool.h"
+#include "trace/tracer.h"
+#include "verifier/call_policy_settings.h"
+#include "verifier/replay_budget.h"
+#include "verifier/suspect.h"
+
+namespace tocsin {
+
+struct ReplaySettings {
+  std::size_t budget_level = 0;  // Index into kReplayBudgets.
+  bool use_tracing = true;
+  bool use_low_priority = false;
+};
+
+struct ReplayStatistics {
+  std::uint32_t native_run_count = 0;
+  std::uint32_t traced_run_count = 0;
+  bool has_exceeded_budget = false;  // A run needs a higher budget_level.
+  std::string tracing_error;         // Why a run fell back to native replay.
+};
+
+// What the unmodified input of a session does in a fresh replica.
+struct Observation {
+  Session session;
+  Bytes input;  // The concatenated session.
+  std::optional<Trace> trace;
+  std::optional<ReplayOutcome> native_outcome;
+  std::vector<Suspect> suspects;
+};
+
+// Runs sessions in replicas, one replica for each run. An error means that a run was inconclusive.
+class Replayer {
+ public:
+  Replayer(ReplicaPool& replicas, CallPolicySettings call_policy)
+      : replicas_(replicas), call_policy_(std::move(call_policy)) {}
+
+  // Resets the statistics.
+  void begin_job(const ReplaySettings& settings);
+  [[nodiscard]] const ReplayStatistics& get_statistics() const { return statistics_; }
+
+  // Traces the session, and replays it natively only if the trace is incomplete or crashes.
+  [[nodiscard]] Result<Observation> observe_session(const Session& session);
+
+  [[nodiscard]] Result<ReplayOutcome> replay_session(const Session& session);
+  [[nodiscard]] Result<Trace> trace_session(const Session& session);
+
+  // Fills the tracer's code cache. Fails only if no replica starts.
+  [[nodiscard]] Result<> warm_up();
+
+ private:
+  [[nodiscard]] tl::unexpected<Error> report_exceeded_budget(const std::string& detail);
+
+  ReplicaPool& replicas_;
+  CallPolicySettings call_policy_;
+  Tracer tracer_;
+  ReplaySettings settings_;
+  ReplayStatistics statistics_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,201 @@
+#include "verifier/suspect.h"
+
+#include <algorithm>
+#include <bitset>
+#include <numeric>
+#include <set>
+
+#include "verifier/call_policy.h"
+#include "verifier/challenge_solver.h"
+#include "verifier/encoding_models.h"
+#include "verifier/traced_model.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxChallengedCodeBytes = 16;  // The size of ReplayOutcome::trap_code.
+constexpr std::size_t kMaxChallengedNameBytes = 16;
+// A case-insensitive comparison leaves 2 values for a byte.
+constexpr std::size_t kMinFreeValueCount = 3;
+constexpr std::size_t kMaxSearchedNameCount = 64;
+constexpr double kMaxDispatchBitCount = 16;
+
+TracedBytes make_constant_bytes(ByteView values) {
+  TracedBytes bytes;
+  for (const char value : values) bytes.push_back({.value = static_cast<std::uint8_t>(value)});
+  return bytes;
+}
+
+// Has the layout of flatten_exec_call.
+TracedBytes flatten_traced_call(const TracedExec& call) {
+  TracedBytes flat_call = call.path;
+  flat_call.emplace_back();
+  for (const TracedBytes& argument : call.arguments) {
+    flat_call.insert(flat_call.end(), argument.begin(), argument.end());
+    flat_call.emplace_back();
+  }
+  return flat_call;
+}
+
+bool is_sink_byte_free(SinkModel& model, std::size_t sink_index) {
+  std::bitset<256> values;
+  for (const std::size_t offset : model.get_dependencies()[sink_index]) {
+    const auto original = static_cast<std::uint8_t>(model.get_input()[offset]);
+    for (unsigned step = 0; step <= UINT8_MAX && values.count() < kMinFreeValueCount; ++step) {
+      if (model.set_input_byte(offset, original ^ step))
+        values.set(model.get_sink_byte(sink_index));
+    }
+    model.set_input_byte(offset, original);
+  }
+  return values.count() >= kMinFreeValueCount;
+}
+
+Suspect make_exec_suspect(const std::string& site, TracedBytes flat_call, const SourceText& name,
+                          std::size_t first_client_index) {
+  const std::span<const std::size_t> offsets = std::span(name.offsets).subspan(first_client_index);
+  const auto challenged = offsets.first(std::min(offsets.size(), kMaxChallengedNameBytes));
+  return {.bug = {ViolationType::FunctionArgument, site},
+          .sink = std::move(flat_call),
+          .challenged_indices = {challenged.begin(), challenged.end()}};
+}
+
+// Without expressions, the client's part of a name is taken to be the whole name, the part from a
+// "../" on, or the base name, provided that the input contains that part.
+std::optional<std::size_t> guess_first_client_index(const std::string& name, bool is_interpreter,
+                                                    const Bytes& input,
+                                                    const CallPolicySettings& policy) {
+  const std::size_t base_name_index = is_interpreter ? 0 : name.rfind('/') + 1;
+  for (const std::size_t index : std::set{std::size_t{0}, name.find("../"), base_name_index}) {
+    if (is_program_chosen_by_client(name, index, policy) &&
+        !find_encoded_bytes(input, name, index, name.size() - index).empty()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Suspect> guess_exec_suspects(const std::vector<ObservedExec>& calls, const Bytes& input,
+                                         const CallPolicySettings& policy) {
+  std::vector<Suspect> suspects;
+  std::set<std::pair<std::string, std::string>> searched_names;
+  for (const ObservedExec& call : calls) {
+    const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
+    for (const SourceText& name : names) {
+      if (searched_names.size() == kMaxSearchedNameCount) return suspects;
+      if (!searched_names.emplace(call.site, name.text).second) continue;
+      const bool is_interpreter = names.size() > 1 && &name == &names.front();
+      if (const auto index = guess_first_client_index(name.text, is_interpreter, input, policy)) {
+        suspects.push_back(make_exec_suspect(
+            call.site, make_constant_bytes(flatten_exec_call(call.path, call.arguments)), name,
+            *index));
+      }
+    }
+  }
+  return suspects;
+}
+
+Suspect make_suspect(ViolationType type, const std::string& site, TracedBytes sink) {
+  if (type == ViolationType::CodeExecution) {
+    sink.resize(std::min(sink.size(), kMaxChallengedCodeBytes));
+  }
+  std::vector<std::size_t> indices(sink.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  return {.bug = {type, site.empty() ? std::string(kUnknownSite) : site},
+          .sink = std::move(sink),
+          .challenged_indices = std::move(indices)};
+}
+
+}  // namespace
+
+Bytes get_values(const TracedBytes& bytes) {
+  Bytes values;
+  for (const TracedByte& byte : bytes) values.push_back(static_cast<char>(byte.value));
+  return values;
+}
+
+ObservedExec to_observed_exec(const TracedExec& call) {
+  ObservedExec observed{.path = get_values(call.path), .site = call.site};
+  for (const TracedBytes& argument : call.arguments) {
+    observed.arguments.push_back(get_values(argument));
+  }
+  return observed;
+}
+
+std::optional<Suspect> find_chosen_program(const Trace& trace, const TracedExec& call,
+                                           const Bytes& input, const CallPolicySettings& policy) {
+  const ObservedExec observed = to_observed_exec(call);
+  const TracedBytes flat_call = flatten_traced_call(call);
+  std::unique_ptr<SinkModel> model;
+  const auto is_free = [&](std::size_t sink_index) {
+    if (!flat_call[sink_index].expression) return false;
+    if (!model) {
+      model = make_traced_model(trace, call.condition_count, flat_call, input,
+                                ChecksumHandling::Repair);
+    }
+    return is_sink_byte_free(*model, sink_index);
+  };
+  for (const SourceText& name : find_program_names(observed.path, observed.arguments)) {
+    const std::size_t first_client_index =
+        std::ranges::find_if(name.offsets, is_free) - name.offsets.begin();
+    if (!is_program_chosen_by_client(name.text, first_client_index, policy)) continue;
+    Suspect suspect = make_exec_suspect(call.site, flat_call, name, first_client_index);
+    suspect.condition_count = call.condition_count;
+    return suspect;
+  }
+  return std::nullopt;
+}
+
+bool is_computed_dispatch(const Trace& trace, const TracedViolation& transfer, const Bytes& input) {
+  if (transfer.transfer_kind == BranchKind::Return) return false;
+  // Only the expressions count: a path condition may pin the low byte of a real overwrite.
+  const auto model =
+      make_traced_model(trace, 0, transfer.sink_bytes, input, ChecksumHandling::Enforce);
+  const std::vector alphabets(transfer.sink_bytes.size(), ~SinkAlphabet());
+  const auto sample = solve_challenge(*model, alphabets, [] { return 0; });
+  return sample && (sample->varying_bits[0] & 1) == 0 &&
+         sample->random_bit_count < kMaxDispatchBitCount;
+}
+
+std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input,
+                                          const CallPolicySettings& policy) {
+  if (!trace.violation) {
+    // A decoder that branches on each character leaves no expression on its output.
+    std::vector<ObservedExec> calls;
+    std::ranges::transform(trace.exec_calls, std::back_inserter(calls), to_observed_exec);
+    return guess_exec_suspects(calls, input, policy);
+  }
+  const TracedViolation& violation = *trace.violation;
+  if (violation.type == ViolationType::FunctionArgument) {
+    const auto suspect = find_chosen_program(trace, trace.exec_calls.back(), input, policy);
+    return suspect ? std::vector{*suspect} : std::vector<Suspect>();
+  }
+  Suspect suspect = make_suspect(violation.type, violation.site, violation.sink_bytes);
+  suspect.condition_count = trace.conditions.size();
+  suspect.transfer_kind = violation.transfer_kind;
+  suspect.context_address = violation.type == ViolationType::CodeExecution
+                                ? violation.target_address
+                                : violation.stack_pointer;
+  return {suspect};
+}
+
+std::vector<Suspect> find_native_suspects(const ReplayOutcome& outcome, const Bytes& input,
+                                          const CallPolicySettings& policy) {
+  std::vector<Suspect> suspects = guess_exec_suspects(outcome.exec_calls, input, policy);
+  if (outcome.end == ReplayEnd::HardeningAbort) {
+    suspects.insert(suspects.begin(),
+                    make_suspect(ViolationType::BufferOverflow, outcome.site, {}));
+  } else if (outcome.end == ReplayEnd::Trap && !outcome.trap_code.empty()) {
+    suspects.insert(suspects.begin(), make_suspect(ViolationType::CodeExecution, outcome.site,
+                                                   make_constant_bytes(outcome.trap_code)));
+    suspects.front().context_address = outcome.trap_address;
+  } else if (outcome.transfer) {
+    Suspect suspect = make_suspect(ViolationType::ExecutionControl, outcome.transfer->site,
+                                   make_constant_bytes(encode_address(outcome.transfer->target)));
+    suspect.transfer_kind = outcome.transfer->kind;
+    suspect.context_address = outcome.transfer->stack_pointer;
+    suspects.insert(suspects.begin(), std::move(suspect));
+  }
+  return suspects;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sandbox/replay_outcome.h"
+#include "trace/trace.h"
+#include "verifier/call_policy_settings.h"
+#include "verifier/verdict.h"
+
+namespace tocsin {
+
+// The site of a control transfer whose instruction a native replay cannot identify.
+inline constexpr std::string_view kUnknownSite = "unknown";
+
+// An event in a run of the unmodified input that is a violation if the input chose its sink.
+struct Suspect {
+  Bug bug;
+  // The target address, the code, or the flattened exec call. Empty for a buffer overflow.
+  TracedBytes sink;
+  // The indices of the sink bytes that a challenge replaces, in ascending order.
+  std::vector<std::size_t> challenged_indices;
+  // Set if the trace has expressions for the sink: the number of conditions before the event.
+  std::optional<std::size_t> condition_count;
+  BranchKind transfer_kind = BranchKind::Jump;
+  // Identifies the event where a native run has no site: the stack pointer after a control
+  // transfer, or the address of injected code.
+  std::uint64_t context_address = 0;
+};
+
+[[nodiscard]] Bytes get_values(const TracedBytes& bytes);
+[[nodiscard]] ObservedExec to_observed_exec(const TracedExec& call);
+
+// Returns the first program name of the call that client bytes choose. Bytes that the path
+// conditions fix, as an allow-list does, count as the service's own.
+[[nodiscard]] std::optional<Suspect> find_chosen_program(const Trace& trace, const TracedExec& call,
+                                                         const Bytes& input,
+                                                         const CallPolicySettings& policy);
+
+// Whether a call or jump goes to base + stride * opcode: the service's own dispatch, in which the
+// input selects one of fewer than 65536 targets at an even stride.
+[[nodiscard]] bool is_computed_dispatch(const Trace& trace, const TracedViolation& transfer,
+                                        const Bytes& input);
+
+[[nodiscard]] std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input,
+                                                        const CallPolicySettings& policy);
+[[nodiscard]] std::vector<Suspect> find_native_suspects(const ReplayOutcome& outcome,
+                                                        const Bytes& input,
+                                                        const CallPolicySettings& policy);
+
+}  // namespace tocsin

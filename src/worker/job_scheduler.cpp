@@ -1,0 +1,257 @@
+#include "worker/job_scheduler.h"
+
+#include <algorithm>
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <span>
+
+#include "platform/clock.h"
+#include "verifier/replay_budget.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxRetryCount = 2;
+constexpr Duration kMinSpawnBackoff = 50ms;
+constexpr Duration kMaxSpawnBackoff = 30s;
+// A backlog of this many screening jobs starts another worker without waiting for scale_up_delay.
+constexpr std::size_t kScreeningBacklogCount = 4;
+
+// Adjusts an inconclusive job for its next attempt. Returns false if it gets none.
+bool prepare_retry(Job& job, bool has_exceeded_budget, bool is_worker_lost) {
+  if (job.is_retried_by_caller && !is_worker_lost) return false;
+  worker_protocol::Job& request = job.request;
+  if (has_exceeded_budget && request.budget_level() + 1 < kReplayBudgets.size()) {
+    request.set_budget_level(request.budget_level() + 1);
+    // No client waits for the other kinds, and a hostile peer can make a check hang.
+    request.set_use_low_priority(job.kind != JobKind::Screening && job.kind != JobKind::Test);
+    return true;
+  }
+  // On a busy host, low priority may be why the attempt timed out.
+  request.set_use_low_priority(false);
+  // An input that repeatedly breaks the tracer gets its last attempt without it.
+  if (is_worker_lost && ++job.worker_loss_count == kMaxRetryCount) request.set_use_tracing(false);
+  return job.failure_count++ < kMaxRetryCount;
+}
+
+}  // namespace
+
+JobScheduler::JobScheduler(asio::io_context& io_context, WorkerPoolOptions options)
+    : io_context_(io_context),
+      options_(std::move(options)),
+      queue_(options_.max_worker_count),
+      workers_(options_.max_worker_count),
+      timer_(io_context) {}
+
+void JobScheduler::submit_job(Job job) {
+  job.request.set_use_tracing(options_.use_tracing);
+  enqueue_job(std::move(job));
+  run_schedule();
+}
+
+void JobScheduler::enqueue_job(Job job) {
+  if (!status_.error.empty()) {
+    deliver_report(job, make_inconclusive_report(status_.error));
+  } else if (!queue_.has_capacity(job)) {
+    deliver_report(job, make_inconclusive_report(fmt::format("the {} queue is full at job_count={}",
+                                                             to_string(job.kind),
+                                                             JobQueue::kMaxJobsPerClass)));
+  } else {
+    job.queue_time = get_current_time();
+    queue_.add_job(std::move(job));
+  }
+}
+
+void JobScheduler::run_schedule() {
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    if (workers_[index].is_ready && !workers_[index].job) assign_job(index);
+  }
+  const TimePoint current_time = get_current_time();
+  const TimePoint spawn_time = spawn_needed_worker(current_time);
+  const TimePoint wake_time = std::min(spawn_time, retire_idle_workers(current_time));
+  if (wake_time >= wake_time_) return;
+  wake_time_ = wake_time;
+  timer_.expires_after(wake_time - current_time);
+  timer_.async_wait([weak_self = weak_from_this()](std::error_code error) {
+    if (const auto self = weak_self.lock(); self && !error) {
+      self->wake_time_ = TimePoint::max();
+      self->run_schedule();
+    }
+  });
+}
+
+void JobScheduler::assign_job(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  worker.job = queue_.start_job(worker_index == 0);
+  if (!worker.job) return;
+  worker_protocol::Job& request = worker.job->request;
+  request.clear_new_known_bugs();
+  for (; worker.known_bug_count < known_bugs_.size(); ++worker.known_bug_count) {
+    *request.add_new_known_bugs() = encode_bug(known_bugs_[worker.known_bug_count]);
+  }
+  worker.last_activity_time = get_current_time();
+  worker.process->send_request(request.SerializeAsString());
+}
+
+TimePoint JobScheduler::spawn_needed_worker(TimePoint current_time) {
+  const auto is_starting = [](const Worker& worker) { return worker.process && !worker.is_ready; };
+  const auto unused =
+      std::ranges::find_if(workers_, [](const Worker& worker) { return !worker.process; });
+  if (unused == workers_.end() || std::ranges::any_of(workers_, is_starting))
+    return TimePoint::max();
+  TimePoint spawn_time = next_spawn_time_;
+  if (unused != workers_.begin()) {
+    const Job* job = queue_.find_next_job(false);
+    if (job == nullptr) return TimePoint::max();
+    const bool is_urgent =
+        job->request.budget_level() > 0 ||
+        (job->kind == JobKind::Screening && queue_.count_waiting_jobs() >= kScreeningBacklogCount);
+    if (!is_urgent) spawn_time = std::max(spawn_time, job->queue_time + options_.scale_up_delay);
+  }
+  if (spawn_time > current_time) return spawn_time;
+  spawn_worker(unused - workers_.begin());
+  return unused->process ? TimePoint::max() : next_spawn_time_;
+}
+
+void JobScheduler::spawn_worker(std::size_t worker_index) {
+  auto process = WorkerProcess::spawn(io_context_, options_, worker_index == 0,
+                                      {[this, worker_index](ByteView payload) {
+                                         handle_message(worker_index, payload);
+                                         run_schedule();
+                                       },
+                                       [this, worker_index](const Error& reason) {
+                                         handle_worker_loss(worker_index,
+                                                            "the worker failed: " + reason.message);
+                                         run_schedule();
+                                       }});
+  if (process) {
+    workers_[worker_index].process = std::move(*process);
+  } else {
+    handle_worker_loss(worker_index, process.error().message);
+  }
+}
+
+TimePoint JobScheduler::retire_idle_workers(TimePoint current_time) {
+  TimePoint next_time = TimePoint::max();
+  for (Worker& worker : std::span(workers_).subspan(1)) {
+    if (!worker.is_ready || worker.job) continue;
+    const TimePoint deadline = worker.last_activity_time + options_.idle_timeout;
+    if (deadline <= current_time) {
+      worker = {};
+    } else {
+      next_time = std::min(next_time, deadline);
+    }
+  }
+  return next_time;
+}
+
+void JobScheduler::handle_message(std::size_t worker_index, ByteView payload) {
+  Worker& worker = workers_[worker_index];
+  Result<WorkerReport> report = decode_worker_report(
+      payload, worker.job ? worker.job->request : worker_protocol::Job::default_instance(),
+      options_.service);
+  if (report && worker.is_ready && !worker.job) report = make_error("it has no job");
+  if (!report) {
+    handle_worker_loss(worker_index,
+                       "the worker sent an invalid report: " + report.error().message);
+  } else if (worker.job) {
+    handle_report(worker, std::move(*report));
+  } else if (report->result.check.verdict == Verdict::Inconclusive) {
+    handle_worker_loss(worker_index, report->result.check.description);
+  } else {
+    worker.is_ready = true;
+    worker.last_activity_time = get_current_time();
+    if (worker_index == 0) {
+      status_.error.clear();
+      status_.tracing_error = report->tracing_error;
+    }
+  }
+}
+
+void JobScheduler::handle_report(Worker& worker, WorkerReport report) {
+  spawn_backoff_ = {};
+  Job& job = *worker.job;
+  JobCounters& counters = status_.counters.at(static_cast<std::size_t>(job.kind));
+  counters.native_run_count += report.native_run_count;
+  counters.traced_run_count += report.traced_run_count;
+  if (!report.tracing_error.empty()) ++status_.untraced_job_count;
+  if (!report.tracing_error.empty() ||
+      (report.traced_run_count > 0 && report.result.check.verdict != Verdict::Inconclusive)) {
+    status_.tracing_error = report.tracing_error;
+  }
+  if (report.is_filter_pending && !job.is_filter_pending) {
+    deliver_report(job, std::move(report));
+    job.is_filter_pending = true;
+  } else {
+    finish_attempt(worker, std::move(report), /*is_worker_lost=*/false);
+  }
+}
+
+void JobScheduler::handle_worker_loss(std::size_t worker_index, const std::string& reason) {
+  ++status_.worker_failure_count;
+  Worker worker = std::exchange(workers_[worker_index], {});
+  if (worker.job) {
+    finish_attempt(worker, make_inconclusive_report(reason), /*is_worker_lost=*/true);
+    return;
+  }
+  spawn_backoff_ = std::clamp(2 * spawn_backoff_, kMinSpawnBackoff, kMaxSpawnBackoff);
+  next_spawn_time_ = get_current_time() + spawn_backoff_;
+  if (worker.is_ready || spawn_backoff_ < kMinSpawnBackoff * (1 << kMaxRetryCount)) return;
+  // Workers keep failing to start, so the jobs that need a new one cannot run.
+  if (worker_index == 0) status_.error = reason;
+  for (Job& job : queue_.remove_waiting_jobs()) {
+    if (worker_index == 0 || job.request.budget_level() > 0) {
+      deliver_report(job, make_inconclusive_report(reason));
+    } else {
+      queue_.add_job(std::move(job));
+    }
+  }
+}
+
+void JobScheduler::finish_attempt(Worker& worker, WorkerReport report, bool is_worker_lost) {
+  Job job = *std::exchange(worker.job, std::nullopt);
+  queue_.finish_job(job);
+  job.busy_duration += get_current_time() - worker.last_activity_time;
+  if (report.result.check.verdict == Verdict::Inconclusive && !job.is_filter_pending &&
+      prepare_retry(job, report.has_exceeded_budget, is_worker_lost)) {
+    enqueue_job(std::move(job));
+  } else {
+    deliver_report(job, std::move(report));
+  }
+}
+
+void JobScheduler::deliver_report(const Job& job, WorkerReport report) {
+  if (!job.is_filter_pending) {
+    JobCounters& counters = status_.counters.at(static_cast<std::size_t>(job.kind));
+    ++counters.job_count;
+    if (report.result.check.verdict == Verdict::Inconclusive) ++counters.inconclusive_count;
+  }
+  report.result.duration = job.busy_duration;
+  asio::post(io_context_, [weak_self = weak_from_this(), on_report = job.on_report,
+                           report = std::move(report)]() mutable {
+    if (!weak_self.expired()) on_report(std::move(report));
+  });
+}
+
+void JobScheduler::add_known_bug(const Bug& bug) {
+  // A site that a worker would reject must not make every later job fail.
+  if (!decode_bug(encode_bug(bug))) return;
+  if (known_bug_index_.emplace(bug.type, bug.site).second) known_bugs_.push_back(bug);
+}
+
+bool JobScheduler::is_known_bug(const Bug& bug) const {
+  return known_bug_index_.contains({bug.type, bug.site});
+}
+
+WorkerPoolStatus JobScheduler::get_status() const {
+  WorkerPoolStatus status = status_;
+  status.is_ready = workers_.front().is_ready;
+  status.worker_count = std::ranges::count_if(
+      workers_, [](const Worker& worker) { return worker.process != nullptr; });
+  status.queued_job_count = queue_.count_waiting_jobs();
+  return status;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "worker/job_queue.h"
+#include "worker/worker_pool.h"
+#include "worker/worker_process.h"
+
+namespace tocsin {
+
+// The part of WorkerPool that is common to all jobs: it starts, replaces and retires workers,
+// assigns jobs to them and retries inconclusive attempts. Worker 0, the primary, always exists.
+class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
+ public:
+  JobScheduler(asio::io_context& io_context, WorkerPoolOptions options);
+
+  // Starts the jobs and workers that are due. Call it once after construction.
+  void run_schedule();
+  void submit_job(Job job);
+
+  void add_known_bug(const Bug& bug);
+  [[nodiscard]] bool is_known_bug(const Bug& bug) const;
+  [[nodiscard]] WorkerPoolStatus get_status() const;
+
+ private:
+  struct Worker {
+    std::unique_ptr<WorkerProcess> process;  // Null if the entry is unused.
+    bool is_ready = false;
+    std::optional<Job> job;
+    TimePoint last_activity_time;
+    std::size_t known_bug_count = 0;
+  };
+
+  void enqueue_job(Job job);
+  void assign_job(std::size_t worker_index);
+  void spawn_worker(std::size_t worker_index);
+  // Both return the time at which to call them again.
+  TimePoint spawn_needed_worker(TimePoint current_time);
+  TimePoint retire_idle_workers(TimePoint current_time);
+
+  void handle_message(std::size_t worker_index, ByteView payload);
+  void handle_report(Worker& worker, WorkerReport report);
+  void handle_worker_loss(std::size_t worker_index, const std::string& reason);
+  void finish_attempt(Worker& worker, WorkerReport report, bool is_worker_lost);
+  void deliver_report(const Job& job, WorkerReport report);
+
+  asio::io_context& io_context_;
+  WorkerPoolOptions options_;
+  JobQueue queue_;
+  std::vector<Worker> workers_;
+  asio::steady_timer timer_;
+  TimePoint wake_time_ = TimePoint::max();
+  TimePoint next_spawn_time_;
+  Duration spawn_backoff_{};
+  std::vector<Bug> known_bugs_;
+  std::set<std::pair<ViolationType, std::string>> known_bug_index_;
+  WorkerPoolStatus status_;
+};
+
+}  // namespace tocsin

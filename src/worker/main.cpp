@@ -1,0 +1,77 @@
+// tocsin-worker: confines itself, then runs the agent's sandbox jobs for one build of one service.
+#include <fmt/core.h>
+
+#include "common/message_framing.h"
+#include "platform/child_process.h"
+#include "platform/process_control.h"
+#include "worker/job_runner.h"
+#include "worker/protocol.h"
+
+namespace tocsin {
+namespace {
+
+// Starting a replica costs more CPU than a check. After a proof the host has an alert to save and
+// forward, so replenishment waits for this long without a job.
+constexpr Duration kReplenishDelay = std::chrono::seconds(1);
+constexpr std::size_t kReplicasPerCheck = 2;
+
+Result<worker_protocol::Setup> receive_setup() {
+  TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(kChannelDescriptor));
+  worker_protocol::Setup setup;
+  if (!setup.ParseFromString(payload) || setup.version() != kWorkerProtocolVersion) {
+    return make_error("the agent sent worker protocol version={}, expected {}", setup.version(),
+                      kWorkerProtocolVersion);
+  }
+  return setup;
+}
+
+// A failure means that the agent is gone, which the next receive_message reports.
+void send_report(const worker_protocol::Report& report) {
+  std::ignore = send_message(kChannelDescriptor, report.SerializeAsString());
+}
+
+// Returns when the agent closes the channel.
+void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
+  bool has_new_filter = false;
+  JobRunner runner(replicas, setup, [&](const worker_protocol::Report& report) {
+    has_new_filter = !report.filter().empty();
+    send_report(report);
+  });
+  runner.prepare_worker(setup.is_primary());
+  worker_protocol::Job job;
+  while (true) {
+    const bool can_wait =
+        has_new_filter || (job.has_check() && replicas.get_warm_count() >= kReplicasPerCheck);
+    if (!wait_until_readable(kChannelDescriptor, can_wait ? kReplenishDelay : Duration::zero())) {
+      // The next job starts a replica itself, and reports the error if it persists.
+      std::ignore = replicas.replenish(kChannelDescriptor);
+    }
+    const Result<Bytes> payload = receive_message(kChannelDescriptor);
+    if (!payload || !job.ParseFromString(*payload)) return;
+    runner.run_job(job);
+  }
+}
+
+Result<> run_worker() {
+  TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
+  TOCSIN_ASSIGN_OR_RETURN(setup, receive_setup());
+  ReplicaPoolOptions options{.confine_caller = true};
+  if (!setup.is_primary()) options.warm_count = 1;
+  TOCSIN_ASSIGN_OR_RETURN(replicas, ReplicaPool::create(std::move(spec), options));
+  serve_jobs(*replicas, setup);
+  return {};
+}
+
+}  // namespace
+}  // namespace tocsin
+
+int main() {
+  const tocsin::Result<> status = tocsin::run_worker();
+  if (status) return 0;
+  tocsin::worker_protocol::Report report;
+  report.set_error(status.error().message);
+  if (!tocsin::send_message(tocsin::kChannelDescriptor, report.SerializeAsString())) {
+    fmt::print(stderr, "tocsin-worker (a helper that `tocsin agent` starts): {}\n", report.error());
+  }
+  return 1;
+}

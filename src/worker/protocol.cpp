@@ -1,0 +1,164 @@
+#include "worker/protocol.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxTextBytes = 2048;
+
+std::string decode_text(ByteView text) { return escape_bytes(text, kMaxTextBytes); }
+
+Result<Finding> decode_finding(const worker_protocol::AnalysisReport& message,
+                               const WorkerReport& report, std::string_view service) {
+  TOCSIN_ASSIGN_OR_RETURN(alert, decode_alert(message.alert()));
+  const Bug& bug = report.result.check.bug;
+  if (alert.service != service || alert.type != bug.type) {
+    return make_error("alert has service={} and type={}, expected service={} and type={}",
+                      alert.service, to_string(alert.type), service, to_string(bug.type));
+  }
+  if (!report.filter || Bug{report.filter->type, report.filter->site} != bug) {
+    return make_error("the finding has no filter for site={}", bug.site);
+  }
+  return Finding{std::move(alert), bug, *report.filter, message.candidate_index()};
+}
+
+Result<AnalysisResult> decode_analysis(const worker_protocol::AnalysisReport& message,
+                                       const worker_protocol::AnalysisRequest& request,
+                                       const WorkerReport& report, std::string_view service) {
+  const auto candidate_count = static_cast<std::uint32_t>(request.candidates_size());
+  const bool has_finding = report.result.check.verdict == Verdict::Verified;
+  if (message.examined_count() > candidate_count ||
+      (has_finding && message.candidate_index() >= candidate_count)) {
+    return make_error("examined_count={} or candidate_index={} exceeds candidate_count={}",
+                      message.examined_count(), message.candidate_index(), candidate_count);
+  }
+  AnalysisResult result{.examined_count = message.examined_count(),
+                        .explained_event_count = message.explained_event_count(),
+                        .error = report.analysis.error};
+  for (const Bytes& signature : request.exec_signatures()) {
+    const auto& permitted = message.permitted_exec_signatures();
+    if (std::find(permitted.begin(), permitted.end(), signature) != permitted.end()) {
+      result.permitted_exec_signatures.push_back(signature);
+    }
+  }
+  if (has_finding) {
+    TOCSIN_ASSIGN_OR_RETURN(finding, decode_finding(message, report, service));
+    result.finding = std::move(finding);
+  }
+  return result;
+}
+
+SelfTestResult decode_self_test(const worker_protocol::SelfTestReport& message, std::string error) {
+  return {.has_started = message.has_started(),
+          .has_answered = message.has_answered(),
+          .is_traceable = message.is_traceable(),
+          .reply = message.reply().substr(0, kMaxSessionBytes),
+          .replay_duration = Duration(message.replay_nanoseconds()),
+          .trace_duration = Duration(message.trace_nanoseconds()),
+          .instruction_count = message.instruction_count(),
+          .error = std::move(error)};
+}
+
+Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
+  SessionResult result{
+      .check = {.verdict = Verdict::Refuted, .description = decode_text(message.description())}};
+  if (message.has_bug()) {
+    TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(message.bug()));
+    result.check.verdict = Verdict::Verified;
+    result.check.bug = std::move(bug);
+    result.has_challenge_proof = message.has_challenge_proof();
+  } else {
+    result.safe_paths.assign(message.safe_paths().begin(), message.safe_paths().end());
+  }
+  return result;
+}
+
+}  // namespace
+
+std::string_view to_string(JobKind kind) {
+  constexpr std::array<std::string_view, kJobKindCount> kNames = {"check", "analysis", "screening",
+                                                                  "test",  "shadow",   "learning"};
+  return kNames.at(static_cast<std::size_t>(kind));
+}
+
+void encode_sessions(const std::vector<Session>& sessions, SessionMessages& output) {
+  for (const Session& session : sessions) {
+    output.Add()->mutable_messages()->Assign(session.begin(), session.end());
+  }
+}
+
+std::vector<Session> decode_sessions(const SessionMessages& messages) {
+  std::vector<Session> sessions;
+  for (const worker_protocol::Session& session : messages) {
+    sessions.emplace_back(session.messages().begin(), session.messages().end());
+  }
+  return sessions;
+}
+
+worker_protocol::Bug encode_bug(const Bug& bug) {
+  worker_protocol::Bug message;
+  message.set_type(static_cast<std::uint32_t>(bug.type));
+  message.set_site(bug.site);
+  return message;
+}
+
+Result<Bug> decode_bug(const worker_protocol::Bug& message) {
+  if (message.type() < static_cast<std::uint32_t>(ViolationType::ExecutionControl) ||
+      message.type() > static_cast<std::uint32_t>(ViolationType::BufferOverflow)) {
+    return make_error("violation type={} is unknown", message.type());
+  }
+  const std::string& site = message.site();
+  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
+  if (site.empty() || site.size() > kMaxFilterTextBytes ||
+      !std::ranges::all_of(site, is_printable)) {
+    return make_error("site=\"{}\" is not 1 to {} printable characters", escape_bytes(site),
+                      kMaxFilterTextBytes);
+  }
+  return Bug{static_cast<ViolationType>(message.type()), site};
+}
+
+Result<WorkerReport> decode_worker_report(ByteView payload, const worker_protocol::Job& job,
+                                          std::string_view service) {
+  worker_protocol::Report message;
+  if (payload.size() > kMaxWorkerReportBytes ||
+      !message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return make_error("report of length={} cannot be parsed", payload.size());
+  }
+  WorkerReport report;
+  if (message.error().empty()) {
+    TOCSIN_ASSIGN_OR_RETURN(result, decode_verdict(message));
+    report.self_test = decode_self_test(message.self_test(), result.check.description);
+    report.result = std::move(result);
+  } else {
+    report = make_inconclusive_report(decode_text(message.error()));
+    report.has_exceeded_budget = message.has_exceeded_budget();
+  }
+  report.is_filter_pending = message.is_filter_pending();
+  report.tracing_error = decode_text(message.tracing_error());
+  report.native_run_count = message.native_run_count();
+  report.traced_run_count = message.traced_run_count();
+  if (report.is_filter_pending !=
+      (job.check().needs_filter() && report.result.check.verdict == Verdict::Verified)) {
+    return make_error("is_filter_pending={} contradicts the verdict", report.is_filter_pending);
+  }
+  if (!message.filter().empty()) {
+    TOCSIN_ASSIGN_OR_RETURN(filter, decode_filter(message.filter()));
+    report.filter = std::move(filter);
+  }
+  if (job.has_analysis()) {
+    TOCSIN_ASSIGN_OR_RETURN(analysis,
+                            decode_analysis(message.analysis(), job.analysis(), report, service));
+    report.analysis = std::move(analysis);
+  }
+  return report;
+}
+
+WorkerReport make_inconclusive_report(const std::string& reason) {
+  return {.result = {.check = {.description = reason}},
+          .analysis = {.error = reason},
+          .self_test = {.error = reason}};
+}
+
+}  // namespace tocsin

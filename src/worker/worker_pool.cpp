@@ -1,0 +1,118 @@
+#include "worker/worker_pool.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "verifier/replay_budget.h"
+#include "worker/job_scheduler.h"
+
+namespace tocsin {
+namespace {
+
+WorkerPoolOptions apply_defaults(WorkerPoolOptions options) {
+  if (options.worker_command.empty()) options.worker_command = {get_sibling_path("tocsin-worker")};
+  if (options.max_worker_count == 0) {
+    options.max_worker_count = std::clamp(std::thread::hardware_concurrency(), 4U, 16U);
+  }
+  options.max_worker_count = std::max<std::size_t>(options.max_worker_count, 2);
+  if (options.job_timeout == Duration::zero()) {
+    const ReplicaLimits& limits = options.replica_spec.settings.limits;
+    options.job_timeout = limits.startup_timeout + 6 * limits.replay_timeout;
+  }
+  return options;
+}
+
+// Receives the one or two reports of a check.
+struct PendingCheck {
+  Session messages;
+  CheckHandlers handlers;
+  std::optional<Bug> proven_bug;
+
+  void handle_report(JobScheduler& scheduler, WorkerReport report) {
+    if (!proven_bug) {
+      if (report.is_filter_pending) proven_bug = report.result.check.bug;
+      handlers.on_verdict(report.result.check);
+      return;
+    }
+    scheduler.add_known_bug(*proven_bug);
+    const bool is_usable =
+        report.filter && Bug{report.filter->type, report.filter->site} == *proven_bug;
+    handlers.on_filter(is_usable
+                           ? std::move(*report.filter)
+                           : make_exact_match_filter(proven_bug->type, proven_bug->site, messages));
+  }
+};
+
+}  // namespace
+
+WorkerPool::WorkerPool(asio::io_context& io_context, WorkerPoolOptions options)
+    : scheduler_(std::make_shared<JobScheduler>(io_context, apply_defaults(std::move(options)))) {
+  scheduler_->run_schedule();
+}
+
+WorkerPool::~WorkerPool() = default;
+
+void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers,
+                             std::optional<std::size_t> attempt_index) {
+  Job job{.kind = JobKind::Check, .is_retried_by_caller = attempt_index.has_value()};
+  if (attempt_index) {
+    job.request.set_budget_level(std::min(*attempt_index, kReplayBudgets.size() - 1));
+    job.request.set_use_low_priority(*attempt_index > 0 && *attempt_index < kReplayBudgets.size());
+  }
+  worker_protocol::CheckRequest& request = *job.request.mutable_check();
+  request.set_alert(encode_alert(alert));
+  request.set_accepts_any_violation(matching == ClaimMatching::AnyViolation);
+  request.set_needs_filter(handlers.on_filter != nullptr);
+  auto check = std::make_shared<PendingCheck>(PendingCheck{alert.messages, std::move(handlers)});
+  job.on_report = [check, scheduler = scheduler_.get()](WorkerReport report) {
+    check->handle_report(*scheduler, std::move(report));
+  };
+  scheduler_->submit_job(std::move(job));
+}
+
+void WorkerPool::analyse_sessions(const AnalysisRequest& request,
+                                  std::function<void(AnalysisResult)> handler) {
+  Job job{.kind = JobKind::Analysis};
+  worker_protocol::AnalysisRequest& analysis = *job.request.mutable_analysis();
+  encode_sessions(request.candidates, *analysis.mutable_candidates());
+  analysis.set_event_count(request.event_count);
+  analysis.mutable_exec_signatures()->Assign(request.exec_signatures.begin(),
+                                             request.exec_signatures.end());
+  job.on_report = [handler = std::move(handler),
+                   scheduler = scheduler_.get()](WorkerReport report) {
+    std::optional<Finding>& finding = report.analysis.finding;
+    // A check in another worker may have proven the same bug meanwhile.
+    if (finding && scheduler->is_known_bug(finding->bug)) finding.reset();
+    if (finding) scheduler->add_known_bug(finding->bug);
+    handler(std::move(report.analysis));
+  };
+  scheduler_->submit_job(std::move(job));
+}
+
+void WorkerPool::judge_session(JobKind kind, const std::vector<Session>& segmentations,
+                               SessionHandler handler) {
+  Job job{.kind = kind};
+  encode_sessions(segmentations, *job.request.mutable_judge()->mutable_segmentations());
+  job.on_report = [handler = std::move(handler)](WorkerReport report) {
+    handler(std::move(report.result));
+  };
+  scheduler_->submit_job(std::move(job));
+}
+
+void WorkerPool::run_self_test(std::function<void(SelfTestResult)> handler) {
+  Job job{.kind = JobKind::Test};
+  job.request.mutable_self_test();
+  job.request.set_budget_level(kReplayBudgets.size() - 1);
+  job.on_report = [handler = std::move(handler)](WorkerReport report) {
+    handler(std::move(report.self_test));
+  };
+  scheduler_->submit_job(std::move(job));
+}
+
+void WorkerPool::add_known_bug(const Bug& bug) { scheduler_->add_known_bug(bug); }
+
+bool WorkerPool::is_known_bug(const Bug& bug) const { return scheduler_->is_known_bug(bug); }
+
+WorkerPoolStatus WorkerPool::get_status() const { return scheduler_->get_status(); }
+
+}  // namespace tocsin

@@ -1,0 +1,52 @@
+#include "worker/worker_process.h"
+
+#include <asio/io_context.hpp>
+
+#include "platform/local_socket.h"
+#include "worker/protocol.h"
+
+namespace tocsin {
+
+Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
+    asio::io_context& io_context, const WorkerPoolOptions& options, bool is_primary,
+    const MessageChannel::Handlers& handlers) {
+  TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
+  TOCSIN_RETURN_IF_ERROR(send_replica_spec(sockets.first.get(), options.replica_spec));
+  const SpawnOptions spawn_options{.arguments = options.worker_command,
+                                   .descriptors = {{kChannelDescriptor, sockets.second.get()}}};
+  TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(spawn_options));
+  auto worker = std::make_unique<WorkerProcess>(
+      io_context, std::move(process), std::move(sockets.first), options.job_timeout, handlers);
+
+  worker_protocol::Setup setup;
+  setup.set_version(kWorkerProtocolVersion);
+  setup.set_service(options.service);
+  setup.set_is_primary(is_primary);
+  for (const std::string& program : options.call_policy.allowed_programs) {
+    setup.add_allowed_programs(program);
+  }
+  worker->send_request(setup.SerializeAsString());
+  return worker;
+}
+
+WorkerProcess::WorkerProcess(asio::io_context& io_context, ChildProcess process,
+                             FileDescriptor socket, Duration timeout,
+                             const MessageChannel::Handlers& handlers)
+    : process_(std::move(process)),
+      channel_(io_context, std::move(socket), handlers, kMaxWorkerReportBytes),
+      on_timeout_(handlers.on_close),
+      timeout_(timeout),
+      timer_(io_context) {}
+
+void WorkerProcess::send_request(ByteView payload) {
+  channel_.send_message(payload);
+  timeout_token_ = std::make_shared<bool>();
+  timer_.expires_after(timeout_);
+  timer_.async_wait([this, token = std::weak_ptr(timeout_token_)](std::error_code) {
+    if (token.expired()) return;
+    const auto handler = on_timeout_;  // It may destroy this object.
+    handler({fmt::format("no report within job_timeout={}ms", to_milliseconds(timeout_))});
+  });
+}
+
+}  // namespace tocsin

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <memory>
+#include <optional>
+
+#include "common/message_channel.h"
+#include "platform/child_process.h"
+#include "worker/worker_pool.h"
+
+namespace tocsin {
+
+// The agent's end of one tocsin-worker. Destruction kills the process; a handler may do that.
+class WorkerProcess {
+ public:
+  // Sends the spec and the Setup. handlers.on_close also reports a timeout.
+  [[nodiscard]] static Result<std::unique_ptr<WorkerProcess>> spawn(
+      asio::io_context& io_context, const WorkerPoolOptions& options, bool is_primary,
+      const MessageChannel::Handlers& handlers);
+
+  WorkerProcess(asio::io_context& io_context, ChildProcess process, FileDescriptor socket,
+                Duration timeout, const MessageChannel::Handlers& handlers);
+
+  // Starts the timeout, which runs until cancel_timeout.
+  void send_request(ByteView payload);
+  void cancel_timeout() { timeout_token_.reset(); }
+
+ private:
+  ChildProcess process_;
+  MessageChannel channel_;
+  std::function<void(const Error&)> on_timeout_;
+  Duration timeout_;
+  asio::steady_timer timer_;
+  std::shared_ptr<void> timeout_token_;  // A timer handler acts only while its token exists.
+};
+
+}  // namespace tocsin

@@ -1,0 +1,1 @@
+tocsin_add_tests(detector DEPENDS tocsin_detector tocsin_pool_fixture)

@@ -1,0 +1,170 @@
+#include "detector/detector.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/verifier/pool_fixture.h"
+
+namespace tocsin {
+namespace {
+
+using freight::encode_field;
+using freight::encode_request;
+using testing::HasSubstr;
+using testing::Not;
+
+// A detector whose session log is filled by the test.
+struct DetectorFixture : PoolFixture {
+  explicit DetectorFixture(const std::string& program = "freightd", DetectorSettings settings = {})
+      : PoolFixture(make_pool_options("toys/" + program)),
+        detector(io_context, pool, Protocol::Tcp, settings,
+                 {[this](const Detector::SessionsHandler& handler) { handler(sessions); },
+                  [this](Detection detection) { detections.push_back(std::move(detection)); }}) {}
+
+  // The client's port is the session's index.
+  ObservedSession log_session(const Session& messages) {
+    const auto index = static_cast<std::uint16_t>(sessions.size());
+    sessions.push_back({.session_id = index,
+                        .messages = messages,
+                        .follows_reply = std::vector(messages.size(), true),
+                        .client = {"127.0.0.1", index},
+                        .last_input_time = get_current_time()});
+    return sessions.back();
+  }
+
+  void log_benign_sessions(int session_count) {
+    for (int count = 0; count < session_count; ++count) log_session({encode_request('P')});
+  }
+
+  void wait_for_detections(std::size_t expected_count) {
+    run_until([&] { return detections.size() == expected_count; });
+  }
+
+  void wait_for_jobs(JobKind kind, std::uint64_t expected_count) {
+    run_until([&] { return get_counters(kind).job_count >= expected_count; });
+    io_context.restart();
+    io_context.poll();
+  }
+
+  void report_shell_command(const std::string& script) {
+    detector.report_exec("/bin/sh", {"sh", "-c", script});
+  }
+
+  std::vector<ObservedSession> sessions;
+  std::vector<Detection> detections;
+  Detector detector;
+};
+
+TEST(CrashMonitor, replays_session_with_faulting_address_first) {
+  DetectorFixture fixture;
+  fixture.log_benign_sessions(200);
+  fixture.log_session(freight::build_label_trigger());
+  fixture.log_benign_sessions(200);
+  fixture.detector.report_crash(freight::kUnmappedAddress);
+  fixture.wait_for_detections(1);
+  EXPECT_EQ(fixture.detections[0].client.port, 200);
+  EXPECT_EQ(fixture.detections[0].source, DetectionSource::CrashMonitor);
+  EXPECT_LE(fixture.count_runs(JobKind::Analysis), 3);
+}
+
+TEST(CrashMonitor, finds_session_behind_hang_and_plain_crash_without_address) {
+  DetectorFixture fixture;
+  fixture.log_session(freight::build_manifest_trigger());
+  fixture.log_session({freight::build_hang_request()});
+  fixture.log_session({freight::build_crash_request()});
+  fixture.log_benign_sessions(16);
+  fixture.detector.report_crash(std::nullopt);
+  fixture.wait_for_detections(1);
+  EXPECT_EQ(fixture.detections[0].client.port, 0);
+}
+
+TEST(CrashMonitor, removes_data_that_proof_does_not_need) {
+  DetectorFixture fixture;
+  const Bytes comment = encode_field('C', "secret");
+  const Bytes name = "secret" + Bytes(66, 'x') + freight::encode_address(freight::kUnmappedAddress);
+  fixture.log_session({encode_request('N', comment), encode_request('N', comment),
+                       encode_request('L', comment + encode_field('N', name)),
+                       encode_request('N', comment)});
+  fixture.detector.report_crash(std::nullopt);
+  fixture.wait_for_detections(1);
+  const Alert& alert = fixture.detections[0].finding.alert;
+  EXPECT_THAT(alert.messages, testing::ElementsAre(Not(HasSubstr("secret"))));
+  EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Verified));
+}
+
+TEST(CrashMonitor, raises_nothing_for_plain_crash_and_replays_each_session_once) {
+  DetectorFixture fixture;
+  fixture.log_benign_sessions(3);
+  for (std::uint64_t count = 1; count <= 2; ++count) {
+    fixture.log_session({freight::build_crash_request()});
+    fixture.detector.report_crash(std::nullopt);
+    fixture.wait_for_jobs(JobKind::Analysis, count);
+  }
+  EXPECT_TRUE(fixture.detections.empty());
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).traced_run_count, 5);
+}
+
+TEST(CrashMonitor, raises_one_alert_for_each_bug_in_burst_of_crashes) {
+  DetectorFixture fixture;
+  for (std::uint64_t index = 0; index < 20; ++index) {
+    const std::uint64_t target = freight::kUnmappedAddress + index;
+    fixture.log_session(index == 1 ? freight::build_manifest_trigger(target)
+                                   : freight::build_label_trigger(target));
+    fixture.detector.report_crash(target);
+  }
+  fixture.wait_for_detections(2);
+  EXPECT_NE(fixture.detections[0].finding.bug, fixture.detections[1].finding.bug);
+  EXPECT_EQ(fixture.detector.get_counters().investigation_count, 2);
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).native_run_count, 2);
+}
+
+TEST(ExecMonitor, analyses_designed_command_once_and_still_catches_injection) {
+  DetectorFixture fixture("spoolerd");
+  for (int index = 0; index < 100; ++index) {
+    fixture.log_session({fmt::format("PRINT job{}\n", index)});
+    fixture.report_shell_command(fmt::format("echo PRINT 'job{}'", index));
+    fixture.wait_for_jobs(JobKind::Analysis, 1);
+  }
+  EXPECT_EQ(fixture.count_runs(JobKind::Analysis), 1);
+  EXPECT_EQ(fixture.detector.get_counters().investigation_count, 1);
+
+  fixture.log_session({"PRINT a';toy_marker '\n"});
+  fixture.report_shell_command("echo PRINT 'a';toy_marker ''");
+  fixture.wait_for_detections(1);
+  EXPECT_EQ(fixture.detections[0].source, DetectionSource::ExecMonitor);
+  EXPECT_EQ(fixture.detections[0].finding.alert.type, ViolationType::FunctionArgument);
+}
+
+TEST(ShadowReplay, catches_hijack_that_does_not_crash) {
+  DetectorFixture fixture;
+  fixture.detector.submit_shadow_sample(
+      fixture.log_session(freight::build_label_trigger(freight::kMarkerAddress)));
+  fixture.wait_for_detections(1);
+  EXPECT_EQ(fixture.detections[0].source, DetectionSource::ShadowReplay);
+}
+
+TEST(ShadowReplay, skips_samples_when_budget_is_spent) {
+  DetectorFixture fixture("freightd", {.shadow_cpu_share = 1e-6});
+  fixture.detector.submit_shadow_sample(fixture.log_session({encode_request('P')}));
+  fixture.wait_for_jobs(JobKind::Shadow, 1);
+  fixture.detector.submit_shadow_sample(fixture.log_session({encode_request('P')}));
+  EXPECT_EQ(fixture.detector.get_counters().shadow_skipped_count, 1);
+}
+
+TEST(Screening, blocks_each_variant_of_new_bug_and_raises_one_alert) {
+  DetectorFixture fixture;
+  std::size_t blocked_count = 0;
+  for (std::uint64_t index = 0; index < 10; ++index) {
+    fixture.detector.screen_session(
+        fixture.log_session(freight::build_label_trigger(freight::kUnmappedAddress + index)),
+        [&](const SessionResult& result) {
+          if (result.check.verdict == Verdict::Verified) ++blocked_count;
+        });
+  }
+  fixture.run_until([&] { return blocked_count == 10; });
+  fixture.wait_for_detections(1);
+  EXPECT_EQ(fixture.detections[0].source, DetectionSource::Screening);
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).job_count, 1);
+}
+
+}  // namespace
+}  // namespace tocsin

@@ -1,0 +1,14 @@
+add_executable(decoding-service decoding_service.c)
+target_compile_options(decoding-service PRIVATE -O2 -U_FORTIFY_SOURCE)
+set_target_properties(decoding-service PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin/fixtures)
+
+# What pool_fixture.h needs.
+add_library(tocsin_pool_fixture INTERFACE)
+target_link_libraries(tocsin_pool_fixture INTERFACE tocsin_worker)
+add_dependencies(tocsin_pool_fixture decoding-service tocsin-worker toys)
+
+tocsin_add_tests(verifier DEPENDS tocsin_pool_fixture)
+tocsin_add_executable(verifier-benchmark
+  SOURCES ${PROJECT_SOURCE_DIR}/benchmarks/verifier_benchmark.cpp
+  DEPENDS tocsin_pool_fixture GTest::gmock)

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <optional>
+#include <stdexcept>
+
+#include "platform/child_process.h"
+#include "tests/support/result_matchers.h"
+#include "tests/support/wait_until.h"
+#include "toys/freight/messages.h"
+#include "worker/worker_pool.h"
+
+namespace tocsin {
+
+// `program` is relative to the directory of the built executables.
+inline WorkerPoolOptions make_pool_options(const std::string& program,
+                                           const std::string& server_model = "",
+                                           Protocol protocol = Protocol::Tcp) {
+  std::vector<std::string> command = {get_sibling_path(program), "{port}"};
+  if (!server_model.empty()) command.push_back(server_model);
+  return {.service = "toy", .replica_spec = require_value(make_replica_spec(command, protocol))};
+}
+
+inline Alert make_label_alert(std::uint64_t target = freight::kUnmappedAddress) {
+  return {"toy", ViolationType::ExecutionControl, freight::build_label_trigger(target), {0, 80, 8}};
+}
+
+inline Alert make_forged_alert(const Bytes& request) {
+  return {"toy",
+          ViolationType::ExecutionControl,
+          {request},
+          {0, 0, static_cast<std::uint32_t>(request.size())}};
+}
+
+// A pool of real workers with a blocking interface. A timeout throws.
+struct PoolFixture {
+  explicit PoolFixture(WorkerPoolOptions options) : pool(io_context, std::move(options)) {}
+
+  void run_until(const std::function<bool()>& predicate) {
+    if (!wait_until(io_context, predicate)) throw std::runtime_error("wait_until timed out");
+  }
+
+  // `submit` receives the handler to pass to the pool.
+  template <typename Value, typename Submit>
+  Value wait_for_result(const Submit& submit) {
+    std::optional<Value> result;
+    submit([&](Value value) { result = std::move(value); });
+    run_until([&] { return result.has_value(); });
+    return std::move(*result);
+  }
+
+  // Sets `filter` if the alert is verified.
+  CheckResult check_alert(const Alert& alert, ClaimMatching matching = ClaimMatching::Exact) {
+    filter.reset();
+    auto result = wait_for_result<CheckResult>([&](const auto& handler) {
+      pool.check_alert(alert, matching,
+                       {handler, [&](Filter value) { filter = std::move(value); }});
+    });
+    run_until([&] { return filter || result.verdict != Verdict::Verified; });
+    return result;
+  }
+
+  SessionResult screen_session(const Session& session) {
+    return wait_for_result<SessionResult>(
+        [&](const auto& handler) { pool.judge_session(JobKind::Screening, {session}, handler); });
+  }
+
+  AnalysisResult analyse_sessions(const AnalysisRequest& request) {
+    return wait_for_result<AnalysisResult>(
+        [&](const auto& handler) { pool.analyse_sessions(request, handler); });
+  }
+
+  [[nodiscard]] JobCounters get_counters(JobKind kind) const {
+    return pool.get_status().counters.at(static_cast<std::size_t>(kind));
+  }
+
+  [[nodiscard]] std::uint64_t count_runs(JobKind kind) const {
+    return get_counters(kind).native_run_count + get_counters(kind).traced_run_count;
+  }
+
+  asio::io_context io_context;
+  WorkerPool pool;
+  std::optional<Filter> filter;
+};
+
+inline testing::AssertionResult has_verdict(const CheckResult& result, Verdict expected) {
+  return testing::AssertionResult(result.verdict == expected)
+         << "the verdict is " << to_string(result.verdict) << ": " << result.description;
+}
+
+}  // namespace tocsin

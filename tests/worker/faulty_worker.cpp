@@ -1,0 +1,34 @@
+// A stand-in for tocsin-worker that fails each job in the way that its argument names.
+#include <thread>
+
+#include "common/message_framing.h"
+#include "platform/child_process.h"
+#include "sandbox/replica_spec.h"
+#include "worker/protocol.h"
+
+namespace tocsin {
+namespace {
+
+Result<> run_worker(std::string_view fault) {
+  TOCSIN_RETURN_IF_ERROR(receive_replica_spec(kChannelDescriptor));
+  TOCSIN_RETURN_IF_ERROR(receive_message(kChannelDescriptor));
+  TOCSIN_RETURN_IF_ERROR(send_message(kChannelDescriptor, ""));
+  TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(kChannelDescriptor));
+  worker_protocol::Job job;
+  job.ParseFromString(payload);
+  if (fault == "hang") std::this_thread::sleep_for(std::chrono::hours(1));
+  if (fault == "exit" || (fault == "exit-while-tracing" && job.use_tracing())) return {};
+  if (fault == "garble") return send_message(kChannelDescriptor, "\xff\xff");
+  // Any other fault reports a proof, and exits before the filter.
+  worker_protocol::Report report;
+  *report.mutable_bug() = encode_bug({.site = "toy+0x1"});
+  report.set_is_filter_pending(true);
+  return send_message(kChannelDescriptor, report.SerializeAsString());
+}
+
+}  // namespace
+}  // namespace tocsin
+
+int main(int argument_count, char** arguments) {
+  return argument_count == 2 && tocsin::run_worker(arguments[1]) ? 0 : 1;
+}

@@ -1,0 +1,126 @@
+#include <gtest/gtest.h>
+
+#include "tests/verifier/pool_fixture.h"
+#include "worker/job_queue.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+WorkerPoolOptions make_faulty_options(const std::string& fault) {
+  WorkerPoolOptions options = make_pool_options("toys/freightd");
+  options.worker_command = {get_sibling_path("faulty-worker"), fault};
+  if (fault == "hang") options.job_timeout = 300ms;
+  return options;
+}
+
+SelfTestResult run_self_test(const WorkerPoolOptions& options) {
+  PoolFixture fixture(options);
+  return fixture.wait_for_result<SelfTestResult>(
+      [&](const auto& handler) { fixture.pool.run_self_test(handler); });
+}
+
+TEST(WorkerPool, replaces_failed_worker_and_stops_after_three_attempts) {
+  for (const char* fault : {"exit", "hang", "garble"}) {
+    PoolFixture fixture(make_faulty_options(fault));
+    EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Inconclusive));
+    EXPECT_EQ(fixture.pool.get_status().worker_failure_count, 3) << fault;
+    EXPECT_EQ(fixture.get_counters(JobKind::Check).inconclusive_count, 1) << fault;
+  }
+}
+
+TEST(WorkerPool, falls_back_to_exact_match_when_tracing_or_derivation_kills_worker) {
+  for (const char* fault : {"exit-before-filter", "exit-while-tracing"}) {
+    PoolFixture fixture(make_faulty_options(fault));
+    const Alert alert = make_label_alert();
+    ASSERT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Verified)) << fault;
+    EXPECT_EQ(encode_filter(*fixture.filter),
+              encode_filter(make_exact_match_filter(alert.type, "toy+0x1", alert.messages)));
+  }
+}
+
+TEST(WorkerPool, reports_missing_worker_and_recovers_when_it_appears) {
+  const TemporaryDirectory directory;
+  WorkerPoolOptions options = make_pool_options("toys/freightd");
+  options.worker_command = {directory.get_path() / "missing-worker"};
+  PoolFixture fixture(options);
+  EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Inconclusive));
+  EXPECT_THAT(fixture.pool.get_status().error, HasSubstr("missing-worker"));
+
+  std::filesystem::create_symlink(get_sibling_path("tocsin-worker"), options.worker_command[0]);
+  fixture.run_until([&] { return fixture.pool.get_status().is_ready; });
+  EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
+}
+
+TEST(WorkerPool, verifies_alert_before_earlier_hanging_checks_finish) {
+  WorkerPoolOptions options = make_pool_options("toys/freightd");
+  options.replica_spec.settings.limits.replay_cpu_limit = 1min;
+  options.replica_spec.settings.limits.replay_timeout = 1min;
+  PoolFixture fixture(options);
+  for (int count = 0; count < 10; ++count) {
+    fixture.pool.check_alert(make_forged_alert(freight::build_hang_request()), ClaimMatching::Exact,
+                             {[](const CheckResult& result) { FAIL() << result.description; }});
+  }
+  EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
+}
+
+TEST(WorkerPool, verifies_alert_that_exceeds_first_budget) {
+  PoolFixture fixture(make_pool_options("fixtures/decoding-service"));
+  const Alert alert{"toy", ViolationType::ExecutionControl, {"rL" + Bytes(24, 'B')}, {0, 18, 8}};
+  EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Verified));
+  EXPECT_GE(fixture.get_counters(JobKind::Check).traced_run_count, 2);
+  EXPECT_EQ(fixture.get_counters(JobKind::Check).job_count, 1);
+}
+
+TEST(WorkerPool, bounds_screening_scales_up_and_retires_idle_workers) {
+  WorkerPoolOptions options = make_pool_options("toys/freightd");
+  options.max_worker_count = 4;
+  options.idle_timeout = 50ms;
+  PoolFixture fixture(options);
+  std::map<Verdict, std::size_t> verdict_counts;
+  std::size_t peak_worker_count = 0;
+  for (std::size_t count = 0; count < JobQueue::kMaxJobsPerClass + 10; ++count) {
+    fixture.pool.judge_session(
+        JobKind::Screening, {{freight::encode_request('P')}}, [&](const SessionResult& result) {
+          ++verdict_counts[result.check.verdict];
+          peak_worker_count = std::max(peak_worker_count, fixture.pool.get_status().worker_count);
+        });
+  }
+  EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
+  EXPECT_LT(verdict_counts[Verdict::Refuted], JobQueue::kMaxJobsPerClass);
+  fixture.run_until([&] { return verdict_counts[Verdict::Refuted] == JobQueue::kMaxJobsPerClass; });
+  EXPECT_EQ(verdict_counts[Verdict::Inconclusive], 10);
+  EXPECT_GT(peak_worker_count, 1);
+  fixture.run_until([&] { return fixture.pool.get_status().worker_count == 1; });
+}
+
+TEST(WorkerPool, calls_no_handler_after_handler_destroys_pool) {
+  asio::io_context io_context;
+  auto pool = std::make_unique<WorkerPool>(io_context, make_pool_options("toys/freightd"));
+  pool->check_alert(make_label_alert(), ClaimMatching::Exact,
+                    {[&](const CheckResult&) { pool.reset(); }, [](const Filter&) { FAIL(); }});
+  io_context.run();
+  EXPECT_EQ(pool, nullptr);
+}
+
+TEST(SelfTest, passes_only_when_probe_gets_expected_reply) {
+  WorkerPoolOptions options = make_pool_options("toys/freightd");
+  EXPECT_EQ(run_self_test(options).error, "");
+  options.replica_spec.settings.probe_request = freight::encode_request('P');
+  options.replica_spec.settings.probe_reply = "PONG";
+  const SelfTestResult result = run_self_test(options);
+  EXPECT_TRUE(result.has_started && result.has_answered && result.is_traceable) << result.error;
+  options.replica_spec.settings.probe_reply = "OTHER";
+  EXPECT_THAT(run_self_test(options).error, HasSubstr("probe_reply=\"OTHER\""));
+}
+
+TEST(SelfTest, fails_when_replica_does_not_start) {
+  const SelfTestResult result = run_self_test(make_pool_options("toys/freightd", "unknown-model"));
+  EXPECT_FALSE(result.has_started);
+  EXPECT_NE(result.error, "");
+}
+
+}  // namespace
+}  // namespace tocsin
