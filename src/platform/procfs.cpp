@@ -107,8 +107,12 @@ std::string read_task_link(int task_id, std::string_view link_name) {
   return remove_deleted_suffix(std::filesystem::read_symlink(link, error).native());
 }
 
+std::uint64_t read_signal_set(int task_id, std::string_view field_name) {
+  return parse_number(read_status_field(task_id, field_name), 16);
+}
+
 bool has_signal_handler(int task_id, int signal_number) {
-  return (parse_number(read_status_field(task_id, "SigCgt"), 16) >> (signal_number - 1) & 1) != 0;
+  return (read_signal_set(task_id, "SigCgt") >> (signal_number - 1) & 1) != 0;
 }
 
 Duration read_process_cpu_time(int process_id) {

@@ -42,6 +42,8 @@ struct BlockedSyscall {
 [[nodiscard]] int read_status_number(int task_id, std::string_view field_name);
 // Returns the target of /proc/ID/LINK_NAME, such as "cwd" or "fd/3".
 [[nodiscard]] std::string read_task_link(int task_id, std::string_view link_name);
+// Returns a status field such as "SigBlk", in which bit n - 1 stands for signal n.
+[[nodiscard]] std::uint64_t read_signal_set(int task_id, std::string_view field_name);
 [[nodiscard]] bool has_signal_handler(int task_id, int signal_number);
 
 [[nodiscard]] Duration read_process_cpu_time(int process_id);

@@ -52,10 +52,6 @@ class ExtendedState {
 
 }  // namespace
 
-void step_task(int task_id, int signal_number) {
-  ptrace(PTRACE_SINGLESTEP, task_id, nullptr, static_cast<long>(signal_number));
-}
-
 TrapCause read_trap_cause(int task_id) {
   // The kernel reports a stepped system call as TRAP_BRKPT, and int3 as SI_KERNEL.
   const int code = read_signal_info(task_id).code;
@@ -70,8 +66,7 @@ bool has_deliverable_signal(int task_id) {
     const long count = ptrace(PTRACE_PEEKSIGINFO, task_id, &request, signals.data());
     if (count <= 0) continue;
     // PTRACE_GETSIGMASK would hide the temporary mask of sigsuspend, ppoll and their relatives.
-    const std::uint64_t blocked_mask =
-        std::strtoull(read_status_field(task_id, "SigBlk").c_str(), nullptr, 16);
+    const std::uint64_t blocked_mask = read_signal_set(task_id, "SigBlk");
     const auto is_unblocked = [=](const siginfo_t& signal) {
       return (blocked_mask >> (signal.si_signo - 1) & 1) == 0;
     };

@@ -14,10 +14,8 @@ inline constexpr std::size_t kVectorRegisterCount = 16;
 inline constexpr std::size_t kVectorRegisterSize = 32;
 using VectorRegisters = std::array<std::uint8_t, kVectorRegisterCount * kVectorRegisterSize>;
 
-// Runs one instruction, which may be a whole system call. If signal_number has a handler, stops at
-// the handler's first instruction instead. Either stop is a Signal event with SIGTRAP.
-void step_task(int task_id, int signal_number = 0);
-
+// A step ends after one instruction, which may be a whole system call, or at the first instruction
+// of a signal handler.
 enum class TrapCause : std::uint8_t { StepCompleted, HandlerEntered, Other };
 // Requires a Signal event with SIGTRAP.
 [[nodiscard]] TrapCause read_trap_cause(int task_id);

@@ -23,10 +23,15 @@ AddressSpace AddressSpace::fork_pages() const {
   return child;
 }
 
-void AddressSpace::refresh_pages(int task_id) {
+void AddressSpace::select_task(int task_id) {
   task_id_ = task_id;
+  if (has_current_shared_page_) refresh_pages();
+}
+
+void AddressSpace::refresh_pages() {
   ++generation_;
   recent_pages_.fill(nullptr);
+  has_current_shared_page_ = false;
 }
 
 const ModuleMap& AddressSpace::get_modules() {
@@ -64,6 +69,7 @@ bool AddressSpace::read_page(Page& page) {
   page.status = {++counters_.last_page_version, mapping->is_writable, mapping->is_executable,
                  mapping->is_shared};
   page.generation = mapping->is_writable || mapping->is_shared ? generation_ : kLastGeneration;
+  has_current_shared_page_ |= mapping->is_shared;
   return true;
 }
 
@@ -139,6 +145,7 @@ void AddressSpace::set_shadow(std::uint64_t address, Shadow shadow) {
 }
 
 void AddressSpace::mark_nondeterministic(std::uint64_t address, std::uint64_t size) {
+  note_native_write(address, size);
   for (std::uint64_t index = 0; index < size; ++index) {
     set_shadow(address + index, kNondeterministicShadow);
   }
@@ -160,8 +167,10 @@ bool AddressSpace::may_have_shadows(std::uint64_t address, std::uint64_t size) c
                      [](const Page* page) { return !page->shadows.empty(); });
 }
 
-void AddressSpace::clear_shadows(std::uint64_t address, std::uint64_t size) {
+void AddressSpace::note_native_write(std::uint64_t address, std::uint64_t size) {
+  recent_pages_.fill(nullptr);
   for (Page* page : list_pages(address, size)) {
+    page->generation = 0;
     if (page->shadows.empty()) continue;
     const std::uint64_t begin = std::max(address, page->address);
     const std::size_t offset = begin % kPageSize;

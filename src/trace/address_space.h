@@ -24,8 +24,8 @@ struct MemoryCounters {
 // Invariants:
 // - flush_writes transfers exactly the bytes that were stored, so it cannot undo what the kernel
 //   wrote to the same page for another thread.
-// - After refresh_pages, writable pages are read again on first use. A byte that has changed
-//   becomes concrete.
+// - A stale page is read again on first use. A byte that has changed becomes concrete. Writes must
+//   be flushed before any call that makes pages stale.
 // - A failed access has no effect.
 class AddressSpace {
  public:
@@ -34,8 +34,10 @@ class AddressSpace {
   // Returns the address space of a forked child. Requires that writes are flushed.
   [[nodiscard]] AddressSpace fork_pages() const;
 
-  // Call after the tracee has run. Later transfers go through task_id.
-  void refresh_pages(int task_id);
+  // Call after the tracee has run. Later transfers go through task_id, and shared pages are stale.
+  void select_task(int task_id);
+  // Makes every writable page stale.
+  void refresh_pages();
   [[nodiscard]] bool flush_writes();
 
   // These fail where the tracee's own access would fault or would grow its stack.
@@ -57,7 +59,8 @@ class AddressSpace {
 
   // Changes only the shadow, for a byte that the kernel or a native instruction has written.
   void set_shadow(std::uint64_t address, Shadow shadow);
-  void clear_shadows(std::uint64_t address, std::uint64_t size);
+  // Makes the range concrete and stale.
+  void note_native_write(std::uint64_t address, std::uint64_t size);
   void mark_nondeterministic(std::uint64_t address, std::uint64_t size);
   // False if the range is certainly concrete. Reads nothing from the tracee.
   [[nodiscard]] bool may_have_shadows(std::uint64_t address, std::uint64_t size) const;
@@ -108,6 +111,7 @@ class AddressSpace {
   std::map<std::uint64_t, std::unique_ptr<Page>> pages_;
   std::array<Page*, 64> recent_pages_{};  // Direct-mapped; holds current pages only.
   std::vector<Page*> dirty_pages_;
+  bool has_current_shared_page_ = false;
 };
 
 }  // namespace tocsin

@@ -27,11 +27,15 @@ FrameOffset BlockBuilder::add_constant(std::uint64_t bits, bool is_relative) {
   return offset;
 }
 
+const Block::Constant* BlockBuilder::find_constant(FrameOffset offset) const {
+  if (offset < kConstantsOffset || offset >= kTemporariesOffset) return nullptr;
+  return &block_.constants[(offset - kConstantsOffset) / 8];
+}
+
 std::optional<std::uint64_t> BlockBuilder::get_constant(FrameOffset offset, unsigned width) const {
-  if (offset < kConstantsOffset || offset >= kTemporariesOffset) return std::nullopt;
-  const Block::Constant& constant = block_.constants[(offset - kConstantsOffset) / 8];
-  if (constant.is_relative) return std::nullopt;
-  return constant.bits >> (offset % 8 * 8) & get_width_mask(width);
+  const Block::Constant* constant = find_constant(offset);
+  if (constant == nullptr || constant->is_relative) return std::nullopt;
+  return constant->bits >> (offset % 8 * 8) & get_width_mask(width);
 }
 
 void BlockBuilder::emit(MicroOperation operation) {
@@ -60,6 +64,11 @@ FrameOffset BlockBuilder::emit_binary(Operation operation, unsigned width, Frame
   if (left_constant && right_constant) {
     return add_constant(evaluate_operation(operation, is_comparison(operation) ? 1 : width, width,
                                            0, {*left_constant, *right_constant, 0}));
+  }
+  // libVEX expresses a RIP-relative operand as this sum.
+  if (const Block::Constant* base = find_constant(left);
+      base != nullptr && right_constant && operation == Operation::Add && width == 64) {
+    return add_constant(base->bits + *right_constant, true);
   }
   return emit_value({.opcode = Opcode::Binary,
                      .operation = operation,

@@ -34,6 +34,8 @@ class BlockBuilder {
   FrameOffset emit_concatenation(std::span<const FrameOffset> parts, std::size_t part_size);
 
  private:
+  [[nodiscard]] const Block::Constant* find_constant(FrameOffset offset) const;
+
   Block& block_;
   std::size_t next_temporary_ = kTemporariesOffset;
   bool is_frame_full_ = false;

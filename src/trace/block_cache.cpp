@@ -15,7 +15,9 @@ const Block& BlockCache::find_or_compile(ByteView code) {
 }
 
 void BlockCache::trim_blocks(std::size_t max_block_count) {
-  if (blocks_.size() > max_block_count) blocks_.clear();
+  if (blocks_.size() <= max_block_count) return;
+  indexes_.clear();
+  blocks_.clear();
 }
 
 }  // namespace tocsin

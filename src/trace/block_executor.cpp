@@ -4,17 +4,12 @@
 #include "trace/flags.h"
 
 namespace tocsin {
-namespace {
-
-constexpr std::uint64_t kCanaryOffset = 0x28;  // From the fs base, as compilers for Linux assume.
-
-}  // namespace
 
 void BlockExecutor::attach_task(Task& task) {
   task_ = &task;
   memory_ = &task.get_memory();
   get_frame().copy_from(task.registers.at(0), kRegisterFileSize);
-  canary_ = memory_->load_word(task.registers.get_word(kFsBaseOffset) + kCanaryOffset);
+  canary_ = task.load_canary();
 }
 
 void BlockExecutor::detach_task() {

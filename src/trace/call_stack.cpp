@@ -32,8 +32,6 @@ void CallStack::push_frame(std::uint64_t return_slot, CodeLocation return_locati
 }
 
 void CallStack::note_canary_store(std::uint64_t address) {
-  // Only saved registers and alignment padding lie between a canary and the return address.
-  constexpr std::uint64_t kMaxCanaryDistance = 256;
   Frame& frame = frames_.back();
   if (frame.lowest_slot == frame.return_slot && frame.return_slot - address <= kMaxCanaryDistance) {
     frame.lowest_slot = address;

@@ -9,6 +9,9 @@
 
 namespace tocsin {
 
+// Only saved registers and alignment padding lie between a canary and the return address.
+inline constexpr std::uint64_t kMaxCanaryDistance = 256;
+
 // Where an event happened, in terms of the program that called the runtime libraries.
 struct CodeContext {
   CodeLocation location;

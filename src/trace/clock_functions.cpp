@@ -20,8 +20,7 @@ bool store_words(AddressSpace& memory, std::uint64_t address, std::initializer_l
 bool emulate_clock_function(TraceState& state, AddressSpace& memory, ShadowedPointer registers,
                             VdsoFunction function) {
   const auto get_argument = [&](std::size_t index) {
-    return state.path.pin_value(state.values.load(registers + kSyscallArgumentOffsets[index], 64),
-                                ConditionKind::SystemCall);
+    return state.pin_call_argument(registers, index);
   };
   const auto store_optional = [&](std::size_t argument_index, std::initializer_list<Value> words) {
     const std::uint64_t address = get_argument(argument_index);

@@ -9,20 +9,11 @@ namespace {
 
 constexpr std::size_t kMaxInjectedCodeBytes = 64;
 
-LoadedBlock locate_block(Trace& trace, const ModuleMap& modules, std::uint64_t address) {
-  const MemoryMapping* module = modules.find_module(address);
-  const MemoryMapping* mapping = module != nullptr ? module : modules.find_mapping(address);
-  const std::string name = module != nullptr ? get_module_name(*module) : "";
+std::uint32_t intern_module_name(Trace& trace, const std::string& name) {
   auto& names = trace.module_names;
-  const auto module_index = std::find(names.begin(), names.end(), name) - names.begin();
-  if (module_index == std::ssize(names)) names.push_back(name);
-
-  LoadedBlock loaded{.location = {static_cast<std::uint32_t>(module_index)},
-                     .is_runtime_library = modules.is_runtime_library(address)};
-  if (mapping == nullptr) return loaded;
-  loaded.location.offset = address - mapping->start;
-  if (mapping->path == "[vdso]") loaded.vdso_function = find_vdso_function(loaded.location.offset);
-  return loaded;
+  const std::size_t index = std::find(names.begin(), names.end(), name) - names.begin();
+  if (index == names.size()) names.push_back(name);
+  return index;
 }
 
 // Returns the number of leading bytes of `code` that may be compiled.
@@ -48,6 +39,34 @@ std::size_t check_code_origin(TraceState& state, const Task& task, ByteView code
 
 }  // namespace
 
+CodeRegion find_code_region(Trace& trace, BlockCache& cache, Process& process,
+                            std::uint64_t address) {
+  for (const CodeRegion& region : process.code_regions) {
+    if (address >= region.start && address < region.end) return region;
+  }
+  // Reading the page updates the mappings if a stack has grown.
+  if (process.memory.get_modules().find_mapping(address) == nullptr)
+    process.memory.load_word(address);
+  const ModuleMap& modules = process.memory.get_modules();
+  const MemoryMapping* mapping = modules.find_mapping(address);
+  if (mapping == nullptr || !mapping->is_executable)
+    return {address, address, {intern_module_name(trace, "")}};
+
+  const MemoryMapping* module = modules.find_module(address);
+  CodeRegion region{mapping->start,
+                    mapping->end,
+                    {intern_module_name(trace, module != nullptr ? get_module_name(*module) : "")},
+                    modules.is_runtime_library(address),
+                    mapping->path == "[vdso]"};
+  if (module != nullptr) {
+    region.start_location.offset = mapping->start - module->start;
+    if (!mapping->is_writable && !mapping->is_shared && !process.has_created_code) {
+      region.block_index = &cache.get_block_index(*mapping);
+    }
+  }
+  return process.code_regions.emplace_back(region);
+}
+
 ByteView read_code(AddressSpace& memory, std::uint64_t address, CodeBuffer& buffer) {
   std::size_t size = 0;
   while (size < kMaxBlockBytes && memory.get_page_status(address + size).is_executable) {
@@ -60,19 +79,19 @@ ByteView read_code(AddressSpace& memory, std::uint64_t address, CodeBuffer& buff
 }
 
 LoadedBlock load_block(TraceState& state, BlockCache& cache, Task& task, std::uint64_t address) {
-  auto& [memory, blocks] = *task.process;
-  if (const auto entry = blocks.find(address); entry != blocks.end()) return entry->second;
+  const CodeRegion region = find_code_region(state.trace, cache, *task.process, address);
+  const std::uint64_t offset = address - region.start;
+  LoadedBlock loaded{nullptr, region.get_location(address), region.is_runtime_library};
+  if (region.is_vdso) loaded.vdso_function = find_vdso_function(offset);
 
-  CodeBuffer buffer;
-  const ByteView code = read_code(memory, address, buffer);
-  LoadedBlock loaded = locate_block(state.trace, memory.get_modules(), address);
-  loaded.block =
-      &cache.find_or_compile(code.substr(0, check_code_origin(state, task, code, buffer)));
-  const auto is_constant = [&task](std::uint64_t code_address) {
-    const AddressSpace::PageStatus status = task.get_memory().get_page_status(code_address);
-    return status.is_executable && !status.is_writable && !status.is_shared;
-  };
-  if (is_constant(address) && is_constant(address + code.size() - 1)) blocks[address] = loaded;
+  const Block*& block =
+      region.block_index != nullptr ? (*region.block_index)[offset] : loaded.block;
+  if (block == nullptr) {
+    CodeBuffer buffer;
+    const ByteView code = read_code(task.get_memory(), address, buffer);
+    block = &cache.find_or_compile(code.substr(0, check_code_origin(state, task, code, buffer)));
+  }
+  loaded.block = block;
   return loaded;
 }
 

@@ -2,10 +2,23 @@
 
 #include <cstdint>
 
+#include "platform/nondeterminism.h"
 #include "trace/block_cache.h"
 #include "trace/trace_state.h"
 
 namespace tocsin {
+
+// A block at one address.
+struct LoadedBlock {
+  const Block* block = nullptr;
+  CodeLocation location;
+  bool is_runtime_library = false;
+  std::optional<VdsoFunction> vdso_function;  // Set if that function starts here.
+};
+
+// The region is empty if `address` is not executable.
+[[nodiscard]] CodeRegion find_code_region(Trace& trace, BlockCache& cache, Process& process,
+                                          std::uint64_t address);
 
 using CodeBuffer = ShadowedBuffer<kMaxBlockBytes>;
 

@@ -58,6 +58,17 @@ void CopyRecorder::note_hijacked_target(std::span<const Shadow> shadows) {
   }
 }
 
+void CopyRecorder::note_hardening_abort() {
+  if (corruption_ && corruption_->object == CorruptedObject::StackCanary) return;
+  for (const Store& store : stores_) {
+    const auto canary = probable_canaries_.upper_bound(store.address - 8);
+    if (canary != probable_canaries_.end() && *canary < store.address + store.size) {
+      corruption_ = {CorruptedObject::StackCanary, std::max(*canary, store.address), store};
+      return;
+    }
+  }
+}
+
 // Orders the stores of each library call by address, which makes its copies contiguous.
 void CopyRecorder::sort_library_stores() {
   for (auto begin = stores_.begin(); begin != stores_.end();) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -27,6 +28,9 @@ class CopyRecorder {
   void record_pointer_load(std::uint64_t address, std::span<const Shadow> shadows);
   // Unless a corrupting write is known, takes the store that produced this branch target.
   void note_hijacked_target(std::span<const Shadow> shadows);
+  // The word may be a stale copy of the canary, so it counts only if a check fails later.
+  void note_probable_canary(std::uint64_t address) { probable_canaries_.insert(address); }
+  void note_hardening_abort();
 
   [[nodiscard]] std::size_t get_stored_byte_count() const { return stored_shadows_.size(); }
   [[nodiscard]] bool has_corruption() const { return corruption_.has_value(); }
@@ -67,6 +71,7 @@ class CopyRecorder {
   std::vector<Store> stores_;
   std::vector<Shadow> stored_shadows_;
   std::unordered_map<Shadow, PointerLoad> pointer_loads_;  // By first input-derived shadow.
+  std::set<std::uint64_t> probable_canaries_;
   std::optional<Corruption> corruption_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "platform/nondeterminism.h"
 #include "platform/service_socket.h"
 
 namespace tocsin {
@@ -94,7 +95,7 @@ void DataTransfers::complete_transfer(Task& task, const SystemCall& call, std::u
       } else if (peer == Peer::RandomDevice) {
         memory.mark_nondeterministic(address, size);
       } else {
-        memory.clear_shadows(address, size);
+        memory.note_native_write(address, size);
       }
     }
     if (signature.is_receive && peer == Peer::Client) {

@@ -1,7 +1,7 @@
 #include "trace/interpreter.h"
 
 #include "trace/clock_functions.h"
-#include "trace/code_loader.h"
+#include "trace/substring_search.h"
 
 namespace tocsin {
 namespace {
@@ -45,9 +45,7 @@ std::optional<InterpreterStop> Interpreter::run_block(Task& task) {
   const std::uint64_t address = get_register(kRipOffset);
   const LoadedBlock loaded = load_block(state_, cache_, task, address);
   state_.point = {&task.call_stack, loaded.location, 0, loaded.is_runtime_library};
-  const bool is_emulated =
-      loaded.vdso_function && emulate_clock_function(state_, task.get_memory(),
-                                                     executor_.get_frame(), *loaded.vdso_function);
+  const bool is_emulated = emulate_function(task, loaded, address);
   const Block& block = is_emulated ? cache_.find_or_compile(kReturnInstruction) : *loaded.block;
   if (block.instruction_count == 0) return InterpreterStop::NativeInstruction;
 
@@ -68,6 +66,17 @@ std::optional<InterpreterStop> Interpreter::run_block(Task& task) {
     state_.push_frame(task, stack_pointer, block.code.size() - block.last_instruction_offset);
   }
   return std::nullopt;
+}
+
+bool Interpreter::emulate_function(Task& task, const LoadedBlock& loaded, std::uint64_t address) {
+  const ShadowedPointer registers = executor_.get_frame();
+  for (const auto [entry_address, function] : task.process->search_entry_points) {
+    if (entry_address == address) {
+      return emulate_search_function(state_, task.get_memory(), registers, function);
+    }
+  }
+  return loaded.vdso_function &&
+         emulate_clock_function(state_, task.get_memory(), registers, *loaded.vdso_function);
 }
 
 void Interpreter::complete_transfer(Task& task, BlockExit exit, ShadowedPointer target_bytes,

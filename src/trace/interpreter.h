@@ -5,6 +5,7 @@
 
 #include "trace/block_cache.h"
 #include "trace/block_executor.h"
+#include "trace/code_loader.h"
 #include "trace/trace_state.h"
 
 namespace tocsin {
@@ -29,6 +30,8 @@ class Interpreter {
  private:
   // Returns std::nullopt if interpretation can continue.
   std::optional<InterpreterStop> run_block(Task& task);
+  // Returns true if a function starts at `address` and only its return remains to be run.
+  bool emulate_function(Task& task, const LoadedBlock& loaded, std::uint64_t address);
   void complete_transfer(Task& task, BlockExit exit, ShadowedPointer target_bytes,
                          std::uint64_t end_address);
   [[nodiscard]] bool is_hijacked(Task& task, Value target) const;

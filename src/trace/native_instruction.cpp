@@ -177,7 +177,7 @@ NativeEffects prepare_native_instruction(TraceState& state, Task& task) {
 bool is_at_system_call(Task& task) {
   CodeBuffer buffer;
   return read_code(task.get_memory(), task.registers.get_word(kRipOffset), buffer)
-      .starts_with("\x0f\x05");
+      .starts_with(kSyscallInstruction);
 }
 
 void apply_native_effects(TraceState& state, Task& task, const NativeEffects& effects) {
@@ -189,7 +189,7 @@ void apply_native_effects(TraceState& state, Task& task, const NativeEffects& ef
     std::fill_n(task.registers.at(offset).shadows, size, shadow);
   }
   for (const auto [address, size] : effects.written_memory) {
-    task.get_memory().clear_shadows(address, size);
+    task.get_memory().note_native_write(address, size);
   }
   if (effects.vector_state == NativeEffects::VectorState::Saved) {
     task.registers_at_xsave = task.registers;

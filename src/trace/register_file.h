@@ -16,6 +16,7 @@ namespace tocsin {
 // Byte offsets into libVEX's register layout. General registers are in encoding order.
 inline constexpr std::size_t kRegisterFileSize = sizeof(VexGuestAMD64State);
 inline constexpr std::size_t kRaxOffset = offsetof(VexGuestAMD64State, guest_RAX);
+inline constexpr std::size_t kRcxOffset = offsetof(VexGuestAMD64State, guest_RCX);
 inline constexpr std::size_t kRspOffset = offsetof(VexGuestAMD64State, guest_RSP);
 inline constexpr std::size_t kR11Offset = offsetof(VexGuestAMD64State, guest_R11);
 inline constexpr std::size_t kRipOffset = offsetof(VexGuestAMD64State, guest_RIP);

@@ -24,6 +24,14 @@ class SignatureTable {
     add_transfers();
     add_inputs();
     add_outputs();
+    for (const int number : {SYS_read,         SYS_readv,           SYS_write,     SYS_writev,
+                             SYS_sendto,       SYS_sendmsg,         SYS_close,     SYS_dup2,
+                             SYS_shutdown,     SYS_setsockopt,      SYS_epoll_ctl, SYS_epoll_wait,
+                             SYS_rt_sigaction, SYS_rt_sigprocmask,  SYS_mmap,      SYS_munmap,
+                             SYS_mprotect,     SYS_set_robust_list, SYS_getpid,    SYS_gettid,
+                             SYS_openat,       SYS_newfstatat,      SYS_lseek}) {
+      signatures_[number].has_unlisted_effects = false;
+    }
   }
 
   [[nodiscard]] const SystemCallSignature& get_signature(std::uint64_t number) const {
@@ -139,7 +147,6 @@ class SignatureTable {
   void add_outputs() {
     constexpr std::uint8_t kResult = BufferArgument::kResult;
     constexpr std::uint16_t kKernelSignalSetSize = 8;
-    constexpr std::uint16_t kKernelSignalActionSize = 32;
     add_buffer({Role::Output, 0, 1, kResult}, {SYS_getcwd});
     add_buffer({Role::Output, 1, 1, kResult}, {SYS_readlink, SYS_getdents64});
     add_buffer({Role::Output, 2, 1, kResult}, {SYS_readlinkat, SYS_sched_getaffinity});

@@ -8,6 +8,8 @@
 
 namespace tocsin {
 
+inline constexpr std::uint16_t kKernelSignalActionSize = 32;
+
 struct BufferArgument {
   enum class Role : std::uint8_t { Path, Input, Output, Nondeterministic };
   static constexpr std::uint8_t kSingle = 6;
@@ -34,6 +36,9 @@ struct SystemCallSignature {
   std::vector<BufferArgument> buffers;  // Excludes the transferred data.
   TransferLayout layout = TransferLayout::None;
   bool is_receive = false;
+  // False if the call writes only its listed outputs and received data, and is no point at which
+  // the program expects the kernel's writes for other threads.
+  bool has_unlisted_effects = true;
   std::uint8_t flags_index = 0;  // The argument with the MSG_ flags of a receive; 0 if none.
 };
 

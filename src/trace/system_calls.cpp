@@ -29,21 +29,24 @@ bool is_allocator_key_request(const Task& task, const SystemCall& call) {
 void update_mappings(Process& process, const SystemCall& call, std::uint64_t result) {
   const auto round_up = [](std::uint64_t size) { return (size + kPageSize - 1) & -kPageSize; };
   const auto discard_range = [&process](std::uint64_t start, std::uint64_t length) {
-    process.memory.clear_shadows(start, length);
+    process.memory.note_native_write(start, length);
     process.invalidate_mappings(start, length);
   };
   const std::uint64_t address = call.arguments[0];
   const std::uint64_t size = round_up(call.arguments[1]);
+  const bool is_executable = (call.arguments[2] & PROT_EXEC) != 0;
   switch (call.number) {
     case SYS_mmap:
+      process.has_created_code |= is_executable;
       return discard_range(result, size);
     case SYS_munmap:
       return discard_range(address, size);
     case SYS_mprotect:
     case SYS_pkey_mprotect:
+      process.has_created_code |= is_executable;
       return process.invalidate_mappings(address, size);
     case SYS_madvise:
-      if (call.arguments[2] == MADV_DONTNEED) process.memory.clear_shadows(address, size);
+      if (call.arguments[2] == MADV_DONTNEED) process.memory.note_native_write(address, size);
       return;
     case SYS_mremap: {
       const std::uint64_t new_size = round_up(call.arguments[2]);
@@ -97,7 +100,7 @@ void SystemCalls::complete_call(Task& task, const SystemCall& call, std::int64_t
     const std::uint64_t address = call.arguments[buffer.address_index];
     const std::uint64_t size = get_buffer_size(buffer, call, result);
     if (buffer.role == Role::Output || is_allocator_key_request(task, call)) {
-      task.get_memory().clear_shadows(address, size);
+      task.get_memory().note_native_write(address, size);
     } else if (buffer.role == Role::Nondeterministic && address != 0) {
       task.get_memory().mark_nondeterministic(address, size);
     }

@@ -2,12 +2,10 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
-#include <unordered_map>
+#include <vector>
 
-#include "platform/nondeterminism.h"
 #include "trace/address_space.h"
-#include "trace/block.h"
+#include "trace/block_cache.h"
 #include "trace/call_stack.h"
 #include "trace/register_file.h"
 
@@ -15,24 +13,43 @@
 
 namespace tocsin {
 
-// A block at one address.
-struct LoadedBlock {
-  const Block* block = nullptr;
-  CodeLocation location;
+// One executable mapping.
+struct CodeRegion {
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  CodeLocation start_location;
   bool is_runtime_library = false;
-  std::optional<VdsoFunction> vdso_function;  // Set if that function starts here.
+  bool is_vdso = false;
+  BlockIndex* block_index = nullptr;  // Null if the code may differ from its file.
+
+  [[nodiscard]] CodeLocation get_location(std::uint64_t address) const {
+    return {start_location.module_index,
+            static_cast<std::uint32_t>(start_location.offset + address - start)};
+  }
+};
+
+enum class SearchFunction : std::uint8_t { Strstr, Strcasestr, Memmem };
+
+struct SearchEntryPoint {
+  std::uint64_t address = 0;
+  SearchFunction function = SearchFunction::Strstr;
 };
 
 // What the tasks of one address space share.
 struct Process {
   AddressSpace memory;
-  std::unordered_map<std::uint64_t, LoadedBlock> blocks;  // By address; read-only code only.
+  std::vector<CodeRegion> code_regions;  // Those that have run.
+  bool has_created_code = false;         // Memory has been made executable during the trace.
+  std::vector<SearchEntryPoint> search_entry_points;
 
+  [[nodiscard]] Process fork_process() const {
+    return {memory.fork_pages(), code_regions, has_created_code, search_entry_points};
+  }
   // Call after the mappings of a range have changed.
   void invalidate_mappings(std::uint64_t address, std::uint64_t size) {
     memory.invalidate_mappings(address, size);
-    std::erase_if(blocks, [=](const auto& entry) {
-      return entry.first + kMaxBlockBytes - address < size + kMaxBlockBytes;
+    std::erase_if(code_regions, [=](const CodeRegion& region) {
+      return region.start < address + size && address < region.end;
     });
   }
 };
@@ -53,6 +70,10 @@ struct Task {
   RegisterFile registers_at_xsave;
 
   [[nodiscard]] AddressSpace& get_memory() const { return process->memory; }
+  // Compilers for Linux read the stack protector's value from fs:0x28.
+  [[nodiscard]] std::uint64_t load_canary() const {
+    return get_memory().load_word(registers.get_word(kFsBaseOffset) + 0x28);
+  }
 };
 
 }  // namespace tocsin

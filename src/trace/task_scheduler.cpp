@@ -15,9 +15,12 @@ bool is_fault_signal(int number) {
 
 }  // namespace
 
-TaskScheduler::TaskScheduler(TraceState& state, BlockCache& cache, const Replica& replica,
+TaskScheduler::TaskScheduler(TraceState& state, TraceCaches& caches, const Replica& replica,
                              const Session& session)
-    : state_(state), interpreter_(state, cache), system_calls_(state, replica, session) {
+    : state_(state),
+      caches_(caches),
+      interpreter_(state, caches.blocks),
+      system_calls_(state, replica, session) {
   state_.point.call_stack = &empty_call_stack_;
   std::map<int, std::shared_ptr<Process>> processes;
   for (const int task_id : replica.get_task_ids()) {
@@ -36,13 +39,19 @@ StopAction TaskScheduler::handle_event(const TaskEvent& event) {
   if (entry == tasks_.end()) return StopAction::Default;
   if (event.is_termination() || event.kind == TaskEventKind::Exec) {
     state_.point.call_stack = &empty_call_stack_;
+    entry->second.task.get_memory().refresh_pages();  // The kernel has cleared the thread ID.
     tasks_.erase(entry);
     return StopAction::Default;
   }
   ScheduledTask& scheduled = entry->second;
   state_.point = scheduled.point;
   state_.point.call_stack = &scheduled.task.call_stack;
-  scheduled.task.get_memory().refresh_pages(event.task_id);
+  AddressSpace& memory = scheduled.task.get_memory();
+  memory.select_task(event.task_id);
+  if (scheduled.activity != Activity::SystemCall ||
+      get_system_call_signature(scheduled.call.number).has_unlisted_effects) {
+    memory.refresh_pages();
+  }
   const StopAction action = dispatch_event(scheduled, event);
   return state_.has_ended() && !violating_task_id_ ? StopAction::Finish : action;
 }
@@ -65,13 +74,13 @@ StopAction TaskScheduler::dispatch_event(ScheduledTask& scheduled, const TaskEve
     default:
       break;
   }
-  if (event.is_task_creation()) add_child(scheduled, event.value);
+  if (event.is_task_creation()) add_child(scheduled, event);
   if (scheduled.activity == Activity::Starting) {
     start_task(scheduled);
   } else if (scheduled.activity == Activity::Yielding) {
     run_interpreter(scheduled);
   } else {
-    step_task(event.task_id);
+    resume_task(event.task_id, ResumeMode::Step);
   }
   return StopAction::Handled;
 }
@@ -88,12 +97,13 @@ StopAction TaskScheduler::handle_signal(ScheduledTask& scheduled, int signal_num
     return StopAction::Default;
   } else {
     restart_with_original_syscall(task_id);
-    step_task(task_id, signal_number);
+    resume_transparently({task_id, TaskEventKind::Signal, signal_number}, ResumeMode::Step);
   }
   return StopAction::Handled;
 }
 
-void TaskScheduler::add_child(const ScheduledTask& parent, int child_id) {
+void TaskScheduler::add_child(const ScheduledTask& parent, const TaskEvent& event) {
+  const int child_id = event.value;
   // Replicas have no clone3.
   const bool is_clone = parent.call.number == SYS_clone;
   const bool shares_memory =
@@ -101,13 +111,11 @@ void TaskScheduler::add_child(const ScheduledTask& parent, int child_id) {
   Task& child = tasks_[child_id].task = parent.task;
   child.id = child_id;
   tasks_[child_id].has_parent = true;
+  if (event.kind == TaskEventKind::NewVforkTask) tasks_[child_id].spawn_signals.emplace();
   if (is_clone && parent.call.arguments[1] != 0) {
     child.call_stack = parent.task.call_stack.make_child_stack();
   }
-  if (!shares_memory) {
-    child.process = std::make_shared<Process>(
-        Process{parent.task.get_memory().fork_pages(), parent.task.process->blocks});
-  }
+  if (!shares_memory) child.process = std::make_shared<Process>(child.process->fork_process());
 }
 
 void TaskScheduler::start_task(ScheduledTask& scheduled) {
@@ -117,7 +125,11 @@ void TaskScheduler::start_task(ScheduledTask& scheduled) {
   scheduled.native_registers = *registers;
   task.registers.import_registers(*registers);
   task.registers.set_flags(registers->eflags);
-  if (!scheduled.has_parent) task.registers.import_vectors(read_vector_registers(task.id));
+  if (!scheduled.has_parent) {
+    task.registers.import_vectors(read_vector_registers(task.id));
+    task.process->search_entry_points = caches_.search_imports.list_entry_points(task);
+    caches_.initial_frames.recover_call_stack(state_, caches_.blocks, task, *registers);
+  }
   run_interpreter(scheduled);
 }
 
@@ -127,7 +139,7 @@ void TaskScheduler::complete_step(ScheduledTask& scheduled) {
   if (!registers) return;
   // The signal that interrupted the call is reported next.
   if (is_syscall_interrupted(*registers) && has_deliverable_signal(task.id))
-    return step_task(task.id);
+    return resume_task(task.id, ResumeMode::Step);
   scheduled.native_registers = *registers;
   if (scheduled.activity == Activity::SystemCall) return complete_system_call(scheduled);
 
@@ -172,6 +184,7 @@ void TaskScheduler::enter_signal_handler(ScheduledTask& scheduled) {
   Task& task = scheduled.task;
   const auto registers = read_registers(task.id);
   if (!registers) return;
+  task.get_memory().refresh_pages();
   // The handler's return pops one word before rt_sigreturn.
   scheduled.interrupted_contexts[registers->rsp + 8] = {task.registers, task.call_stack};
   task.registers.import_registers(*registers);
@@ -182,7 +195,12 @@ void TaskScheduler::enter_signal_handler(ScheduledTask& scheduled) {
 
 void TaskScheduler::run_interpreter(ScheduledTask& scheduled) {
   if (state_.has_ended()) return;
-  switch (interpreter_.run_task(scheduled.task)) {
+  InterpreterStop stop = interpreter_.run_task(scheduled.task);
+  while (stop == InterpreterStop::SystemCall && scheduled.spawn_signals &&
+         scheduled.spawn_signals->emulate_call(scheduled.task)) {
+    stop = interpreter_.run_task(scheduled.task);
+  }
+  switch (stop) {
     case InterpreterStop::SystemCall:
       return start_step(scheduled, Activity::SystemCall);
     case InterpreterStop::NativeInstruction:
@@ -225,7 +243,7 @@ void TaskScheduler::start_step(ScheduledTask& scheduled, Activity activity) {
   task.registers.export_registers(scheduled.native_registers);
   scheduled.native_registers.orig_rax = ~0ULL;  // No interrupted system call is to be restarted.
   write_registers(task.id, scheduled.native_registers);
-  step_task(task.id);
+  resume_task(task.id, ResumeMode::Step);
 }
 
 }  // namespace tocsin

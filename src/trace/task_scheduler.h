@@ -6,11 +6,21 @@
 #include <vector>
 
 #include "sandbox/replica.h"
+#include "trace/initial_frames.h"
 #include "trace/interpreter.h"
 #include "trace/native_instruction.h"
+#include "trace/spawn_signals.h"
+#include "trace/substring_search.h"
 #include "trace/system_calls.h"
 
 namespace tocsin {
+
+// What a Tracer keeps between traces.
+struct TraceCaches {
+  BlockCache blocks;
+  InitialFrames initial_frames;
+  SearchImports search_imports;
+};
 
 // Alternates each task of a replica between the interpreter and the kernel. A task runs natively
 // only as a single step, over one system call or one instruction that the interpreter rejects.
@@ -20,7 +30,7 @@ namespace tocsin {
 // - A task that has replaced its program is no longer interpreted, nor are its children.
 class TaskScheduler final : public StopHandler {
  public:
-  TaskScheduler(TraceState& state, BlockCache& cache, const Replica& replica,
+  TaskScheduler(TraceState& state, TraceCaches& caches, const Replica& replica,
                 const Session& session);
 
   [[nodiscard]] StopAction handle_event(const TaskEvent& event) override;
@@ -45,13 +55,14 @@ class TaskScheduler final : public StopHandler {
     ExecutionPoint point;          // Of the step in progress.
     SystemCall call;
     NativeEffects effects;
+    std::optional<SpawnSignals> spawn_signals;  // Set in a vfork child.
     // By the address of the signal frame, because a handler may never return.
     std::map<std::uint64_t, InterruptedContext> interrupted_contexts;
   };
 
   StopAction dispatch_event(ScheduledTask& scheduled, const TaskEvent& event);
   StopAction handle_signal(ScheduledTask& scheduled, int signal_number);
-  void add_child(const ScheduledTask& parent, int child_id);
+  void add_child(const ScheduledTask& parent, const TaskEvent& event);
   void start_task(ScheduledTask& scheduled);
   void complete_step(ScheduledTask& scheduled);
   void complete_system_call(ScheduledTask& scheduled);
@@ -60,6 +71,7 @@ class TaskScheduler final : public StopHandler {
   void start_step(ScheduledTask& scheduled, Activity activity);
 
   TraceState& state_;
+  TraceCaches& caches_;
   Interpreter interpreter_;
   SystemCalls system_calls_;
   std::map<int, ScheduledTask> tasks_;

@@ -74,6 +74,11 @@ std::vector<Value> TraceState::load_string(AddressSpace& memory, std::uint64_t a
                           [](Value byte) { return byte.bits == 0; });
 }
 
+std::uint64_t TraceState::pin_call_argument(ShadowedPointer registers, std::size_t index) {
+  const std::size_t offset = index == 3 ? kRcxOffset : kSyscallArgumentOffsets[index];
+  return path.pin_value(values.load(registers + offset, 64), ConditionKind::Address);
+}
+
 void TraceState::pin_input_values(const std::vector<Value>& pinned_values, ConditionKind kind) {
   for (const Value value : pinned_values) {
     if (value.is_input_derived()) path.pin_value(value, kind);

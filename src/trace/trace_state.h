@@ -39,6 +39,8 @@ struct TraceState {
   // Like load_bytes, but stops after a NUL byte.
   [[nodiscard]] std::vector<Value> load_string(AddressSpace& memory, std::uint64_t address,
                                                std::uint64_t max_size);
+  // Pins and returns one of the first four integer arguments of the function being entered.
+  std::uint64_t pin_call_argument(ShadowedPointer registers, std::size_t index);
   // Pins the input-derived values. A nondeterministic one does not affect the path.
   void pin_input_values(const std::vector<Value>& pinned_values, ConditionKind kind);
 

@@ -1,11 +1,14 @@
 #include "trace/tracer.h"
 
+#include "platform/heap.h"
+#include "trace/code_preloader.h"
 #include "trace/task_scheduler.h"
 
 namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxRetainedBlockCount = 10'000;  // About 8 MiB.
+constexpr std::size_t kTypicalTraceBytes = std::size_t{1} << 20;
 
 // The replay's sites replace the tracer's, so that they equal those of a native run.
 void adopt_exec_sites(Trace& trace, const ReplayOutcome& outcome) {
@@ -24,6 +27,7 @@ void adopt_replay_end(TraceState& state, const ReplayOutcome& outcome) {
     case ReplayEnd::FinishedByHandler:
       return;
     case ReplayEnd::HardeningAbort:
+      state.copies.note_hardening_abort();
       return state.report_violation({.type = ViolationType::BufferOverflow, .site = outcome.site});
     case ReplayEnd::LimitExceeded:
       return state.end_trace(TraceEnd::LimitExceeded, outcome.detail);
@@ -40,11 +44,7 @@ void adopt_replay_end(TraceState& state, const ReplayOutcome& outcome) {
 
 }  // namespace
 
-struct Tracer::Caches {
-  BlockCache blocks;
-};
-
-Tracer::Tracer() : caches_(std::make_unique<Caches>()) {}
+Tracer::Tracer() : caches_(std::make_unique<TraceCaches>()) {}
 Tracer::~Tracer() = default;
 
 Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
@@ -52,7 +52,7 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   BlockCache& blocks = caches_->blocks;
   const std::uint64_t initial_lifted_count = blocks.get_lifted_instruction_count();
   TraceState state(options);
-  TaskScheduler scheduler(state, blocks, replica, session);
+  TaskScheduler scheduler(state, *caches_, replica, session);
   Result<ReplayOutcome> outcome = replica.replay(
       session,
       {.half_close = options.half_close, .timeout = options.timeout, .stop_handler = &scheduler});
@@ -63,6 +63,7 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   adopt_exec_sites(state.trace, *outcome);
   state.copies.finish_copies();
   state.trace.replies = std::move(outcome->replies);
+  state.trace.statistics.page_read_count = state.memory_counters.page_read_count;
   state.trace.statistics.lifted_instruction_count =
       blocks.get_lifted_instruction_count() - initial_lifted_count;
   return std::move(state.trace);
@@ -75,6 +76,10 @@ Result<> Tracer::warm_up(Replica& replica) {
   if (trace.end != TraceEnd::Completed) {
     return make_error("tracing a probe request failed: {}", trace.end_description);
   }
+  if (const std::vector<int> task_ids = replica.get_task_ids(); !task_ids.empty()) {
+    preload_code(caches_->blocks, task_ids.front());
+  }
+  retain_free_heap(kTypicalTraceBytes);
   return {};
 }
 

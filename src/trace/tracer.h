@@ -14,6 +14,8 @@
 
 namespace tocsin {
 
+struct TraceCaches;
+
 struct TraceOptions {
   bool half_close = true;  // TCP: send FIN once the last message is consumed.
   // The critical-call policy: returning true ends the trace with a function argument violation.
@@ -32,7 +34,7 @@ struct TraceOptions {
 };
 
 // Replays a session while interpreting the service's instructions, and records how the input
-// flows. It keeps translated code between traces, so a worker uses one Tracer for all of them.
+// flows. It keeps translated code between traces, so one Tracer serves the replicas of one build.
 // libVEX has global state: only one thread of a process may use tracers.
 class Tracer {
  public:
@@ -44,12 +46,12 @@ class Tracer {
                                             const TraceOptions& options = {});
 
   // Translates the code that most sessions run, which makes the next trace cheaper. Uses up
-  // `replica`. An error says why the service cannot be traced.
+  // `replica`. An error says why the service cannot be traced. Call it once the pool is full: a
+  // later fork write-protects the memory that it prepares.
   [[nodiscard]] Result<> warm_up(Replica& replica);
 
  private:
-  struct Caches;
-  std::unique_ptr<Caches> caches_;
+  std::unique_ptr<TraceCaches> caches_;
 };
 
 }  // namespace tocsin

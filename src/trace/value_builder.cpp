@@ -32,15 +32,12 @@ ValueBuilder::ValueBuilder(ExpressionPool& pool) : pool_(pool) {
 
 ExpressionId ValueBuilder::intern(Value value) {
   if (value.is_input_derived()) return value.symbol;
-  const ExpressionId id = pool_.make_constant(value.bits, value.width);
+  ExpressionId& id = recent_constants_[(value.bits * 7 + value.width) % recent_constants_.size()];
+  if (id != 0 && facts_[id].traced_bits == value.bits && pool_.get_width(id) == value.width)
+    return id;
+  id = pool_.make_constant(value.bits, value.width);
   if (id == facts_.size()) facts_.push_back({value.bits, value.bits, value.bits});
   return id;
-}
-
-Value ValueBuilder::get_value(ExpressionId id) const {
-  const SymbolFacts& facts = facts_[id];
-  const bool is_known = facts.possible_ones == facts.certain_ones || facts.is_fixed;
-  return {facts.traced_bits, is_known ? kConcreteSymbol : id, pool_.get_width(id)};
 }
 
 Value ValueBuilder::make_input_byte(std::size_t input_offset, std::uint8_t byte) {
@@ -315,6 +312,9 @@ std::uint64_t ValueBuilder::mark_pinned(Value value, std::uint64_t mask) {
 // Concatenates the runs of bytes that are concrete or are consecutive bytes of one symbol.
 Value ValueBuilder::load_symbolic(ShadowedPointer source, unsigned width) {
   const unsigned size = count_bytes(width);
+  if (const Shadow shadow = source.shadows[0]; size == 1 && is_input_derived(shadow)) {
+    return extract(get_value(get_symbol(shadow)), get_byte_index(shadow) * 8, width);
+  }
   Value result;
   for (unsigned start = 0, length = 0; start < size; start += length) {
     const Shadow first = source.shadows[start];

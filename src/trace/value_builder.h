@@ -58,7 +58,11 @@ class ValueBuilder {
 
   // Returns the identifier of the value's expression; a concrete value gets a Constant node.
   ExpressionId intern(Value value);
-  [[nodiscard]] Value get_value(ExpressionId id) const;
+  [[nodiscard]] Value get_value(ExpressionId id) const {
+    const SymbolFacts& facts = facts_[id];
+    const bool is_known = facts.possible_ones == facts.certain_ones || facts.is_fixed;
+    return {facts.traced_bits, is_known ? kConcreteSymbol : id, pool_.get_width(id)};
+  }
   // The operation of a value that is not input-derived is Constant.
   [[nodiscard]] ExpressionNode get_node(Value value) const { return pool_.get_node(value.symbol); }
   [[nodiscard]] Value get_operand(Value value, std::size_t index) const {
@@ -86,7 +90,8 @@ class ValueBuilder {
   [[nodiscard]] Value strip_inversion(Value value) const;
 
   ExpressionPool& pool_;
-  std::vector<SymbolFacts> facts_;  // Indexed by ExpressionId.
+  std::vector<SymbolFacts> facts_;                    // Indexed by ExpressionId.
+  std::array<ExpressionId, 256> recent_constants_{};  // A direct-mapped cache for intern.
   std::vector<Value> absorbed_values_;
 };
 

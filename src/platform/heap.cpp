@@ -1,0 +1,18 @@
+#include "platform/heap.h"
+
+#include <malloc.h>
+
+#include <cstring>
+#include <memory>
+
+namespace tocsin {
+
+void retain_free_heap(std::size_t byte_count) {
+  const int threshold = static_cast<int>(2 * byte_count);
+  mallopt(M_MMAP_THRESHOLD, threshold);
+  mallopt(M_TRIM_THRESHOLD, threshold);
+  const auto block = std::make_unique_for_overwrite<char[]>(byte_count);
+  explicit_bzero(block.get(), byte_count);
+}
+
+}  // namespace tocsin
