@@ -20,7 +20,9 @@ add_library(tocsin_options INTERFACE)
 target_include_directories(tocsin_options INTERFACE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 target_include_directories(tocsin_options SYSTEM INTERFACE ${PROJECT_BINARY_DIR}/generated)
 target_compile_definitions(tocsin_options INTERFACE TOCSIN_VERSION="${PROJECT_VERSION}"
-  ASIO_SEPARATE_COMPILATION ASIO_NO_DEPRECATED _GLIBCXX_ASSERTIONS)
+  ASIO_SEPARATE_COMPILATION ASIO_NO_DEPRECATED _GLIBCXX_ASSERTIONS
+  # Asio 1.22 otherwise chooses its allocator by include order, so translation units disagree.
+  ASIO_DISABLE_STD_ALIGNED_ALLOC)
 target_compile_options(tocsin_options INTERFACE -Wall -Wextra -Werror
   -Wno-missing-field-initializers -fstack-protector-strong -ffunction-sections -fdata-sections
   # GCC 12 reports false positives inside std::string (GCC bug 105329).

@@ -10,6 +10,13 @@ namespace tocsin {
 
 void add_init_command(CLI::App& program);
 void add_up_command(CLI::App& program);
+void add_run_agent_command(CLI::App& program);
+void add_status_command(CLI::App& program);
+void add_alert_commands(CLI::App& program);
+void add_filter_commands(CLI::App& program);
+void add_service_commands(CLI::App& program);
+void add_fleet_commands(CLI::App& program);
+void add_gate_commands(CLI::App& program);
 void add_key_commands(CLI::App& program);
 void add_roster_commands(CLI::App& program);
 void add_config_commands(CLI::App& program);

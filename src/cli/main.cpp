@@ -14,6 +14,13 @@ constexpr int kUsageExitStatus = 2;
 void add_commands(CLI::App& program) {
   add_init_command(program);
   add_up_command(program);
+  add_run_agent_command(program);
+  add_status_command(program);
+  add_alert_commands(program);
+  add_filter_commands(program);
+  add_service_commands(program);
+  add_fleet_commands(program);
+  add_gate_commands(program);
   add_key_commands(program);
   add_roster_commands(program);
   add_config_commands(program);

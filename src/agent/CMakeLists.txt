@@ -1,0 +1,10 @@
+tocsin_add_library(control SOURCES control_client.cpp control_server.cpp
+  DEPENDS tocsin_common nlohmann_json::nlohmann_json)
+tocsin_add_library(overlay_network SOURCES overlay_network.cpp
+  DEPENDS tocsin_overlay tocsin_transport)
+tocsin_add_library(agent
+  SOURCES agent.cpp alert_archive.cpp alert_requests.cpp control_requests.cpp event_log.cpp
+    filter_catalog.cpp filter_requests.cpp fleet_requests.cpp protected_service.cpp run_agent.cpp
+    self_report.proto service_requests.cpp status_request.cpp
+  DEPENDS tocsin_config tocsin_control tocsin_detector tocsin_filter tocsin_guard
+    tocsin_overlay_network tocsin_store tocsin_supervisor tocsin_worker)

@@ -1,0 +1,282 @@
+#include "agent/agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
+#include "agent/control_requests.h"
+#include "platform/clock.h"
+#include "platform/random.h"
+#include "roster/roster_update.h"
+
+namespace tocsin {
+namespace {
+
+overlay::CheckVerdict to_overlay_verdict(Verdict verdict) {
+  if (verdict == Verdict::Verified) return overlay::CheckVerdict::Verified;
+  return verdict == Verdict::Refuted ? overlay::CheckVerdict::Refuted
+                                     : overlay::CheckVerdict::Inconclusive;
+}
+
+Result<Config> load_reloadable_config(const Config& current) {
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config(current.path));
+  const std::pair<std::string_view, bool> fixed_keys[] = {
+      {"data_directory", config.data_directory == current.data_directory},
+      {"key_file", config.key_file == current.key_file},
+      {"listen", config.listen == current.listen},
+      {"control_socket", config.control_socket == current.control_socket},
+      {"guard_socket", config.guard_socket == current.guard_socket},
+      {"supervisor_socket_directory",
+       config.supervisor_socket_directory == current.supervisor_socket_directory},
+      {"overlay", config.overlay == current.overlay}};
+  for (const auto& [key, is_unchanged] : fixed_keys) {
+    if (!is_unchanged)
+      return make_error("{}: a change of {} requires a restart", config.path.native(), key);
+  }
+  return config;
+}
+
+}  // namespace
+
+Agent::Agent(asio::io_context& io_context, Config config, HostIdentity identity,
+             std::unique_ptr<Store> store)
+    : config_(std::move(config)),
+      store_(io_context, std::move(store)),
+      archive_(store_),
+      events_(config_.data_directory / "events.jsonl",
+              identity.roster->get_host(identity.index).name),
+      network_(io_context, std::move(identity)),
+      guard_(io_context, {.socket_path = config_.guard_socket.value_or(Path())},
+             make_guard_handlers()),
+      node_(config_.overlay, make_membership(*network_.get_identity().roster),
+            network_.get_identity().index, generate_random_uint64(), network_, *this),
+      context_{io_context, store_, archive_, events_, guard_, node_},
+      lease_timer_(io_context) {}
+
+Result<> Agent::start(CompletionHandler handler) {
+  TOCSIN_RETURN_IF_ERROR(network_.start(make_transport_handlers(),
+                                        [this] { node_.handle_timer(get_current_time()); }));
+  configure_services(config_, std::move(handler));
+
+  TOCSIN_ASSIGN_OR_RETURN(entries, archive_.list_entries());
+  std::vector<overlay::VerifiedAlert> stored_alerts;
+  stored_alerts.reserve(entries.size());
+  std::map<std::string, BuildId> latest_builds;
+  for (const AlertLogEntry& entry : entries) {
+    stored_alerts.push_back(
+        {entry.alert_id, {entry.key.service, entry.key.build_id, entry.key.bug_id}});
+    latest_builds[entry.key.service] = entry.key.build_id;
+  }
+  // Until a service reports its build, its filters are those of the build last proved vulnerable.
+  for (const ServiceConfig& service : config_.services) {
+    if (const auto entry = latest_builds.find(service.name); entry != latest_builds.end()) {
+      TOCSIN_RETURN_IF_ERROR(get_catalog(service.name).load_build(entry->second));
+    }
+  }
+  events_.write_event("agent_started", {{"version", TOCSIN_VERSION}});
+  node_.start({}, stored_alerts, get_current_time());
+  return {};
+}
+
+ProtectedService* Agent::find_service(std::string_view name) const {
+  const auto entry = services_.find(name);
+  return entry == services_.end() ? nullptr : entry->second.get();
+}
+
+FilterCatalog& Agent::get_catalog(const std::string& service) {
+  return catalogs_.try_emplace(service, context_, service).first->second;
+}
+
+GuardClient::Handlers Agent::make_guard_handlers() {
+  GuardClient::Handlers handlers;
+  handlers.on_screening_request = [this](const std::string& name, ObservedSession session,
+                                         GuardClient::VerdictSender send_verdict) {
+    if (auto* service = find_service(name))
+      service->screen_session(std::move(session), std::move(send_verdict));
+  };
+  handlers.on_shadow_sample = [this](const std::string& name, ObservedSession session) {
+    if (auto* service = find_service(name)) service->submit_shadow_sample(std::move(session));
+  };
+  handlers.on_block = [this](const std::string& name, const BlockEvent& block) {
+    nlohmann::json fields = describe_block(block);
+    fields["service"] = name;
+    events_.write_event("input_blocked", std::move(fields));
+  };
+  handlers.on_guard_lost = [this](const Error& reason) {
+    spdlog::error("the guard was lost: {}", reason.message);
+    events_.write_event("guard_lost", {{"reason", reason.message}});
+  };
+  return handlers;
+}
+
+TransportHandlers Agent::make_transport_handlers() {
+  TransportHandlers handlers;
+  handlers.on_connected = [this](HostIndex peer) {
+    node_.handle_connected(peer, get_current_time());
+  };
+  handlers.on_disconnected = [this](HostIndex peer, const std::string& /*reason*/) {
+    node_.handle_disconnected(peer, get_current_time());
+  };
+  handlers.on_message = [this](HostIndex peer, ByteView message) {
+    if (const Result<> result = node_.handle_message(peer, message, get_current_time()); !result) {
+      spdlog::warn("invalid message from peer={}: {}",
+                   network_.get_identity().roster->get_host(peer).name, result.error().message);
+    }
+  };
+  handlers.on_warning = [](const std::string& warning) { spdlog::warn("{}", warning); };
+  return handlers;
+}
+
+void Agent::reload_config(const CompletionHandler& handler) {
+  const auto finish_reload = [this, handler](const Result<>& result) {
+    reload_error_ = result ? "" : result.error().message;
+    if (result) {
+      spdlog::info("reloaded {}", config_.path.native());
+      events_.write_event("config_reloaded");
+    } else {
+      spdlog::error("reload refused: {}", reload_error_);
+      events_.write_event("config_refused", {{"error", reload_error_}});
+    }
+    handler(result);
+  };
+  Result<Config> config = load_reloadable_config(config_);
+  const Result<> result =
+      config.and_then(load_newest_roster).and_then([this](std::shared_ptr<const Roster> roster) {
+        return adopt_roster(std::move(roster));
+      });
+  if (!result) return finish_reload(result);
+  configure_services(std::move(*config), finish_reload);
+}
+
+// The guard goes first, because it can refuse the configuration as a whole.
+void Agent::configure_services(Config config, CompletionHandler handler) {
+  std::vector<GuardServiceSettings> guard_settings;
+  guard_settings.reserve(config.services.size());
+  for (const ServiceConfig& service : config.services) guard_settings.push_back(service.guard);
+  guard_.configure(guard_settings, [this, config = std::move(config),
+                                    handler = std::move(handler)](const Result<>& result) {
+    if (!result) return handler(make_error("{}: {}", config.path.native(), result.error().message));
+    config_ = config;
+    handler(replace_services());
+  });
+}
+
+Result<> Agent::replace_services() {
+  Result<> result;
+  ServiceMap previous_services = std::exchange(services_, {});
+  for (auto& [name, service] : previous_services) {
+    const Result<ServiceConfig> config = get_service_config(config_, name);
+    if (config && config->supervisor == service->get_config().supervisor) {
+      service->update_config(*config);
+      services_[name] = std::move(service);
+      continue;
+    }
+    guard_.set_backend(name, std::nullopt);
+    service->abandon_checks();
+    if (!config || config->guard.protocol != service->get_config().guard.protocol)
+      service->get_catalog().unload_build();
+    service.reset();
+  }
+  for (const ServiceConfig& config : config_.services) {
+    if (services_.contains(config.name)) continue;
+    auto service = std::make_unique<ProtectedService>(context_, get_catalog(config.name), config,
+                                                      [this] { announce_builds(); });
+    if (const Result<> start = service->start_supervisor(config_); !start) {
+      result = make_error("{}: service={}: {}", config_.path.native(), config.name,
+                          start.error().message);
+      continue;
+    }
+    services_[config.name] = std::move(service);
+  }
+  announce_builds();
+  return result;
+}
+
+void Agent::announce_builds() {
+  std::vector<overlay::ServiceBuild> builds;
+  for (const auto& [name, service] : services_) {
+    if (const auto& start = service->get_last_start()) builds.push_back({name, start->build_id});
+  }
+  node_.set_services(std::move(builds), get_current_time());
+}
+
+Result<> Agent::adopt_roster(std::shared_ptr<const Roster> roster) {
+  const HostIdentity& identity = network_.get_identity();
+  if (roster->get_version() <= identity.roster->get_version()) return {};
+  TOCSIN_RETURN_IF_ERROR(network_.set_roster(std::move(roster)));
+  node_.set_membership(make_membership(*identity.roster), identity.index,
+                       network_.get_transport().list_connected_peers(), get_current_time());
+  events_.write_event("roster_adopted", {{"roster_version", identity.roster->get_version()}});
+  return {};
+}
+
+Result<> Agent::accept_offered_roster(Bytes encoding) {
+  TOCSIN_ASSIGN_OR_RETURN(roster, Roster::decode(std::move(encoding), config_.operator_key));
+  TOCSIN_RETURN_IF_ERROR(
+      check_roster_version(*network_.get_identity().roster, roster->get_version()));
+  TOCSIN_RETURN_IF_ERROR(adopt_roster(roster));
+  return save_roster_update(config_, *roster);
+}
+
+void Agent::offer_roster(Bytes encoding) {
+  asio::post(context_.io_context, [this, encoding = std::move(encoding)]() mutable {
+    if (const Result<> result = accept_offered_roster(std::move(encoding)); !result) {
+      spdlog::warn("roster from a peer: {}", result.error().message);
+    }
+  });
+}
+
+ByteView Agent::get_roster_encoding() { return network_.get_identity().roster->get_encoding(); }
+
+Bytes Agent::get_self_report() { return encode_self_report(*this); }
+
+void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
+                        std::uint32_t attempt_index) {
+  const auto report_result = [this, check_id](const CheckResult& result) {
+    node_.handle_check_result(check_id, to_overlay_verdict(result.verdict),
+                              compute_bug_id(result.bug.type, result.bug.site), get_current_time());
+  };
+  ProtectedService* service = find_service(alert.service);
+  if (service == nullptr)
+    return asio::post(context_.io_context, [report_result] { report_result({}); });
+  // A peer with this build may forward an alert that was made on another one.
+  service->check_alert(alert, ClaimMatching::AnyViolation, report_result, attempt_index);
+}
+
+overlay::Coverage Agent::get_coverage(const Alert& alert) {
+  const ProtectedService* service = find_service(alert.service);
+  const FilterAction action = service == nullptr
+                                  ? FilterAction::Pass
+                                  : service->get_catalog().judge_session(alert.messages).action;
+  if (action == FilterAction::Pass) return overlay::Coverage::None;
+  return action == FilterAction::Block ? overlay::Coverage::Blocked : overlay::Coverage::Screened;
+}
+
+std::optional<Bytes> Agent::load_alert(const AlertId& alert_id) {
+  return archive_.find_encoded_alert(alert_id);
+}
+
+void Agent::set_lease_deadline(TimePoint deadline) {
+  guard_.set_lease_deadline(deadline);
+  record_lease_state();  // The previous lease may have ended while the process was paused.
+  lease_deadline_ = deadline;
+  record_lease_state();
+  if (!is_lease_recorded_open_) return;
+  lease_timer_.expires_after(deadline - get_current_time());
+  lease_timer_.async_wait([this](std::error_code error) {
+    if (!error) record_lease_state();
+  });
+}
+
+void Agent::record_lease_state() {
+  const TimePoint current_time = get_current_time();
+  const bool is_open = current_time < lease_deadline_;
+  if (is_open == std::exchange(is_lease_recorded_open_, is_open)) return;
+  if (is_open) return events_.write_event("gate_opened");
+  const std::string_view reason = to_string(node_.get_status(current_time).lease_state);
+  spdlog::warn("the lease ended: reason={}", reason);
+  events_.write_event("gate_closed", {{"reason", reason}});
+}
+
+}  // namespace tocsin

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <map>
+#include <memory>
+
+#include "agent/overlay_network.h"
+#include "agent/protected_service.h"
+#include "config/config.h"
+
+namespace tocsin {
+
+// One host: connects the overlay to the store, the guard and the protected services.
+// Not thread-safe. The event loop must not run after the Agent is destroyed.
+class Agent final : private overlay::HostEnvironment {
+ public:
+  using CompletionHandler = std::function<void(const Result<>&)>;
+  using ServiceMap = std::map<std::string, std::unique_ptr<ProtectedService>, std::less<>>;
+
+  Agent(asio::io_context& io_context, Config config, HostIdentity identity,
+        std::unique_ptr<Store> store);
+
+  // Joins the overlay. `handler` reports whether the services' ports and supervisors started.
+  [[nodiscard]] Result<> start(CompletionHandler handler);
+
+  // Reads the configuration and roster files again. After an error the old configuration stays.
+  void reload_config(const CompletionHandler& handler);
+
+  [[nodiscard]] const Config& get_config() const { return config_; }
+  [[nodiscard]] const HostContext& get_context() const { return context_; }
+  [[nodiscard]] const OverlayNetwork& get_network() const { return network_; }
+  [[nodiscard]] const ServiceMap& get_services() const { return services_; }
+  [[nodiscard]] ProtectedService* find_service(std::string_view name) const;
+  // Why the last reload was refused; empty if it succeeded.
+  [[nodiscard]] const std::string& get_reload_error() const { return reload_error_; }
+
+ private:
+  void start_check(overlay::CheckId check_id, const AlertId& alert_id, const Alert& alert,
+                   std::uint32_t attempt_index) override;
+  overlay::Coverage get_coverage(const Alert& alert) override;
+  std::optional<Bytes> load_alert(const AlertId& alert_id) override;
+  void set_lease_deadline(TimePoint deadline) override;
+  ByteView get_roster_encoding() override;
+  void offer_roster(Bytes encoding) override;
+  Bytes get_self_report() override;
+
+  GuardClient::Handlers make_guard_handlers();
+  TransportHandlers make_transport_handlers();
+  FilterCatalog& get_catalog(const std::string& service);
+  void configure_services(Config config, CompletionHandler handler);
+  Result<> replace_services();
+  void announce_builds();
+  Result<> adopt_roster(std::shared_ptr<const Roster> roster);
+  Result<> accept_offered_roster(Bytes encoding);
+  void record_lease_state();
+
+  Config config_;
+  AsyncStore store_;
+  AlertArchive archive_;
+  EventLog events_;
+  OverlayNetwork network_;
+  GuardClient guard_;
+  overlay::Node node_;
+  HostContext context_;
+  // A catalog stays after its service is removed, because pending handlers refer to it.
+  std::map<std::string, FilterCatalog> catalogs_;
+  ServiceMap services_;
+  std::string reload_error_;
+  TimePoint lease_deadline_;
+  bool is_lease_recorded_open_ = false;
+  asio::steady_timer lease_timer_;
+};
+
+}  // namespace tocsin

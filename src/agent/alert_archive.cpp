@@ -1,0 +1,84 @@
+#include "agent/alert_archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+
+void AlertArchive::remember_alert(const AlertId& alert_id, Bytes encoded_alert) {
+  if (remembered_alerts_.size() == kMaxRememberedAlertCount) remembered_alerts_.pop_front();
+  remembered_alerts_.emplace_back(alert_id, std::move(encoded_alert));
+}
+
+void AlertArchive::save_proof(const FilterKey& key, const AlertId& alert_id, Bytes encoded_alert,
+                              std::optional<Bytes> encoded_filter,
+                              const AsyncStore::CommitHandler& handler) {
+  const auto proof = unsaved_proofs_.emplace(unsaved_proofs_.end());
+  proof->entry = {.sequence = store_.allocate_sequence(),
+                  .alert_id = alert_id,
+                  .key = key,
+                  .first_seen_unix_ms = get_unix_time_ms()};
+  StoreTransaction transaction{StoredAlert{proof->entry, std::move(encoded_alert)}};
+  if (encoded_filter) {
+    proof->filter = StoredFilter{key, alert_id, std::move(*encoded_filter)};
+    transaction.emplace_back(*proof->filter);
+  }
+  const Result<> submission = store_.submit_transaction(
+      std::move(transaction), [this, proof, handler](const Result<>& commit) {
+        if (commit) unsaved_proofs_.erase(proof);
+        handler(commit);
+      });
+  if (!submission) handler(submission);
+}
+
+std::optional<Bytes> AlertArchive::find_encoded_alert(const AlertId& alert_id) {
+  for (const auto& [remembered_id, encoded_alert] : remembered_alerts_) {
+    if (remembered_id == alert_id) return encoded_alert;
+  }
+  auto record = store_.find_alert(alert_id);
+  if (!record) spdlog::error("cannot read alert={}: {}", alert_id.to_hex(), record.error().message);
+  if (!record || !*record) return std::nullopt;
+  return std::move((*record)->encoded_alert);
+}
+
+Result<Alert> AlertArchive::load_alert(const AlertId& alert_id) {
+  const std::optional<Bytes> encoded_alert = find_encoded_alert(alert_id);
+  if (!encoded_alert) return make_error("alert={} is not readable", alert_id.to_hex());
+  return decode_alert(*encoded_alert);
+}
+
+std::optional<Bytes> AlertArchive::find_encoded_filter(const FilterKey& key) {
+  for (const UnsavedProof& proof : unsaved_proofs_) {
+    if (proof.filter && proof.filter->key == key) return proof.filter->encoded_filter;
+  }
+  auto record = store_.get_reader().find_filter(key);
+  if (!record)
+    spdlog::error("cannot read filter={}: {}", key.bug_id.to_hex(), record.error().message);
+  if (!record || !*record) return std::nullopt;
+  return std::move((*record)->encoded_filter);
+}
+
+Result<std::vector<AlertLogEntry>> AlertArchive::list_entries() {
+  std::vector<AlertLogEntry> entries;
+  TOCSIN_RETURN_IF_ERROR(store_.get_reader().visit_alert_log(
+      0, [&](AlertLogEntry entry) { entries.push_back(std::move(entry)); }));
+  // A commit is visible to the reader before its handler runs.
+  const std::uint64_t last_saved_sequence = entries.empty() ? 0 : entries.back().sequence;
+  for (const UnsavedProof& proof : unsaved_proofs_) {
+    if (proof.entry.sequence > last_saved_sequence) entries.push_back(proof.entry);
+  }
+  return entries;
+}
+
+Result<> AlertArchive::visit_filters(
+    std::string_view service,
+    const std::function<void(const StoredFilter&, bool is_saved)>& visitor) {
+  for (const UnsavedProof& proof : unsaved_proofs_) {
+    if (proof.filter && proof.filter->key.service == service) visitor(*proof.filter, false);
+  }
+  return store_.get_reader().visit_filters(
+      service, [&](const StoredFilter& filter) { visitor(filter, true); });
+}
+
+}  // namespace tocsin

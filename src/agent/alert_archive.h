@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "alert/alert.h"
+#include "store/async_store.h"
+
+namespace tocsin {
+
+// The alerts that this host has proved and their filters, whether or not the store has saved them
+// yet. A read error is logged and the record counts as absent. Not thread-safe.
+class AlertArchive {
+ public:
+  // Bounds the alerts that are held by remember_alert only. The oldest is dropped first.
+  static constexpr std::size_t kMaxRememberedAlertCount = 64;
+
+  explicit AlertArchive(AsyncStore& store) : store_(store) {}
+
+  // Makes a proved alert readable at once, for peers that fetch it while its filter is derived.
+  void remember_alert(const AlertId& alert_id, Bytes encoded_alert);
+
+  // Commits the alert, and the filter if there is one, in one transaction. `handler` is called as
+  // by AsyncStore::submit_transaction, or at once if the store refuses the transaction.
+  void save_proof(const FilterKey& key, const AlertId& alert_id, Bytes encoded_alert,
+                  std::optional<Bytes> encoded_filter, const AsyncStore::CommitHandler& handler);
+
+  [[nodiscard]] std::optional<Bytes> find_encoded_alert(const AlertId& alert_id);
+  [[nodiscard]] Result<Alert> load_alert(const AlertId& alert_id);
+  [[nodiscard]] std::optional<Bytes> find_encoded_filter(const FilterKey& key);
+
+  // Oldest first. An alert has one entry for each build on which it was proved.
+  [[nodiscard]] Result<std::vector<AlertLogEntry>> list_entries();
+  // Visits the filters of every build. An unsaved filter may be visited twice.
+  [[nodiscard]] Result<> visit_filters(
+      std::string_view service,
+      const std::function<void(const StoredFilter&, bool is_saved)>& visitor);
+
+ private:
+  struct UnsavedProof {
+    AlertLogEntry entry;
+    std::optional<StoredFilter> filter;
+  };
+
+  AsyncStore& store_;
+  std::deque<std::pair<AlertId, Bytes>> remembered_alerts_;
+  std::list<UnsavedProof> unsaved_proofs_;
+};
+
+}  // namespace tocsin

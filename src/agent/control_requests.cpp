@@ -1,0 +1,93 @@
+#include "agent/control_requests.h"
+
+#include <cctype>
+
+namespace tocsin {
+namespace {
+
+Result<> handle_reload_request(Agent& agent, const Json& /*request*/,
+                               const ReplySender& send_reply) {
+  agent.reload_config([send_reply](const Result<>& result) {
+    send_reply(result.map([] { return Json::object(); }));
+  });
+  return {};
+}
+
+Result<> handle_running_build_request(Agent& agent, const Json& request,
+                                      const ReplySender& send_reply) {
+  TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
+  return handle_sandbox_request(*service->get_pool(), request, send_reply);
+}
+
+}  // namespace
+
+void handle_control_request(Agent& agent, const Json& request, const ReplySender& send_reply) {
+  static const std::map<std::string, ControlHandler*> handlers = {
+      {"alert_list", handle_alert_list_request},
+      {"alert_show", handle_alert_show_request},
+      {"alert_submit", handle_alert_submit_request},
+      {"alert_verify", handle_running_build_request},
+      {"filter_disable", handle_filter_disable_request},
+      {"filter_enable", handle_filter_enable_request},
+      {"filter_list", handle_filter_list_request},
+      {"filter_show", handle_filter_show_request},
+      {"filter_test", handle_filter_test_request},
+      {"fleet_status", handle_fleet_status_request},
+      {"gate_open", handle_gate_open_request},
+      {"reload", handle_reload_request},
+      {"service_restart", handle_service_restart_request},
+      {"service_test", handle_running_build_request},
+      {"status", handle_status_request},
+  };
+  const auto command = request.at("command").get<std::string>();
+  const auto entry = handlers.find(command);
+  if (entry == handlers.end())
+    return send_reply(make_error("command=\"{}\" is unknown", escape_bytes(command)));
+  if (const Result<> result = entry->second(agent, request, send_reply); !result)
+    send_reply(forward_error(result));
+}
+
+Result<ProtectedService*> select_service(const Agent& agent, std::string_view name) {
+  const Agent::ServiceMap& services = agent.get_services();
+  if (name.empty() && services.size() == 1) return services.begin()->second.get();
+  if (ProtectedService* service = agent.find_service(name)) return service;
+  std::string names;
+  for (const auto& entry : services) names += (names.empty() ? "" : ", ") + entry.first;
+  return make_error("service=\"{}\" is not one of the configured services [{}]", escape_bytes(name),
+                    names);
+}
+
+Result<ProtectedService*> select_started_service(const Agent& agent, std::string_view name) {
+  TOCSIN_ASSIGN_OR_RETURN(service, select_service(agent, name));
+  if (service->get_pool() == nullptr) {
+    return make_error("service={}: {}", service->get_config().name, service->get_stop_reason());
+  }
+  return service;
+}
+
+bool has_id_prefix(ByteView id, std::string_view prefix) {
+  const std::string text = encode_hex(id.substr(0, (prefix.size() + 1) / 2));
+  return !prefix.empty() && prefix.size() <= text.size() &&
+         std::equal(
+             prefix.begin(), prefix.end(), text.begin(),
+             [](unsigned char given, char expected) { return std::tolower(given) == expected; });
+}
+
+Result<> require_unique_match(std::string_view kind, std::string_view prefix,
+                              std::size_t match_count) {
+  if (match_count == 1) return {};
+  return make_error("id=\"{}\" matches {} {}s; see `tocsin {} list`", escape_bytes(prefix),
+                    match_count, kind, kind);
+}
+
+Json describe_check_result(const CheckResult& result) {
+  Json description{{"verdict", to_string(result.verdict)}, {"description", result.description}};
+  if (result.verdict == Verdict::Verified) {
+    description.update({{"type", to_string(result.bug.type)},
+                        {"site", result.bug.site},
+                        {"filter_id", compute_bug_id(result.bug.type, result.bug.site).to_hex()}});
+  }
+  return description;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "agent/agent.h"
+#include "agent/control_server.h"
+
+// The requests of the control socket. Each handler either returns an error or leads to exactly one
+// call of send_reply. Binary values are hexadecimal strings, and an "id" may be a unique prefix.
+namespace tocsin {
+
+using Json = nlohmann::json;
+using ControlHandler = Result<>(Agent& agent, const Json& request, const ReplySender& send_reply);
+
+// Dispatches on request["command"].
+void handle_control_request(Agent& agent, const Json& request, const ReplySender& send_reply);
+
+ControlHandler handle_status_request;
+ControlHandler handle_alert_list_request;
+ControlHandler handle_alert_show_request;
+ControlHandler handle_alert_submit_request;
+ControlHandler handle_filter_list_request;
+ControlHandler handle_filter_show_request;
+ControlHandler handle_filter_test_request;
+ControlHandler handle_filter_disable_request;
+ControlHandler handle_filter_enable_request;
+ControlHandler handle_fleet_status_request;
+ControlHandler handle_gate_open_request;
+ControlHandler handle_service_restart_request;
+
+// Handles "alert_verify" and "service_test", which change nothing and so need only a worker pool.
+// The command line calls it with its own pool to test a build that is not running.
+[[nodiscard]] Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
+                                              const ReplySender& send_reply);
+
+// An empty name selects the only service.
+[[nodiscard]] Result<ProtectedService*> select_service(const Agent& agent, std::string_view name);
+// Also fails if the service has no worker pool yet.
+[[nodiscard]] Result<ProtectedService*> select_started_service(const Agent& agent,
+                                                               std::string_view name);
+
+// Ignores the letter case of `prefix`.
+[[nodiscard]] bool has_id_prefix(ByteView id, std::string_view prefix);
+// Fails unless match_count is 1. `kind` is "alert" or "filter".
+[[nodiscard]] Result<> require_unique_match(std::string_view kind, std::string_view prefix,
+                                            std::size_t match_count);
+
+// Decodes request["encoded_alert"].
+[[nodiscard]] Result<Alert> read_request_alert(const Json& request);
+
+[[nodiscard]] Json describe_alert(const Alert& alert);
+[[nodiscard]] Json describe_block(const BlockEvent& block);
+[[nodiscard]] Json describe_check_result(const CheckResult& result);
+
+// This host's answer to a peer's fleet status query.
+[[nodiscard]] Bytes encode_self_report(const Agent& agent);
+
+}  // namespace tocsin

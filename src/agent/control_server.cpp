@@ -1,0 +1,57 @@
+#include "agent/control_server.h"
+
+#include <asio/io_context.hpp>
+
+#include "agent/control_client.h"
+
+namespace tocsin {
+
+ControlServer::ControlServer(asio::io_context& io_context, FileDescriptor listener,
+                             RequestHandler handler)
+    : io_context_(io_context),
+      acceptor_(io_context, asio::local::stream_protocol(), listener.release()),
+      accept_retry_timer_(io_context),
+      handler_(std::move(handler)) {
+  start_accept();
+}
+
+void ControlServer::start_accept() {
+  acceptor_.async_accept(
+      [this](std::error_code error, asio::local::stream_protocol::socket socket) {
+        if (error == asio::error::operation_aborted) return;
+        if (!error) {
+          add_connection(FileDescriptor(socket.release()));
+          return start_accept();
+        }
+        // Descriptor exhaustion would otherwise be a busy loop.
+        accept_retry_timer_.expires_after(std::chrono::milliseconds(100));
+        accept_retry_timer_.async_wait([this](std::error_code timer_error) {
+          if (!timer_error) start_accept();
+        });
+      });
+}
+
+void ControlServer::add_connection(FileDescriptor socket) {
+  if (connections_.size() == kMaxConnectionCount) connections_.erase(connections_.begin());
+  const std::uint64_t id = next_connection_id_++;
+  MessageChannel::Handlers handlers{
+      .on_message = [this, id](ByteView payload) { handle_request(connections_.at(id), payload); },
+      .on_close = [this, id](const Error& /*reason*/) { connections_.erase(id); }};
+  connections_[id] = std::make_shared<MessageChannel>(io_context_, std::move(socket),
+                                                      std::move(handlers), kMaxRequestBytes);
+}
+
+void ControlServer::handle_request(const std::weak_ptr<MessageChannel>& channel, ByteView payload) {
+  const ReplySender send_reply = [channel](Result<nlohmann::json> result) {
+    const auto reply = result ? nlohmann::json{{"result", std::move(*result)}}
+                              : nlohmann::json{{"error", result.error().message}};
+    if (const auto open_channel = channel.lock()) open_channel->send_message(encode_json(reply));
+  };
+  try {
+    handler_(nlohmann::json::parse(payload), send_reply);
+  } catch (const nlohmann::json::exception& error) {
+    send_reply(make_error("invalid control request: {}", escape_bytes(error.what())));
+  }
+}
+
+}  // namespace tocsin

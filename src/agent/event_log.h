@@ -1,0 +1,32 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+#include "platform/files.h"
+
+namespace tocsin {
+
+// Appends one JSON object per line (docs/monitoring.md). Events are not synced, and a failed write
+// loses the event and nothing else. Not thread-safe.
+class EventLog {
+ public:
+  // At this size the file is renamed to PATH.1, which replaces the previous one.
+  static constexpr std::size_t kMaxFileBytes = std::size_t{16} << 20;
+
+  EventLog(Path path, std::string host_name)
+      : path_(std::move(path)), host_name_(std::move(host_name)) {}
+
+  // Adds the keys "event", "host" and "time_unix_ns" to `fields`.
+  void write_event(std::string_view name, nlohmann::json fields = {});
+
+ private:
+  Result<> append_line(const std::string& line);
+
+  Path path_;
+  std::string host_name_;
+  bool has_failed_write_ = false;
+};
+
+}  // namespace tocsin

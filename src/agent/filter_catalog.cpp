@@ -1,0 +1,276 @@
+#include "agent/filter_catalog.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <asio/io_context.hpp>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+// In the guard a demoted filter needs an ID that no filter of the running build has.
+BugId get_demoted_filter_id(const AlertId& alert_id) { return {alert_id.bytes}; }
+
+Bytes encode_demoted_filter(const Bug& bug) {
+  return encode_filter(demote_to_screening({.type = bug.type, .site = bug.site}));
+}
+
+}  // namespace
+
+FilterCatalog::FilterCatalog(const HostContext& context, std::string service)
+    : context_(context), service_(std::move(service)), expiry_timer_(context.io_context) {}
+
+Result<> FilterCatalog::load_build(const BuildId& build_id) {
+  if (build_id == build_id_) return {};
+  TOCSIN_RETURN_IF_ERROR(load_disablements());
+  const auto previous_records = std::move(records_);
+  const auto previous_demoted_filters = std::move(demoted_filters_);
+  unload_build();
+  build_id_ = build_id;
+  context_.guard.clear_safe_paths(service_);
+
+  Result<> result = list_checked_alerts().and_then([&](const std::vector<AlertId>& checked_ids) {
+    return context_.archive.visit_filters(service_, [&](const StoredFilter& stored, bool is_saved) {
+      if (stored.key.build_id == build_id ||
+          !std::binary_search(checked_ids.begin(), checked_ids.end(), stored.alert_id)) {
+        load_filter(stored, is_saved);
+      }
+    });
+  });
+  if (!result) build_id_ = {};
+
+  // Removal comes last, so that an open connection never meets an empty set.
+  for (const auto& [bug_id, record] : previous_records) {
+    if (!records_.contains(bug_id)) context_.guard.remove_filter(service_, bug_id);
+  }
+  for (const auto& [alert_id, demoted] : previous_demoted_filters) {
+    if (!demoted_filters_.contains(alert_id)) {
+      context_.guard.remove_filter(service_, get_demoted_filter_id(alert_id));
+    }
+  }
+  return result;
+}
+
+void FilterCatalog::unload_build() {
+  build_id_ = {};
+  filter_set_ = {};
+  records_.clear();
+  demoted_filters_.clear();
+}
+
+Result<> FilterCatalog::load_disablements() {
+  if (has_loaded_disablements_) return {};
+  TOCSIN_ASSIGN_OR_RETURN(disablements, context_.store.get_reader().list_disabled_filters());
+  for (const DisabledFilter& disablement : disablements) {
+    const bool is_expired =
+        disablement.expiry_unix_ms && *disablement.expiry_unix_ms <= get_unix_time_ms();
+    if (disablement.service == service_ && !is_expired)
+      disablements_[disablement.bug_id] = disablement;
+  }
+  has_loaded_disablements_ = true;
+  schedule_expiry();
+  return {};
+}
+
+// Returns the sorted IDs of the alerts that were verified or refuted on the loaded build.
+Result<std::vector<AlertId>> FilterCatalog::list_checked_alerts() {
+  TOCSIN_ASSIGN_OR_RETURN(alert_ids,
+                          context_.store.get_reader().list_non_reproducing_alerts(build_id_));
+  TOCSIN_ASSIGN_OR_RETURN(entries, context_.archive.list_entries());
+  for (const AlertLogEntry& entry : entries) {
+    if (entry.key.build_id == build_id_) alert_ids.push_back(entry.alert_id);
+  }
+  std::sort(alert_ids.begin(), alert_ids.end());
+  return alert_ids;
+}
+
+void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
+  const BugId& bug_id = stored.key.bug_id;
+  const bool is_enabled = !disablements_.contains(bug_id);
+  Result<Filter> filter = decode_filter(stored.encoded_filter);
+  if (!filter) {
+    spdlog::warn("stored filter={} is invalid and will be derived again: {}", bug_id.to_hex(),
+                 filter.error().message);
+  }
+  const Bug bug = filter ? Bug{filter->type, filter->site} : Bug{.site = "unknown"};
+  if (filter && stored.key.build_id == build_id_) {
+    records_[bug_id] = {stored.alert_id, bug, is_saved, /*is_enforced=*/true};
+    filter_set_.add_filter(bug_id, std::move(*filter));
+    if (is_enabled) context_.guard.add_filter(service_, bug_id, stored.encoded_filter);
+    return;
+  }
+  demoted_filters_[stored.alert_id] = {stored.key, bug};
+  if (is_enabled) {
+    context_.guard.add_filter(service_, get_demoted_filter_id(stored.alert_id),
+                              encode_demoted_filter(bug));
+  }
+}
+
+void FilterCatalog::install_filter(const Alert& alert, Filter filter) {
+  const FilterKey key = make_key(compute_bug_id(filter.type, filter.site));
+  const auto report_enforced = [this, key] {
+    context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id},
+                                         get_current_time());
+  };
+  Bytes encoded_alert = encode_alert(alert);
+  const AlertId alert_id = compute_alert_id(encoded_alert);
+  const auto [entry, is_new] =
+      records_.try_emplace(key.bug_id, FilterRecord{alert_id, {filter.type, filter.site}});
+  if (!is_new) {
+    // The log entry records that this stored alert needs no further check on this build.
+    if (demoted_filters_.contains(alert_id)) {
+      context_.archive.save_proof(key, alert_id, std::move(encoded_alert), std::nullopt,
+                                  [](const Result<>& /*commit*/) {});
+    }
+    if (entry->second.is_enforced) report_enforced();
+    return;
+  }
+
+  const auto handle_acknowledgement = [this, key, report_enforced](const Result<>& result) {
+    if (!result) {
+      return spdlog::error("the guard refused filter={}: {}", key.bug_id.to_hex(),
+                           result.error().message);
+    }
+    write_filter_event("filter_enforced", key.bug_id);
+    mark_progress(key, &FilterRecord::is_enforced);
+    report_enforced();
+  };
+  write_filter_event("filter_derived", key.bug_id, {{"alert_id", alert_id.to_hex()}});
+  Bytes encoded_filter = encode_filter(filter);
+  context_.archive.save_proof(
+      key, alert_id, std::move(encoded_alert), encoded_filter, [this, key](const Result<>& commit) {
+        if (commit) return mark_progress(key, &FilterRecord::is_saved);
+        spdlog::error("filter={} is not saved: {}", key.bug_id.to_hex(), commit.error().message);
+        write_filter_event("filter_unsaved", key.bug_id, {{"error", commit.error().message}});
+      });
+  filter_set_.add_filter(key.bug_id, std::move(filter));
+  if (disablements_.contains(key.bug_id)) {
+    context_.guard.remove_filter(service_, key.bug_id, handle_acknowledgement);
+  } else {
+    context_.guard.add_filter(service_, key.bug_id, std::move(encoded_filter),
+                              handle_acknowledgement);
+  }
+}
+
+void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag) {
+  const auto entry = records_.find(key.bug_id);
+  if (key.build_id != build_id_ || entry == records_.end()) return;
+  FilterRecord& record = entry->second;
+  record.*flag = true;
+  if (record.is_saved && record.is_enforced) {
+    write_filter_event("filter_saved", key.bug_id, {{"alert_id", record.alert_id.to_hex()}});
+    spdlog::info("service={} has a saved filter for {} at {}", service_, to_string(record.bug.type),
+                 record.bug.site);
+  }
+}
+
+void FilterCatalog::resolve_demoted_filter(const AlertId& alert_id,
+                                           const std::optional<Bug>& proven_bug) {
+  const auto demoted = demoted_filters_.extract(alert_id);
+  if (demoted.empty()) return;
+  const BugId& previous_bug_id = demoted.mapped().key.bug_id;
+  context_.guard.remove_filter(service_, get_demoted_filter_id(alert_id));
+  Result<> submission;
+  if (!proven_bug) {
+    write_filter_event("filter_retired", previous_bug_id, {{"alert_id", alert_id.to_hex()}});
+    submission = context_.store.submit_transaction({NonReproductionMark{alert_id, build_id_}});
+  } else if (const DisabledFilter* previous_disablement = find_disablement(previous_bug_id)) {
+    // The same bug has another site, and so another ID, in this build.
+    DisabledFilter disablement = *previous_disablement;
+    disablement.bug_id = compute_bug_id(proven_bug->type, proven_bug->site);
+    submission = apply_disablement(disablement, {});
+  }
+  if (!submission) spdlog::warn("service={}: {}", service_, submission.error().message);
+}
+
+Result<> FilterCatalog::disable_filter(const BugId& bug_id, std::optional<Duration> duration,
+                                       std::string reason, AsyncStore::CommitHandler handler) {
+  DisabledFilter disablement{service_, bug_id, get_unix_time_ms(), std::nullopt, std::move(reason)};
+  if (duration) {
+    disablement.expiry_unix_ms =
+        disablement.disabled_unix_ms + *duration / std::chrono::milliseconds(1);
+  }
+  return apply_disablement(disablement, std::move(handler));
+}
+
+Result<> FilterCatalog::apply_disablement(const DisabledFilter& disablement,
+                                          AsyncStore::CommitHandler handler) {
+  TOCSIN_RETURN_IF_ERROR(context_.store.submit_transaction({disablement}, std::move(handler)));
+  disablements_[disablement.bug_id] = disablement;
+  context_.guard.remove_filter(service_, disablement.bug_id);
+  for (const auto& [alert_id, demoted] : demoted_filters_) {
+    if (demoted.key.bug_id == disablement.bug_id) {
+      context_.guard.remove_filter(service_, get_demoted_filter_id(alert_id));
+    }
+  }
+  write_filter_event("filter_disabled", disablement.bug_id, {{"reason", disablement.reason}});
+  schedule_expiry();
+  return {};
+}
+
+Result<> FilterCatalog::enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler) {
+  if (disablements_.erase(bug_id) != 0) restore_guard_filters(bug_id);
+  return context_.store.submit_transaction({FilterEnablement{service_, bug_id}},
+                                           std::move(handler));
+}
+
+void FilterCatalog::restore_guard_filters(const BugId& bug_id) {
+  if (const auto entry = records_.find(bug_id); entry != records_.end()) {
+    // If the store is unreadable, screening still stops the bug.
+    context_.guard.add_filter(service_, bug_id,
+                              context_.archive.find_encoded_filter(make_key(bug_id))
+                                  .value_or(encode_demoted_filter(entry->second.bug)));
+  }
+  for (const auto& [alert_id, demoted] : demoted_filters_) {
+    if (demoted.key.bug_id == bug_id) {
+      context_.guard.add_filter(service_, get_demoted_filter_id(alert_id),
+                                encode_demoted_filter(demoted.bug));
+    }
+  }
+  write_filter_event("filter_enabled", bug_id);
+}
+
+void FilterCatalog::schedule_expiry() {
+  std::optional<std::int64_t> next_expiry_ms;
+  for (auto entry = disablements_.begin(); entry != disablements_.end();) {
+    const std::optional<std::int64_t> expiry_ms = entry->second.expiry_unix_ms;
+    if (expiry_ms && *expiry_ms <= get_unix_time_ms()) {
+      restore_guard_filters(entry->first);
+      entry = disablements_.erase(entry);
+      continue;
+    }
+    if (expiry_ms) next_expiry_ms = std::min(*expiry_ms, next_expiry_ms.value_or(*expiry_ms));
+    ++entry;
+  }
+  if (!next_expiry_ms) return;
+  expiry_timer_.expires_at(
+      asio::system_timer::time_point(std::chrono::milliseconds(*next_expiry_ms)));
+  expiry_timer_.async_wait([this](std::error_code error) {
+    if (!error) schedule_expiry();
+  });
+}
+
+const DisabledFilter* FilterCatalog::find_disablement(const BugId& bug_id) const {
+  const auto entry = disablements_.find(bug_id);
+  return entry == disablements_.end() ? nullptr : &entry->second;
+}
+
+FilterCounts FilterCatalog::get_counts() const {
+  FilterCounts counts{.demoted_count = demoted_filters_.size()};
+  for (const auto& [bug_id, record] : records_) {
+    ++(record.is_saved && record.is_enforced ? counts.saved_count : counts.unsaved_count);
+    counts.disabled_count += disablements_.count(bug_id);
+  }
+  return counts;
+}
+
+void FilterCatalog::write_filter_event(std::string_view name, const BugId& bug_id,
+                                       nlohmann::json fields) {
+  fields["service"] = service_;
+  fields["filter_id"] = bug_id.to_hex();
+  context_.events.write_event(name, std::move(fields));
+}
+
+}  // namespace tocsin

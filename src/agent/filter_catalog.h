@@ -1,0 +1,98 @@
+#pragma once
+
+#include <asio/system_timer.hpp>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "agent/host_context.h"
+#include "filter/filter_set.h"
+#include "verifier/verdict.h"
+
+namespace tocsin {
+
+struct FilterRecord {
+  AlertId alert_id;  // The alert that the filter was derived from.
+  Bug bug;
+  bool is_saved = false;     // Durable in the store.
+  bool is_enforced = false;  // Acknowledged by the guard, or sent before the guard could serve.
+};
+
+// A filter of another build, which screens until its alert is checked on the running build.
+struct DemotedFilter {
+  FilterKey key;
+  Bug bug;
+};
+
+struct FilterCounts {
+  std::size_t saved_count = 0;  // Saved and enforced, or saved and disabled.
+  std::size_t unsaved_count = 0;
+  std::size_t disabled_count = 0;
+  std::size_t demoted_count = 0;
+};
+
+// The filters of one service, kept consistent between the store and the guard. Not thread-safe.
+// Invariants:
+// - There is at most one filter for each bug of the loaded build.
+// - The guard has every filter and every demoted filter whose bug is not disabled.
+// Store and guard handlers refer to the catalog, so it must live as long as the event loop runs.
+class FilterCatalog {
+ public:
+  FilterCatalog(const HostContext& context, std::string service);
+
+  // Switches to the filters of `build_id`. Those of other builds become demoted filters, unless
+  // their alerts were already checked on this build. After an error the service must not be served.
+  [[nodiscard]] Result<> load_build(const BuildId& build_id);
+  // Call it when the guard has dropped the service, and with it the filters.
+  void unload_build();
+
+  // Saves a proof, and enforces its filter unless the bug already has one. Then calls
+  // overlay::Node::handle_filter_enforced.
+  void install_filter(const Alert& alert, Filter filter);
+
+  // Ends the screening for a demoted filter. `proven_bug` is what its alert proves on the loaded
+  // build; its filter must already be installed.
+  void resolve_demoted_filter(const AlertId& alert_id, const std::optional<Bug>& proven_bug);
+
+  // Both take effect at once. `handler` reports whether the change is durable.
+  [[nodiscard]] Result<> disable_filter(const BugId& bug_id, std::optional<Duration> duration,
+                                        std::string reason, AsyncStore::CommitHandler handler);
+  [[nodiscard]] Result<> enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler);
+
+  // Uses the filters of the loaded build, disabled ones included, and no safe paths.
+  [[nodiscard]] FilterVerdict judge_session(const Session& session) const {
+    return filter_set_.judge_session(session);
+  }
+
+  [[nodiscard]] const DisabledFilter* find_disablement(const BugId& bug_id) const;
+  [[nodiscard]] const std::map<BugId, FilterRecord>& get_records() const { return records_; }
+  [[nodiscard]] const std::map<AlertId, DemotedFilter>& get_demoted_filters() const {
+    return demoted_filters_;
+  }
+  [[nodiscard]] FilterCounts get_counts() const;
+  [[nodiscard]] FilterKey make_key(const BugId& bug_id) const {
+    return {service_, build_id_, bug_id};
+  }
+
+ private:
+  Result<> load_disablements();
+  Result<std::vector<AlertId>> list_checked_alerts();
+  void load_filter(const StoredFilter& stored, bool is_saved);
+  void restore_guard_filters(const BugId& bug_id);
+  Result<> apply_disablement(const DisabledFilter& disablement, AsyncStore::CommitHandler handler);
+  void mark_progress(const FilterKey& key, bool FilterRecord::*flag);
+  void write_filter_event(std::string_view name, const BugId& bug_id, nlohmann::json fields = {});
+  void schedule_expiry();
+
+  HostContext context_;
+  std::string service_;
+  BuildId build_id_;  // All zero while no build is loaded.
+  FilterSet filter_set_;
+  std::map<BugId, FilterRecord> records_;
+  std::map<AlertId, DemotedFilter> demoted_filters_;
+  std::map<BugId, DisabledFilter> disablements_;
+  bool has_loaded_disablements_ = false;
+  asio::system_timer expiry_timer_;
+};
+
+}  // namespace tocsin

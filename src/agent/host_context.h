@@ -1,0 +1,21 @@
+#pragma once
+
+#include "agent/alert_archive.h"
+#include "agent/event_log.h"
+#include "guard/guard_client.h"
+#include "overlay/node.h"
+#include "store/async_store.h"
+
+namespace tocsin {
+
+// The components that all services of one agent share. They outlive every holder.
+struct HostContext {
+  asio::io_context& io_context;
+  AsyncStore& store;
+  AlertArchive& archive;
+  EventLog& events;
+  GuardClient& guard;
+  overlay::Node& node;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,282 @@
+#include "agent/protected_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
+#include "guard/proxy_protocol.h"
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kReverificationRetryDelay = std::chrono::seconds(1);
+
+std::vector<std::string> list_private_paths(const Config& config) {
+  // `tocsin init` puts the operator's key beside the host directories.
+  const Path operator_key_path = config.path.parent_path().parent_path() / "operator.key";
+  std::vector<std::string> paths;
+  for (const Path& path :
+       {config.path, config.key_file, config.roster_file, config.data_directory,
+        config.control_socket, config.guard_socket.value_or(Path()), operator_key_path}) {
+    if (std::error_code error; std::filesystem::exists(path, error)) paths.push_back(path);
+  }
+  return paths;
+}
+
+void post_inconclusive_result(asio::io_context& io_context,
+                              ProtectedService::VerdictHandler handler) {
+  asio::post(io_context, [handler = std::move(handler)] {
+    handler({.description = "the service has not started, or changed during the check"});
+  });
+}
+
+}  // namespace
+
+WorkerPoolOptions make_pool_options(const ServiceConfig& config, ReplicaSpec replica_spec) {
+  replica_spec.settings.connection_preamble = make_replay_preamble(config.guard);
+  return {.service = config.name,
+          .replica_spec = std::move(replica_spec),
+          .call_policy = config.call_policy,
+          .max_worker_count = config.max_worker_count};
+}
+
+ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& catalog,
+                                   ServiceConfig config, std::function<void()> on_build_changed)
+    : context_(context),
+      catalog_(catalog),
+      config_(std::move(config)),
+      on_build_changed_(std::move(on_build_changed)),
+      reverification_timer_(context.io_context) {}
+
+Result<> ProtectedService::start_supervisor(const Config& host_config) {
+  SupervisorSettings settings = config_.supervisor;
+  settings.private_paths = list_private_paths(host_config);
+  SupervisorClient::Handlers handlers{
+      .on_ready = [this](const RunningService& service) { handle_ready(service); },
+      .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },
+      .on_exec =
+          [this](const ServiceExec& exec) {
+            if (detector_) detector_->report_exec(exec.call.path, exec.call.arguments);
+          },
+      .on_stopped = [this](const std::string& reason) { handle_stopped(reason); }};
+  TOCSIN_ASSIGN_OR_RETURN(
+      supervisor,
+      SupervisorClient::create(context_.io_context, std::move(settings),
+                               host_config.supervisor_socket_directory, std::move(handlers)));
+  supervisor_ = std::move(supervisor);
+  return {};
+}
+
+void ProtectedService::update_config(ServiceConfig config) {
+  const bool is_changed = config != config_;
+  config_ = std::move(config);
+  if (is_changed && pool_) {
+    abandon_checks();
+    start_pool();
+  }
+}
+
+void ProtectedService::handle_ready(const RunningService& service) {
+  const bool is_new_build = !pool_ || last_start_->build_id != service.build_id;
+  last_start_ = service;
+  if (is_new_build) {
+    abandon_checks();
+    if (const Result<> result = catalog_.load_build(service.build_id); !result) {
+      return handle_stopped("cannot load the saved filters: " + result.error().message);
+    }
+    start_pool();
+    on_build_changed_();
+  }
+  stop_reason_.clear();
+  context_.guard.set_backend(config_.name, service.backend);
+  context_.events.write_event("service_started", {{"service", config_.name},
+                                                  {"build_id", service.build_id.to_hex()},
+                                                  {"pid", service.process_id}});
+}
+
+void ProtectedService::handle_stopped(const std::string& reason) {
+  context_.guard.set_backend(config_.name, std::nullopt);
+  if (reason == stop_reason_) return;
+  stop_reason_ = reason;
+  spdlog::warn("service={} stopped: {}", config_.name, escape_bytes(reason, 1024));
+  context_.events.write_event("service_stopped", {{"service", config_.name}, {"reason", reason}});
+}
+
+void ProtectedService::handle_crash(const ServiceCrash& crash) {
+  if (detector_) {
+    detector_->report_crash(crash.transfer ? std::optional(crash.transfer->target) : std::nullopt);
+  }
+  context_.events.write_event("service_crashed",
+                              {{"service", config_.name}, {"signal", crash.signal_number}});
+}
+
+void ProtectedService::start_pool() {
+  pool_ = std::make_shared<WorkerPool>(context_.io_context,
+                                       make_pool_options(config_, last_start_->replica_spec));
+  for (const auto& [bug_id, record] : catalog_.get_records()) pool_->add_known_bug(record.bug);
+  Detector::Handlers handlers{
+      .get_recent_sessions =
+          [this](Detector::SessionsHandler handler) {
+            context_.guard.get_recent_sessions(config_.name, std::move(handler));
+          },
+      .on_detection = [this](Detection detection) { handle_detection(std::move(detection)); }};
+  detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.guard.protocol,
+                                         config_.detector, std::move(handlers));
+  last_reverified_id_ = {};
+  schedule_reverification(Duration::zero());
+}
+
+void ProtectedService::abandon_checks() {
+  detector_.reset();
+  pool_.reset();
+  for (PendingCheck& check : std::exchange(pending_checks_, {})) {
+    if (const std::optional<Bug>& bug = check.proven_bug) {
+      install_filter(check.alert,
+                     make_exact_match_filter(bug->type, bug->site, check.alert.messages));
+    } else {
+      post_inconclusive_result(context_.io_context, std::move(check.handler));
+    }
+  }
+}
+
+void ProtectedService::check_alert(const Alert& alert, ClaimMatching matching,
+                                   VerdictHandler handler,
+                                   std::optional<std::size_t> attempt_index) {
+  if (!pool_) return post_inconclusive_result(context_.io_context, std::move(handler));
+  const auto check = pending_checks_.insert(pending_checks_.end(),
+                                            {alert, std::move(handler), get_current_time()});
+  pool_->check_alert(
+      alert, matching,
+      {.on_verdict = [this, check](const CheckResult& result) { handle_verdict(check, result); },
+       .on_filter =
+           [this, check](Filter filter) {
+             install_filter(check->alert, std::move(filter));
+             pending_checks_.erase(check);
+           }},
+      attempt_index);
+}
+
+void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
+                                      const CheckResult& result) {
+  ++check_counts_.at(static_cast<std::size_t>(result.verdict));
+  const VerdictHandler handler = std::move(check->handler);
+  if (result.verdict == Verdict::Verified) {
+    check->proven_bug = result.bug;
+    record_proof("alert_verified", check->alert, result.bug,
+                 {{"check_ms", to_milliseconds(get_current_time() - check->start_time)}});
+  } else {
+    pending_checks_.erase(check);
+  }
+  handler(result);
+}
+
+void ProtectedService::submit_alert(const Alert& alert, ClaimMatching matching,
+                                    VerdictHandler handler) {
+  // A proof comes only from the pool, so `this` is alive when it is used.
+  check_alert(alert, matching,
+              [this, alert, handler = std::move(handler)](const CheckResult& result) {
+                if (result.verdict == Verdict::Verified) publish_alert(alert, result.bug);
+                handler(result);
+              });
+}
+
+void ProtectedService::handle_detection(Detection detection) {
+  Finding& finding = detection.finding;
+  const bool has_reached_service =
+      detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe;
+  record_proof("alert_raised", finding.alert, finding.bug,
+               {{"detector", to_string(detection.source)},
+                {"client", to_string(detection.client)},
+                {"reached_service", has_reached_service}});
+  publish_alert(finding.alert, finding.bug);
+  install_filter(finding.alert, std::move(finding.filter));
+}
+
+void ProtectedService::record_proof(std::string_view event_name, const Alert& alert, const Bug& bug,
+                                    nlohmann::json fields) {
+  Bytes encoded_alert = encode_alert(alert);
+  const AlertId alert_id = compute_alert_id(encoded_alert);
+  context_.archive.remember_alert(alert_id, std::move(encoded_alert));
+  fields.update({{"service", config_.name},
+                 {"alert_id", alert_id.to_hex()},
+                 {"filter_id", compute_bug_id(bug.type, bug.site).to_hex()},
+                 {"type", to_string(bug.type)},
+                 {"site", bug.site}});
+  context_.events.write_event(event_name, std::move(fields));
+}
+
+void ProtectedService::publish_alert(const Alert& alert, const Bug& bug) {
+  context_.node.publish_alert(
+      {config_.name, last_start_->build_id, compute_bug_id(bug.type, bug.site)},
+      encode_alert(alert), get_current_time());
+}
+
+void ProtectedService::install_filter(const Alert& alert, Filter filter) {
+  const Bug bug{filter.type, filter.site};
+  catalog_.install_filter(alert, std::move(filter));
+  if (!catalog_.get_demoted_filters().empty()) {
+    catalog_.resolve_demoted_filter(compute_alert_id(encode_alert(alert)), bug);
+  }
+}
+
+void ProtectedService::schedule_reverification(Duration delay) {
+  if (catalog_.get_demoted_filters().empty()) return;
+  reverification_timer_.expires_after(delay);
+  reverification_timer_.async_wait([this, pool = std::weak_ptr(pool_)](std::error_code error) {
+    if (!error && !pool.expired()) reverify_next_alert();
+  });
+}
+
+// Checks the alerts of demoted filters one at a time, so that peers' alerts never wait behind them.
+// Those that are inconclusive stay demoted until the next pass.
+void ProtectedService::reverify_next_alert() {
+  const auto entry = catalog_.get_demoted_filters().upper_bound(last_reverified_id_);
+  if (entry == catalog_.get_demoted_filters().end()) {
+    last_reverified_id_ = {};
+    return schedule_reverification(kReverificationRetryDelay);
+  }
+  last_reverified_id_ = entry->first;
+  const Result<Alert> alert = context_.archive.load_alert(last_reverified_id_);
+  if (!alert) return schedule_reverification(kReverificationRetryDelay);
+  submit_alert(*alert, ClaimMatching::AnyViolation,
+               [this, pool = std::weak_ptr(pool_)](const CheckResult& result) {
+                 if (pool.expired()) return;
+                 if (result.verdict == Verdict::Refuted)
+                   catalog_.resolve_demoted_filter(last_reverified_id_, std::nullopt);
+                 schedule_reverification(Duration::zero());
+               });
+}
+
+void ProtectedService::screen_session(ObservedSession session,
+                                      GuardClient::VerdictSender send_verdict) {
+  if (!detector_) return send_verdict({ScreeningOutcome::Inconclusive});
+  detector_->screen_session(
+      std::move(session), [this, send_verdict = std::move(send_verdict)](SessionResult result) {
+        for (Bytes& safe_path : result.safe_paths)
+          context_.guard.add_safe_path(config_.name, std::move(safe_path));
+        if (result.check.verdict == Verdict::Inconclusive)
+          return send_verdict({ScreeningOutcome::Inconclusive});
+        if (result.check.verdict == Verdict::Refuted) return send_verdict({ScreeningOutcome::Pass});
+        const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.site);
+        const bool is_disabled = catalog_.find_disablement(bug_id) != nullptr;
+        send_verdict({is_disabled ? ScreeningOutcome::Pass : ScreeningOutcome::Block, bug_id});
+      });
+}
+
+void ProtectedService::set_gate_override(TimePoint deadline) {
+  gate_override_ = deadline;
+  context_.guard.set_gate_override(config_.name, deadline);
+}
+
+bool ProtectedService::can_verify() const {
+  const WorkerPoolStatus status = get_pool_status();
+  return status.is_ready && status.error.empty();
+}
+
+void ProtectedService::submit_shadow_sample(ObservedSession session) {
+  if (detector_) detector_->submit_shadow_sample(std::move(session));
+}
+
+}  // namespace tocsin

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "agent/filter_catalog.h"
+#include "config/config.h"
+#include "detector/detector.h"
+#include "supervisor/supervisor_client.h"
+#include "worker/worker_pool.h"
+
+namespace tocsin {
+
+[[nodiscard]] WorkerPoolOptions make_pool_options(const ServiceConfig& config,
+                                                  ReplicaSpec replica_spec);
+
+// Connects one service's supervisor, worker pool, detector and filters. Not thread-safe.
+// Invariant: the guard has a back end only while the filters of the running build are loaded.
+class ProtectedService {
+ public:
+  using VerdictHandler = std::function<void(const CheckResult&)>;
+
+  // on_build_changed runs before a new build is served.
+  ProtectedService(const HostContext& context, FilterCatalog& catalog, ServiceConfig config,
+                   std::function<void()> on_build_changed);
+
+  [[nodiscard]] Result<> start_supervisor(const Config& host_config);
+  // Requires the same supervisor settings as before.
+  void update_config(ServiceConfig config);
+  // Completes every check that is in progress. Call it before destruction in a running agent.
+  void abandon_checks();
+
+  // Calls `handler` once, from the event loop. A proof leads to a filter.
+  void check_alert(const Alert& alert, ClaimMatching matching, VerdictHandler handler,
+                   std::optional<std::size_t> attempt_index = std::nullopt);
+  // Like check_alert, for an alert that did not come from a peer: a proof also floods it.
+  void submit_alert(const Alert& alert, ClaimMatching matching, VerdictHandler handler);
+
+  void screen_session(ObservedSession session, GuardClient::VerdictSender send_verdict);
+  void submit_shadow_sample(ObservedSession session);
+  void set_gate_override(TimePoint deadline);
+  void restart_service() { supervisor_->restart_service(); }
+
+  [[nodiscard]] const ServiceConfig& get_config() const { return config_; }
+  [[nodiscard]] FilterCatalog& get_catalog() const { return catalog_; }
+  // Null until the service has started once.
+  [[nodiscard]] WorkerPool* get_pool() const { return pool_.get(); }
+  [[nodiscard]] const Detector* get_detector() const { return detector_.get(); }
+  [[nodiscard]] WorkerPoolStatus get_pool_status() const {
+    return pool_ ? pool_->get_status() : WorkerPoolStatus{};
+  }
+  [[nodiscard]] bool can_verify() const;
+  [[nodiscard]] TimePoint get_gate_override() const { return gate_override_; }
+  // The most recent start, also while the service is stopped.
+  [[nodiscard]] const std::optional<RunningService>& get_last_start() const { return last_start_; }
+  // Empty while the service is running.
+  [[nodiscard]] const std::string& get_stop_reason() const { return stop_reason_; }
+  [[nodiscard]] std::uint64_t get_check_count(Verdict verdict) const {
+    return check_counts_.at(static_cast<std::size_t>(verdict));
+  }
+
+ private:
+  struct PendingCheck {
+    Alert alert;
+    VerdictHandler handler;
+    TimePoint start_time;
+    std::optional<Bug> proven_bug;  // Set while the filter is derived.
+  };
+
+  void handle_ready(const RunningService& service);
+  void handle_stopped(const std::string& reason);
+  void handle_crash(const ServiceCrash& crash);
+  void handle_detection(Detection detection);
+  void handle_verdict(std::list<PendingCheck>::iterator check, const CheckResult& result);
+  void start_pool();
+  void install_filter(const Alert& alert, Filter filter);
+  void publish_alert(const Alert& alert, const Bug& bug);
+  void record_proof(std::string_view event_name, const Alert& alert, const Bug& bug,
+                    nlohmann::json fields);
+  void schedule_reverification(Duration delay);
+  void reverify_next_alert();
+
+  HostContext context_;
+  FilterCatalog& catalog_;
+  ServiceConfig config_;
+  std::function<void()> on_build_changed_;
+  std::optional<RunningService> last_start_;
+  std::string stop_reason_ = "the service has not started";
+  std::array<std::uint64_t, 3> check_counts_{};  // Indexed by Verdict.
+  std::list<PendingCheck> pending_checks_;
+  TimePoint gate_override_;
+  AlertId last_reverified_id_;
+  asio::steady_timer reverification_timer_;
+  std::unique_ptr<SupervisorClient> supervisor_;
+  std::shared_ptr<WorkerPool> pool_;
+  std::unique_ptr<Detector> detector_;
+};
+
+}  // namespace tocsin

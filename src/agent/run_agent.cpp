@@ -1,0 +1,55 @@
+#include "agent/run_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/io_context.hpp>
+#include <asio/signal_set.hpp>
+#include <csignal>
+
+#include "agent/agent.h"
+#include "agent/control_requests.h"
+#include "platform/local_socket.h"
+
+namespace tocsin {
+namespace {
+
+void wait_for_signal(asio::signal_set& signals, Agent& agent) {
+  signals.async_wait([&](std::error_code error, int signal_number) {
+    if (error) return;
+    if (signal_number != SIGHUP) return agent.get_context().io_context.stop();
+    agent.reload_config([](const Result<>& /*result*/) {});
+    wait_for_signal(signals, agent);
+  });
+}
+
+}  // namespace
+
+Result<> run_agent(const Config& config) {
+  raise_descriptor_limit();
+  // A closed log pipe or a file size limit must fail the write, not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  asio::io_context io_context(1);
+  asio::signal_set signals(io_context, SIGINT, SIGTERM, SIGHUP);
+
+  TOCSIN_ASSIGN_OR_RETURN(store, Store::open(config.data_directory));
+  if (const auto& report = store->get_damage_report()) spdlog::error("{}", *report);
+  TOCSIN_ASSIGN_OR_RETURN(identity, load_host_identity(config));
+  TOCSIN_ASSIGN_OR_RETURN(control_listener, listen_local_socket(config.control_socket));
+
+  Agent agent(io_context, config, std::move(identity), std::move(store));
+  ControlServer control_server(io_context, std::move(control_listener),
+                               [&](const nlohmann::json& request, const ReplySender& send_reply) {
+                                 handle_control_request(agent, request, send_reply);
+                               });
+  Result<> startup_result;
+  TOCSIN_RETURN_IF_ERROR(agent.start([&](const Result<>& result) {
+    startup_result = result;
+    if (!result) io_context.stop();
+  }));
+  wait_for_signal(signals, agent);
+  io_context.run();
+  return startup_result;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,201 @@
+#include "agent/control_requests.h"
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+double get_remaining_ms(TimePoint deadline) {
+  const TimePoint current_time = get_current_time();
+  return to_milliseconds(std::max(deadline, current_time) - current_time);
+}
+
+Json describe_sandbox_jobs(const WorkerPoolStatus& pool) {
+  Json jobs;
+  for (std::size_t index = 0; index < kJobKindCount; ++index) {
+    const JobCounters& counters = pool.counters.at(index);
+    jobs[std::string(to_string(static_cast<JobKind>(index)))] = {
+        {"job_count", counters.job_count},
+        {"inconclusive_count", counters.inconclusive_count},
+        {"native_run_count", counters.native_run_count},
+        {"traced_run_count", counters.traced_run_count}};
+  }
+  return jobs;
+}
+
+Json describe_detector(const Detector* detector) {
+  const DetectorCounters counters =
+      detector != nullptr ? detector->get_counters() : DetectorCounters{};
+  return {{"crash_count", counters.crash_count},
+          {"exec_count", counters.exec_count},
+          {"investigation_count", counters.investigation_count},
+          {"shadow_replay_count", counters.shadow_replay_count},
+          {"shadow_skipped_count", counters.shadow_skipped_count},
+          {"detection_count", counters.detection_count}};
+}
+
+Json describe_guard(const GuardServiceStatus& guard) {
+  Json description{{"open_session_count", guard.open_session_count},
+                   {"waiting_session_count", guard.waiting_session_count},
+                   {"screening_session_count", guard.screening_session_count},
+                   {"session_log_bytes", guard.session_log_bytes}};
+  for (const auto& [name, member] : kGuardCounterFields)
+    description[std::string(name)] = guard.counters.*member;
+  return description;
+}
+
+Json describe_service(const ProtectedService& service, const GuardServiceStatus& guard) {
+  const GuardServiceSettings& settings = service.get_config().guard;
+  const WorkerPoolStatus pool = service.get_pool_status();
+  const FilterCounts filters = service.get_catalog().get_counts();
+  const bool is_gate_open =
+      guard.gate != GateState::Starting &&
+      (guard.gate != GateState::Holding || settings.mode == GuardMode::Observe);
+  Json description{{"name", settings.name},
+                   {"listen", to_string(settings.listen)},
+                   {"protocol", to_string(settings.protocol)},
+                   {"mode", to_string(settings.mode)},
+                   {"serving", is_gate_open && guard.has_backend},
+                   {"running", service.get_stop_reason().empty()},
+                   {"stop_reason", service.get_stop_reason()},
+                   {"gate", to_string(guard.gate)},
+                   {"gate_policy", to_string(settings.gate_policy)},
+                   {"gate_override_remaining_ms", get_remaining_ms(service.get_gate_override())},
+                   {"exempt_networks", Json::array()},
+                   {"can_verify", service.can_verify()},
+                   {"verification_error", pool.error},
+                   {"tracing_error", pool.tracing_error},
+                   {"filter_count", filters.saved_count},
+                   {"unsaved_filter_count", filters.unsaved_count},
+                   {"disabled_filter_count", filters.disabled_count},
+                   {"demoted_filter_count", filters.demoted_count},
+                   {"verified_check_count", service.get_check_count(Verdict::Verified)},
+                   {"refuted_check_count", service.get_check_count(Verdict::Refuted)},
+                   {"inconclusive_check_count", service.get_check_count(Verdict::Inconclusive)},
+                   {"worker_count", pool.worker_count},
+                   {"worker_failure_count", pool.worker_failure_count},
+                   {"sandbox_jobs", describe_sandbox_jobs(pool)},
+                   {"detector", describe_detector(service.get_detector())},
+                   {"guard", describe_guard(guard)}};
+  for (const IpNetwork& network : settings.exempt_networks)
+    description["exempt_networks"].push_back(to_string(network));
+  if (const auto& start = service.get_last_start()) {
+    description.update({{"build_id", start->build_id.to_hex()},
+                        {"backend", to_string(start->backend)},
+                        {"pid", start->process_id}});
+  }
+  return description;
+}
+
+Json describe_overlay(const overlay::NodeStatus& node, const TransportStatus& transport,
+                      const Roster& roster) {
+  Json muted_hosts = Json::array();
+  for (const HostIndex host : node.muted_hosts) muted_hosts.push_back(roster.get_host(host).name);
+  const overlay::Counters& counters = node.counters;
+  return {{"flood_peer_count", node.flood_peer_count},
+          {"queued_alert_count", node.queued_alert_count},
+          {"muted_hosts", std::move(muted_hosts)},
+          {"dial_count", counters.dial_count},
+          {"handshake_count", transport.handshake_count},
+          {"sent_bytes", transport.sent_bytes},
+          {"received_bytes", transport.received_bytes},
+          {"sent_message_count", counters.sent_message_count},
+          {"received_message_count", counters.received_message_count},
+          {"malformed_message_count",
+           counters.malformed_message_count + transport.protocol_error_count},
+          {"rate_limited_message_count", counters.rate_limited_message_count},
+          {"duplicate_alert_count", counters.duplicate_alert_count},
+          {"covered_alert_count", counters.covered_alert_count},
+          {"dropped_alert_count", counters.dropped_alert_count},
+          {"relayed_alert_count", counters.relayed_alert_count},
+          {"penalty_count", counters.penalty_count}};
+}
+
+// Lists the conditions that need an operator.
+std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeStatus& node,
+                                       const TransportStatus& transport) {
+  std::vector<std::string> warnings;
+  const auto add_warning = [&](const std::string& subject, const std::string& reason) {
+    if (!reason.empty()) warnings.push_back(subject + ": " + reason);
+  };
+  for (const auto& [name, service] : agent.get_services()) {
+    const WorkerPoolStatus pool = service->get_pool_status();
+    add_warning("service=" + name + " is not running", service->get_stop_reason());
+    add_warning("service=" + name + " CANNOT BE VERIFIED, so no alert protects it", pool.error);
+    add_warning("service=" + name + " cannot be traced and uses exact-match filters",
+                pool.tracing_error);
+  }
+  if (node.lease_state == overlay::LeaseState::NoQuorum) {
+    add_warning("this host is cut off from the fleet",
+                fmt::format("{} of {} sampled peers answer", node.responsive_sampled_peer_count,
+                            node.sampled_peer_count));
+  }
+  add_warning("the store cannot save", agent.get_context().store.get_status().last_error);
+  add_warning("the last reload was refused", agent.get_reload_error());
+  for (const std::string& warning : transport.recent_warnings) add_warning("peer link", warning);
+  return warnings;
+}
+
+Json describe_host(const Agent& agent,
+                   const Result<std::vector<GuardServiceStatus>>& guard_statuses) {
+  const HostIdentity& identity = agent.get_network().get_identity();
+  const RosterHost host = identity.roster->get_host(identity.index);
+  const overlay::NodeStatus node = agent.get_context().node.get_status(get_current_time());
+  const TransportStatus transport = agent.get_network().get_transport().get_status();
+  Json status{{"version", TOCSIN_VERSION},
+              {"host", host.name},
+              {"site", host.site},
+              {"roster_version", identity.roster->get_version()},
+              {"roster_host_count", identity.roster->get_host_count()},
+              {"peer_count", node.peer_count},
+              {"key_cloned", transport.is_key_cloned},
+              {"store_failure_count", agent.get_context().store.get_status().failed_commit_count},
+              {"lease",
+               {{"state", to_string(node.lease_state)},
+                {"remaining_ms", get_remaining_ms(node.lease_deadline)},
+                {"sampled_peer_count", node.sampled_peer_count},
+                {"responsive_peer_count", node.responsive_sampled_peer_count},
+                {"lapse_count", node.counters.lease_lapse_count}}},
+              {"overlay", describe_overlay(node, transport, *identity.roster)},
+              {"warnings", list_warnings(agent, node, transport)}};
+  if (!guard_statuses)
+    status["warnings"].push_back("the guard does not answer: " + guard_statuses.error().message);
+
+  std::map<std::string, GuardServiceStatus> guard_by_name;
+  for (const auto& guard : guard_statuses.value_or(std::vector<GuardServiceStatus>()))
+    guard_by_name[guard.name] = guard;
+  Json services = Json::array();
+  for (const auto& [name, service] : agent.get_services())
+    services.push_back(describe_service(*service, guard_by_name[name]));
+
+  const auto sum_over_services = [&](const char* key) {
+    std::uint64_t sum = 0;
+    for (const Json& service : services) sum += service.at(key).get<std::uint64_t>();
+    return sum;
+  };
+  for (const char* key : {"filter_count", "unsaved_filter_count", "verified_check_count"})
+    status[key] = sum_over_services(key);
+  status["sandbox_check_count"] = sum_over_services("verified_check_count") +
+                                  sum_over_services("refuted_check_count") +
+                                  sum_over_services("inconclusive_check_count");
+  const std::size_t serving_count =
+      std::count_if(services.begin(), services.end(),
+                    [](const Json& service) { return service.at("serving").get<bool>(); });
+  const std::size_t configured_count = agent.get_config().services.size();
+  status["serving"] = configured_count == 0 ? node.lease_state == overlay::LeaseState::Open
+                                            : serving_count == configured_count;
+  status["services"] = std::move(services);
+  return status;
+}
+
+}  // namespace
+
+Result<> handle_status_request(Agent& agent, const Json& /*request*/,
+                               const ReplySender& send_reply) {
+  agent.get_context().guard.get_status(
+      [&agent, send_reply](const Result<std::vector<GuardServiceStatus>>& guard_statuses) {
+        send_reply(describe_host(agent, guard_statuses));
+      });
+  return {};
+}
+
+}  // namespace tocsin

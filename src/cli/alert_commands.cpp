@@ -1,0 +1,142 @@
+#include "agent/control_requests.h"
+#include "cli/agent_client.h"
+#include "cli/command_groups.h"
+#include "cli/text_output.h"
+#include "pcap/session_capture.h"
+
+namespace tocsin {
+namespace {
+
+constexpr int kRefutedExitStatus = 3;
+
+struct AlertOptions : AgentCommandOptions {
+  std::string alert;  // A file or an ID prefix.
+  std::string output_path;
+  std::string format;
+  std::vector<std::string> candidate_command;
+};
+
+struct LoadedAlert {
+  Alert alert;
+  Json description;
+};
+
+Result<LoadedAlert> load_alert(const AlertOptions& options) {
+  const bool is_id = options.alert.find_first_not_of("0123456789abcdefABCDEF") == std::string::npos;
+  if (std::error_code error; !is_id || std::filesystem::exists(options.alert, error)) {
+    TOCSIN_ASSIGN_OR_RETURN(content, read_file(options.alert, kMaxEncodedAlertBytes));
+    const Result<Alert> alert = decode_alert(content);
+    if (!alert) return make_error("{}: {}", options.alert, alert.error().message);
+    return LoadedAlert{*alert, describe_alert(*alert)};
+  }
+  TOCSIN_ASSIGN_OR_RETURN(description,
+                          query_agent(options, {{"command", "alert_show"}, {"id", options.alert}}));
+  TOCSIN_ASSIGN_OR_RETURN(alert, read_request_alert(description));
+  description.erase("encoded_alert");
+  description.update(describe_alert(alert));
+  return LoadedAlert{std::move(alert), std::move(description)};
+}
+
+Result<> list_alerts(const AgentCommandOptions& options) {
+  return print_report(
+      options, query_agent(options, {{"command", "alert_list"}}), [](const Json& alerts) {
+        print_table(alerts,
+                    {{"ID", "id"}, {"SERVICE", "service"}, {"FIRST SEEN", "first_seen_unix_ms"}});
+      });
+}
+
+Result<> show_alert(const AlertOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(loaded, load_alert(options));
+  return print_report(options, loaded.description, [&](const Json& description) {
+    print_fields(description, {{"ID", "id"},
+                               {"Service", "service"},
+                               {"Type", "type"},
+                               {"First seen", "first_seen_unix_ms"},
+                               {"Filter", "filter_id"},
+                               {"Control message", "location/message_index"},
+                               {"Control offset", "location/offset"},
+                               {"Control length", "location/length"}});
+    for (std::size_t index = 0; index < loaded.alert.messages.size(); ++index) {
+      const Bytes& message = loaded.alert.messages[index];
+      fmt::print("Message {} ({} bytes): {}\n", index, message.size(), escape_bytes(message, 2048));
+    }
+  });
+}
+
+Result<Bytes> encode_capture(const AlertOptions& options, const LoadedAlert& loaded) {
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(service, get_service_config(config, loaded.alert.service));
+  return encode_session_capture(
+      loaded.alert.messages, service.guard.protocol, service.guard.listen.port,
+      loaded.description.value<std::int64_t>("first_seen_unix_ms", 0) * 1'000'000);
+}
+
+Result<> export_alert(const AlertOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(loaded, load_alert(options));
+  const bool is_capture =
+      options.format.empty() ? options.output_path.ends_with(".pcap") : options.format == "pcap";
+  TOCSIN_ASSIGN_OR_RETURN(
+      content, is_capture ? encode_capture(options, loaded) : encode_alert(loaded.alert));
+  if (options.output_path.empty() || options.output_path == "-")
+    return write_all(fileno(stdout), content);
+  return write_file(options.output_path, content, 0600);
+}
+
+Result<> print_verdict(const AlertOptions& options, const Result<Json>& result) {
+  TOCSIN_RETURN_IF_ERROR(print_report(options, result, [](const Json& report) {
+    print_fields(
+        report,
+        {{"Verdict", "verdict"}, {"Type", "type"}, {"Site", "site"}, {"Detail", "description"}});
+  }));
+  const auto verdict = result->at("verdict").get<std::string>();
+  if (verdict == to_string(Verdict::Refuted)) throw CLI::RuntimeError(kRefutedExitStatus);
+  if (verdict == to_string(Verdict::Inconclusive)) return make_error("the check was inconclusive");
+  return {};
+}
+
+Result<> submit_alert(const AlertOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(loaded, load_alert(options));
+  const Json request{{"command", "alert_submit"},
+                     {"encoded_alert", encode_hex(encode_alert(loaded.alert))}};
+  return print_verdict(options, query_agent(options, request, kSandboxRequestTimeout));
+}
+
+Result<> verify_alert(const AlertOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(loaded, load_alert(options));
+  const Json request{{"command", "alert_verify"},
+                     {"encoded_alert", encode_hex(encode_alert(loaded.alert))}};
+  return print_verdict(
+      options, query_sandbox({.config_path = options.config_path, .service = loaded.alert.service},
+                             options.candidate_command, request));
+}
+
+}  // namespace
+
+void add_alert_commands(CLI::App& program) {
+  CLI::App& group = add_command_group(program, "alert", "Inspect, export and check alerts");
+  add_agent_command(group, "list", "List the alerts that this host has verified", list_alerts);
+  const auto show = add_agent_command(group, "show", "Show an alert's messages", show_alert);
+  const auto save =
+      add_agent_command(group, "export", "Write an alert file or a pcap", export_alert);
+  const auto submit = add_agent_command(
+      group, "submit", "Check an alert; on proof, install a filter and flood it", submit_alert);
+  const auto verify = add_agent_command(group, "verify",
+                                        "Check an alert without installing anything", verify_alert);
+  for (const auto& command : {show, save, submit, verify}) {
+    command.parser
+        .add_option("alert", command.options.alert, "An alert file, or a prefix of an alert ID")
+        ->required();
+  }
+  save.parser.add_option("-o,--output", save.options.output_path, "Default: stdout");
+  save.parser
+      .add_option("--format", save.options.format,
+                  "Default: pcap for a .pcap file, otherwise alert")
+      ->check(CLI::IsMember({"alert", "pcap"}));
+  verify.parser.add_option(
+      "command,--binary", verify.options.candidate_command,
+      "A candidate program, or after -- a whole command; default: the running build");
+  for (const auto& command : {submit, verify})
+    command.parser.footer("Exit status: 0 verified, 3 refuted, 1 inconclusive or error.");
+}
+
+}  // namespace tocsin

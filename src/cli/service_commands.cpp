@@ -1,0 +1,66 @@
+#include "cli/agent_client.h"
+#include "cli/command_groups.h"
+#include "cli/text_output.h"
+
+namespace tocsin {
+namespace {
+
+struct ServiceOptions : AgentCommandOptions {
+  std::vector<std::string> candidate_command;
+};
+
+Result<> list_services(const AgentCommandOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(status, query_agent(options, {{"command", "status"}}));
+  return print_report(options, status.at("services"), [](const nlohmann::json& services) {
+    print_table(services, {{"NAME", "name"},
+                           {"LISTEN", "listen"},
+                           {"PROTOCOL", "protocol"},
+                           {"MODE", "mode"},
+                           {"RUNNING", "running"},
+                           {"CAN VERIFY", "can_verify"},
+                           {"GATE", "gate"},
+                           {"FILTERS", "filter_count"}});
+  });
+}
+
+Result<> test_service(const ServiceOptions& options) {
+  const auto report =
+      query_sandbox(options, options.candidate_command, {{"command", "service_test"}});
+  TOCSIN_RETURN_IF_ERROR(print_report(options, report, [](const nlohmann::json& result) {
+    print_fields(result, {{"Replica starts", "started"},
+                          {"Probe answered", "answered"},
+                          {"Reply", "reply"},
+                          {"Traceable", "traceable"},
+                          {"Replay (ms)", "replay_ms"},
+                          {"Trace (ms)", "trace_ms"},
+                          {"Traced instructions", "instruction_count"},
+                          {"Passed", "passed"}});
+  }));
+  if (report->at("passed").get<bool>()) return {};
+  return make_error("service={}: {}", options.service, report->at("error").get<std::string>());
+}
+
+Result<> restart_service(const ServiceOptions& options) {
+  return print_report(options, query_agent(options, {{"command", "service_restart"}}),
+                      [](const nlohmann::json& result) {
+                        print_fields(result, {{"Restarting", "service"}});
+                      });
+}
+
+}  // namespace
+
+void add_service_commands(CLI::App& program) {
+  CLI::App& group =
+      add_command_group(program, "service", "List, test and restart protected services");
+  add_agent_command(group, "list", "List the protected services", list_services);
+  const auto test = add_agent_command(
+      group, "test", "Prove that a replica starts, answers and can be traced", test_service);
+  const auto restart =
+      add_agent_command(group, "restart", "Kill and restart the live service", restart_service);
+  for (const auto& command : {test, restart})
+    command.parser.add_option("name", command.options.service, "The service")->required();
+  test.parser.add_option("command", test.options.candidate_command,
+                         "After --, the command to test; default: the running build");
+}
+
+}  // namespace tocsin
