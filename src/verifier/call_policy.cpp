@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <sstream>
 
 namespace tocsin {
 namespace {
@@ -15,8 +16,7 @@ constexpr std::size_t kMaxScriptDepth = 8;
 constexpr std::array<string_view, 6> kShells = {"sh", "bash", "dash", "ash", "ksh", "zsh"};
 
 // Directories that hold general-purpose programs, so a prefix of one confines nothing.
-constexpr std::array<string_view, 6> kSystemDirectories = {
-    "/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/", "/usr/local/bin/", "/usr/local/sbin/"};
+constexpr string_view kSystemPath = "/bin:/sbin:/usr/bin:/usr/sbin:/usr/local/bin:/usr/local/sbin";
 
 // A program that runs the command in its arguments.
 struct Wrapper {
@@ -142,15 +142,17 @@ Bytes get_exec_signature(const std::string& path, const std::vector<std::string>
 }
 
 bool is_program_chosen_by_client(string_view name, std::size_t first_client_index,
-                                 const CallPolicySettings& settings) {
+                                 const CallPolicy& policy) {
   if (first_client_index >= name.size() ||
-      std::ranges::find(settings.allowed_programs, name) != settings.allowed_programs.end()) {
+      std::ranges::find(policy.allowed_programs, name) != policy.allowed_programs.end()) {
     return false;
   }
   const string_view prefix = name.substr(0, first_client_index);
-  const bool is_unconfined = std::ranges::any_of(
-      kSystemDirectories, [&](string_view directory) { return directory.starts_with(prefix); });
-  return is_unconfined || name.find("../", first_client_index) != string_view::npos;
+  std::istringstream directories(fmt::format("{}:{}", kSystemPath, policy.search_path));
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    if ((directory + '/').starts_with(prefix)) return true;
+  }
+  return name.find("../", first_client_index) != string_view::npos;
 }
 
 }  // namespace tocsin

@@ -5,11 +5,15 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "verifier/call_policy_settings.h"
 #include "verifier/shell_lexer.h"
 
 // The critical-call policy: which bytes of an execve name a program, and when a client chose one.
 namespace tocsin {
+
+struct CallPolicy {
+  std::vector<std::string> allowed_programs;  // From CallPolicySettings.
+  std::string search_path;                    // The service's PATH.
+};
 
 // Returns the path and the arguments, each followed by a NUL.
 [[nodiscard]] Bytes flatten_exec_call(const std::string& path,
@@ -29,6 +33,6 @@ namespace tocsin {
 // "/srv/cgi-bin/" or "report-" do.
 [[nodiscard]] bool is_program_chosen_by_client(std::string_view name,
                                                std::size_t first_client_index,
-                                               const CallPolicySettings& settings);
+                                               const CallPolicy& policy);
 
 }  // namespace tocsin

@@ -1,6 +1,7 @@
 #include "verifier/prover.h"
 
 #include <algorithm>
+#include <sstream>
 
 #include "platform/random.h"
 #include "verifier/call_policy.h"
@@ -158,13 +159,15 @@ class Prover {
 
   // Earlier arguments may differ in length between runs, if they hold a time or a process ID.
   [[nodiscard]] bool has_expected_name(const ObservedExec& call, const Challenge& challenge) const {
-    const std::size_t begin = suspect_.challenged_indices.front();
-    const ByteView token = ByteView(challenge.expected_sink)
-                               .substr(begin, suspect_.challenged_indices.back() + 1 - begin);
-    const Bytes flat_call = flatten_exec_call(call.path, call.arguments);
-    return has_expected_sink(flat_call, challenge) ||
-           (flat_call.find(token) != Bytes::npos &&
-            get_values(suspect_.sink).find(token) == Bytes::npos);
+    if (has_expected_sink(flatten_exec_call(call.path, call.arguments), challenge)) return true;
+    std::istringstream expected_call(challenge.expected_sink);
+    ObservedExec expected;
+    std::getline(expected_call, expected.path, '\0');
+    for (std::string argument; std::getline(expected_call, argument, '\0');) {
+      expected.arguments.push_back(argument);
+    }
+    return get_exec_signature(call.path, call.arguments) ==
+           get_exec_signature(expected.path, expected.arguments);
   }
 
   // Another thread of a pool may serve the next replay, and thread stacks are page-aligned.

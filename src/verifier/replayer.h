@@ -6,7 +6,7 @@
 
 #include "sandbox/replica_pool.h"
 #include "trace/tracer.h"
-#include "verifier/call_policy_settings.h"
+#include "verifier/call_policy.h"
 #include "verifier/replay_budget.h"
 #include "verifier/suspect.h"
 
@@ -37,7 +37,7 @@ struct Observation {
 // Runs sessions in replicas, one replica for each run. An error means that a run was inconclusive.
 class Replayer {
  public:
-  Replayer(ReplicaPool& replicas, CallPolicySettings call_policy)
+  Replayer(ReplicaPool& replicas, CallPolicy call_policy)
       : replicas_(replicas), call_policy_(std::move(call_policy)) {}
 
   // Resets the statistics.
@@ -57,7 +57,7 @@ class Replayer {
   [[nodiscard]] tl::unexpected<Error> report_exceeded_budget(const std::string& detail);
 
   ReplicaPool& replicas_;
-  CallPolicySettings call_policy_;
+  CallPolicy call_policy_;
   Tracer tracer_;
   ReplaySettings settings_;
   ReplayStatistics statistics_;

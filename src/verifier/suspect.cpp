@@ -5,7 +5,6 @@
 #include <numeric>
 #include <set>
 
-#include "verifier/call_policy.h"
 #include "verifier/challenge_solver.h"
 #include "verifier/encoding_models.h"
 #include "verifier/traced_model.h"
@@ -62,8 +61,7 @@ Suspect make_exec_suspect(const std::string& site, TracedBytes flat_call, const 
 // Without expressions, the client's part of a name is taken to be the whole name, the part from a
 // "../" on, or the base name, provided that the input contains that part.
 std::optional<std::size_t> guess_first_client_index(const std::string& name, bool is_interpreter,
-                                                    const Bytes& input,
-                                                    const CallPolicySettings& policy) {
+                                                    const Bytes& input, const CallPolicy& policy) {
   const std::size_t base_name_index = is_interpreter ? 0 : name.rfind('/') + 1;
   for (const std::size_t index : std::set{std::size_t{0}, name.find("../"), base_name_index}) {
     if (is_program_chosen_by_client(name, index, policy) &&
@@ -75,7 +73,7 @@ std::optional<std::size_t> guess_first_client_index(const std::string& name, boo
 }
 
 std::vector<Suspect> guess_exec_suspects(const std::vector<ObservedExec>& calls, const Bytes& input,
-                                         const CallPolicySettings& policy) {
+                                         const CallPolicy& policy) {
   std::vector<Suspect> suspects;
   std::set<std::pair<std::string, std::string>> searched_names;
   for (const ObservedExec& call : calls) {
@@ -122,7 +120,7 @@ ObservedExec to_observed_exec(const TracedExec& call) {
 }
 
 std::optional<Suspect> find_chosen_program(const Trace& trace, const TracedExec& call,
-                                           const Bytes& input, const CallPolicySettings& policy) {
+                                           const Bytes& input, const CallPolicy& policy) {
   const ObservedExec observed = to_observed_exec(call);
   const TracedBytes flat_call = flatten_traced_call(call);
   std::unique_ptr<SinkModel> model;
@@ -157,7 +155,7 @@ bool is_computed_dispatch(const Trace& trace, const TracedViolation& transfer, c
 }
 
 std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input,
-                                          const CallPolicySettings& policy) {
+                                          const CallPolicy& policy) {
   if (!trace.violation) {
     // A decoder that branches on each character leaves no expression on its output.
     std::vector<ObservedExec> calls;
@@ -179,7 +177,7 @@ std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input
 }
 
 std::vector<Suspect> find_native_suspects(const ReplayOutcome& outcome, const Bytes& input,
-                                          const CallPolicySettings& policy) {
+                                          const CallPolicy& policy) {
   std::vector<Suspect> suspects = guess_exec_suspects(outcome.exec_calls, input, policy);
   if (outcome.end == ReplayEnd::HardeningAbort) {
     suspects.insert(suspects.begin(),

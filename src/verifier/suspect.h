@@ -5,7 +5,7 @@
 
 #include "sandbox/replay_outcome.h"
 #include "trace/trace.h"
-#include "verifier/call_policy_settings.h"
+#include "verifier/call_policy.h"
 #include "verifier/verdict.h"
 
 namespace tocsin {
@@ -35,7 +35,7 @@ struct Suspect {
 // conditions fix, as an allow-list does, count as the service's own.
 [[nodiscard]] std::optional<Suspect> find_chosen_program(const Trace& trace, const TracedExec& call,
                                                          const Bytes& input,
-                                                         const CallPolicySettings& policy);
+                                                         const CallPolicy& policy);
 
 // Whether a call or jump goes to base + stride * opcode: the service's own dispatch, in which the
 // input selects one of fewer than 65536 targets at an even stride.
@@ -43,9 +43,9 @@ struct Suspect {
                                         const Bytes& input);
 
 [[nodiscard]] std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input,
-                                                        const CallPolicySettings& policy);
+                                                        const CallPolicy& policy);
 [[nodiscard]] std::vector<Suspect> find_native_suspects(const ReplayOutcome& outcome,
                                                         const Bytes& input,
-                                                        const CallPolicySettings& policy);
+                                                        const CallPolicy& policy);
 
 }  // namespace tocsin

@@ -13,12 +13,21 @@ void set_verdict(worker_protocol::Report& report, const CheckResult& result) {
   report.set_description(result.description);
 }
 
+CallPolicy make_call_policy(const worker_protocol::Setup& setup, const ReplicaSpec& spec) {
+  constexpr std::string_view kPathPrefix = "PATH=";
+  CallPolicy policy{{setup.allowed_programs().begin(), setup.allowed_programs().end()}};
+  for (const std::string& variable : spec.environment) {
+    if (variable.starts_with(kPathPrefix)) policy.search_path = variable.substr(kPathPrefix.size());
+  }
+  return policy;
+}
+
 }  // namespace
 
 JobRunner::JobRunner(ReplicaPool& replicas, const worker_protocol::Setup& setup,
                      ReportSender send_report)
     : replica_settings_(replicas.get_spec().settings),
-      replayer_(replicas, {{setup.allowed_programs().begin(), setup.allowed_programs().end()}}),
+      replayer_(replicas, make_call_policy(setup, replicas.get_spec())),
       service_(setup.service()),
       send_report_(std::move(send_report)) {}
 

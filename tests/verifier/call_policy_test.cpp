@@ -60,6 +60,7 @@ TEST(CallPolicy, client_chooses_program_unless_service_prefix_confines_it) {
   EXPECT_TRUE(is_program_chosen_by_client("token", 0, {}));
   EXPECT_TRUE(is_program_chosen_by_client("/usr/bin/token", 9, {}));
   EXPECT_TRUE(is_program_chosen_by_client("/srv/cgi/../token", 9, {}));
+  EXPECT_TRUE(is_program_chosen_by_client("/opt/bin/token", 9, {.search_path = "/opt/bin"}));
   EXPECT_FALSE(is_program_chosen_by_client("/srv/cgi/token", 9, {}));
   EXPECT_FALSE(is_program_chosen_by_client("report-daily", 7, {}));
   EXPECT_FALSE(is_program_chosen_by_client("token", 5, {}));
