@@ -50,10 +50,17 @@ Result<FileDescriptor> reopen_descriptor(int task_id, int descriptor) {
   return open_regular_file(fmt::format("/proc/{}/fd/{}", task_id, descriptor));
 }
 
-// glibc loads these according to the host's name service and locale settings.
+// glibc loads these on demand, or according to the host's name service and locale settings.
 bool is_libc_plugin(const Path& path) {
-  return path.filename().native().starts_with("libnss_") ||
+  const std::string name = path.filename();
+  return name.starts_with("libnss_") || name.starts_with("libgcc_s.so") ||
          path.parent_path().filename() == "gconv";
+}
+
+bool is_outdated(const ReplicaFile& file, int current_descriptor) {
+  if (file.role == FileRole::Seed) return false;
+  return file.descriptor ||
+         read_open_file(current_descriptor, 0, file.content.size() + 1) != file.content;
 }
 
 bool is_public_system_file(const Path& path, int descriptor) {
@@ -158,7 +165,8 @@ bool BuildRecorder::record_reload_syscall(int task_id, const Registers& register
   const auto known = spec.files.find(read_descriptor_path(file->get()));
   const bool is_listed =
       is_within_any_directory(call->path.lexically_normal().native(), spec.settings.files);
-  if (known == spec.files.end() ? !is_listed : known->second.role == FileRole::Seed) return false;
+  if (known == spec.files.end() ? !is_listed : !is_outdated(known->second, file->get()))
+    return false;
   const FileRole role = is_listed ? FileRole::Configuration : known->second.role;
   keep_first_error(builder_.replace_file(call->path, std::move(*file), role));
   return true;

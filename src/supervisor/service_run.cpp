@@ -203,7 +203,7 @@ void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
     }
   } else if (!is_ready_) {
     recorder_.record_startup_syscall(task_id, registers);
-  } else if (recorder_.record_reload_syscall(task_id, registers)) {
+  } else if (is_tracing_syscalls() && recorder_.record_reload_syscall(task_id, registers)) {
     schedule_build_report();
   }
 }
