@@ -21,10 +21,9 @@ constexpr std::string_view kForgeryMarker = "inert-forgery-";
 }  // namespace
 
 Adversary::Adversary(std::shared_ptr<const AttackInputs> inputs, std::uint64_t random_seed,
-                     overlay::NetworkEnvironment& network,
-                     const std::vector<HostIndex>& connected_peers)
+                     overlay::NetworkEnvironment& network)
     : inputs_(std::move(inputs)), random_(random_seed), network_(network) {
-  for (const HostIndex peer : connected_peers) victims_[peer];
+  
 }
 
 void Adversary::activate(Behaviour behaviour, TimePoint current_time) {
@@ -81,7 +80,7 @@ void Adversary::send_message(HostIndex peer, ByteView encoding) {
   Bytes rewritten = overlay::encode_message(message);
   if (behaviour_ != Behaviour::Trickle) return network_.send_message(peer, rewritten);
 
-  auto& queue = victims_.at(peer).delayed_messages;
+  auto& queue = victims_[peer].delayed_messages;
   if (queue.size() == kMaxDelayedMessageCount) return;
   const TimePoint start_time = queue.empty() ? current_time_ : queue.back().first;
   const Duration duration = kTrickleByteInterval * static_cast<std::int64_t>(rewritten.size());
@@ -115,7 +114,7 @@ void Adversary::answer_sync_request(HostIndex peer, const overlay::SyncRequest& 
 }
 
 void Adversary::rewrite_message(HostIndex peer, overlay::Message& message) {
-  if (auto* pong = std::get_if<overlay::Pong>(&message)) pong->heads = {victims_.at(peer).head, 0};
+  if (auto* pong = std::get_if<overlay::Pong>(&message)) pong->heads = {victims_[peer].head, 0};
   auto* hello = std::get_if<overlay::Hello>(&message);
   auto* state = hello != nullptr ? &hello->link_state : std::get_if<overlay::LinkState>(&message);
   if (state != nullptr && behaviour_ == Behaviour::Lie) {

@@ -19,8 +19,7 @@ namespace tocsin::hostile {
 class Adversary : public overlay::NetworkEnvironment {
  public:
   Adversary(std::shared_ptr<const AttackInputs> inputs, std::uint64_t random_seed,
-            overlay::NetworkEnvironment& network,
-            const std::vector<overlay::HostIndex>& connected_peers = {});
+            overlay::NetworkEnvironment& network);
 
   void activate(Behaviour behaviour, TimePoint current_time);
   void handle_connected(overlay::Node& node, overlay::HostIndex peer, TimePoint current_time);

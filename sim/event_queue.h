@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "common/bytes.h"
+#include "overlay/token_bucket.h"
+#include "overlay/types.h"
+
+namespace tocsin::sim {
+
+using overlay::HostIndex;
+using overlay::kNever;
+
+enum class EventType : std::uint8_t {
+  // Between hosts. `identifier` names the connection.
+  Connect,
+  Accept,
+  Data,
+  Close,
+  // Within a host.
+  DialTimeout,
+  Timer,
+  Task,
+};
+
+struct Event {
+  TimePoint time;
+  EventType type = EventType::Timer;
+  HostIndex host = 0;
+  HostIndex peer = 0;
+  std::uint64_t identifier = 0;
+  Bytes payload;
+};
+
+// Orders events by time, and by insertion for equal times.
+class EventQueue {
+ public:
+  [[nodiscard]] TimePoint get_next_time() const { return heap_.empty() ? kNever : heap_[0].time; }
+
+  void push_event(Event event) {
+    if (free_slots_.empty()) {
+      free_slots_.push_back(static_cast<std::uint32_t>(slots_.size()));
+      slots_.emplace_back();
+    }
+    heap_.push_back({event.time, next_sequence_++, free_slots_.back()});
+    slots_[free_slots_.back()] = std::move(event);
+    free_slots_.pop_back();
+    std::push_heap(heap_.begin(), heap_.end());
+  }
+
+  // Requires a queue that is not empty.
+  Event pop_event() {
+    std::pop_heap(heap_.begin(), heap_.end());
+    free_slots_.push_back(heap_.back().slot);
+    heap_.pop_back();
+    return std::move(slots_[free_slots_.back()]);
+  }
+
+ private:
+  struct Key {
+    TimePoint time;
+    std::uint32_t sequence;
+    std::uint32_t slot;
+
+    bool operator<(const Key& other) const {
+      return time != other.time ? time > other.time : sequence > other.sequence;
+    }
+  };
+
+  std::vector<Key> heap_;
+  std::vector<Event> slots_;
+  std::vector<std::uint32_t> free_slots_;
+  std::uint32_t next_sequence_ = 0;
+};
+
+}  // namespace tocsin::sim

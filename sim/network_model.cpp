@@ -1,0 +1,106 @@
+#include "sim/network_model.h"
+
+namespace tocsin::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kSegmentBytes = 1448;
+constexpr std::size_t kFramingBytes = 27;        // TLS record and frame header.
+constexpr std::size_t kPacketOverheadBytes = 78;  // IP and TCP headers, and half an acknowledgement.
+constexpr std::size_t kHandshakeFlightBytes = 600;
+constexpr Duration kMinRetransmissionTimeout = 200ms;
+constexpr Duration kSynTimeout = 1s;
+constexpr Duration kMaxRetransmissionTimeout = 120s;
+constexpr Duration kMaxQueueDelay = 250ms;
+constexpr int kMaxTransmissionCount = 16;
+
+}  // namespace
+
+TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::size_t byte_count,
+                                         TimePoint send_time) const {
+  byte_count += kFramingBytes;
+  const Duration round_trip = get_round_trip(path);
+  const TimePoint last_packet_time = transmit_packet(uplink, path, byte_count % kSegmentBytes,
+                                                     send_time, kMinRetransmissionTimeout + round_trip);
+  if (last_packet_time == kNever || byte_count < kSegmentBytes) return last_packet_time;
+
+  // Full segments are recovered by fast retransmit. The last one shares the first window's round.
+  Duration window_delay = -round_trip;
+  std::size_t transmission_count = 0;
+  std::size_t window = 10;
+  for (std::size_t remaining = byte_count / kSegmentBytes; remaining > 0;
+       window_delay += round_trip) {
+    const std::size_t sent_count = std::min(window, remaining);
+    std::size_t lost_count = 0;
+    for (std::size_t index = 0; index < sent_count; ++index) {
+      if (draw_loss(uplink, path)) ++lost_count;
+    }
+    remaining -= sent_count - lost_count;
+    transmission_count += sent_count;
+    window = lost_count > 0 ? std::max<std::size_t>(window / 2, 4) : window * 2;
+  }
+  const TimePoint departure_time = occupy_uplink(
+      uplink, path, transmission_count * (kSegmentBytes + kPacketOverheadBytes), send_time);
+  return std::max(last_packet_time + window_delay, departure_time + round_trip / 2);
+}
+
+TimePoint NetworkModel::transmit_handshake(Uplink& uplink, const Path& path,
+                                           TimePoint dial_time) const {
+  // Each flight is charged to the uplink at dial_time, and is tested for partitions at its own time.
+  static_cast<void>(occupy_uplink(uplink, path, 3 * kHandshakeFlightBytes, dial_time));
+  Uplink idle_uplink{overlay::RandomGenerator(uplink.random.draw_integer())};
+  TimePoint time = transmit_packet(uplink, path, 0, dial_time, kSynTimeout);
+  for (int flight = 0; flight < 4 && time != kNever; ++flight) {
+    time = transmit_packet(
+        idle_uplink, path, 0, time,
+        flight == 0 ? kSynTimeout : kMinRetransmissionTimeout + get_round_trip(path));
+  }
+  return time;
+}
+
+TimePoint NetworkModel::transmit_packet(Uplink& uplink, const Path& path, std::size_t byte_count,
+                                        TimePoint send_time, Duration timeout) const {
+  // A full queue drops the share of the backlog that it cannot hold.
+  const Duration backlog =
+      occupy_uplink(uplink, path, byte_count + kPacketOverheadBytes, send_time) - send_time;
+  const Duration one_way = get_round_trip(path) / 2;
+  TimePoint time = send_time;
+  for (int attempt = 0; attempt < kMaxTransmissionCount; ++attempt) {
+    const Duration queue_delay = std::max(backlog - (time - send_time), 0ns);
+    const bool overflows =
+        queue_delay > kMaxQueueDelay && uplink.random.draw_duration(queue_delay) > kMaxQueueDelay;
+    if (!overflows && !is_cut(path, time) && !draw_loss(uplink, path)) {
+      return time + std::min(queue_delay, kMaxQueueDelay) + one_way +
+             uplink.random.draw_duration(one_way / 10);
+    }
+    time += timeout;
+    timeout = std::min(2 * timeout, kMaxRetransmissionTimeout);
+  }
+  return kNever;
+}
+
+TimePoint NetworkModel::occupy_uplink(Uplink& uplink, const Path& path, std::size_t byte_count,
+                                      TimePoint send_time) const {
+  if (!path.is_wan) return send_time;
+  uplink.wan_byte_count += byte_count;
+  const double nanoseconds = 8e9 * static_cast<double>(byte_count) / settings_.wan_bits_per_second;
+  uplink.idle_time =
+      std::max(uplink.idle_time, send_time) + Duration(static_cast<std::int64_t>(nanoseconds));
+  return uplink.idle_time;
+}
+
+// TCP needs acknowledgements, so a cut in one direction stops both.
+bool NetworkModel::is_cut(const Path& path, TimePoint time) const {
+  return std::any_of(partitions_.begin(), partitions_.end(), [&](const Partition& partition) {
+    return time >= partition.start_time && time < partition.end_time &&
+           (partition.is_cut(path.source, path.destination) ||
+            partition.is_cut(path.destination, path.source));
+  });
+}
+
+bool NetworkModel::draw_loss(Uplink& uplink, const Path& path) const {
+  return uplink.random.draw_fraction() < (path.is_wan ? settings_.wan_loss : settings_.lan_loss);
+}
+
+}  // namespace tocsin::sim

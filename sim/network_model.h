@@ -1,0 +1,73 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <vector>
+
+#include "overlay/hashing.h"
+#include "sim/event_queue.h"
+
+namespace tocsin::sim {
+
+struct NetworkSettings {
+  Duration lan_round_trip = std::chrono::microseconds(200);
+  Duration wan_round_trip = std::chrono::microseconds(200);
+  double lan_loss = 0;  // Per packet.
+  double wan_loss = 0;
+  double wan_bits_per_second = 1e9;  // Of each site's uplink.
+};
+
+// Drops the packets from `source` to `destination` for which `is_cut` holds, during an interval.
+struct Partition {
+  TimePoint start_time;
+  TimePoint end_time;
+  std::function<bool(HostIndex source, HostIndex destination)> is_cut;
+};
+
+// The sending side of one site.
+struct Uplink {
+  overlay::RandomGenerator random;
+  TimePoint idle_time;
+  std::uint64_t wan_byte_count = 0;  // At the IP layer, with TLS records and acknowledgements.
+};
+
+struct Path {
+  HostIndex source = 0;
+  HostIndex destination = 0;
+  bool is_wan = false;
+};
+
+// Computes when TCP delivers data, without an event per packet. It models propagation with 10%
+// jitter, a site's uplink queue of 250 ms, retransmission timeouts with exponential backoff, and
+// slow start with a window that halves on loss. Thread-safe between calls to add_partition().
+class NetworkModel {
+ public:
+  explicit NetworkModel(const NetworkSettings& settings) : settings_(settings) {}
+
+  // Retransmissions are computed in advance, so the end of a partition must be known at its start.
+  void add_partition(Partition partition) { partitions_.push_back(std::move(partition)); }
+
+  // Both return kNever if TCP gives up.
+  [[nodiscard]] TimePoint transmit_message(Uplink& uplink, const Path& path, std::size_t byte_count,
+                                           TimePoint send_time) const;
+  // When the server completes the TCP and TLS handshakes.
+  [[nodiscard]] TimePoint transmit_handshake(Uplink& uplink, const Path& path,
+                                             TimePoint dial_time) const;
+
+ private:
+  [[nodiscard]] TimePoint transmit_packet(Uplink& uplink, const Path& path, std::size_t byte_count,
+                                          TimePoint send_time, Duration timeout) const;
+  // When the bytes have left the uplink.
+  [[nodiscard]] TimePoint occupy_uplink(Uplink& uplink, const Path& path, std::size_t byte_count,
+                                        TimePoint send_time) const;
+  [[nodiscard]] bool is_cut(const Path& path, TimePoint time) const;
+  [[nodiscard]] bool draw_loss(Uplink& uplink, const Path& path) const;
+  [[nodiscard]] Duration get_round_trip(const Path& path) const {
+    return path.is_wan ? settings_.wan_round_trip : settings_.lan_round_trip;
+  }
+
+  NetworkSettings settings_;
+  std::vector<Partition> partitions_;
+};
+
+}  // namespace tocsin::sim

@@ -1,0 +1,231 @@
+#include "sim/outbreak.h"
+
+#include <nlohmann/json.hpp>
+
+#include "drill/scenario/summary.h"
+#include "drill/scenario/worm.h"
+#include "sim/simulated_fleet.h"
+
+namespace tocsin::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using overlay::Counters;
+using scenario::Role;
+
+constexpr Duration kStartInterval = 1s;
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kSettlingDuration = 1500ms;  // For cohort links.
+// Probes, triggers and benign requests take effect at the start of the step that they fall in.
+constexpr Duration kStep = 10ms;
+constexpr std::size_t kBenignRequestsPerStep = 100;
+
+WorldSettings make_world_settings(const OutbreakOptions& options) {
+  WorldSettings settings = options.world;
+  settings.seed = options.scenario.seed;
+  settings.overlay.is_flooding_enabled = !options.scenario.is_flooding_disabled;
+  return settings;
+}
+
+std::vector<HostSpec> make_host_specs(const scenario::FleetLayout& layout) {
+  std::vector<HostSpec> specs;
+  specs.reserve(layout.hosts.size());
+  for (const scenario::PlannedHost& host : layout.hosts) {
+    specs.push_back({static_cast<std::uint16_t>(host.site),
+                     host.role == Role::Patched ? Build::Patched : Build::Vulnerable});
+  }
+  return specs;
+}
+
+class Outbreak {
+ public:
+  Outbreak(const OutbreakOptions& options, const scenario::FleetLayout& layout,
+           std::vector<hostile::Behaviour> behaviours)
+      : options_(options),
+        layout_(layout),
+        behaviours_(std::move(behaviours)),
+        fleet_(make_world_settings(options), make_host_specs(layout)),
+        probes_(options.scenario, layout),
+        next_probe_(probes_.draw_next_probe()),
+        triggers_(scenario::plan_triggers(options.scenario, layout)),
+        random_(options.scenario.seed, "simulator") {}
+
+  Result<> start_fleet() {
+    fleet_.start_agents(kStartInterval);
+    fleet_.run_for(kStartInterval);
+    if (!fleet_.run_until_all(&SimulatedHost::is_serving, kStartTimeout, 100ms)) {
+      return make_error("serving_count={} of {} hosts after {} ms on the simulated network",
+                        fleet_.count_hosts(&SimulatedHost::is_serving), layout_.hosts.size(),
+                        to_milliseconds(kStartTimeout));
+    }
+    fleet_.run_for(kSettlingDuration);
+    return {};
+  }
+
+  void run_outbreak() {
+    release_time_ = fleet_.get_time();
+    trigger_time_ = release_time_ + options_.scenario.detection_delay;
+    initial_totals_ = sum_totals();
+    for (const std::size_t host : layout_.list_hosts(Role::Hostile)) turn_hostile(host);
+    for (const std::size_t host : layout_.initially_infected) infect_host(host);
+    while (!is_finished()) {
+      // No step spans the first trigger, so the clock starts exactly at it.
+      const Duration remaining = trigger_time_ - fleet_.get_time();
+      const Duration step = remaining > 0ns ? std::min(kStep, remaining) : kStep;
+      send_attacks(fleet_.get_time() + step - release_time_);
+      send_benign_requests();
+      fleet_.run_for(step);
+    }
+  }
+
+  nlohmann::json make_report() {
+    const std::vector<double> times_ms = list_protection_times(0, trigger_time_);
+    summary_.honest_count = fleet_.count_hosts(is_vulnerable);
+    summary_.protected_count = times_ms.size();
+    summary_.infected_count = infection_times_ms_.size();
+    summary_.last_host_ms = get_last_time(times_ms);
+    summary_.max_sandbox_checks = fleet_.get_max_valid_check_count();
+    scenario::add_standard_failures(summary_);
+    std::optional<double> second_bug_ms;
+    if (const auto delay = options_.scenario.second_bug_delay) {
+      second_bug_ms = get_last_time(list_protection_times(1, trigger_time_ + *delay));
+      if (!second_bug_ms) summary_.failures.emplace_back("the second bug missed an honest host");
+    }
+
+    nlohmann::json report = scenario::encode_summary(summary_);
+    report["measurement"] = "simulation";
+    if (second_bug_ms) report["second_bug_last_host_ms"] = *second_bug_ms;
+    if (!times_ms.empty()) report["median_host_ms"] = times_ms[times_ms.size() / 2];
+    report["duration_ms"] = to_milliseconds(fleet_.get_time() - release_time_);
+    report["muted_honest_count"] = fleet_.count_muted_honest_hosts();
+    for (const auto& [key, total] : sum_totals()) report[key] = total - initial_totals_[key];
+    report["timeline"] = scenario::encode_timeline(infection_times_ms_, times_ms);
+    return report;
+  }
+
+ private:
+  static bool is_vulnerable(const SimulatedHost& host) {
+    return host.get_build() == Build::Vulnerable;
+  }
+
+  bool is_finished() {
+    const Duration elapsed = fleet_.get_time() - trigger_time_;
+    if (elapsed < options_.min_duration) return false;
+    if (elapsed >= options_.timeout) return true;
+    const auto is_unprotected = [&](const SimulatedHost& host) {
+      return host.is_honest() && is_vulnerable(host) &&
+             (host.get_protection_time(0) == kNever ||
+              (options_.scenario.second_bug_delay && host.get_protection_time(1) == kNever));
+    };
+    return next_trigger_index_ == triggers_.size() &&
+           std::none_of(fleet_.get_hosts().begin(), fleet_.get_hosts().end(), is_unprotected);
+  }
+
+  void send_attacks(Duration end_offset) {
+    for (; next_trigger_index_ < triggers_.size() && triggers_[next_trigger_index_].time < end_offset;
+         ++next_trigger_index_) {
+      const scenario::PlannedTrigger& trigger = triggers_[next_trigger_index_];
+      SimulatedHost& target = fleet_.get_host(trigger.target);
+      if (!target.is_honest()) continue;
+      target.send_trigger({static_cast<std::uint32_t>(trigger.bug_index), next_trigger_index_},
+                          options_.session_bytes);
+    }
+    for (; next_probe_.time < end_offset; next_probe_ = probes_.draw_next_probe()) {
+      if (is_infected_[next_probe_.source]) send_probe(next_probe_.target);
+    }
+  }
+
+  void send_probe(std::size_t index) {
+    SimulatedHost& target = fleet_.get_host(index);
+    if (!target.is_honest() || !is_vulnerable(target) || target.has_filter() || !target.is_serving()) {
+      return;
+    }
+    if (!layout_.hosts[index].is_detecting) return infect_host(index);
+    const auto variant_index =
+        static_cast<std::uint32_t>(random_.draw_index(options_.scenario.variant_count));
+    target.send_trigger({0, variant_index}, options_.session_bytes);
+  }
+
+  // The filter model blocks no benign input, so only a closed gate can stop these requests.
+  void send_benign_requests() {
+    for (std::size_t count = 0; count < kBenignRequestsPerStep; ++count) {
+      const SimulatedHost& host = fleet_.get_host(random_.draw_skewed_index(layout_.hosts.size()));
+      if (!host.is_honest()) continue;
+      ++summary_.benign_sent_count;
+      if (!host.is_serving()) ++summary_.benign_blocked_count;
+    }
+  }
+
+  void turn_hostile(std::size_t index) {
+    fleet_.get_host(index).turn_hostile(
+        behaviours_[layout_.hosts[index].behaviour_index % behaviours_.size()]);
+  }
+
+  void infect_host(std::size_t index) {
+    turn_hostile(index);
+    is_infected_[index] = true;
+    infection_times_ms_.push_back(to_milliseconds(fleet_.get_time() - trigger_time_));
+    if (next_trigger_index_ > 0) ++summary_.infected_after_detection_count;
+  }
+
+  // Over the hosts that were not planned to be hostile.
+  std::map<std::string, std::uint64_t> sum_totals() {
+    std::map<std::string, std::uint64_t> totals;
+    for (const SimulatedHost& host : fleet_.get_hosts()) {
+      if (layout_.hosts[host.get_index()].role == Role::Hostile) continue;
+      const Counters counters = host.get_honest_counters();
+      totals["check_count"] += counters.check_count;
+      totals["dial_count"] += counters.dial_count;
+      totals["gate_closure_count"] += counters.lease_lapse_count;
+      totals["message_count"] += counters.sent_message_count;
+      totals["sample_round_count"] += counters.sample_round_count;
+    }
+    totals["largest_site_wan_bytes"] = fleet_.get_world().get_uplink(0).wan_byte_count;
+    return totals;
+  }
+
+  std::vector<double> list_protection_times(std::uint32_t bug_index, TimePoint start_time) {
+    std::vector<double> times_ms;
+    for (const SimulatedHost& host : fleet_.get_hosts()) {
+      const TimePoint time = host.get_protection_time(bug_index);
+      if (host.is_honest() && time != kNever) times_ms.push_back(to_milliseconds(time - start_time));
+    }
+    std::sort(times_ms.begin(), times_ms.end());
+    return times_ms;
+  }
+
+  [[nodiscard]] std::optional<double> get_last_time(const std::vector<double>& times_ms) const {
+    if (times_ms.empty() || times_ms.size() < summary_.honest_count) return std::nullopt;
+    return times_ms.back();
+  }
+
+  const OutbreakOptions& options_;
+  const scenario::FleetLayout& layout_;
+  std::vector<hostile::Behaviour> behaviours_;
+  SimulatedFleet fleet_;
+  scenario::ProbeSchedule probes_;
+  scenario::Probe next_probe_;
+  std::vector<scenario::PlannedTrigger> triggers_;
+  std::uint32_t next_trigger_index_ = 0;
+  scenario::SeededRandom random_;
+
+  TimePoint release_time_;
+  TimePoint trigger_time_;
+  std::vector<bool> is_infected_ = std::vector<bool>(layout_.hosts.size());
+  std::vector<double> infection_times_ms_;
+  std::map<std::string, std::uint64_t> initial_totals_;
+  scenario::Summary summary_;
+};
+
+}  // namespace
+
+Result<nlohmann::json> simulate_outbreak(const OutbreakOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(layout, scenario::plan_fleet(options.scenario));
+  TOCSIN_ASSIGN_OR_RETURN(behaviours, hostile::parse_behaviours(options.scenario.behaviours));
+  Outbreak outbreak(options, layout, std::move(behaviours));
+  TOCSIN_RETURN_IF_ERROR(outbreak.start_fleet());
+  outbreak.run_outbreak();
+  return outbreak.make_report();
+}
+
+}  // namespace tocsin::sim

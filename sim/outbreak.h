@@ -1,0 +1,25 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "drill/scenario/options.h"
+#include "sim/service_model.h"
+#include "sim/world.h"
+
+namespace tocsin::sim {
+
+struct OutbreakOptions {
+  scenario::ScenarioOptions scenario;
+  WorldSettings world;  // Its seed and is_flooding_enabled are taken from `scenario`.
+  std::size_t session_bytes = kDefaultSessionBytes;
+  // The run lasts at least this long after the first trigger, and until every honest host is
+  // protected or `timeout` has passed.
+  Duration min_duration{};
+  Duration timeout = std::chrono::seconds(30);
+};
+
+// Starts a simulated fleet, waits until it serves, releases the worm, and returns the drill's JSON
+// report with the simulator's additional keys (docs/simulator.md).
+[[nodiscard]] Result<nlohmann::json> simulate_outbreak(const OutbreakOptions& options);
+
+}  // namespace tocsin::sim

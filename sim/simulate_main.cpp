@@ -1,0 +1,96 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "drill/scenario/summary.h"
+#include "sim/outbreak.h"
+
+namespace tocsin::sim {
+namespace {
+
+using scenario::add_duration_option;
+
+void add_network_options(CLI::App& parser, NetworkSettings& network) {
+  add_duration_option(parser, "--wan-round-trip", network.wan_round_trip, "Round trip between sites");
+  add_duration_option(parser, "--lan-round-trip", network.lan_round_trip, "Round trip inside a site");
+  scenario::add_share_option(parser, "--loss", network.wan_loss, "Packets lost between sites");
+  scenario::add_share_option(parser, "--lan-loss", network.lan_loss, "Packets lost inside a site");
+  parser.add_option("--wan-mbit", network.wan_megabits_per_second, "Uplink of each site, in Mbit/s")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+}
+
+void add_cost_options(CLI::App& parser, WorldSettings& world) {
+  CostModel& costs = world.costs;
+  add_duration_option(parser, "--detection-cost", costs.detection, "CPU time from a trigger to its proof");
+  add_duration_option(parser, "--check-cost", costs.check, "CPU time of one check");
+  add_duration_option(parser, "--check-padding", costs.check_padding, "Waiting time added to each check");
+  add_duration_option(parser, "--derivation-cost", costs.derivation, "CPU time to derive a filter");
+  add_duration_option(parser, "--fsync-time", costs.fsync, "Waiting time to save a filter");
+  add_duration_option(parser, "--message-cost", costs.message, "CPU time to send or receive a message");
+  parser
+      .add_option("--shared-cores", world.shared_core_count,
+                  "Cores of one machine that runs every host (default: a machine per host)")
+      ->check(CLI::Range(1, 100'000));
+}
+
+void add_overlay_options(CLI::App& parser, overlay::Settings& settings) {
+  parser.add_option("--neighbours", settings.neighbour_count, "Flood links inside a site")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+  parser.add_option("--site-wan-links", settings.site_wan_link_count, "WAN flood links of a site")
+      ->check(CLI::Range(1, 100'000))
+      ->capture_default_str();
+  parser
+      .add_option("--max-wan-push-bytes", settings.max_wan_push_bytes,
+                  "Larger alerts cross the WAN by announce-then-fetch")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  parser.add_flag("--forward-first", settings.forwards_before_verifying,
+                  "Relay alerts before checking them");
+}
+
+void add_run_options(CLI::App& parser, OutbreakOptions& options) {
+  parser.add_option("--alert-bytes", options.session_bytes, "Size of a trigger")
+      ->check(CLI::Range(std::size_t{1}, kMaxSessionBytes))
+      ->capture_default_str();
+  add_duration_option(parser, "--duration", options.min_duration,
+                      "Minimum simulated time after the first trigger");
+  add_duration_option(parser, "--timeout", options.timeout,
+                      "Simulated time after which unprotected hosts count as missed");
+  options.world.thread_count = std::max(1U, std::thread::hardware_concurrency());
+  parser.add_option("--threads", options.world.thread_count, "Does not affect the results")
+      ->check(CLI::Range(1, 1024));
+}
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App parser("Simulate an outbreak, with the production overlay code on every host",
+                  "tocsin simulate");
+  OutbreakOptions options;
+  scenario::add_scenario_options(parser, options.scenario);
+  add_network_options(parser, options.world.network);
+  add_cost_options(parser, options.world);
+  add_overlay_options(parser, options.world.overlay);
+  add_run_options(parser, options);
+  CLI11_PARSE(parser, argument_count, arguments);
+
+  const Result<nlohmann::json> report = simulate_outbreak(options);
+  if (!report) {
+    fmt::print(stderr, "tocsin simulate: {}\n", report.error().message);
+    return EXIT_FAILURE;
+  }
+  if (options.scenario.is_json) {
+    fmt::print("{}\n", report->dump());
+  } else {
+    fmt::print("Simulation of {} hosts\n{}", options.scenario.host_count,
+               scenario::format_summary(*report));
+  }
+  // The control run is expected to miss hosts.
+  return report->at("passed") == true || options.scenario.is_flooding_disabled ? EXIT_SUCCESS
+                                                                               : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace tocsin::sim
+
+int main(int argc, char** argv) { return tocsin::sim::run_command(argc, argv); }

@@ -1,0 +1,227 @@
+#include "sim/simulated_host.h"
+
+#include <utility>
+
+#include "overlay/context.h"
+
+namespace tocsin::sim {
+
+using overlay::CheckVerdict;
+
+SimulatedHost::SimulatedHost(World& world, const SignedRosters& rosters, HostIndex index,
+                             Build build, std::shared_ptr<const hostile::AttackInputs> attack_inputs)
+    : world_(world),
+      rosters_(rosters),
+      roster_(rosters.begin()),
+      index_(index),
+      build_(build),
+      random_(overlay::mix_bits(world.get_settings().seed) + index),
+      network_(world, index),
+      adversary_(std::move(attack_inputs), random_.draw_integer(), network_) {
+  network_.close_all_links(false);
+}
+
+void SimulatedHost::handle_event(Event event) {
+  if (!has_power_) return;
+  if (event.time < resume_time_) {
+    event.time = resume_time_;
+    world_.post_event(index_, std::move(event));
+    return;
+  }
+  network_.set_time(event.time);
+  if (event.type != EventType::Task) {
+    notify_node(network_.handle_event(event), event.payload);
+  } else if (const auto task = tasks_.extract(event.identifier)) {
+    task.mapped()();
+  }
+}
+
+void SimulatedHost::start_agent(Duration delay) {
+  network_.set_time(world_.get_time());
+  has_power_ = true;
+  schedule_task({}, delay, [this] { create_node(); });
+}
+
+void SimulatedHost::store_proof(const Exploit& exploit) {
+  const Bytes encoded_alert = encode_alert(make_exploit_alert(exploit));
+  proofs_.emplace(compute_alert_id(encoded_alert),
+                  Proof{exploit, build_, encoded_alert, true, world_.get_time()});
+}
+
+void SimulatedHost::set_build(Build build) {
+  build_ = build;
+  get_node().set_services(list_services(), network_.get_time());
+}
+
+void SimulatedHost::install_roster(const Bytes& encoding) {
+  network_.set_time(world_.get_time());
+  switch_roster(encoding);
+}
+
+void SimulatedHost::turn_hostile(hostile::Behaviour behaviour) {
+  network_.set_time(world_.get_time());
+  is_honest_ = false;
+  adversary_.activate(behaviour, network_.get_time());
+}
+
+void SimulatedHost::send_trigger(const Exploit& exploit, std::size_t session_bytes) {
+  // Screening proves a bug that has no filter yet, as the crash monitor does.
+  if (!is_running() || is_analysing_ || !exploit.triggers_build(build_) ||
+      has_filter(exploit.bug_index)) {
+    return;
+  }
+  network_.set_time(world_.get_time());
+  is_analysing_ = true;
+  schedule_task(world_.get_settings().costs.detection, {}, [this, exploit, session_bytes] {
+    is_analysing_ = false;
+    if (has_filter(exploit.bug_index)) return;
+    const Bytes encoded_alert = encode_alert(make_exploit_alert(exploit, session_bytes));
+    derive_filter(exploit, encoded_alert);
+    node_->publish_alert(make_claim(build_, exploit.bug_index), encoded_alert, network_.get_time());
+  });
+}
+
+overlay::Node& SimulatedHost::get_node() {
+  network_.set_time(world_.get_time());
+  return *node_;
+}
+
+TimePoint SimulatedHost::get_protection_time(std::uint32_t bug_index) const {
+  TimePoint time = kNever;
+  for (const auto& [alert_id, proof] : proofs_) {
+    if (proof.build == build_ && proof.exploit.bug_index == bug_index) {
+      time = std::min(time, proof.save_time);
+    }
+  }
+  return time;
+}
+
+bool SimulatedHost::has_filter(std::optional<std::uint32_t> bug_index) const {
+  return std::any_of(proofs_.begin(), proofs_.end(), [&](const auto& entry) {
+    const Proof& proof = entry.second;
+    return proof.is_enforced && proof.build == build_ &&
+           (!bug_index || proof.exploit.bug_index == bug_index);
+  });
+}
+
+void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/,
+                                const Alert& alert, std::uint32_t attempt_index) {
+  const CostModel& costs = world_.get_settings().costs;
+  const auto exploit = parse_exploit(alert);
+  if (exploit) ++valid_check_count_;
+  const Duration cost = is_hanging(alert)
+                            ? overlay::compute_backoff(costs.first_check_timeout, 3 * attempt_index,
+                                                       costs.max_check_timeout)
+                            : costs.check;
+  schedule_task(cost, costs.check_padding, [this, check_id, alert, exploit] {
+    if (exploit && exploit->triggers_build(build_)) {
+      derive_filter(*exploit, encode_alert(alert));
+      node_->handle_check_result(check_id, CheckVerdict::Verified,
+                                 make_claim(build_, exploit->bug_index).bug_id, network_.get_time());
+    } else {
+      node_->handle_check_result(
+          check_id, is_hanging(alert) ? CheckVerdict::Inconclusive : CheckVerdict::Refuted, {},
+          network_.get_time());
+    }
+  });
+}
+
+overlay::Coverage SimulatedHost::get_coverage(const Alert& alert) {
+  const auto exploit = parse_exploit(alert);
+  auto coverage = overlay::Coverage::None;
+  for (const auto& [alert_id, proof] : proofs_) {
+    if (!proof.is_enforced || proof.build != build_) continue;
+    if (exploit && exploit->triggers_build(build_) && exploit->shares_path(proof.exploit)) {
+      return overlay::Coverage::Blocked;
+    }
+    coverage = overlay::Coverage::Screened;
+  }
+  return coverage;
+}
+
+std::optional<Bytes> SimulatedHost::load_alert(const AlertId& alert_id) {
+  const auto found = proofs_.find(alert_id);
+  if (found == proofs_.end()) return std::nullopt;
+  return found->second.encoded_alert;
+}
+
+void SimulatedHost::offer_roster(Bytes encoding) {
+  schedule_task({}, {}, [this, encoding = std::move(encoding)] { switch_roster(encoding); });
+}
+
+void SimulatedHost::create_node() {
+  const auto& membership = roster_->second;
+  network_.set_membership(membership);
+  node_ = std::make_unique<overlay::Node>(
+      world_.get_settings().overlay, membership, membership->find_host(get_host_id()).value(),
+      random_.draw_integer(), adversary_, static_cast<overlay::HostEnvironment&>(*this));
+  std::vector<overlay::VerifiedAlert> stored_alerts;
+  for (const auto& [alert_id, proof] : proofs_) {
+    stored_alerts.push_back({alert_id, make_claim(proof.build, proof.exploit.bug_index)});
+  }
+  node_->start(list_services(), stored_alerts, network_.get_time());
+}
+
+void SimulatedHost::stop_agent(bool has_power) {
+  network_.set_time(world_.get_time());
+  network_.close_all_links(has_power);
+  has_power_ = has_power;
+  node_.reset();
+  tasks_.clear();
+  lease_deadline_ = {};
+  is_analysing_ = false;
+  std::erase_if(proofs_, [](const auto& entry) { return entry.second.save_time == kNever; });
+}
+
+void SimulatedHost::notify_node(const SimulatedNetwork::Notification& notification,
+                                ByteView message) {
+  const TimePoint time = network_.get_time();
+  if (notification.is_disconnected) adversary_.handle_disconnected(*node_, notification.peer, time);
+  if (notification.is_connected) adversary_.handle_connected(*node_, notification.peer, time);
+  if (notification.has_message) adversary_.handle_message(*node_, notification.peer, message, time);
+  if (notification.is_timer_due) adversary_.handle_timer(*node_, time);
+}
+
+void SimulatedHost::switch_roster(const Bytes& encoding) {
+  const auto roster = rosters_.find(encoding);
+  if (roster == rosters_.end() || roster->second->get_version() <= roster_->second->get_version()) {
+    return;
+  }
+  const auto self = roster->second->find_host(get_host_id());
+  if (!self) return;
+  roster_ = roster;
+  if (!is_running()) return;
+  network_.set_membership(roster->second);
+  node_->set_membership(roster->second, *self, network_.list_connected_peers(), network_.get_time());
+}
+
+void SimulatedHost::derive_filter(const Exploit& exploit, Bytes encoded_alert) {
+  const AlertId alert_id = compute_alert_id(encoded_alert);
+  Proof& proof = proofs_.emplace(alert_id, Proof{exploit, build_, std::move(encoded_alert)})->second;
+  schedule_task(world_.get_settings().costs.derivation, {}, [this, &proof] {
+    proof.is_enforced = true;
+    node_->handle_filter_enforced(make_claim(proof.build, proof.exploit.bug_index),
+                                  network_.get_time());
+    schedule_task({}, world_.get_settings().costs.fsync,
+                  [this, &proof] { proof.save_time = network_.get_time(); });
+  });
+}
+
+void SimulatedHost::schedule_task(Duration cost, Duration delay, std::function<void()> task) {
+  tasks_[++last_task_id_] = std::move(task);
+  const TimePoint end_time = cost == Duration::zero()
+                                 ? network_.get_time()
+                                 : world_.get_processor().submit_work(network_.get_time(), cost);
+  world_.post_event(index_, {end_time + delay, EventType::Task, index_, index_, last_task_id_});
+}
+
+std::vector<overlay::ServiceBuild> SimulatedHost::list_services() const {
+  if (build_ == Build::Absent) return {};
+  return {make_service_build(build_)};
+}
+
+overlay::HostId SimulatedHost::get_host_id() const {
+  return world_.get_membership()->get_member(index_).host_id;
+}
+
+}  // namespace tocsin::sim

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "overlay/node.h"
+#include "sim/hostile/adversary.h"
+#include "sim/service_model.h"
+#include "sim/simulated_network.h"
+
+namespace tocsin::sim {
+
+// The rosters that the operator has signed, by their encoding.
+using SignedRosters = std::map<Bytes, std::shared_ptr<const overlay::Membership>>;
+
+// One host: the production overlay::Node, with models of its verifier, filters, guard and disk.
+// Apart from handle_event(), its functions are for use between runs of the World.
+class SimulatedHost : private overlay::HostEnvironment {
+ public:
+  // `rosters` must outlive the host, which starts with its first entry.
+  SimulatedHost(World& world, const SignedRosters& rosters, HostIndex index, Build build, std::shared_ptr<const hostile::AttackInputs> attack_inputs);
+
+  void handle_event(Event event);
+
+  // Starts the agent after `delay`, with the filters that were saved.
+  void start_agent(Duration delay = {});
+  void kill_agent() { stop_agent(true); }
+  void cut_power() { stop_agent(false); }
+  void pause_host(Duration duration) { resume_time_ = world_.get_time() + duration; }
+  // These two require a stopped agent.
+  void erase_disk() { proofs_.clear(); }
+  void store_proof(const Exploit& exploit);
+
+  void set_build(Build build);
+  void install_roster(const Bytes& encoding);
+  void turn_hostile(hostile::Behaviour behaviour);
+  // Sends an exploit that the detector catches, unless the guard stops it.
+  void send_trigger(const Exploit& exploit, std::size_t session_bytes = kDefaultSessionBytes);
+  // Requires a running agent.
+  [[nodiscard]] overlay::Node& get_node();
+
+  [[nodiscard]] HostIndex get_index() const { return index_; }
+  [[nodiscard]] Build get_build() const { return build_; }
+  [[nodiscard]] bool is_honest() const { return is_honest_; }
+  [[nodiscard]] bool is_running() const { return node_ != nullptr; }
+  [[nodiscard]] bool is_serving() const { return world_.get_time() < lease_deadline_; }
+  // When the filter was saved and enforced, or kNever.
+  [[nodiscard]] TimePoint get_protection_time(std::uint32_t bug_index = 0) const;
+  // Once the build has a filter, the guard blocks or screens every exploit.
+  [[nodiscard]] bool has_filter(std::optional<std::uint32_t> bug_index = std::nullopt) const;
+  [[nodiscard]] std::size_t get_valid_check_count() const { return valid_check_count_; }
+  // Requires a running agent.
+  [[nodiscard]] overlay::NodeStatus get_status() const {
+    return node_->get_status(world_.get_time());
+  }
+
+ private:
+  struct Proof {
+    Exploit exploit;
+    Build build;
+    Bytes encoded_alert;
+    bool is_enforced = false;
+    TimePoint save_time = kNever;
+  };
+
+  void start_check(overlay::CheckId check_id, const AlertId& alert_id, const Alert& alert,
+                   std::uint32_t attempt_index) override;
+  overlay::Coverage get_coverage(const Alert& alert) override;
+  std::optional<Bytes> load_alert(const AlertId& alert_id) override;
+  void set_lease_deadline(TimePoint deadline) override { lease_deadline_ = deadline; }
+  ByteView get_roster_encoding() override { return roster_->first; }
+  void offer_roster(Bytes encoding) override;
+  Bytes get_self_report() override { return std::to_string(index_); }
+
+  void create_node();
+  void stop_agent(bool has_power);
+  void notify_node(const SimulatedNetwork::Notification& notification, ByteView message);
+  void switch_roster(const Bytes& encoding);
+  void derive_filter(const Exploit& exploit, Bytes encoded_alert);
+  // Runs `task` after `cost` of CPU time and then `delay`, unless the agent stops first.
+  void schedule_task(Duration cost, Duration delay, std::function<void()> task);
+  [[nodiscard]] std::vector<overlay::ServiceBuild> list_services() const;
+  [[nodiscard]] overlay::HostId get_host_id() const;
+
+  World& world_;
+  const SignedRosters& rosters_;
+  SignedRosters::const_iterator roster_;
+  HostIndex index_;
+  Build build_;
+  overlay::RandomGenerator random_;
+  SimulatedNetwork network_;
+  hostile::Adversary adversary_;  // Transparent until the host turns hostile.
+  std::unique_ptr<overlay::Node> node_;
+
+bool is_honest_ = true;
+ bool has_power_ = true;
+  TimePoint resume_time_;
+  TimePoint lease_deadline_;
+  bool is_analysing_ = false;
+  std::multimap<AlertId, Proof> proofs_;
+  std::map<std::uint64_t, std::function<void()>> tasks_;
+  std::uint64_t last_task_id_ = 0;
+  std::size_t valid_check_count_ = 0;
+};
+
+}  // namespace tocsin::sim

@@ -1,0 +1,183 @@
+#include "sim/simulated_network.h"
+
+#include <utility>
+
+namespace tocsin::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kSignCost = 60us;
+constexpr Duration kVerifyCost = 140us;
+
+Bytes compute_signature(HostIndex signer, ByteView statement) {
+  Bytes signature;
+  append_big_endian(signature, overlay::mix_bits(std::hash<ByteView>{}(statement) + signer));
+  signature.resize(64);
+  return signature;
+}
+
+}  // namespace
+
+SimulatedNetwork::SimulatedNetwork(World& world, HostIndex self)
+    : world_(world), self_(self), membership_(world.get_membership()) {}
+
+SimulatedNetwork::Notification SimulatedNetwork::handle_event(const Event& event) {
+  if (event.type == EventType::Timer) {
+    if (current_time_ < timer_event_time_) return {};
+    timer_event_time_ = kNever;
+    const bool is_due = timer_deadline_ <= current_time_;
+    set_timer(is_due ? kNever : timer_deadline_);
+    return {.is_timer_due = is_due};
+  }
+  const auto peer = to_roster_index(event.peer);
+  if (peer && event.type == EventType::Connect) return accept_connection(event, *peer);
+
+  const auto found = connections_.find(event.peer);
+  if (!peer || found == connections_.end() || found->second.identifier != event.identifier) {
+    if (event.type != EventType::Close && event.type != EventType::DialTimeout) {
+      Connection unknown{event.identifier};
+      send_segment(event.peer, unknown, EventType::Close);
+    }
+    return {};
+  }
+  Connection& connection = found->second;
+  if (event.type == EventType::Data) {
+    charge_agent(world_.get_settings().costs.message);
+    return {.peer = *peer, .has_message = true};
+  }
+  if (event.type == EventType::Accept) {
+    charge_agent(world_.get_settings().costs.handshake);
+    connection.is_established = true;
+    connection.establish_time = current_time_;
+    return {.peer = *peer, .is_connected = true};
+  }
+  if (event.type == EventType::DialTimeout && connection.is_established) return {};
+  connections_.erase(found);
+  return {.peer = *peer, .is_disconnected = true};
+}
+
+SimulatedNetwork::Notification SimulatedNetwork::accept_connection(const Event& event,
+                                                                   HostIndex peer) {
+  charge_agent(world_.get_settings().costs.handshake);
+  const TimePoint dial_time{Duration(load_big_endian<std::uint64_t>(event.payload))};
+  Connection& connection = connections_[event.peer];
+  if (connection.is_established) {
+    // The dialler gave this attempt up in favour of the current connection.
+    if (dial_time < (connection.is_outbound ? connection.establish_time : connection.dial_time)) return {};
+  } else if (connection.is_outbound && self_ < event.peer && dial_time - connection.dial_time < current_time_ - dial_time) {
+    return {};  // Of two simultaneous dials, that of the lower index wins.
+  }
+  const bool was_established = connection.is_established;
+  connection = {event.identifier, true, false, dial_time, current_time_};
+  send_segment(event.peer, connection, EventType::Accept);
+  return {.peer = peer, .is_disconnected = was_established, .is_connected = true};
+}
+
+void SimulatedNetwork::set_membership(std::shared_ptr<const overlay::Membership> membership) {
+  membership_ = std::move(membership);
+  std::vector<HostIndex> closing;
+  for (const auto& [host, connection] : connections_) {
+    if (!connection.is_established || !to_roster_index(host)) closing.push_back(host);
+  }
+  for (const HostIndex host : closing) close_link(host);
+}
+
+std::vector<HostIndex> SimulatedNetwork::list_connected_peers() const {
+  std::vector<HostIndex> peers;
+  for (const auto& [host, connection] : connections_) {
+    if (connection.is_established) peers.push_back(to_roster_index(host).value());
+  }
+  return peers;
+}
+
+void SimulatedNetwork::close_all_links(bool notifies_peers) {
+  while (notifies_peers && !connections_.empty()) close_link(connections_.begin()->first);
+  connections_.clear();
+  membership_ = nullptr;
+  timer_deadline_ = timer_event_time_ = kNever;
+}
+
+void SimulatedNetwork::connect_peer(HostIndex peer) {
+  const HostIndex destination = to_world_index(peer);
+  const std::uint64_t identifier = std::uint64_t{self_} << 32 | ++dial_count_;
+  if (!connections_.try_emplace(destination, Connection{identifier, false, true, current_time_})
+           .second) {
+    return;
+  }
+  const TimePoint timeout_time = current_time_ + kHandshakeTimeout;
+  const TimePoint arrival_time = world_.get_network().transmit_handshake(
+      world_.get_uplink(self_), get_path(destination), current_time_);
+  if (arrival_time < timeout_time) {
+    Event event{arrival_time, EventType::Connect, destination, self_, identifier};
+    append_big_endian<std::uint64_t>(event.payload, current_time_.time_since_epoch().count());
+    world_.post_event(self_, std::move(event));
+  }
+  world_.post_event(self_, {timeout_time, EventType::DialTimeout, self_, destination, identifier});
+}
+
+void SimulatedNetwork::send_message(HostIndex peer, ByteView message) {
+  const auto found = connections_.find(to_world_index(peer));
+  if (found == connections_.end() || !found->second.is_established) return;
+  send_segment(found->first, found->second, EventType::Data, message);
+}
+
+Bytes SimulatedNetwork::sign_statement(ByteView statement) {
+  charge_agent(kSignCost);
+  return compute_signature(self_, statement);
+}
+
+bool SimulatedNetwork::verify_statement(HostIndex signer, ByteView statement, ByteView signature) {
+  charge_agent(kVerifyCost);
+  return signature == compute_signature(to_world_index(signer), statement);
+}
+
+void SimulatedNetwork::set_timer(TimePoint deadline) {
+  timer_deadline_ = deadline;
+  if (deadline >= timer_event_time_) return;
+  timer_event_time_ = std::max(deadline, current_time_);
+  world_.post_event(self_, {timer_event_time_, EventType::Timer, self_});
+}
+
+void SimulatedNetwork::send_segment(HostIndex destination, Connection& connection, EventType type,
+                                    ByteView payload) {
+  const Duration agent_delay = charge_agent(world_.get_settings().costs.message) - current_time_;
+  const TimePoint arrival_time = world_.get_network().transmit_message(
+      world_.get_uplink(self_), get_path(destination), payload.size(), current_time_);
+  connection.last_arrival_time = std::max(
+      connection.last_arrival_time, arrival_time == kNever ? kNever : arrival_time + agent_delay);
+  world_.post_event(self_, {connection.last_arrival_time, type, destination, self_,
+                            connection.identifier, Bytes(payload)});
+}
+
+void SimulatedNetwork::close_link(HostIndex destination) {
+  const auto found = connections_.find(destination);
+  if (found == connections_.end()) return;
+  if (found->second.is_established) send_segment(destination, found->second, EventType::Close);
+  connections_.erase(found);
+}
+
+TimePoint SimulatedNetwork::charge_agent(Duration cost) {
+  agent_idle_time_ = std::max(std::max(agent_idle_time_, current_time_) + cost,
+                              world_.get_processor().submit_work(current_time_, cost));
+  return agent_idle_time_;
+}
+
+HostIndex SimulatedNetwork::to_world_index(HostIndex peer) const {
+  if (membership_ == world_.get_membership()) return peer;
+  return world_.get_membership()->find_host(membership_->get_member(peer).host_id).value();
+}
+
+// A stopped host has no roster, and so refuses every connection.
+std::optional<HostIndex> SimulatedNetwork::to_roster_index(HostIndex host) const {
+  if (membership_ == world_.get_membership()) return host;
+  if (membership_ == nullptr) return std::nullopt;
+  return membership_->find_host(world_.get_membership()->get_member(host).host_id);
+}
+
+Path SimulatedNetwork::get_path(HostIndex destination) const {
+  return {self_, destination, !world_.get_membership()->is_same_site(self_, destination)};
+}
+
+}  // namespace tocsin::sim

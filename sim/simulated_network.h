@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "overlay/environment.h"
+#include "sim/world.h"
+
+namespace tocsin::sim {
+
+// One host's transport, key and timer, with the contract of the real transport. Signatures are
+// keyed hashes: simulated adversaries sign only through this interface.
+class SimulatedNetwork : public overlay::NetworkEnvironment {
+ public:
+  // What the host must tell its Node, in this order.
+  struct Notification {
+    HostIndex peer = 0;
+    bool is_disconnected = false;
+    bool is_connected = false;
+    bool has_message = false;
+    bool is_timer_due = false;
+  };
+
+  SimulatedNetwork(World& world, HostIndex self);
+
+  [[nodiscard]] TimePoint get_time() const { return current_time_; }
+  void set_time(TimePoint current_time) { current_time_ = current_time; }
+  [[nodiscard]] Notification handle_event(const Event& event);
+
+  // Peer indexes in the calls above and below are those of this roster. Cancels all dials and
+  // closes the links of removed hosts.
+  void set_membership(std::shared_ptr<const overlay::Membership> membership);
+  [[nodiscard]] std::vector<HostIndex> list_connected_peers() const;
+  // The kernel closes a killed process's sockets. After a power loss, peers are told nothing.
+  void close_all_links(bool notifies_peers);
+
+  void connect_peer(HostIndex peer) override;
+  void disconnect_peer(HostIndex peer) override { close_link(to_world_index(peer)); }
+  void send_message(HostIndex peer, ByteView message) override;
+  std::size_t get_queued_bytes(HostIndex /*peer*/) override { return 0; }
+  Bytes sign_statement(ByteView statement) override;
+  bool verify_statement(HostIndex signer, ByteView statement, ByteView signature) override;
+  void set_timer(TimePoint deadline) override;
+
+ private:
+  struct Connection {
+    std::uint64_t identifier = 0;
+    bool is_established = false;
+    bool is_outbound = false;
+    TimePoint dial_time;
+    TimePoint establish_time;
+    TimePoint last_arrival_time;  // Of what this host sent, which keeps it in order.
+  };
+
+  [[nodiscard]] Notification accept_connection(const Event& event, HostIndex peer);
+  void send_segment(HostIndex destination, Connection& connection, EventType type,
+                    ByteView payload = {});
+  void close_link(HostIndex destination);
+  // Occupies the agent's thread, and returns when the work ends.
+  TimePoint charge_agent(Duration cost);
+  [[nodiscard]] HostIndex to_world_index(HostIndex peer) const;
+  [[nodiscard]] std::optional<HostIndex> to_roster_index(HostIndex host) const;
+  [[nodiscard]] Path get_path(HostIndex destination) const;
+
+  World& world_;
+  HostIndex self_;
+  std::shared_ptr<const overlay::Membership> membership_;
+  std::unordered_map<HostIndex, Connection> connections_;  // By world index.
+  std::uint32_t dial_count_ = 0;
+  TimePoint current_time_;
+  TimePoint agent_idle_time_;
+  TimePoint timer_deadline_ = kNever;
+  TimePoint timer_event_time_ = kNever;  // Of the earliest timer event in the queue.
+};
+
+}  // namespace tocsin::sim

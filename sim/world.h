@@ -1,0 +1,88 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "overlay/membership.h"
+#include "overlay/settings.h"
+#include "sim/network_model.h"
+#include "sim/processor.h"
+
+namespace tocsin::sim {
+
+// CPU time of each operation, except for fsync, which only waits.
+struct CostModel {
+  Duration detection = std::chrono::milliseconds(20);  // From a trigger to the origin's proof.
+  Duration check = std::chrono::milliseconds(2);
+  Duration check_padding{};                            // Waiting time added to each check.
+  Duration derivation = std::chrono::milliseconds(10);
+  Duration fsync = std::chrono::milliseconds(2);
+  Duration message = std::chrono::microseconds(25);     // For the sender, and for the receiver.
+  Duration handshake = std::chrono::microseconds(700);  // For each side.
+  // Limits the first check of an alert, and is eight times longer for each retry.
+  Duration first_check_timeout = std::chrono::milliseconds(25);
+  Duration max_check_timeout = std::chrono::seconds(1);
+};
+
+struct WorldSettings {
+  NetworkSettings network;
+  CostModel costs;
+  overlay::Settings overlay;
+  std::size_t shared_core_count = 0;  // Zero gives each host a machine of its own.
+  std::size_t thread_count = 1;       // Does not affect the results.
+  std::uint64_t seed = 1;
+};
+
+// The clock and the event queues of a simulation.
+//
+// Each site has its own queue and random generator. No event crosses sites in less than half the
+// WAN round trip, so sites run in parallel within windows of that length and exchange events in a
+// fixed order between windows. A run is therefore a function of its settings alone.
+class World {
+ public:
+  using EventHandler = std::function<void(Event)>;
+
+  // Host indexes in events are those of `membership`, whatever roster each host uses later.
+  World(const WorldSettings& settings, std::shared_ptr<const overlay::Membership> membership);
+
+  [[nodiscard]] const WorldSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const auto& get_membership() const { return membership_; }
+  [[nodiscard]] NetworkModel& get_network() { return network_; }
+  [[nodiscard]] Processor& get_processor() { return processor_; }
+  [[nodiscard]] Uplink& get_uplink(HostIndex host) {
+    return uplinks_[membership_->get_member(host).site_index].uplink;
+  }
+  // The time between runs.
+  [[nodiscard]] TimePoint get_time() const { return time_; }
+
+  // `source` is the host whose event is being handled, or any host between runs.
+  void post_event(HostIndex source, Event event);
+  // `handler` runs concurrently for hosts in different sites.
+  void run_until(TimePoint end_time, const EventHandler& handler);
+
+ private:
+  struct alignas(64) Shard {
+    EventQueue queue;
+    std::vector<std::vector<Event>> outboxes;  // By destination shard.
+  };
+  struct alignas(64) AlignedUplink {
+    Uplink uplink;
+  };
+
+  [[nodiscard]] std::size_t get_shard_index(HostIndex host) const {
+    return membership_->get_member(host).site_index % shards_.size();
+  }
+  void collect_events(std::size_t shard_index);
+
+  WorldSettings settings_;
+  std::shared_ptr<const overlay::Membership> membership_;
+  NetworkModel network_;
+  Processor processor_;
+  std::vector<AlignedUplink> uplinks_;
+  std::vector<Shard> shards_;
+  TimePoint time_{std::chrono::hours(1)};
+};
+
+}  // namespace tocsin::sim
