@@ -6,8 +6,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kSegmentBytes = 1448;
-constexpr std::size_t kFramingBytes = 27;        // TLS record and frame header.
-constexpr std::size_t kPacketOverheadBytes = 78;  // IP and TCP headers, and half an acknowledgement.
+constexpr std::size_t kFramingBytes = 27;  // TLS record and frame header.
+constexpr std::size_t kPacketOverheadBytes =
+    78;  // IP and TCP headers, and half an acknowledgement.
 constexpr std::size_t kHandshakeFlightBytes = 600;
 constexpr Duration kMinRetransmissionTimeout = 200ms;
 constexpr Duration kSynTimeout = 1s;
@@ -21,8 +22,8 @@ TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::
                                          TimePoint send_time) const {
   byte_count += kFramingBytes;
   const Duration round_trip = get_round_trip(path);
-  const TimePoint last_packet_time = transmit_packet(uplink, path, byte_count % kSegmentBytes,
-                                                     send_time, kMinRetransmissionTimeout + round_trip);
+  const TimePoint last_packet_time = transmit_packet(
+      uplink, path, byte_count % kSegmentBytes, send_time, kMinRetransmissionTimeout + round_trip);
   if (last_packet_time == kNever || byte_count < kSegmentBytes) return last_packet_time;
 
   // Full segments are recovered by fast retransmit. The last one shares the first window's round.
@@ -47,7 +48,8 @@ TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::
 
 TimePoint NetworkModel::transmit_handshake(Uplink& uplink, const Path& path,
                                            TimePoint dial_time) const {
-  // Each flight is charged to the uplink at dial_time, and is tested for partitions at its own time.
+  // Each flight is charged to the uplink at dial_time, and is tested for partitions at its own
+  // time.
   static_cast<void>(occupy_uplink(uplink, path, 3 * kHandshakeFlightBytes, dial_time));
   Uplink idle_uplink{overlay::RandomGenerator(uplink.random.draw_integer())};
   TimePoint time = transmit_packet(uplink, path, 0, dial_time, kSynTimeout);
@@ -84,9 +86,9 @@ TimePoint NetworkModel::occupy_uplink(Uplink& uplink, const Path& path, std::siz
                                       TimePoint send_time) const {
   if (!path.is_wan) return send_time;
   uplink.wan_byte_count += byte_count;
-  const double nanoseconds = 8e9 * static_cast<double>(byte_count) / settings_.wan_bits_per_second;
-  uplink.idle_time =
-      std::max(uplink.idle_time, send_time) + Duration(static_cast<std::int64_t>(nanoseconds));
+
+  uplink.idle_time = std::max(uplink.idle_time, send_time) +
+                     Duration(8000 * byte_count / settings_.wan_megabits_per_second);
   return uplink.idle_time;
 }
 

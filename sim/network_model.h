@@ -14,7 +14,7 @@ struct NetworkSettings {
   Duration wan_round_trip = std::chrono::microseconds(200);
   double lan_loss = 0;  // Per packet.
   double wan_loss = 0;
-  double wan_bits_per_second = 1e9;  // Of each site's uplink.
+  std::uint64_t wan_megabits_per_second = 1000;  // Of each site's uplink.
 };
 
 // Drops the packets from `source` to `destination` for which `is_cut` holds, during an interval.

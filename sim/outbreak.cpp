@@ -122,7 +122,8 @@ class Outbreak {
   }
 
   void send_attacks(Duration end_offset) {
-    for (; next_trigger_index_ < triggers_.size() && triggers_[next_trigger_index_].time < end_offset;
+    for (;
+         next_trigger_index_ < triggers_.size() && triggers_[next_trigger_index_].time < end_offset;
          ++next_trigger_index_) {
       const scenario::PlannedTrigger& trigger = triggers_[next_trigger_index_];
       SimulatedHost& target = fleet_.get_host(trigger.target);
@@ -137,7 +138,8 @@ class Outbreak {
 
   void send_probe(std::size_t index) {
     SimulatedHost& target = fleet_.get_host(index);
-    if (!target.is_honest() || !is_vulnerable(target) || target.has_filter() || !target.is_serving()) {
+    if (!target.is_honest() || !is_vulnerable(target) || target.has_filter() ||
+        !target.is_serving()) {
       return;
     }
     if (!layout_.hosts[index].is_detecting) return infect_host(index);
@@ -188,7 +190,8 @@ class Outbreak {
     std::vector<double> times_ms;
     for (const SimulatedHost& host : fleet_.get_hosts()) {
       const TimePoint time = host.get_protection_time(bug_index);
-      if (host.is_honest() && time != kNever) times_ms.push_back(to_milliseconds(time - start_time));
+      if (host.is_honest() && time != kNever)
+        times_ms.push_back(to_milliseconds(time - start_time));
     }
     std::sort(times_ms.begin(), times_ms.end());
     return times_ms;

@@ -9,7 +9,8 @@ constexpr std::string_view kHangLabel = "hang";
 constexpr std::size_t kExploitBytes = kExploitLabel.size() + 9;
 
 Alert make_alert(Bytes message) {
-  return {std::string(kServiceName), ViolationType::ExecutionControl, {std::move(message)}, {0, 0, 1}};
+  return {
+      std::string(kServiceName), ViolationType::ExecutionControl, {std::move(message)}, {0, 0, 1}};
 }
 
 }  // namespace

@@ -11,23 +11,29 @@ namespace {
 using scenario::add_duration_option;
 
 void add_network_options(CLI::App& parser, NetworkSettings& network) {
-  add_duration_option(parser, "--wan-round-trip", network.wan_round_trip, "Round trip between sites");
-  add_duration_option(parser, "--lan-round-trip", network.lan_round_trip, "Round trip inside a site");
+  add_duration_option(parser, "--wan-round-trip", network.wan_round_trip,
+                      "Round trip between sites");
+  add_duration_option(parser, "--lan-round-trip", network.lan_round_trip,
+                      "Round trip inside a site");
   scenario::add_share_option(parser, "--loss", network.wan_loss, "Packets lost between sites");
   scenario::add_share_option(parser, "--lan-loss", network.lan_loss, "Packets lost inside a site");
-  parser.add_option("--wan-mbit", network.wan_megabits_per_second, "Uplink of each site, in Mbit/s")
+  parser
+      .add_option("--wan-mbit", network.wan_megabits_per_second, "Uplink of each site, in Mbit/s")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
 }
 
 void add_cost_options(CLI::App& parser, WorldSettings& world) {
   CostModel& costs = world.costs;
-  add_duration_option(parser, "--detection-cost", costs.detection, "CPU time from a trigger to its proof");
+  add_duration_option(parser, "--detection-cost", costs.detection,
+                      "CPU time from a trigger to its proof");
   add_duration_option(parser, "--check-cost", costs.check, "CPU time of one check");
-  add_duration_option(parser, "--check-padding", costs.check_padding, "Waiting time added to each check");
+  add_duration_option(parser, "--check-padding", costs.check_padding,
+                      "Waiting time added to each check");
   add_duration_option(parser, "--derivation-cost", costs.derivation, "CPU time to derive a filter");
   add_duration_option(parser, "--fsync-time", costs.fsync, "Waiting time to save a filter");
-  add_duration_option(parser, "--message-cost", costs.message, "CPU time to send or receive a message");
+  add_duration_option(parser, "--message-cost", costs.message,
+                      "CPU time to send or receive a message");
   parser
       .add_option("--shared-cores", world.shared_core_count,
                   "Cores of one machine that runs every host (default: a machine per host)")

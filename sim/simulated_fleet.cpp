@@ -49,7 +49,8 @@ SimulatedFleet::SimulatedFleet(const WorldSettings& settings, const std::vector<
 }
 
 void SimulatedFleet::start_agents(Duration interval) {
-  overlay::RandomGenerator random(world_.get_settings().seed + get_time().time_since_epoch().count());
+  overlay::RandomGenerator random(world_.get_settings().seed +
+                                  get_time().time_since_epoch().count());
   for (SimulatedHost& host : hosts_) host.start_agent(random.draw_duration(interval));
 }
 
@@ -90,7 +91,8 @@ std::size_t SimulatedFleet::count_hosts(const HostPredicate& predicate) const {
 
 std::uint64_t SimulatedFleet::sum_counter(std::uint64_t overlay::Counters::*counter) const {
   std::uint64_t sum = 0;
-  visit_honest_hosts([&](const SimulatedHost& host) { sum += host.get_status().counters.*counter; });
+  visit_honest_hosts(
+      [&](const SimulatedHost& host) { sum += host.get_status().counters.*counter; });
   return sum;
 }
 

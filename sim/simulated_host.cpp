@@ -9,7 +9,8 @@ namespace tocsin::sim {
 using overlay::CheckVerdict;
 
 SimulatedHost::SimulatedHost(World& world, const SignedRosters& rosters, HostIndex index,
-                             Build build, std::shared_ptr<const hostile::AttackInputs> attack_inputs)
+                             Build build,
+                             std::shared_ptr<const hostile::AttackInputs> attack_inputs)
     : world_(world),
       rosters_(rosters),
       roster_(rosters.begin()),
@@ -60,6 +61,7 @@ void SimulatedHost::install_roster(const Bytes& encoding) {
 
 void SimulatedHost::turn_hostile(hostile::Behaviour behaviour) {
   network_.set_time(world_.get_time());
+  if (is_running()) final_honest_counters_ = get_honest_counters();
   is_honest_ = false;
   adversary_.activate(behaviour, network_.get_time());
 }
@@ -117,7 +119,8 @@ void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*aler
     if (exploit && exploit->triggers_build(build_)) {
       derive_filter(*exploit, encode_alert(alert));
       node_->handle_check_result(check_id, CheckVerdict::Verified,
-                                 make_claim(build_, exploit->bug_index).bug_id, network_.get_time());
+                                 make_claim(build_, exploit->bug_index).bug_id,
+                                 network_.get_time());
     } else {
       node_->handle_check_result(
           check_id, is_hanging(alert) ? CheckVerdict::Inconclusive : CheckVerdict::Refuted, {},
@@ -192,12 +195,14 @@ void SimulatedHost::switch_roster(const Bytes& encoding) {
   roster_ = roster;
   if (!is_running()) return;
   network_.set_membership(roster->second);
-  node_->set_membership(roster->second, *self, network_.list_connected_peers(), network_.get_time());
+  node_->set_membership(roster->second, *self, network_.list_connected_peers(),
+                        network_.get_time());
 }
 
 void SimulatedHost::derive_filter(const Exploit& exploit, Bytes encoded_alert) {
   const AlertId alert_id = compute_alert_id(encoded_alert);
-  Proof& proof = proofs_.emplace(alert_id, Proof{exploit, build_, std::move(encoded_alert)})->second;
+  Proof& proof =
+      proofs_.emplace(alert_id, Proof{exploit, build_, std::move(encoded_alert)})->second;
   schedule_task(world_.get_settings().costs.derivation, {}, [this, &proof] {
     proof.is_enforced = true;
     node_->handle_filter_enforced(make_claim(proof.build, proof.exploit.bug_index),

@@ -20,7 +20,8 @@ using SignedRosters = std::map<Bytes, std::shared_ptr<const overlay::Membership>
 class SimulatedHost : private overlay::HostEnvironment {
  public:
   // `rosters` must outlive the host, which starts with its first entry.
-  SimulatedHost(World& world, const SignedRosters& rosters, HostIndex index, Build build, std::shared_ptr<const hostile::AttackInputs> attack_inputs);
+  SimulatedHost(World& world, const SignedRosters& rosters, HostIndex index, Build build,
+                std::shared_ptr<const hostile::AttackInputs> attack_inputs);
 
   void handle_event(Event event);
 
@@ -54,6 +55,11 @@ class SimulatedHost : private overlay::HostEnvironment {
   // Requires a running agent.
   [[nodiscard]] overlay::NodeStatus get_status() const {
     return node_->get_status(world_.get_time());
+  }
+
+  // Stops counting when the host turns hostile. Requires a running agent.
+  [[nodiscard]] overlay::Counters get_honest_counters() const {
+    return is_honest_ ? get_status().counters : final_honest_counters_;
   }
 
  private:
@@ -94,8 +100,9 @@ class SimulatedHost : private overlay::HostEnvironment {
   hostile::Adversary adversary_;  // Transparent until the host turns hostile.
   std::unique_ptr<overlay::Node> node_;
 
-bool is_honest_ = true;
- bool has_power_ = true;
+  bool is_honest_ = true;
+  overlay::Counters final_honest_counters_;
+  bool has_power_ = true;
   TimePoint resume_time_;
   TimePoint lease_deadline_;
   bool is_analysing_ = false;

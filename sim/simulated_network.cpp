@@ -65,8 +65,10 @@ SimulatedNetwork::Notification SimulatedNetwork::accept_connection(const Event& 
   Connection& connection = connections_[event.peer];
   if (connection.is_established) {
     // The dialler gave this attempt up in favour of the current connection.
-    if (dial_time < (connection.is_outbound ? connection.establish_time : connection.dial_time)) return {};
-  } else if (connection.is_outbound && self_ < event.peer && dial_time - connection.dial_time < current_time_ - dial_time) {
+    if (dial_time < (connection.is_outbound ? connection.establish_time : connection.dial_time))
+      return {};
+  } else if (connection.is_outbound && self_ < event.peer &&
+             dial_time - connection.dial_time < current_time_ - dial_time) {
     return {};  // Of two simultaneous dials, that of the lower index wins.
   }
   const bool was_established = connection.is_established;

@@ -15,7 +15,8 @@ void run_in_parallel(std::size_t task_count, std::size_t thread_count,
                      const std::function<void(std::size_t)>& run_task) {
   std::atomic<std::size_t> next_index = 0;
   const auto run_tasks = [&] {
-    for (std::size_t index = next_index++; index < task_count; index = next_index++) run_task(index);
+    for (std::size_t index = next_index++; index < task_count; index = next_index++)
+      run_task(index);
   };
   std::vector<std::jthread> threads;
   while (threads.size() + 1 < std::min(thread_count, task_count)) threads.emplace_back(run_tasks);

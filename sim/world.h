@@ -16,7 +16,7 @@ namespace tocsin::sim {
 struct CostModel {
   Duration detection = std::chrono::milliseconds(20);  // From a trigger to the origin's proof.
   Duration check = std::chrono::milliseconds(2);
-  Duration check_padding{};                            // Waiting time added to each check.
+  Duration check_padding{};  // Waiting time added to each check.
   Duration derivation = std::chrono::milliseconds(10);
   Duration fsync = std::chrono::milliseconds(2);
   Duration message = std::chrono::microseconds(25);     // For the sender, and for the receiver.

@@ -23,19 +23,6 @@ CLI::Option* add_parsed_duration(CLI::App& parser, const std::string& name, Valu
       ->type_name("DURATION");
 }
 
-void add_share_option(CLI::App& parser, const std::string& name, double& value,
-                      const std::string& description) {
-  const auto store_share = [name, &value](double share) {
-    if (std::isnan(share) || share < 0 || share > 1) {
-      throw CLI::ValidationError(name, fmt::format("share={} is not in 0..1", share));
-    }
-    value = share;
-  };
-  parser.add_option_function<double>(name, store_share, description)
-      ->type_name("SHARE")
-      ->default_str(fmt::format("{}", value));
-}
-
 void add_fleet_options(CLI::App& parser, ScenarioOptions& options) {
   parser.add_option("--hosts", options.host_count, "Number of hosts")
       ->check(CLI::Range(1, kMaxHostCount))
@@ -90,6 +77,19 @@ CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Dura
 CLI::Option* add_duration_option(CLI::App& parser, const std::string& name,
                                  std::optional<Duration>& value, const std::string& description) {
   return add_parsed_duration(parser, name, value, description);
+}
+
+void add_share_option(CLI::App& parser, const std::string& name, double& value,
+                      const std::string& description) {
+  const auto store_share = [name, &value](double share) {
+    if (std::isnan(share) || share < 0 || share > 1) {
+      throw CLI::ValidationError(name, fmt::format("share={} is not in 0..1", share));
+    }
+    value = share;
+  };
+  parser.add_option_function<double>(name, store_share, description)
+      ->type_name("SHARE")
+      ->default_str(fmt::format("{}", value));
 }
 
 void add_scenario_options(CLI::App& parser, ScenarioOptions& options) {

@@ -40,6 +40,9 @@ struct ScenarioOptions {
 
 void add_scenario_options(CLI::App& parser, ScenarioOptions& options);
 
+// Adds an option whose value is in 0..1.
+void add_share_option(CLI::App& parser, const std::string& name, double& value,
+                      const std::string& description);
 // Adds an option whose value has a unit, such as 250ms.
 CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Duration& value,
                                  const std::string& description);

@@ -22,9 +22,7 @@ constexpr std::string_view kForgeryMarker = "inert-forgery-";
 
 Adversary::Adversary(std::shared_ptr<const AttackInputs> inputs, std::uint64_t random_seed,
                      overlay::NetworkEnvironment& network)
-    : inputs_(std::move(inputs)), random_(random_seed), network_(network) {
-  
-}
+    : inputs_(std::move(inputs)), random_(random_seed), network_(network) {}
 
 void Adversary::activate(Behaviour behaviour, TimePoint current_time) {
   behaviour_ = behaviour;

@@ -50,9 +50,11 @@ Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Reco
       return true;
     }
   }
-  return checks_.submit_alert(
-      record, std::move(alert),
-      peer.interest == Interest::None ? AlertSource::OtherPeer : AlertSource::ChosenPeer);
+  const bool is_chosen =
+      peer.interest >= Interest::Repair &&
+      peer.runs_build(compute_service_keys(record.claim.service, record.claim.build_id).build_key);
+  return checks_.submit_alert(record, std::move(alert),
+                              is_chosen ? AlertSource::ChosenPeer : AlertSource::OtherPeer);
 }
 
 void AlertRouter::relay_covered_record(const Record& record) {

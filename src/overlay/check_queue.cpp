@@ -28,6 +28,12 @@ bool CheckQueue::add_alert(QueuedAlert&& entry) {
   return true;
 }
 
+std::size_t CheckQueue::count_alerts(HostId origin_id, AlertSource source) const {
+  const UsageByOrigin& usage = source == AlertSource::Relay ? usage_.relayed : usage_.verified;
+  const auto found = usage.find(origin_id);
+  return found == usage.end() ? 0 : found->second.alert_count;
+}
+
 QueuedAlert CheckQueue::remove_alert(Iterator entry) {
   QueuedAlert removed = std::move(*entry);
   entries_.erase(entry);

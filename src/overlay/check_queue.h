@@ -8,8 +8,8 @@
 
 namespace tocsin::overlay {
 
-// In order of priority. Any host can connect to any other, but only the roster decides which peers
-// a host chooses.
+// In order of priority. A chosen peer is one that this host asked for alerts, and that reports
+// running the claimed build. Any host can connect to any other, but it cannot make itself chosen.
 enum class AlertSource : std::uint8_t { ChosenPeer, OtherPeer, Relay };
 
 struct QueuedAlert {
@@ -20,6 +20,7 @@ struct QueuedAlert {
   std::uint64_t random_rank = 0;
   bool is_running = false;
   bool was_deferred = false;
+  bool was_inconclusive = false;
   Coverage coverage = Coverage::None;
   std::uint64_t filter_generation = 0;  // The set of filters that `coverage` was computed with.
 };
@@ -37,9 +38,8 @@ class CheckQueue {
   [[nodiscard]] bool add_alert(QueuedAlert&& entry);
   QueuedAlert remove_alert(Iterator entry);
 
-  [[nodiscard]] bool has_direct_alerts(HostId origin_id) const {
-    return usage_.verified.contains(origin_id);
-  }
+  // Both kinds of peer count as one source.
+  [[nodiscard]] std::size_t count_alerts(HostId origin_id, AlertSource source) const;
   [[nodiscard]] std::size_t count_copies(const AlertId& alert_id) const {
     return copy_counts_.at(alert_id);
   }

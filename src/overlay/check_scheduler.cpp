@@ -14,6 +14,7 @@ constexpr Duration kOverlapDelay = 60ms;
 constexpr Duration kSameClaimPause = 10s;
 constexpr Duration kSameServicePause = 500ms;
 constexpr std::uint32_t kOtherBuildCheckCount = 3;
+constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxAttemptCount = 16;
 constexpr Duration kDeferredCheckInterval = 1min;
@@ -43,10 +44,7 @@ bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource
     defer_alert(std::move(entry));
     return true;
   }
-  // A muted peer holds one alert. Its log keeps the others until the mute ends.
-  const bool is_muted = context_.get_account(record.origin_id).mute_end_time > get_time();
-  if ((is_muted && queue_.has_direct_alerts(record.origin_id)) ||
-      !queue_.add_alert(std::move(entry))) {
+  if (is_backlogged(entry) || !queue_.add_alert(std::move(entry))) {
     ++context_.counters.dropped_alert_count;
     return false;
   }
@@ -68,8 +66,14 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdic
   if (check.is_obsolete) return std::nullopt;
 
   entry.was_deferred = false;
+  // First failures drain the budget too: one slow alert is retried at once, an attack is not.
+  if (verdict != CheckVerdict::Verified && context_.runs_claimed_build(entry.record.claim) &&
+      count_wasted_checks(context_.get_account(entry.record.origin_id)) == 0) {
+    static_cast<void>(repeated_budget_.try_take_tokens(get_time()));
+  }
   if (verdict == CheckVerdict::Refuted) record_refutation(entry);
   if (verdict == CheckVerdict::Inconclusive) {
+    entry.was_inconclusive = true;
     record_inconclusive_check(entry, get_time() - check.start_time);
   }
   if (verdict != CheckVerdict::Verified) return std::nullopt;
@@ -135,9 +139,21 @@ void CheckScheduler::remove_resolved_alerts() {
     const Disposition disposition = entry->is_running ? Disposition::Check : classify_alert(*entry);
     if (disposition == Disposition::Check) continue;
     QueuedAlert removed = queue_.remove_alert(entry);
+    if (removed.was_inconclusive && verified_ids_.contains(removed.record.alert_id)) {
+      Account& account = context_.get_account(removed.record.origin_id);
+      account.inconclusive_count = {};
+      account.next_check_time = kDistantPast;
+    }
     if (disposition == Disposition::Defer) defer_alert(std::move(removed));
   }
   if (queue_.size() != previous_size) handlers_.on_progress();
+}
+
+// An origin whose checks are rate-limited holds few alerts. A peer's log keeps the others.
+bool CheckScheduler::is_backlogged(const QueuedAlert& entry) const {
+  const HostId origin_id = entry.record.origin_id;
+  return queue_.count_alerts(origin_id, entry.source) >= kMaxRateLimitedAlertCount &&
+         select_budget(entry, context_.get_account(origin_id)) != Budget::Unlimited;
 }
 
 CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
@@ -213,7 +229,8 @@ bool CheckScheduler::start_next_check() {
   Account& account = context_.get_account(best_entry->record.origin_id);
   const Budget budget = select_budget(*best_entry, account);
   if (budget == Budget::PerPeer) account.other_build_check_budget.take_tokens(get_time());
-  if (budget == Budget::FirstUse) first_use_budget_.take_tokens(get_time());
+  if (budget == Budget::OtherPeers) other_peers_budget_.take_tokens(get_time());
+  if (budget == Budget::OtherBuilds) other_builds_budget_.take_tokens(get_time());
   if (budget == Budget::Repeated) repeated_budget_.take_tokens(get_time());
   if (!context_.runs_claimed_build(best_entry->record.claim)) {
     other_build_check_counts_[best_entry->claim_key].add_event(get_time());
@@ -237,14 +254,16 @@ TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account
   }
   const Budget budget = select_budget(entry, account);
   // A hostile host can sign a true alert, so a relayed alert is slowed by a mute but not held.
-  if (entry.source != AlertSource::Relay || budget != Budget::Repeated) {
+  if (entry.source != AlertSource::Relay) {
     time = std::max({time, account.mute_end_time, account.next_check_time});
   }
   switch (budget) {
     case Budget::PerPeer:
       return std::max(time, account.other_build_check_budget.get_available_time());
-    case Budget::FirstUse:
-      return std::max(time, first_use_budget_.get_available_time());
+    case Budget::OtherPeers:
+      return std::max(time, other_peers_budget_.get_available_time());
+    case Budget::OtherBuilds:
+      return std::max(time, other_builds_budget_.get_available_time());
     case Budget::Repeated:
       return std::max(time, repeated_budget_.get_available_time());
     case Budget::Unlimited:
@@ -265,24 +284,27 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
     ++running_count;
     last_start_time = check.start_time;
   }
-  // Origins that have wasted a check share one slot, and the last slot is kept for chosen peers.
+  // Retries and origins that have wasted a check share one slot. The last is for chosen peers.
   auto slot_count = static_cast<std::int64_t>(context_.settings.max_concurrent_check_count);
   if (entry.source != AlertSource::ChosenPeer) --slot_count;
-  if (count_wasted_checks(account) > 0) slot_count = 1;
+  if (count_wasted_checks(account) +
+          histories_.get_value(entry.record.alert_id).inconclusive_count >
+      0) {
+    slot_count = 1;
+  }
   if (running_count > 0 && running_count >= slot_count) return kNever;
   return last_start_time + running_count * kOverlapDelay;
 }
 
 CheckScheduler::Budget CheckScheduler::select_budget(const QueuedAlert& entry,
                                                      const Account& account) const {
-  if (entry.source == AlertSource::Relay && count_wasted_checks(account) > 0) {
-    return Budget::Repeated;
-  }
-  if (context_.runs_claimed_build(entry.record.claim) || !context_.is_lease_open) {
-    return Budget::Unlimited;
+  if (count_wasted_checks(account) > 0) return Budget::Repeated;
+  if (!context_.is_lease_open && entry.source != AlertSource::Relay) return Budget::Unlimited;
+  if (context_.runs_claimed_build(entry.record.claim)) {
+    return entry.source == AlertSource::OtherPeer ? Budget::OtherPeers : Budget::Unlimited;
   }
   if (entry.source == AlertSource::ChosenPeer) return Budget::PerPeer;
-  return account.other_build_refutation_count.get_count(get_time()) == 0 ? Budget::FirstUse
+  return account.other_build_refutation_count.get_count(get_time()) == 0 ? Budget::OtherBuilds
                                                                          : Budget::Repeated;
 }
 

@@ -50,7 +50,7 @@ class CheckScheduler : public Component {
   void handle_build_change(std::string_view service);
 
   [[nodiscard]] bool has_direct_alerts(HostId origin_id) const {
-    return queue_.has_direct_alerts(origin_id);
+    return queue_.count_alerts(origin_id, AlertSource::ChosenPeer) > 0;
   }
   // True if a check is running or could start within a second.
   [[nodiscard]] bool has_runnable_alerts() const;
@@ -75,11 +75,12 @@ class CheckScheduler : public Component {
     TimePoint time;
   };
   enum class Disposition : std::uint8_t { Check, Defer, Drop };
-  enum class Budget : std::uint8_t { Unlimited, PerPeer, FirstUse, Repeated };
+  enum class Budget : std::uint8_t { Unlimited, PerPeer, OtherPeers, OtherBuilds, Repeated };
   using Rank = std::array<std::uint64_t, 6>;  // The lowest runs first.
 
   void run() override;
   void remove_resolved_alerts();
+  [[nodiscard]] bool is_backlogged(const QueuedAlert& entry) const;
   [[nodiscard]] Disposition classify_alert(QueuedAlert& entry);
   void defer_alert(QueuedAlert entry);
   void resume_deferred_alert();
@@ -107,9 +108,10 @@ class CheckScheduler : public Component {
   BoundedMap<std::uint64_t, RecentCount, 4096> other_build_check_counts_;  // By claim key.
   RecentCount forgery_count_;
 
-  // Shared by origins that are not chosen peers: before their first refutation, and after it.
-  TokenBucket<4, 500> first_use_budget_;
-  TokenBucket<4, 4000> repeated_budget_;
+  // These are shared between origins, so the rate of wasted checks does not grow with their number.
+  TokenBucket<2, 2000> other_peers_budget_;
+  TokenBucket<3, 2000> other_builds_budget_;
+  TokenBucket<4, 4000> repeated_budget_;  // For origins with an earlier check that proved nothing.
   TimePoint next_deferred_time_ = kNever;
 };
 

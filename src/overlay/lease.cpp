@@ -345,7 +345,7 @@ void Lease::widen_sample() {
     if (peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
       // A redial that is in progress decides nothing yet.
       if (peer->phase == LinkPhase::Down ||
-          get_time() - peer->attempt_time >= kUnresponsiveTimeout) {
+          (get_time() - peer->attempt_time >= kUnresponsiveTimeout && !links_.is_overloaded())) {
         ++unresponsive_count;
       }
     } else if (peer->is_ready()) {
@@ -355,7 +355,7 @@ void Lease::widen_sample() {
     }
   }
   // When nearly every peer is behind, the cause is this host's own backlog.
-  if (4 * stalled_count > 3 * responsive_count) stalled_count = 0;
+  if (4 * stalled_count > 3 * responsive_count || links_.is_overloaded()) stalled_count = 0;
   const std::size_t failed_count = unresponsive_count + stalled_count;
   if (sample.size() >= kQuorumLead + 2 * failed_count) return;
   if (3 * responsive_count >= 2 * unresponsive_count || get_suspicion_share() < 0.5) {

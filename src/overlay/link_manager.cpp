@@ -14,6 +14,7 @@ constexpr Duration kClosedProbeDialInterval = 150ms;
 // After a partition TCP may back off for many seconds, so a closed host replaces stalled links.
 constexpr Duration kProbeStallDuration = 1800ms;
 constexpr Duration kRedialStallDuration = 600ms;
+constexpr Duration kOverloadDuration = 2s;
 constexpr Duration kMinRedialInterval = 500ms;
 constexpr std::int64_t kConnectionTokenCount = 64;
 
@@ -76,10 +77,20 @@ void LinkManager::handle_pong(Peer& peer, std::uint32_t nonce) {
   link.evidence_time = std::exchange(link.ping_time, kNever);
   link.min_round_trip = std::min(link.min_round_trip, get_time() - link.evidence_time);
   peer.has_failed = false;
+  if (get_time() - link.evidence_time >= kRedialStallDuration) handle_slow_pong(peer);
   if (std::exchange(peer.is_probe_dial, false)) redial_failed_peers(peer.attempt_time);
 }
 
-void LinkManager::handle_local_overload() { overload_end_time_ = get_time() + 2s; }
+// Many late answers mean congestion, which replacing links would make worse.
+void LinkManager::handle_slow_pong(Peer& peer) {
+  peer.link.slow_pong_time = get_time();
+  const std::size_t slow_count = context_.peers.count_peers([&](const Peer& other) {
+    return other.is_needed() && get_time() - other.link.slow_pong_time < kOverloadDuration;
+  });
+  if (3 * slow_count > context_.peers.count_peers(std::mem_fn(&Peer::is_needed))) handle_overload();
+}
+
+void LinkManager::handle_overload() { overload_end_time_ = get_time() + kOverloadDuration; }
 
 void LinkManager::send_ping(Peer& peer) {
   if (!peer.is_ready() || peer.link.ping_time != kNever) return;
@@ -121,7 +132,7 @@ void LinkManager::maintain_link(Peer& peer) {
   const bool is_unused = !peer.is_needed() && peer.phase != LinkPhase::Connected &&
                          peer.link.remote_state.interest == Interest::None;
   const bool has_timed_out =
-      peer.get_stall_duration(get_time()) >= kLinkTimeout && get_time() >= overload_end_time_;
+      peer.get_stall_duration(get_time()) >= kLinkTimeout && !is_overloaded();
   if (has_timed_out && peer.phase == LinkPhase::Connected) {
     reject_peer(peer);
   } else if (is_unused || has_timed_out) {
@@ -164,7 +175,7 @@ bool LinkManager::can_redial(Peer& peer, Duration min_stall_duration) {
   if (peer.phase == LinkPhase::Down) {
     return peer.has_failed && context_.get_account(peer).redial_time <= get_time();
   }
-  return !context_.is_lease_open && get_time() >= overload_end_time_ &&
+  return !context_.is_lease_open && !is_overloaded() &&
          peer.get_stall_duration(get_time()) >= min_stall_duration;
 }
 

@@ -20,8 +20,9 @@ class LinkManager : public Component {
   void handle_link_state(Peer& peer, const LinkState& state);
   void handle_ping(Peer& peer, std::uint32_t nonce);
   void handle_pong(Peer& peer, std::uint32_t nonce);
-  // Reports that this host's timer ran late, so stalled links say nothing about the network.
-  void handle_local_overload();
+  // Reports that events run late. For 2 s, stalled links are then not taken for failed ones.
+  void handle_overload();
+  [[nodiscard]] bool is_overloaded() const { return get_time() < overload_end_time_; }
 
   // Does nothing unless the peer is ready and has answered the previous ping.
   void send_ping(Peer& peer);

@@ -7,6 +7,7 @@ namespace tocsin::overlay {
 namespace {
 
 constexpr Duration kDuplicateFetchDelay = std::chrono::milliseconds(150);
+constexpr std::int64_t kIncompleteReplyTokenCount = 64;
 constexpr std::size_t kMaxOfferCount = 2 * kMaxBatchRecordCount;
 
 void remove_offer(SyncState& sync, std::uint64_t sequence) {
@@ -27,7 +28,12 @@ Result<> LogReceiver::handle_record_batch(Peer& peer, RecordBatch batch) {
   if (!context_.settings.is_flooding_enabled) return {};
   SyncState& sync = peer.link.sync[batch.log];
   sync.head = std::max(sync.head, batch.head);
-  if (batch.is_sync_reply) sync.is_reply_pending = false;
+  if (batch.is_sync_reply && std::exchange(sync.is_reply_pending, false) &&
+      batch.records.size() < kMaxBatchRecordCount &&
+      (batch.after_sequence > sync.cursor || batch.through_sequence < sync.head)) {
+    // Only a full page justifies another request at once.
+    context_.get_account(peer).sent_sync_budget.take_tokens(get_time(), kIncompleteReplyTokenCount);
+  }
   if (batch.after_sequence <= sync.cursor) {
     sync.cursor = std::max(sync.cursor, batch.through_sequence);
   }

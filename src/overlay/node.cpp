@@ -34,7 +34,7 @@ class Node::Components {
   template <typename Handler>
   void process_event(TimePoint current_time, const Handler& handle_event) {
     context.current_time = current_time;
-    if (timer_deadline_ < current_time - kLateTimerThreshold) links.handle_local_overload();
+    if (timer_deadline_ < current_time - kLateTimerThreshold) links.handle_overload();
     handle_event();
     const std::array<Component*, 9> components{&checks, &relay, &receiver, &sender, &roster,
                                                &query,  &lease, &topology, &links};

@@ -36,6 +36,7 @@ struct Link {
   std::uint32_t nonce = 0;
   TimePoint ping_time = kNever;            // When the unanswered ping, if any, was sent.
   TimePoint evidence_time = kDistantPast;  // When the newest answered ping was sent.
+  TimePoint slow_pong_time = kDistantPast;
   Duration min_round_trip = Duration::max();
   std::uint64_t roster_version = 0;
   std::vector<ServiceKeys> services;
