@@ -37,6 +37,7 @@ class LinkManager : public Component {
  private:
   void run() override;
   void maintain_link(Peer& peer);
+  void handle_slow_pong(Peer& peer);
   void send_probe_dial();
   void redial_failed_peers(TimePoint probe_time);
   void dial_peer(Peer& peer);
