@@ -1,0 +1,1 @@
+tocsin_add_executable(sandbox_benchmark SOURCES sandbox_benchmark.cpp DEPENDS tocsin_sandbox)
