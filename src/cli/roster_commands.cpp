@@ -1,7 +1,9 @@
 #include <nlohmann/json.hpp>
 
+#include "agent/control_client.h"
 #include "cli/command_groups.h"
 #include "config/host_identity.h"
+#include "platform/local_socket.h"
 #include "roster/inventory.h"
 #include "roster/roster_update.h"
 #include "roster/unsigned_roster.h"
@@ -112,7 +114,17 @@ Result<> apply_roster(const RosterOptions& options) {
       !result) {
     return make_error("{}: {}", options.input_path, result.error().message);
   }
-  print_result(options, roster->get_version(), roster->get_host_count(), "saved");
+  const bool is_agent_running = connect_local_socket(config.control_socket).has_value();
+  if (is_agent_running) {
+    if (const auto reply = send_control_request(config.control_socket, {{"command", "reload"}});
+        !reply) {
+      return make_error("the roster is saved, but the agent's reload failed: {}",
+                        reply.error().message);
+    }
+  }
+  print_result(
+      options, roster->get_version(), roster->get_host_count(),
+      is_agent_running ? "applied; the agent is spreading it" : "saved; no agent is running");
   return {};
 }
 
