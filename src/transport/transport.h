@@ -24,12 +24,12 @@ struct TransportLimits {
   std::size_t max_queued_bytes = std::size_t{8} << 20;
   // Over all links, unsent bytes plus incomplete frames. Above it the largest user is closed.
   std::size_t max_total_buffered_bytes = std::size_t{64} << 20;
-  // Above it the inbound link of median age is closed, which protects old links and admits new ones.
+  // Above it the inbound link of median age is closed: old links stay and new ones are admitted.
   std::size_t max_inbound_link_count = 1024;
   // Above it the oldest handshake of the source address that has the most is closed.
   std::size_t max_inbound_handshake_count = 256;
   Duration handshake_timeout = std::chrono::seconds(5);
-  // A frame must arrive within frame_timeout + frame_bytes / min_bytes_per_second of its first byte.
+  // A started frame must end within frame_timeout + received_bytes / min_bytes_per_second.
   Duration frame_timeout = std::chrono::seconds(10);
   std::size_t min_bytes_per_second = std::size_t{16} << 10;
   // When a key connects from a second address, the time that its existing link has to answer.
