@@ -2,3 +2,4 @@ tocsin_add_executable(sandbox_benchmark SOURCES sandbox_benchmark.cpp DEPENDS to
 tocsin_add_executable(roster_benchmark SOURCES roster_benchmark.cpp DEPENDS tocsin_roster)
 tocsin_add_executable(store_benchmark SOURCES store_benchmark.cpp DEPENDS tocsin_store)
 tocsin_add_executable(transport_benchmark SOURCES transport_benchmark.cpp DEPENDS tocsin_transport)
+add_subdirectory(guard)
