@@ -1,0 +1,37 @@
+#include "drill/context.h"
+
+#include <cassert>
+
+namespace tocsin::drill {
+
+void DrillContext::send_session(std::size_t host, Exchanges exchanges, SessionHandler handler,
+                                std::optional<std::size_t> source) {
+  assert(plan.is_local(host));
+  SessionRequest request{.server = plan.placements[host].service_endpoint,
+                         .exchanges = std::move(exchanges),
+                         .timeout = std::chrono::seconds(20)};
+  if (source && plan.is_local(*source))
+    request.source_address = plan.placements[*source].service_endpoint.address;
+  ++open_session_count;
+  start_session(loop.get_io_context(), std::move(request),
+                [this, handler = std::move(handler)](const SessionResult& result) {
+                  --open_session_count;
+                  handler(result);
+                });
+}
+
+void DrillContext::wait_for_sessions() {
+  while (open_session_count > 0) loop.get_io_context().run_one();
+}
+
+std::vector<std::size_t> DrillContext::list_local_agents() const {
+  std::vector<std::size_t> hosts = plan.local_hosts;
+  std::erase_if(hosts, [this](std::size_t host) { return !get_host(host).runs_agent(); });
+  return hosts;
+}
+
+scenario::SeededRandom DrillContext::make_random(std::string_view purpose) const {
+  return {plan.options.scenario.seed, fmt::format("{} {}", purpose, plan.options.machine_index)};
+}
+
+}  // namespace tocsin::drill

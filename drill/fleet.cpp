@@ -1,0 +1,216 @@
+#include "drill/fleet.h"
+
+#include <csignal>
+#include <set>
+
+#include "agent/control_client.h"
+#include "config/local_fleet.h"
+#include "drill/fleet_files.h"
+#include "drill/require.h"
+#include "platform/local_socket.h"
+#include "platform/open_file.h"
+
+namespace tocsin::drill {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStartupTimeout = 60s;
+constexpr Duration kStartupTimeoutPerHost = 200ms;
+constexpr std::size_t kLogTailBytes = 2000;
+constexpr std::string_view kLogFileName = "output.log";
+constexpr std::string_view kSlowDiskFileName = "slow-disk";
+
+bool is_recorded(const Json& event) {
+  static const std::set<std::string> names = {
+      "service_started", "service_crashed", "alert_raised",   "alert_verified", "filter_derived",
+      "filter_enforced", "filter_saved",    "filter_unsaved", "gate_opened",    "gate_closed"};
+  return names.contains(event.value("event", ""));
+}
+
+// Returns the complete lines from `offset` on.
+std::string read_lines(const Path& path, std::uint64_t offset) {
+  const Result<FileDescriptor> file = open_regular_file(path);
+  std::string text = file ? read_open_file(file->get(), offset).value_or("") : "";
+  text.resize(text.rfind('\n') + 1);
+  return text;
+}
+
+}  // namespace
+
+Fleet::Fleet(const DrillPlan& plan, Path directory, ServiceIdentity identity)
+    : plan_(plan),
+      directory_(std::move(directory)),
+      identity_(std::move(identity)),
+      activation_socket_(require_success(create_socket_pair())) {
+  for (const std::size_t host : plan.local_hosts) {
+    hosts_[host].is_hostile = plan.get_role(host) == scenario::Role::Hostile;
+  }
+}
+
+Fleet::~Fleet() { kill_hosts(plan_.local_hosts); }
+
+void Fleet::start_host(std::size_t host) {
+  HostProcess& entry = hosts_.at(host);
+  if (entry.process) return;
+  const FileDescriptor log =
+      require_success(open_for_append(get_host_directory(host) / kLogFileName, 0600));
+  entry.process = require_success(ChildProcess::spawn(
+      {.arguments = entry.is_hostile ? build_hostile_command(host) : build_agent_command(host),
+       .descriptors = {{0, activation_socket_.second.get()}, {1, log.get()}, {2, log.get()}}}));
+}
+
+std::vector<std::string> Fleet::build_agent_command(std::size_t host) const {
+  std::vector<std::string> command{get_sibling_path("tocsin"), "agent", "-c",
+                                   get_host_config_path(directory_, host)};
+  if (plan_.has_fault(host, FaultKind::SlowDisk)) {
+    command.insert(command.begin(), {"env", "LD_PRELOAD=$ORIGIN/tocsin-slow-disk.so",
+                                     "TOCSIN_SLOW_DISK_FILE=" +
+                                         (get_host_directory(host) / kSlowDiskFileName).string()});
+  }
+  return command;
+}
+
+std::vector<std::string> Fleet::build_hostile_command(std::size_t host) const {
+  const scenario::ScenarioOptions& options = plan_.options.scenario;
+  const std::size_t behaviour_index =
+      plan_.layout.hosts[host].behaviour_index % plan_.behaviours.size();
+  return {get_sibling_path("tocsin-hostile"),
+          "--config=" + get_host_config_path(directory_, host).string(),
+          fmt::format("--behaviour={}", to_string(plan_.behaviours[behaviour_index])),
+          "--build-id=" + identity_.build_id,
+          "--bug-id=" + identity_.bug_ids.front(),
+          fmt::format("--seed={}", options.seed),
+          fmt::format("--variants={}", options.variant_count)};
+}
+
+void Fleet::kill_hosts(const std::vector<std::size_t>& hosts) {
+  for (const std::size_t host : hosts) {
+    if (const auto& process = hosts_.at(host).process) process->send_signal(SIGKILL);
+  }
+  for (const std::size_t host : hosts) hosts_.at(host).process.reset();
+}
+
+void Fleet::turn_hostile(std::size_t host) {
+  HostProcess& entry = hosts_.at(host);
+  entry.is_hostile = true;
+  if (!entry.process) return;
+  entry.process.reset();
+  start_host(host);
+}
+
+void Fleet::set_disk_slow(std::size_t host, bool is_slow) const {
+  const Path path = get_host_directory(host) / kSlowDiskFileName;
+  if (is_slow) return require_success(write_file(path, ""));
+  remove(path);
+}
+
+Result<> Fleet::wait_until_ready(EventLoop& loop) {
+  Result<> result;
+  auto next_host = plan_.local_hosts.begin();
+  const auto is_finished = [&] {
+    for (; next_host != plan_.local_hosts.end(); ++next_host) {
+      if (result = check_running(*next_host); !result) return true;
+      if (result = check_ready(*next_host); !result) return false;
+    }
+    return true;
+  };
+  loop.wait_until(is_finished,
+                  kStartupTimeout + kStartupTimeoutPerHost * static_cast<int>(hosts_.size()));
+  return result;
+}
+
+Result<> Fleet::check_running(std::size_t host) {
+  std::optional<ChildProcess>& process = hosts_.at(host).process;
+  const std::optional<int> exit_status = process ? process->wait_for_exit(0s) : std::nullopt;
+  if (!exit_status) return {};
+  process.reset();
+  return make_error("host-{} exited with status={}: {}", host, *exit_status, read_log_tail(host));
+}
+
+Result<> Fleet::check_ready(std::size_t host) const {
+  if (hosts_.at(host).is_hostile) return {};
+  const Result<Json> status = send_request(host, {{"command", "status"}});
+  if (status && status->value("serving", false) &&
+      status->value("/services/0/can_verify"_json_pointer, false)) {
+    return {};
+  }
+  return make_error(
+      "host-{} is not ready: {}: {}", host,
+      status ? encode_json({status->at("lease"), status->at("warnings")}) : status.error().message,
+      read_log_tail(host));
+}
+
+std::string Fleet::read_log_tail(std::size_t host) const {
+  const std::string log = read_lines(get_host_directory(host) / kLogFileName, 0);
+  return escape_bytes(log.substr(log.size() - std::min(log.size(), kLogTailBytes)), kLogTailBytes);
+}
+
+Result<Json> Fleet::send_request(std::size_t host, const Json& request) const {
+  return send_control_request(get_data_directory(host) / "control.sock", request);
+}
+
+void Fleet::collect_events(std::size_t host, Record& record) {
+  const Path path = get_data_directory(host) / "events.jsonl";
+  std::uint64_t& offset = hosts_.at(host).event_log_offset;
+  const std::uint64_t file_bytes = read_file_metadata(path).size_bytes;
+  if (file_bytes == offset) return;
+  const bool was_rotated = file_bytes < offset;
+  const std::string lines = read_lines(path.string() + (was_rotated ? ".1" : ""), offset);
+  offset = was_rotated ? 0 : offset + lines.size();
+  for (const Json& event : parse_event_lines(lines)) {
+    // After a restart of the controller, the record already has the earlier events.
+    if (is_recorded(event) &&
+        get_event_time(event) > record.get_history().hosts[host].last_agent_event_time) {
+      Json fields = event;
+      fields["is_agent_event"] = true;
+      record.add_host_event(host, event.at("event").get<std::string>(), std::move(fields));
+    }
+  }
+}
+
+void Fleet::collect_exits(Record& record) {
+  for (const std::size_t host : plan_.local_hosts) {
+    if (const Result<> result = check_running(host); !result)
+      record.add_failure(result.error().message);
+  }
+}
+
+Path Fleet::get_host_directory(std::size_t host) const {
+  return get_host_config_path(directory_, host).parent_path();
+}
+
+std::optional<int> Fleet::get_process_id(std::size_t host) const {
+  const std::optional<ChildProcess>& process = hosts_.at(host).process;
+  return process ? std::optional(process->get_pid()) : std::nullopt;
+}
+
+Result<ServiceIdentity> identify_service(const DrillPlan& plan, EventLoop& loop) {
+  DrillPlan single_host_plan{.layout = {.hosts = {{}}, .site_count = 1},
+                             .placements = {plan.placements[plan.local_hosts.front()]},
+                             .local_hosts = {0}};
+  single_host_plan.options.machine_index = plan.options.machine_index;
+  single_host_plan.options.scenario.seed = ~plan.options.scenario.seed;
+  const TemporaryDirectory directory;
+  TOCSIN_RETURN_IF_ERROR(write_fleet_files(single_host_plan, directory.get_path()));
+  Fleet fleet(single_host_plan, directory.get_path(), {});
+  fleet.start_host(0);
+  TOCSIN_RETURN_IF_ERROR(fleet.wait_until_ready(loop));
+
+  TOCSIN_ASSIGN_OR_RETURN(status, fleet.send_request(0, {{"command", "status"}}));
+  ServiceIdentity identity{status.at("services").at(0).at("build_id")};
+  for (std::size_t bug_index = 0; bug_index < plan.get_bug_count(); ++bug_index) {
+    const std::string encoded_alert =
+        encode_hex(encode_alert(make_alert(build_trigger(bug_index))));
+    TOCSIN_ASSIGN_OR_RETURN(check, fleet.send_request(0, {{"command", "alert_verify"},
+                                                          {"encoded_alert", encoded_alert}}));
+    if (!check.contains("filter_id")) {
+      return make_error("the sandbox does not verify the toy's bug {}: {}", bug_index + 1,
+                        encode_json(check));
+    }
+    identity.bug_ids.push_back(check.at("filter_id"));
+  }
+  return identity;
+}
+
+}  // namespace tocsin::drill

@@ -1,0 +1,54 @@
+#include "drill/fleet_files.h"
+
+#include "config/local_fleet.h"
+#include "drill/history.h"
+#include "platform/child_process.h"
+
+namespace tocsin::drill {
+namespace {
+
+constexpr std::string_view kServiceTemplate = R"([[service]]
+name = "{}"
+protocol = "tcp"
+listen = "{}"
+command = [{}, "{{port}}"]
+framing = "length-prefixed"
+)";
+
+Result<PrivateKey> derive_key(const DrillPlan& plan, std::string_view name) {
+  const std::string material = fmt::format("drill {} {}", plan.options.scenario.seed, name);
+  return PrivateKey::from_seed(compute_sha256(material).as_bytes());
+}
+
+std::string format_host_config(const DrillPlan& plan, std::size_t host) {
+  const bool is_patched = plan.get_role(host) == scenario::Role::Patched;
+  const Path executable = get_sibling_path(is_patched ? "toys/freightd-patched" : "toys/freightd");
+  // A JSON string is also a TOML basic string.
+  std::string config =
+      fmt::format(kServiceTemplate, kServiceName, to_string(plan.placements[host].service_endpoint),
+                  Json(executable.string()).dump());
+  if (plan.options.scenario.is_flooding_disabled) config += "\n[overlay]\nflooding = false\n";
+  return config;
+}
+
+}  // namespace
+
+Result<> write_fleet_files(const DrillPlan& plan, const Path& directory) {
+  std::vector<LocalHost> hosts;
+  for (std::size_t host = 0; host < plan.placements.size(); ++host) {
+    const std::string name = fmt::format("host-{}", host);
+    TOCSIN_ASSIGN_OR_RETURN(key, derive_key(plan, name));
+    hosts.push_back({{.name = name,
+                      .site = fmt::format("site-{}", plan.layout.hosts[host].site),
+                      .address = plan.placements[host].peer_endpoint,
+                      .public_key = key.get_public_key()}});
+    if (plan.is_local(host)) {
+      hosts.back().key = key;
+      hosts.back().extra_config = format_host_config(plan, host);
+    }
+  }
+  TOCSIN_ASSIGN_OR_RETURN(operator_key, derive_key(plan, "operator"));
+  return write_local_fleet(directory, operator_key, hosts);
+}
+
+}  // namespace tocsin::drill

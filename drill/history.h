@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/time.h"
+#include "drill/traffic.h"
+
+namespace tocsin::drill {
+
+using Json = nlohmann::json;
+// Time since the Unix epoch. The agents' event logs use this clock, so the whole drill does.
+using UnixTime = Duration;
+
+inline constexpr UnixTime kNever = UnixTime::max();
+
+struct SentTrigger {
+  UnixTime time{};
+  std::size_t bug_index = 0;
+  std::optional<std::size_t> source;  // The infected host, for a worm probe.
+};
+
+struct ServiceOutage {
+  UnixTime crash_time{};
+  UnixTime ready_time = kNever;
+};
+
+struct HostFault {
+  std::string text;
+  bool interrupts_service = false;
+  bool delays_filter = false;
+  UnixTime start_time{};
+  UnixTime end_time = kNever;
+  UnixTime recovery_time = kNever;  // The first correct benign reply after end_time.
+};
+
+struct BenignFailure {
+  UnixTime start_time{};
+  UnixTime end_time{};
+  bool has_wrong_reply = false;
+  std::string error;
+};
+
+// What was observed about one host. Vectors are in order of observation.
+struct HostHistory {
+  std::size_t site = 0;
+  std::string role;
+  std::string address;
+  // For each bug, the first time of each agent event that names it, such as "filter_saved".
+  std::array<std::map<std::string, UnixTime>, kMaxBugCount> bug_event_times;
+  UnixTime last_agent_event_time{};
+  std::size_t unexpected_filter_count = 0;
+  UnixTime infection_time = kNever;
+  UnixTime infecting_trigger_time = kNever;
+  std::vector<SentTrigger> triggers;
+  std::vector<ServiceOutage> outages;
+  std::vector<HostFault> faults;
+  std::vector<BenignFailure> benign_failures;
+  std::vector<UnixTime> gate_closure_times;
+  std::optional<std::string> audit_error;  // Absent if not audited; empty if the audit passed.
+  Json status = Json::object();            // Counters from the agent, read before the audit.
+
+  // Vulnerable, and neither hostile nor infected.
+  [[nodiscard]] bool is_honest() const { return role == "vulnerable" && infection_time == kNever; }
+  [[nodiscard]] bool runs_agent() const { return role != "hostile" && infection_time == kNever; }
+  // Returns kNever if the event has not occurred.
+  [[nodiscard]] UnixTime get_event_time(const std::string& event, std::size_t bug_index = 0) const;
+  [[nodiscard]] UnixTime get_saved_time(std::size_t bug_index = 0) const {
+    return get_event_time("filter_saved", bug_index);
+  }
+};
+
+// The state that a sequence of record events (docs/drill.md) implies. No I/O. A running controller
+// and the merge step build it in the same way.
+struct FleetHistory {
+  Json scenario;  // From the first "drill_started" event.
+  std::vector<HostHistory> hosts;
+  // Every event, by name, that `hosts` does not represent completely.
+  std::map<std::string, std::vector<Json>> other_events;
+  std::array<UnixTime, kMaxBugCount> first_trigger_times{kNever, kNever};
+
+  // The first event must be "drill_started". Throws a std::exception for a malformed event.
+  void apply_event(const Json& event);
+
+  [[nodiscard]] const std::vector<Json>& get_events(const std::string& name) const;
+  [[nodiscard]] std::size_t get_bug_count() const { return scenario.at("bug_ids").size(); }
+  [[nodiscard]] bool has_all_filters(const HostHistory& host) const;
+};
+
+[[nodiscard]] UnixTime get_event_time(const Json& event);
+
+}  // namespace tocsin::drill

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/time.h"
+#include "platform/files.h"
+
+// The operating system calls that only the drill needs.
+namespace tocsin::drill {
+
+// Moves this single-threaded process into new network and mount namespaces that have only a
+// loopback interface. Without privileges it enters a user namespace too, and keeps its user ID.
+[[nodiscard]] Result<> enter_private_network();
+
+// Makes everything on the file system of `directory` durable.
+[[nodiscard]] Result<> sync_file_system(const Path& directory);
+
+// Cumulative clock ticks of all CPUs.
+struct CpuTimes {
+  std::uint64_t total = 0;
+  std::uint64_t idle = 0;
+  std::uint64_t steal = 0;
+};
+
+[[nodiscard]] CpuTimes read_cpu_times();
+
+// Returns the value of a "FIELD: N kB" line of a /proc file in MiB, or 0 if it is unreadable.
+[[nodiscard]] double read_memory_mib(const Path& path, const std::string& field);
+
+// The parent and name of every process at the time of construction.
+class ProcessTable {
+ public:
+  ProcessTable();
+  // Returns agent_id and those of its descendants that are Tocsin programs, not services.
+  [[nodiscard]] std::vector<int> list_agent_processes(int agent_id) const;
+
+ private:
+  struct Process {
+    int id;
+    std::string name;
+  };
+  std::multimap<int, Process> processes_by_parent_;
+};
+
+}  // namespace tocsin::drill

@@ -1,0 +1,121 @@
+// tocsin-drill, which `tocsin drill` executes.
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <iostream>
+
+#include "agent/control_client.h"
+#include "drill/controller.h"
+#include "drill/event_loop.h"
+#include "drill/record.h"
+#include "drill/report.h"
+#include "drill/require.h"
+
+namespace tocsin::drill {
+namespace {
+
+constexpr int kFailedRunStatus = 1;
+constexpr int kSetupErrorStatus = 2;
+
+void add_run_options(CLI::App& parser, DrillOptions& options) {
+  parser
+      .add_option("--benign-rate", options.benign_sessions_per_second,
+                  "Benign sessions per second, over the whole fleet")
+      ->check(CLI::Range(1, 100'000))
+      ->capture_default_str();
+  scenario::add_duration_option(
+      parser, "--duration", options.duration,
+      "Least time from the first caught trigger to the audit (default: 1s; 10s with --machines)");
+  scenario::add_duration_option(parser, "--timeout", options.timeout,
+                                "Further time to wait for unprotected hosts");
+  scenario::add_duration_option(
+      parser, "--deadline", options.deadline,
+      "Also fail if protection or recovery takes longer, or if a connected host closes its gate");
+  parser.add_option("--directory", options.directory,
+                    "Keep the hosts' files and logs in this new directory");
+  parser.add_option("--record", options.record_path,
+                    "Append every observation to this file, as JSON lines");
+}
+
+void add_fault_options(CLI::App& parser, DrillOptions& options) {
+  scenario::add_share_option(parser, "--loss", options.loss_share, "Peer packets that are dropped");
+  parser
+      .add_option("--scan-load", options.scan_load,
+                  "Scan traffic into each site, as a multiple of its link's capacity")
+      ->check(CLI::Range(0.0, 10.0));
+  parser
+      .add_option("--fault", options.faults,
+                  "A fault; repeatable. KIND: partition, inbound-partition, outbound-partition,\n"
+                  "flapping-partition, transit, pause, crash, empty-disk, old-disk, damaged-disk,\n"
+                  "full-disk, slow-disk. TARGET: all, origin, site-I, host-I, N%.\n"
+                  "START and END: 2s (after the release), saved[+1s], protected[+1s]")
+      ->type_name("KIND:TARGET:START:END");
+}
+
+void add_machine_options(CLI::App& parser, DrillOptions& options) {
+  CLI::Option* machines =
+      parser
+          .add_option("--machines", options.machines,
+                      "Run a share of a drill on several machines, listed with commas")
+          ->type_name("ADDRESS[@SITE]")
+          ->delimiter(',');
+  parser
+      .add_option("--machine-index", options.machine_index, "This machine's position in --machines")
+      ->needs(machines);
+  parser
+      .add_option("--start-time", options.start_unix_seconds,
+                  "Unix time, in seconds, of the worm's release")
+      ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 32))
+      ->needs(machines);
+  parser
+      .add_option("--base-port", options.base_port, "First port on each machine; a host uses two")
+      ->check(CLI::Range(1024, 16382))
+      ->capture_default_str()
+      ->needs(machines);
+  machines->needs("--machine-index", "--start-time", "--directory", "--record");
+  machines->excludes("--loss", "--scan-load", "--fault");
+}
+
+int print_report(const FleetHistory& history, bool is_json) {
+  const Json report = build_report(history);
+  std::cout << (is_json ? encode_json(report) + '\n' : '\n' + format_report(report));
+  return report.at("passed").get<bool>() ? 0 : kFailedRunStatus;
+}
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App parser("Release an inert synthetic worm on a fleet of real agents and toy services",
+                  "tocsin drill");
+  DrillOptions options;
+  scenario::add_scenario_options(parser, options.scenario);
+  add_run_options(parser, options);
+  add_fault_options(parser, options);
+  add_machine_options(parser, options);
+  std::vector<std::string> record_paths;
+  CLI::App* merge =
+      parser.add_subcommand("merge", "Report on a drill from its machines' --record files");
+  merge->add_option("records", record_paths, "One record of each machine")->required();
+  merge->add_flag("--json", options.scenario.is_json, "Print the result as JSON");
+  CLI11_PARSE(parser, argument_count, arguments);
+
+  if (merge->parsed()) {
+    return print_report(require_success(merge_records({record_paths.begin(), record_paths.end()})),
+                        options.scenario.is_json);
+  }
+  const DrillPlan plan = require_success(make_plan(options));
+  const FleetHistory history = run_drill(plan);
+  return plan.is_multi_machine() ? 0 : print_report(history, options.scenario.is_json);
+}
+
+}  // namespace
+}  // namespace tocsin::drill
+
+int main(int argument_count, char** arguments) {
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    return tocsin::drill::run_command(argument_count, arguments);
+  } catch (const tocsin::drill::Interrupted& interruption) {
+    return 128 + interruption.signal_number;
+  } catch (const std::exception& error) {
+    std::cerr << "tocsin drill: " << error.what() << '\n';
+    return tocsin::drill::kSetupErrorStatus;
+  }
+}
