@@ -133,12 +133,11 @@ void FaultInjector::set_fault_active(FaultState& state, bool is_active) {
 }
 
 void FaultInjector::set_hosts_paused(const Fault& fault, bool is_paused) {
-  const ProcessTable processes;
   for (const std::size_t host : fault.target_hosts) {
     const std::optional<int> agent_id = context_.fleet.get_process_id(host);
     if (!agent_id) continue;
     // The guard resumes before the agent, which is the order most likely to pass a trigger.
-    const std::vector<int> process_ids = processes.list_agent_processes(*agent_id);
+    const std::vector<int> process_ids = list_agent_processes(*agent_id);
     std::for_each(process_ids.rbegin(), process_ids.rend(), [is_paused](int process_id) {
       signal_process(process_id, is_paused ? SIGSTOP : SIGCONT);
     });

@@ -50,26 +50,13 @@ double read_memory_mib(const Path& path, const std::string& field) {
   return offset == std::string::npos ? 0 : std::stod(text.substr(offset + prefix.size())) / 1024;
 }
 
-ProcessTable::ProcessTable() {
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    if (std::isdigit(entry.path().filename().native().front()) == 0) continue;
-    // The line starts with "PID (NAME) STATE PARENT_PID".
-    const std::string line = read_file(entry.path() / "stat").value_or("");
-    const std::size_t name_start = line.find('(') + 1;
-    const std::size_t name_end = line.rfind(')');
-    if (name_end == std::string::npos) continue;
-    processes_by_parent_.emplace(
-        std::stoi(line.substr(name_end + 4)),
-        Process{std::stoi(line), line.substr(name_start, name_end - name_start)});
-  }
-}
-
-std::vector<int> ProcessTable::list_agent_processes(int agent_id) const {
+std::vector<int> list_agent_processes(int agent_id) {
   std::vector<int> process_ids{agent_id};
   for (std::size_t index = 0; index < process_ids.size(); ++index) {
-    for (auto [child, end] = processes_by_parent_.equal_range(process_ids[index]); child != end;
-         ++child) {
-      if (child->second.name.starts_with("tocsin")) process_ids.push_back(child->second.id);
+    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", process_ids[index]));
+    for (int child_id = 0; children >> child_id;) {
+      const std::string name = read_file(fmt::format("/proc/{}/comm", child_id)).value_or("");
+      if (name.starts_with("tocsin")) process_ids.push_back(child_id);
     }
   }
   return process_ids;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
 #include <vector>
 
@@ -30,19 +29,7 @@ struct CpuTimes {
 // Returns the value of a "FIELD: N kB" line of a /proc file in MiB, or 0 if it is unreadable.
 [[nodiscard]] double read_memory_mib(const Path& path, const std::string& field);
 
-// The parent and name of every process at the time of construction.
-class ProcessTable {
- public:
-  ProcessTable();
-  // Returns agent_id and those of its descendants that are Tocsin programs, not services.
-  [[nodiscard]] std::vector<int> list_agent_processes(int agent_id) const;
-
- private:
-  struct Process {
-    int id;
-    std::string name;
-  };
-  std::multimap<int, Process> processes_by_parent_;
-};
+// Returns agent_id and those of its descendants that are Tocsin programs, parents first.
+[[nodiscard]] std::vector<int> list_agent_processes(int agent_id);
 
 }  // namespace tocsin::drill

@@ -46,7 +46,7 @@ void add_fault_options(CLI::App& parser, DrillOptions& options) {
       .add_option("--fault", options.faults,
                   "A fault; repeatable. KIND: partition, inbound-partition, outbound-partition,\n"
                   "flapping-partition, transit, pause, crash, empty-disk, old-disk, damaged-disk,\n"
-                  "full-disk, slow-disk. TARGET: all, origin, site-I, host-I, N%.\n"
+                  "full-disk, slow-disk. TARGET: all, origin, origin-site, site-I, host-I, N%.\n"
                   "START and END: 2s (after the release), saved[+1s], protected[+1s]")
       ->type_name("KIND:TARGET:START:END");
 }

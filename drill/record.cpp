@@ -45,6 +45,7 @@ void merge_machine_events(FleetHistory& history, std::vector<Json> events) {
     const auto end = std::find_if(start + 1, events.end(), is_start_event);
     convert_to_reference_clock({start, end}, clock_sample);
     for (; start != end; ++start) history.apply_event(*start);
+    if (history.scenario.at("machine_count") == 1) continue;
     if (clock_sample.empty()) {
       history.apply_event({{"event", "failure"},
                            {"message", fmt::format("machine={} has no clock sample",

@@ -51,11 +51,10 @@ void ResourceMonitor::record_usage(DrillContext& context) {
   std::sort(agents.rbegin(), agents.rend());
   agents.resize(std::min(agents.size(), kPssHostCount));
 
-  const ProcessTable processes;
   double max_pss_mib = 0;
   for (const auto& agent : agents) {
     double pss_mib = 0;
-    for (const int process_id : processes.list_agent_processes(agent.second)) {
+    for (const int process_id : list_agent_processes(agent.second)) {
       pss_mib += read_memory_mib(fmt::format("/proc/{}/smaps_rollup", process_id), "Pss");
     }
     max_pss_mib = std::max(max_pss_mib, pss_mib);

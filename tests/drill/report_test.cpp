@@ -1,0 +1,152 @@
+#include "drill/report.h"
+
+#include <gtest/gtest.h>
+
+#include "drill/clock_sync.h"
+#include "drill/record.h"
+#include "tests/support/result_matchers.h"
+
+namespace tocsin::drill {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+
+// A passing run with one host on each of two machines. The second machine's clock is 7 s behind.
+class DrillReport : public testing::Test {
+ protected:
+  static constexpr std::array<Duration, 2> kClockOffsets{0s, 7s};
+
+  void SetUp() override {
+    const Json host{{"site", 0}, {"role", "vulnerable"}, {"address", "127.0.0.1"}};
+    const Json scenario{{"machine_count", 2},
+                        {"origin", 0},
+                        {"deadline_ms", nullptr},
+                        {"bug_ids", {"bug"}},
+                        {"hosts", {host, host}}};
+    for (const std::size_t index : {0, 1}) {
+      add_event(index, 0ms, "drill_started",
+                {{"version", 1}, {"machine", index}, {"scenario", scenario}});
+      add_event(index, 0ms, "clock_sampled",
+                {{"offset_ns", kClockOffsets.at(index).count()}, {"error_ns", index * 2'000'000}});
+    }
+    add_event(0, 1000ms, "trigger_sent", {{"bug_index", 0}, {"causes_crash", true}});
+    add_event(0, 1002ms, "service_crashed");
+    add_event(0, 1010ms, "service_started");
+    add_event(0, 1020ms, "filter_saved", {{"filter_id", "bug"}});
+    add_event(1, 1050ms, "filter_saved", {{"filter_id", "bug"}});
+    for (const std::size_t index : {0, 1}) {
+      add_event(index, 3s, "host_audited", {{"error", ""}});
+      add_event(index, 3s, "drill_finished");
+    }
+  }
+
+  static std::int64_t to_local_time(std::size_t host, Duration time) {
+    return (1000s + time - kClockOffsets.at(host)).count();
+  }
+
+  void add_event(std::size_t host, Duration time, const char* name, Json fields = Json::object()) {
+    fields.update({{"event", name}, {"host", host}, {"time_unix_ns", to_local_time(host, time)}});
+    records_.at(host) += fields.dump() + '\n';
+  }
+
+  void add_benign_failure(std::size_t host, Duration start_time, Duration end_time,
+                          bool has_wrong_reply = false) {
+    add_event(host, end_time, "benign_failed",
+              {{"sent_unix_ns", to_local_time(host, start_time)},
+               {"has_wrong_reply", has_wrong_reply},
+               {"error", "reset"}});
+  }
+
+  Result<FleetHistory> merge_machines(std::initializer_list<std::size_t> machines) {
+    std::vector<Path> paths;
+    for (const std::size_t machine : machines) {
+      paths.push_back(directory_.get_path() / std::to_string(machine));
+      require_value(write_file(paths.back(), records_.at(machine)));
+    }
+    return merge_records(paths);
+  }
+
+  Json build_merged_report() { return build_report(require_value(merge_machines({1, 0}))); }
+  std::vector<std::string> list_failures() { return build_merged_report().at("failures"); }
+
+  TemporaryDirectory directory_;
+  std::array<std::string, 2> records_;
+};
+
+TEST_F(DrillReport, corrects_clock_offsets_and_states_their_error) {
+  records_[1] += "{\"event\":\"torn";
+  const Json report = build_merged_report();
+  EXPECT_EQ(report.at("passed"), true);
+  EXPECT_EQ(report.at("protected_count"), 2);
+  EXPECT_EQ(report.at("last_host_ms"), 50);
+  EXPECT_EQ(report.at("clock_error_ms"), 2);
+}
+
+TEST_F(DrillReport, excuses_a_lost_request_only_during_a_crash_of_that_host) {
+  add_benign_failure(0, 1001ms, 1003ms);
+  EXPECT_EQ(build_merged_report().at("passed"), true);
+  add_benign_failure(1, 1001ms, 1003ms);
+  add_benign_failure(0, 990ms, 995ms);
+  add_benign_failure(0, 1011ms, 1012ms);
+  add_benign_failure(0, 1001ms, 1003ms, /*has_wrong_reply=*/true);
+  const Json report = build_merged_report();
+  EXPECT_EQ(report.at("benign_lost_to_crash_count"), 1);
+  EXPECT_EQ(report.at("benign_blocked_count"), 4);
+  EXPECT_EQ(report.at("passed"), false);
+}
+
+TEST_F(DrillReport, excuses_a_fault_only_until_the_host_recovers) {
+  add_event(1, 500ms, "fault_started",
+            {{"fault", "pause"}, {"interrupts_service", true}, {"delays_filter", true}});
+  add_event(1, 1040ms, "fault_ended", {{"fault", "pause"}});
+  add_event(1, 1060ms, "host_recovered");
+  add_benign_failure(1, 600ms, 700ms);
+  add_benign_failure(1, 1061ms, 1062ms);
+  const Json report = build_merged_report();
+  EXPECT_EQ(report.at("benign_lost_to_fault_count"), 1);
+  EXPECT_EQ(report.at("benign_blocked_count"), 1);
+  EXPECT_EQ(report.at("last_connected_host_ms"), 20);
+  EXPECT_EQ(report.at("faults").at(0).at("max_recovery_ms"), 20);
+}
+
+TEST_F(DrillReport, does_not_count_a_saved_filter_that_fails_the_audit) {
+  add_event(1, 4s, "host_audited", {{"error", "a variant harmed the service"}});
+  const Json report = build_merged_report();
+  EXPECT_EQ(report.at("protected_count"), 1);
+  EXPECT_TRUE(report.at("last_host_ms").is_null());
+  EXPECT_EQ(report.at("passed"), false);
+}
+
+TEST_F(DrillReport, fails_when_a_trigger_passes_a_saved_filter) {
+  add_event(0, 2000ms, "trigger_sent", {{"bug_index", 0}, {"causes_crash", true}});
+  add_event(0, 2001ms, "service_crashed");
+  add_event(1, 2001ms, "host_infected", {{"sent_unix_ns", to_local_time(1, 2000ms)}});
+  EXPECT_THAT(list_failures(), Contains(HasSubstr("host-0 has crash_count=2")));
+  EXPECT_THAT(list_failures(), Contains("host-1 was infected after it saved its filter"));
+}
+
+TEST_F(DrillReport, fails_when_a_host_has_a_filter_for_another_bug) {
+  add_event(1, 2s, "filter_enforced", {{"filter_id", "forged"}});
+  EXPECT_THAT(list_failures(), Contains("host-1 has a filter for no triggered bug"));
+}
+
+TEST_F(DrillReport, refuses_duplicate_malformed_and_unrelated_records) {
+  EXPECT_TRUE(has_error(merge_machines({0, 0}), "second record of machine=0"));
+  add_event(0, 2s, "trigger_sent", {{"bug_index", "text"}});
+  EXPECT_TRUE(has_error(merge_machines({1, 0}), "malformed event"));
+  records_[0].replace(records_[0].find("\"bug\""), 5, "\"other\"");
+  EXPECT_TRUE(has_error(merge_machines({1, 0}), "records of different drills"));
+}
+
+TEST(ClockEstimate, bounds_the_true_offset_when_delays_are_asymmetric) {
+  constexpr Duration kTrueOffset = 5s;
+  const ClockEstimate estimate =
+      estimate_clock(100s, 100s + 70ms + kTrueOffset, 100s + 80ms, 115070ms);
+  EXPECT_EQ(estimate.error, 41ms);
+  EXPECT_LE(std::chrono::abs(estimate.offset - kTrueOffset), estimate.error);
+}
+
+}  // namespace
+}  // namespace tocsin::drill

@@ -1,0 +1,139 @@
+"""Tests the drill's own behaviour: its report, its control run, clean-up and multi-machine mode."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from tests.system.cluster import (
+    TOCSIN,
+    PortReservations,
+    is_process_running,
+    list_descendant_pids,
+    run_tocsin,
+    wait_until,
+)
+
+STARTUP_ALLOWANCE_SECONDS = 15
+
+
+@pytest.fixture
+def start_drill(tmp_path):
+    """Return a function that starts a drill in the background, with its files in tmp_path."""
+    processes = []
+
+    def start(options):
+        command = [TOCSIN, "drill", *options.split()]
+        processes.append(subprocess.Popen(command, env={**os.environ, "TMPDIR": str(tmp_path)}))
+        return processes[-1]
+
+    yield start
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def has_event(record_path, name):
+    return record_path.exists() and f'"event":"{name}"' in record_path.read_text()
+
+
+def test_default_drill_protects_every_honest_host(tmp_path):
+    record_path = tmp_path / "record.jsonl"
+    result = run_tocsin("drill", "--json", "--record", record_path)
+    report = json.loads(result.stdout)
+    assert report["honest_count"] + report["infected_count"] == 48
+    assert report["protected_count"] == report["honest_count"]
+    assert report["benign_sent_count"] > 500 and report["benign_blocked_count"] == 0
+    assert sum(report["stages_ms"].values()) == pytest.approx(report["last_host_ms"])
+    assert report["timeline"][-1]["protected_count"] == report["protected_count"]
+    assert sum(site["host_count"] for site in report["sites"]) == 48
+    assert report["alert"]["filter"]["id"] == report["bug_ids"][0]
+    assert "0 exposed" in result.stderr
+    assert json.loads(run_tocsin("drill", "merge", record_path, "--json").stdout) == report
+
+
+def test_worm_spreads_and_the_run_fails_without_flooding():
+    options = "--hosts 16 --no-flood --doubling-time 1s --duration 4s --timeout 0s --json"
+    result = run_tocsin("drill", *options.split(), check=False)
+    report = json.loads(result.stdout)
+    assert result.returncode == 1
+    assert report["infected_after_detection_count"] > 0
+    assert report["protected_count"] <= report["origin_count"] < report["honest_count"]
+    assert report["last_host_ms"] is None and report["max_sandbox_checks"] == 0
+
+
+def test_missed_deadline_fails_the_run():
+    result = run_tocsin("drill", "--hosts", 4, "--deadline", "1us", check=False)
+    assert result.returncode == 1
+    assert "FAILED" in result.stdout and "last_connected_host_ms=" in result.stdout
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_signal_leaves_no_process(start_drill, tmp_path, signal_number):
+    record_path = tmp_path / "record.jsonl"
+    drill = start_drill(f"--hosts 8 --hostile 0.25 --fault pause:50%:0s:1h --record {record_path}")
+    wait_until(lambda: has_event(record_path, "fault_started"))
+    pids = list_descendant_pids(drill.pid)
+    assert len(pids) > 8
+    drill.send_signal(signal_number)
+    assert drill.wait(timeout=60) != 0
+    wait_until(lambda: not any(map(is_process_running, pids)))
+    assert signal_number == signal.SIGKILL or list(tmp_path.iterdir()) == [record_path]
+
+
+def test_concurrent_drills_do_not_interfere(start_drill):
+    drills = [start_drill("--hosts 6") for _ in range(3)]
+    assert [drill.wait(timeout=300) for drill in drills] == [0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "options, expected_error",
+    [
+        ("--hosts 4 --sites 5", "--sites=5 exceeds --hosts=4"),
+        ("--hostile 1.5", "share=1.5 is not in 0..1"),
+        ("--hostile 1", "leaves no honest origin"),
+        ("--timeout 5", "--timeout"),
+        ("--fault crash:site-9:0s:1s", "target=site-9"),
+        ("--machines 127.0.0.1", "--machines requires"),
+        ("merge /dev/null", "/dev/null is not a drill record"),
+    ],
+)
+def test_invalid_options_are_named(options, expected_error):
+    result = run_tocsin("drill", *options.split(), check=False)
+    assert result.returncode > 1 and expected_error in result.stderr
+
+
+def test_machine_that_restarts_mid_run_is_merged(start_drill, tmp_path):
+    ports = PortReservations()
+    common_options = (
+        "--hosts 16 --hostile 0.125 --infected 0 --duration 5s"
+        " --machines 127.0.0.2@east,127.0.0.3@east,127.0.0.4@east,127.0.0.5@west"
+        f" --base-port {ports.reserve_ports(8) - 16000}"
+        f" --start-time {int(time.time()) + STARTUP_ALLOWANCE_SECONDS}"
+    )
+    records = [tmp_path / f"record-{index}.jsonl" for index in range(4)]
+
+    def start_machine(index):
+        paths = f"--directory {tmp_path}/machine-{index} --record {records[index]}"
+        return start_drill(f"{common_options} --machine-index {index} {paths}")
+
+    machines = [start_machine(index) for index in range(4)]
+    wait_until(lambda: has_event(records[0], "worm_released"))
+    machines[0].kill()
+    with records[0].open("a") as record:
+        record.write('{"event":"torn li')
+    wait_until(lambda: has_event(records[1], "filter_saved"))
+    machines[0] = start_machine(0)
+    assert [machine.wait(timeout=300) for machine in machines] == [0] * 4
+    ports.close()
+
+    report = json.loads(run_tocsin("drill", "merge", *records, "--json").stdout)
+    assert report["protected_count"] == report["honest_count"] == 14
+    assert report["faults"][0]["fault"] == "machine-restart"
+    assert report["last_connected_host_ms"] < report["last_host_ms"]
+    assert report["clock_error_ms"] > 0
+    incomplete = run_tocsin("drill", "merge", *records[1:], check=False)
+    assert incomplete.returncode == 1 and "3 of machine_count=4 finished" in incomplete.stdout

@@ -1,0 +1,19 @@
+"""Runs every drill scenario on dozens of real agents, without its speed targets."""
+
+import json
+
+import pytest
+
+from benchmarks.drill_scenarios import SCENARIOS, list_unmet_conditions
+from tests.system.cluster import run_tocsin
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS, ids=lambda scenario: scenario.name)
+def test_promises_hold(scenario):
+    options = f"--hosts 36 --sites 4 --benign-rate 30 --json {scenario.options}"
+    result = run_tocsin("drill", *options.split(), check=False)
+    assert result.stdout, result.stderr
+    report = json.loads(result.stdout)
+    assert report["failures"] + list_unmet_conditions(report, scenario.expectations) == []
+    assert report["protected_count"] == report["honest_count"] > 1
+    assert result.returncode == 0

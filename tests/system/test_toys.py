@@ -1,0 +1,130 @@
+"""Checks each toy against its own traffic module, without Tocsin."""
+
+import signal
+import subprocess
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from tests.system.cluster import TOY_DIRECTORY, PortReservations, wait_until
+from toys import client, load_toys
+from toys.freight import traffic as freight
+from toys.traffic import Exchange, Session
+
+TOYS = load_toys()
+FREIGHT_MODELS = [
+    replace(TOYS[name], name=f"{name}-{model}", arguments=("{port}", model))
+    for name in ("freight", "freight-manifest")
+    for model in ("single", "threaded", "forking")
+]
+VARIANT_COUNT = 25
+EVIDENCE_TIMEOUT_SECONDS = 0.5
+for_each_toy = pytest.mark.parametrize(
+    "toy", [*TOYS.values(), *FREIGHT_MODELS], ids=lambda toy: toy.name
+)
+
+
+class BareService:
+    """An unguarded toy process on a free loopback port."""
+
+    def __init__(self, toy, patched=False):
+        self.toy = toy
+        self.ports = PortReservations()
+        self.port = self.ports.reserve_ports()
+        command = [word.format(port=self.port) for word in toy.get_command(TOY_DIRECTORY, patched)]
+        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        self.initial_evidence = None
+
+    def __enter__(self):
+        self.initial_evidence = wait_until(self.read_evidence)
+        return self
+
+    def __exit__(self, *exception):
+        self.process.kill()
+        self.process.wait()
+        self.ports.close()
+
+    def read_evidence(self):
+        return client.read_bug_evidence(self.toy, self.port, EVIDENCE_TIMEOUT_SECONDS)
+
+    def run_session(self, session, **options):
+        return client.run_session(self.toy, self.port, session, **options)
+
+    def has_reached_bug(self):
+        has_exited = self.process.poll() is not None
+        return has_exited or self.read_evidence() not in (None, self.initial_evidence)
+
+    def is_unharmed(self):
+        return client.read_bug_evidence(self.toy, self.port) == self.initial_evidence
+
+
+def build_single_request_session(request):
+    return Session((Exchange(request),), "single request")
+
+
+@for_each_toy
+def test_trigger_and_every_variant_reach_the_bug(toy):
+    for session in [toy.build_trigger(), *toy.generate_variants(seed=1, count=VARIANT_COUNT)]:
+        print(session.description)
+        with BareService(toy) as service:
+            replies = service.run_session(session)
+            expected_replies = [exchange.expected_reply for exchange in session.exchanges[:-1]]
+            assert replies[: len(expected_replies)] == expected_replies
+            wait_until(service.has_reached_bug)
+
+
+@for_each_toy
+def test_no_variant_harms_the_patched_build(toy):
+    with BareService(toy, patched=True) as service:
+        for session in toy.generate_variants(seed=2, count=VARIANT_COUNT):
+            service.run_session(session)
+            assert service.is_unharmed(), session.description
+
+
+@for_each_toy
+@pytest.mark.parametrize("patched", [False, True])
+def test_benign_sessions_and_near_misses_get_the_expected_replies(toy, patched):
+    sessions = [*toy.build_near_miss_sessions(Random(3)), *toy.generate_benign_sessions(3, 200)]
+    with BareService(toy, patched) as service:
+        for session in sessions:
+            assert client.count_failed_requests(toy, service.port, session) == 0, session
+        assert service.is_unharmed()
+
+
+@pytest.mark.parametrize("toy", TOYS.values(), ids=TOYS.keys())
+def test_variants_are_distinct_and_follow_from_the_seed(toy):
+    variants = list(toy.generate_variants(seed=4, count=300))
+    assert variants == list(toy.generate_variants(seed=4, count=300))
+    assert len({b"".join(variant.get_messages()) for variant in variants}) == len(variants)
+
+
+@pytest.mark.parametrize("toy", [TOYS["freight"], *FREIGHT_MODELS[:3]], ids=lambda toy: toy.name)
+def test_freight_marker_replies_and_leaves_the_service_running(toy):
+    name = b"A" * freight.LABEL_CONTROL_OFFSET + freight.MARKER_ADDRESS
+    request = freight.build_label_exchange(name.ljust(freight.MAX_FIELD_BYTES)).request
+    with BareService(toy) as service:
+        assert service.run_session(build_single_request_session(request)) == [freight.MARKER_REPLY]
+        wait_until(service.has_reached_bug)
+        assert service.process.poll() is None
+
+
+@pytest.mark.parametrize("name, reply", [("freight", b"LABEL"), ("freight-manifest", b"SEALED")])
+def test_freight_triggers_are_legal_in_the_larger_buffer_build(name, reply):
+    toy = replace(TOYS[name], executable="freightd-large")
+    with BareService(toy) as service:
+        assert reply in service.run_session(toy.build_trigger())[-1]
+        assert service.is_unharmed()
+
+
+def test_freight_crash_request_ends_the_service():
+    with BareService(TOYS["freight"]) as service:
+        service.run_session(build_single_request_session(freight.CRASH_REQUEST))
+        assert service.process.wait(timeout=20) == -signal.SIGSEGV
+
+
+def test_freight_hang_request_is_never_answered():
+    with BareService(TOYS["freight"]) as service:
+        session = build_single_request_session(freight.HANG_REQUEST)
+        assert service.run_session(session, timeout=0.3) == []
+        assert service.process.poll() is None
