@@ -198,6 +198,7 @@ void Agent::announce_builds() {
   for (const auto& [name, service] : services_) {
     if (const auto& start = service->get_last_start()) builds.push_back({name, start->build_id});
   }
+  has_announced_build_ = !builds.empty();
   node_.set_services(std::move(builds), get_current_time());
 }
 
@@ -259,24 +260,27 @@ std::optional<Bytes> Agent::load_alert(const AlertId& alert_id) {
 
 void Agent::set_lease_deadline(TimePoint deadline) {
   guard_.set_lease_deadline(deadline);
-  record_lease_state();  // The previous lease may have ended while the process was paused.
-  lease_deadline_ = deadline;
-  record_lease_state();
-  if (!is_lease_recorded_open_) return;
-  lease_timer_.expires_after(deadline - get_current_time());
+  const TimePoint current_time = get_current_time();
+  // The previous lease may have ended while the process was paused.
+  if (std::exchange(lease_deadline_, deadline) <= current_time)
+    record_lease_state(overlay::LeaseState::NoQuorum);
+  // The overlay revokes a lease only to repeat catch-up for a new build.
+  if (deadline <= current_time) return record_lease_state(overlay::LeaseState::CatchingUp);
+  if (has_announced_build_ || config_.services.empty())
+    record_lease_state(overlay::LeaseState::Open);
+  lease_timer_.expires_after(deadline - current_time);
   lease_timer_.async_wait([this](std::error_code error) {
-    if (!error) record_lease_state();
+    if (!error && lease_deadline_ <= get_current_time())
+      record_lease_state(overlay::LeaseState::NoQuorum);
   });
 }
 
-void Agent::record_lease_state() {
-  const TimePoint current_time = get_current_time();
-  const bool is_open = current_time < lease_deadline_;
+void Agent::record_lease_state(overlay::LeaseState state) {
+  const bool is_open = state == overlay::LeaseState::Open;
   if (is_open == std::exchange(is_lease_recorded_open_, is_open)) return;
   if (is_open) return events_.write_event("gate_opened");
-  const std::string_view reason = to_string(node_.get_status(current_time).lease_state);
-  spdlog::warn("the lease ended: reason={}", reason);
-  events_.write_event("gate_closed", {{"reason", reason}});
+  spdlog::warn("the lease ended: reason={}", to_string(state));
+  events_.write_event("gate_closed", {{"reason", to_string(state)}});
 }
 
 }  // namespace tocsin

@@ -52,7 +52,7 @@ class Agent final : private overlay::HostEnvironment {
   void announce_builds();
   Result<> adopt_roster(std::shared_ptr<const Roster> roster);
   Result<> accept_offered_roster(Bytes encoding);
-  void record_lease_state();
+  void record_lease_state(overlay::LeaseState state);
 
   Config config_;
   AsyncStore store_;
@@ -67,6 +67,7 @@ class Agent final : private overlay::HostEnvironment {
   ServiceMap services_;
   std::string reload_error_;
   TimePoint lease_deadline_;
+  bool has_announced_build_ = false;
   bool is_lease_recorded_open_ = false;
   asio::steady_timer lease_timer_;
 };

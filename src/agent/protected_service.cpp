@@ -11,6 +11,8 @@
 namespace tocsin {
 namespace {
 
+constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
+constexpr Duration kBuildSwitchPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kReverificationRetryDelay = std::chrono::seconds(1);
 
 std::vector<std::string> list_private_paths(const Config& config) {
@@ -54,7 +56,10 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
   settings.private_paths = list_private_paths(host_config);
   SupervisorClient::Handlers handlers{
-      .on_ready = [this](const RunningService& service) { handle_ready(service); },
+      .on_ready =
+          [this](const RunningService& service) {
+            serve_build(service, get_current_time() + kMaxBuildSwitchDelay);
+          },
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },
       .on_exec =
           [this](const ServiceExec& exec) {
@@ -78,8 +83,21 @@ void ProtectedService::update_config(ServiceConfig config) {
   }
 }
 
-void ProtectedService::handle_ready(const RunningService& service) {
+void ProtectedService::serve_build(const RunningService& service, TimePoint switch_deadline) {
+  build_switch_timer_.reset();
   const bool is_new_build = !pool_ || last_start_->build_id != service.build_id;
+  // A crash can restart the service into a newly installed build. Its analysis needs the old one.
+  if (is_new_build && detector_ && detector_->is_investigating() &&
+      get_current_time() < switch_deadline) {
+    context_.guard.set_backend(config_.name, std::nullopt);
+    build_switch_timer_ =
+        std::make_shared<asio::steady_timer>(context_.io_context, kBuildSwitchPollInterval);
+    return build_switch_timer_->async_wait(
+        [this, service, switch_deadline,
+         timer = std::weak_ptr(build_switch_timer_)](std::error_code /*error*/) {
+          if (!timer.expired()) serve_build(service, switch_deadline);
+        });
+  }
   last_start_ = service;
   if (is_new_build) {
     abandon_checks();
@@ -97,6 +115,7 @@ void ProtectedService::handle_ready(const RunningService& service) {
 }
 
 void ProtectedService::handle_stopped(const std::string& reason) {
+  build_switch_timer_.reset();
   context_.guard.set_backend(config_.name, std::nullopt);
   if (reason == stop_reason_) return;
   stop_reason_ = reason;

@@ -70,7 +70,7 @@ class ProtectedService {
     std::optional<Bug> proven_bug;  // Set while the filter is derived.
   };
 
-  void handle_ready(const RunningService& service);
+  void serve_build(const RunningService& service, TimePoint switch_deadline);
   void handle_stopped(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_detection(Detection detection);
@@ -94,6 +94,7 @@ class ProtectedService {
   TimePoint gate_override_;
   AlertId last_reverified_id_;
   asio::steady_timer reverification_timer_;
+  std::shared_ptr<asio::steady_timer> build_switch_timer_;  // Resetting it cancels the switch.
   std::unique_ptr<SupervisorClient> supervisor_;
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;

@@ -35,9 +35,9 @@ void add_agent_options(CLI::App& parser, AgentCommandOptions& options) {
 }
 
 Result<Json> query_agent(const AgentCommandOptions& options, Json request, Duration timeout) {
-  TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(socket_path, load_control_socket_path(options.config_path));
   request["service"] = options.service;
-  return send_control_request(config.control_socket, request, timeout);
+  return send_control_request(socket_path, request, timeout);
 }
 
 Result<Json> query_sandbox(const AgentCommandOptions& options,

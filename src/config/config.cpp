@@ -10,6 +10,7 @@
 namespace tocsin {
 namespace {
 
+constexpr std::string_view kControlSocketName = "control.sock";
 constexpr std::size_t kMaxConfigBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxServiceCount = 256;
 constexpr std::size_t kMaxReportedErrorCount = 20;
@@ -59,7 +60,7 @@ void read_config(TableReader& reader, Config& config) {
   reader.read_parsed("roster_file", config.roster_file, parse_path);
   reader.read_parsed("operator_key", config.operator_key, PublicKey::parse);
   reader.read_parsed("listen", config.listen, parse_endpoint);
-  config.control_socket = config.data_directory / "control.sock";
+  config.control_socket = config.data_directory / kControlSocketName;
   reader.read_parsed("control_socket", config.control_socket, parse_path);
   reader.read_parsed("guard_socket", config.guard_socket, parse_path);
   config.supervisor_socket_directory = kDefaultSupervisorSocketDirectory;
@@ -102,6 +103,16 @@ Result<toml::table> parse_toml(std::string_view text, const Path& path) {
   }
 }
 
+Result<Path> load_path_value(const Path& config_path, std::string_view key) {
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path, kMaxConfigBytes));
+  TOCSIN_ASSIGN_OR_RETURN(table, parse_toml(text, config_path));
+  const auto value = parse_text(table[key].value_or(std::string_view()));
+  if (!value || value->empty()) {
+    return make_error("{}: {} is missing or is not a path", config_path.string(), key);
+  }
+  return config_path.parent_path() / *value;
+}
+
 }  // namespace
 
 Result<Config> parse_config(std::string_view text, const Path& path) {
@@ -130,13 +141,13 @@ Result<Config> load_config(const Path& path) {
 }
 
 Result<Path> load_key_path(const Path& config_path) {
-  TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path, kMaxConfigBytes));
-  TOCSIN_ASSIGN_OR_RETURN(table, parse_toml(text, config_path));
-  const auto key_file = parse_text(table["key_file"].value_or(std::string_view()));
-  if (!key_file || key_file->empty()) {
-    return make_error("{}: key_file is missing or is not a path", config_path.string());
-  }
-  return config_path.parent_path() / *key_file;
+  return load_path_value(config_path, "key_file");
+}
+
+Result<Path> load_control_socket_path(const Path& config_path) {
+  if (Result<Path> path = load_path_value(config_path, "control_socket")) return path;
+  TOCSIN_ASSIGN_OR_RETURN(data_directory, load_path_value(config_path, "data_directory"));
+  return data_directory / kControlSocketName;
 }
 
 Result<ServiceConfig> get_service_config(const Config& config, std::string_view name) {

@@ -57,6 +57,9 @@ struct Config {
 // Reads only key_file, because a host generates its key before the rest of the file is complete.
 [[nodiscard]] Result<Path> load_key_path(const Path& config_path);
 
+// Ignores mistakes in other keys, so that an agent stays reachable while its file is invalid.
+[[nodiscard]] Result<Path> load_control_socket_path(const Path& config_path);
+
 // The error lists the configured names.
 [[nodiscard]] Result<ServiceConfig> get_service_config(const Config& config, std::string_view name);
 

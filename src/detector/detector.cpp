@@ -57,6 +57,9 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
+  [[nodiscard]] bool is_investigating() const {
+    return investigation_ || pending_events_.count_events() > 0 || !bugs_in_analysis_.empty();
+  }
 
   void report_crash(std::optional<std::uint64_t> target_address) {
     ++counters_.crash_count;
@@ -249,6 +252,8 @@ void Detector::submit_shadow_sample(ObservedSession session) {
 void Detector::screen_session(ObservedSession session, WorkerPool::SessionHandler handler) {
   implementation_->judge_session(JobKind::Screening, std::move(session), std::move(handler));
 }
+
+bool Detector::is_investigating() const { return implementation_->is_investigating(); }
 
 DetectorCounters Detector::get_counters() const { return implementation_->get_counters(); }
 

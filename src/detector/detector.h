@@ -61,6 +61,8 @@ class Detector {
   void screen_session(ObservedSession session, WorkerPool::SessionHandler handler);
 
   [[nodiscard]] DetectorCounters get_counters() const;
+  // True while a reported event may still lead to on_detection.
+  [[nodiscard]] bool is_investigating() const;
 
  private:
   class Implementation;

@@ -1,0 +1,112 @@
+"""A host that returns, or is cut off, lets no trigger through (P3, P4)."""
+
+import contextlib
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.system import freight
+from tests.system.cluster import is_process_running, list_descendant_pids, wait_until
+from tests.system.freight import FREIGHT
+from toys import client
+
+
+@contextlib.contextmanager
+def send_triggers_continuously(host):
+    is_finished = threading.Event()
+
+    def send_triggers():
+        while not is_finished.wait(0.001):
+            client.run_session(FREIGHT, host.port, FREIGHT.build_trigger(), timeout=0.2)
+
+    thread = threading.Thread(target=send_triggers)
+    thread.start()
+    try:
+        yield
+        host.wait_for_status(lambda status: status["services"][0]["guard"]["blocked_count"] > 10)
+    finally:
+        is_finished.set()
+        thread.join()
+    assert host.read_events("service_crashed") == []
+    freight.assert_protected(host)
+
+
+def cut_off_first_host(cluster):
+    for peer in cluster.hosts[1:]:
+        peer.stop()
+    cluster.hosts[0].wait_for_status(lambda status: status["lease"]["state"] == "no_quorum")
+    return cluster.hosts[0]
+
+
+@pytest.mark.parametrize("disk", ["current", "old", "empty", "damaged"])
+def test_restarted_host_lets_no_trigger_through(create_cluster, disk):
+    cluster = create_cluster(6, FREIGHT)
+    host = cluster.hosts[-1]
+    if disk == "old":
+        host.stop()
+    freight.send_trigger(cluster.hosts[0])
+    for peer in cluster:
+        if peer.process is not None:
+            peer.wait_for_filter_count()
+    with send_triggers_continuously(host):
+        host.stop()
+        if disk == "empty":
+            shutil.rmtree(host.data_directory)
+        if disk == "damaged":
+            for path in host.data_directory.glob("store.db*"):
+                path.write_bytes(b"\xa5" * path.stat().st_size)
+        cluster.start([host])
+
+
+def test_paused_host_lets_no_trigger_through(create_cluster):
+    cluster = create_cluster(6, FREIGHT)
+    host = cluster.hosts[-1]
+    host.send_signal(signal.SIGSTOP)
+    wait_until(lambda: client.read_bug_evidence(FREIGHT, host.port, timeout=3) is None)
+    freight.send_trigger(cluster.hosts[0])
+    cluster.hosts[1].wait_for_filter_count()
+    with send_triggers_continuously(host):
+        host.send_signal(signal.SIGCONT)
+
+
+def test_saved_filter_is_enforced_after_a_restart_without_peers(create_cluster):
+    cluster = create_cluster(5, FREIGHT, exempt_networks=["127.0.0.0/8"])
+    freight.protect_cluster(cluster)
+    for peer in cluster:
+        peer.stop()
+    host = cluster.hosts[-1]
+    with send_triggers_continuously(host):
+        host.start()
+        host.wait_for_filter_count()
+    assert host.get_status()["sandbox_check_count"] == 0
+
+
+def test_cut_off_host_holds_until_the_operator_opens_the_gate(create_cluster):
+    host = cut_off_first_host(create_cluster(5, FREIGHT))
+    assert "this host is cut off" in host.run("status").stdout
+    assert client.read_bug_evidence(FREIGHT, host.port, timeout=0.3) is None
+    assert host.query("gate", "open", "--for", "1h")["services"][0]["gate"] == "overridden"
+    freight.assert_serves_benign_sessions(host)
+    assert not host.query("gate", "reset")["serving"]
+    host.run("gate", "open", "--for", "200ms")
+    host.wait_for_status(lambda status: status["services"][0]["gate"] == "holding")
+
+
+def test_cut_off_host_with_screen_policy_stops_an_unknown_exploit(create_cluster):
+    host = cut_off_first_host(create_cluster(5, FREIGHT, gate_policy="screen"))
+    assert host.get_service_status()["gate"] == "screening"
+    freight.assert_protected(host)
+    host.wait_for_filter_count()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_agent_leaves_no_process(create_cluster, signal_number):
+    (host,) = create_cluster(1, FREIGHT)
+    host.wait_for_status(lambda status: status["services"][0]["can_verify"])
+    pids = list_descendant_pids(host.process.pid)
+    assert len(pids) >= 5  # Guard, supervisor, service, worker and replicas.
+    host.stop(signal_number)
+    wait_until(lambda: not any(map(is_process_running, pids)))
