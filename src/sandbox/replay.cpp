@@ -1,6 +1,7 @@
 #include "sandbox/replay.h"
 
 #include "platform/clock.h"
+#include "platform/cpu_affinity.h"
 #include "sandbox/input_feeder.h"
 #include "sandbox/violation_monitor.h"
 
@@ -27,6 +28,7 @@ class Replay {
     if (tasks_.poll_event() || !tasks_.is_init_alive()) {
       return make_error("the replica was killed before the replay");
     }
+    if (options_.stop_handler) pinning_.emplace(tasks_.get_task_ids());
     TOCSIN_RETURN_IF_ERROR(feeder_.open_connection());
     for (const int task_id : frozen_ids) {
       if (options_.use_low_priority) lower_task_priority(task_id);
@@ -121,6 +123,8 @@ class Replay {
     const TimePoint current_time = get_current_time();
     if (current_time < next_limit_check_time_) return std::nullopt;
     next_limit_check_time_ = current_time + kLimitCheckInterval;
+    // A replay that takes this long may be waiting for a busy CPU while others are idle.
+    if (pinning_) pinning_->release_tasks(tasks_.get_task_ids());
 
     std::uint64_t resident_bytes = 0;
     for (const int process_id : tasks_.get_process_ids()) {
@@ -163,6 +167,7 @@ class Replay {
   IdlePolicy idle_policy_;
   ViolationMonitor monitor_;
   std::optional<ReplayOutcome> outcome_;
+  std::optional<CpuPinning> pinning_;
 
   const TimePoint start_time_ = get_current_time();
   TimePoint last_activity_time_ = start_time_;
