@@ -3,3 +3,4 @@ tocsin_add_executable(roster_benchmark SOURCES roster_benchmark.cpp DEPENDS tocs
 tocsin_add_executable(store_benchmark SOURCES store_benchmark.cpp DEPENDS tocsin_store)
 tocsin_add_executable(transport_benchmark SOURCES transport_benchmark.cpp DEPENDS tocsin_transport)
 add_subdirectory(guard)
+tocsin_add_executable(trace_benchmark SOURCES trace_benchmark.cpp DEPENDS tocsin_trace)

@@ -53,9 +53,10 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   const std::uint64_t initial_lifted_count = blocks.get_lifted_instruction_count();
   TraceState state(options);
   TaskScheduler scheduler(state, *caches_, replica, session);
-  Result<ReplayOutcome> outcome = replica.replay(
-      session,
-      {.half_close = options.half_close, .timeout = options.timeout, .stop_handler = &scheduler});
+  Result<ReplayOutcome> outcome = replica.replay(session, {.half_close = options.half_close,
+                                                           .timeout = options.timeout,
+                                                           .work_limit = options.work_limit,
+                                                           .stop_handler = &scheduler});
   blocks.trim_blocks(kMaxRetainedBlockCount);
   if (!outcome) return forward_error(outcome);
 
@@ -73,7 +74,9 @@ Result<> Tracer::warm_up(Replica& replica) {
   const Bytes& probe = replica.get_spec().settings.probe_request;
   // Without a probe, a short line takes the service through accepting, reading and rejecting.
   TOCSIN_ASSIGN_OR_RETURN(trace, trace_session(replica, {probe.empty() ? Bytes("\r\n") : probe}));
-  if (trace.end != TraceEnd::Completed) {
+  // If the service fails on the default line, tracing has still worked.
+  const bool is_service_failure = trace.end == TraceEnd::Crash || trace.end == TraceEnd::Violation;
+  if (trace.end != TraceEnd::Completed && !(probe.empty() && is_service_failure)) {
     return make_error("tracing a probe request failed: {}", trace.end_description);
   }
   if (const std::vector<int> task_ids = replica.get_task_ids(); !task_ids.empty()) {

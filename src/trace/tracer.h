@@ -31,6 +31,7 @@ struct TraceOptions {
   std::size_t max_expression_count = 4'000'000;   // About 80 bytes each.
   std::size_t max_page_count = 8192;              // 5 KiB each, or 21 KiB with input bytes.
   std::optional<Duration> timeout;                // Replaces ReplicaLimits::replay_timeout.
+  std::optional<Duration> work_limit;             // See ReplayOptions::work_limit.
 };
 
 // Replays a session while interpreting the service's instructions, and records how the input
