@@ -61,11 +61,12 @@ std::optional<Observation> drop_leading_messages(Replayer& replayer, const Obser
 // The whole sink keeps its value, because the syntax around a shell command word matters.
 Bytes blank_unneeded_bytes(const Observation& observation, const Suspect& suspect) {
   if (!suspect.condition_count) return observation.input;
-  PathEvaluator evaluator(*observation.trace, *suspect.condition_count, {}, observation.input);
+  PathEvaluator evaluator(*observation.trace, *suspect.condition_count, suspect.sink,
+                          observation.input);
   std::vector<bool> is_controlling(observation.input.size());
   for (const TracedByte& byte : suspect.sink) {
     if (!byte.expression) continue;
-    for (const auto offset : list_input_offsets(observation.trace->expressions, *byte.expression)) {
+    for (const auto offset : evaluator.list_source_offsets(*byte.expression)) {
       is_controlling[offset] = true;
     }
   }

@@ -31,6 +31,10 @@ std::vector<SinkAlphabet> make_sink_alphabets(const Suspect& suspect, const Sink
   std::vector<SinkAlphabet> alphabets;
   for (const TracedByte& byte : suspect.sink) alphabets.emplace_back().set(byte.value);
   for (const std::size_t index : suspect.challenged_indices) {
+    // Replacing a slash could turn a path into a name that execvp searches for.
+    if (suspect.bug.type == ViolationType::FunctionArgument && suspect.sink[index].value == '/') {
+      continue;
+    }
     alphabets[index] = allows_original ? alphabets[index] | alphabet : alphabet;
   }
   if (suspect.bug.type == ViolationType::CodeExecution) alphabets[0].reset().set(kTrapOpcode);

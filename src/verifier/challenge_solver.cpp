@@ -11,6 +11,9 @@ namespace tocsin {
 namespace {
 
 constexpr unsigned kByteValueCount = 256;
+// An address is randomised in full, so that it is unmapped. A longer sink needs only enough bits.
+constexpr std::size_t kAddressBytes = 8;
+constexpr double kSufficientBitCount = 44;
 constexpr std::size_t kMaxSearchedDependencyCount = 3;
 
 class ChallengeSolver {
@@ -35,7 +38,9 @@ class ChallengeSolver {
       const auto is_free = [&](std::size_t index) { return alphabets_[index].count() > 1; };
       if (std::ranges::none_of(sink_indices, is_free)) continue;
       challenge.random_bit_count += randomise_input_byte(offset, generate_random);
-      if (++randomised_count == kMaxRandomisedByteCount) break;
+      const bool has_enough_bits =
+          alphabets_.size() > kAddressBytes && challenge.random_bit_count >= kSufficientBitCount;
+      if (has_enough_bits || ++randomised_count == kMaxRandomisedByteCount) break;
     }
     double varying_bit_count = 0;
     for (std::size_t sink_index = 0; sink_index < alphabets_.size(); ++sink_index) {
@@ -113,12 +118,12 @@ class ChallengeSolver {
       }
       choices.push_back(effect << 8 | value);
     }
-    if (choices.empty()) choices.push_back(original);
     std::ranges::sort(choices);
     const auto has_same_effect = [](std::uint64_t left, std::uint64_t right) {
       return left >> 8 == right >> 8;
     };
     choices.erase(std::unique(choices.begin(), choices.end(), has_same_effect), choices.end());
+    if (choices.size() < 2) choices = {original};
     model_.set_input_byte(offset, choices[generate_random() % choices.size()] & 0xff);
     return std::log2(choices.size());
   }

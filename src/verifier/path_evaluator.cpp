@@ -54,9 +54,7 @@ const std::vector<ExpressionId>& PathEvaluator::find_dependents(std::size_t offs
     const ExpressionId id = nodes[index];
     for (std::uint32_t user_index = user_begin_[id]; user_index < user_begin_[id + 1];
          ++user_index) {
-      const ExpressionId user = users_[user_index];
-      if (!is_visited_[user]) nodes.push_back(user);
-      is_visited_[user] = true;
+      add_unvisited_node(users_[user_index], nodes);
     }
   }
   for (const ExpressionId id : nodes) is_visited_[id] = false;
@@ -80,10 +78,38 @@ bool PathEvaluator::set_input_byte(std::size_t offset, std::uint8_t value) {
   return do_conditions_hold;
 }
 
-std::vector<std::size_t> list_input_offsets(const ExpressionPool& pool, ExpressionId root) {
-  const ExpressionNode& node = pool.get_node(root);
-  if (node.input_end - node.input_begin == 1) return {node.input_begin};
-  return ExpressionEvaluator(pool, root).get_input_offsets();
+std::span<const ExpressionId> PathEvaluator::list_live_operands(const ExpressionNode& node) const {
+  const std::span<const ExpressionId> operands = node.get_operands();
+  if (node.operation == Operation::Select) {
+    const std::size_t taken_index = values_[operands[0]] != 0 ? 1 : 2;
+    const bool is_constant = pool_.get_node(operands[taken_index]).input_end == 0;
+    return operands.subspan(is_constant ? 0 : taken_index, 1);
+  }
+  if (node.operation == Operation::And || node.operation == Operation::Multiply) {
+    for (const ExpressionId& operand : operands) {
+      if (values_[operand] == 0) return {&operand, 1};
+    }
+  }
+  return operands;
+}
+
+std::vector<std::size_t> PathEvaluator::list_source_offsets(ExpressionId root) {
+  std::vector<std::size_t> offsets;
+  std::vector<ExpressionId> nodes = {root};
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const ExpressionNode& node = pool_.get_node(nodes[index]);
+    if (node.operation == Operation::InputByte) offsets.push_back(node.immediate);
+    for (const ExpressionId operand : list_live_operands(node)) add_unvisited_node(operand, nodes);
+  }
+  for (const ExpressionId id : nodes) is_visited_[id] = false;
+  evaluation_count_ += nodes.size();
+  std::ranges::sort(offsets);
+  return offsets;
+}
+
+void PathEvaluator::add_unvisited_node(ExpressionId id, std::vector<ExpressionId>& nodes) {
+  if (!is_visited_[id]) nodes.push_back(id);
+  is_visited_[id] = true;
 }
 
 }  // namespace tocsin

@@ -27,10 +27,15 @@ class PathEvaluator {
   [[nodiscard]] const Bytes& get_input() const { return input_; }
   // `id` is a covered expression or one of its operands.
   [[nodiscard]] std::uint64_t get_value(ExpressionId id) const { return values_[id]; }
+  // Returns the input bytes that the current value of a covered expression is computed from, in
+  // ascending order. Bytes that a conditional move or a zero mask discards are left out.
+  [[nodiscard]] std::vector<std::size_t> list_source_offsets(ExpressionId root);
   [[nodiscard]] std::size_t get_evaluation_count() const { return evaluation_count_; }
 
  private:
   void index_users(std::span<const ExpressionId> nodes);
+  [[nodiscard]] std::span<const ExpressionId> list_live_operands(const ExpressionNode& node) const;
+  void add_unvisited_node(ExpressionId id, std::vector<ExpressionId>& nodes);
   // Returns the covered nodes that depend on the byte, in ascending order.
   const std::vector<ExpressionId>& find_dependents(std::size_t offset);
 
@@ -51,9 +56,5 @@ class PathEvaluator {
   std::array<Dependents, 2> recent_dependents_;  // The solver alternates between two bytes.
   std::size_t evaluation_count_ = 0;
 };
-
-// Returns the input bytes that the expression depends on, in ascending order.
-[[nodiscard]] std::vector<std::size_t> list_input_offsets(const ExpressionPool& pool,
-                                                          ExpressionId root);
 
 }  // namespace tocsin

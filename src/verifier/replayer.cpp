@@ -45,11 +45,12 @@ Result<ReplayOutcome> Replayer::replay_session(const Session& session) {
   ReplayOptions options;
   options.cpu_limit =
       std::min(kReplayBudgets.at(settings_.budget_level).native_cpu_limit, max_cpu_limit);
+  options.work_limit = kReplayBudgets.at(settings_.budget_level).work_limit;
   options.use_low_priority = settings_.use_low_priority;
   ++statistics_.native_run_count;
   TOCSIN_ASSIGN_OR_RETURN(outcome, replica.replay(session, options));
-  if (outcome.end == ReplayEnd::Timeout) return make_error("replay timed out: {}", outcome.detail);
-  if (outcome.end == ReplayEnd::LimitExceeded && options.cpu_limit < max_cpu_limit) {
+  if (outcome.end == ReplayEnd::Timeout ||
+      (outcome.end == ReplayEnd::LimitExceeded && options.cpu_limit < max_cpu_limit)) {
     return report_exceeded_budget(outcome.detail);
   }
   return outcome;
@@ -62,6 +63,7 @@ Result<Trace> Replayer::trace_session(const Session& session) {
   TraceOptions options;
   options.max_instruction_count = budget.max_traced_instruction_count;
   options.max_native_step_count = budget.max_native_step_count;
+  options.work_limit = budget.work_limit;
   options.is_exec_violation = [&](const Trace& partial_trace, const TracedExec& call) {
     return find_chosen_program(partial_trace, call, input, call_policy_).has_value();
   };
@@ -70,16 +72,16 @@ Result<Trace> Replayer::trace_session(const Session& session) {
   };
   ++statistics_.traced_run_count;
   TOCSIN_ASSIGN_OR_RETURN(trace, tracer_.trace_session(replica, session, options));
-  if (trace.end == TraceEnd::Timeout) {
-    return make_error("trace timed out: {}", trace.end_description);
-  }
-  if (trace.end == TraceEnd::LimitExceeded && settings_.budget_level == 0) {
+  if (trace.end == TraceEnd::Timeout ||
+      (trace.end == TraceEnd::LimitExceeded && settings_.budget_level == 0)) {
     return report_exceeded_budget(trace.end_description);
   }
   return trace;
 }
 
 Result<> Replayer::warm_up() {
+  // Creating a sandbox forks the worker, which would make the tracer's pages fault again.
+  TOCSIN_RETURN_IF_ERROR(replicas_.replenish());
   TOCSIN_ASSIGN_OR_RETURN(replica, replicas_.acquire());
   if (const Result<> result = tracer_.warm_up(replica); !result) {
     statistics_.tracing_error = result.error().message;

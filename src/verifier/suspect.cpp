@@ -13,7 +13,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxChallengedCodeBytes = 16;  // The size of ReplayOutcome::trap_code.
-constexpr std::size_t kMaxChallengedNameBytes = 16;
+constexpr std::size_t kMaxChallengedNameBytes = kMaxMatchedSinkBytes;
 // A case-insensitive comparison leaves 2 values for a byte.
 constexpr std::size_t kMinFreeValueCount = 3;
 constexpr std::size_t kMaxSearchedNameCount = 64;

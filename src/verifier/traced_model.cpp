@@ -21,8 +21,9 @@ class TracedModel final : public SinkModel {
         sink_(sink),
         evaluator_(trace, condition_count, sink, std::move(input)) {
     for (const TracedByte& byte : sink) {
-      dependencies_.push_back(byte.expression ? list_input_offsets(pool_, *byte.expression)
-                                              : std::vector<std::size_t>());
+      dependencies_.push_back(byte.expression && !is_budget_exhausted()
+                                  ? evaluator_.list_source_offsets(*byte.expression)
+                                  : std::vector<std::size_t>());
     }
     if (checksum_handling == ChecksumHandling::Enforce) return;
     for (const PathCondition& condition : std::span(trace.conditions).first(condition_count)) {
@@ -65,7 +66,7 @@ class TracedModel final : public SinkModel {
   // Hill climbing on the number of equal low bits. That suits a stored field in either byte order
   // and a sum, whose carries only travel upward.
   void repair_checksum(ExpressionId checksum) {
-    std::vector<std::size_t> offsets = list_input_offsets(pool_, checksum);
+    std::vector<std::size_t> offsets = evaluator_.list_source_offsets(checksum);
     std::erase_if(offsets, [&](std::size_t offset) {
       return std::ranges::any_of(dependencies_, [&](const std::vector<std::size_t>& sink_offsets) {
         return std::ranges::binary_search(sink_offsets, offset);
