@@ -103,8 +103,7 @@ Result<> install_roster(const Config& config, const Roster& roster,
     return make_error("this host's {}; apply the roster on a host that it lists",
                       index.error().message);
   }
-  return current ? save_roster_update(config, roster)
-                 : write_file_atomically(config.roster_file, roster.get_encoding());
+  return current ? save_roster_update(config, roster) : save_first_roster(config, roster);
 }
 
 Result<> apply_roster(const RosterOptions& options) {

@@ -11,6 +11,20 @@ Path get_roster_update_path(const Config& config) {
   return config.data_directory / "roster.signed";
 }
 
+// Overrides the umask, because root may write a file that the agent's user must read.
+Result<> write_roster(const Path& path, const Roster& roster) {
+  TOCSIN_RETURN_IF_ERROR(create_private_directory(path.parent_path()));
+  TOCSIN_RETURN_IF_ERROR(write_file_atomically(path, roster.get_encoding()));
+  std::error_code error;
+  std::filesystem::permissions(
+      path, std::filesystem::perms{0644},
+      std::filesystem::perm_options::replace | std::filesystem::perm_options::nofollow, error);
+  if (error) {
+    return make_error("cannot set mode=0644 on {}: {}", path.string(), error.message());
+  }
+  return {};
+}
+
 Endpoint get_default_listen_endpoint(const Endpoint& roster_address) {
   if (is_loopback(roster_address)) {
     return roster_address;
@@ -58,9 +72,12 @@ Result<std::shared_ptr<const Roster>> load_newest_roster(const Config& config) {
   return update ? update : provisioned;
 }
 
+Result<> save_first_roster(const Config& config, const Roster& roster) {
+  return write_roster(config.roster_file, roster);
+}
+
 Result<> save_roster_update(const Config& config, const Roster& roster) {
-  TOCSIN_RETURN_IF_ERROR(create_private_directory(config.data_directory));
-  return write_file_atomically(get_roster_update_path(config), roster.get_encoding());
+  return write_roster(get_roster_update_path(config), roster);
 }
 
 }  // namespace tocsin

@@ -24,7 +24,8 @@ struct HostIdentity {
 // Fails only if neither file is valid; logs a warning if one exists and is invalid.
 [[nodiscard]] Result<std::shared_ptr<const Roster>> load_newest_roster(const Config& config);
 
-// Replaces DATA/roster.signed. Blocks until it is durable.
+// These replace roster_file and DATA/roster.signed. They block until the file is durable.
+[[nodiscard]] Result<> save_first_roster(const Config& config, const Roster& roster);
 [[nodiscard]] Result<> save_roster_update(const Config& config, const Roster& roster);
 
 }  // namespace tocsin

@@ -1,6 +1,7 @@
 #include "config/local_fleet.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include "config/host_identity.h"
 #include "tests/roster/sample_roster.h"
@@ -40,6 +41,13 @@ TEST_F(LocalFleetTest, refuses_to_overwrite_fleet) {
 TEST_F(LocalFleetTest, refuses_ports_above_65535) {
   EXPECT_TRUE(make_loopback_hosts(2, 65534));
   EXPECT_TRUE(has_error(make_loopback_hosts(3, 65534), "base_port=65534 and host_count=3"));
+}
+
+TEST_F(LocalFleetTest, saves_readable_roster_under_strict_umask) {
+  const mode_t previous_umask = umask(0077);
+  EXPECT_TRUE(save_first_roster(config, *require_value(load_newest_roster(config))));
+  umask(previous_umask);
+  EXPECT_EQ(status(config.roster_file).permissions(), std::filesystem::perms{0644});
 }
 
 TEST_F(LocalFleetTest, uses_newest_valid_roster) {
