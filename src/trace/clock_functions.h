@@ -1,6 +1,6 @@
 #pragma once
 
-#include "platform/nondeterminism.h"
+#include "platform/vdso.h"
 #include "trace/trace_state.h"
 
 namespace tocsin {

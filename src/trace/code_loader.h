@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "platform/nondeterminism.h"
+#include "platform/vdso.h"
 #include "trace/block_cache.h"
 #include "trace/trace_state.h"
 

@@ -9,7 +9,7 @@ namespace tocsin {
 namespace {
 
 // Applies to the service's code and to the runtime libraries separately.
-constexpr std::size_t kMaxVisitedBlockCount = 1200;
+constexpr std::size_t kMaxVisitedBlockCount = 3000;
 
 class CodePreloader {
  public:

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <climits>
 
-#include "platform/nondeterminism.h"
+#include "platform/descriptor_target.h"
 #include "platform/service_socket.h"
 
 namespace tocsin {
@@ -18,17 +18,20 @@ DataTransfers::DataTransfers(TraceState& state, const Replica& replica, const Se
   for (const Bytes& message : session) message_ends_.push_back(input_.append(message).size());
 }
 
-DataTransfers::Peer DataTransfers::classify_descriptor(const Task& task,
-                                                       std::uint64_t descriptor) const {
+DataTransfers::Descriptor DataTransfers::classify_descriptor(const Task& task,
+                                                             std::uint64_t descriptor) const {
   const FileDescriptor duplicate =
       duplicate_process_descriptor(replica_.get_process_id(task.id), static_cast<int>(descriptor));
+  if (duplicate.get() < 0) return {Peer::Unknown};
   const ReplicaSpec& spec = replica_.get_spec();
   if (const auto endpoint = get_bound_endpoint(duplicate.get())) {
     const bool is_client =
         endpoint->port == spec.port && get_socket_protocol(duplicate.get()) == spec.protocol;
-    return is_client ? Peer::Client : Peer::Other;
+    return {is_client ? Peer::Client : Peer::Other};
   }
-  return is_random_device(duplicate.get()) ? Peer::RandomDevice : Peer::Other;
+  const DescriptorTarget target = inspect_descriptor(duplicate.get());
+  return {target.is_random_device ? Peer::RandomDevice : Peer::Other,
+          target.is_socket ? kAnyInode : target.inode};
 }
 
 void DataTransfers::add_segment(Transfer& transfer, Segment buffer, std::uint64_t total_length) {
@@ -84,14 +87,19 @@ std::vector<DataTransfers::Transfer> DataTransfers::list_transfers(AddressSpace&
 
 void DataTransfers::complete_transfer(Task& task, const SystemCall& call, std::uint64_t result) {
   const SystemCallSignature& signature = get_system_call_signature(call.number);
-  const Peer peer = classify_descriptor(task, call.arguments[0]);
+  const auto [peer, inode] = classify_descriptor(task, call.arguments[0]);
+  if (signature.is_receive && peer == Peer::Unknown) {
+    return state_.end_trace(
+        TraceEnd::Unsupported,
+        fmt::format("cannot inspect descriptor={}, which the service reads", call.arguments[0]));
+  }
   AddressSpace& memory = task.get_memory();
   std::size_t total_length = 0;
   for (Transfer& transfer : list_transfers(memory, call, result)) {
     total_length += transfer.length;
     for (const auto [address, size] : transfer.segments) {
       if (!signature.is_receive) {
-        if (peer != Peer::Client) export_range(memory, {address, size});
+        if (peer != Peer::Client) export_range(memory, {address, size}, inode);
       } else if (peer == Peer::RandomDevice) {
         memory.mark_nondeterministic(address, size);
       } else {
@@ -107,23 +115,28 @@ void DataTransfers::complete_transfer(Task& task, const SystemCall& call, std::u
     trace.writes.push_back({total_length, trace.reads.size(), trace.conditions.size()});
   }
   if (signature.is_receive && peer == Peer::Other && result > 0) {
-    state_.pin_input_values(std::exchange(exported_bytes_, {}), ConditionKind::SystemCall);
+    for (const std::uint64_t key : {inode, kAnyInode}) {
+      state_.pin_input_values(std::exchange(exported_bytes_by_inode_[key], {}),
+                              ConditionKind::SystemCall);
+    }
   }
 }
 
-void DataTransfers::export_range(AddressSpace& memory, Segment segment) {
+void DataTransfers::export_range(AddressSpace& memory, Segment segment, std::uint64_t inode) {
   for (std::uint64_t offset = 0; offset < segment.size; offset += kPageSize) {
     const std::uint64_t size = std::min(kPageSize, segment.size - offset);
     if (!memory.may_have_shadows(segment.address + offset, size)) continue;
-    note_exported_bytes(state_.load_bytes(memory, segment.address + offset, size));
+    export_bytes(inode, state_.load_bytes(memory, segment.address + offset, size));
   }
 }
 
-void DataTransfers::note_exported_bytes(const std::vector<Value>& bytes) {
-  std::copy_if(bytes.begin(), bytes.end(), std::back_inserter(exported_bytes_),
-               std::mem_fn(&Value::is_input_derived));
-  state_.enforce_limit("expression_count", exported_bytes_.size(),
-                       state_.options.max_expression_count);
+void DataTransfers::export_bytes(std::uint64_t inode, const std::vector<Value>& bytes) {
+  for (const Value byte : bytes) {
+    if (!byte.is_input_derived()) continue;
+    exported_bytes_by_inode_[inode].push_back(byte);
+    state_.enforce_limit("expression_count", ++exported_byte_count_,
+                         state_.options.max_expression_count);
+  }
 }
 
 void DataTransfers::skip_preamble(Transfer& transfer, bool is_peek) {

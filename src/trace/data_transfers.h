@@ -10,20 +10,27 @@ namespace tocsin {
 
 // Follows data through descriptors. Bytes from the client's socket, under any descriptor number,
 // become input. Input-derived bytes that go anywhere but to the client can come back without their
-// shadows, so they are pinned when the service next reads from anything else.
+// shadows, so they are pinned when the service reads from a descriptor that could return them.
 class DataTransfers {
  public:
   DataTransfers(TraceState& state, const Replica& replica, const Session& session);
 
   // Call after a successful system call whose signature has a TransferLayout.
   void complete_transfer(Task& task, const SystemCall& call, std::uint64_t result);
-  void note_exported_bytes(const std::vector<Value>& bytes);
+  // For the arguments of an exec, which can come back through any descriptor.
+  void note_exported_bytes(const std::vector<Value>& bytes) { export_bytes(kAnyInode, bytes); }
   [[nodiscard]] bool is_client_socket(const Task& task, std::uint64_t descriptor) const {
-    return classify_descriptor(task, descriptor) == Peer::Client;
+    return classify_descriptor(task, descriptor).peer == Peer::Client;
   }
+  [[nodiscard]] bool has_unread_input() const { return input_offset_ < input_.size(); }
 
  private:
-  enum class Peer : std::uint8_t { Client, RandomDevice, Other };
+  enum class Peer : std::uint8_t { Client, RandomDevice, Other, Unknown };
+  static constexpr std::uint64_t kAnyInode = 0;
+  struct Descriptor {
+    Peer peer = Peer::Unknown;
+    std::uint64_t inode = kAnyInode;  // Set for a file or a pipe.
+  };
   struct Segment {
     std::uint64_t address = 0;
     std::uint64_t size = 0;
@@ -34,13 +41,14 @@ class DataTransfers {
     std::uint64_t length = 0;
   };
 
-  [[nodiscard]] Peer classify_descriptor(const Task& task, std::uint64_t descriptor) const;
+  [[nodiscard]] Descriptor classify_descriptor(const Task& task, std::uint64_t descriptor) const;
   std::vector<Transfer> list_transfers(AddressSpace& memory, const SystemCall& call,
                                        std::uint64_t result);
   Transfer read_vector(AddressSpace& memory, std::uint64_t address, std::uint64_t count,
                        std::uint64_t length);
   static void add_segment(Transfer& transfer, Segment buffer, std::uint64_t total_length);
-  void export_range(AddressSpace& memory, Segment segment);
+  void export_range(AddressSpace& memory, Segment segment, std::uint64_t inode);
+  void export_bytes(std::uint64_t inode, const std::vector<Value>& bytes);
   void skip_preamble(Transfer& transfer, bool is_peek);
   void receive_input(AddressSpace& memory, Transfer transfer, std::uint64_t flags);
   void label_input(AddressSpace& memory, Segment segment, std::size_t input_offset);
@@ -52,7 +60,8 @@ class DataTransfers {
   std::size_t unread_preamble_bytes_ = 0;
   std::size_t input_offset_ = 0;    // Of the next unread byte.
   std::size_t datagram_count_ = 0;  // Datagrams read so far.
-  std::vector<Value> exported_bytes_;
+  std::map<std::uint64_t, std::vector<Value>> exported_bytes_by_inode_;
+  std::size_t exported_byte_count_ = 0;
 };
 
 }  // namespace tocsin

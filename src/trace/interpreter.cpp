@@ -1,7 +1,7 @@
 #include "trace/interpreter.h"
 
 #include "trace/clock_functions.h"
-#include "trace/substring_search.h"
+#include "trace/search_functions.h"
 
 namespace tocsin {
 namespace {

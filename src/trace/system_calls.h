@@ -18,6 +18,7 @@ class SystemCalls {
   SystemCall prepare_call(Task& task);
   // Updates the shadows and mappings that the call has changed.
   void complete_call(Task& task, const SystemCall& call, std::int64_t result);
+  [[nodiscard]] bool has_unread_input() const { return transfers_.has_unread_input(); }
 
  private:
   void record_exec(Task& task, std::uint64_t path_address, std::uint64_t arguments_address);

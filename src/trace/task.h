@@ -28,7 +28,7 @@ struct CodeRegion {
   }
 };
 
-enum class SearchFunction : std::uint8_t { Strstr, Strcasestr, Memmem };
+enum class SearchFunction : std::uint8_t { Strstr, Strcasestr, Memmem, Strchr, Memchr };
 
 struct SearchEntryPoint {
   std::uint64_t address = 0;

@@ -9,8 +9,8 @@
 #include "trace/initial_frames.h"
 #include "trace/interpreter.h"
 #include "trace/native_instruction.h"
+#include "trace/search_functions.h"
 #include "trace/spawn_signals.h"
-#include "trace/substring_search.h"
 #include "trace/system_calls.h"
 
 namespace tocsin {
@@ -34,6 +34,8 @@ class TaskScheduler final : public StopHandler {
                 const Session& session);
 
   [[nodiscard]] StopAction handle_event(const TaskEvent& event) override;
+  // Call after the replay. Ends the trace if a program that is not interpreted may have read input.
+  void check_input_coverage();
 
  private:
   enum class Activity : std::uint8_t {
@@ -77,6 +79,7 @@ class TaskScheduler final : public StopHandler {
   std::map<int, ScheduledTask> tasks_;
   // The task whose exec ended the trace. It runs on until the replay has recorded the call's site.
   std::optional<int> violating_task_id_;
+  bool has_replaced_program_ = false;
   CallStack empty_call_stack_;
 };
 

@@ -7,7 +7,7 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kMaxRetainedBlockCount = 10'000;  // About 8 MiB.
+constexpr std::size_t kMaxRetainedBlockCount = 16'000;  // About 1 KiB each.
 constexpr std::size_t kTypicalTraceBytes = std::size_t{1} << 20;
 
 // The replay's sites replace the tracer's, so that they equal those of a native run.
@@ -61,6 +61,7 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   if (!outcome) return forward_error(outcome);
 
   adopt_replay_end(state, *outcome);
+  scheduler.check_input_coverage();
   adopt_exec_sites(state.trace, *outcome);
   state.copies.finish_copies();
   state.trace.replies = std::move(outcome->replies);

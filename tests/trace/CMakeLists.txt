@@ -8,7 +8,8 @@ function(add_trace_fixture name)
 endfunction()
 
 tocsin_add_tests(trace DEPENDS tocsin_trace)
-target_compile_definitions(trace_tests PRIVATE FIXTURE_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
+target_compile_definitions(trace_tests PRIVATE FIXTURE_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}"
+  NGINX_CONFIGURATION="${CMAKE_CURRENT_SOURCE_DIR}/nginx.conf")
 
 add_trace_fixture(trace_fixture -O2)
 add_trace_fixture(trace_fixture_unoptimised -O0 -fno-pie -no-pie)

@@ -137,6 +137,7 @@ static void run_string_searches(void) {
 
 static void run_substring_searches(void) {
   emit_position(strstr(input.text, "aab"));
+  emit_word(memchr("a0b1%,", input.text[95], 1 + input.bytes[94] % 6) != NULL);
   emit_position(strcasestr(input.text, "B%"));
   emit_position(memmem(input.text, input.bytes[0] % 64, "ab", input.bytes[1] % 3));
   emit_position(memmem(input.text + 64, 16, input.text + 90, 2));  // The needle is input.

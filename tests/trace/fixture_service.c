@@ -1,6 +1,7 @@
 // A service for the tracer's tests, with planted bugs. Usage: trace_fixture PORT BEHAVIOUR tcp|udp
 
 #include <arpa/inet.h>
+#include <ctype.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <setjmp.h>
@@ -198,6 +199,42 @@ static void overflow_pointer(void) {
   send_reply("", 0);
 }
 
+static void call_decoded_address(void) {
+  static const char digits[] = "0123456789abcdef";
+  uintptr_t address = 0;
+  read_request();
+  for (size_t index = 0; index < request_size; ++index) {
+    const char* digit = strchr(digits, tolower((uint8_t)request[index]));
+    require(digit != NULL);
+    address = address << 4 | (digit - digits);
+  }
+  ((void (*)(void))address)();
+}
+
+static void call_table_entry(void) {
+  static void (*const handlers[])(int) = {handle_signal, require, _exit};
+  read_request();
+  if ((uint8_t)request[0] < 3) handlers[(uint8_t)request[0]](0);
+}
+
+static void find_substring(void) {
+  read_request();
+  fprintf(stderr, "%c", request[0]);
+  require(read(open("/dev/zero", O_RDONLY), request + 100, 1) == 1);
+  if (strstr(request, "\r\n\r\n") != NULL) send_reply("match", 5);
+}
+
+static void execute_reader(void) {
+  dup2(client, STDIN_FILENO);
+  execl("/usr/bin/cat", "cat", NULL);
+}
+
+static void handle_fault(void) {
+  read_request();
+  signal(SIGSEGV, _exit);
+  *(volatile char*)request_size = 0;
+}
+
 static void execute_input(void) {
   char* code =
       mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -245,7 +282,12 @@ static const struct {
                   BEHAVIOUR(overflow_pointer),
                   BEHAVIOUR(execute_input),
                   BEHAVIOUR(run_commands),
-                  BEHAVIOUR(loop_forever)};
+                  BEHAVIOUR(loop_forever),
+                  BEHAVIOUR(call_decoded_address),
+                  BEHAVIOUR(call_table_entry),
+                  BEHAVIOUR(find_substring),
+                  BEHAVIOUR(execute_reader),
+                  BEHAVIOUR(handle_fault)};
 
 int main(int argument_count, char** arguments) {
   require(argument_count == 4);

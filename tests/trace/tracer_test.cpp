@@ -84,6 +84,23 @@ TEST(Tracer, reports_input_that_it_cannot_observe) {
   EXPECT_TRUE(has_error(service.warm_up(), "splice"));
 }
 
+TEST(Tracer, reports_input_that_an_executed_program_reads) {
+  TracedService service({FIXTURE_DIRECTORY "/trace_fixture", "{port}", "execute_reader", "tcp"},
+                        Protocol::Tcp, {.files = {"/usr/bin/cat"}});
+  EXPECT_EQ(service.trace_session({"a"}).end, TraceEnd::Unsupported);
+}
+
+TEST(Tracer, reports_a_fault_that_the_service_handles_itself) {
+  EXPECT_EQ(start_fixture("handle_fault").trace_session({"a"}).end, TraceEnd::Unsupported);
+}
+
+TEST(Tracer, leaves_logged_bytes_and_the_text_before_a_substring_free) {
+  const Trace trace = start_fixture("find_substring").trace_session({"first line\r\n\r\n"});
+  EXPECT_THAT(trace.replies, ElementsAre("match"));
+  EXPECT_TRUE(is_on_path(trace, "OTHER TEXT\r\n\r\n"));
+  EXPECT_FALSE(is_on_path(trace, "first\r\n\r\ne\r\n\r\n"));
+}
+
 TEST(Tracer, ends_an_infinite_loop_at_each_limit) {
   TracedService service = start_fixture("loop_forever");
   const std::vector<std::pair<TraceOptions, std::string>> cases{
@@ -101,7 +118,7 @@ TEST(Tracer, ends_an_infinite_loop_at_each_limit) {
 }
 
 TEST(Tracer, translates_nothing_again_after_warming_up) {
-  TracedService service = start_fixture("use_child_process");
+  TracedService service = start_fixture("use_signal_handler");
   require_value(service.warm_up());
   const TraceStatistics statistics = service.trace_session({"abc"}).statistics;
   EXPECT_GT(statistics.instruction_count, 100);

@@ -82,6 +82,29 @@ TEST(Violation, reports_an_overwritten_function_pointer) {
   EXPECT_FALSE(trace.copies.at(trace.corrupting_write->copy_index).is_read);
 }
 
+TEST(Violation, follows_a_target_through_case_folding_and_an_alphabet_search) {
+  const Trace trace = start_fixture("call_decoded_address").trace_session({"4a4B"});
+  const TracedBytes& target = trace.violation.value().sink_bytes;
+  EXPECT_TRUE(is_on_path(trace, "F01e"));
+  EXPECT_FALSE(is_on_path(trace, "4g4B"));
+  EXPECT_EQ(evaluate_trace(trace, "F01e")[target[1].expression.value()], 0xf0);
+}
+
+TEST(Violation, treats_a_handler_table_as_a_branch) {
+  const Trace trace = start_fixture("call_table_entry").trace_session({"\x01"});
+  EXPECT_EQ(trace.end, TraceEnd::Completed);
+  EXPECT_EQ(trace.conditions.back().kind, ConditionKind::JumpTable);
+  EXPECT_FALSE(is_on_path(trace, "\x02"));
+}
+
+TEST(Violation, pins_a_target_that_the_policy_accepts) {
+  const TraceOptions options{
+      .is_transfer_violation = [](const auto&, const auto&) { return false; }};
+  const Trace trace = start_fixture("overflow_pointer").trace_session(make_filler(24), options);
+  EXPECT_EQ(trace.end, TraceEnd::Crash);
+  EXPECT_FALSE(is_on_path(trace, Bytes(23, 'A') + "B"));
+}
+
 TEST(Violation, reports_input_that_replaces_code_which_has_already_run) {
   const Trace trace = start_fixture("execute_input").trace_session({"\xcc\xcc\xcc"});
   EXPECT_EQ(trace.violation.value().type, ViolationType::CodeExecution);

@@ -1,4 +1,4 @@
-#include "trace/substring_search.h"
+#include "trace/search_functions.h"
 
 #include <algorithm>
 
@@ -7,13 +7,15 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kMaxNeedleSize = 256;
+constexpr std::size_t kMaxFixedTextBytes = 255;
 constexpr std::uint64_t kLowerCaseBit = 0x20;
 
 std::optional<SearchFunction> find_search_function(std::string_view name) {
   if (name == "strstr") return SearchFunction::Strstr;
   if (name == "strcasestr") return SearchFunction::Strcasestr;
   if (name == "memmem") return SearchFunction::Memmem;
+  if (name == "strchr" || name == "index") return SearchFunction::Strchr;
+  if (name == "memchr") return SearchFunction::Memchr;
   return std::nullopt;
 }
 
@@ -44,22 +46,61 @@ std::vector<SearchEntryPoint> list_import_slots(const ElfFile& file) {
   return slots;
 }
 
+// Loads `size` bytes, or else a string with its terminator. Returns std::nullopt unless they are
+// readable, few and concrete.
+std::optional<Bytes> load_fixed_text(AddressSpace& memory, std::uint64_t address,
+                                     std::optional<std::uint64_t> size) {
+  Bytes text;
+  ShadowedBuffer<1> byte;
+  while (size ? text.size() < *size : !text.ends_with('\0')) {
+    if (text.size() == kMaxFixedTextBytes || !memory.load(address + text.size(), byte.at(0), 1) ||
+        !byte.at(0).is_concrete(1)) {
+      return std::nullopt;
+    }
+    text.push_back(static_cast<char>(byte.bytes[0]));
+  }
+  return text;
+}
+
+bool search_alphabet(TraceState& state, AddressSpace& memory, ShadowedPointer registers,
+                     SearchFunction function) {
+  ValueBuilder& values = state.values;
+  const Value byte = values.load(registers + kSyscallArgumentOffsets[1], 8);
+  if (!byte.is_input_derived()) return false;
+  const std::uint64_t address = state.pin_call_argument(registers, 0);
+  std::optional<std::uint64_t> size;
+  if (function == SearchFunction::Memchr) size = state.pin_call_argument(registers, 2);
+  const std::optional<Bytes> alphabet = load_fixed_text(memory, address, size);
+  if (!alphabet) return false;
+
+  LookupTable positions(kMaxTableEntryCount, alphabet->size());
+  for (std::size_t index = alphabet->size(); index-- > 0;) {
+    positions[static_cast<std::uint8_t>((*alphabet)[index])] = index;
+  }
+  const Value position = values.look_up(values.add_table(positions), byte, 8);
+  const Value is_absent = values.apply(Operation::Equal, position, alphabet->size());
+  ValueBuilder::store(
+      registers + kRaxOffset,
+      state.path.pin_value(is_absent, ConditionKind::Branch) != 0
+          ? make_concrete(0, 64)
+          : values.apply(Operation::Add, values.extend(Operation::ZeroExtend, position, 64),
+                         address));
+  return true;
+}
+
 class NaiveSearch {
  public:
   NaiveSearch(TraceState& state, AddressSpace& memory, SearchFunction function)
       : state_(state), memory_(memory), function_(function) {}
 
-  // Returns false unless the needle is readable, short and concrete. Letter case outside ASCII
-  // would depend on the locale.
   bool load_needle(std::uint64_t address, std::optional<std::uint64_t> size) {
-    needle_ = size ? state_.load_bytes(memory_, address, std::min(*size, kMaxNeedleSize))
-                   : state_.load_string(memory_, address, kMaxNeedleSize);
-    if (size ? needle_.size() != *size : needle_.empty() || !needle_.back().is_constant(0))
-      return false;
-    if (!size) needle_.pop_back();
-    return std::all_of(needle_.begin(), needle_.end(), [this](Value byte) {
-      return byte.is_concrete() && (function_ != SearchFunction::Strcasestr || byte.bits < 0x80);
-    });
+    const std::optional<Bytes> text = load_fixed_text(memory_, address, size);
+    if (!text) return false;
+    needle_.assign(text->begin(), text->end() - (size ? 0 : 1));
+    // Letter case outside ASCII depends on the locale.
+    return function_ != SearchFunction::Strcasestr ||
+           std::all_of(needle_.begin(), needle_.end(),
+                       [](std::uint8_t byte) { return byte < 0x80; });
   }
 
   // Returns the address of the first match, 0 if there is none, or std::nullopt on failure.
@@ -72,7 +113,7 @@ class NaiveSearch {
         return std::nullopt;
       }
       if (function_ != SearchFunction::Memmem && matched_size == 0 && is_equal(byte[0], 0)) break;
-      if (!is_match(byte[0], needle_[matched_size++].bits)) {
+      if (!is_match(byte[0], needle_[matched_size++])) {
         matched_size = 0;
         ++address;
         --size;
@@ -98,7 +139,7 @@ class NaiveSearch {
   TraceState& state_;
   AddressSpace& memory_;
   SearchFunction function_;
-  std::vector<Value> needle_;
+  std::vector<std::uint8_t> needle_;
 };
 
 }  // namespace
@@ -125,6 +166,9 @@ std::vector<SearchEntryPoint> SearchImports::list_entry_points(const Task& task)
 
 bool emulate_search_function(TraceState& state, AddressSpace& memory, ShadowedPointer registers,
                              SearchFunction function) {
+  if (function == SearchFunction::Strchr || function == SearchFunction::Memchr) {
+    return search_alphabet(state, memory, registers, function);
+  }
   const auto get_argument = [&](std::size_t index) {
     return state.pin_call_argument(registers, index);
   };

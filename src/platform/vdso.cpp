@@ -1,9 +1,7 @@
-#include "platform/nondeterminism.h"
+#include "platform/vdso.h"
 
 #include <dlfcn.h>
 #include <sys/auxv.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <map>
 
@@ -35,12 +33,6 @@ std::optional<VdsoFunction> find_vdso_function(std::uint64_t offset) {
 std::optional<timespec> read_clock(int clock_id) {
   timespec time{};
   return clock_gettime(clock_id, &time) == 0 ? std::optional(time) : std::nullopt;
-}
-
-bool is_random_device(int descriptor) {
-  struct stat status {};
-  return fstat(descriptor, &status) == 0 && S_ISCHR(status.st_mode) &&
-         (status.st_rdev == makedev(1, 8) || status.st_rdev == makedev(1, 9));
 }
 
 }  // namespace tocsin

@@ -4,7 +4,7 @@
 #include <ctime>
 #include <optional>
 
-// Linux's sources of time and randomness, as far as an interpreter of another process needs them.
+// The vDSO's clock functions, as far as an interpreter of another process needs them.
 namespace tocsin {
 
 enum class VdsoFunction : std::uint8_t { ClockGetTime, GetTimeOfDay, Time };
@@ -14,8 +14,5 @@ enum class VdsoFunction : std::uint8_t { ClockGetTime, GetTimeOfDay, Time };
 
 // Returns std::nullopt for an invalid clock_id.
 [[nodiscard]] std::optional<timespec> read_clock(int clock_id);
-
-// Whether the descriptor refers to /dev/random or /dev/urandom.
-[[nodiscard]] bool is_random_device(int descriptor);
 
 }  // namespace tocsin

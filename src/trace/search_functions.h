@@ -10,6 +10,8 @@
 // glibc searches for substrings through hash tables and skips, whose path conditions fit almost no
 // other input. The tracer therefore replaces these functions with a naive search, which has the
 // same result and one condition per compared byte.
+// Searching a fixed alphabet for an input byte, as decoders do with strchr or memchr, becomes a
+// table lookup, so that the position found stays input-derived.
 
 namespace tocsin {
 
@@ -24,7 +26,7 @@ class SearchImports {
 };
 
 // Performs a search function, except for its return instruction. Returns false if the real function
-// must run, because the needle is not concrete or the search would fault or exceed its bound.
+// must run, because the arguments fit neither case, or the search would fault or exceed its bound.
 [[nodiscard]] bool emulate_search_function(TraceState& state, AddressSpace& memory,
                                            ShadowedPointer registers, SearchFunction function);
 
