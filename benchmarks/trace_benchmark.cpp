@@ -6,7 +6,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "platform/clock.h"
+#include "benchmarks/measurement.h"
 #include "sandbox/replica_pool.h"
 #include "trace/tracer.h"
 
@@ -99,7 +99,11 @@ Result<> run_benchmark(const BenchmarkOptions& options) {
   if (options.should_warm_up) {
     TOCSIN_RETURN_IF_ERROR(pool->replenish());
     TOCSIN_ASSIGN_OR_RETURN(replica, pool->acquire());
+    const std::size_t initial_heap_bytes = get_heap_bytes();
+    const ResourceMeter meter;
     TOCSIN_RETURN_IF_ERROR(tracer.warm_up(replica));
+    std::cerr << "warm-up: " << meter.report_usage()
+              << " heap_bytes=" << get_heap_bytes() - initial_heap_bytes << '\n';
   }
   for (std::string line; std::getline(std::cin, line);) {
     TOCSIN_ASSIGN_OR_RETURN(session, parse_session(line));

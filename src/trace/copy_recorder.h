@@ -32,7 +32,10 @@ class CopyRecorder {
   void note_probable_canary(std::uint64_t address) { probable_canaries_.insert(address); }
   void note_hardening_abort();
 
-  [[nodiscard]] std::size_t get_stored_byte_count() const { return stored_shadows_.size(); }
+  // The size of the log, in units of about the memory of one expression.
+  [[nodiscard]] std::size_t get_log_size() const {
+    return stores_.size() + stored_shadows_.size() / 8;
+  }
   [[nodiscard]] bool has_corruption() const { return corruption_.has_value(); }
   // Fills in the trace. Call it once.
   void finish_copies();

@@ -35,7 +35,7 @@ void Interpreter::enforce_limits() {
   state_.enforce_limit("instruction_count", state_.trace.statistics.instruction_count,
                        options.max_instruction_count);
   state_.enforce_limit("expression_count",
-                       state_.trace.expressions.size() + state_.copies.get_stored_byte_count(),
+                       state_.trace.expressions.size() + state_.copies.get_log_size(),
                        options.max_expression_count);
   state_.enforce_limit("page_count", state_.memory_counters.page_count, options.max_page_count);
   state_.enforce_limit("block_count", cache_.size(), kMaxBlockCount);

@@ -30,12 +30,14 @@ class TableLoads {
     std::uint64_t immediate = 0;
     OperandValues operands{};  // The variable one is 0.
     std::size_t variable_index = 0;
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
     auto operator<=>(const Step&) const = default;
   };
   struct TableKey {
     unsigned entry_size = 0;
     std::uint64_t max_index = 0;
     std::vector<Step> steps;  // From the address to the index.
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
     auto operator<=>(const TableKey&) const = default;
   };
   struct Table {
