@@ -27,15 +27,15 @@ void run_round(const ToyAlert& toy, Samples& samples) {
     samples[name].push_back(
         to_milliseconds(current_time - std::exchange(start_time, current_time)));
   };
+  std::unique_ptr<PoolFixture> fixture;
   const auto start_pool = [&] {
-    auto fixture = std::make_unique<PoolFixture>(toy.make_options());
+    fixture = std::make_unique<PoolFixture>(toy.make_options());
     fixture->run_until([&] { return fixture->pool.get_status().is_ready; });
     fixture->io_context.run_for(kWarmUpDuration);
     start_time = get_current_time();
-    return fixture;
   };
 
-  auto fixture = start_pool();
+  start_pool();
   const auto handle_verdict = [&](const CheckResult& result) {
     record_time("check");
     require_verdict(result, Verdict::Verified);
@@ -45,12 +45,12 @@ void run_round(const ToyAlert& toy, Samples& samples) {
   });
   record_time("derivation");
 
-  fixture = start_pool();
+  start_pool();
   const Alert forged_alert = make_forged_alert(toy.alert.messages[0].substr(0, 16));
   require_verdict(fixture->check_alert(forged_alert), Verdict::Refuted);
   record_time("forgery");
 
-  fixture = start_pool();
+  start_pool();
   const AnalysisResult analysis = fixture->analyse_sessions({{toy.alert.messages}});
   record_time("analysis");
   if (!analysis.finding) throw std::runtime_error("no finding: " + analysis.error);

@@ -5,7 +5,6 @@
 #include <numeric>
 #include <set>
 
-#include "verifier/challenge_solver.h"
 #include "verifier/encoding_models.h"
 #include "verifier/traced_model.h"
 
@@ -17,7 +16,7 @@ constexpr std::size_t kMaxChallengedNameBytes = kMaxMatchedSinkBytes;
 // A case-insensitive comparison leaves 2 values for a byte.
 constexpr std::size_t kMinFreeValueCount = 3;
 constexpr std::size_t kMaxSearchedNameCount = 64;
-constexpr double kMaxDispatchBitCount = 16;
+constexpr std::uint64_t kMaxDispatchDistance = std::uint64_t{16} << 20;
 
 TracedBytes make_constant_bytes(ByteView values) {
   TracedBytes bytes;
@@ -47,6 +46,42 @@ bool is_sink_byte_free(SinkModel& model, std::size_t sink_index) {
     model.set_input_byte(offset, original);
   }
   return values.count() >= kMinFreeValueCount;
+}
+
+struct DistanceRange {
+  std::uint64_t minimum = UINT64_MAX;
+  std::uint64_t maximum = 0;
+};
+
+// Covers the other targets that an admissible change to one input byte yields.
+DistanceRange measure_target_distances(const Trace& trace, std::size_t condition_count,
+                                       const TracedBytes& target, const Bytes& input) {
+  const auto model =
+      make_traced_model(trace, condition_count, target, input, ChecksumHandling::Enforce);
+  const auto get_target = [&] {
+    std::uint64_t address = 0;
+    for (std::size_t index = target.size(); index-- > 0;) {
+      address = address << 8 | model->get_sink_byte(index);
+    }
+    return address;
+  };
+  std::set<std::size_t> offsets;
+  for (const auto& sources : model->get_dependencies()) {
+    offsets.insert(sources.begin(), sources.end());
+  }
+  const std::uint64_t original = get_target();
+  DistanceRange range;
+  for (const std::size_t offset : offsets) {
+    // Once the minimum is 1, the caller does not use the maximum.
+    for (unsigned step = 1; step <= UINT8_MAX && range.minimum > 1; ++step) {
+      if (!model->set_input_byte(offset, input[offset] ^ step) || get_target() == original)
+        continue;
+      const std::uint64_t distance = std::min(get_target() - original, original - get_target());
+      range = {std::min(range.minimum, distance), std::max(range.maximum, distance)};
+    }
+    model->set_input_byte(offset, input[offset]);
+  }
+  return range;
 }
 
 Suspect make_exec_suspect(const std::string& site, TracedBytes flat_call, const SourceText& name,
@@ -145,13 +180,10 @@ std::optional<Suspect> find_chosen_program(const Trace& trace, const TracedExec&
 
 bool is_computed_dispatch(const Trace& trace, const TracedViolation& transfer, const Bytes& input) {
   if (transfer.transfer_kind == BranchKind::Return) return false;
-  // Only the expressions count: a path condition may pin the low byte of a real overwrite.
-  const auto model =
-      make_traced_model(trace, 0, transfer.sink_bytes, input, ChecksumHandling::Enforce);
-  const std::vector alphabets(transfer.sink_bytes.size(), ~SinkAlphabet());
-  const auto sample = solve_challenge(*model, alphabets, [] { return 0; });
-  return sample && (sample->varying_bits[0] & 1) == 0 &&
-         sample->random_bit_count < kMaxDispatchBitCount;
+  // The stride is measured without the conditions, which may pin the bytes of a real overwrite.
+  return measure_target_distances(trace, 0, transfer.sink_bytes, input).minimum > 1 &&
+         measure_target_distances(trace, trace.conditions.size(), transfer.sink_bytes, input)
+                 .maximum < kMaxDispatchDistance;
 }
 
 std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input,

@@ -38,7 +38,7 @@ struct Suspect {
                                                          const CallPolicy& policy);
 
 // Whether a call or jump goes to base + stride * opcode: the service's own dispatch, in which the
-// input selects one of fewer than 65536 targets at an even stride.
+// input selects among targets that are not adjacent and lie within 16 MiB.
 [[nodiscard]] bool is_computed_dispatch(const Trace& trace, const TracedViolation& transfer,
                                         const Bytes& input);
 

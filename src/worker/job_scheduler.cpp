@@ -1,5 +1,7 @@
 #include "worker/job_scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
@@ -162,6 +164,7 @@ void JobScheduler::handle_message(std::size_t worker_index, ByteView payload) {
     handle_worker_loss(worker_index, report->result.check.description);
   } else {
     worker.is_ready = true;
+    worker.process->cancel_timeout();
     worker.last_activity_time = get_current_time();
     if (worker_index == 0) {
       status_.error.clear();
@@ -185,12 +188,15 @@ void JobScheduler::handle_report(Worker& worker, WorkerReport report) {
     deliver_report(job, std::move(report));
     job.is_filter_pending = true;
   } else {
+    worker.process->cancel_timeout();
     finish_attempt(worker, std::move(report), /*is_worker_lost=*/false);
   }
 }
 
 void JobScheduler::handle_worker_loss(std::size_t worker_index, const std::string& reason) {
   ++status_.worker_failure_count;
+  if (reason != status_.error)
+    spdlog::warn("service={} worker_index={}: {}", options_.service, worker_index, reason);
   Worker worker = std::exchange(workers_[worker_index], {});
   if (worker.job) {
     finish_attempt(worker, make_inconclusive_report(reason), /*is_worker_lost=*/true);

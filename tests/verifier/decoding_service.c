@@ -139,6 +139,9 @@ static void use_data(int sink, const uint8_t* data, size_t length) {
   if (sink == 'Q' && strchr(text, '\'') == NULL) run_shell("echo '%s'", text);
   if (sink == 'A' && strcmp(text, "uptime") == 0) run_program("%s", text);
   if (sink == 'J') ((void (*)(void))(code_page + DISPATCH_STRIDE * data[0]))();
+  uint32_t index = 0;
+  memcpy(&index, data, sizeof index);
+  if (sink == 'K' && index < 800) ((void (*)(void))(code_page + 5 * index))();
 }
 
 int main(int argument_count, char** arguments) {

@@ -86,8 +86,9 @@ INSTANTIATE_TEST_SUITE_P(Exploits, Decoding, testing::ValuesIn(list_exploits()))
 TEST(DesignedBehaviour, is_no_violation) {
   for (const bool use_tracing : {false, true}) {
     PoolFixture fixture(make_options(use_tracing));
-    for (const Bytes request : {"rFshort", "rSordinary argument", "rSecho /bin/sh",
-                                "rQa; toy_marker", "rAuptime", "rAtoy_marker", "rGreport", "rJa"}) {
+    for (const Bytes request :
+         {"rFshort", "rSordinary argument", "rSecho /bin/sh", "rQa; toy_marker", "rAuptime",
+          "rAtoy_marker", "rGreport", "rJa", "rKa"}) {
       EXPECT_TRUE(has_verdict(fixture.screen_session({request}).check, Verdict::Refuted))
           << request << " use_tracing=" << use_tracing;
     }
@@ -96,7 +97,7 @@ TEST(DesignedBehaviour, is_no_violation) {
 
 TEST(DesignedBehaviour, does_not_hide_later_violation) {
   PoolFixture fixture(make_options(true));
-  for (const Bytes first : {"rAuptime", "rSordinary", "rJa"}) {
+  for (const Bytes first : {"rAuptime", "rSordinary", "rJa", "rKa"}) {
     for (const Bytes& second : {Bytes("rS;toy_marker"), "rF" + kCanonicalOverflow}) {
       EXPECT_TRUE(has_verdict(fixture.screen_session({first, second}).check, Verdict::Verified))
           << first << ", then " << second;

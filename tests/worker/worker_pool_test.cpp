@@ -16,6 +16,10 @@ WorkerPoolOptions make_faulty_options(const std::string& fault) {
   return options;
 }
 
+Alert make_slow_alert() {
+  return {"toy", ViolationType::ExecutionControl, {"rL" + Bytes(24, 'B')}, {0, 18, 8}};
+}
+
 SelfTestResult run_self_test(const WorkerPoolOptions& options) {
   PoolFixture fixture(options);
   return fixture.wait_for_result<SelfTestResult>(
@@ -66,10 +70,33 @@ TEST(WorkerPool, verifies_alert_before_earlier_hanging_checks_finish) {
   EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
 }
 
+TEST(WorkerPool, keeps_idle_worker_past_job_timeout) {
+  WorkerPoolOptions options = make_pool_options("toys/freightd");
+  options.job_timeout = 2s;
+  PoolFixture used(options);
+  EXPECT_TRUE(has_verdict(used.check_alert(make_label_alert()), Verdict::Verified));
+  const WorkerPool unused(used.io_context, options);
+  const auto has_failure = [&] {
+    return used.pool.get_status().worker_failure_count + unused.get_status().worker_failure_count >
+           0;
+  };
+  EXPECT_FALSE(wait_until(used.io_context, has_failure, 3s));
+}
+
+TEST(WorkerPool, leaves_retries_to_caller_that_passes_attempt_index) {
+  PoolFixture fixture(make_pool_options("fixtures/decoding-service"));
+  for (const std::size_t attempt_index : {0, 1}) {
+    const auto result = fixture.wait_for_result<CheckResult>([&](const auto& handler) {
+      fixture.pool.check_alert(make_slow_alert(), ClaimMatching::Exact, {handler}, attempt_index);
+    });
+    EXPECT_TRUE(
+        has_verdict(result, attempt_index == 0 ? Verdict::Inconclusive : Verdict::Verified));
+  }
+}
+
 TEST(WorkerPool, verifies_alert_that_exceeds_first_budget) {
   PoolFixture fixture(make_pool_options("fixtures/decoding-service"));
-  const Alert alert{"toy", ViolationType::ExecutionControl, {"rL" + Bytes(24, 'B')}, {0, 18, 8}};
-  EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Verified));
+  EXPECT_TRUE(has_verdict(fixture.check_alert(make_slow_alert()), Verdict::Verified));
   EXPECT_GE(fixture.get_counters(JobKind::Check).traced_run_count, 2);
   EXPECT_EQ(fixture.get_counters(JobKind::Check).job_count, 1);
 }
