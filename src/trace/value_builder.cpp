@@ -232,32 +232,56 @@ Value ValueBuilder::invert(Value value) {
   return make_node(Operation::Not, value.width, {value});
 }
 
-Value ValueBuilder::extract(Value value, unsigned lowest_bit, unsigned width) {
+Value ValueBuilder::extract(Value value, unsigned lowest_bit, unsigned width, unsigned depth) {
+  constexpr unsigned kMaxDepth = 32;
   if (width == value.width) return value;
   if (value.is_concrete()) return make_concrete(value.bits >> lowest_bit, width);
+  const auto simplified =
+      depth < kMaxDepth ? extract_from_operands(value, lowest_bit, width, depth + 1) : std::nullopt;
+  return simplified ? *simplified : make_node(Operation::Extract, width, {value}, lowest_bit);
+}
+
+// Takes the bits from the operands that supply them, so the result depends on fewer input bytes.
+std::optional<Value> ValueBuilder::extract_from_operands(Value value, unsigned lowest_bit,
+                                                         unsigned width, unsigned depth) {
   const ExpressionNode node = get_node(value);
   const Value first = get_operand(value, 0);
+  const Value second = get_operand(value, 1);
+  const auto is_neutral = [&](std::size_t operand_index) {
+    const SymbolFacts& facts = facts_[node.operands[operand_index]];
+    const std::uint64_t effective_bits =
+        node.operation == Operation::And ? ~facts.certain_ones : facts.possible_ones;
+    return (effective_bits >> lowest_bit & get_width_mask(width)) == 0;
+  };
   switch (node.operation) {
     case Operation::Extract:
-      return extract(first, lowest_bit + static_cast<unsigned>(node.immediate), width);
+      return extract(first, lowest_bit + static_cast<unsigned>(node.immediate), width, depth);
     case Operation::ZeroExtend:
       if (lowest_bit >= first.width) return make_concrete(0, width);
       [[fallthrough]];
     case Operation::SignExtend: {
       const unsigned start = std::min(lowest_bit, first.width - 1);
-      return extend(node.operation, extract(first, start, std::min(width, first.width - start)),
-                    width);
+      return extend(node.operation,
+                    extract(first, start, std::min(width, first.width - start), depth), width);
     }
     case Operation::Concatenate: {
-      const Value low = get_operand(value, 1);
-      if (lowest_bit + width <= low.width) return extract(low, lowest_bit, width);
-      if (lowest_bit >= low.width) return extract(first, lowest_bit - low.width, width);
-      const unsigned low_width = low.width - lowest_bit;
-      return apply(Operation::Concatenate, extract(first, 0, width - low_width),
-                   extract(low, lowest_bit, low_width));
+      if (lowest_bit + width <= second.width) return extract(second, lowest_bit, width, depth);
+      if (lowest_bit >= second.width)
+        return extract(first, lowest_bit - second.width, width, depth);
+      const unsigned low_width = second.width - lowest_bit;
+      return apply(Operation::Concatenate, extract(first, 0, width - low_width, depth),
+                   extract(second, lowest_bit, low_width, depth));
     }
+    case Operation::And:
+    case Operation::Or:
+    case Operation::Xor:
+      if (!is_neutral(0) && !is_neutral(1)) return std::nullopt;
+      return extract(is_neutral(0) ? second : first, lowest_bit, width, depth);
+    case Operation::ShiftLeft:
+      if (!second.is_concrete() || second.bits > lowest_bit) return std::nullopt;
+      return extract(first, lowest_bit - second.bits, width, depth);
     default:
-      return make_node(Operation::Extract, width, {value}, lowest_bit);
+      return std::nullopt;
   }
 }
 

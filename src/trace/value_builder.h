@@ -17,7 +17,7 @@ namespace tocsin {
 // - The expression of a result is equivalent to the unsimplified one for every input on which the
 //   symbols passed to mark_fixed keep their traced values.
 // - A nondeterministic operand makes the result nondeterministic.
-// - Recursion depth is bounded by the value width, whatever the depth of the expressions.
+// - Recursion depth is bounded, whatever the depth of the expressions.
 class ValueBuilder {
  public:
   // `pool` must be empty. While the builder lives, nodes are added only through it.
@@ -31,7 +31,9 @@ class ValueBuilder {
     return apply(operation, left, make_concrete(right, left.width));
   }
   Value invert(Value value);
-  Value extract(Value value, unsigned lowest_bit, unsigned width);
+  Value extract(Value value, unsigned lowest_bit, unsigned width) {
+    return extract(value, lowest_bit, width, 0);
+  }
   Value extract_sign(Value value) { return extract(value, value.width - 1, 1); }
   // `operation` is ZeroExtend or SignExtend.
   Value extend(Operation operation, Value value, unsigned width);
@@ -80,6 +82,9 @@ class ValueBuilder {
 
  private:
   Value load_symbolic(ShadowedPointer source, unsigned width);
+  Value extract(Value value, unsigned lowest_bit, unsigned width, unsigned depth);
+  std::optional<Value> extract_from_operands(Value value, unsigned lowest_bit, unsigned width,
+                                             unsigned depth);
   Value add_or_subtract(Operation operation, Value left, Value right);
   Value combine_bases(Operation operation, Value left, Value right);
   [[nodiscard]] std::pair<Value, std::uint64_t> split_offset(Value value) const;

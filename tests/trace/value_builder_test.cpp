@@ -113,6 +113,22 @@ TEST(ValueBuilder, simplifies_equivalently_and_pins_soundly_on_random_programs) 
   }
 }
 
+TEST(ValueBuilder, recovers_a_byte_from_shifted_and_merged_words) {
+  ExpressionPool pool;
+  ValueBuilder builder(pool);
+  const Value high = builder.make_input_byte(1, 2);
+  const Value word = builder.apply(Operation::Concatenate, high, builder.make_input_byte(0, 1));
+  const auto swap_bytes = [&builder](Value value) {
+    return builder.apply(Operation::Or, builder.apply(Operation::ShiftLeft, value, 8),
+                         builder.apply(Operation::LogicalShiftRight, value, 8));
+  };
+  EXPECT_EQ(builder.extract(swap_bytes(word), 0, 8), high);
+
+  Value deep_expression = word;
+  for (int count = 0; count < 100'000; ++count) deep_expression = swap_bytes(deep_expression);
+  EXPECT_EQ(builder.extract(deep_expression, 9, 1).bits, 1);
+}
+
 TEST(ValueBuilder, cancels_the_base_address_in_a_pointer_difference) {
   ExpressionPool pool;
   ValueBuilder builder(pool);
