@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import signal
 import socket
 import subprocess
@@ -76,7 +77,7 @@ class PortReservations:
     def reserve_ports(self, count: int = 1) -> int:
         """Return the first of `count` consecutive ports."""
         while True:
-            first_port = PORT_RANGE[int.from_bytes(os.urandom(4), "big") % (len(PORT_RANGE) - count)]
+            first_port = secrets.choice(PORT_RANGE[:-count])
             if all(self.try_reserve_port(first_port + offset) for offset in range(count)):
                 return first_port
 
@@ -182,9 +183,8 @@ class Cluster:
         self.directory = directory
         self.ports = PortReservations()
         base_port = self.ports.reserve_ports(host_count)
-        run_tocsin(
-            "init", directory, "--hosts", host_count, "--sites", site_count, "--base-port", base_port
-        )
+        options = ["--hosts", host_count, "--sites", site_count, "--base-port", base_port]
+        run_tocsin("init", directory, *options)
         self.hosts = [
             Host(directory / f"host-{index}", base_port + index, self.ports.reserve_ports())
             for index in range(host_count)

@@ -4,7 +4,6 @@ import contextlib
 import shutil
 import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
