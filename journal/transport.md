@@ -46,3 +46,9 @@ Three cases broke it on paper:
 
 Refusing inbound links at the limit would let hostile keys occupy every slot, and evicting the oldest
 would let them remove the links that predate the outbreak. Evicting the median keeps the older half.
+
+## Frame deadline
+
+The first rule gave a frame 10 s plus 1 s for each 16 KiB. The overlay also closes a silent link after
+10 s, so in one of six runs of the system test a trickled frame produced no error message. The rule is
+now 5 s plus 1 s for each KiB of ciphertext, which is also more tolerant of a congested WAN link.

@@ -102,6 +102,7 @@ void Link::receive_input() {
     return;
   }
   context_->counters.received_bytes += byte_count;
+  frame_received_bytes_ += byte_count;
   const Result<> result = process_ciphertext({context_->ciphertext_buffer.data(), byte_count});
   if (tls_ && tls_->has_output()) {
     flush_output();  // A handshake flight or an alert.
@@ -111,6 +112,7 @@ void Link::receive_input() {
   }
   if (is_open_ && has_incomplete_frame() && !frame_start_time_) {
     frame_start_time_ = Clock::now();
+    frame_received_bytes_ = 0;
     check_frame_deadline();
   }
   update_buffered_bytes();
@@ -150,7 +152,7 @@ void Link::check_frame_deadline() {
     return;
   }
   const TransportLimits& limits = context_->limits;
-  const std::chrono::milliseconds transfer_time(1000 * decoder_.get_buffered_bytes() /
+  const std::chrono::milliseconds transfer_time(1000 * frame_received_bytes_ /
                                                 limits.min_bytes_per_second);
   const Duration remaining_time =
       *frame_start_time_ + limits.frame_timeout + transfer_time - Clock::now();

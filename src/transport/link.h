@@ -113,6 +113,7 @@ class Link : public std::enable_shared_from_this<Link> {
   const char* timeout_name_ = nullptr;
   asio::steady_timer frame_timer_;
   std::optional<Clock::time_point> frame_start_time_;
+  std::size_t frame_received_bytes_ = 0;  // Ciphertext received since frame_start_time_.
 
   Bytes plaintext_queue_;
   Bytes ciphertext_queue_;

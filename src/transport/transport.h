@@ -30,8 +30,9 @@ struct TransportLimits {
   std::size_t max_inbound_handshake_count = 256;
   Duration handshake_timeout = std::chrono::seconds(5);
   // A started frame must end within frame_timeout + received_bytes / min_bytes_per_second.
-  Duration frame_timeout = std::chrono::seconds(10);
-  std::size_t min_bytes_per_second = std::size_t{16} << 10;
+  // It is below the overlay's timeout for silent links, which closes them without naming a cause.
+  Duration frame_timeout = std::chrono::seconds(5);
+  std::size_t min_bytes_per_second = 1024;
   // When a key connects from a second address, the time that its existing link has to answer.
   Duration clone_probe_timeout = std::chrono::milliseconds(750);
   // After a peer reports that another agent uses our key, dials to it fail locally for this long.
