@@ -25,17 +25,18 @@ enum {
   DOWNLOAD_BYTES = 1 << 20,
   PATTERN_PERIOD = 251,
   BUG_COUNT = 10000,
-  BUG_STRIDE_BYTES = 32,
 };
 
 typedef void (*BugFunction)(void* unused, const uint8_t* data, size_t length);
 
 // BUG_COUNT copies of: char buffer[72]; memcpy(buffer, data, length);
-extern const char kBugFunctions[];
+extern const BugFunction kBugFunctions[BUG_COUNT];
 __asm__(
-    ".pushsection .text; .balign 32; kBugFunctions: .rept 10000;"
-    "sub $72, %rsp; mov %rsp, %rdi; call memcpy@PLT; add $72, %rsp; ret; .balign 32;"
-    ".endr; .popsection");
+    ".pushsection .data.rel.ro; .balign 8; kBugFunctions: .rept 10000;"
+    ".pushsection .text;"
+    "1: sub $72, %rsp; mov %rsp, %rdi; call memcpy@PLT; add $72, %rsp; ret;"
+    ".popsection;"
+    ".quad 1b; .endr; .popsection");
 
 typedef struct {
   int descriptor;
@@ -55,8 +56,7 @@ static size_t handle_request(const uint8_t* request, size_t length, const uint8_
   if (length >= HEADER_BYTES + 3 && payload[0] == 'B') {
     const size_t index = (size_t)payload[1] << 8 | payload[2];
     if (index < BUG_COUNT) {
-      ((BugFunction)(kBugFunctions + index * BUG_STRIDE_BYTES))(NULL, payload + 3,
-                                                                length - HEADER_BYTES - 3);
+      kBugFunctions[index](NULL, payload + 3, length - HEADER_BYTES - 3);
     }
   }
   *reply = request;
