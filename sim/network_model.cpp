@@ -48,14 +48,14 @@ TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::
 
 TimePoint NetworkModel::transmit_handshake(Uplink& uplink, const Path& path,
                                            TimePoint dial_time) const {
-  // Each flight is charged to the uplink at dial_time, and is tested for partitions at its own
-  // time.
-  static_cast<void>(occupy_uplink(uplink, path, 3 * kHandshakeFlightBytes, dial_time));
-  Uplink idle_uplink{overlay::RandomGenerator(uplink.random.draw_integer())};
+  // Later flights see the queue as it is now, and are charged now if the connection opens in time.
+  Uplink future_uplink{overlay::RandomGenerator(uplink.random.draw_integer()), uplink.idle_time};
   TimePoint time = transmit_packet(uplink, path, 0, dial_time, kSynTimeout);
-  for (int flight = 0; flight < 4 && time != kNever; ++flight) {
+  if (time > dial_time + kHandshakeTimeout) return kNever;
+static_cast<void>(occupy_uplink(uplink, path, 3 * kHandshakeFlightBytes, dial_time));
+for (int flight = 0; flight < 4 && time != kNever; ++flight) {
     time = transmit_packet(
-        idle_uplink, path, 0, time,
+        future_uplink, path, 0, time,
         flight == 0 ? kSynTimeout : kMinRetransmissionTimeout + get_round_trip(path));
   }
   return time;

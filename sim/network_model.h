@@ -9,12 +9,14 @@
 
 namespace tocsin::sim {
 
+inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+
 struct NetworkSettings {
   Duration lan_round_trip = std::chrono::microseconds(200);
   Duration wan_round_trip = std::chrono::microseconds(200);
   double lan_loss = 0;  // Per packet.
   double wan_loss = 0;
-  std::uint64_t wan_megabits_per_second = 1000;  // Of each site's uplink.
+  std::uint64_t wan_megabits_per_second = 10'000;  // Of each site's uplink.
 };
 
 // Drops the packets from `source` to `destination` for which `is_cut` holds, during an interval.

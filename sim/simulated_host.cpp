@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "overlay/context.h"
-
 namespace tocsin::sim {
 
 using overlay::CheckVerdict;
@@ -112,8 +110,8 @@ void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*aler
   const auto exploit = parse_exploit(alert);
   if (exploit) ++valid_check_count_;
   const Duration cost = is_hanging(alert)
-                            ? overlay::compute_backoff(costs.first_check_timeout, 3 * attempt_index,
-                                                       costs.max_check_timeout)
+                            ? costs.check + costs.check_timeouts[std::min<std::size_t>(
+                                                attempt_index, costs.check_timeouts.size() - 1)]
                             : costs.check;
   schedule_task(cost, costs.check_padding, [this, check_id, alert, exploit] {
     if (exploit && exploit->triggers_build(build_)) {
@@ -216,7 +214,7 @@ void SimulatedHost::schedule_task(Duration cost, Duration delay, std::function<v
   tasks_[++last_task_id_] = std::move(task);
   const TimePoint end_time = cost == Duration::zero()
                                  ? network_.get_time()
-                                 : world_.get_processor().submit_work(network_.get_time(), cost);
+                                 : world_.get_processor().submit_sandbox_work(network_.get_time(), cost);
   world_.post_event(index_, {end_time + delay, EventType::Task, index_, index_, last_task_id_});
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kHandshakeTimeout = 5s;
+
 constexpr Duration kSignCost = 60us;
 constexpr Duration kVerifyCost = 140us;
 
@@ -162,7 +162,7 @@ void SimulatedNetwork::close_link(HostIndex destination) {
 
 TimePoint SimulatedNetwork::charge_agent(Duration cost) {
   agent_idle_time_ = std::max(std::max(agent_idle_time_, current_time_) + cost,
-                              world_.get_processor().submit_work(current_time_, cost));
+                              world_.get_processor().submit_agent_work(current_time_, cost));
   return agent_idle_time_;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -21,9 +22,9 @@ struct CostModel {
   Duration fsync = std::chrono::milliseconds(2);
   Duration message = std::chrono::microseconds(25);     // For the sender, and for the receiver.
   Duration handshake = std::chrono::microseconds(700);  // For each side.
-  // Limits the first check of an alert, and is eight times longer for each retry.
-  Duration first_check_timeout = std::chrono::milliseconds(25);
-  Duration max_check_timeout = std::chrono::seconds(1);
+  // Added to a check that hangs, by attempt. The last value applies to all later attempts.
+  std::array<Duration, 3> check_timeouts{std::chrono::milliseconds(5),
+                                         std::chrono::milliseconds(100), std::chrono::seconds(1)};
 };
 
 struct WorldSettings {

@@ -30,8 +30,9 @@ bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t re
 }
 
 Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Record& record) {
-  TOCSIN_ASSIGN_OR_RETURN(alert, decode_record_alert(record));
   const bool is_relayed = log == LogKind::Relayed;
+  if (!is_relayed && checks_.is_suspended(record.origin_id)) return false;
+  TOCSIN_ASSIGN_OR_RETURN(alert, decode_record_alert(record));
   if (is_relayed || (should_relay(record) && !record.signature.empty())) {
     const std::uint64_t record_key = compute_record_key(record);
     if (is_relayed && !needs_alert(log, record, record_key)) {
@@ -45,8 +46,8 @@ Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Reco
     if (needs_relay) relay_.submit_record(record, record_key);
     if (is_relayed) {
       // Relayed alerts that overflow the queue are dropped: their origin is over its quota.
-      submitted_statements_[record_key ^ record.origin_id] =
-          checks_.submit_alert(record, std::move(alert), AlertSource::Relay);
+      submitted_statements_[record_key ^ record.origin_id] = true;
+      static_cast<void>(checks_.submit_alert(record, std::move(alert), AlertSource::Relay));
       return true;
     }
   }

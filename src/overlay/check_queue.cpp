@@ -15,7 +15,10 @@ bool CheckQueue::add_alert(QueuedAlert&& entry) {
   UsageByOrigin& usage_by_origin = get_usage(entry.source);
   const auto found = usage_by_origin.find(entry.record.origin_id);
   const Usage usage = found == usage_by_origin.end() ? Usage{} : found->second;
-  const bool is_reserved = usage.alert_count == 0 && entry.source == AlertSource::ChosenPeer;
+  const bool is_reserved =
+      usage.alert_count == 0 &&
+      (entry.source == AlertSource::ChosenPeer ||
+       (entries_.size() < 2 * kMaxAlertCount && byte_count <= kMaxBytes / kMaxAlertCount));
   const bool is_full = usage.alert_count >= kMaxOriginAlertCount ||
                        usage.byte_count + byte_count > kMaxOriginBytes ||
                        entries_.size() >= kMaxAlertCount || byte_count_ + byte_count > kMaxBytes;

@@ -29,7 +29,8 @@ struct QueuedAlert {
 //
 // An origin holds at most 128 alerts and 2 MiB, counted separately for relayed alerts so that
 // replaying an origin's signed records cannot displace its own. The whole queue holds 1,024 alerts
-// and 8 MiB; beyond that, each chosen peer may still hold one alert.
+// and 8 MiB; beyond that, each chosen peer may still hold one alert, and 1,024 other origins
+// one of at most 8 KiB.
 class CheckQueue {
  public:
   using Iterator = std::list<QueuedAlert>::iterator;

@@ -44,11 +44,12 @@ bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource
     defer_alert(std::move(entry));
     return true;
   }
+  const TimePoint start_time = get_start_time(entry, context_.get_account(record.origin_id));
   if (is_backlogged(entry) || !queue_.add_alert(std::move(entry))) {
     ++context_.counters.dropped_alert_count;
     return false;
   }
-  schedule_run();
+  schedule_run(start_time);
   return true;
 }
 
@@ -120,6 +121,11 @@ void CheckScheduler::handle_build_change(std::string_view service) {
   }
   ++filter_generation_;
   schedule_run();
+}
+
+bool CheckScheduler::is_suspended(HostId peer_id) const {
+  return queue_.count_alerts(peer_id, AlertSource::OtherPeer) >= kMaxRateLimitedAlertCount &&
+         count_wasted_checks(context_.get_account(peer_id)) > 0;
 }
 
 bool CheckScheduler::has_runnable_alerts() const {

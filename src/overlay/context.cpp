@@ -10,7 +10,11 @@ Duration compute_backoff(Duration initial, std::uint32_t exponent, Duration maxi
 
 Peer& Context::get_peer(HostIndex index) {
   Peer* peer = peers.find_peer(index);
-  return peer != nullptr ? *peer : peers.add_peer(index, !membership->is_same_site(self, index));
+  if (peer == nullptr) {
+peer = &peers.add_peer(index, !membership->is_same_site(self, index));
+peer->account = &get_account(get_host_id(index));
+}
+return *peer;
 }
 
 Account& Context::get_account(HostId host_id) {
@@ -20,9 +24,14 @@ Account& Context::get_account(HostId host_id) {
 }
 
 bool Context::is_muted(const Peer& peer) const {
-  if (counters.penalty_count == 0) return false;
-  const auto account = accounts.find(get_host_id(peer.index));
-  return account != accounts.end() && account->second.mute_end_time > current_time;
+  return counters.penalty_count > 0 && peer.account->mute_end_time > current_time;
+}
+
+void Context::expire_accounts() {
+  // By then every budget of an account is full and every count has expired.
+  constexpr Duration kRetention = 20min;
+  for (const auto& peer : peers) peer->account->last_use_time = current_time;
+  std::erase_if(accounts, [&](const auto& account) { return current_time - account.second.last_use_time > kRetention; });
 }
 
 void Context::penalise_host(HostId host_id) {

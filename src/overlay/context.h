@@ -57,7 +57,7 @@ struct Context {
   // These two create the entry if necessary.
   Peer& get_peer(HostIndex index);
   Account& get_account(HostId host_id);
-  Account& get_account(const Peer& peer) { return get_account(get_host_id(peer.index)); }
+  void expire_accounts();
   [[nodiscard]] bool is_muted(const Peer& peer) const;
   // Mutes a host for 2 s, and four times longer after each repetition, up to 2 minutes.
   void penalise_host(HostId host_id);

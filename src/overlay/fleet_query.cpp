@@ -50,7 +50,7 @@ void FleetQuery::handle_disconnected(const Peer& peer) {
 }
 
 void FleetQuery::handle_request(const Peer& peer) {
-  context_.get_account(peer).message_budget.take_tokens(get_time(), kReportTokenCount);
+  peer.account->message_budget.take_tokens(get_time(), kReportTokenCount);
   context_.send_message(peer, Report{get_self_report()});
 }
 

@@ -14,8 +14,8 @@ constexpr int kQuorumLead = 16;
 constexpr Duration kRetransmissionAllowance = 290ms;
 constexpr Duration kMaxReplyTimeout = 700ms;
 constexpr Duration kUnresponsiveTimeout = 700ms;
-constexpr Duration kEvaluationDelay = 10ms;  // Coalesces the pongs of one round.
-constexpr Duration kClosedRoundInterval = 1s;
+constexpr Duration kEvaluationDelay = 20ms;  // Coalesces the pongs of one round.
+
 constexpr Duration kPollInterval = 150ms;
 constexpr Duration kMaxOpeningEvidenceAge = 1700ms;
 // Once a quorum is caught up, other peers and pending dials may delay opening by this much.
@@ -70,7 +70,8 @@ void Lease::handle_membership_change() {
 void Lease::close_lease() {
   if (deadline_ > get_time()) set_deadline(get_time());
   context_.is_lease_open = false;
-  close_time_ = next_round_time_ = get_time();
+  close_time_ = next_round_time_ = next_refresh_time_ = get_time();
+refresh_count_ = 0;
   caught_up_time_ = kNever;
   set_suspicion(true);
   links_.schedule_run();
@@ -110,7 +111,7 @@ void Lease::run() {
 void Lease::run_closed() {
   const TimePoint oldest_time = std::max(close_time_, get_time() - kMaxOpeningEvidenceAge);
   has_contact_ =
-      has_quorum([&](const Peer& peer) { return peer.link.evidence_time >= oldest_time; });
+      has_quorum([&](const Peer& peer) { return peer.is_ready() && !peer.is_unresponsive(get_time(), kUnresponsiveTimeout); });
   TimePoint evidence_time = get_time();
   const bool is_quorum_caught_up =
       has_contact_ && has_quorum([&](const Peer& peer) {
@@ -120,6 +121,7 @@ void Lease::run_closed() {
       });
   if (!is_quorum_caught_up) {
     if (!has_contact_) caught_up_time_ = kNever;
+refresh_evidence();
     widen_sample();
     schedule_run(kPollInterval);
     return;
@@ -137,6 +139,24 @@ void Lease::run_closed() {
   // Hosts that open together must not keep running their rounds together.
   next_round_time_ =
       get_time() + context_.random.draw_duration(std::max(next_round_time_ - get_time(), 0ns));
+}
+
+// Pings only if the answers could open the lease, and backs off while they fail to: a whole site
+// that pinged its samples every second would keep a thin WAN link congested.
+void Lease::refresh_evidence() {
+  const auto could_count = [&](const Peer& peer) {
+    return peer.is_ready() && peer.link.ping_time == kNever && is_caught_up(peer);
+  };
+  if (get_time() < next_refresh_time_ || !has_quorum(could_count)) return;
+  const Duration backoff = compute_backoff(500ms, refresh_count_++, links_.is_overloaded() ? 8s : 1s);
+  next_refresh_time_ = get_time() + backoff / 2 + context_.random.draw_duration(backoff);
+  ping_needed_peers(std::max(close_time_, get_time() - kMaxOpeningEvidenceAge / 2));
+}
+
+void Lease::ping_needed_peers(TimePoint min_evidence_time) {
+  for (const auto& peer : context_.peers) {
+    if (peer->is_needed() && peer->link.evidence_time < min_evidence_time) links_.send_ping(*peer);
+  }
 }
 
 bool Lease::is_caught_up(const Peer& peer) const {
@@ -164,11 +184,9 @@ bool Lease::has_catch_up_work() const {
 void Lease::start_round() {
   topology_.schedule_run();
   if (!context_.is_lease_open) {
-    next_round_time_ = get_time() + kClosedRoundInterval;
-    for (const auto& peer : context_.peers) {
-      if (peer->is_needed()) links_.send_ping(*peer);
-    }
-    return;
+    next_round_time_ = get_time() + kRoundInterval;
+ping_needed_peers(get_time() - kWanFloodPingInterval);
+return;
   }
   next_round_time_ = kNever;
   adapt_sample_size();

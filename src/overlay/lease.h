@@ -40,6 +40,8 @@ class Lease : public Component {
 
   void run() override;
   void run_closed();
+void refresh_evidence();
+void ping_needed_peers(TimePoint min_evidence_time);
   [[nodiscard]] bool is_caught_up(const Peer& peer) const;
   [[nodiscard]] bool has_catch_up_work() const;
 
@@ -68,7 +70,9 @@ class Lease : public Component {
   TimePoint quorum_deadline_ = kDistantPast;  // The part of the lease that a quorum justifies.
   TimePoint close_time_ = kDistantPast;
   TimePoint next_round_time_ = kDistantPast;
-  bool has_contact_ = false;           // While closed: a quorum answers.
+  TimePoint next_refresh_time_;
+std::uint32_t refresh_count_ = 0;
+bool has_contact_ = false;           // While closed: a quorum answers.
   TimePoint caught_up_time_ = kNever;  // While closed: since when a quorum is caught up.
 
   Stage stage_ = Stage::Renewed;

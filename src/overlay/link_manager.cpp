@@ -31,7 +31,7 @@ void LinkManager::handle_connected(Peer& peer) {
   if (peer.phase != LinkPhase::Dialing) peer.attempt_time = get_time();
   peer.phase = LinkPhase::Connected;
   peer.link = {.nonce = 1, .ping_time = get_time()};
-  auto& budget = context_.get_account(peer).message_budget;
+  auto& budget = peer.account->message_budget;
   if (budget.try_take_tokens(get_time(), kConnectionTokenCount)) {
     send_hello(peer, peer.link.nonce);
   } else {
@@ -44,7 +44,7 @@ void LinkManager::handle_disconnected(Peer& peer) {
   // peer is not delayed, because it dials this host itself.
   if (peer.phase >= LinkPhase::Connected && peer.is_needed() &&
       get_time() - peer.attempt_time < kShortLinkDuration) {
-    Account& account = context_.get_account(peer);
+    Account& account = *peer.account;
     account.redial_time =
         get_time() + compute_backoff(100ms, account.short_link_count.add_event(get_time()), 1min);
   }
@@ -84,10 +84,13 @@ void LinkManager::handle_pong(Peer& peer, std::uint32_t nonce) {
 // Many late answers mean congestion, which replacing links would make worse.
 void LinkManager::handle_slow_pong(Peer& peer) {
   peer.link.slow_pong_time = get_time();
-  const std::size_t slow_count = context_.peers.count_peers([&](const Peer& other) {
-    return other.is_needed() && get_time() - other.link.slow_pong_time < kOverloadDuration;
-  });
-  if (3 * slow_count > context_.peers.count_peers(std::mem_fn(&Peer::is_needed))) handle_overload();
+  std::size_t slow_count = 0;
+const std::size_t comparable_count = context_.peers.count_peers([&](const Peer& other) {
+  if (!other.is_needed() || !other.is_ready() || other.is_remote != peer.is_remote) return false;
+  if (get_time() - other.link.slow_pong_time < kOverloadDuration) ++slow_count;
+  return true;
+});
+if (slow_count >= 3 && 2 * slow_count > comparable_count) handle_overload();
 }
 
 void LinkManager::handle_overload() { overload_end_time_ = get_time() + kOverloadDuration; }
@@ -113,7 +116,7 @@ void LinkManager::run() {
   for (const auto& peer : context_.peers) maintain_link(*peer);
   context_.peers.remove_unused_peers();
   // An open host probes when the lease round runs this function, so it needs no timer.
-  const Duration interval = context_.is_lease_open ? 1s : kClosedProbeDialInterval;
+  const Duration interval = context_.is_lease_open || is_overloaded() ? 1s : kClosedProbeDialInterval;
   if (get_time() >= last_probe_dial_time_ + interval) send_probe_dial();
   if (!context_.is_lease_open) schedule_run(last_probe_dial_time_ + interval);
 }
@@ -173,7 +176,7 @@ void LinkManager::redial_failed_peers(TimePoint probe_time) {
 bool LinkManager::can_redial(Peer& peer, Duration min_stall_duration) {
   if (peer.interest == Interest::None) return false;
   if (peer.phase == LinkPhase::Down) {
-    return peer.has_failed && context_.get_account(peer).redial_time <= get_time();
+    return peer.has_failed && peer.account->redial_time <= get_time();
   }
   return !context_.is_lease_open && !is_overloaded() &&
          peer.get_stall_duration(get_time()) >= min_stall_duration;

@@ -7,6 +7,7 @@ namespace tocsin::overlay {
 namespace {
 
 constexpr Duration kDuplicateFetchDelay = std::chrono::milliseconds(150);
+constexpr Duration kMaxRelayedFetchDelay = std::chrono::milliseconds(450);
 constexpr std::int64_t kIncompleteReplyTokenCount = 64;
 constexpr std::size_t kMaxOfferCount = 2 * kMaxBatchRecordCount;
 
@@ -32,7 +33,7 @@ Result<> LogReceiver::handle_record_batch(Peer& peer, RecordBatch batch) {
       batch.records.size() < kMaxBatchRecordCount &&
       (batch.after_sequence > sync.cursor || batch.through_sequence < sync.head)) {
     // Only a full page justifies another request at once.
-    context_.get_account(peer).sent_sync_budget.take_tokens(get_time(), kIncompleteReplyTokenCount);
+    peer.account->sent_sync_budget.take_tokens(get_time(), kIncompleteReplyTokenCount);
   }
   if (batch.after_sequence <= sync.cursor) {
     sync.cursor = std::max(sync.cursor, batch.through_sequence);
@@ -77,10 +78,10 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
                   [&](const Offer& offer) { return offer.record.sequence == record.sequence; });
   if (is_listed || !router_.needs_alert(log, record, record_key)) return true;
   if (sync.offers.size() >= kMaxOfferCount) return false;
-  auto& first_request_time = first_request_times_[record_key];
-  const TimePoint request_time =
-      first_request_time ? *first_request_time + kDuplicateFetchDelay : get_time();
-  if (!first_request_time) first_request_time = get_time();
+  auto& earlier_time = request_times_[record_key];
+  const TimePoint request_time = earlier_time ? *earlier_time + kDuplicateFetchDelay : get_time();
+  if (!earlier_time || log == LogKind::Relayed)
+    earlier_time = std::clamp(request_time, get_time(), get_time() + kMaxRelayedFetchDelay);
   sync.offers.push_back({std::move(record), record_key, request_time});
   return true;
 }
@@ -97,7 +98,7 @@ void LogReceiver::send_requests(Peer& peer, LogKind log) {
   if (!is_followed || sync.cursor >= sync.head || sync.is_reply_pending || !sync.offers.empty()) {
     return;
   }
-  auto& budget = context_.get_account(peer).sent_sync_budget;
+  auto& budget = peer.account->sent_sync_budget;
   if (!await_time(budget.get_available_time())) return;
   budget.take_tokens(get_time());
   // Hashing hides the generator's state from the peer.

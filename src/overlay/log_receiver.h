@@ -14,7 +14,8 @@ namespace tocsin::overlay {
 //
 // A record that finds its queue full moves the cursor back, so backpressure loses nothing. An offer
 // that was just requested from another peer waits for 150 ms and is then requested from every peer
-// that made it, so a peer that never delivers costs that delay once. Offers are limited to 128 per
+// that made it, so a peer that never delivers costs that delay once. Relayed offers, which may
+// be numerous, are requested from one more peer after each delay. Offers are limited to 128 per
 // peer and log.
 class LogReceiver : public Component {
  public:
@@ -35,7 +36,7 @@ class LogReceiver : public Component {
 
   AlertRouter& router_;
   const CheckScheduler& checks_;
-  BoundedMap<std::uint64_t, std::optional<TimePoint>, 1024> first_request_times_;  // By record key.
+  BoundedMap<std::uint64_t, std::optional<TimePoint>, 1024> request_times_;  // By record key.
 };
 
 }  // namespace tocsin::overlay

@@ -136,7 +136,7 @@ void LogSender::answer_requests(Peer& peer, LogKind log) {
       schedule_run(kFullLinkRetryDelay);
       return;
     }
-    Account& account = context_.get_account(peer);
+    Account& account = *peer.account;
     if (sync.unanswered_request) {
       if (!await_time(account.answered_sync_budget.get_available_time())) return;
       account.answered_sync_budget.take_tokens(get_time());

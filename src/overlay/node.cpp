@@ -16,8 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTopologyDelay = 100ms;  // Coalesces link changes.
 constexpr Duration kLateTimerThreshold = 100ms;
-// By then every budget of an account is full and every count has expired.
-constexpr Duration kAccountRetention = 20min;
+
 
 }  // namespace
 
@@ -51,16 +50,14 @@ class Node::Components {
     timer_deadline_ = kNever;
     if (context.current_time < next_account_expiry_time_) return;
     next_account_expiry_time_ = context.current_time + 1min;
-    std::erase_if(context.accounts, [&](const auto& account) {
-      return context.current_time - account.second.last_use_time > kAccountRetention;
-    });
+    context.expire_accounts();
   }
 
   Result<> handle_message(HostIndex index, ByteView encoding) {
     Peer* peer = context.peers.find_peer(index);
     if (peer == nullptr || peer->phase < LinkPhase::Connected) return {};
     ++context.counters.received_message_count;
-    auto& budget = context.get_account(*peer).message_budget;
+    auto& budget = peer->account->message_budget;
     Result<> result;
     if (budget.try_take_tokens(context.current_time, count_tokens(encoding.size()))) {
       result = dispatch_message(*peer, encoding);

@@ -12,7 +12,9 @@ using namespace std::chrono_literals;
 constexpr std::uint32_t kVariantRank = std::numeric_limits<std::uint32_t>::max();
 constexpr std::size_t kMaxBytes = std::size_t{4} << 20;
 constexpr std::size_t kMinRecordBytes = kMaxBytes / 1024;
-constexpr Duration kBatchInterval = 50ms;
+constexpr Duration kBatchInterval = 150ms;
+constexpr std::size_t kLargeFleetHostCount = 2000;
+constexpr std::int64_t kLargeFleetTokenCount = 16;
 
 // If `items` exceed kMaxBytes, returns the oldest item of the origin that uses the most.
 template <typename Items, typename Projection>
@@ -98,12 +100,17 @@ std::uint32_t RelayQueue::compute_rank(const Record& record) {
 }
 
 bool RelayQueue::take_token(std::uint32_t rank) {
-  const auto take_from = [&](auto& budget) {
-    if (budget.try_take_tokens(get_time())) return true;
-    schedule_run(std::max(budget.get_available_time(), get_time() + kBatchInterval));
+  const auto take_from = [&](auto& budget, std::int64_t token_count = 1) {
+    if (budget.try_take_tokens(get_time(), token_count)) return true;
+    schedule_run(std::max(budget.get_available_time(token_count), get_time() + kBatchInterval));
     return false;
   };
-  if (rank == 0) return take_from(first_use_budget_);
+  if (rank == 0) {
+    const bool is_large_fleet = context_.membership->get_host_count() > kLargeFleetHostCount;
+    // The burst of later alerts is for one busy honest origin, not for an attack by many.
+    static_cast<void>(repeated_budget_.try_take_tokens(get_time()));
+    return take_from(first_use_budget_, is_large_fleet ? kLargeFleetTokenCount : 1);
+  }
   return rank == kVariantRank ? take_from(variant_budget_) : take_from(repeated_budget_);
 }
 
