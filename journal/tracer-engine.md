@@ -6,7 +6,7 @@ path. The goal was 2 to 3 ms of CPU for a worker's first trace of a toy, with 10
 All figures are from real processes on one shared 32-core virtual machine, at load averages of 19 to
 187. The machine is memory-bound: a pointer chase over 4 MiB took 104 ns per load. CPU time is the
 tracing process's own and excludes the replica's share of each system call. Four copies of one binary,
-timed alternately, gave medians up to 10% apart, so smaller differences below mean nothing.
+timed alternately, gave medians up to 13% apart, so smaller differences below mean nothing.
 
 ## Choosing an engine
 
