@@ -51,4 +51,5 @@ would let them remove the links that predate the outbreak. Evicting the median k
 
 The first rule gave a frame 10 s plus 1 s for each 16 KiB. The overlay also closes a silent link after
 10 s, so in one of six runs of the system test a trickled frame produced no error message. The rule is
-now 5 s plus 1 s for each KiB of ciphertext, which is also more tolerant of a congested WAN link.
+now 5 s plus 1 s for each KiB, which is also more tolerant of a congested WAN link. Counting
+ciphertext was a mistake that failed 12 of 12 runs: 50 one-byte records a second are 1,150 bytes.

@@ -152,7 +152,13 @@ void Link::check_frame_deadline() {
     return;
   }
   const TransportLimits& limits = context_->limits;
-  const std::chrono::milliseconds transfer_time(1000 * frame_received_bytes_ /
+  // Ciphertext counts only for the record that cannot be decrypted yet. Otherwise the overhead of
+  // one-byte records would count as progress.
+  const std::size_t progress_bytes =
+      decoder_.get_buffered_bytes() +
+      (tls_->has_incomplete_record() ? std::min(frame_received_bytes_, TlsSession::kMaxRecordBytes)
+                                     : 0);
+  const std::chrono::milliseconds transfer_time(1000 * progress_bytes /
                                                 limits.min_bytes_per_second);
   const Duration remaining_time =
       *frame_start_time_ + limits.frame_timeout + transfer_time - Clock::now();
