@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "derivation/code_identity.h"
 #include "derivation/condition_splitter.h"
 #include "derivation/derivation.h"
 
@@ -13,6 +14,9 @@ constexpr std::uint64_t kUnmappedEnd = 0x5500'0000'0000;
 constexpr std::uint64_t kUserSpaceEnd = 0x8000'0000'0000;
 // The bounds above are multiples of 2^40, so the low bytes cannot move a target across them.
 constexpr std::size_t kFreeTargetByteCount = 5;
+constexpr std::size_t kPinnedCodeByteCount = 2;
+constexpr std::size_t kMaxSmallEquationByteCount = 8;
+constexpr std::size_t kMaxSmallEquationNodeCount = 256;
 
 // Collects the conditions of a specific filter. Every fallback pins bytes to their traced values,
 // which only narrows the filter.
@@ -35,7 +39,7 @@ class SpecificFilterBuilder {
     for (const ExpressionId part : splitter_.split_expression(expression)) {
       const std::size_t offset = pool_.get_node(part).input_begin;
       const std::optional<ByteSet> values = splitter_.find_byte_values(part);
-      if (values && offset < byte_values_.size()) {
+      if (values) {
         byte_values_[offset] &= *values;
       } else {
         relations_.push_back(part);
@@ -56,20 +60,43 @@ class SpecificFilterBuilder {
   }
 
  private:
-  [[nodiscard]] bool is_pinned(ExpressionId id) const {
-    constexpr std::size_t kMaxCheckedByteCount = 64;
-    const ExpressionNode& node = pool_.get_node(id);
-    return node.input_end - node.input_begin <= kMaxCheckedByteCount &&
-           node.input_end <= byte_values_.size() &&
-           std::all_of(byte_values_.begin() + node.input_begin,
-                       byte_values_.begin() + node.input_end,
-                       [](const ByteSet& values) { return values.size() == 1; });
+  // An equation over a few bytes, such as length fields, has hardly any other solution. Literal
+  // bytes are smaller, faster to match and easier to read.
+  void pin_small_equation(ExpressionId relation) {
+    const ExpressionNode& root = pool_.get_node(relation);
+    if (root.width == 1 &&
+        (root.operation != Operation::Equal || splitter_.get_traced_value(relation) == 0))
+      return;
+    std::vector<std::size_t> offsets;
+    for (const ExpressionId id : pool_.list_subgraph({&relation, 1}, kMaxSmallEquationNodeCount)) {
+      const ExpressionNode& node = pool_.get_node(id);
+      if (is_variable_byte(node)) offsets.push_back(node.input_begin);
+    }
+    if (offsets.size() > kMaxSmallEquationByteCount) return;
+    for (const std::size_t offset : offsets) pin_bytes(offset, offset + 1);
+  }
+
+  [[nodiscard]] bool is_variable_byte(const ExpressionNode& node) const {
+    return node.operation == Operation::InputByte && byte_values_[node.input_begin].size() > 1;
+  }
+
+  void remove_constant_relations() {
+    std::vector<bool> is_variable(pool_.size());
+    for (ExpressionId id = 0; id < pool_.size(); ++id) {
+      const ExpressionNode& node = pool_.get_node(id);
+      is_variable[id] =
+          is_variable_byte(node) ||
+          std::any_of(node.get_operands().begin(), node.get_operands().end(),
+                      [&](ExpressionId operand) -> bool { return is_variable[operand]; });
+    }
+    std::erase_if(relations_, [&](ExpressionId id) { return !is_variable[id]; });
   }
 
   void add_residual_conditions() {
     std::sort(relations_.begin(), relations_.end());
     relations_.erase(std::unique(relations_.begin(), relations_.end()), relations_.end());
-    std::erase_if(relations_, [&](ExpressionId id) { return is_pinned(id); });
+    for (const ExpressionId relation : relations_) pin_small_equation(relation);
+    remove_constant_relations();
     if (relations_.empty()) return;
     auto residual = std::make_shared<ResidualConditions>();
     ExpressionPool& pool = residual->expressions;
@@ -123,6 +150,10 @@ void add_violation_condition(const Trace& trace, SpecificFilterBuilder& builder)
       ((target >= kUnmappedBegin && target < kUnmappedEnd) || target >= kUserSpaceEnd)) {
     sink_bytes = sink_bytes.subspan(kFreeTargetByteCount);
   }
+  // Any input bytes that run are a violation, but the first ones keep the filter recognisable.
+  if (violation.type == ViolationType::CodeExecution) {
+    sink_bytes = sink_bytes.first(std::min(sink_bytes.size(), kPinnedCodeByteCount));
+  }
   builder.pin_traced_bytes(sink_bytes);
   if (violation.type == ViolationType::FunctionArgument && !trace.exec_calls.empty()) {
     // The call policy is not part of the trace, so the whole call keeps its value.
@@ -138,6 +169,32 @@ void add_violation_condition(const Trace& trace, SpecificFilterBuilder& builder)
   }
 }
 
+std::optional<Sink> find_sink(const Trace& trace) {
+  if (!trace.corrupting_write) {
+    // A fortify check aborts inside the call that would have written.
+    const bool is_prevented =
+        trace.violation && trace.violation->type == ViolationType::BufferOverflow;
+    return is_prevented ? std::optional(Sink{get_code_id(*trace.violation)}) : std::nullopt;
+  }
+  const CorruptingWrite& write = *trace.corrupting_write;
+  const InputCopy& copy = trace.copies[write.copy_index];
+  Sink sink{get_code_id(copy), copy.destination_address, write.address};
+  // Earlier fields or requests may have filled the start of the buffer.
+  for (std::size_t index = write.copy_index; index-- > 0;) {
+    const InputCopy& earlier = trace.copies[index];
+    if (earlier.call_stack_hash == copy.call_stack_hash &&
+        sink.buffer_address - (earlier.destination_address + earlier.destination_length) <=
+            kAddressBytes) {
+      sink.buffer_address = earlier.destination_address;
+    }
+  }
+  constexpr std::uint64_t kMaxStackDistance = std::uint64_t{1} << 17;
+  sink.is_on_stack =
+      write.object != CorruptedObject::CodePointer ||
+      (trace.violation && write.address - trace.violation->stack_pointer < kMaxStackDistance);
+  return sink;
+}
+
 // After the end of the input the service takes a path that a longer session would not take.
 bool depends_on_end_of_input(const Trace& trace) {
   return std::any_of(trace.reads.begin(), trace.reads.end(), [](const InputRead& read) {
@@ -150,6 +207,7 @@ bool depends_on_end_of_input(const Trace& trace) {
 Filter derive_filter(const Trace& trace, const Session& session, ViolationType type,
                      std::string_view site) {
   Filter filter = make_exact_match_filter(type, site, session);
+  filter.sink = find_sink(trace);
   if (trace.corrupting_write) {
     filter.write_location = describe_location(trace, trace.corrupting_write->caller);
   }

@@ -1,10 +1,101 @@
+#include <algorithm>
+#include <tuple>
+
+#include "derivation/byte_annotator.h"
 #include "derivation/derivation.h"
+#include "derivation/loop_folding.h"
+#include "derivation/trace_simplification.h"
+#include "filter/hash.h"
 
 namespace tocsin {
+namespace {
 
-// Nothing is shown safe yet, so all input that no specific filter blocks is screened.
-std::optional<Bytes> derive_safe_path(const Trace& /*trace*/, const Session& /*session*/) {
-  return std::nullopt;
+// A kind is a set of functions, keywords and outcomes of comparisons, so it does not depend on the
+// order or the repetition of fields.
+std::uint64_t hash_request_kind(std::set<std::uint64_t> members,
+                                std::span<const PathElement> elements) {
+  std::uint64_t keyword_hash = 0;
+  for (const PathElement& element : elements) {
+    if (element.type == ElementType::Byte && element.tokens[0][0].size() <= kByteValueCount / 2) {
+      keyword_hash = hash_values(keyword_hash, element.tokens[0][0].compute_hash());
+      continue;
+    }
+    // A later request that copies a value of under two bytes does not appear to depend on it, so
+    // the kind says whether a keyword is followed by a longer one.
+    members.insert(hash_values(keyword_hash, element.type));
+    keyword_hash = element.tokens.empty() ? element.label : 0;
+  }
+  members.insert(keyword_hash);
+  std::uint64_t hash = 0;
+  for (const std::uint64_t member : members) hash = hash_values(hash, member);
+  return hash;
+}
+
+// Unoptimised code stores each byte to the same variable.
+void remove_duplicate_writes(std::vector<PathWrite>& writes) {
+  std::set<std::tuple<std::uint64_t, std::uint64_t, std::uint32_t>> seen;
+  std::erase_if(writes, [&](const PathWrite& write) {
+    return !seen.emplace(write.writer_id, write.begin_address, write.length).second;
+  });
+}
+
+bool intersects_request(const std::set<std::size_t>& offsets, const RequestSpan& request) {
+  return offsets.lower_bound(request.begin) != offsets.lower_bound(request.end);
+}
+
+// Returns std::nullopt if the last of `spans` exceeds a limit of the safe-path format.
+std::optional<PathRequest> describe_request(ByteAnnotator& annotator,
+                                            std::span<const RequestSpan> spans,
+                                            std::span<const FieldCopy> copies) {
+  const RequestSpan& span = spans.back();
+  ByteAnnotator::RequestEffects effects = annotator.add_request(span, copies);
+  remove_duplicate_writes(effects.writes);
+  PathRequest request{.offset = static_cast<std::uint32_t>(span.begin),
+                      .length = static_cast<std::uint32_t>(span.end - span.begin),
+                      .writes = std::move(effects.writes),
+                      .is_complete = span.is_complete,
+                      .is_pipelined = span.is_pipelined,
+                      .is_split = span.is_split};
+  std::size_t element_count = 0;
+  for (auto index = static_cast<std::uint32_t>(spans.size()); index-- > 0;) {
+    const bool is_examined =
+        request.patterns.empty() || intersects_request(effects.examined_offsets, spans[index]);
+    if (!is_examined && !intersects_request(effects.copied_offsets, spans[index])) continue;
+    if (!is_examined && request.patterns.size() > kMaxDependencyCount) {
+      request.has_omitted_dependencies = true;
+      continue;
+    }
+    request.patterns.push_back({index, fold_elements(annotator, spans[index]), is_examined});
+    element_count += request.patterns.back().elements.size();
+    if (element_count > kMaxPathElementCount || request.patterns.size() > kMaxDependencyCount + 1 ||
+        request.writes.size() > kMaxPathWriteCount) {
+      return std::nullopt;
+    }
+  }
+  request.kind_hash =
+      hash_request_kind(std::move(effects.code_ids), request.patterns.front().elements);
+  return request;
+}
+
+}  // namespace
+
+std::optional<Bytes> derive_safe_path(const Trace& trace, const Session& session,
+                                      const ExecSignatureFunction& get_exec_signature) {
+  if (trace.violation || trace.corrupting_write || trace.end == TraceEnd::Crash)
+    return std::nullopt;
+  SafePath path{concatenate_messages(session)};
+  const Trace simplified = simplify_trace(trace, path.input);
+  const std::vector<RequestSpan> spans = find_requests(simplified, session);
+  ByteAnnotator annotator(simplified, path.input, get_exec_signature);
+  const std::vector<std::vector<FieldCopy>> copies = list_field_copies(simplified, spans);
+  for (std::size_t index = 0; index < std::min(spans.size(), kMaxPathRequestCount); ++index) {
+    std::optional<PathRequest> request =
+        describe_request(annotator, std::span(spans).first(index + 1), copies[index]);
+    if (!request) break;
+    path.requests.push_back(std::move(*request));
+  }
+  if (path.requests.empty()) return std::nullopt;
+  return encode_safe_path(path);
 }
 
 }  // namespace tocsin

@@ -218,7 +218,8 @@ std::size_t ExpressionPool::add_table(std::span<const std::uint64_t> entries) {
   return tables_.size() - 1;
 }
 
-std::vector<ExpressionId> ExpressionPool::list_subgraph(std::span<const ExpressionId> roots) const {
+std::vector<ExpressionId> ExpressionPool::list_subgraph(std::span<const ExpressionId> roots,
+                                                        std::size_t max_node_count) const {
   // Operands precede users, so a max-heap yields all duplicates of a node consecutively.
   std::priority_queue<ExpressionId> pending(roots.begin(), roots.end());
   std::vector<ExpressionId> subgraph;
@@ -226,6 +227,7 @@ std::vector<ExpressionId> ExpressionPool::list_subgraph(std::span<const Expressi
     const ExpressionId id = pending.top();
     pending.pop();
     if (!subgraph.empty() && subgraph.back() == id) continue;
+    if (subgraph.size() == max_node_count) return {};
     subgraph.push_back(id);
     for (const ExpressionId operand : nodes_[id].get_operands()) pending.push(operand);
   }

@@ -128,8 +128,10 @@ class ExpressionPool {
   [[nodiscard]] unsigned get_width(ExpressionId id) const { return nodes_[id].width; }
   [[nodiscard]] const std::vector<LookupTable>& get_tables() const { return tables_; }
 
-  // Returns the nodes that `roots` depend on, roots included, in ascending order.
-  [[nodiscard]] std::vector<ExpressionId> list_subgraph(std::span<const ExpressionId> roots) const;
+  // Returns the nodes that `roots` depend on, roots included, in ascending order. Returns none if
+  // there are more than max_node_count.
+  [[nodiscard]] std::vector<ExpressionId> list_subgraph(
+      std::span<const ExpressionId> roots, std::size_t max_node_count = SIZE_MAX) const;
 
   // Evaluates one well-formed node, which need not be in the pool. The value of an InputByte is
   // operand_values[0].

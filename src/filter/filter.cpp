@@ -96,7 +96,7 @@ Filter make_exact_match_filter(ViolationType type, std::string_view site, const 
 
 Filter demote_to_screening(Filter filter) {
   filter.specific.reset();
-  filter.sink_id = 0;
+  filter.sink.reset();
   return filter;
 }
 
@@ -106,7 +106,13 @@ Bytes encode_filter(const Filter& filter) {
   message.set_violation_type(static_cast<std::uint32_t>(filter.type));
   message.set_site(make_printable(filter.site));
   message.set_write_location(make_printable(filter.write_location));
-  message.set_sink_id(filter.sink_id);
+  if (filter.sink) {
+    proto::FilterSink& sink = *message.mutable_sink();
+    sink.set_writer_id(filter.sink->writer_id);
+    sink.set_buffer_address(filter.sink->buffer_address);
+    sink.set_target_address(filter.sink->target_address);
+    sink.set_is_on_stack(filter.sink->is_on_stack);
+  }
   if (const auto& specific = filter.specific) {
     message.mutable_message_lengths()->Assign(specific->message_lengths.begin(),
                                               specific->message_lengths.end());
@@ -130,7 +136,12 @@ Result<Filter> decode_filter(ByteView encoding) {
     return make_error("filter has unknown violation_type={}", message.violation_type());
   }
   Filter filter{static_cast<ViolationType>(message.violation_type()), message.site(),
-                message.write_location(), message.sink_id()};
+                message.write_location()};
+  if (message.has_sink()) {
+    const proto::FilterSink& sink = message.sink();
+    filter.sink =
+        Sink{sink.writer_id(), sink.buffer_address(), sink.target_address(), sink.is_on_stack()};
+  }
   for (const std::string& location : {filter.site, filter.write_location}) {
     if (location != make_printable(location)) {
       return make_error("filter location=\"{}\" is not at most {} bytes of printable ASCII",

@@ -14,14 +14,25 @@ namespace tocsin {
 inline constexpr std::size_t kMaxEncodedFilterBytes = std::size_t{3} << 19;
 inline constexpr std::size_t kMaxFilterTextBytes = 512;
 
+// The write that overflowed in the alert's trace. Addresses are those of a replica.
+struct Sink {
+  std::uint64_t writer_id = 0;  // As in PathWrite.
+  // The start of the buffer and the object that was corrupted. Both are 0, and is_on_stack is true,
+  // if a fortify check prevented the write.
+  std::uint64_t buffer_address = 0;
+  std::uint64_t target_address = 0;
+  bool is_on_stack = true;
+
+  auto operator<=>(const Sink&) const = default;
+};
+
 // What one host derived from one verified alert. While a service has any filter, input that
 // matches a specific filter is blocked, and all other input is screened unless it is known safe.
 struct Filter {
   ViolationType type = ViolationType::ExecutionControl;
   std::string site;  // The faulting instruction, such as "freightd+0x1234". Printable ASCII.
   std::string write_location;  // The first corrupting write; empty if unknown. Printable ASCII.
-  // Identifies the code that performs the vulnerable write; 0 if unknown.
-  std::uint64_t sink_id = 0;
+  std::optional<Sink> sink;
   std::optional<SpecificFilter> specific;  // Empty: the filter only screens.
 };
 

@@ -1,15 +1,31 @@
 #include "filter/filter_set.h"
 
 #include <map>
+#include <set>
 #include <vector>
 
+#include "filter/safe_request_model.h"
 #include "filter/specific_index.h"
 
 namespace tocsin {
+namespace {
+
+std::size_t get_frame_begin(const SessionView& session, std::size_t frame_index) {
+  return frame_index == 0 ? 0 : session.frames[frame_index - 1].end_offset;
+}
+
+// The frames from this index on are consecutive.
+std::size_t get_first_tail_index(const SessionView& session) {
+  return session.total_frame_count > session.frames.size() ? session.gap_frame_index : 0;
+}
+
+}  // namespace
 
 struct FilterSet::Contents {
-  std::map<FilterId, std::uint64_t> sink_ids;
+  std::map<FilterId, std::optional<Sink>> sinks;  // One entry per filter.
   SpecificIndex specific_index;
+  SafeRequestModel model;
+  std::uint64_t safe_path_count = 0;
 };
 
 std::string_view to_string(FilterAction action) {
@@ -23,25 +39,41 @@ FilterSet& FilterSet::operator=(FilterSet&&) noexcept = default;
 FilterSet::~FilterSet() = default;
 
 void FilterSet::add_filter(const FilterId& filter_id, Filter filter) {
+  // The model has not measured a new bug's writes.
+  const auto previous = contents_->sinks.find(filter_id);
+  if (previous == contents_->sinks.end() || previous->second != filter.sink) clear_safe_paths();
   remove_filter(filter_id);
-  contents_->sink_ids[filter_id] = filter.sink_id;
+  contents_->sinks[filter_id] = filter.sink;
   if (filter.specific) contents_->specific_index.add_filter(filter_id, std::move(*filter.specific));
 }
 
 void FilterSet::remove_filter(const FilterId& filter_id) {
-  contents_->sink_ids.erase(filter_id);
+  contents_->sinks.erase(filter_id);
   contents_->specific_index.remove_filter(filter_id);
 }
 
 Result<> FilterSet::add_safe_path(ByteView encoded_safe_path) {
-  return make_error("safe path of length={} has an unsupported format", encoded_safe_path.size());
+  TOCSIN_ASSIGN_OR_RETURN(path, decode_safe_path(encoded_safe_path));
+  if (empty()) return {};
+  std::set<Sink> sinks;
+  for (const auto& [filter_id, sink] : contents_->sinks) {
+    if (sink) sinks.insert(*sink);
+  }
+  contents_->model.add_path(path, std::vector(sinks.begin(), sinks.end()));
+  ++contents_->safe_path_count;
+  return {};
 }
 
-void FilterSet::clear_safe_paths() {}
+void FilterSet::clear_safe_paths() {
+  if (std::exchange(contents_->safe_path_count, 0) > 0) contents_->model.clear();
+}
 
-std::size_t FilterSet::size() const { return contents_->sink_ids.size(); }
+std::size_t FilterSet::size() const { return contents_->sinks.size(); }
 
-FilterSetStatistics FilterSet::get_statistics() const { return {}; }
+FilterSetStatistics FilterSet::get_statistics() const {
+  return {contents_->safe_path_count, contents_->model.get_template_count(),
+          contents_->model.count_allocated_bytes()};
+}
 
 FilterVerdict FilterSet::judge_session(const Session& session) const {
   SessionMatcher matcher;
@@ -58,11 +90,72 @@ FilterVerdict FilterSet::judge_session(const Session& session) const {
   return strictest;
 }
 
+bool SessionMatcher::match_frame(const SafeRequestModel& model, const SessionView& session,
+                                 std::size_t frame_index) {
+  const std::size_t frame_begin = get_frame_begin(session, frame_index);
+  const std::size_t frame_end = session.frames[frame_index].end_offset;
+  const std::size_t tail_begin = get_frame_begin(session, get_first_tail_index(session));
+  const std::uint64_t missing_byte_count = byte_count_ - frame_begin;
+  const RetainedBytes retained{session.bytes.substr(0, tail_begin),
+                               session.bytes.substr(tail_begin), tail_begin + missing_byte_count};
+  const bool is_last = frame_index + 1 == session.frames.size();
+  // Two requests that are each safe may be one exploit if the service reads them together.
+  if (is_last && !session.frames[frame_index].is_separate && history_.end_offset == byte_count_ &&
+      !history_.allows_pipelining) {
+    return false;
+  }
+  ++frame_count_;
+  byte_count_ += frame_end - frame_begin;
+  RequestMatch match = RequestMatch::Unknown;
+  while (history_.end_offset < byte_count_) {
+    const std::size_t begin = history_.end_offset - missing_byte_count;
+    RequestInput input{session.bytes.substr(begin, frame_end - begin), retained,
+                       begin < frame_begin};
+    match = model.match_request(input, history_);
+    if (match == RequestMatch::Unknown && !is_last) {
+      input.is_screened = true;
+      match = model.match_request(input, history_);
+    }
+    if (match != RequestMatch::Safe) break;
+  }
+  return match != RequestMatch::Unknown;
+}
+
+// Returns the index of the first frame that is not part of the state, after a reset if that frame,
+// or the start of its request, is no longer retained.
+std::size_t SessionMatcher::find_next_frame(const SafeRequestModel& model,
+                                            const SessionView& session) {
+  const std::size_t tail_index = get_first_tail_index(session);
+  const std::uint64_t new_frame_count = session.total_frame_count - frame_count_;
+  if (generation_ == model.get_generation() && new_frame_count > 0 &&
+      new_frame_count <= session.frames.size() - tail_index) {
+    const std::size_t index = session.frames.size() - new_frame_count;
+    if (byte_count_ - history_.end_offset <=
+        get_frame_begin(session, index) - get_frame_begin(session, tail_index)) {
+      return index;
+    }
+  }
+  // Like screening, it continues as if the missing frames had never been sent.
+  *this = SessionMatcher();
+  frame_count_ = session.total_frame_count - session.frames.size();
+  generation_ = model.get_generation();
+  return 0;
+}
+
 FilterVerdict SessionMatcher::judge_frame(const FilterSet& filters, const SessionView& session) {
   if (filters.empty()) return {};
   if (const auto filter_id = filters.contents_->specific_index.find_match(session)) {
     return {FilterAction::Block, *filter_id};
   }
+  const SafeRequestModel& model = filters.contents_->model;
+  const std::size_t last_index = session.frames.size() - 1;
+  for (std::size_t index = find_next_frame(model, session); index < last_index; ++index) {
+    match_frame(model, session, index);
+  }
+  // A screened frame may be dropped, so it becomes part of the state only with the next one.
+  const SessionMatcher previous_state = *this;
+  if (match_frame(model, session, last_index)) return {};
+  *this = previous_state;
   return {FilterAction::Screen};
 }
 

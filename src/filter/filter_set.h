@@ -7,10 +7,12 @@
 #include <span>
 
 #include "common/digest.h"
-#include "filter/automaton_cursor.h"
 #include "filter/filter.h"
+#include "filter/session_history.h"
 
 namespace tocsin {
+
+class SafeRequestModel;
 
 // Chosen by the caller; unique within one service.
 using FilterId = BugId;
@@ -26,7 +28,8 @@ struct FilterVerdict {
 
 struct FilterSetStatistics {
   std::uint64_t safe_path_count = 0;  // Since the learned knowledge was last discarded.
-  std::size_t state_count = 0;        // Of the safe-path automaton.
+  std::size_t template_count = 0;     // The shapes of request that are known to be safe.
+  std::size_t model_bytes = 0;        // Their approximate memory use.
 };
 
 // The filters of one service, and the knowledge of which input is safe for its running build.
@@ -88,9 +91,16 @@ class SessionMatcher {
   [[nodiscard]] FilterVerdict judge_frame(const FilterSet& filters, const SessionView& session);
 
  private:
+  std::size_t find_next_frame(const SafeRequestModel& model, const SessionView& session);
+  // Adds one frame to the state, and returns whether the session is known safe up to its end.
+  bool match_frame(const SafeRequestModel& model, const SessionView& session,
+                   std::size_t frame_index);
+
+  // What the matcher has seen of the session, the frames that did not match included.
   std::uint64_t frame_count_ = 0;
-  std::uint64_t generation_ = 0;  // Of the automaton that cursor_ refers to; 0 if it is invalid.
-  AutomatonCursor cursor_;
+  std::uint64_t byte_count_ = 0;
+  std::uint64_t generation_ = 0;  // Of the model that history_ refers to.
+  SessionHistory history_;
 };
 
 }  // namespace tocsin

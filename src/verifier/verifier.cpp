@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "derivation/derivation.h"
+#include "verifier/call_policy.h"
 #include "verifier/prover.h"
 
 namespace tocsin {
@@ -75,7 +76,8 @@ Result<Judgement> judge_session(Replayer& replayer, const Session& session,
   TOCSIN_ASSIGN_OR_RETURN(bug, find_overwritten_target(replayer, observation));
   if (bug) return Judgement{.result = make_verified_result(*bug)};
   Judgement judgement{.result = make_refuted_result(observation)};
-  if (observation.trace) judgement.safe_path = derive_safe_path(*observation.trace, session);
+  if (observation.trace)
+    judgement.safe_path = derive_safe_path(*observation.trace, session, get_exec_signature);
   return judgement;
 }
 

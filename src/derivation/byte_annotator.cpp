@@ -1,0 +1,253 @@
+#include "derivation/byte_annotator.h"
+
+#include <algorithm>
+
+#include "derivation/code_identity.h"
+#include "derivation/exec_arguments.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxRelatedExpressionCount = 2048;
+constexpr std::size_t kMaxKeywordBytes = 32;
+constexpr std::size_t kMinChecksumInputBytes = 4;
+// Adding this constant subtracts 1 from each byte of a word, which finds a zero byte.
+constexpr std::uint64_t kZeroByteSearchConstant = 0xfefe'fefe'fefe'feff;
+constexpr std::size_t kMaxZeroByteSearchNodeCount = 256;
+
+}  // namespace
+
+ByteAnnotator::ByteAnnotator(const Trace& trace, ByteView input,
+                             const ExecSignatureFunction& get_exec_signature)
+    : trace_(trace),
+      input_(input),
+      get_exec_signature_(get_exec_signature),
+      splitter_(trace.expressions, input),
+      hash_uses_(find_hash_uses(trace.expressions)),
+      numbers_(trace, input, splitter_, hash_uses_),
+      annotations_(input.size()) {}
+
+ByteAnnotation& ByteAnnotator::modify_byte(std::size_t offset) {
+  if (offset < request_.begin) effects_.examined_offsets.insert(offset);
+  return annotations_[offset];
+}
+
+void ByteAnnotator::add_test(std::size_t offset, ByteTest test) {
+  ByteAnnotation& byte = modify_byte(offset);
+  if (std::none_of(byte.tests.begin(), byte.tests.end(),
+                   [&](const ByteTest& known) { return known.code_id == test.code_id; })) {
+    test.domain_hash = byte.values.compute_hash();
+    byte.tests.push_back(test);
+  }
+  if (std::exchange(last_tested_offset_, offset) == offset) return;
+  std::vector<std::uint64_t>& code_ids = byte.entry_code_ids;
+  const auto position = std::lower_bound(code_ids.begin(), code_ids.end(), test.code_id);
+  if (position == code_ids.end() || *position != test.code_id)
+    code_ids.insert(position, test.code_id);
+}
+
+void ByteAnnotator::pin_input_bytes(ExpressionId id, std::uint64_t code_id) {
+  const ExpressionEvaluator evaluator(trace_.expressions, id);
+  for (const std::size_t offset : evaluator.get_input_offsets()) {
+    add_test(offset, {code_id});
+    annotations_[offset].values = ByteSet::make_single(input_[offset]);
+    annotations_[offset].is_structural = true;
+  }
+}
+
+const RelatedBytes* ByteAnnotator::find_related_bytes(ExpressionId id) {
+  if (related_bytes_.size() == kMaxRelatedExpressionCount) related_bytes_.clear();
+  const auto [item, is_new] = related_bytes_.try_emplace(id);
+  if (is_new) item->second = RelatedBytes::analyse_expression(trace_.expressions, id, input_);
+  return item->second ? &*item->second : nullptr;
+}
+
+void ByteAnnotator::restrict_byte(const ByteRestriction& restriction,
+                                  const PathCondition& condition) {
+  const auto& [offset, values] = restriction;
+  ByteAnnotation& byte = annotations_[offset];
+  // A pointer that was computed from a delimiter of an earlier request is no use of that request.
+  if (offset < request_.begin && is_literal(byte.values) && values.contains_all(byte.values))
+    return;
+  if (is_library_branch(condition)) {
+    // Whether a repeated library test is recorded depends on the alignment of the byte.
+    if (values.contains_all(byte.library_values)) return;
+    byte.library_values &= values;
+    last_tested_offset_.reset();
+  }
+  const ByteSet predicate = values.contains(0) ? values : ~values;
+  add_test(offset, {get_code_id(condition),
+                    condition.kind == ConditionKind::Branch ? predicate.compute_hash() : 0});
+  byte.values &= values;
+  effects_.code_ids.insert(condition.call_stack_hash);
+}
+
+// Returns whether the expression is a string routine's test of a whole word for the terminator.
+bool ByteAnnotator::add_terminator_search(ExpressionId id, const PathCondition& condition) {
+  const ExpressionPool& pool = trace_.expressions;
+  for (const ExpressionId sum_id : pool.list_subgraph({&id, 1}, kMaxZeroByteSearchNodeCount)) {
+    const ExpressionNode& sum = pool.get_node(sum_id);
+    if (sum.operation != Operation::Add ||
+        splitter_.get_traced_value(sum.operands[1]) != kZeroByteSearchConstant)
+      continue;
+    std::vector<ExpressionId> characters = splitter_.split_expression(sum.operands[0]);
+    std::sort(characters.begin(), characters.end(), [&](ExpressionId left, ExpressionId right) {
+      return pool.get_node(left).input_end < pool.get_node(right).input_end;
+    });
+    for (const ExpressionId character : characters) {
+      // The routine tests the terminator again, byte by byte.
+      if (splitter_.get_traced_value(character) == 0) break;
+      const ExpressionNode& node = pool.get_node(character);
+      if (node.operation == Operation::InputByte)
+        restrict_byte({node.input_begin, ~ByteSet::make_single(0)}, condition);
+    }
+    return true;
+  }
+  return false;
+}
+
+void ByteAnnotator::add_restrictions(std::span<const ByteRestriction> restrictions,
+                                     std::uint64_t code_id) {
+  if (!restrictions.empty()) add_test(restrictions.front().offset, {code_id});
+  for (const auto& [offset, values] : restrictions) {
+    ByteAnnotation& byte = modify_byte(offset);
+    byte.values &= values;
+    byte.is_related |= restrictions.size() > 1;
+  }
+}
+
+// Handles an expression of several input bytes that must keep its traced value.
+void ByteAnnotator::add_relation(ExpressionId id, const PathCondition& condition) {
+  const ExpressionPool& pool = trace_.expressions;
+  const ExpressionNode& node = pool.get_node(id);
+  const std::uint64_t code_id = get_code_id(condition);
+  const std::uint64_t result = splitter_.get_traced_value(id);
+  const ExpressionNode& left = pool.get_node(node.operands[0]);
+  const ExpressionNode& right = pool.get_node(node.operands[1]);
+
+  if (is_comparison(node.operation) && left.input_end != 0 && right.input_end != 0) {
+    // A service skips a request whose checksum is wrong, which says nothing about similar requests.
+    // Every other comparison of two parts of the input is omitted.
+    if (node.operation == Operation::Equal && result == 0 && is_service_branch(condition) &&
+        node.input_begin >= request_.begin &&
+        std::max(left.input_end - left.input_begin, right.input_end - right.input_begin) >=
+            kMinChecksumInputBytes) {
+      pin_input_bytes(id, code_id);
+    }
+    return;
+  }
+
+  const std::size_t operand_index = left.input_end != 0 ? 0 : 1;
+  const ExpressionId subject = is_comparison(node.operation) ? node.operands[operand_index] : id;
+  OperandValues operands{splitter_.get_traced_value(node.operands[0]),
+                         splitter_.get_traced_value(node.operands[1])};
+  const auto keeps_result = [&](std::uint64_t value) {
+    operands[operand_index] = value;
+    return (subject == id ? value : pool.evaluate_node(node, operands)) == result;
+  };
+  if (const RelatedBytes* related = find_related_bytes(subject)) {
+    const std::vector<ByteRestriction> restrictions =
+        node.operation == Operation::Equal && result == 0
+            ? related->exclude_value(operands[1 - operand_index])
+            : related->restrict_value(keeps_result);
+    if (restrictions.size() == 1) return restrict_byte(restrictions.front(), condition);
+    add_restrictions(restrictions, code_id);
+  } else if (condition.kind == ConditionKind::JumpTable ||
+             (is_service_branch(condition) && node.width >= 8 && result != 0 &&
+              node.input_begin >= request_.begin &&
+              node.input_end - node.input_begin <= kMaxKeywordBytes)) {
+    // The service selects code by a hashed or masked keyword. Other uses of a hash are omitted.
+    pin_input_bytes(id, code_id);
+  }
+}
+
+void ByteAnnotator::add_number_condition(ExpressionId id, const PathCondition& condition) {
+  const NumberField& number = *numbers_.find_number(trace_.expressions.get_node(id).input_end - 1);
+  // The lengths of earlier requests remain in the service's buffer offsets without any effect.
+  if (number.begin < request_.begin && number.is_applied) return;
+  modify_byte(number.begin);
+  const bool is_jump = condition.kind == ConditionKind::JumpTable;
+  if (!is_service_branch(condition) && !is_jump) return;
+  // The outcome separates the intervals of accepted and rejected values.
+  const bool is_negated =
+      trace_.expressions.get_node(condition.expression).operation == Operation::Not;
+  last_tested_offset_.reset();
+  add_test(number.begin, {hash_values(get_code_id(condition), is_negated,
+                                      is_jump ? splitter_.get_traced_value(id) : 0)});
+}
+
+void ByteAnnotator::add_condition(const PathCondition& condition) {
+  // In a library, these only decide the digits of a formatted number.
+  if (hash_uses_[condition.expression] != HashUse::None && condition.location != condition.caller)
+    return;
+  for (const ExpressionId part : splitter_.split_expression(condition.expression)) {
+    const std::size_t offset = trace_.expressions.get_node(part).input_end - 1;
+    if (numbers_.depends_only_on_numbers(part)) {
+      add_number_condition(part, condition);
+    } else if (const std::optional<ByteSet> values = splitter_.find_byte_values(part)) {
+      restrict_byte({offset, *values}, condition);
+    } else if (!is_library_branch(condition) || !add_terminator_search(part, condition)) {
+      add_relation(part, condition);
+    }
+  }
+}
+
+void ByteAnnotator::add_exec_call(const TracedExec& call) {
+  const std::uint64_t code_id = hash_bytes(call.site);
+  effects_.code_ids.insert(code_id);
+  last_tested_offset_.reset();
+  for (const ExecByte& byte : restrict_exec_bytes(call, get_exec_signature_)) {
+    if (numbers_.depends_only_on_numbers(byte.expression) && byte.values.size() > 1) continue;
+    const RelatedBytes* related =
+        byte.values.size() > 1 ? find_related_bytes(byte.expression) : nullptr;
+    if (related == nullptr) {
+      pin_input_bytes(byte.expression, code_id);
+    } else {
+      add_restrictions(
+          related->restrict_value([&](std::uint64_t value) { return byte.values.contains(value); }),
+          code_id);
+    }
+  }
+}
+
+void ByteAnnotator::add_copies(std::span<const FieldCopy> copies) {
+  // (function, begin, end). An inlined memcpy stores overlapping ranges in any order.
+  std::set<std::tuple<std::uint64_t, std::size_t, std::size_t>> ranges;
+  for (const FieldCopy& copy : copies) {
+    effects_.writes.insert(effects_.writes.end(), copy.writes.begin(), copy.writes.end());
+    const ExpressionNode& first = trace_.expressions.get_node(copy.first_byte);
+    // One stored byte may be a spilled register. Printed numbers and checksums are no copies.
+    const std::size_t source_length = first.input_end - first.input_begin;
+    const bool is_computed =
+        first.operation != Operation::InputByte &&
+        (source_length > kMaxTokenBytes || hash_uses_[copy.first_byte] != HashUse::None ||
+         numbers_.depends_only_on_numbers(copy.first_byte));
+    if (copy.input_end - copy.input_begin < 2 || is_computed) continue;
+    ranges.emplace(copy.call_stack_hash, copy.input_begin, copy.input_end);
+  }
+  std::map<std::uint64_t, std::size_t> covered_ends;
+  for (const auto& [function, begin, end] : ranges) {
+    std::size_t& offset = covered_ends[function];
+    for (offset = std::max(offset, begin); offset < end; ++offset) {
+      if (offset < request_.begin) effects_.copied_offsets.insert(offset);
+      annotations_[offset].copy_hash += hash_values(function, 1);
+    }
+  }
+}
+
+ByteAnnotator::RequestEffects ByteAnnotator::add_request(const RequestSpan& request,
+                                                         std::span<const FieldCopy> copies) {
+  request_ = request;
+  numbers_.add_request(request);
+  for (std::size_t index = request.condition_begin; index < request.condition_end; ++index) {
+    add_condition(trace_.conditions[index]);
+  }
+  while (next_exec_index_ < trace_.exec_calls.size() &&
+         trace_.exec_calls[next_exec_index_].condition_count <= request.condition_end) {
+    add_exec_call(trace_.exec_calls[next_exec_index_++]);
+  }
+  add_copies(copies);
+  return std::exchange(effects_, {});
+}
+
+}  // namespace tocsin

@@ -1,0 +1,203 @@
+#include "derivation/loop_folding.h"
+
+#include <algorithm>
+
+#include "filter/hash.h"
+
+namespace tocsin {
+namespace {
+
+using Annotations = std::span<const ByteAnnotation>;
+
+constexpr std::size_t kMaxEscapeBytes = 6;
+constexpr std::size_t kMinPeriodCount = 3;
+// Fewer literals than this are a keyword with a repeated letter.
+constexpr std::size_t kMinLiteralLoopTokenCount = 4;
+
+bool has_same_entry_code(const ByteAnnotation& left, const ByteAnnotation& right) {
+  return left.entry_code_ids == right.entry_code_ids;
+}
+
+bool starts_with_same_code(Annotations bytes, Annotations prefix) {
+  return bytes.size() >= prefix.size() &&
+         std::equal(prefix.begin(), prefix.end(), bytes.begin(), has_same_entry_code);
+}
+
+std::uint64_t hash_code_ids(std::uint64_t hash, std::span<const std::uint64_t> code_ids) {
+  for (const std::uint64_t code_id : code_ids) hash = hash_values(hash, code_id);
+  return hash;
+}
+
+Token make_token(Annotations bytes) {
+  Token token;
+  for (const ByteAnnotation& byte : bytes) token.push_back(byte.values);
+  return token;
+}
+
+bool has_values(Annotations bytes, const Token& token) {
+  return std::equal(
+      bytes.begin(), bytes.end(), token.begin(), token.end(),
+      [](const ByteAnnotation& byte, const ByteSet& values) { return byte.values == values; });
+}
+
+// An escape sequence is a literal and a few bytes that the literal's loop skips, inside one copy.
+bool is_escape_sequence(Annotations token, const ByteAnnotation& next_byte) {
+  const auto list_skipping_loops = [&](const ByteAnnotation& byte) {
+    std::vector<std::uint64_t> code_ids;
+    std::set_difference(token[0].entry_code_ids.begin(), token[0].entry_code_ids.end(),
+                        byte.entry_code_ids.begin(), byte.entry_code_ids.end(),
+                        std::back_inserter(code_ids));
+    return code_ids;
+  };
+  if (!is_literal(token[0].values) || token.size() > kMaxEscapeBytes || next_byte.copy_hash == 0 ||
+      token.back().copy_hash != next_byte.copy_hash || token[0].library_values == token[0].values) {
+    return false;
+  }
+  const std::vector<std::uint64_t> skipping_loops = list_skipping_loops(token[1]);
+  return !skipping_loops.empty() &&
+         std::all_of(token.begin() + 2, token.end(), [&](const ByteAnnotation& byte) {
+           return list_skipping_loops(byte) == skipping_loops;
+         });
+}
+
+// Collects the consecutive iterations of one set of loops.
+class LoopBuilder {
+ public:
+  // Returns the loop at the start of `bytes`, which may have only one iteration.
+  PathElement build_loop(Annotations bytes) && {
+    first_byte_ = &bytes.front();
+    for (Annotations rest = bytes; !rest.empty(); rest = bytes.subspan(element_.length)) {
+      if (!has_same_entry_code(rest.front(), *first_byte_)) break;
+      if (!add_token(rest.first(find_token_length(rest)))) break;
+    }
+    if (token_count_ == 0) return LoopBuilder().build_loop(bytes.first(1));
+    // The byte that ended the loop must not become one that continues it.
+    if (const std::optional<std::size_t> offset = find_terminator()) {
+      return LoopBuilder().build_loop(bytes.first(std::max<std::size_t>(*offset, 1)));
+    }
+    element_.type = element_.length == 1 ? ElementType::Byte : ElementType::Loop;
+    element_.label = hash_code_ids(copy_hash_, first_byte_->entry_code_ids);
+    return std::move(element_);
+  }
+
+ private:
+  // A token extends to the next byte that enters the loop. If that is not the next byte, the token
+  // is an escape sequence, or the loop consumes a fixed number of bytes per iteration.
+  [[nodiscard]] std::size_t find_token_length(Annotations rest) const {
+    const ByteAnnotation& lead = rest.front();
+    std::size_t length = 1;
+    const std::size_t max_length = std::min(rest.size(), kMaxTokenBytes + 1);
+    while (length < max_length && !has_same_entry_code(rest[length], lead)) ++length;
+    if (length > 1 && length < max_length) {
+      const Annotations token = rest.first(length);
+      if (is_escape_sequence(token, rest[length]) ||
+          (rest.size() >= kMinPeriodCount * length &&
+           starts_with_same_code(rest.subspan(length), token) &&
+           starts_with_same_code(rest.subspan(2 * length), token))) {
+        return length;
+      }
+    }
+    // The last tokens have too few successors for those tests.
+    const bool is_repeated = !long_token_.empty() && starts_with_same_code(rest, long_token_) &&
+                             (!has_short_token_ || lead.values == long_token_.front().values);
+    return is_repeated ? long_token_.size() : 1;
+  }
+
+  // A loop that compares a keyword tests each byte against a different letter.
+  [[nodiscard]] bool has_consistent_tests(const ByteAnnotation& byte) {
+    return std::all_of(byte.tests.begin(), byte.tests.end(), [&](const ByteTest& test) {
+      return predicates_.emplace(hash_values(test.code_id, test.domain_hash), test.predicate_hash)
+                 .first->second == test.predicate_hash;
+    });
+  }
+
+  bool add_token(Annotations bytes) {
+    // A decoded byte is attributed to the last byte of its token.
+    if (token_count_ == 0) copy_hash_ = bytes.back().copy_hash;
+    if (bytes.back().copy_hash != copy_hash_) return false;
+    std::vector<Token>& tokens = element_.tokens;
+    const std::size_t index =
+        std::find_if(tokens.begin(), tokens.end(),
+                     [&](const Token& token) { return has_values(bytes, token); }) -
+        tokens.begin();
+    if (index == tokens.size()) {
+      // The branches of one loop divide the values of a byte into disjoint sets.
+      const auto is_overlapping = [&](const Token& token) {
+        return (token.size() == 1 || bytes.size() == 1) && !(token[0] & bytes[0].values).empty();
+      };
+      if (index == kMaxTokenCount || std::any_of(tokens.begin(), tokens.end(), is_overlapping) ||
+          !std::all_of(bytes.begin(), bytes.end(),
+                       [&](const auto& byte) { return has_consistent_tests(byte); })) {
+        return false;
+      }
+      tokens.push_back(make_token(bytes));
+      first_offsets_.push_back(element_.length);
+    }
+    for (const ByteAnnotation& byte : bytes) element_.has_related_bytes |= byte.is_related;
+    if (bytes.size() > 1) long_token_ = bytes;
+    has_short_token_ |= bytes.size() == 1;
+    last_token_index_ = index;
+    ++token_count_;
+    element_.length += bytes.size();
+    return true;
+  }
+
+  // Returns the offset at which the loop must end, if that is before its last token.
+  [[nodiscard]] std::optional<std::size_t> find_terminator() const {
+    const Token& last = element_.tokens[last_token_index_];
+    if (token_count_ == 1 || last.size() > 1) return std::nullopt;
+    if (element_.tokens.size() == 1) {
+      const bool is_keyword = is_literal(last[0]) && token_count_ < kMinLiteralLoopTokenCount;
+      return is_keyword ? std::optional<std::size_t>(1) : std::nullopt;
+    }
+    // A loop ends at a delimiter, or at the first byte outside a character class.
+    const std::size_t offset = first_offsets_[last_token_index_];
+    const bool is_complement =
+        offset + 1 == element_.length && last[0].size() > kByteValueCount / 2;
+    return is_literal(last[0]) || is_complement ? std::optional(offset) : std::nullopt;
+  }
+
+  PathElement element_;
+  const ByteAnnotation* first_byte_ = nullptr;
+  std::uint64_t copy_hash_ = 0;
+  std::map<std::uint64_t, std::uint64_t> predicates_;  // By code and domain.
+  std::vector<std::size_t> first_offsets_;             // Of each of element_.tokens.
+  std::size_t token_count_ = 0;
+  std::size_t last_token_index_ = 0;
+  Annotations long_token_;  // The last token of several bytes.
+  bool has_short_token_ = false;
+};
+
+}  // namespace
+
+std::vector<PathElement> fold_elements(const ByteAnnotator& annotator, const RequestSpan& request) {
+  const Annotations bytes = annotator.get_annotations();
+  const NumberFinder& numbers = annotator.get_numbers();
+  const auto is_foldable = [&](std::size_t offset) {
+    return offset < request.end && !bytes[offset].is_structural &&
+           numbers.find_number(offset) == nullptr;
+  };
+  std::vector<PathElement> elements;
+  std::size_t foldable_end = 0;
+  for (std::size_t offset = request.begin;
+       offset < request.end && elements.size() <= kMaxPathElementCount;
+       offset += elements.back().length) {
+    const NumberField* number = numbers.find_number(offset);
+    if (number != nullptr && number->begin == offset && number->end <= request.end) {
+      // Bytes that are pinned for another reason make the value part of the label.
+      std::uint64_t label = hash_code_ids(0, bytes[offset].entry_code_ids);
+      for (const ByteAnnotation& byte : bytes.subspan(offset, number->end - offset)) {
+        if (byte.is_structural) label = hash_values(label, byte.values.compute_hash());
+      }
+      elements.push_back({number->type, static_cast<std::uint32_t>(number->end - offset), label});
+      continue;
+    }
+    foldable_end = std::max(foldable_end, offset);
+    while (is_foldable(foldable_end)) ++foldable_end;
+    elements.push_back(LoopBuilder().build_loop(
+        bytes.subspan(offset, std::max<std::size_t>(foldable_end - offset, 1))));
+  }
+  return elements;
+}
+
+}  // namespace tocsin

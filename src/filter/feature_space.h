@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+// Generalisations of a set of feature vectors. A feature is a length, a count or a number that is
+// measured on a request. All vectors that are added to one object have the same size.
+
+namespace tocsin {
+
+using Feature = std::uint64_t;
+using FeatureVector = std::vector<Feature>;
+
+// The linear equalities that hold for every added vector, such as "the frame length is the field
+// length plus 4". Arithmetic is modulo the prime 2^61 - 1, so coefficients may be fractions.
+class AffineHull {
+ public:
+  void add_vector(const FeatureVector& features);
+
+  // Returns the value that the features before `index` imply for the feature at `index`, if they
+  // imply one. Requires that a vector was added.
+  [[nodiscard]] std::optional<Feature> predict_feature(std::span<const Feature> features,
+                                                       std::size_t index) const {
+    const Equation& equation = equations_[index];
+    if (equation.is_free) return std::nullopt;
+    return equation.terms.empty() ? equation.constant : evaluate_equation(equation, features);
+  }
+  [[nodiscard]] bool allows_feature(std::span<const Feature> features, std::size_t index) const {
+    const std::optional<Feature> expected = predict_feature(features, index);
+    return !expected || *expected == features[index] % kModulus;
+  }
+
+  // The number of vectors that were added since the last one that removed an equality.
+  [[nodiscard]] std::size_t get_confirmation_count() const { return confirmation_count_; }
+  [[nodiscard]] std::size_t get_dimension() const { return basis_.size(); }
+
+  static constexpr Feature kModulus = (Feature{1} << 61) - 1;
+
+ private:
+  struct Equation {
+    bool is_free = false;
+    Feature constant = 0;
+    std::vector<std::pair<std::size_t, Feature>> terms;  // (feature index, coefficient)
+  };
+  // In reduced row echelon form: a row is 0 before its pivot, 1 at it, and 0 at other rows' pivots.
+  struct Row {
+    std::size_t pivot = 0;
+    FeatureVector values;
+  };
+
+  static Feature evaluate_equation(const Equation& equation, std::span<const Feature> features);
+  void rebuild_equations();
+
+  FeatureVector origin_;
+  std::vector<Row> basis_;
+  std::vector<Equation> equations_;
+  std::size_t confirmation_count_ = 0;
+};
+
+// The pairs of features for which "first <= second" holds in every added vector.
+class OrderRelations {
+ public:
+  // Relates the first 8 of feature_indices.
+  explicit OrderRelations(std::span<const std::size_t> feature_indices = {});
+  void add_vector(const FeatureVector& features);
+  [[nodiscard]] bool allows_vector(std::span<const Feature> features) const;
+
+ private:
+  std::vector<std::pair<std::size_t, std::size_t>> pairs_;
+};
+
+// The newest 64 added vectors that no other exceeds in every feature.
+class MaximalVectors {
+ public:
+  void add_vector(const FeatureVector& features);
+  // Returns an added vector whose leading features are each at least those of `features`, or null.
+  [[nodiscard]] const FeatureVector* find_upper_bound(std::span<const Feature> features) const;
+  [[nodiscard]] std::size_t size() const { return vectors_.size(); }
+
+ private:
+  std::vector<FeatureVector> vectors_;
+};
+
+}  // namespace tocsin

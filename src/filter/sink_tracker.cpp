@@ -1,0 +1,61 @@
+#include "filter/sink_tracker.h"
+
+#include <algorithm>
+
+namespace tocsin {
+namespace {
+
+// The service may write a separator of its own between two fields of a request.
+constexpr std::uint64_t kMaxFieldGapBytes = 32;
+// Consecutive requests may fill consecutive structures of an array.
+constexpr std::uint64_t kMaxAppendGapBytes = 4096;
+
+}  // namespace
+
+std::optional<SinkTracker::AddressRange> SinkTracker::find_written_range(
+    const Sink& sink, const PathRequest& request) {
+  std::optional<AddressRange> range;
+  for (const PathWrite& write : request.writes) {
+    const AddressRange written{write.begin_address, write.begin_address + write.length};
+    // Other functions reuse stack addresses.
+    const bool is_same_function = (write.writer_id ^ sink.writer_id) >> kWriterFunctionShift == 0;
+    const bool is_in_buffer = (is_same_function || !sink.is_on_stack) &&
+                              written.end > sink.buffer_address &&
+                              written.begin < sink.target_address + sizeof(std::uint64_t);
+    const bool is_next_field =
+        range && write.is_field_copy && written.begin - range->end <= kMaxFieldGapBytes;
+    if (write.writer_id != sink.writer_id && !is_in_buffer && !is_next_field) continue;
+    range = AddressRange{std::min(range.value_or(written).begin, written.begin),
+                         std::max(range.value_or(written).end, written.end)};
+  }
+  return range;
+}
+
+std::optional<std::vector<SinkUse>> SinkTracker::find_uses(const PathRequest& request) {
+  std::vector<SinkUse> uses;
+  const auto previous_ranges = filled_ranges_;
+  for (const Sink& sink : sinks_) {
+    const std::optional<AddressRange> written = find_written_range(sink, request);
+    if (!written) continue;
+    const std::size_t slot =
+        std::find(slot_writer_ids_.begin(), slot_writer_ids_.end(), sink.writer_id) -
+        slot_writer_ids_.begin();
+    if (slot == kMaxSinkCount || uses.size() == kMaxSinkCount) return std::nullopt;
+    if (slot == slot_writer_ids_.size()) slot_writer_ids_.push_back(sink.writer_id);
+
+    const AddressRange previous = previous_ranges[slot];
+    SinkUse& use = uses.emplace_back(SinkUse{.slot = slot, .end_address = written->end});
+    use.is_append = previous.end != 0 && written->begin - previous.end <= kMaxAppendGapBytes;
+    filled_ranges_[slot] = {use.is_append ? previous.begin : written->begin, written->end};
+    use.previous_extent = use.is_append ? previous.end - previous.begin : 0;
+    use.extent = written->end - filled_ranges_[slot].begin;
+    // A heap buffer may have another address in this session, so the extent is compared too.
+    use.reaches_target = sink.target_address != 0 &&
+                         ((written->begin < sink.target_address + sizeof(std::uint64_t) &&
+                           written->end > sink.target_address) ||
+                          use.extent > sink.target_address - sink.buffer_address);
+  }
+  return uses;
+}
+
+}  // namespace tocsin

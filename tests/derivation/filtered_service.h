@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "filter/filter_set.h"
+#include "tests/support/result_matchers.h"
+#include "verifier/verifier.h"
+
+namespace tocsin {
+
+// A service's filters with real screening and learning, but without a guard or a live service.
+class FilteredService {
+ public:
+  struct Outcome {
+    std::size_t screened_count = 0;  // Messages.
+    bool is_blocked = false;
+  };
+
+  explicit FilteredService(const std::vector<std::string>& command,
+                           Protocol protocol = Protocol::Tcp)
+      : replicas_(require_value(ReplicaPool::create(
+            require_value(make_replica_spec(command, protocol, make_settings())),
+            {.warm_count = 1}))),
+        replayer_(*replicas_, {}) {
+    replayer_.begin_job({.budget_level = kReplayBudgets.size() - 1});
+  }
+
+  Observation observe_session(const Session& session) {
+    require_value(replicas_->replenish());
+    return require_value(replayer_.observe_session(session));
+  }
+
+  ReplayOutcome replay_natively(const Session& session) {
+    require_value(replicas_->replenish());
+    return require_value(replayer_.replay_session(session));
+  }
+
+  // Proves `trigger`, and installs its filter after a round trip through the encoding.
+  Filter install_filter(const Session& trigger) {
+    const CheckResult result = require_value(judge_session(replayer_, trigger, bugs_)).result;
+    if (result.verdict != Verdict::Verified) throw std::runtime_error(result.description);
+    bugs_.push_back(result.bug);
+    Filter filter = require_value(
+        decode_filter(encode_filter(derive_observed_filter(observe_session(trigger), result.bug))));
+    filters.add_filter({{static_cast<std::uint8_t>(bugs_.size())}}, filter);
+    return filter;
+  }
+
+  // Returns whether the session commits a violation, and otherwise learns from it.
+  bool screen_session(const Session& session) {
+    require_value(replicas_->replenish());
+    const Judgement judgement = require_value(judge_session(replayer_, session, bugs_));
+    if (judgement.safe_path) require_value(filters.add_safe_path(*judgement.safe_path));
+    return judgement.result.verdict == Verdict::Verified;
+  }
+
+  // Treats each message as the guard treats a frame that follows a reply.
+  Outcome send_session(const Session& session) {
+    Outcome outcome;
+    SessionMatcher matcher;
+    Session sent;
+    Bytes bytes;
+    std::vector<FrameBoundary> frames;
+    while (!outcome.is_blocked && sent.size() < session.size()) {
+      bytes += sent.emplace_back(session[sent.size()]);
+      frames.push_back({static_cast<std::uint32_t>(bytes.size()), true});
+      const FilterAction action =
+          matcher.judge_frame(filters, {bytes, frames, frames.size()}).action;
+      if (action == FilterAction::Screen) ++outcome.screened_count;
+      outcome.is_blocked =
+          action == FilterAction::Block || (action == FilterAction::Screen && screen_session(sent));
+    }
+    return outcome;
+  }
+
+  FilterSet filters;
+
+ private:
+  static ReplicaSettings make_settings() {
+    ReplicaSettings settings;
+    settings.limits.replay_timeout = settings.limits.replay_cpu_limit = std::chrono::seconds(120);
+    return settings;
+  }
+
+  std::unique_ptr<ReplicaPool> replicas_;
+  Replayer replayer_;
+  std::vector<Bug> bugs_;
+};
+
+}  // namespace tocsin
