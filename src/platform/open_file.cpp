@@ -34,6 +34,10 @@ FileMetadata read_file_metadata(const Path& path) {
   return stat(path.c_str(), &status) == 0 ? convert_status(status) : FileMetadata{};
 }
 
+bool can_access_file(const Path& path, bool must_be_executable) {
+  return access(path.c_str(), R_OK | (must_be_executable ? X_OK : 0)) == 0;
+}
+
 std::string read_descriptor_path(int descriptor) {
   return read_task_link(getpid(), fmt::format("fd/{}", descriptor));
 }

@@ -27,6 +27,8 @@ struct FileMetadata {
 [[nodiscard]] FileMetadata read_file_metadata(int descriptor);
 [[nodiscard]] FileMetadata read_file_metadata(const Path& path);
 
+[[nodiscard]] bool can_access_file(const Path& path, bool must_be_executable);
+
 // Returns the canonical path under which the file was opened.
 [[nodiscard]] std::string read_descriptor_path(int descriptor);
 

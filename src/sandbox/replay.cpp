@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kLimitCheckInterval = std::chrono::milliseconds(4);
 
+// Long enough for a stepped syscall that does not block to finish.
+constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
+
 class Replay {
  public:
   Replay(Sandbox& sandbox, const Session& session, const ReplayOptions& options)
@@ -53,8 +56,9 @@ class Replay {
   void run_iteration() {
     const auto previous_sleep_time = std::exchange(last_sleep_time_, std::nullopt);
     pollfd client = feeder_.get_poll_entry();
+    const Duration interval = get_scan_interval(get_current_time() - last_activity_time_);
     sandbox_.get_context().wait_for_activity(
-        client, get_scan_interval(get_current_time() - last_activity_time_));
+        client, options_.stop_handler ? std::max(interval, kMinTracedScanInterval) : interval);
     const bool has_resumed_task = handle_pending_events();
     const bool has_moved_data = (client.revents != 0 || outcome_) && feeder_.transfer_data();
     if (has_resumed_task || has_moved_data) last_activity_time_ = get_current_time();

@@ -28,8 +28,9 @@ std::string make_tmpfs_options(const ReplicaSpec& spec, std::uint64_t copied_byt
                      kMaxScratchInodeCount + 4 * spec.files.size());
 }
 
+// The service's user may have opened a file to which the caller has no access.
 bool is_at_path(const ReplicaFile& file, const Path& path) {
-  return file.descriptor &&
+  return file.descriptor && can_access_file(path, file.is_executable) &&
          read_file_metadata(path).is_same_file(read_file_metadata(file.descriptor->get()));
 }
 

@@ -14,6 +14,19 @@ namespace {
 
 constexpr std::size_t kQuotedOutputBytes = 600;
 
+// The replay enforces the exact limits; these hold even while its process is stopped. The init
+// process cannot hold them, because its CPU time accumulates and it has a copy of the pool's
+// memory.
+void limit_process(int process_id, const ReplicaLimits& limits) {
+  const auto cpu_seconds =
+      std::chrono::ceil<std::chrono::seconds>(limits.startup_timeout + limits.replay_cpu_limit)
+          .count();
+  set_resource_limit(process_id, RLIMIT_CPU, cpu_seconds, cpu_seconds);
+  // RLIMIT_DATA counts reserved memory, such as whole thread stacks.
+  const std::uint64_t data_bytes = 8 * limits.max_memory_bytes;
+  set_resource_limit(process_id, RLIMIT_DATA, data_bytes, data_bytes);
+}
+
 }  // namespace
 
 bool SandboxContext::wait_for_activity(pollfd& entry, Duration timeout) const {
@@ -125,13 +138,8 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
     return;
   }
   if (event.kind == TaskEventKind::Seccomp) observe_startup_syscall(event.task_id);
-  if (event.kind == TaskEventKind::Exec) {
-    // The init process cannot hold this limit, because its own CPU time accumulates.
-    const ReplicaLimits& limits = context_.spec.settings.limits;
-    const auto limit =
-        std::chrono::ceil<std::chrono::seconds>(limits.startup_timeout + limits.replay_cpu_limit);
-    set_resource_limit(event.task_id, RLIMIT_CPU, limit.count(), limit.count());
-  }
+  if (event.kind == TaskEventKind::Exec)
+    limit_process(event.task_id, context_.spec.settings.limits);
   resume_transparently(event);
   if (state_ == State::Freezing) interrupt_task(event.task_id);  // Any stop cancels an interrupt.
 }

@@ -42,8 +42,6 @@ void set_kernel_limits(const ReplicaSpec& spec) {
   };
   set_limit(RLIMIT_CORE, 1);  // Unlike 0, this value also disables a core_pattern pipe.
   set_limit(RLIMIT_NPROC, std::uint64_t{limits.max_task_count} + 8);
-  // RLIMIT_DATA counts reserved memory, such as whole thread stacks.
-  set_limit(RLIMIT_DATA, 8 * limits.max_memory_bytes);
   set_limit(RLIMIT_FSIZE, limits.max_scratch_bytes + kMaxCopiedFileBytes);
   set_limit(RLIMIT_SIGPENDING, 1024);
   set_resource_limit(0, RLIMIT_NOFILE, 1024, 16384);

@@ -30,6 +30,16 @@ constexpr std::array kScriptAndConfigurationExtensions = {
     ".cfg", ".cnf",        ".conf", ".config", ".ini", ".jar", ".js",   ".lua",  ".php",
     ".pl",  ".properties", ".py",   ".rb",     ".sh",  ".tcl", ".toml", ".yaml", ".yml"};
 
+// A program in PREFIX/bin keeps its library in PREFIX/lib.
+std::vector<std::string> list_package_directories(const ReplicaSpec& spec) {
+  std::vector<std::string> directories(kPackageDirectories.begin(), kPackageDirectories.end());
+  for (const auto& [path, file] : spec.files) {
+    const Path parent = file.role == FileRole::Code ? Path(path).parent_path() : Path();
+    if (parent.filename() == "bin") directories.push_back(parent.parent_path() / "lib");
+  }
+  return directories;
+}
+
 Result<Path> find_program(const std::string& name, const ReplicaSpec& spec) {
   std::vector<std::string> directories = {"/usr/local/bin", "/usr/bin", "/bin"};
   for (const std::string& variable : spec.environment) {
@@ -195,10 +205,11 @@ bool ReplicaSpecBuilder::add_runtime_directory(const Path& path) {
   std::error_code error;
   const Path parent =
       filesystem::weakly_canonical(spec_.working_directory / path, error).parent_path();
-  const auto* const root =
-      std::find_if(kPackageDirectories.begin(), kPackageDirectories.end(),
-                   [&](const char* entry) { return is_within_directory(parent.native(), entry); });
-  if (root == kPackageDirectories.end() || parent == *root) return false;
+  const std::vector<std::string> roots = list_package_directories(spec_);
+  const auto root = std::find_if(roots.begin(), roots.end(), [&](const std::string& entry) {
+    return is_within_directory(parent.native(), entry);
+  });
+  if (root == roots.end() || parent == *root) return false;
   const Path directory = *root / *parent.lexically_relative(*root).begin();
   for (const std::string& private_path : private_paths_) {
     if (is_within_directory(private_path, directory.native())) return false;

@@ -46,6 +46,7 @@ ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort p
       hasher_(hasher),
       report_event_(std::move(report_event)) {
   if (!is_isolated) task_ids_.insert(main_process_id_);
+  startup_deadline_ = get_current_time() + recorder_.get_spec().settings.limits.startup_timeout;
 }
 
 ServiceRun::~ServiceRun() {
@@ -63,6 +64,12 @@ void ServiceRun::process_events() {
     has_pending_events_ = event.has_value();
     if (event) handle_event(*event);
   }
+  if (startup_deadline_ && get_current_time() >= *startup_deadline_) {
+    startup_deadline_.reset();
+    report_event_(
+        ServiceStop{fmt::format("the service runs but does not listen on {} port={} yet",
+                                to_string(port_.get_protocol()), port_.get_endpoint().port)});
+  }
   if (end_ || !build_report_time_) return;
   if (get_current_time() >= *build_report_time_ ||
       (!is_ready_ && scan_blocked_tasks({task_ids_.begin(), task_ids_.end()}, {}))) {
@@ -72,6 +79,7 @@ void ServiceRun::process_events() {
 
 Duration ServiceRun::get_poll_timeout() const {
   if (has_pending_events_) return Duration::zero();
+  if (startup_deadline_) return *startup_deadline_ - get_current_time();
   if (!build_report_time_) return Duration::max();
   if (is_ready_) return *build_report_time_ - get_current_time();
   return get_scan_interval(get_current_time() - listen_time_);
@@ -82,13 +90,17 @@ void ServiceRun::apply_settings(const ReplicaSettings& settings) {
   if (is_ready_) report_build();
 }
 
+std::vector<int> ServiceRun::list_root_processes() const {
+  std::vector<int> process_ids;
+  std::copy_if(task_ids_.begin(), task_ids_.end(), std::back_inserter(process_ids), [&](int id) {
+    return read_status_number(id, "Tgid") == id &&
+           !task_ids_.contains(read_status_number(id, "PPid"));
+  });
+  return process_ids;
+}
+
 void ServiceRun::forward_signal(int signal_number) const {
-  for (const int task_id : task_ids_) {
-    if (read_status_number(task_id, "Tgid") == task_id &&
-        !task_ids_.contains(read_status_number(task_id, "PPid"))) {
-      signal_process(task_id, signal_number);
-    }
-  }
+  for (const int process_id : list_root_processes()) signal_process(process_id, signal_number);
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
@@ -130,8 +142,9 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
   const int exit_status = get_exit_status(event);
   const bool is_main = event.task_id == main_process_id_;
   if (!is_init && !task_ids_.empty() && (!is_main || exit_status == 0)) {
-    // The service has become a daemon.
-    if (is_main) main_process_id_ = read_status_number(*task_ids_.begin(), "Tgid");
+    if (!is_main) return;
+    const std::vector<int> daemons = list_root_processes();
+    main_process_id_ = daemons.size() == 1 ? daemons.front() : 0;
     return;
   }
   std::string reason = receive_available(error_socket_.get(), Protocol::Tcp).data;
@@ -179,6 +192,7 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
   const bool is_performed = port_.handle_syscall(task_id, process_id, registers);
   if (is_ready_) return;
   if (port_.is_listening() && !build_report_time_) {
+    startup_deadline_.reset();
     listen_time_ = get_current_time();
     build_report_time_ = listen_time_ + kMaxReadyDelay;
   }

@@ -57,6 +57,7 @@ class ServiceRun {
   void report_fault(int task_id, const Fault& fault);
   void schedule_build_report();
   void report_build();
+  [[nodiscard]] std::vector<int> list_root_processes() const;
   [[nodiscard]] bool is_tracing_syscalls() const;
 
   FileDescriptor error_socket_;
@@ -72,6 +73,7 @@ class ServiceRun {
   bool is_ready_ = false;
   bool has_pending_events_ = false;
   std::size_t syscall_stop_count_ = 0;
+  std::optional<TimePoint> startup_deadline_;  // Passing it is reported, and the run continues.
   TimePoint listen_time_;
   TimePoint reload_end_time_;
   std::optional<TimePoint> build_report_time_;

@@ -111,6 +111,8 @@ TEST_F(ExecModeTest, only_the_configured_user_is_accepted_and_cannot_inspect_its
     std::filesystem::copy(*program, directory_.get_path());
     *program = directory_.get_path() / Path(*program).filename();
   }
+  ASSERT_EQ(chown(service_program_.c_str(), 65534, 65534), 0);
+  std::filesystem::permissions(service_program_, std::filesystem::perms::owner_all);
   const std::vector<std::string> as_nobody = {"setpriv", "--reuid=65534", "--regid=65534",
                                               "--clear-groups"};
   start_agent();

@@ -94,6 +94,13 @@ TEST(SupervisorTest, restarts_the_service_on_request_and_after_losing_the_superv
   EXPECT_EQ(send_request(service.wait_for_start(2).backend, "count"), "1");
 }
 
+TEST(SupervisorTest, reports_a_service_that_does_not_listen_in_time) {
+  SupervisorSettings settings{.name = "fixture", .command = {"sleep", "{port}"}};
+  settings.replica.limits.startup_timeout = std::chrono::milliseconds(20);
+  SupervisedService service(settings);
+  EXPECT_THAT(service.wait_for_event(service.stop_reasons), HasSubstr("does not listen on tcp"));
+}
+
 TEST(SupervisorTest, explains_why_a_command_cannot_start) {
   const std::map<std::string, std::vector<std::string>> commands_by_reason = {
       {"program=/absent does not exist", {"/absent", "{port}"}},

@@ -90,6 +90,16 @@ socketserver.ThreadingTCPServer(("", int(sys.argv[1])), Handler).serve_forever()
   EXPECT_TRUE(service.execs.empty());
 }
 
+TEST_F(RealServiceTest, interpreter_outside_usr_gets_its_library_directory) {
+  std::filesystem::create_directories(directory_.get_path() / "lib/shell");
+  std::filesystem::create_directories(directory_.get_path() / "bin");
+  write_service_file("lib/shell/module", "model=single\n");
+  const std::string shell = write_service_file("bin/sh", require_value(read_file("/bin/sh")));
+  SupervisedService service(
+      make_settings({shell, "-ec", ". lib/shell/module; exec $0 $model {port}", kFixtureService}));
+  EXPECT_EQ(FixturePool(service.wait_for_start().replica_spec).run_command("echo a"), "a");
+}
+
 TEST_F(RealServiceTest, replica_error_names_the_data_file_that_must_be_listed) {
   const std::string table = write_service_file("table", "single\n");
   SupervisorSettings settings =
