@@ -11,6 +11,7 @@
 #include "guard/screening_dispatcher.h"
 #include "guard/session_inspector.h"
 #include "platform/event_loop.h"
+#include "platform/splice_pipe.h"
 
 namespace tocsin {
 
@@ -25,6 +26,7 @@ struct GuardResources {
   std::span<char> transfer_buffer;  // Its content is valid only within one event handler.
   // The most sessions that the service may have open now.
   std::function<std::size_t(const ServiceContext&)> get_session_limit;
+  SplicePipe& splice_pipe;
 };
 
 // The state of one guarded service, and what its sessions need from the process.

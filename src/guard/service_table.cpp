@@ -44,7 +44,8 @@ ServiceTable::ServiceTable(EventLoop& loop, AgentChannel& agent)
       resources_{loop,
                  agent,
                  {transfer_buffer_.get(), kTransferBufferBytes},
-                 [this](const ServiceContext& service) { return compute_session_limit(service); }},
+                 [this](const ServiceContext& service) { return compute_session_limit(service); },
+                 splice_pipe_},
       descriptor_limit_(get_descriptor_limit()) {}
 
 Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSettings>& configuration) {

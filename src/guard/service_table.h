@@ -40,6 +40,7 @@ class ServiceTable {
   [[nodiscard]] std::size_t compute_session_limit(const ServiceContext& service) const;
 
   std::unique_ptr<char[]> transfer_buffer_;
+  SplicePipe splice_pipe_;
   GuardResources resources_;
   std::size_t descriptor_limit_;
   std::map<std::string, Service> services_;

@@ -24,6 +24,9 @@ constexpr Duration kLingerTimeout = seconds(5);
 constexpr Duration kReplyGracePeriod = milliseconds(20);
 constexpr Duration kHttpReplyGracePeriod = seconds(1);
 
+// Splicing needs more system calls than copying, so it follows only a read of this length.
+constexpr std::size_t kMinSpliceBytes = std::size_t{32} << 10;
+
 // A stalled connection keeps one read in each direction, so reads shrink as connections multiply.
 constexpr std::size_t kReadBudgetBytes = std::size_t{64} << 20;
 constexpr std::size_t kMinReadBytes = std::size_t{16} << 10;
@@ -151,16 +154,27 @@ bool TcpConnection::should_reconnect() {
 void TcpConnection::relay_output() {
   client_.flush();
   if (!client_.is_flushed() || !backend_.is_readable()) return;
-  const ByteView output = backend_.receive(get_buffer());
-  if (!output.empty()) {
-    client_.send(output);
+  if (const std::size_t length = transfer_output(); length > 0) {
+    is_output_bulk_ = length >= kMinSpliceBytes;
     inspector_.get_session().is_answered = true;
-    service_.counters.output_bytes += output.size();
+    service_.counters.output_bytes += length;
     has_exchanged_data_ = has_moved_data_ = true;
     if (backend_.is_readable() && client_.is_flushed()) resume_timer_.start();
   } else if (should_reconnect()) {
     schedule_reconnect();
   }
+}
+
+std::size_t TcpConnection::transfer_output() {
+  if (is_output_bulk_) {
+    const auto [length, unsent] = service_.resources.splice_pipe.move_data(
+        backend_.get_descriptor(), client_.get_descriptor(), get_buffer());
+    client_.send(unsent);
+    if (length > 0) return length;
+  }
+  const ByteView output = backend_.receive(get_buffer());
+  client_.send(output);
+  return output.size();
 }
 
 TcpConnection::WaitReason TcpConnection::relay_input() {

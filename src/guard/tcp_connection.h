@@ -34,6 +34,8 @@ class TcpConnection final : public ClientSession {
   void schedule_reconnect();
   [[nodiscard]] bool should_reconnect();
   void relay_output();
+  // Returns the number of bytes read from the service.
+  [[nodiscard]] std::size_t transfer_output();
   [[nodiscard]] WaitReason relay_input();
   void discard_input();
   [[nodiscard]] std::pair<IdleAction, Duration> choose_idle_action() const;
@@ -57,6 +59,7 @@ class TcpConnection final : public ClientSession {
   Phase phase_;
   std::uint8_t unused_connection_count_ = 0;  // That the service accepted and closed.
   bool has_exchanged_data_ = false;
+  bool is_output_bulk_ = false;
   bool has_moved_data_ = false;  // Since idle_timer_ was last updated.
 };
 

@@ -22,8 +22,8 @@ constexpr std::array kAllowedCalls = {
     SCMP_SYS(clock_gettime), SCMP_SYS(getrandom), SCMP_SYS(futex), SCMP_SYS(write),
     SCMP_SYS(writev), SCMP_SYS(getpid), SCMP_SYS(gettid), SCMP_SYS(rt_sigprocmask),
     SCMP_SYS(rt_sigreturn), SCMP_SYS(sigaltstack), SCMP_SYS(restart_syscall), SCMP_SYS(exit_group),
-    // UBSan tests whether memory is readable by writing it to a pipe.
-    SCMP_SYS(pipe2)};
+    // SplicePipe.
+    SCMP_SYS(pipe2), SCMP_SYS(splice), SCMP_SYS(read), SCMP_SYS(rt_sigaction)};
 
 constexpr scmp_datum_t kSocketTypeMask = 0xf;
 

@@ -58,6 +58,22 @@ TEST_F(TcpProxyTest, passes_backpressure_in_both_directions) {
   EXPECT_LE(get_status().session_log_bytes, 4 * settings_.max_session_bytes);
 }
 
+TEST_F(TcpProxyTest, keeps_bulk_output_apart_when_clients_stall_or_disconnect) {
+  start_guard();
+  const Bytes filler(std::size_t{1} << 20, 'x');
+  const Bytes reply = generate_payload(100'000);
+  TestConnection active = open_connection();
+  for (int round = 0; round < 5; ++round) {
+    TestConnection stalled = open_connection();
+    for (int index = 0; index < 20; ++index) {
+      if (index == 4 * round) stalled.client.close();
+      std::ignore = send_some(stalled.service.get_descriptor(), filler);
+      active.exchange_messages("request", reply);
+    }
+  }
+  EXPECT_TRUE(guard_losses_.empty());
+}
+
 TEST_F(TcpProxyTest, delivers_replies_after_a_half_close_and_releases_descriptors) {
   settings_.framing = Framing::Line;
   start_guard();

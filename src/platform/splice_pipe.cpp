@@ -1,0 +1,42 @@
+#include "platform/splice_pipe.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+
+namespace tocsin {
+namespace {
+
+std::size_t splice_some(int source, int destination, std::size_t max_bytes) {
+  return std::max<ssize_t>(
+      0, splice(source, nullptr, destination, nullptr, max_bytes, SPLICE_F_NONBLOCK));
+}
+
+}  // namespace
+
+SplicePipe::SplicePipe() {
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_NONBLOCK | O_CLOEXEC) != 0) {
+    throw std::system_error(errno, std::generic_category(), "pipe2");
+  }
+  read_end_.reset(descriptors[0]);
+  write_end_.reset(descriptors[1]);
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+SplicePipe::Transfer SplicePipe::move_data(int source, int destination, std::span<char> buffer) {
+  const std::size_t length = splice_some(source, write_end_.get(), buffer.size());
+  if (length == 0) return {};
+  const std::size_t unsent_bytes = length - splice_some(read_end_.get(), destination, length);
+  // Data left in the pipe would reach another client, so a failure here is fatal.
+  if (unsent_bytes > 0 &&
+      read(read_end_.get(), buffer.data(), unsent_bytes) != static_cast<ssize_t>(unsent_bytes)) {
+    throw std::system_error(errno, std::generic_category(), "cannot drain the splice pipe");
+  }
+  return {length, {buffer.data(), unsent_bytes}};
+}
+
+}  // namespace tocsin
