@@ -54,6 +54,15 @@ void run_round(const ToyAlert& toy, Samples& samples) {
   const AnalysisResult analysis = fixture->analyse_sessions({{toy.alert.messages}});
   record_time("analysis");
   if (!analysis.finding) throw std::runtime_error("no finding: " + analysis.error);
+
+  if (toy.program != "freightd") return;
+  start_pool();
+  const auto first_attempt = fixture->wait_for_result<CheckResult>([&](const auto& handler) {
+    fixture->pool.check_alert(make_forged_alert(freight::build_hang_request()),
+                              ClaimMatching::Exact, {handler}, 0);
+  });
+  record_time("hang");
+  require_verdict(first_attempt, Verdict::Inconclusive);
 }
 
 void measure_latency(const ToyAlert& toy, int round_count) {

@@ -27,8 +27,8 @@ bool prepare_retry(Job& job, bool has_exceeded_budget, bool is_worker_lost) {
   worker_protocol::Job& request = job.request;
   if (has_exceeded_budget && request.budget_level() + 1 < kReplayBudgets.size()) {
     request.set_budget_level(request.budget_level() + 1);
-    // No client waits for the other kinds, and a hostile peer can make a check hang.
-    request.set_use_low_priority(job.kind != JobKind::Screening && job.kind != JobKind::Test);
+    // A hostile peer can make a check hang, and nothing waits for a background job.
+    request.set_use_low_priority(job.kind == JobKind::Check || job.kind >= JobKind::Shadow);
     return true;
   }
   // On a busy host, low priority may be why the attempt timed out.

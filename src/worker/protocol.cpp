@@ -8,7 +8,14 @@ namespace {
 
 constexpr std::size_t kMaxTextBytes = 2048;
 
-std::string decode_text(ByteView text) { return escape_bytes(text, kMaxTextBytes); }
+bool is_printable(char character) { return character >= ' ' && character <= '~'; }
+
+// Text that quotes a service's output is already escaped.
+std::string decode_text(ByteView text) {
+  return text.size() <= kMaxTextBytes && std::ranges::all_of(text, is_printable)
+             ? std::string(text)
+             : escape_bytes(text, kMaxTextBytes);
+}
 
 Result<Finding> decode_finding(const worker_protocol::AnalysisReport& message,
                                const WorkerReport& report, std::string_view service) {
@@ -110,7 +117,6 @@ Result<Bug> decode_bug(const worker_protocol::Bug& message) {
     return make_error("violation type={} is unknown", message.type());
   }
   const std::string& site = message.site();
-  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
   if (site.empty() || site.size() > kMaxFilterTextBytes ||
       !std::ranges::all_of(site, is_printable)) {
     return make_error("site=\"{}\" is not 1 to {} printable characters", escape_bytes(site),

@@ -1,1 +1,2 @@
-tocsin_add_tests(detector DEPENDS tocsin_detector tocsin_pool_fixture)
+tocsin_add_tests(detector DEPENDS tocsin_detector tocsin_pool_fixture nlohmann_json::nlohmann_json)
+target_compile_definitions(detector_tests PRIVATE TOCSIN_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

@@ -1,0 +1,73 @@
+// Any variant can be the first that a fleet catches, so each must yield a verifiable alert.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "tests/verifier/toy_alerts.h"
+
+namespace tocsin {
+namespace {
+
+// The environment variable TOCSIN_SESSION_COUNT selects a longer run.
+std::vector<Session> generate_sessions(const std::string& toy, const std::string& kind) {
+  const char* const session_count = std::getenv("TOCSIN_SESSION_COUNT");
+  const TemporaryDirectory directory;
+  const Path output_path = directory.get_path() / "sessions";
+  const FileDescriptor output = require_value(open_for_append(output_path, 0600));
+  ChildProcess generator = require_value(ChildProcess::spawn(
+      {.arguments = {"env", "-C", TOCSIN_SOURCE_DIRECTORY, "/usr/bin/python3", "-m", "toys", toy,
+                     kind, "--seed", "1", "--count", session_count ? session_count : "25"},
+       .descriptors = {{1, output.get()}}}));
+  EXPECT_EQ(generator.wait_for_exit(), 0);
+  std::vector<Session> sessions;
+  std::istringstream lines(require_value(read_file(output_path)));
+  for (std::string line; std::getline(lines, line);) {
+    Session& session = sessions.emplace_back();
+    for (const auto& message : nlohmann::json::parse(line)) {
+      session.push_back(require_value(decode_hex(message.get<std::string>())));
+    }
+  }
+  EXPECT_FALSE(sessions.empty());
+  return sessions;
+}
+
+class Variants : public testing::TestWithParam<ToyAlert> {};
+
+TEST_P(Variants, each_yields_alert_that_another_host_verifies) {
+  PoolFixture receiver(GetParam().make_options());
+  for (const Session& variant : generate_sessions(GetParam().name, "variants")) {
+    SCOPED_TRACE(testing::PrintToString(variant));
+    const AnalysisResult analysis =
+        PoolFixture(GetParam().make_options()).analyse_sessions({{variant}});
+    EXPECT_TRUE(analysis.finding) << analysis.error;
+    if (!analysis.finding) continue;
+    const CheckResult result = receiver.check_alert(analysis.finding->alert);
+    EXPECT_TRUE(has_verdict(result, Verdict::Verified));
+    EXPECT_EQ(result.bug.site, analysis.finding->bug.site);
+    EXPECT_TRUE(has_verdict(receiver.screen_session(variant).check, Verdict::Verified));
+  }
+  RecordProperty("check_run_count", static_cast<int>(receiver.count_runs(JobKind::Check)));
+}
+
+TEST_P(Variants, benign_sessions_commit_no_violation) {
+  PoolFixture fixture(GetParam().make_options());
+  for (const Session& session : generate_sessions(GetParam().name, "benign")) {
+    EXPECT_TRUE(has_verdict(fixture.screen_session(session).check, Verdict::Refuted))
+        << testing::PrintToString(session);
+  }
+  RecordProperty("screening_run_count", static_cast<int>(fixture.count_runs(JobKind::Screening)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Toys, Variants,
+                         testing::Values(ToyAlert{"freight", "freightd"},
+                                         ToyAlert{"freight-manifest", "freightd"},
+                                         ToyAlert{"freight-hardened", "freightd-hardened"},
+                                         ToyAlert{"tracking", "trackingd"},
+                                         ToyAlert{"tracking-hardened", "trackingd-hardened"},
+                                         ToyAlert{"telemetry", "telemetryd", {}, "", Protocol::Udp},
+                                         ToyAlert{"spooler", "spoolerd"}));
+
+}  // namespace
+}  // namespace tocsin
