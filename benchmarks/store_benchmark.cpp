@@ -86,7 +86,7 @@ bool measure_opening() {
     store.reset();
     sample = measure_milliseconds([&] {
       store = Store::open(directory.get_path()).value();
-      std::ignore = store->get_reader().visit_alert_log(0, count_record);
+      std::ignore = store->get_reader().visit_alert_log(count_record);
       std::ignore = store->get_reader().visit_filters("manifest", count_record);
     });
   }

@@ -217,7 +217,12 @@ Result<> Agent::accept_offered_roster(Bytes encoding) {
   TOCSIN_RETURN_IF_ERROR(
       check_roster_version(*network_.get_identity().roster, roster->get_version()));
   TOCSIN_RETURN_IF_ERROR(adopt_roster(roster));
-  return save_roster_update(config_, *roster);
+  if (!roster_writer_) roster_writer_.emplace(1);
+  asio::post(*roster_writer_, [config = config_, roster] {
+    if (const Result<> result = save_roster_update(config, *roster); !result)
+      spdlog::error("the new roster is not saved: {}", result.error().message);
+  });
+  return {};
 }
 
 void Agent::offer_roster(Bytes encoding) {

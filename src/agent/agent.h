@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
 #include <map>
 #include <memory>
 
@@ -70,6 +71,7 @@ class Agent final : private overlay::HostEnvironment {
   bool has_announced_build_ = false;
   bool is_lease_recorded_open_ = false;
   asio::steady_timer lease_timer_;
+  std::optional<asio::thread_pool> roster_writer_;  // Keeps fsync off the event loop.
 };
 
 }  // namespace tocsin

@@ -62,7 +62,7 @@ std::optional<Bytes> AlertArchive::find_encoded_filter(const FilterKey& key) {
 Result<std::vector<AlertLogEntry>> AlertArchive::list_entries() {
   std::vector<AlertLogEntry> entries;
   TOCSIN_RETURN_IF_ERROR(store_.get_reader().visit_alert_log(
-      0, [&](AlertLogEntry entry) { entries.push_back(std::move(entry)); }));
+      [&](AlertLogEntry entry) { entries.push_back(std::move(entry)); }));
   // A commit is visible to the reader before its handler runs.
   const std::uint64_t last_saved_sequence = entries.empty() ? 0 : entries.back().sequence;
   for (const UnsavedProof& proof : unsaved_proofs_) {

@@ -14,11 +14,9 @@ std::size_t count_transaction_bytes(const StoreTransaction& transaction) {
   std::size_t byte_count = transaction.size() * sizeof(StoreWrite);
   for (const StoreWrite& write : transaction) {
     if (const auto* alert = std::get_if<StoredAlert>(&write)) {
-      byte_count += alert->encoded_alert.size() + alert->envelope.size();
+      byte_count += alert->encoded_alert.size();
     } else if (const auto* filter = std::get_if<StoredFilter>(&write)) {
       byte_count += filter->encoded_filter.size();
-    } else if (const auto* state = std::get_if<StateValue>(&write)) {
-      byte_count += state->value.size();
     }
   }
   return byte_count;
@@ -57,46 +55,22 @@ Result<> AsyncStore::submit_transaction(StoreTransaction transaction, CommitHand
   return {};
 }
 
-void AsyncStore::save_state_value(StateValue state_value) {
-  {
-    const std::lock_guard lock(mutex_);
-    pending_state_values_[state_value.name] = std::move(state_value.value);
-  }
-  condition_.notify_one();
-}
-
-Result<std::optional<StoredAlert>> AsyncStore::find_alert(const AlertId& alert_id) {
-  auto unsaved_alert =
-      find_unsaved_alert([&](const AlertLogEntry& entry) { return entry.alert_id == alert_id; });
-  if (unsaved_alert && unsaved_alert->entry.is_verified) {
-    return unsaved_alert;
-  }
-  TOCSIN_ASSIGN_OR_RETURN(saved_alert, get_reader().find_alert(alert_id));
-  return saved_alert ? saved_alert : unsaved_alert;
-}
-
-Result<std::optional<StoredAlert>> AsyncStore::find_alert(std::uint64_t sequence) {
-  auto alert =
-      find_unsaved_alert([&](const AlertLogEntry& entry) { return entry.sequence == sequence; });
-  return alert ? alert : get_reader().find_alert(sequence);
-}
-
 // A transaction leaves the queue only after its commit, so a search of the queue followed by a
 // query cannot miss it.
-std::optional<StoredAlert> AsyncStore::find_unsaved_alert(
-    const std::function<bool(const AlertLogEntry&)>& predicate) const {
+Result<std::optional<StoredAlert>> AsyncStore::find_alert(const AlertId& alert_id) {
+  if (auto alert = find_unsaved_alert(alert_id)) return alert;
+  return get_reader().find_alert(alert_id);
+}
+
+std::optional<StoredAlert> AsyncStore::find_unsaved_alert(const AlertId& alert_id) const {
   const std::lock_guard lock(mutex_);
-  const StoredAlert* match = nullptr;
   for (const PendingTransaction& transaction : pending_transactions_) {
     for (const StoreWrite& write : transaction.writes) {
       const auto* alert = std::get_if<StoredAlert>(&write);
-      if (alert != nullptr && predicate(alert->entry) &&
-          (match == nullptr || alert->entry.is_verified)) {
-        match = alert;
-      }
+      if (alert != nullptr && alert->entry.alert_id == alert_id) return *alert;
     }
   }
-  return match != nullptr ? std::optional(*match) : std::nullopt;
+  return std::nullopt;
 }
 
 StoreStatus AsyncStore::get_status() const {
@@ -107,9 +81,7 @@ StoreStatus AsyncStore::get_status() const {
 }
 
 void AsyncStore::run_writer() {
-  const auto has_work = [this] {
-    return !pending_transactions_.empty() || !pending_state_values_.empty();
-  };
+  const auto has_work = [this] { return !pending_transactions_.empty(); };
   std::unique_lock lock(mutex_);
   while (true) {
     condition_.wait(lock, [&] { return is_stopping_ || has_work(); });
@@ -139,10 +111,6 @@ bool AsyncStore::commit_pending_transactions(std::unique_lock<std::mutex>& lock)
     writes.insert(writes.end(), transaction.writes.begin(), transaction.writes.end());
     byte_count += transaction.byte_count;
   }
-  auto state_values = std::exchange(pending_state_values_, {});
-  for (const auto& [name, value] : state_values) {
-    writes.emplace_back(StateValue{name, value});
-  }
 
   lock.unlock();
   const Result<> result = store_->commit_transaction(writes);
@@ -151,7 +119,6 @@ bool AsyncStore::commit_pending_transactions(std::unique_lock<std::mutex>& lock)
   if (!result) {
     ++status_.failed_commit_count;
     status_.last_error = result.error().message;
-    pending_state_values_.merge(state_values);  // Keeps values that were saved in the meantime.
     for (PendingTransaction& transaction : pending_transactions_) {
       if (!std::exchange(transaction.is_failure_reported, true)) {
         post_result(transaction.handler, result);

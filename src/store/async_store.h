@@ -7,7 +7,6 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -53,15 +52,10 @@ class AsyncStore {
   // Fails, without calling `handler`, only if max_unsaved_bytes would be exceeded.
   [[nodiscard]] Result<> submit_transaction(StoreTransaction transaction,
                                             CommitHandler handler = {});
-  // Saves a value without a handler, replacing any unsaved value of the same name.
-  void save_state_value(StateValue state_value);
-
   // Like StoreReader::find_alert, but includes submitted alerts that are not yet saved.
   [[nodiscard]] Result<std::optional<StoredAlert>> find_alert(const AlertId& alert_id);
-  [[nodiscard]] Result<std::optional<StoredAlert>> find_alert(std::uint64_t sequence);
 
   [[nodiscard]] StoreReader& get_reader() { return store_->get_reader(); }
-  [[nodiscard]] std::uint64_t get_identity() const { return store_->get_identity(); }
   [[nodiscard]] std::uint64_t allocate_sequence() { return store_->allocate_sequence(); }
   [[nodiscard]] StoreStatus get_status() const;
 
@@ -76,8 +70,7 @@ class AsyncStore {
   void run_writer();
   bool commit_pending_transactions(std::unique_lock<std::mutex>& lock);
   void post_result(CommitHandler handler, const Result<>& result);
-  std::optional<StoredAlert> find_unsaved_alert(
-      const std::function<bool(const AlertLogEntry&)>& predicate) const;
+  std::optional<StoredAlert> find_unsaved_alert(const AlertId& alert_id) const;
 
   asio::io_context& io_context_;
   std::unique_ptr<Store> store_;
@@ -87,7 +80,6 @@ class AsyncStore {
   mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
   std::condition_variable condition_;
   std::deque<PendingTransaction> pending_transactions_;
-  std::map<std::string, Bytes> pending_state_values_;
   std::size_t unsaved_bytes_ = 0;
   StoreStatus status_;
   bool is_stopping_ = false;

@@ -10,7 +10,7 @@
 #include "common/bytes.h"
 #include "common/digest.h"
 
-// What the store holds, and the operations that change it. Encoded alerts, envelopes and encoded
+// What the store holds, and the operations that change it. Encoded alerts and encoded
 // filters are opaque here: the reader validates them when it decodes them.
 namespace tocsin {
 
@@ -28,16 +28,13 @@ struct AlertLogEntry {
   std::uint64_t sequence = 0;  // From allocate_sequence(). Increasing from 1; gaps are possible.
   AlertId alert_id;
   FilterKey key;
-  bool is_verified = true;  // False: held only for relaying, and `key` is the origin's claim.
   std::int64_t first_seen_unix_ms = 0;
 };
 
-// Write: appends to the log, unless the log has an entry with the same alert_id, key and
-// is_verified.
+// Write: appends to the log, unless the log has an entry with the same alert_id and key.
 struct StoredAlert {
   AlertLogEntry entry;
   Bytes encoded_alert;
-  Bytes envelope;  // The overlay's metadata, such as the origin and its signature.
 };
 
 // Write: inserts the filter, or replaces the one with the same key. Filters of other builds stay,
@@ -70,19 +67,8 @@ struct FilterEnablement {
   BugId bug_id;
 };
 
-// Write: deletes a log entry whose is_verified is false. Verified entries are never deleted.
-struct RelayedAlertRemoval {
-  std::uint64_t sequence = 0;
-};
-
-// Write: sets a small named value.
-struct StateValue {
-  std::string name;
-  Bytes value;
-};
-
-using StoreWrite = std::variant<StoredAlert, StoredFilter, NonReproductionMark, DisabledFilter,
-                                FilterEnablement, RelayedAlertRemoval, StateValue>;
+using StoreWrite =
+    std::variant<StoredAlert, StoredFilter, NonReproductionMark, DisabledFilter, FilterEnablement>;
 
 // Applied atomically and in order, for example {StoredAlert{...}, StoredFilter{...}}.
 // Every write is idempotent, so a transaction whose outcome is unknown can be repeated.

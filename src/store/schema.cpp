@@ -10,13 +10,13 @@ constexpr std::int64_t kFormatVersion = 1;
 // Large columns come last, so that reading the others does not touch overflow pages.
 constexpr const char* kCreateTables = R"sql(
   PRAGMA user_version = 1;
-  CREATE TABLE store_info (identity INTEGER NOT NULL, checkpoint_count INTEGER NOT NULL);
-  INSERT INTO store_info VALUES (random(), 0);
+  CREATE TABLE store_info (checkpoint_count INTEGER NOT NULL);
+  INSERT INTO store_info VALUES (0);
   CREATE TABLE alerts (
     sequence INTEGER PRIMARY KEY, alert_id BLOB NOT NULL, service TEXT NOT NULL,
-    build_id BLOB NOT NULL, bug_id BLOB NOT NULL, is_verified INTEGER NOT NULL,
-    first_seen_unix_ms INTEGER NOT NULL, checksum INTEGER NOT NULL, envelope BLOB NOT NULL,
-    encoded_alert BLOB NOT NULL, UNIQUE (alert_id, service, build_id, bug_id, is_verified));
+    build_id BLOB NOT NULL, bug_id BLOB NOT NULL, first_seen_unix_ms INTEGER NOT NULL,
+    checksum INTEGER NOT NULL, encoded_alert BLOB NOT NULL,
+    UNIQUE (alert_id, service, build_id, bug_id));
   CREATE TABLE filters (
     service TEXT NOT NULL, build_id BLOB NOT NULL, bug_id BLOB NOT NULL, alert_id BLOB NOT NULL,
     checksum INTEGER NOT NULL, encoded_filter BLOB NOT NULL, UNIQUE (service, build_id, bug_id));
@@ -25,25 +25,21 @@ constexpr const char* kCreateTables = R"sql(
   CREATE TABLE disabled_filters (
     service TEXT, bug_id BLOB, disabled_unix_ms INTEGER NOT NULL, expiry_unix_ms INTEGER,
     checksum INTEGER NOT NULL, reason TEXT NOT NULL, PRIMARY KEY (service, bug_id)) WITHOUT ROWID;
-  CREATE TABLE state_values (
-    name TEXT PRIMARY KEY, checksum INTEGER NOT NULL, value BLOB NOT NULL) WITHOUT ROWID;
 )sql";
 
 // integrity_check covers pages and indexes, but not the content of rows.
 constexpr const char* kFindDamage = R"sql(
-  SELECT 'store_info does not have one row' WHERE (SELECT count(identity + checkpoint_count)
+  SELECT 'store_info does not have one row' WHERE (SELECT count(checkpoint_count)
     FROM store_info) != 1
   UNION ALL SELECT 'wrong checksum in table alerts' FROM alerts
-    WHERE checksum != row_checksum(sequence, alert_id, service, build_id, bug_id, is_verified,
-                                   first_seen_unix_ms, envelope, encoded_alert)
+    WHERE checksum != row_checksum(sequence, alert_id, service, build_id, bug_id,
+                                   first_seen_unix_ms, encoded_alert)
   UNION ALL SELECT 'wrong checksum in table filters' FROM filters
     WHERE checksum != row_checksum(service, build_id, bug_id, alert_id, encoded_filter)
   UNION ALL SELECT 'wrong length in table non_reproductions' FROM non_reproductions
     WHERE length(build_id) != 32 OR length(alert_id) != 32
   UNION ALL SELECT 'wrong checksum in table disabled_filters' FROM disabled_filters
     WHERE checksum != row_checksum(service, bug_id, disabled_unix_ms, expiry_unix_ms, reason)
-  UNION ALL SELECT 'wrong checksum in table state_values' FROM state_values
-    WHERE checksum != row_checksum(name, value)
   UNION ALL SELECT integrity_check FROM pragma_integrity_check WHERE integrity_check != 'ok'
   LIMIT 1
 )sql";
@@ -51,13 +47,12 @@ constexpr const char* kFindDamage = R"sql(
 Result<> write_record(Database& database, const StoredAlert& alert) {
   const AlertLogEntry& entry = alert.entry;
   return database.execute_statement(
-      "INSERT INTO alerts VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7,"
-      " row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9), ?8, ?9)"
-      " ON CONFLICT (alert_id, service, build_id, bug_id, is_verified) DO NOTHING",
+      "INSERT INTO alerts VALUES (?1, ?2, ?3, ?4, ?5, ?6,"
+      " row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7), ?7)"
+      " ON CONFLICT (alert_id, service, build_id, bug_id) DO NOTHING",
       {static_cast<std::int64_t>(entry.sequence), entry.alert_id.as_bytes(),
        SqlText{entry.key.service}, entry.key.build_id.as_bytes(), entry.key.bug_id.as_bytes(),
-       std::int64_t{entry.is_verified}, entry.first_seen_unix_ms, alert.envelope,
-       alert.encoded_alert});
+       entry.first_seen_unix_ms, alert.encoded_alert});
 }
 
 Result<> write_record(Database& database, const StoredFilter& filter) {
@@ -83,17 +78,6 @@ Result<> write_record(Database& database, const DisabledFilter& record) {
 Result<> write_record(Database& database, const FilterEnablement& enablement) {
   return database.execute_statement("DELETE FROM disabled_filters WHERE service = ? AND bug_id = ?",
                                     {SqlText{enablement.service}, enablement.bug_id.as_bytes()});
-}
-
-Result<> write_record(Database& database, const RelayedAlertRemoval& removal) {
-  return database.execute_statement("DELETE FROM alerts WHERE sequence = ? AND NOT is_verified",
-                                    {static_cast<std::int64_t>(removal.sequence)});
-}
-
-Result<> write_record(Database& database, const StateValue& state) {
-  return database.execute_statement(
-      "REPLACE INTO state_values VALUES (?1, row_checksum(?1, ?2), ?2)",
-      {SqlText{state.name}, state.value});
 }
 
 }  // namespace

@@ -51,11 +51,8 @@ Result<std::unique_ptr<Store>> Store::open(const Path& data_directory) {
     store->writer_.reset();
     TOCSIN_RETURN_IF_ERROR(store->open_connections(path, WalIndexLocation::ProcessMemory));
   }
-  TOCSIN_ASSIGN_OR_RETURN(identity,
-                          store->writer_->query_integer("SELECT identity FROM store_info"));
   TOCSIN_ASSIGN_OR_RETURN(last_sequence,
                           store->writer_->query_integer("SELECT max(sequence) FROM alerts"));
-  store->identity_ = identity;
   store->last_sequence_ = last_sequence;
   // This also syncs a commit that a killed agent wrote but did not sync. If it fails, so will the
   // next commit, which reports the error.

@@ -29,9 +29,6 @@ class Store {
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
 
-  // Random, and created with the database. A restored backup has the same identity but reuses
-  // sequence numbers, so a catch-up cursor must also carry the AlertId at its sequence.
-  [[nodiscard]] std::uint64_t get_identity() const { return identity_; }
   // What was damaged and where it was moved, if open() set a database aside.
   [[nodiscard]] const std::optional<std::string>& get_damage_report() const {
     return damage_report_;
@@ -57,7 +54,6 @@ class Store {
   FileDescriptor directory_lock_;
   std::unique_ptr<Database> writer_;
   std::unique_ptr<StoreReader> reader_;
-  std::uint64_t identity_ = 0;
   std::uint64_t last_sequence_ = 0;
   std::optional<std::string> damage_report_;
 };

@@ -20,13 +20,11 @@ FilterKey read_filter_key(const SqlRow& row, int first_column_index) {
 // The column indexes below follow the table definitions in schema.cpp.
 AlertLogEntry read_log_entry(const SqlRow& row) {
   return {static_cast<std::uint64_t>(row.get_integer(0)), read_identifier<AlertId>(row, 1),
-          read_filter_key(row, 2), row.get_integer(5) != 0, row.get_integer(6)};
+          read_filter_key(row, 2), row.get_integer(5)};
 }
 
 StoredAlert read_alert(const SqlRow& row) {
-  return {.entry = read_log_entry(row),
-          .encoded_alert = Bytes(row.get_bytes(9)),
-          .envelope = Bytes(row.get_bytes(8))};
+  return {.entry = read_log_entry(row), .encoded_alert = Bytes(row.get_bytes(7))};
 }
 
 StoredFilter read_filter(const SqlRow& row) {
@@ -54,25 +52,17 @@ Result<std::optional<Record>> find_record(Database& database, const char* sql,
 StoreReader::StoreReader(std::unique_ptr<Database> database) : database_(std::move(database)) {}
 StoreReader::~StoreReader() = default;
 
-Result<> StoreReader::visit_alert_log(std::uint64_t after_sequence,
-                                      const std::function<void(AlertLogEntry)>& visitor) {
+Result<> StoreReader::visit_alert_log(const std::function<void(AlertLogEntry)>& visitor) {
   return database_->execute_statement(
-      "SELECT sequence, alert_id, service, build_id, bug_id, is_verified, first_seen_unix_ms"
-      " FROM alerts WHERE sequence > ? ORDER BY sequence",
-      {static_cast<std::int64_t>(std::min<std::uint64_t>(after_sequence, INT64_MAX))},
-      [&](const SqlRow& row) { visitor(read_log_entry(row)); });
+      "SELECT sequence, alert_id, service, build_id, bug_id, first_seen_unix_ms"
+      " FROM alerts ORDER BY sequence",
+      {}, [&](const SqlRow& row) { visitor(read_log_entry(row)); });
 }
 
 Result<std::optional<StoredAlert>> StoreReader::find_alert(const AlertId& alert_id) {
-  return find_record(
-      *database_,
-      "SELECT * FROM alerts WHERE alert_id = ? ORDER BY is_verified DESC, sequence DESC LIMIT 1",
-      {alert_id.as_bytes()}, read_alert);
-}
-
-Result<std::optional<StoredAlert>> StoreReader::find_alert(std::uint64_t sequence) {
-  return find_record(*database_, "SELECT * FROM alerts WHERE sequence = ?",
-                     {static_cast<std::int64_t>(sequence)}, read_alert);
+  return find_record(*database_,
+                     "SELECT * FROM alerts WHERE alert_id = ? ORDER BY sequence DESC LIMIT 1",
+                     {alert_id.as_bytes()}, read_alert);
 }
 
 Result<> StoreReader::visit_filters(std::string_view service,
@@ -103,12 +93,6 @@ Result<std::vector<DisabledFilter>> StoreReader::list_disabled_filters() {
       "SELECT * FROM disabled_filters", {},
       [&](const SqlRow& row) { records.push_back(read_disabled_filter(row)); }));
   return records;
-}
-
-Result<std::optional<Bytes>> StoreReader::find_state_value(std::string_view name) {
-  return find_record<Bytes>(*database_, "SELECT value FROM state_values WHERE name = ?",
-                            {SqlText{name}},
-                            [](const SqlRow& row) { return Bytes(row.get_bytes(0)); });
 }
 
 }  // namespace tocsin

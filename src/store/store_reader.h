@@ -24,12 +24,10 @@ class StoreReader {
   StoreReader(const StoreReader&) = delete;
   StoreReader& operator=(const StoreReader&) = delete;
 
-  // Visits the entries with sequence > after_sequence, in order, without reading alert bodies.
-  [[nodiscard]] Result<> visit_alert_log(std::uint64_t after_sequence,
-                                         const std::function<void(AlertLogEntry)>& visitor);
-  // The newest log entry for `alert_id`; verified entries take precedence.
+  // Visits the entries in order, without reading alert bodies.
+  [[nodiscard]] Result<> visit_alert_log(const std::function<void(AlertLogEntry)>& visitor);
+  // The newest log entry for `alert_id`.
   [[nodiscard]] Result<std::optional<StoredAlert>> find_alert(const AlertId& alert_id);
-  [[nodiscard]] Result<std::optional<StoredAlert>> find_alert(std::uint64_t sequence);
 
   // Visits the filters of every build of `service`.
   [[nodiscard]] Result<> visit_filters(std::string_view service,
@@ -39,7 +37,6 @@ class StoreReader {
   [[nodiscard]] Result<std::vector<AlertId>> list_non_reproducing_alerts(const BuildId& build_id);
   // Includes expired records.
   [[nodiscard]] Result<std::vector<DisabledFilter>> list_disabled_filters();
-  [[nodiscard]] Result<std::optional<Bytes>> find_state_value(std::string_view name);
 
  private:
   std::unique_ptr<Database> database_;

@@ -24,10 +24,8 @@ class AsyncStoreTest : public testing::Test {
     is_failing = true;
     require_value(submit_alert());
     require_value(submit_alert());
-    store->save_state_value({"name", "old"});
     ASSERT_TRUE(wait_for_events(2));
     ASSERT_TRUE(wait_until([&] { return store->get_status().failed_commit_count > 3; }));
-    store->save_state_value({"name", "new"});
     EXPECT_THAT(store->get_status().last_error, testing::HasSubstr(expected_error));
     EXPECT_EQ(store->get_status().unsaved_transaction_count, 2);
 
@@ -36,8 +34,6 @@ class AsyncStoreTest : public testing::Test {
     EXPECT_THAT(events, ElementsAre("failed 1", "failed 2", "saved 1", "saved 2"));
     EXPECT_EQ(store->get_status().last_error, "");
     EXPECT_EQ(count_filters(store->get_reader()), 2);
-    EXPECT_TRUE(wait_until(
-        [&] { return require_value(store->get_reader().find_state_value("name")) == "new"; }));
   }
 
   InstrumentedDisk disk;
@@ -62,7 +58,6 @@ TEST_F(AsyncStoreTest, reads_and_submits_while_sync_is_blocked) {
 
   EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1));
   for (std::uint64_t sequence = 1; sequence <= 4; ++sequence) {
-    EXPECT_TRUE(require_value(store->find_alert(sequence)));
     EXPECT_TRUE(require_value(store->find_alert(make_identifier<AlertId>(sequence))));
   }
   io_context.restart();

@@ -98,17 +98,14 @@ inline FilterKey make_filter_key(std::uint64_t bug_number, std::uint64_t build_n
 // An alert and its filter, with `sequence` as the number of the alert and of the bug.
 inline StoreTransaction make_alert_transaction(std::uint64_t sequence) {
   const auto alert_id = make_identifier<AlertId>(sequence);
-  return {StoredAlert{{sequence, alert_id, make_filter_key(sequence), true, 1234},
-                      Bytes(1000, 'a'),
-                      "envelope"},
+  return {StoredAlert{{sequence, alert_id, make_filter_key(sequence), 1234}, Bytes(1000, 'a')},
           StoredFilter{make_filter_key(sequence), alert_id, Bytes(3000, 'f')}};
 }
 
-inline std::vector<std::uint64_t> list_sequences(StoreReader& reader,
-                                                 std::uint64_t after_sequence = 0) {
+inline std::vector<std::uint64_t> list_sequences(StoreReader& reader) {
   std::vector<std::uint64_t> sequences;
   require_value(reader.visit_alert_log(
-      after_sequence, [&](const AlertLogEntry& entry) { sequences.push_back(entry.sequence); }));
+      [&](const AlertLogEntry& entry) { sequences.push_back(entry.sequence); }));
   return sequences;
 }
 

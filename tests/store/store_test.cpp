@@ -40,20 +40,17 @@ class StoreTest : public testing::Test {
   std::unique_ptr<Store> store = require_value(Store::open(directory.get_path()));
 };
 
-TEST_F(StoreTest, keeps_log_identity_and_sequence_across_restart) {
+TEST_F(StoreTest, keeps_log_and_sequence_across_restart) {
   commit_alerts(3);
-  const std::uint64_t identity = store->get_identity();
   reopen_store();
   EXPECT_EQ(store->get_damage_report(), std::nullopt);
-  EXPECT_EQ(store->get_identity(), identity);
   EXPECT_EQ(store->allocate_sequence(), 4);
-  EXPECT_THAT(list_sequences(store->get_reader(), 1), ElementsAre(2, 3));
+  EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1, 2, 3));
   const auto alert =
       require_value(store->get_reader().find_alert(make_identifier<AlertId>(2))).value();
   EXPECT_EQ(alert.entry.key, make_filter_key(2));
   EXPECT_EQ(alert.entry.first_seen_unix_ms, 1234);
   EXPECT_EQ(alert.encoded_alert, Bytes(1000, 'a'));
-  EXPECT_EQ(alert.envelope, "envelope");
   for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
     EXPECT_EQ(entry.status().permissions(), std::filesystem::perms{0600}) << entry;
   }
@@ -106,10 +103,10 @@ TEST_F(StoreTest, keeps_one_filter_per_build_and_bug) {
   EXPECT_FALSE(require_value(reader.find_filter(make_filter_key(1, 3))));
 }
 
-TEST_F(StoreTest, keeps_marks_disabled_filters_and_state_across_restart) {
+TEST_F(StoreTest, keeps_marks_and_disabled_filters_across_restart) {
   const FilterKey key = make_filter_key(1);
   const auto alert_id = make_identifier<AlertId>(1);
-  commit_writes({NonReproductionMark{alert_id, key.build_id}, StateValue{"empty", ""},
+  commit_writes({NonReproductionMark{alert_id, key.build_id},
                  DisabledFilter{"a", key.bug_id, 10, 20, "ticket 7"},
                  DisabledFilter{"b", key.bug_id, 10, std::nullopt, ""},
                  DisabledFilter{"c", key.bug_id}, FilterEnablement{"c", key.bug_id}});
@@ -121,16 +118,6 @@ TEST_F(StoreTest, keeps_marks_disabled_filters_and_state_across_restart) {
   EXPECT_THAT(require_value(reader.list_disabled_filters()),
               ElementsAre(testing::FieldsAre("a", key.bug_id, 10, 20, "ticket 7"),
                           testing::FieldsAre("b", key.bug_id, 10, std::nullopt, "")));
-  EXPECT_EQ(require_value(reader.find_state_value("empty")), "");
-  EXPECT_EQ(require_value(reader.find_state_value("absent")), std::nullopt);
-}
-
-TEST_F(StoreTest, removes_only_relayed_alerts) {
-  commit_alerts(1);
-  commit_writes({StoredAlert{{.sequence = 2, .is_verified = false}}});
-  EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1, 2));
-  commit_writes({RelayedAlertRemoval{1}, RelayedAlertRemoval{2}});
-  EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1));
 }
 
 TEST_F(StoreTest, refuses_second_open_of_one_directory) {
@@ -148,7 +135,6 @@ TEST_F(StoreTest, refuses_newer_format_without_moving_it) {
 
 TEST_F(StoreTest, sets_damaged_database_aside) {
   commit_alerts(20);
-  const std::uint64_t identity = store->get_identity();
   const Bytes content = close_and_read_database();
   const std::vector<Bytes> damaged_contents = {
       Bytes(8192, 'x'), content.substr(0, content.size() / 2),
@@ -159,7 +145,6 @@ TEST_F(StoreTest, sets_damaged_database_aside) {
     const std::string file_name = fmt::format("damaged-store-{}.db", ++damage_count);
     EXPECT_THAT(store->get_damage_report(), testing::Optional(HasSubstr(file_name)));
     EXPECT_EQ(require_value(read_file(directory.get_path() / file_name)), damaged_content);
-    EXPECT_NE(store->get_identity(), identity);
     commit_alerts(1);
     EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1));
   }
