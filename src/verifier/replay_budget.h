@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -21,5 +22,13 @@ inline constexpr std::array<ReplayBudget, 3> kReplayBudgets = {{
     {10'000'000, 20'000, std::chrono::milliseconds(100), std::chrono::seconds(1)},
     {10'000'000, 20'000, Duration::max(), Duration::max()},
 }};
+
+// An expression node costs about a microsecond and 80 bytes. A peer chooses the input of a check,
+// so its first attempt gets no more nodes than a real alert of that size needs.
+[[nodiscard]] constexpr std::size_t get_max_expression_count(bool is_first_check_attempt,
+                                                             std::size_t input_bytes) {
+  return is_first_check_attempt ? std::min<std::size_t>(6'000 + 40 * input_bytes, 80'000)
+                                : 1'000'000;
+}
 
 }  // namespace tocsin

@@ -63,6 +63,8 @@ Result<Trace> Replayer::trace_session(const Session& session) {
   TraceOptions options;
   options.max_instruction_count = budget.max_traced_instruction_count;
   options.max_native_step_count = budget.max_native_step_count;
+  options.max_expression_count =
+      get_max_expression_count(settings_.is_check && settings_.budget_level == 0, input.size());
   options.work_limit = budget.work_limit;
   options.is_exec_violation = [&](const Trace& partial_trace, const TracedExec& call) {
     return find_chosen_program(partial_trace, call, input, call_policy_).has_value();
