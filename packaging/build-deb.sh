@@ -27,6 +27,7 @@ install_data /etc/tocsin "$packaging_directory/tocsin.toml"
 install_data /lib/systemd/system "$packaging_directory"/systemd/*
 install_data /usr/share/tocsin "$packaging_directory/prometheus-rules.yml"
 install_data /usr/share/doc/tocsin "$source_directory"/docs/*.md "$packaging_directory/debian/copyright"
+cp -r --no-preserve=mode "$source_directory/examples" root/usr/share/tocsin/
 install_data /usr/share/man/man1 "$packaging_directory/tocsin.1"
 gzip -9n root/usr/share/man/man1/tocsin.1
 install -D -t root/DEBIAN "$packaging_directory"/debian/{postinst,prerm,postrm}
