@@ -96,8 +96,7 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
     observe_last_frame(bytes, admission);
     has_unscreened_history_ = true;
   } else {
-    SessionMatcher matcher = matcher_;
-    const FilterVerdict verdict = judge_last_frame(matcher, admission);
+    const FilterVerdict verdict = judge_last_frame(matcher_, admission);
     if (verdict.action != FilterAction::Pass) {
       session_->record.remove_last_frame();
       if (verdict.action == FilterAction::Block) {
@@ -105,7 +104,6 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
       }
       return verdict.action;
     }
-    matcher_ = matcher;
     has_unscreened_history_ = true;
   }
   session_->is_answered = false;
@@ -122,15 +120,16 @@ void SessionInspector::append_to_log(ByteView bytes, FrameKind kind) {
   const bool starts_request =
       kind == FrameKind::Chunk ? session_->is_answered : kind != FrameKind::LaterFragment;
   session_->record.append_frame(bytes, starts_request, session_->is_answered || is_datagram());
+  if (session_->record.take_layout_change()) matcher_ = {};
 }
 
 FilterVerdict SessionInspector::judge_last_frame(SessionMatcher& matcher,
                                                  Admission admission) const {
-  FilterVerdict verdict = matcher.judge_frame(context_.filters, session_->record.get_view());
-  if (verdict.action == FilterAction::Pass && admission == Admission::Screen) {
-    verdict.action = FilterAction::Screen;
-  }
-  return verdict;
+  const SessionView view = session_->record.get_view();
+  if (admission != Admission::Screen) return matcher.judge_frame(context_.filters, view);
+  // The frame is screened even if it passes, so the matcher must not advance over it.
+  const FilterVerdict verdict = SessionMatcher(matcher).judge_frame(context_.filters, view);
+  return verdict.action == FilterAction::Block ? verdict : FilterVerdict{FilterAction::Screen};
 }
 
 void SessionInspector::observe_last_frame(ByteView bytes, Admission admission) {

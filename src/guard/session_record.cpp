@@ -61,6 +61,11 @@ std::size_t SessionRecord::find_last_request() const {
   return index;
 }
 
+void SessionRecord::set_gap(std::size_t frame_index) {
+  gap_frame_index_ = frame_index;
+  has_layout_changed_ |= frame_index > max_head_frame_count_;
+}
+
 void SessionRecord::erase_frames(std::size_t begin, std::size_t end) {
   if (begin >= end) return;
   const std::size_t byte_count = get_offset(end) - get_offset(begin);
@@ -68,7 +73,7 @@ void SessionRecord::erase_frames(std::size_t begin, std::size_t end) {
   erase_range(frames_, begin, end);
   erase_range(starts_request_, begin, end);
   for (FrameBoundary& frame : std::span(frames_).subspan(begin)) frame.end_offset -= byte_count;
-  gap_frame_index_ = begin;
+  set_gap(begin);
   max_head_frame_count_ = std::min(max_head_frame_count_, begin);
   is_truncated_ = true;
 }
@@ -104,7 +109,7 @@ void SessionRecord::merge_old_fragments(const RetentionLimits& limits) {
   }
   erase_range(frames_, target + 1, end);
   erase_range(starts_request_, target + 1, end);
-  gap_frame_index_ = target + 1;
+  if (target + 1 < end) set_gap(target + 1);
 }
 
 void SessionRecord::cut_last_request(const RetentionLimits& limits) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "common/bytes.h"
@@ -36,6 +37,9 @@ class SessionRecord {
   [[nodiscard]] SessionView get_view() const {
     return {bytes_, frames_, total_frame_count_, gap_frame_index_};
   }
+  // A SessionView describes one gap. This is true once after a second one has appeared, when a
+  // matcher's offsets into the session no longer correspond to the view.
+  [[nodiscard]] bool take_layout_change() { return std::exchange(has_layout_changed_, false); }
   [[nodiscard]] bool empty() const { return total_frame_count_ == 0; }
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
   [[nodiscard]] std::size_t get_allocated_bytes() const {
@@ -50,6 +54,7 @@ class SessionRecord {
   [[nodiscard]] bool fits_limits(std::size_t begin, std::size_t end, const RetentionLimits& limits,
                                  std::size_t eighth_count) const;
   [[nodiscard]] std::size_t find_last_request() const;
+  void set_gap(std::size_t frame_index);
   void erase_frames(std::size_t begin, std::size_t end);
   void erase_middle_requests(const RetentionLimits& limits);
   void merge_old_fragments(const RetentionLimits& limits);
@@ -62,6 +67,7 @@ class SessionRecord {
   std::size_t gap_frame_index_ = 0;
   std::size_t max_head_frame_count_ = SIZE_MAX;  // The head never extends past the first gap.
   bool is_truncated_ = false;
+  bool has_layout_changed_ = false;
   bool is_last_request_cut_ = false;
 };
 
