@@ -111,6 +111,12 @@ bool OrderRelations::allows_vector(std::span<const Feature> features) const {
   });
 }
 
+std::size_t DifferenceSet::get_bit_index(const FeatureVector& features) const {
+  const auto difference =
+      static_cast<std::int64_t>(features[first_index_] - features[second_index_]);
+  return std::clamp(difference, -kMaxDifference, kMaxDifference) + kMaxDifference;
+}
+
 void MaximalVectors::add_vector(const FeatureVector& features) {
   if (find_upper_bound(features) != nullptr) return;
   std::erase_if(vectors_,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -70,6 +71,25 @@ class OrderRelations {
 
  private:
   std::vector<std::pair<std::size_t, std::size_t>> pairs_;
+};
+
+// The differences between two features in the added vectors. Those beyond +-32 count as equal.
+class DifferenceSet {
+ public:
+  DifferenceSet(std::size_t first_index, std::size_t second_index)
+      : first_index_(first_index), second_index_(second_index) {}
+  void add_vector(const FeatureVector& features) { differences_.set(get_bit_index(features)); }
+  [[nodiscard]] bool allows_vector(const FeatureVector& features) const {
+    return differences_[get_bit_index(features)];
+  }
+
+ private:
+  static constexpr std::int64_t kMaxDifference = 32;
+  [[nodiscard]] std::size_t get_bit_index(const FeatureVector& features) const;
+
+  std::size_t first_index_;
+  std::size_t second_index_;
+  std::bitset<2 * kMaxDifference + 1> differences_;
 };
 
 // The newest 64 added vectors that no other exceeds in every feature.

@@ -67,6 +67,11 @@ RequestTemplate::RequestTemplate(const RequestExample& example)
   for (const PathPattern& pattern : example.request.patterns) {
     patterns_.emplace_back().reserve(pattern.elements.size());
     for (const PathElement& element : pattern.elements) add_element(element, ordered_features);
+    if (patterns_.size() > 1 || pattern.elements.back().type != ElementType::Loop) continue;
+    last_loop_feature_ = intervals_.size() - std::tuple_size_v<LoopFeatures>;
+    for (const std::size_t index : ordered_features) {
+      if (intervals_[index].is_number) length_differences_.emplace_back(last_loop_feature_, index);
+    }
   }
   intervals_.resize(intervals_.size() + kFeaturesPerSink * sink_uses_.size());
   if (uses_sink()) order_relations_ = OrderRelations(ordered_features);
@@ -153,6 +158,7 @@ void RequestTemplate::add_example(const RequestExample& example) {
   }
   hull_.add_vector(features);
   order_relations_.add_vector(features);
+  for (DifferenceSet& differences : length_differences_) differences.add_vector(features);
   features[0] = 0;  // As in check_bounds.
   if (uses_sink()) maximal_vectors_.add_vector(features);
 }
@@ -247,6 +253,12 @@ bool RequestTemplate::allows_features(const FeatureVector& features,
 bool RequestTemplate::check_bounds(ParsedRequest& parsed, SinkExtents& extents) const {
   FeatureVector& features = parsed.features;
   if (!allows_features(features, 0) || !order_relations_.allows_vector(features)) return false;
+  if (may_be_truncated(parsed) &&
+      !std::all_of(
+          length_differences_.begin(), length_differences_.end(),
+          [&](const DifferenceSet& differences) { return differences.allows_vector(features); })) {
+    return false;
+  }
   if (!uses_sink()) return true;
 
   // The writes are computed from the equalities. Where those are missing or unconfirmed, one traced

@@ -59,6 +59,11 @@ class RequestTemplate {
   // operation and no larger write, because it differs in a number that is constant in this template
   // or is nowhere larger.
   [[nodiscard]] bool is_on_another_path(const ParsedRequest& parsed) const;
+  // Whether the request has a number, and a last loop that only the end of the message ends.
+  [[nodiscard]] bool may_be_truncated(const ParsedRequest& parsed) const {
+    return !length_differences_.empty() &&
+           !hull_.predict_feature(parsed.features, last_loop_feature_);
+  }
   // Replaces the last two steps after ParseStatus::Prefix.
   [[nodiscard]] bool check_prefix_bounds(const ParsedRequest& parsed) const;
 
@@ -98,6 +103,11 @@ class RequestTemplate {
   // of each element, and each sink's extent and end address.
   std::vector<Interval> intervals_;
   AffineHull hull_;
+  // A service compares a length field with the number of bytes that have arrived, which a trace
+  // shows only as a constant. So if the request ends with a loop, each number is related to its
+  // length.
+  std::vector<DifferenceSet> length_differences_;
+  std::size_t last_loop_feature_ = 0;
   OrderRelations order_relations_;             // Only if uses_sink().
   MaximalVectors maximal_vectors_;             // Only if uses_sink().
   std::vector<std::uint64_t> example_hashes_;  // Of the newest feature vectors.

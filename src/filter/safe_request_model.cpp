@@ -235,6 +235,7 @@ SafeRequestModel::EntryMatch SafeRequestModel::match_entry(const Entry& entry,
   SinkExtents extents = history.sink_extents;
   if ((input.is_screened && request_template.uses_sink()) || (input.is_split && !may_split) ||
       (parsed_.length < input.bytes.size() && !entry.is_pipelined) ||
+      (!entry.is_complete && request_template.may_be_truncated(parsed_)) ||
       !parse_dependencies(entry, input.session, history) ||
       !request_template.check_bounds(parsed_, extents)) {
     return EntryMatch::OutOfBounds;
