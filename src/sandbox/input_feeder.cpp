@@ -13,10 +13,11 @@ InputFeeder::InputFeeder(const ReplaySockets& sockets, const ReplicaSpec& spec, 
       has_half_close_step_(half_close && spec.protocol == Protocol::Tcp),
       replies_(std::max<std::size_t>(session.size(), 1)) {}
 
-Result<> InputFeeder::open_connection() {
-  TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(sockets_.client.get(), server_));
+Result<> InputFeeder::start_first_step() {
   if (spec_.protocol == Protocol::Tcp) unsent_data_ = spec_.settings.connection_preamble;
   std::ignore = start_next_step();
+  if (is_reset_)
+    return make_error("the replica refused a connection to endpoint={}", to_string(server_));
   return {};
 }
 

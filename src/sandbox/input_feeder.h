@@ -18,8 +18,8 @@ class InputFeeder {
   InputFeeder(const ReplaySockets& sockets, const ReplicaSpec& spec, Endpoint server,
               const Session& session, bool half_close);
 
-  // Connects and starts the first step.
-  [[nodiscard]] Result<> open_connection();
+  // The client socket is connected and the service is still frozen.
+  [[nodiscard]] Result<> start_first_step();
   // Returns false if no step remains or the connection has been reset.
   [[nodiscard]] bool start_next_step();
   // Continues the current step and collects replies. Returns true if any data moved.

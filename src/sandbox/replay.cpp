@@ -32,7 +32,7 @@ class Replay {
       return make_error("the replica was killed before the replay");
     }
     if (options_.stop_handler) pinning_.emplace(tasks_.get_task_ids());
-    TOCSIN_RETURN_IF_ERROR(feeder_.open_connection());
+    TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
       if (options_.use_low_priority) lower_task_priority(task_id);
       if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});

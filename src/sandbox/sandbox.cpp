@@ -8,6 +8,7 @@
 #include "platform/clock.h"
 #include "platform/local_socket.h"
 #include "platform/open_file.h"
+#include "platform/replica_network.h"
 
 namespace tocsin {
 namespace {
@@ -91,8 +92,12 @@ Result<> Sandbox::advance_state() {
   while (const auto event = tasks_.poll_event()) handle_startup_event(*event);
   TOCSIN_RETURN_IF_ERROR(check_startup());
   if (state_ == State::Freezing) {
-    if (replica_.frozen_ids.size() == tasks_.get_tasks().size()) state_ = State::Warm;
-  } else if (auto waits = replica_.listen_time ? scan_tasks() : std::nullopt) {
+    if (replica_.frozen_ids.size() != tasks_.get_tasks().size()) return {};
+    state_ = State::Warm;
+    // The connection waits in the listen queue, so the service's timeouts do not start yet.
+    return connect_to_ipv4(replica_.sockets.client.get(), get_server_endpoint());
+  }
+  if (auto waits = replica_.listen_time ? scan_tasks() : std::nullopt) {
     replica_.waits = std::move(*waits);
     state_ = State::Freezing;
     for (const auto& [task_id, task] : tasks_.get_tasks()) {

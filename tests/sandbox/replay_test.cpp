@@ -113,6 +113,13 @@ TEST(ReplicaPoolTest, reports_an_error_when_a_replica_is_killed_from_outside) {
   EXPECT_FALSE(replica.replay({kBadReturn}));
 }
 
+TEST(ReplicaPoolTest, reports_an_error_when_the_replica_has_closed_its_listener) {
+  FixturePool pool("closed");
+  EXPECT_TRUE(has_error(pool.get_pool().acquire().and_then(
+                            [](Replica replica) { return replica.replay({kBadReturn}); }),
+                        "refused"));
+}
+
 TEST(ReplicaPoolTest, quotes_the_output_of_a_service_that_fails_to_start) {
   FixturePool pool(require_value(make_replica_spec({kFixtureService}, Protocol::Tcp)));
   EXPECT_TRUE(has_error(pool.get_pool().acquire(), "exited with status=2"));
