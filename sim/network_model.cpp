@@ -48,22 +48,23 @@ TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::
 
 TimePoint NetworkModel::transmit_handshake(Uplink& uplink, const Path& path,
                                            TimePoint dial_time) const {
-  // Later flights see the queue as it is now, and are charged now if the connection opens in time.
+  // Later flights see the queue as it is now, and are charged now.
   Uplink future_uplink{overlay::RandomGenerator(uplink.random.draw_integer()), uplink.idle_time};
   TimePoint time = transmit_packet(uplink, path, 0, dial_time, kSynTimeout);
-  if (time > dial_time + kHandshakeTimeout) return kNever;
-static_cast<void>(occupy_uplink(uplink, path, 3 * kHandshakeFlightBytes, dial_time));
-for (int flight = 0; flight < 4 && time != kNever; ++flight) {
-    time = transmit_packet(
-        future_uplink, path, 0, time,
-        flight == 0 ? kSynTimeout : kMinRetransmissionTimeout + get_round_trip(path));
+  for (int flight = 0; flight < 4; ++flight) {
+    if (time > dial_time + kHandshakeTimeout) return kNever;
+    const bool is_tls = flight > 0;
+    if (is_tls) static_cast<void>(occupy_uplink(uplink, path, kHandshakeFlightBytes, dial_time));
+    time = transmit_packet(future_uplink, path, 0, time,
+                           is_tls ? kMinRetransmissionTimeout + get_round_trip(path) : kSynTimeout);
   }
   return time;
 }
 
 TimePoint NetworkModel::transmit_packet(Uplink& uplink, const Path& path, std::size_t byte_count,
                                         TimePoint send_time, Duration timeout) const {
-  // A full queue drops the share of the backlog that it cannot hold.
+  // A full queue drops the share of the backlog that it cannot hold. Senders back off, so
+  // that share is limited to half, and the loss lasts until the whole backlog has been sent.
   const Duration backlog =
       occupy_uplink(uplink, path, byte_count + kPacketOverheadBytes, send_time) - send_time;
   const Duration one_way = get_round_trip(path) / 2;
@@ -71,7 +72,8 @@ TimePoint NetworkModel::transmit_packet(Uplink& uplink, const Path& path, std::s
   for (int attempt = 0; attempt < kMaxTransmissionCount; ++attempt) {
     const Duration queue_delay = std::max(backlog - (time - send_time), 0ns);
     const bool overflows =
-        queue_delay > kMaxQueueDelay && uplink.random.draw_duration(queue_delay) > kMaxQueueDelay;
+        queue_delay > kMaxQueueDelay &&
+        uplink.random.draw_duration(std::min(queue_delay, 2 * kMaxQueueDelay)) > kMaxQueueDelay;
     if (!overflows && !is_cut(path, time) && !draw_loss(uplink, path)) {
       return time + std::min(queue_delay, kMaxQueueDelay) + one_way +
              uplink.random.draw_duration(one_way / 10);

@@ -146,6 +146,13 @@ std::optional<Bytes> SimulatedHost::load_alert(const AlertId& alert_id) {
   return found->second.encoded_alert;
 }
 
+void SimulatedHost::set_lease_deadline(TimePoint deadline) {
+  if (std::exchange(lease_deadline_, deadline) > network_.get_time()) return;
+  opening_filter_count_ = std::count_if(proofs_.begin(), proofs_.end(), [&](const auto& entry) {
+    return entry.second.is_enforced && entry.second.build == build_;
+  });
+}
+
 void SimulatedHost::offer_roster(Bytes encoding) {
   schedule_task({}, {}, [this, encoding = std::move(encoding)] { switch_roster(encoding); });
 }
@@ -212,9 +219,9 @@ void SimulatedHost::derive_filter(const Exploit& exploit, Bytes encoded_alert) {
 
 void SimulatedHost::schedule_task(Duration cost, Duration delay, std::function<void()> task) {
   tasks_[++last_task_id_] = std::move(task);
-  const TimePoint end_time = cost == Duration::zero()
-                                 ? network_.get_time()
-                                 : world_.get_processor().submit_sandbox_work(network_.get_time(), cost);
+  const TimePoint end_time = cost == Duration::zero() ? network_.get_time()
+                                                      : world_.get_processor().submit_sandbox_work(
+                                                            network_.get_time(), cost);
   world_.post_event(index_, {end_time + delay, EventType::Task, index_, index_, last_task_id_});
 }
 

@@ -51,6 +51,9 @@ class SimulatedHost : private overlay::HostEnvironment {
   [[nodiscard]] TimePoint get_protection_time(std::uint32_t bug_index = 0) const;
   // Once the build has a filter, the guard blocks or screens every exploit.
   [[nodiscard]] bool has_filter(std::optional<std::uint32_t> bug_index = std::nullopt) const;
+  // The filters that were enforced at the instant that the gate last opened.
+  [[nodiscard]] std::size_t get_last_opening_filter_count() const { return opening_filter_count_; }
+  [[nodiscard]] std::uint64_t get_roster_version() const { return roster_->second->get_version(); }
   [[nodiscard]] std::size_t get_valid_check_count() const { return valid_check_count_; }
   // Requires a running agent.
   [[nodiscard]] overlay::NodeStatus get_status() const {
@@ -75,7 +78,7 @@ class SimulatedHost : private overlay::HostEnvironment {
                    std::uint32_t attempt_index) override;
   overlay::Coverage get_coverage(const Alert& alert) override;
   std::optional<Bytes> load_alert(const AlertId& alert_id) override;
-  void set_lease_deadline(TimePoint deadline) override { lease_deadline_ = deadline; }
+  void set_lease_deadline(TimePoint deadline) override;
   ByteView get_roster_encoding() override { return roster_->first; }
   void offer_roster(Bytes encoding) override;
   Bytes get_self_report() override { return std::to_string(index_); }
@@ -105,6 +108,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   bool has_power_ = true;
   TimePoint resume_time_;
   TimePoint lease_deadline_;
+  std::size_t opening_filter_count_ = 0;
   bool is_analysing_ = false;
   std::multimap<AlertId, Proof> proofs_;
   std::map<std::uint64_t, std::function<void()>> tasks_;

@@ -7,7 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-
 constexpr Duration kSignCost = 60us;
 constexpr Duration kVerifyCost = 140us;
 

@@ -17,6 +17,12 @@ Result<Alert> decode_record_alert(const Record& record) {
   return alert;
 }
 
+AlertSource classify_peer(const Peer& peer, const Claim& claim) {
+  const bool is_chosen = peer.interest >= Interest::Repair &&
+                         peer.runs_build(compute_build_key(claim.service, claim.build_id));
+  return is_chosen ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
+}
+
 }  // namespace
 
 bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t record_key) {
@@ -32,30 +38,24 @@ bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t re
 Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Record& record) {
   const bool is_relayed = log == LogKind::Relayed;
   if (!is_relayed && checks_.is_suspended(record.origin_id)) return false;
-  TOCSIN_ASSIGN_OR_RETURN(alert, decode_record_alert(record));
-  if (is_relayed || (should_relay(record) && !record.signature.empty())) {
-    const std::uint64_t record_key = compute_record_key(record);
-    if (is_relayed && !needs_alert(log, record, record_key)) {
-      ++context_.counters.duplicate_alert_count;
-      return true;
-    }
-    const bool needs_relay = should_relay(record) && relay_.needs_record(record, record_key);
-    if ((is_relayed || needs_relay) && !has_valid_signature(record)) {
-      return make_error("alert_id={} has an invalid signature", record.alert_id.to_hex());
-    }
-    if (needs_relay) relay_.submit_record(record, record_key);
-    if (is_relayed) {
-      // Relayed alerts that overflow the queue are dropped: their origin is over its quota.
-      submitted_statements_[record_key ^ record.origin_id] = true;
-      static_cast<void>(checks_.submit_alert(record, std::move(alert), AlertSource::Relay));
-      return true;
-    }
+  const bool is_relayable = !record.signature.empty() && should_relay(record);
+  const std::uint64_t record_key = is_relayed || is_relayable ? compute_record_key(record) : 0;
+  if (is_relayed && !needs_alert(log, record, record_key)) {
+    ++context_.counters.duplicate_alert_count;
+    return true;
   }
-  const bool is_chosen =
-      peer.interest >= Interest::Repair &&
-      peer.runs_build(compute_service_keys(record.claim.service, record.claim.build_id).build_key);
-  return checks_.submit_alert(record, std::move(alert),
-                              is_chosen ? AlertSource::ChosenPeer : AlertSource::OtherPeer);
+  TOCSIN_ASSIGN_OR_RETURN(alert, decode_record_alert(record));
+  const bool needs_relay = is_relayable && relay_.needs_record(record, record_key);
+  if ((is_relayed || needs_relay) && !has_valid_signature(record)) {
+    return make_error("alert_id={} has an invalid signature", record.alert_id.to_hex());
+  }
+  if (needs_relay) relay_.submit_record(record, record_key);
+  if (is_relayed) submitted_statements_[record_key ^ record.origin_id] = true;
+  const bool is_accepted = checks_.submit_alert(
+      record, std::move(alert), is_relayed ? AlertSource::Relay : classify_peer(peer, record.claim),
+      is_relayable && relay_.has_record(record_key));
+  // A relayed alert that does not fit is dropped: its origin is over its quota.
+  return is_accepted || is_relayed;
 }
 
 void AlertRouter::relay_covered_record(const Record& record) {
@@ -75,7 +75,7 @@ void AlertRouter::handle_build_change() {
   submitted_statements_ = {};
   for (const Record& record : context_.logs.relayed.get_records()) {
     submitted_statements_[compute_record_key(record) ^ record.origin_id] = checks_.submit_alert(
-        record, decode_alert(record.encoded_alert).value(), AlertSource::Relay);
+        record, decode_alert(record.encoded_alert).value(), AlertSource::Relay, true);
   }
 }
 

@@ -16,6 +16,7 @@ struct QueuedAlert {
   Record record;  // Its origin is the host that is charged and blamed.
   Alert alert;
   AlertSource source = AlertSource::Relay;
+  bool is_relayed_onward = false;
   std::uint64_t claim_key = 0;
   std::uint64_t random_rank = 0;
   bool is_running = false;

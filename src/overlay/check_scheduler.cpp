@@ -13,11 +13,11 @@ constexpr Duration kOverlapDelay = 60ms;
 // After a proof, the queue waits for the filter, which will cover most of it.
 constexpr Duration kSameClaimPause = 10s;
 constexpr Duration kSameServicePause = 500ms;
-constexpr std::uint32_t kOtherBuildCheckCount = 3;
+
 constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxAttemptCount = 16;
-constexpr Duration kDeferredCheckInterval = 1min;
+constexpr Duration kDeferralDelay = 500ms;
 
 }  // namespace
 
@@ -35,8 +35,13 @@ bool CheckScheduler::needs_alert(const Record& offer) const {
          !enforced->second.contains(compute_claim_key(offer.claim));
 }
 
-bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource source) {
-  QueuedAlert entry{record, std::move(alert), source, compute_claim_key(record.claim),
+bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource source,
+                                  bool is_relayed_onward) {
+  QueuedAlert entry{record,
+                    std::move(alert),
+                    source,
+                    is_relayed_onward,
+                    compute_claim_key(record.claim),
                     context_.random.draw_integer()};
   const Disposition disposition = classify_alert(entry);
   if (disposition == Disposition::Drop) return true;
@@ -133,7 +138,9 @@ bool CheckScheduler::has_runnable_alerts() const {
 }
 
 void CheckScheduler::run() {
-  if (await_time(next_deferred_time_)) resume_deferred_alert();
+  if (await_time(std::max(next_deferred_time_, deferred_budget_.get_available_time()))) {
+    resume_deferred_alert();
+  }
   remove_resolved_alerts();
   while (start_next_check()) remove_resolved_alerts();
 }
@@ -184,22 +191,21 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   }
   if (entry.was_deferred) return Disposition::Check;
   if (history.inconclusive_count >= kImmediateAttemptCount) return Disposition::Defer;
+  // A screened input is already stopped, so it can wait even if it is contested.
   if (is_same_build || history.inconclusive_count > 0 ||
       (!is_screened && (record.is_contested || !context_.is_lease_open))) {
     return Disposition::Check;
   }
-  // A screened input is already stopped, so one check is enough to find out if the bug is new.
-  const std::uint32_t check_count =
-      other_build_check_counts_.get_value(entry.claim_key).get_count(get_time());
-  return check_count < (is_screened ? 1 : kOtherBuildCheckCount) ? Disposition::Check
-                                                                 : Disposition::Defer;
+  const bool is_claim_checked =
+      other_build_check_counts_.get_value(entry.claim_key).get_count(get_time()) > 0;
+  return is_claim_checked ? Disposition::Defer : Disposition::Check;
 }
 
 void CheckScheduler::defer_alert(QueuedAlert entry) {
   entry.was_deferred = true;
   entry.source = AlertSource::Relay;
   if (!deferred_queue_.add_alert(std::move(entry))) ++context_.counters.dropped_alert_count;
-  next_deferred_time_ = std::min(next_deferred_time_, get_time() + kDeferredCheckInterval);
+  next_deferred_time_ = std::min(next_deferred_time_, get_time() + kDeferralDelay);
   schedule_run(next_deferred_time_);
 }
 
@@ -213,7 +219,7 @@ void CheckScheduler::resume_deferred_alert() {
     if (!queue_.add_alert(std::move(entry))) ++context_.counters.dropped_alert_count;
     break;
   }
-  next_deferred_time_ = deferred_queue_.empty() ? kNever : get_time() + kDeferredCheckInterval;
+  next_deferred_time_ = deferred_queue_.empty() ? kNever : get_time() + kDeferralDelay;
   schedule_run(next_deferred_time_);
 }
 
@@ -238,7 +244,9 @@ bool CheckScheduler::start_next_check() {
   if (budget == Budget::OtherPeers) other_peers_budget_.take_tokens(get_time());
   if (budget == Budget::OtherBuilds) other_builds_budget_.take_tokens(get_time());
   if (budget == Budget::Repeated) repeated_budget_.take_tokens(get_time());
-  if (!context_.runs_claimed_build(best_entry->record.claim)) {
+  static_cast<void>(deferred_budget_.try_take_tokens(get_time()));
+  // A forgery uses up a claim's check only if it is on its way to hosts that can refute it.
+  if (best_entry->is_relayed_onward) {
     other_build_check_counts_[best_entry->claim_key].add_event(get_time());
   }
   best_entry->is_running = true;

@@ -20,10 +20,10 @@ namespace tocsin::overlay {
 // Checks run one at a time, and overlap only when one is slow, so that variants wait for the first
 // filter.
 //
-// An alert that claims another build cannot be told from a forgery when it does not reproduce. Each
-// such claim gets three checks. Further alerts are deferred to one check per minute, unless they
-// are contested: those are checked in random order under a rate limit, so the hosts of one build
-// share the work.
+// An alert that claims another build cannot be told from a forgery when it does not reproduce. The
+// first alert of each such claim is checked at once. Later ones are deferred until the host has
+// made fewer than three checks in as many minutes, unless they are contested: those are checked
+// under a rate limit and in random order, so the hosts of one build share the work.
 class CheckScheduler : public Component {
  public:
   struct Handlers {
@@ -38,7 +38,8 @@ class CheckScheduler : public Component {
   // Whether the alert of an offer is worth fetching.
   [[nodiscard]] bool needs_alert(const Record& offer) const;
   // Returns false if the alert is needed but the queue is full.
-  [[nodiscard]] bool submit_alert(const Record& record, Alert alert, AlertSource source);
+  [[nodiscard]] bool submit_alert(const Record& record, Alert alert, AlertSource source,
+                                  bool is_relayed_onward);
   // Returns the alert with the claim that it proved, or std::nullopt without proof.
   [[nodiscard]] std::optional<Record> finish_check(CheckId check_id, CheckVerdict verdict,
                                                    const BugId& bug_id);
@@ -114,6 +115,7 @@ class CheckScheduler : public Component {
   TokenBucket<2, 2000> other_peers_budget_;
   TokenBucket<3, 2000> other_builds_budget_;
   TokenBucket<4, 4000> repeated_budget_;  // For origins with an earlier check that proved nothing.
+  TokenBucket<3, 60'000> deferred_budget_;  // Every check drains it.
   TimePoint next_deferred_time_ = kNever;
 };
 

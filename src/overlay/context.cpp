@@ -11,10 +11,10 @@ Duration compute_backoff(Duration initial, std::uint32_t exponent, Duration maxi
 Peer& Context::get_peer(HostIndex index) {
   Peer* peer = peers.find_peer(index);
   if (peer == nullptr) {
-peer = &peers.add_peer(index, !membership->is_same_site(self, index));
-peer->account = &get_account(get_host_id(index));
-}
-return *peer;
+    peer = &peers.add_peer(index, !membership->is_same_site(self, index));
+    peer->account = &get_account(get_host_id(index));
+  }
+  return *peer;
 }
 
 Account& Context::get_account(HostId host_id) {
@@ -31,7 +31,9 @@ void Context::expire_accounts() {
   // By then every budget of an account is full and every count has expired.
   constexpr Duration kRetention = 20min;
   for (const auto& peer : peers) peer->account->last_use_time = current_time;
-  std::erase_if(accounts, [&](const auto& account) { return current_time - account.second.last_use_time > kRetention; });
+  std::erase_if(accounts, [&](const auto& account) {
+    return current_time - account.second.last_use_time > kRetention;
+  });
 }
 
 void Context::penalise_host(HostId host_id) {

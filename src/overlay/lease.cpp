@@ -24,7 +24,7 @@ constexpr Duration kDialGracePeriod = 300ms;
 constexpr Duration kRevocationDelay = 600ms;
 constexpr Duration kWanFloodPingInterval = 15s;
 constexpr Duration kIdlePingInterval = 5min;
-constexpr double kSamplingSuspicionShare = 0.2;
+constexpr double kSamplingSuspicionShare = 0.1;
 constexpr double kQuorumSuspicionShare = 0.75;
 
 }  // namespace
@@ -42,12 +42,7 @@ void Lease::handle_evidence_change() {
 
 void Lease::handle_neighbour_suspicion() {
   if (!context_.is_lease_open) return;
-  const TimePoint reduced_deadline = std::max(quorum_deadline_, get_time() + kRevocationDelay);
-  if (get_suspicion_share() >= kQuorumSuspicionShare && reduced_deadline < deadline_) {
-    set_deadline(reduced_deadline);
-    start_sampling();
-    return;
-  }
+  revoke_if_corroborated();
   if (stage_ == Stage::Sampling || quorum_deadline_ >= deadline_) return;
   const auto neighbours = context_.peers.select_peers(
       [](const Peer& peer) { return peer.interest == Interest::Flood; });
@@ -61,6 +56,13 @@ void Lease::handle_neighbour_suspicion() {
   }
 }
 
+void Lease::revoke_if_corroborated() {
+  const TimePoint reduced_deadline = std::max(quorum_deadline_, get_time() + kRevocationDelay);
+  if (!is_partition_corroborated() || reduced_deadline >= deadline_) return;
+  set_deadline(reduced_deadline);
+  if (stage_ != Stage::Sampling) start_sampling();
+}
+
 void Lease::handle_membership_change() {
   // A routine round refers to peers by their old indexes.
   if (context_.is_lease_open && stage_ != Stage::Renewed) start_sampling();
@@ -71,8 +73,8 @@ void Lease::close_lease() {
   if (deadline_ > get_time()) set_deadline(get_time());
   context_.is_lease_open = false;
   close_time_ = next_round_time_ = next_refresh_time_ = get_time();
-refresh_count_ = 0;
-  caught_up_time_ = kNever;
+  if (!links_.is_wan_congested()) refresh_count_ = 0;
+  caught_up_time_ = neighbour_review_time_ = kNever;
   set_suspicion(true);
   links_.schedule_run();
   schedule_run();
@@ -102,6 +104,10 @@ void Lease::run() {
   if (!context_.is_lease_open) {
     run_closed();
   } else {
+    if (await_time(neighbour_review_time_)) {
+      neighbour_review_time_ = kNever;
+      revoke_if_corroborated();
+    }
     if (stage_ == Stage::Routine) evaluate_routine_round();
     if (stage_ == Stage::Sampling) evaluate_sampling();
   }
@@ -110,8 +116,9 @@ void Lease::run() {
 
 void Lease::run_closed() {
   const TimePoint oldest_time = std::max(close_time_, get_time() - kMaxOpeningEvidenceAge);
-  has_contact_ =
-      has_quorum([&](const Peer& peer) { return peer.is_ready() && !peer.is_unresponsive(get_time(), kUnresponsiveTimeout); });
+  has_contact_ = has_quorum([&](const Peer& peer) {
+    return peer.is_ready() && !peer.is_unresponsive(get_time(), kUnresponsiveTimeout);
+  });
   TimePoint evidence_time = get_time();
   const bool is_quorum_caught_up =
       has_contact_ && has_quorum([&](const Peer& peer) {
@@ -121,7 +128,7 @@ void Lease::run_closed() {
       });
   if (!is_quorum_caught_up) {
     if (!has_contact_) caught_up_time_ = kNever;
-refresh_evidence();
+    refresh_evidence();
     widen_sample();
     schedule_run(kPollInterval);
     return;
@@ -133,9 +140,8 @@ refresh_evidence();
     return;
   }
   context_.is_lease_open = true;
-  set_suspicion(false);
-  renew_lease(evidence_time);
-  quorum_deadline_ = deadline_;
+  links_.handle_lease_opened();
+  renew_with_quorum(evidence_time);
   // Hosts that open together must not keep running their rounds together.
   next_round_time_ =
       get_time() + context_.random.draw_duration(std::max(next_round_time_ - get_time(), 0ns));
@@ -148,7 +154,8 @@ void Lease::refresh_evidence() {
     return peer.is_ready() && peer.link.ping_time == kNever && is_caught_up(peer);
   };
   if (get_time() < next_refresh_time_ || !has_quorum(could_count)) return;
-  const Duration backoff = compute_backoff(500ms, refresh_count_++, links_.is_overloaded() ? 8s : 1s);
+  const Duration backoff = compute_backoff(
+      500ms, refresh_count_++, links_.is_overloaded() || links_.is_wan_congested() ? 8s : 1s);
   next_refresh_time_ = get_time() + backoff / 2 + context_.random.draw_duration(backoff);
   ping_needed_peers(std::max(close_time_, get_time() - kMaxOpeningEvidenceAge / 2));
 }
@@ -170,9 +177,11 @@ bool Lease::has_catch_up_work() const {
   const auto has_work = [&](const Peer& peer) {
     if (peer.interest == Interest::None || peer.phase == LinkPhase::Down) return false;
     if (peer.link.evidence_time < close_time_) {
+      if (peer.attempt_time > links_.get_last_dial_burst_time() + kDialGracePeriod) return false;
       return peer.phase == LinkPhase::Dialing
                  ? is_dial_recent
-                 : peer.get_stall_duration(get_time()) < kDialGracePeriod;
+                 : peer.link.ping_time != kNever &&
+                       peer.get_stall_duration(get_time()) < kDialGracePeriod;
     }
     if (peer.get_stall_duration(get_time()) >= kUnresponsiveTimeout) return false;
     return !is_caught_up(peer) ||
@@ -185,15 +194,15 @@ void Lease::start_round() {
   topology_.schedule_run();
   if (!context_.is_lease_open) {
     next_round_time_ = get_time() + kRoundInterval;
-ping_needed_peers(get_time() - kWanFloodPingInterval);
-return;
+    ping_needed_peers(get_time() - kWanFloodPingInterval);
+    return;
   }
   next_round_time_ = kNever;
   adapt_sample_size();
   start_routine_round();
   const bool is_small_fleet = topology_.get_sample_candidates().get_population() <= kBaseSampleSize;
   if (is_small_fleet || stage_ != Stage::Routine || context_.suspects_partition ||
-      get_suspicion_share() >= kQuorumSuspicionShare) {
+      is_partition_corroborated()) {
     start_sampling();
   }
 }
@@ -241,7 +250,7 @@ void Lease::evaluate_routine_round() {
   const std::size_t answer_count =
       std::count_if(pinged_neighbours_.begin(), pinged_neighbours_.end(), has_answered);
   if (has_answered(probed_peer_) && 3 * answer_count >= 2 * pinged_neighbours_.size() &&
-      get_suspicion_share() < kQuorumSuspicionShare) {
+      !is_partition_corroborated()) {
     renew_lease(stage_start_time_);
   } else if (await_time(stage_start_time_ + reply_timeout_)) {
     start_sampling();
@@ -253,7 +262,8 @@ void Lease::start_sampling() {
   stage_ = Stage::Sampling;
   stage_start_time_ = get_time();
   next_round_time_ = kNever;
-  for (Peer* peer : topology_.get_sample()) links_.send_ping(*peer);
+  neighbour_review_time_ = get_time() + reply_timeout_;
+  ping_needed_peers(kNever);
   schedule_run();
 }
 
@@ -269,9 +279,7 @@ void Lease::evaluate_sampling() {
     return true;
   };
   if (has_quorum(has_answered)) {
-    set_suspicion(false);
-    renew_lease(evidence_time);
-    quorum_deadline_ = evidence_time + kLeaseDuration;
+    renew_with_quorum(evidence_time);
     return;
   }
   std::size_t answer_count = 0;
@@ -288,7 +296,7 @@ void Lease::evaluate_sampling() {
   const bool has_half = 2 * answer_count >= sample_size;
   const bool needs_quorum = topology_.get_sample_candidates().get_population() <= kBaseSampleSize ||
                             (lacks_remote_answer && !has_remote_answer) ||
-                            get_suspicion_share() >= kQuorumSuspicionShare;
+                            is_partition_corroborated();
   if (!needs_quorum && (has_half || (is_timed_out && 4 * answer_count >= sample_size))) {
     set_suspicion(!has_half);
     renew_lease(evidence_time);
@@ -297,6 +305,13 @@ void Lease::evaluate_sampling() {
     widen_sample();
     schedule_run(kPollInterval);
   }
+}
+
+void Lease::renew_with_quorum(TimePoint evidence_time) {
+  is_corroborated_ = false;
+  set_suspicion(false);
+  renew_lease(evidence_time);
+  quorum_deadline_ = deadline_;
 }
 
 void Lease::renew_lease(TimePoint evidence_time) {
@@ -339,6 +354,12 @@ std::size_t Lease::find_leading_prefix(const PeerPredicate& has_evidence) const 
   return 0;
 }
 
+// Stays true until a quorum answers, because replacing neighbours briefly lowers the share.
+bool Lease::is_partition_corroborated() {
+  is_corroborated_ = is_corroborated_ || get_suspicion_share() >= kQuorumSuspicionShare;
+  return is_corroborated_;
+}
+
 double Lease::get_suspicion_share() const {
   double neighbour_count = 0;
   double suspecting_count = 0;
@@ -346,7 +367,7 @@ double Lease::get_suspicion_share() const {
     if (peer->interest != Interest::Flood) continue;
     ++neighbour_count;
     if (peer->link.remote_state.suspects_partition ||
-        peer->is_unresponsive(get_time(), kUnresponsiveTimeout)) {
+        peer->is_unresponsive(get_time(), reply_timeout_)) {
       ++suspecting_count;
     }
   }
@@ -376,6 +397,12 @@ void Lease::widen_sample() {
   if (4 * stalled_count > 3 * responsive_count || links_.is_overloaded()) stalled_count = 0;
   const std::size_t failed_count = unresponsive_count + stalled_count;
   if (sample.size() >= kQuorumLead + 2 * failed_count) return;
+  if (links_.is_wan_congested() && get_suspicion_share() >= 0.5) return;
+  const Membership& membership = *context_.membership;
+  if (2 * membership.get_site_size(context_.self) <= membership.get_counted_host_count() &&
+      links_.are_most_remote_peers_unresponsive()) {
+    return;
+  }
   if (3 * responsive_count >= 2 * unresponsive_count || get_suspicion_share() < 0.5) {
     topology_.set_sample_size(std::max(sample.size(), kQuorumLead + 4 * failed_count));
   }

@@ -40,16 +40,18 @@ class Lease : public Component {
 
   void run() override;
   void run_closed();
-void refresh_evidence();
-void ping_needed_peers(TimePoint min_evidence_time);
+  void refresh_evidence();
+  void ping_needed_peers(TimePoint min_evidence_time);
   [[nodiscard]] bool is_caught_up(const Peer& peer) const;
   [[nodiscard]] bool has_catch_up_work() const;
 
+  void revoke_if_corroborated();
   void start_round();
   void start_routine_round();
   void evaluate_routine_round();
   void start_sampling();
   void evaluate_sampling();
+  void renew_with_quorum(TimePoint evidence_time);
   void renew_lease(TimePoint evidence_time);
   void set_deadline(TimePoint deadline);
   void set_suspicion(bool suspects_partition);
@@ -59,6 +61,7 @@ void ping_needed_peers(TimePoint min_evidence_time);
   [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
   // The share of flood neighbours that suspect a partition or are unresponsive.
   [[nodiscard]] double get_suspicion_share() const;
+  [[nodiscard]] bool is_partition_corroborated();
   void widen_sample();
   void adapt_sample_size();
 
@@ -71,11 +74,13 @@ void ping_needed_peers(TimePoint min_evidence_time);
   TimePoint close_time_ = kDistantPast;
   TimePoint next_round_time_ = kDistantPast;
   TimePoint next_refresh_time_;
-std::uint32_t refresh_count_ = 0;
-bool has_contact_ = false;           // While closed: a quorum answers.
+  std::uint32_t refresh_count_ = 0;
+  bool has_contact_ = false;           // While closed: a quorum answers.
   TimePoint caught_up_time_ = kNever;  // While closed: since when a quorum is caught up.
 
   Stage stage_ = Stage::Renewed;
+  bool is_corroborated_ = false;
+  TimePoint neighbour_review_time_ = kNever;  // When the pings of a sampling stage are overdue.
   TimePoint stage_start_time_;
   Duration reply_timeout_;
   std::vector<HostIndex> pinged_neighbours_;

@@ -14,6 +14,7 @@ constexpr Duration kRepairJitter = 1s;
 constexpr Duration kFullLinkRetryDelay = 50ms;
 constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
 constexpr std::size_t kMaxAnnouncedRecordCount = 16;
+constexpr std::size_t kMaxInitialOfferCount = 4;
 constexpr std::array kLogKinds{LogKind::Verified, LogKind::Relayed};
 
 }  // namespace
@@ -23,9 +24,9 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
   Record& record = *context_.logs[log].find_record(head);
   if (record.signature.empty()) {
     // A fleet with one build never relays, so only the origin of an alert pays for a signature.
-    const auto keys = compute_service_keys(record.claim.service, record.claim.build_id);
+    const std::uint64_t build_key = compute_build_key(record.claim.service, record.claim.build_id);
     const auto may_relay = [&](const Peer& peer) {
-      return peer.is_flooding() && !peer.runs_build(keys.build_key);
+      return peer.is_flooding() && !peer.runs_build(build_key);
     };
     if (!bridged_services_.empty() || context_.settings.forwards_before_verifying ||
         context_.peers.count_peers(may_relay) > 0) {
@@ -62,6 +63,15 @@ void LogSender::announce_records(LogKind log) {
 void LogSender::include_other_builds(const ServiceKeys& service) {
   if (std::count(bridged_services_.begin(), bridged_services_.end(), service) == 0) {
     bridged_services_.push_back(service);
+  }
+}
+
+void LogSender::handle_link_ready(Peer& peer) {
+  // Offering a short log saves catch-up one round trip. The first pong carries both heads.
+  if (context_.logs.verified.get_head() <= kMaxInitialOfferCount)
+    send_offers(peer, LogKind::Verified);
+  for (const LogKind log : kLogKinds) {
+    peer.link.sync[log].announced_head = context_.logs[log].get_head();
   }
 }
 
@@ -173,8 +183,9 @@ RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
       batch.missing_sequences.push_back(*sequence);
       continue;
     }
-    const auto keys = compute_service_keys(record->claim.service, record->claim.build_id);
-    if (!peer.runs_build(keys.build_key)) sign_record(*record);
+    const std::uint64_t build_key =
+        compute_build_key(record->claim.service, record->claim.build_id);
+    if (!peer.runs_build(build_key)) sign_record(*record);
     byte_count += encoded_alert->size();
     batch.records.emplace_back(*record).encoded_alert = std::move(*encoded_alert);
   }

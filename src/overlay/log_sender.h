@@ -18,7 +18,9 @@ class LogSender : public Component {
   // Makes the next repair include the peers that run another build of `service`, which the peers
   // with the same build may never reach because their filters already cover the alert.
   void include_other_builds(const ServiceKeys& service);
-  // Tells a peer whose link became ready, or whose interest rose, the current heads.
+  // Must precede the pong that answers the first Hello.
+  void handle_link_ready(Peer& peer);
+  // Tells a peer whose interest rose the current heads.
   void announce_heads(Peer& peer);
 
   void handle_sync_request(Peer& peer, SyncRequest request);

@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 constexpr Duration kTopologyDelay = 100ms;  // Coalesces link changes.
 constexpr Duration kLateTimerThreshold = 100ms;
 
-
 }  // namespace
 
 // Owns the components, and routes each event to those that it concerns.
@@ -184,14 +183,11 @@ class Node::Components {
   }
 
   void handle_hello(Peer& peer, Hello hello) {
-    const bool was_ready = peer.is_ready();
-    links.handle_hello(peer, std::move(hello));
-    if (!was_ready) {
-      // The pong that answered the hello carried the heads.
-      peer.link.sync.verified.announced_head = context.logs.verified.get_head();
-      peer.link.sync.relayed.announced_head = context.logs.relayed.get_head();
+    if (!peer.is_ready()) {
+      sender.handle_link_ready(peer);
       query.handle_link_ready(peer);
     }
+    links.handle_hello(peer, std::move(hello));
     roster.handle_hello(peer);
     topology.schedule_run(kTopologyDelay);
   }

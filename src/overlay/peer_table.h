@@ -56,8 +56,8 @@ struct Peer {
   bool is_queried = false;                // A fleet query needs the link.
   bool has_failed = false;                // An attempt or link failed after the last answered ping.
   bool is_probe_dial = false;             // Success suggests that a partition has healed.
-  Account* account = nullptr;  // Cached by the Context.
-TimePoint attempt_time = kDistantPast;  // Start of the newest attempt or inbound connection.
+  Account* account = nullptr;             // Cached by the Context.
+  TimePoint attempt_time = kDistantPast;  // Start of the newest attempt or inbound connection.
   Link link;
 
   [[nodiscard]] bool is_ready() const { return phase == LinkPhase::Ready; }

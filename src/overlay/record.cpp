@@ -12,8 +12,12 @@ void append_claim(Bytes& output, const Claim& claim) {
 
 }  // namespace
 
+std::uint64_t compute_build_key(std::string_view service, const BuildId& build_id) {
+  return compute_key(Bytes(build_id.as_bytes()).append(service));
+}
+
 ServiceKeys compute_service_keys(std::string_view service, const BuildId& build_id) {
-  return {compute_key(service), compute_key(Bytes(build_id.as_bytes()).append(service))};
+  return {compute_key(service), compute_build_key(service, build_id)};
 }
 
 std::uint64_t compute_claim_key(const Claim& claim) {

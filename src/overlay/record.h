@@ -46,6 +46,7 @@ struct ServiceKeys {
   bool operator==(const ServiceKeys&) const = default;
 };
 
+[[nodiscard]] std::uint64_t compute_build_key(std::string_view service, const BuildId& build_id);
 [[nodiscard]] ServiceKeys compute_service_keys(std::string_view service, const BuildId& build_id);
 [[nodiscard]] std::uint64_t compute_claim_key(const Claim& claim);
 // Covers everything in the statement except the origin.

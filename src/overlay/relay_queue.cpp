@@ -47,6 +47,12 @@ bool RelayQueue::needs_record(const Record& record, std::uint64_t record_key) {
   });
 }
 
+bool RelayQueue::has_record(std::uint64_t record_key) const {
+  return relayed_keys_.get_value(record_key) ||
+         std::any_of(entries_.begin(), entries_.end(),
+                     [&](const Entry& entry) { return entry.record_key == record_key; });
+}
+
 void RelayQueue::submit_record(const Record& record, std::uint64_t record_key) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.record_key == record_key; });
   entries_.push_back({record, record_key, compute_rank(record)});

@@ -21,6 +21,7 @@ class RelayQueue : public Component {
 
   // `record_key` is compute_record_key(record), and the origin must be in the roster.
   [[nodiscard]] bool needs_record(const Record& record, std::uint64_t record_key);
+  [[nodiscard]] bool has_record(std::uint64_t record_key) const;
   // Requires needs_record(), a valid signature and the encoded alert.
   void submit_record(const Record& record, std::uint64_t record_key);
 

@@ -24,8 +24,7 @@ void RosterExchange::handle_request(const Peer& peer, const RosterRequest& reque
   if (request.offset >= encoding.size()) return;
   const ByteView data = encoding.substr(request.offset, kRosterChunkBytes);
   if (context_.network.get_queued_bytes(peer.index) >= kSendWatermarkBytes ||
-      !peer.account->upload_budget.try_take_tokens(get_time(),
-                                                                count_tokens(data.size()))) {
+      !peer.account->upload_budget.try_take_tokens(get_time(), count_tokens(data.size()))) {
     return;
   }
   context_.send_message(peer, RosterChunk{context_.membership->get_version(), request.offset,
