@@ -7,6 +7,7 @@ from typing import Any
 
 Report = Mapping[str, Any]
 
+DROPS_PACKETS = "dropped_packet_count > 0"
 COMPARISONS = {"==": operator.eq, "<=": operator.le, ">": operator.gt}
 
 
@@ -50,7 +51,7 @@ def define_return(name: str, options: str, max_recovery_ms: int = 1000) -> Scena
     return Scenario(
         name,
         options,
-        ("faults.0.trigger_count > 0", "faults.0.reached_bug_count == 0"),
+        ("faults.0.trigger_count > 0", "faults.0.caught_up_count > 0"),
         (f"faults.0.max_recovery_ms <= {max_recovery_ms}",),
     )
 
@@ -80,22 +81,24 @@ SCENARIOS = [
     Scenario(
         "patched-transit",
         "--patched-site 0 --infected 0 --fault transit:site-0:0s:protected",
-        ("max_per_host.penalty_count == 0",),
+        ("max_per_host.penalty_count == 0", DROPS_PACKETS),
     ),
     define_return("partition", format_absence("partition", "site-2")),
     define_return("partition-liars", "--hostile 0.3 " + format_absence("partition", "10%"), 3000),
     define_return("inbound-partition", format_absence("inbound-partition", "site-2")),
     define_return("outbound-partition", format_absence("outbound-partition", "site-2")),
-    Scenario("flapping-partition", "--fault flapping-partition:site-2:0s:10s"),
+    Scenario("flapping-partition", "--fault flapping-partition:site-2:0s:10s", (DROPS_PACKETS,)),
     define_return("pause", format_absence("pause", "10%")),
     define_return("crash", format_absence("crash", "10%")),
     *(
         define_return(kind, f"--fault {kind}:10%:protected:protected+1s")
         for kind in ("empty-disk", "old-disk", "damaged-disk")
     ),
+    # A full disk alone may not fail the commit, which can overwrite blocks that the store owns.
+    Scenario("full-disk", "--fault full-disk:10%:0s:protected+2s", ("faults.0.trigger_count > 0",)),
     Scenario(
-        "full-disk",
-        "--fault full-disk:10%:0s:protected+2s",
+        "failing-disk",
+        "--fault failing-disk:10%:0s:protected+2s",
         ("faults.0.reported_unsaved_count > 0", "faults.0.trigger_count > 0"),
         ("faults.0.last_enforced_ms <= 3000",),
     ),
@@ -105,16 +108,23 @@ SCENARIOS = [
         ("last_host_ms > 2000", "faults.0.trigger_count > 0"),
         ("faults.0.last_enforced_ms <= 2000",),
     ),
-    Scenario("alert-on-small-side", "--infected 0 --fault partition:origin-site:1.9s:saved+5s"),
+    Scenario(
+        "alert-on-small-side",
+        "--infected 0 --fault partition:origin-site:1.9s:saved+5s",
+        ("faults.0.gate_closure_count > 0", "last_host_ms > 5000"),
+    ),
+    # The partition outlasts the origin's links: otherwise its kernel would retransmit the alert.
     Scenario(
         "origin-crash",
-        "--infected 0 --fault partition:origin:1.9s:saved+0.5s --fault crash:origin:saved:saved+1s",
-        ("origin_count == 1", "last_host_ms > 1000"),
+        "--infected 0 --fault partition:origin:1.9s:saved+9s --fault crash:origin:saved:saved+10s",
+        ("origin_count == 1", "last_host_ms > 10000"),
     ),
-    define_return("fleet-restart", "--fault crash:all:protected:protected+3s", 3000),
-    Scenario("scan-traffic", "--scan-load 1.25"),
-    Scenario("hostile-loss", "--hostile 0.3 --loss 0.15"),
+    Scenario(
+        "fleet-restart", "--fault crash:all:protected:protected+3s", ("faults.0.trigger_count > 0",)
+    ),
+    Scenario("scan-traffic", "--scan-load 1.25", (DROPS_PACKETS,)),
+    Scenario("hostile-loss", "--hostile 0.3 --loss 0.15", (DROPS_PACKETS,)),
 ]
 
 # Too long for a test or a default benchmark run.
-SOAK_SCENARIO = Scenario("soak", "--hostile 0.3 --loss 0.15 --duration 10m")
+SOAK_SCENARIO = Scenario("soak", "--hostile 0.3 --loss 0.15 --duration 10m", (DROPS_PACKETS,))

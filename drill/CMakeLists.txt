@@ -6,8 +6,8 @@ tocsin_add_executable(tocsin-drill SOURCES main.cpp DEPENDS tocsin_drill)
 tocsin_add_executable(tocsin-hostile SOURCES hostile_main.cpp
   DEPENDS tocsin_drill tocsin_overlay_network)
 
-add_library(tocsin-slow-disk MODULE slow_disk.c)
-set_target_properties(tocsin-slow-disk PROPERTIES PREFIX ""
+add_library(tocsin-disk-faults MODULE disk_fault_preload.c)
+set_target_properties(tocsin-disk-faults PROPERTIES PREFIX ""
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
-add_dependencies(tocsin-drill tocsin-hostile tocsin-slow-disk freightd freightd-patched)
+add_dependencies(tocsin-drill tocsin-hostile tocsin-disk-faults freightd freightd-patched)

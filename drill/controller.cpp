@@ -204,6 +204,10 @@ class Controller {
     record_agent_reports(context_);
     audit_hosts(context_, benign);
     context_.fleet.collect_exits(context_.record);
+    if (!plan_.faults.empty() || plan_.options.loss_share > 0 || plan_.options.scan_load > 0) {
+      context_.record.add_event("packets_dropped",
+                                {{"packet_count", count_dropped_packets(plan_)}});
+    }
     context_.record.add_event("drill_finished");
     poll_fleet(benign);
     is_finished_ = true;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxFaultTextBytes = 200;
 
-constexpr std::array<FaultType, 12> kFaultTypes{{
+constexpr std::array<FaultType, 13> kFaultTypes{{
     {"partition", FaultKind::Partition, true, true},
     {"inbound-partition", FaultKind::InboundPartition, true, true},
     {"outbound-partition", FaultKind::OutboundPartition, true, true},
@@ -23,6 +23,7 @@ constexpr std::array<FaultType, 12> kFaultTypes{{
     {"old-disk", FaultKind::OldDisk, true, true},
     {"damaged-disk", FaultKind::DamagedDisk, true, true},
     {"full-disk", FaultKind::FullDisk, false, true},
+    {"failing-disk", FaultKind::FailingDisk, false, true},
     {"slow-disk", FaultKind::SlowDisk, false, true},
 }};
 

@@ -20,6 +20,7 @@ enum class FaultKind : std::uint8_t {
   OldDisk,
   DamagedDisk,
   FullDisk,
+  FailingDisk,
   SlowDisk,
 };
 

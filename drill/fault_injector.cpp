@@ -128,7 +128,7 @@ void FaultInjector::set_fault_active(FaultState& state, bool is_active) {
     default:
       if (is_active && kills_hosts(fault.type.kind)) context_.fleet.kill_hosts(fault.target_hosts);
       for (const std::size_t host : fault.target_hosts)
-        apply_host_fault(fault.type.kind, host, is_active);
+        apply_host_fault(fault.type, host, is_active);
   }
 }
 
@@ -144,10 +144,13 @@ void FaultInjector::set_hosts_paused(const Fault& fault, bool is_paused) {
   }
 }
 
-void FaultInjector::apply_host_fault(FaultKind kind, std::size_t host, bool is_active) {
+void FaultInjector::apply_host_fault(const FaultType& type, std::size_t host, bool is_active) {
+  const FaultKind kind = type.kind;
   const Path data_directory = context_.fleet.get_data_directory(host);
   if (kind == FaultKind::FullDisk) return set_disk_full(data_directory, is_active);
-  if (kind == FaultKind::SlowDisk) return context_.fleet.set_disk_slow(host, is_active);
+  if (kind == FaultKind::SlowDisk || kind == FaultKind::FailingDisk) {
+    return context_.fleet.set_preloaded_fault(host, type.name, is_active);
+  }
   if (!is_active) return context_.fleet.start_host(host);
   if (kind == FaultKind::EmptyDisk) remove_store(data_directory);
   if (kind == FaultKind::OldDisk) restore_store_snapshot(data_directory);

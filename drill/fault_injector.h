@@ -44,7 +44,7 @@ class FaultInjector {
   void end_fault(FaultState& state);
   void set_fault_active(FaultState& state, bool is_active);
   void set_hosts_paused(const Fault& fault, bool is_paused);
-  void apply_host_fault(FaultKind kind, std::size_t host, bool is_active);
+  void apply_host_fault(const FaultType& type, std::size_t host, bool is_active);
   void send_trigger(const Fault& fault, std::size_t host);
   void probe_recovery(std::size_t host);
   void confirm_saved_filters(std::size_t host);

@@ -19,7 +19,6 @@ constexpr Duration kStartupTimeout = 60s;
 constexpr Duration kStartupTimeoutPerHost = 200ms;
 constexpr std::size_t kLogTailBytes = 2000;
 constexpr std::string_view kLogFileName = "output.log";
-constexpr std::string_view kSlowDiskFileName = "slow-disk";
 
 bool is_recorded(const Json& event) {
   static const std::set<std::string> names = {
@@ -63,10 +62,9 @@ void Fleet::start_host(std::size_t host) {
 std::vector<std::string> Fleet::build_agent_command(std::size_t host) const {
   std::vector<std::string> command{get_sibling_path("tocsin"), "agent", "-c",
                                    get_host_config_path(directory_, host)};
-  if (plan_.has_fault(host, FaultKind::SlowDisk)) {
-    command.insert(command.begin(), {"env", "LD_PRELOAD=$ORIGIN/tocsin-slow-disk.so",
-                                     "TOCSIN_SLOW_DISK_FILE=" +
-                                         (get_host_directory(host) / kSlowDiskFileName).string()});
+  if (plan_.has_fault(host, FaultKind::SlowDisk) || plan_.has_fault(host, FaultKind::FailingDisk)) {
+    command.insert(command.begin(), {"env", "LD_PRELOAD=$ORIGIN/tocsin-disk-faults.so",
+                                     "TOCSIN_DISK_FAULTS=" + get_host_directory(host).string()});
   }
   return command;
 }
@@ -99,9 +97,10 @@ void Fleet::turn_hostile(std::size_t host) {
   start_host(host);
 }
 
-void Fleet::set_disk_slow(std::size_t host, bool is_slow) const {
-  const Path path = get_host_directory(host) / kSlowDiskFileName;
-  if (is_slow) return require_success(write_file(path, ""));
+void Fleet::set_preloaded_fault(std::size_t host, std::string_view fault_name,
+                                bool is_active) const {
+  const Path path = get_host_directory(host) / fault_name;
+  if (is_active) return require_success(write_file(path, ""));
   remove(path);
 }
 

@@ -34,7 +34,8 @@ class Fleet {
   void turn_hostile(std::size_t host);
   // Hostile peers follow the protocol until this call.
   void activate_hostile_peers() { activation_socket_.first.reset(); }
-  void set_disk_slow(std::size_t host, bool is_slow) const;
+  // Switches a fault of tocsin-disk-faults.so, which is preloaded into the agents that need it.
+  void set_preloaded_fault(std::size_t host, std::string_view fault_name, bool is_active) const;
 
   // Waits until every agent serves and can verify. The error includes the log of one that does not.
   [[nodiscard]] Result<> wait_until_ready(EventLoop& loop);

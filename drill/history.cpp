@@ -9,6 +9,7 @@ void apply_bug_event(FleetHistory& history, HostHistory& host, const std::string
   const auto entry = std::find(bug_ids.begin(), bug_ids.end(), event.at("filter_id"));
   if (entry != bug_ids.end() && host.role == "vulnerable") {
     host.bug_event_times.at(entry - bug_ids.begin()).try_emplace(name, get_event_time(event));
+    if (name == "filter_saved") host.last_saved_time = get_event_time(event);
   } else if (name == "filter_enforced") {
     ++host.unexpected_filter_count;
   }

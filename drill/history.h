@@ -52,6 +52,7 @@ struct HostHistory {
   std::string address;
   // For each bug, the first time of each agent event that names it, such as "filter_saved".
   std::array<std::map<std::string, UnixTime>, kMaxBugCount> bug_event_times;
+  UnixTime last_saved_time{};  // Later than the first if the host lost its store.
   UnixTime last_agent_event_time{};
   std::size_t unexpected_filter_count = 0;
   UnixTime infection_time = kNever;

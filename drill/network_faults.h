@@ -12,6 +12,9 @@ namespace tocsin::drill {
 // Starts or ends a partition or transit fault. fault_index names its rules.
 void set_partition(const DrillPlan& plan, std::size_t fault_index, bool is_cut);
 
+// The number of peer packets that all network faults have dropped: evidence that they took effect.
+[[nodiscard]] std::uint64_t count_dropped_packets(const DrillPlan& plan);
+
 // Applies --loss and --scan-load from construction until the end of the drill.
 class LinkImpairment {
  public:

@@ -131,6 +131,8 @@ Json describe_faults(const FleetHistory& history) {
       Json& description = faults_by_text[fault.text];
       description.update({{"fault", fault.text}, {"trigger_count", 0}, {"reached_bug_count", 0}});
       add_count(description, "host_count");
+      add_count(description, "gate_closure_count", host.gate_closure_times.size());
+      add_count(description, "caught_up_count", host.last_saved_time > fault.end_time ? 1 : 0);
       add_count(description, "reported_unsaved_count",
                 host.get_event_time("filter_unsaved") != kNever ? 1 : 0);
       keep_maximum(description["max_recovery_ms"], encode_recovery_ms(host, fault));
@@ -165,6 +167,9 @@ Json describe_details(const FleetHistory& history) {
                {"max_per_host", Json::object()},
                {"resources", Json::object()},
                {"clock_error_ms", 0}};
+  for (const Json& event : history.get_events("packets_dropped")) {
+    details["dropped_packet_count"] = event.at("packet_count");
+  }
   for (const Json& event : history.get_events("alert_read")) details["alert"] = event.at("alert");
   for (const HostHistory& host : history.hosts) {
     keep_maxima(details["max_per_host"], host.status.value("counters", Json::object()));

@@ -6,7 +6,7 @@
 namespace tocsin::drill {
 
 // Returns the keys hosts, sites, timeline, stages_ms, sources, alert, faults, max_per_host,
-// resources, origin_count and clock_error_ms.
+// resources, origin_count, dropped_packet_count and clock_error_ms.
 [[nodiscard]] Json describe_details(const FleetHistory& history);
 
 // The host is honest, has saved a filter for each bug and has passed the audit.
