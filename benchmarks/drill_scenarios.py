@@ -83,11 +83,17 @@ SCENARIOS = [
         "--patched-site 0 --infected 0 --fault transit:site-0:0s:protected",
         ("max_per_host.penalty_count == 0", DROPS_PACKETS),
     ),
-    define_return("partition", format_absence("partition", "site-2")),
+    define_return("partition", format_absence("partition", "site-1")),
     define_return("partition-liars", "--hostile 0.3 " + format_absence("partition", "10%"), 3000),
-    define_return("inbound-partition", format_absence("inbound-partition", "site-2")),
-    define_return("outbound-partition", format_absence("outbound-partition", "site-2")),
-    Scenario("flapping-partition", "--fault flapping-partition:site-2:0s:10s", (DROPS_PACKETS,)),
+    define_return("inbound-partition", format_absence("inbound-partition", "site-1")),
+    # These hosts can still receive the alert, but one-way contact must not renew their leases.
+    Scenario(
+        "outbound-partition",
+        format_absence("outbound-partition", "site-1"),
+        ("faults.0.trigger_count > 0", "faults.0.gate_closure_count > 0"),
+        ("faults.0.max_recovery_ms <= 1000",),
+    ),
+    Scenario("flapping-partition", "--fault flapping-partition:site-1:0s:10s", (DROPS_PACKETS,)),
     define_return("pause", format_absence("pause", "10%")),
     define_return("crash", format_absence("crash", "10%")),
     *(
@@ -113,11 +119,11 @@ SCENARIOS = [
         "--infected 0 --fault partition:origin-site:1.9s:saved+5s",
         ("faults.0.gate_closure_count > 0", "last_host_ms > 5000"),
     ),
-    # The partition outlasts the origin's links: otherwise its kernel would retransmit the alert.
+    # The partition outlasts the dead origin's sockets, which would retransmit the alert.
     Scenario(
         "origin-crash",
-        "--infected 0 --fault partition:origin:1.9s:saved+9s --fault crash:origin:saved:saved+10s",
-        ("origin_count == 1", "last_host_ms > 10000"),
+        "--infected 0 --fault partition:origin:1.9s:saved+3s --fault crash:origin:saved:saved+4s",
+        ("origin_count == 1", "last_host_ms > 4000"),
     ),
     Scenario(
         "fleet-restart", "--fault crash:all:protected:protected+3s", ("faults.0.trigger_count > 0",)

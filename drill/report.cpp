@@ -81,12 +81,13 @@ UnixTime find_last_saved_time(const FleetHistory& history, std::size_t bug_index
 }
 
 // An alert cannot leave an origin that is cut off, so the clock of connected hosts then starts when
-// the origin returns.
-UnixTime find_connected_start_time(const FleetHistory& history) {
+// the origin returns, unless another origin has protected them by then.
+UnixTime find_connected_start_time(const FleetHistory& history, UnixTime last_saved_time) {
   UnixTime start_time = history.first_trigger_times[0];
   for (const HostFault& fault :
        history.hosts.at(history.scenario.at("origin").get<std::size_t>()).faults) {
-    if (fault.interrupts_service && fault.delays_filter && fault.start_time <= start_time) {
+    if (fault.interrupts_service && fault.delays_filter && fault.start_time <= start_time &&
+        fault.end_time <= last_saved_time) {
       start_time = std::max(start_time, fault.end_time);
     }
   }
@@ -94,9 +95,10 @@ UnixTime find_connected_start_time(const FleetHistory& history) {
 }
 
 Json describe_timing(const FleetHistory& history) {
+  const UnixTime last_saved_time = find_last_saved_time(history, 0, true);
   Json timing{
-      {"last_connected_host_ms", encode_elapsed_ms(find_connected_start_time(history),
-                                                   find_last_saved_time(history, 0, true))}};
+      {"last_connected_host_ms",
+       encode_elapsed_ms(find_connected_start_time(history, last_saved_time), last_saved_time)}};
   if (history.get_bug_count() > 1) {
     timing["second_bug_last_host_ms"] =
         encode_elapsed_ms(history.first_trigger_times[1], find_last_saved_time(history, 1, true));
