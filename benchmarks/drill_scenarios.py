@@ -119,7 +119,7 @@ SCENARIOS = [
         "--infected 0 --fault partition:origin-site:1.9s:saved+5s",
         ("faults.0.gate_closure_count > 0", "last_host_ms > 5000"),
     ),
-    # The partition outlasts the dead origin's sockets, which would retransmit the alert.
+    # The partition keeps the alert from leaving before the crash.
     Scenario(
         "origin-crash",
         "--infected 0 --fault partition:origin:1.9s:saved+3s --fault crash:origin:saved:saved+4s",

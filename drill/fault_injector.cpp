@@ -37,7 +37,7 @@ FaultInjector::FaultInjector(DrillContext& context)
       anchor_times_{{Anchor::Release, context.release_time}} {
   for (const Fault& fault : context.plan.faults) {
     states_.push_back({states_.size(), &fault});
-    if (kills_hosts(fault.type.kind)) limit_orphan_retransmissions();
+    if (kills_hosts(fault.type.kind)) drop_orphaned_data(context.plan);
     if (fault.type.kind != FaultKind::OldDisk) continue;
     for (const std::size_t host : fault.target_hosts)
       save_store_snapshot(context.fleet.get_data_directory(host));

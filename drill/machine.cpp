@@ -25,10 +25,6 @@ Result<> enter_private_network() {
   return enable_loopback_interface();
 }
 
-void limit_orphan_retransmissions() {
-  std::ignore = write_file("/proc/sys/net/ipv4/tcp_orphan_retries", "1");
-}
-
 Result<> sync_file_system(const Path& directory) {
   const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_valid() || syncfs(descriptor.get()) != 0) {

@@ -14,10 +14,6 @@ namespace tocsin::drill {
 // loopback interface. Without privileges it enters a user namespace too, and keeps its user ID.
 [[nodiscard]] Result<> enter_private_network();
 
-// Makes the private network discard a killed process's unacknowledged data after one
-// retransmission. Does nothing where /proc/sys is read-only.
-void limit_orphan_retransmissions();
-
 // Makes everything on the file system of `directory` durable.
 [[nodiscard]] Result<> sync_file_system(const Path& directory);
 

@@ -102,6 +102,17 @@ void set_partition(const DrillPlan& plan, std::size_t fault_index, bool is_cut) 
       is_cut ? build_partition_rules(plan, plan.faults[fault_index]) : std::vector<std::string>());
 }
 
+// "meta skuid" matches only a socket that a process still holds.
+void drop_orphaned_data(const DrillPlan& plan) {
+  run_nftables(plan,
+               fmt::format("add table ip drill\n"
+                           "add chain ip drill orphans {{ type filter hook output priority 0; }}\n"
+                           "add rule ip drill orphans meta skuid >= 0 accept\n"
+                           "add rule ip drill orphans tcp sport {0} tcp flags psh drop\n"
+                           "add rule ip drill orphans tcp dport {0} tcp flags psh drop\n",
+                           kPeerPort));
+}
+
 std::uint64_t count_dropped_packets(const DrillPlan& plan) {
   replace_chain(plan, "empty", {});  // Creates the counter if no fault has.
   constexpr std::string_view kLabel = "packets ";

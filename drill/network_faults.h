@@ -12,6 +12,9 @@ namespace tocsin::drill {
 // Starts or ends a partition or transit fault. fault_index names its rules.
 void set_partition(const DrillPlan& plan, std::size_t fault_index, bool is_cut);
 
+// Drops the data that the kernel would still send for a killed agent, as if its machine had failed.
+void drop_orphaned_data(const DrillPlan& plan);
+
 // The number of peer packets that all network faults have dropped: evidence that they took effect.
 [[nodiscard]] std::uint64_t count_dropped_packets(const DrillPlan& plan);
 
