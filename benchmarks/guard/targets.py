@@ -61,6 +61,15 @@ def read_process_file(pid: int, name: str) -> str:
         return ""
 
 
+def send_trigger(protocol: str, port: int, bug_index: int) -> None:
+    payload = b"B" + struct.pack(">H", bug_index) + b"A" * RETURN_ADDRESS_OFFSET
+    payload += struct.pack("<Q", UNMAPPED_ADDRESS)
+    socket_type = socket.SOCK_STREAM if protocol == "tcp" else socket.SOCK_DGRAM
+    with socket.socket(type=socket_type) as client:
+        client.connect(("127.0.0.1", port))
+        client.sendall(struct.pack(">I", len(payload)) + payload)
+
+
 @dataclass
 class Target:
     name: str
@@ -151,7 +160,7 @@ class TargetFactory:
         os.sched_setaffinity(0, own_cores)
         host.wait_until_serving()
         for bug_index in range(filter_count):
-            self.send_trigger(host.port, bug_index)
+            send_trigger(self.protocol, host.port, bug_index)
             host.wait_for_filter_count(bug_index + 1)
         host.wait_until_serving()
         service_pid = host.get_service_status()["pid"]
@@ -159,11 +168,3 @@ class TargetFactory:
         assert host.process is not None
         labels = [f"Tocsin, {filter_count} filters", *(f"{k}={v}" for k, v in settings.items())]
         return Target(", ".join(labels), host.port, host.process.pid, service_pid, host)
-
-    def send_trigger(self, port: int, bug_index: int) -> None:
-        payload = b"B" + struct.pack(">H", bug_index) + b"A" * RETURN_ADDRESS_OFFSET
-        payload += struct.pack("<Q", UNMAPPED_ADDRESS)
-        socket_type = socket.SOCK_STREAM if self.protocol == "tcp" else socket.SOCK_DGRAM
-        with socket.socket(type=socket_type) as client:
-            client.connect(("127.0.0.1", port))
-            client.sendall(struct.pack(">I", len(payload)) + payload)
