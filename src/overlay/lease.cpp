@@ -20,12 +20,11 @@ constexpr Duration kPollInterval = 150ms;
 constexpr Duration kMaxOpeningEvidenceAge = 1700ms;
 // Once a quorum is caught up, other peers and pending dials may delay opening by this much.
 constexpr Duration kCatchUpGracePeriod = 1s;
-constexpr Duration kDialGracePeriod = 300ms;
+constexpr Duration kDialGracePeriod = 400ms;
 constexpr Duration kRevocationDelay = 600ms;
 constexpr Duration kWanFloodPingInterval = 15s;
 constexpr Duration kIdlePingInterval = 5min;
-constexpr double kSamplingSuspicionShare = 0.1;
-constexpr double kQuorumSuspicionShare = 0.75;
+constexpr std::size_t kSamplingSuspicionCount = 2;
 
 }  // namespace
 
@@ -44,13 +43,7 @@ void Lease::handle_neighbour_suspicion() {
   if (!context_.is_lease_open) return;
   revoke_if_corroborated();
   if (stage_ == Stage::Sampling || quorum_deadline_ >= deadline_) return;
-  const auto neighbours = context_.peers.select_peers(
-      [](const Peer& peer) { return peer.interest == Interest::Flood; });
-  const auto suspecting_count =
-      std::count_if(neighbours.begin(), neighbours.end(),
-                    [](const Peer* peer) { return peer->link.remote_state.suspects_partition; });
-  if (static_cast<double>(suspecting_count) >=
-          kSamplingSuspicionShare * static_cast<double>(neighbours.size()) &&
+  if (poll_neighbours().suspecting_count >= kSamplingSuspicionCount &&
       suspicion_round_budget_.try_take_tokens(get_time())) {
     start_sampling();
   }
@@ -173,16 +166,11 @@ bool Lease::is_caught_up(const Peer& peer) const {
 
 // A quorum contains an honest peer, but only some other peer may hold an alert for a rare build.
 bool Lease::has_catch_up_work() const {
-  const bool is_dial_recent = get_time() < links_.get_last_dial_burst_time() + kDialGracePeriod;
+  const bool awaits_answers =
+      get_time() < std::max(close_time_, links_.get_last_dial_burst_time()) + kDialGracePeriod;
   const auto has_work = [&](const Peer& peer) {
     if (peer.interest == Interest::None || peer.phase == LinkPhase::Down) return false;
-    if (peer.link.evidence_time < close_time_) {
-      if (peer.attempt_time > links_.get_last_dial_burst_time() + kDialGracePeriod) return false;
-      return peer.phase == LinkPhase::Dialing
-                 ? is_dial_recent
-                 : peer.link.ping_time != kNever &&
-                       peer.get_stall_duration(get_time()) < kDialGracePeriod;
-    }
+    if (peer.link.evidence_time < close_time_) return awaits_answers;
     if (peer.get_stall_duration(get_time()) >= kUnresponsiveTimeout) return false;
     return !is_caught_up(peer) ||
            (peer.interest >= Interest::Repair && !is_fully_received(peer.link.sync.relayed));
@@ -356,22 +344,25 @@ std::size_t Lease::find_leading_prefix(const PeerPredicate& has_evidence) const 
 
 // Stays true until a quorum answers, because replacing neighbours briefly lowers the share.
 bool Lease::is_partition_corroborated() {
-  is_corroborated_ = is_corroborated_ || get_suspicion_share() >= kQuorumSuspicionShare;
+  const NeighbourPoll poll = poll_neighbours();
+  // Silence alone is not enough: under packet loss, hostile neighbours would often reach the share.
+  is_corroborated_ =
+      is_corroborated_ || (3 * poll.confident_count <= poll.suspecting_count + poll.silent_count &&
+                           poll.confident_count <= poll.suspecting_count);
   return is_corroborated_;
 }
 
-double Lease::get_suspicion_share() const {
-  double neighbour_count = 0;
-  double suspecting_count = 0;
+Lease::NeighbourPoll Lease::poll_neighbours() const {
+  NeighbourPoll poll;
   for (const auto& peer : context_.peers) {
     if (peer->interest != Interest::Flood) continue;
-    ++neighbour_count;
-    if (peer->link.remote_state.suspects_partition ||
-        peer->is_unresponsive(get_time(), reply_timeout_)) {
-      ++suspecting_count;
+    if (peer->is_unresponsive(get_time(), reply_timeout_)) {
+      ++poll.silent_count;
+    } else if (peer->is_ready()) {
+      ++(peer->link.remote_state.suspects_partition ? poll.suspecting_count : poll.confident_count);
     }
   }
-  return neighbour_count == 0 ? 1 : suspecting_count / neighbour_count;
+  return poll;
 }
 
 // Dials more of the sample, but only if that is likely to produce a quorum.
@@ -397,13 +388,15 @@ void Lease::widen_sample() {
   if (4 * stalled_count > 3 * responsive_count || links_.is_overloaded()) stalled_count = 0;
   const std::size_t failed_count = unresponsive_count + stalled_count;
   if (sample.size() >= kQuorumLead + 2 * failed_count) return;
-  if (links_.is_wan_congested() && get_suspicion_share() >= 0.5) return;
+  const NeighbourPoll poll = poll_neighbours();
+  const bool are_neighbours_open = poll.confident_count > poll.suspecting_count + poll.silent_count;
+  if (links_.is_wan_congested() && !are_neighbours_open) return;
   const Membership& membership = *context_.membership;
   if (2 * membership.get_site_size(context_.self) <= membership.get_counted_host_count() &&
       links_.are_most_remote_peers_unresponsive()) {
     return;
   }
-  if (3 * responsive_count >= 2 * unresponsive_count || get_suspicion_share() < 0.5) {
+  if (3 * responsive_count >= 2 * unresponsive_count || are_neighbours_open) {
     topology_.set_sample_size(std::max(sample.size(), kQuorumLead + 4 * failed_count));
   }
 }

@@ -36,6 +36,11 @@ class Lease : public Component {
 
  private:
   enum class Stage : std::uint8_t { Renewed, Routine, Sampling };
+  struct NeighbourPoll {
+    std::size_t confident_count = 0;
+    std::size_t suspecting_count = 0;
+    std::size_t silent_count = 0;
+  };
   using PeerPredicate = std::function<bool(const Peer&)>;
 
   void run() override;
@@ -59,8 +64,7 @@ class Lease : public Component {
   [[nodiscard]] bool has_quorum(const PeerPredicate& has_evidence) const;
   // The length of the shortest sample prefix with the lead of a quorum, or zero.
   [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
-  // The share of flood neighbours that suspect a partition or are unresponsive.
-  [[nodiscard]] double get_suspicion_share() const;
+  [[nodiscard]] NeighbourPoll poll_neighbours() const;
   [[nodiscard]] bool is_partition_corroborated();
   void widen_sample();
   void adapt_sample_size();
