@@ -353,7 +353,7 @@ void CheckScheduler::record_inconclusive_check(const QueuedAlert& entry, Duratio
   // The delay is proportional to the time used, so a replica that fails at once costs little.
   Account& account = context_.get_account(entry.record.origin_id);
   const std::uint32_t previous_count = account.inconclusive_count.add_event(get_time());
-  account.next_check_time = get_time() + compute_backoff(2 * duration, 2 * previous_count,
+  account.next_check_time = get_time() + compute_backoff(duration, previous_count,
                                                          std::min<Duration>(100 * duration, 2min));
   if (context_.runs_claimed_build(entry.record.claim)) forgery_count_.add_event(get_time());
 }

@@ -9,11 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kQuorumLead = 16;
 // Allows for one TCP retransmission, on top of the round trips.
 constexpr Duration kRetransmissionAllowance = 290ms;
 constexpr Duration kMaxReplyTimeout = 700ms;
-constexpr Duration kUnresponsiveTimeout = 700ms;
 constexpr Duration kEvaluationDelay = 20ms;  // Coalesces the pongs of one round.
 
 constexpr Duration kPollInterval = 150ms;
@@ -28,11 +26,14 @@ constexpr std::size_t kSamplingSuspicionCount = 2;
 
 }  // namespace
 
-Lease::Lease(Context& context, LinkManager& links, Topology& topology, const CheckScheduler& checks)
+Lease::Lease(Context& context, LinkManager& links, DialPacer& pacer, Topology& topology,
+             const CheckScheduler& checks)
     : Component(context),
       links_(links),
+      pacer_(pacer),
       topology_(topology),
       checks_(checks),
+      sample_(context, topology, pacer, checks),
       reply_timeout_(kMaxReplyTimeout) {}
 
 void Lease::handle_evidence_change() {
@@ -43,7 +44,7 @@ void Lease::handle_neighbour_suspicion() {
   if (!context_.is_lease_open) return;
   revoke_if_corroborated();
   if (stage_ == Stage::Sampling || quorum_deadline_ >= deadline_) return;
-  if (poll_neighbours().suspecting_count >= kSamplingSuspicionCount &&
+  if (sample_.poll_neighbours(reply_timeout_).suspecting_count >= kSamplingSuspicionCount &&
       suspicion_round_budget_.try_take_tokens(get_time())) {
     start_sampling();
   }
@@ -66,7 +67,7 @@ void Lease::close_lease() {
   if (deadline_ > get_time()) set_deadline(get_time());
   context_.is_lease_open = false;
   close_time_ = next_round_time_ = next_refresh_time_ = get_time();
-  if (!links_.is_wan_congested()) refresh_count_ = 0;
+  if (!pacer_.is_wan_congested()) refresh_count_ = 0;
   caught_up_time_ = neighbour_review_time_ = kNever;
   set_suspicion(true);
   links_.schedule_run();
@@ -109,20 +110,19 @@ void Lease::run() {
 
 void Lease::run_closed() {
   const TimePoint oldest_time = std::max(close_time_, get_time() - kMaxOpeningEvidenceAge);
-  has_contact_ = has_quorum([&](const Peer& peer) {
+  has_contact_ = sample_.has_quorum([&](const Peer& peer) {
     return peer.is_ready() && !peer.is_unresponsive(get_time(), kUnresponsiveTimeout);
   });
   TimePoint evidence_time = get_time();
-  const bool is_quorum_caught_up =
-      has_contact_ && has_quorum([&](const Peer& peer) {
-        if (peer.link.evidence_time < oldest_time || !is_caught_up(peer)) return false;
-        evidence_time = std::min(evidence_time, peer.link.evidence_time);
-        return true;
-      });
+  const bool is_quorum_caught_up = has_contact_ && sample_.has_quorum([&](const Peer& peer) {
+    if (peer.link.evidence_time < oldest_time || !sample_.is_caught_up(peer)) return false;
+    evidence_time = std::min(evidence_time, peer.link.evidence_time);
+    return true;
+  });
   if (!is_quorum_caught_up) {
     if (!has_contact_) caught_up_time_ = kNever;
     refresh_evidence();
-    widen_sample();
+    sample_.widen_sample(close_time_);
     schedule_run(kPollInterval);
     return;
   }
@@ -133,7 +133,7 @@ void Lease::run_closed() {
     return;
   }
   context_.is_lease_open = true;
-  links_.handle_lease_opened();
+  pacer_.handle_lease_opened();
   renew_with_quorum(evidence_time);
   // Hosts that open together must not keep running their rounds together.
   next_round_time_ =
@@ -144,11 +144,11 @@ void Lease::run_closed() {
 // that pinged its samples every second would keep a thin WAN link congested.
 void Lease::refresh_evidence() {
   const auto could_count = [&](const Peer& peer) {
-    return peer.is_ready() && peer.link.ping_time == kNever && is_caught_up(peer);
+    return peer.is_ready() && peer.link.ping_time == kNever && sample_.is_caught_up(peer);
   };
-  if (get_time() < next_refresh_time_ || !has_quorum(could_count)) return;
+  if (get_time() < next_refresh_time_ || !sample_.has_quorum(could_count)) return;
   const Duration backoff = compute_backoff(
-      500ms, refresh_count_++, links_.is_overloaded() || links_.is_wan_congested() ? 8s : 1s);
+      500ms, refresh_count_++, pacer_.is_overloaded() || pacer_.is_wan_congested() ? 8s : 1s);
   next_refresh_time_ = get_time() + backoff / 2 + context_.random.draw_duration(backoff);
   ping_needed_peers(std::max(close_time_, get_time() - kMaxOpeningEvidenceAge / 2));
 }
@@ -159,20 +159,15 @@ void Lease::ping_needed_peers(TimePoint min_evidence_time) {
   }
 }
 
-bool Lease::is_caught_up(const Peer& peer) const {
-  return is_fully_received(peer.link.sync.verified) &&
-         !checks_.has_direct_alerts(context_.get_host_id(peer.index));
-}
-
 // A quorum contains an honest peer, but only some other peer may hold an alert for a rare build.
 bool Lease::has_catch_up_work() const {
   const bool awaits_answers =
-      get_time() < std::max(close_time_, links_.get_last_dial_burst_time()) + kDialGracePeriod;
+      get_time() < std::max(close_time_, pacer_.get_last_burst_time()) + kDialGracePeriod;
   const auto has_work = [&](const Peer& peer) {
     if (peer.interest == Interest::None || peer.phase == LinkPhase::Down) return false;
     if (peer.link.evidence_time < close_time_) return awaits_answers;
     if (peer.get_stall_duration(get_time()) >= kUnresponsiveTimeout) return false;
-    return !is_caught_up(peer) ||
+    return !sample_.is_caught_up(peer) ||
            (peer.interest >= Interest::Repair && !is_fully_received(peer.link.sync.relayed));
   };
   return checks_.has_runnable_alerts() || context_.peers.count_peers(has_work) > 0;
@@ -186,7 +181,7 @@ void Lease::start_round() {
     return;
   }
   next_round_time_ = kNever;
-  adapt_sample_size();
+  sample_.adapt_sample_size();
   start_routine_round();
   const bool is_small_fleet = topology_.get_sample_candidates().get_population() <= kBaseSampleSize;
   if (is_small_fleet || stage_ != Stage::Routine || context_.suspects_partition ||
@@ -266,7 +261,7 @@ void Lease::evaluate_sampling() {
     evidence_time = std::min(evidence_time, peer.link.evidence_time);
     return true;
   };
-  if (has_quorum(has_answered)) {
+  if (sample_.has_quorum(has_answered)) {
     renew_with_quorum(evidence_time);
     return;
   }
@@ -290,7 +285,7 @@ void Lease::evaluate_sampling() {
     renew_lease(evidence_time);
   } else if (is_timed_out) {
     set_suspicion(true);
-    widen_sample();
+    sample_.widen_sample(close_time_);
     schedule_run(kPollInterval);
   }
 }
@@ -318,96 +313,14 @@ void Lease::set_suspicion(bool suspects_partition) {
   context_.suspects_partition = suspects_partition;
 }
 
-bool Lease::has_quorum(const PeerPredicate& has_evidence) const {
-  if (find_leading_prefix(has_evidence) > 0) return true;
-  const std::size_t max_size = topology_.get_sample_candidates().get_max_size();
-  if (max_size == 0) return true;
-  const std::size_t self_count = context_.membership->get_member(context_.self).is_counted ? 1 : 0;
-  const auto sample = topology_.get_sample();
-  const std::size_t peer_count = std::count_if(
-      sample.begin(), sample.end(), [&](const Peer* peer) { return has_evidence(*peer); });
-  // The second condition ensures an honest peer when 30% of the hosts are hostile.
-  return 2 * (peer_count + self_count) >= max_size + self_count &&
-         10 * peer_count > 3 * (max_size + self_count);
-}
-
-std::size_t Lease::find_leading_prefix(const PeerPredicate& has_evidence) const {
-  int lead = 0;
-  std::size_t length = 0;
-  for (const Peer* peer : topology_.get_sample()) {
-    ++length;
-    lead += has_evidence(*peer) ? 1 : -1;
-    if (lead == kQuorumLead) return length;
-  }
-  return 0;
-}
-
 // Stays true until a quorum answers, because replacing neighbours briefly lowers the share.
 bool Lease::is_partition_corroborated() {
-  const NeighbourPoll poll = poll_neighbours();
+  const NeighbourPoll poll = sample_.poll_neighbours(reply_timeout_);
   // Silence alone is not enough: under packet loss, hostile neighbours would often reach the share.
   is_corroborated_ =
       is_corroborated_ || (3 * poll.confident_count <= poll.suspecting_count + poll.silent_count &&
                            poll.confident_count <= poll.suspecting_count);
   return is_corroborated_;
-}
-
-Lease::NeighbourPoll Lease::poll_neighbours() const {
-  NeighbourPoll poll;
-  for (const auto& peer : context_.peers) {
-    if (peer->interest != Interest::Flood) continue;
-    if (peer->is_unresponsive(get_time(), reply_timeout_)) {
-      ++poll.silent_count;
-    } else if (peer->is_ready()) {
-      ++(peer->link.remote_state.suspects_partition ? poll.suspecting_count : poll.confident_count);
-    }
-  }
-  return poll;
-}
-
-// Dials more of the sample, but only if that is likely to produce a quorum.
-void Lease::widen_sample() {
-  const auto sample = topology_.get_sample();
-  std::size_t responsive_count = 0;
-  std::size_t unresponsive_count = 0;
-  std::size_t stalled_count = 0;
-  for (const Peer* peer : sample) {
-    if (peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
-      // A redial that is in progress decides nothing yet.
-      if (peer->phase == LinkPhase::Down ||
-          (get_time() - peer->attempt_time >= kUnresponsiveTimeout && !links_.is_overloaded())) {
-        ++unresponsive_count;
-      }
-    } else if (peer->is_ready()) {
-      ++responsive_count;
-      const TimePoint start_time = std::max(peer->attempt_time, close_time_);
-      if (get_time() - start_time >= kUnresponsiveTimeout && !is_caught_up(*peer)) ++stalled_count;
-    }
-  }
-  // When nearly every peer is behind, the cause is this host's own backlog.
-  if (4 * stalled_count > 3 * responsive_count || links_.is_overloaded()) stalled_count = 0;
-  const std::size_t failed_count = unresponsive_count + stalled_count;
-  if (sample.size() >= kQuorumLead + 2 * failed_count) return;
-  const NeighbourPoll poll = poll_neighbours();
-  const bool are_neighbours_open = poll.confident_count > poll.suspecting_count + poll.silent_count;
-  if (links_.is_wan_congested() && !are_neighbours_open) return;
-  const Membership& membership = *context_.membership;
-  if (2 * membership.get_site_size(context_.self) <= membership.get_counted_host_count() &&
-      links_.are_most_remote_peers_unresponsive()) {
-    return;
-  }
-  if (3 * responsive_count >= 2 * unresponsive_count || are_neighbours_open) {
-    topology_.set_sample_size(std::max(sample.size(), kQuorumLead + 4 * failed_count));
-  }
-}
-
-// Keeps enough of the sample connected that a quorum needs no new connection.
-void Lease::adapt_sample_size() {
-  constexpr std::size_t kSpareCount = 8;
-  const std::size_t size = topology_.get_sample().size();
-  const std::size_t length = find_leading_prefix(
-      [&](const Peer& peer) { return !peer.is_unresponsive(get_time(), kRoundInterval); });
-  topology_.set_sample_size(length == 0 ? size + 2 : std::min(size, length + kSpareCount));
 }
 
 }  // namespace tocsin::overlay

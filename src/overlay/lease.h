@@ -1,17 +1,10 @@
 #pragma once
 
-#include <functional>
-
-#include "overlay/check_scheduler.h"
-#include "overlay/topology.h"
+#include "overlay/peer_sample.h"
 
 namespace tocsin::overlay {
 
 // Decides until when the guard may serve. Evidence is an answered ping, dated when it was sent.
-//
-// A quorum is a prefix of the uniform sample in which peers with evidence lead the others by 16. A
-// side with a third of the fleet reaches that lead with probability 2^-16. Half of the complete
-// sample is also a quorum, which is the rule that small fleets use.
 //
 // A closed lease opens when a quorum is caught up. Pinging a quorum every round would exceed the
 // idle WAN budget, so an open lease is renewed by the cheapest evidence that suffices:
@@ -23,7 +16,8 @@ namespace tocsin::overlay {
 //    The neighbours' samples thus add up to a large one, without any new connection.
 class Lease : public Component {
  public:
-  Lease(Context& context, LinkManager& links, Topology& topology, const CheckScheduler& checks);
+  Lease(Context& context, LinkManager& links, DialPacer& pacer, Topology& topology,
+        const CheckScheduler& checks);
 
   // Reports a pong, a lost link or catch-up progress.
   void handle_evidence_change();
@@ -36,18 +30,11 @@ class Lease : public Component {
 
  private:
   enum class Stage : std::uint8_t { Renewed, Routine, Sampling };
-  struct NeighbourPoll {
-    std::size_t confident_count = 0;
-    std::size_t suspecting_count = 0;
-    std::size_t silent_count = 0;
-  };
-  using PeerPredicate = std::function<bool(const Peer&)>;
 
   void run() override;
   void run_closed();
   void refresh_evidence();
   void ping_needed_peers(TimePoint min_evidence_time);
-  [[nodiscard]] bool is_caught_up(const Peer& peer) const;
   [[nodiscard]] bool has_catch_up_work() const;
 
   void revoke_if_corroborated();
@@ -61,17 +48,13 @@ class Lease : public Component {
   void set_deadline(TimePoint deadline);
   void set_suspicion(bool suspects_partition);
 
-  [[nodiscard]] bool has_quorum(const PeerPredicate& has_evidence) const;
-  // The length of the shortest sample prefix with the lead of a quorum, or zero.
-  [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
-  [[nodiscard]] NeighbourPoll poll_neighbours() const;
   [[nodiscard]] bool is_partition_corroborated();
-  void widen_sample();
-  void adapt_sample_size();
 
   LinkManager& links_;
+  DialPacer& pacer_;
   Topology& topology_;
   const CheckScheduler& checks_;
+  PeerSample sample_;
 
   TimePoint deadline_;
   TimePoint quorum_deadline_ = kDistantPast;  // The part of the lease that a quorum justifies.

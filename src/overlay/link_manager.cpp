@@ -10,16 +10,8 @@ using namespace std::chrono_literals;
 // Long enough that CPU overload does not turn into a storm of handshakes.
 constexpr Duration kLinkTimeout = 10s;
 constexpr Duration kShortLinkDuration = 3s;
-constexpr Duration kClosedProbeDialInterval = 100ms;
 // After a partition TCP may back off for many seconds, so a closed host replaces stalled links.
 constexpr Duration kProbeStallDuration = 1800ms;
-constexpr Duration kRedialStallDuration = 600ms;
-constexpr Duration kOverloadDuration = 2s;
-constexpr Duration kSiteHandshakeInterval = 5ms;  // About 3 Mbit/s.
-constexpr Duration kSlowHandshakeDuration = 1400ms;
-constexpr std::int64_t kSlowHandshakeBurstCount = 10;
-constexpr Duration kSuccessfulBurstDuration = 3s;
-constexpr Duration kMinRedialInterval = 500ms;
 constexpr std::int64_t kConnectionTokenCount = 64;
 
 void reset_link(Peer& peer) {
@@ -32,20 +24,17 @@ void reset_link(Peer& peer) {
 }  // namespace
 
 void LinkManager::handle_connected(Peer& peer) {
-  if (peer.phase != LinkPhase::Dialing) peer.attempt_time = get_time();
-  if (peer.is_remote && get_time() - peer.attempt_time >= kSlowHandshakeDuration &&
-      !peer.is_queried) {
-    if (get_next_wan_dial_time() <= get_time()) {
-      slow_handshake_debt_time_ =
-          std::max(slow_handshake_debt_time_, get_time()) + get_slow_handshake_interval();
-    }
+  if (peer.phase == LinkPhase::Dialing) {
+    pacer_.handle_handshake(peer);
+  } else {
+    peer.attempt_time = get_time();
   }
   peer.phase = LinkPhase::Connected;
   peer.link = {.nonce = 1, .ping_time = get_time()};
   auto& budget = peer.account->message_budget;
   if (budget.try_take_tokens(get_time(), kConnectionTokenCount)) {
     send_hello(peer, peer.link.nonce);
-    if (std::exchange(peer.is_probe_dial, false)) redial_failed_peers(peer.attempt_time);
+    if (std::exchange(peer.is_probe_dial, false)) redial_failed_peers(peer);
   } else {
     reject_peer(peer);
   }
@@ -88,28 +77,11 @@ void LinkManager::handle_ping(Peer& peer, std::uint32_t nonce) {
 void LinkManager::handle_pong(Peer& peer, std::uint32_t nonce) {
   Link& link = peer.link;
   if (nonce != link.nonce || link.ping_time == kNever) return;
-  if (peer.is_remote && link.evidence_time == kDistantPast && !context_.is_lease_open) {
-    last_wan_handshake_time_ = get_time();
-  }
   link.evidence_time = std::exchange(link.ping_time, kNever);
   link.min_round_trip = std::min(link.min_round_trip, get_time() - link.evidence_time);
   peer.has_failed = false;
-  if (get_time() - link.evidence_time >= kRedialStallDuration) handle_slow_pong(peer);
+  if (get_time() - link.evidence_time >= kSlowReplyDuration) pacer_.handle_slow_pong(peer);
 }
-
-// Many late answers mean congestion, which replacing links would make worse.
-void LinkManager::handle_slow_pong(Peer& peer) {
-  peer.link.slow_pong_time = get_time();
-  std::size_t slow_count = 0;
-  const std::size_t comparable_count = context_.peers.count_peers([&](const Peer& other) {
-    if (!other.is_needed() || !other.is_ready() || other.is_remote != peer.is_remote) return false;
-    if (get_time() - other.link.slow_pong_time < kOverloadDuration) ++slow_count;
-    return true;
-  });
-  if (slow_count >= 3 && 2 * slow_count > comparable_count) handle_overload();
-}
-
-void LinkManager::handle_overload() { overload_end_time_ = get_time() + kOverloadDuration; }
 
 void LinkManager::send_ping(Peer& peer) {
   if (!peer.is_ready() || peer.link.ping_time != kNever) return;
@@ -134,68 +106,23 @@ void LinkManager::run() {
     if (peer->phase != LinkPhase::Down) {
       maintain_link(*peer);
     } else if (peer->is_needed() && !peer->has_failed) {
-      if (!is_wan_failing) is_wan_failing = are_most_remote_peers_unresponsive();
+      // While the WAN is failing, new remote peers are left to probe dials.
+      if (!is_wan_failing) is_wan_failing = pacer_.are_most_remote_peers_unresponsive();
       if (peer->is_queried || !peer->is_remote || !*is_wan_failing) dial_new_peer(*peer);
     }
   }
   context_.peers.remove_unused_peers();
   // An open host probes when the lease round runs this function, so it needs no timer.
-  const Duration interval = get_probe_dial_interval();
+  const Duration interval = pacer_.get_probe_interval();
   if (get_time() >= last_probe_dial_time_ + interval) send_probe_dial();
   if (!context_.is_lease_open) schedule_run(last_probe_dial_time_ + interval);
 }
 
-Duration LinkManager::get_probe_dial_interval() const {
-  const Duration interval =
-      context_.is_lease_open || is_overloaded() ? 1s : kClosedProbeDialInterval;
-  // While handshakes cross the WAN without opening the lease, it is congested rather than cut.
-  if (get_time() - last_wan_handshake_time_ > kLinkTimeout) return interval;
-  return std::max(interval, scale_by_site_size(kSiteHandshakeInterval));
-}
-
-Duration LinkManager::scale_by_site_size(Duration duration) const {
-  return duration * static_cast<std::int64_t>(context_.membership->get_site_size(context_.self));
-}
-
-void LinkManager::handle_lease_opened() {
-  if (get_time() - last_dial_burst_time_ > kSuccessfulBurstDuration) return;
-  burst_count_ = 0;
-  next_redial_time_ = last_wan_handshake_time_ = kDistantPast;
-}
-
-// New remote peers are then left to probe dials, in case the cause is congestion.
-bool LinkManager::are_most_remote_peers_unresponsive() const {
-  std::size_t responsive_count = 0;
-  std::size_t unresponsive_count = 0;
-  for (const auto& peer : context_.peers) {
-    if (!peer->is_remote || !peer->is_needed()) continue;
-    if (peer->is_unresponsive(get_time(), kRedialStallDuration / 2)) {
-      ++unresponsive_count;
-    } else if (peer->is_ready()) {
-      ++responsive_count;
-    }
-  }
-  return unresponsive_count > 4 + 3 * responsive_count;
-}
-
-// A site of any size thus makes about ten slow handshakes per second.
-Duration LinkManager::get_slow_handshake_interval() const { return scale_by_site_size(100ms); }
-
-TimePoint LinkManager::get_next_wan_dial_time() const {
-  return slow_handshake_debt_time_ - kSlowHandshakeBurstCount * get_slow_handshake_interval();
-}
-
-bool LinkManager::is_wan_congested() const {
-  return slow_handshake_debt_time_ - get_time() >
-         kSlowHandshakeBurstCount / 2 * get_slow_handshake_interval();
-}
-
 void LinkManager::dial_new_peer(Peer& peer) {
   if (!peer.is_queried) {
-    if (peer.is_remote && !await_time(get_next_wan_dial_time())) return;
+    if (peer.is_remote && !await_time(pacer_.get_next_wan_dial_time())) return;
     if (!await_time(first_dial_budget_.get_available_time())) return;
     first_dial_budget_.take_tokens(get_time());
-    if (last_dial_burst_time_ == kDistantPast) last_dial_burst_time_ = get_time();
   }
   dial_peer(peer);
 }
@@ -204,7 +131,7 @@ void LinkManager::maintain_link(Peer& peer) {
   const bool is_unused = !peer.is_needed() && peer.phase != LinkPhase::Connected &&
                          peer.link.remote_state.interest == Interest::None;
   const bool has_timed_out =
-      peer.get_stall_duration(get_time()) >= kLinkTimeout && !is_overloaded();
+      peer.get_stall_duration(get_time()) >= kLinkTimeout && !pacer_.is_overloaded();
   if (has_timed_out && peer.phase == LinkPhase::Connected) {
     reject_peer(peer);
   } else if (is_unused || has_timed_out) {
@@ -234,21 +161,19 @@ void LinkManager::send_probe_dial() {
   selected->is_probe_dial = selected->account->short_link_count.get_count(get_time()) == 0;
 }
 
-void LinkManager::redial_failed_peers(TimePoint probe_time) {
-  const bool is_slow = get_time() - probe_time > kRedialStallDuration;
-  if (context_.is_lease_open || get_time() < next_redial_time_ ||
-      (is_slow && get_time() - last_wan_handshake_time_ < kLinkTimeout)) {
-    return;
-  }
-  last_dial_burst_time_ = get_time();
-  // A burst that fails to open the lease may have congested the site's uplink.
-  next_redial_time_ = get_time() + kMinRedialInterval +
-                      context_.random.draw_duration(compute_backoff(
-                          scale_by_site_size(32 * kSiteHandshakeInterval), burst_count_++, 10min));
+void LinkManager::redial_failed_peers(const Peer& probed_peer) {
+  if (context_.is_lease_open) return;
+  const bool is_allowed = probed_peer.is_remote ? pacer_.try_start_wan_burst(probed_peer)
+                                                : site_burst_budget_.try_take_tokens(get_time());
+  if (!is_allowed) return;
+  pacer_.handle_dial_burst();
   // A stall that began after the probe did may just be slow.
-  const Duration min_stall_duration = std::min(get_time() - probe_time + 1ms, kRedialStallDuration);
+  const Duration min_stall_duration =
+      std::min(get_time() - probed_peer.attempt_time + 1ms, kSlowReplyDuration);
   for (const auto& peer : context_.peers) {
-    if (peer->attempt_time != kDistantPast && can_redial(*peer, min_stall_duration)) {
+    const bool is_in_scope = probed_peer.is_remote || !peer->is_remote;
+    if (is_in_scope && peer->attempt_time != kDistantPast &&
+        can_redial(*peer, min_stall_duration)) {
       dial_peer(*peer);
     }
   }
@@ -256,13 +181,13 @@ void LinkManager::redial_failed_peers(TimePoint probe_time) {
 
 bool LinkManager::can_redial(Peer& peer, Duration min_stall_duration) {
   if (peer.interest == Interest::None ||
-      (peer.is_remote && get_time() < get_next_wan_dial_time())) {
+      (peer.is_remote && get_time() < pacer_.get_next_wan_dial_time())) {
     return false;
   }
   if (peer.phase == LinkPhase::Down) {
     return peer.account->redial_time <= get_time();
   }
-  return !context_.is_lease_open && !is_overloaded() &&
+  return !context_.is_lease_open && !pacer_.is_overloaded() &&
          peer.get_stall_duration(get_time()) >= min_stall_duration;
 }
 

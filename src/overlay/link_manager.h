@@ -1,6 +1,6 @@
 #pragma once
 
-#include "overlay/context.h"
+#include "overlay/dial_pacer.h"
 
 namespace tocsin::overlay {
 
@@ -12,7 +12,7 @@ namespace tocsin::overlay {
 // most 10 attempts per second, and heals in about two handshakes.
 class LinkManager : public Component {
  public:
-  using Component::Component;
+  LinkManager(Context& context, DialPacer& pacer) : Component(context), pacer_(pacer) {}
 
   void handle_connected(Peer& peer);
   void handle_disconnected(Peer& peer);
@@ -20,10 +20,6 @@ class LinkManager : public Component {
   void handle_link_state(Peer& peer, const LinkState& state);
   void handle_ping(Peer& peer, std::uint32_t nonce);
   void handle_pong(Peer& peer, std::uint32_t nonce);
-  void handle_lease_opened();
-  // Reports that events run late. For 2 s, stalled links are then not taken for failed ones.
-  void handle_overload();
-  [[nodiscard]] bool is_overloaded() const { return get_time() < overload_end_time_; }
 
   // Does nothing unless the peer is ready and has answered the previous ping.
   void send_ping(Peer& peer);
@@ -32,39 +28,23 @@ class LinkManager : public Component {
   // Closes the link of a misbehaving peer, and delays the next attempt.
   void reject_peer(Peer& peer);
 
-  [[nodiscard]] bool are_most_remote_peers_unresponsive() const;
-  // True if over half of the budget for slow WAN handshakes is spent.
-  [[nodiscard]] bool is_wan_congested() const;
-  // The last time that many peers were dialled at once.
-  [[nodiscard]] TimePoint get_last_dial_burst_time() const { return last_dial_burst_time_; }
-
  private:
   void run() override;
 
-  [[nodiscard]] Duration get_slow_handshake_interval() const;
-  [[nodiscard]] TimePoint get_next_wan_dial_time() const;
   void dial_new_peer(Peer& peer);
   void maintain_link(Peer& peer);
-  void handle_slow_pong(Peer& peer);
-  [[nodiscard]] Duration get_probe_dial_interval() const;
-  [[nodiscard]] Duration scale_by_site_size(Duration duration) const;
   void send_probe_dial();
-  void redial_failed_peers(TimePoint probe_time);
+  void redial_failed_peers(const Peer& probed_peer);
   void dial_peer(Peer& peer);
   void close_link(Peer& peer);
   void send_hello(Peer& peer, std::uint32_t nonce);
   [[nodiscard]] LinkState get_link_state(const Peer& peer) const;
   [[nodiscard]] bool can_redial(Peer& peer, Duration min_stall_duration);
 
+  DialPacer& pacer_;
+  TokenBucket<2, 1000> site_burst_budget_;
   TokenBucket<192, 16> first_dial_budget_;
   TimePoint last_probe_dial_time_ = kDistantPast;
-  TimePoint last_dial_burst_time_ = kDistantPast;
-  std::uint32_t burst_count_ = 0;  // Since the last one that opened the lease.
-  TimePoint next_redial_time_ = kDistantPast;
-  TimePoint last_wan_handshake_time_ = kDistantPast;
-  // A token bucket whose rate depends on the roster: the time at which it is full again.
-  TimePoint slow_handshake_debt_time_ = kDistantPast;
-  TimePoint overload_end_time_ = kDistantPast;
 };
 
 }  // namespace tocsin::overlay

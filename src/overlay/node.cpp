@@ -32,7 +32,7 @@ class Node::Components {
   template <typename Handler>
   void process_event(TimePoint current_time, const Handler& handle_event) {
     context.current_time = current_time;
-    if (timer_deadline_ < current_time - kLateTimerThreshold) links.handle_overload();
+    if (timer_deadline_ < current_time - kLateTimerThreshold) pacer.handle_overload();
     handle_event();
     const std::array<Component*, 9> components{&checks, &relay, &receiver, &sender, &roster,
                                                &query,  &lease, &topology, &links};
@@ -122,7 +122,8 @@ class Node::Components {
   }
 
   Context context;
-  LinkManager links{context};
+  DialPacer pacer{context};
+  LinkManager links{context, pacer};
   CohortDirectory cohorts{context};
   Topology topology{context, links, cohorts};
   CheckScheduler checks;
@@ -130,7 +131,7 @@ class Node::Components {
   RelayQueue relay{context, sender};
   AlertRouter router{context, checks, relay, sender};
   LogReceiver receiver{context, router, checks};
-  Lease lease{context, links, topology, checks};
+  Lease lease{context, links, pacer, topology, checks};
   RosterExchange roster{context};
   FleetQuery query{context, links};
 

@@ -1,0 +1,99 @@
+#include "overlay/peer_sample.h"
+
+#include <algorithm>
+
+#include "overlay/log_receiver.h"
+
+namespace tocsin::overlay {
+namespace {
+
+constexpr int kQuorumLead = 16;
+
+}  // namespace
+
+bool PeerSample::has_quorum(const PeerPredicate& has_evidence) const {
+  if (find_leading_prefix(has_evidence) > 0) return true;
+  const std::size_t max_size = topology_.get_sample_candidates().get_max_size();
+  if (max_size == 0) return true;
+  const std::size_t self_count = context_.membership->get_member(context_.self).is_counted ? 1 : 0;
+  const auto sample = topology_.get_sample();
+  const std::size_t peer_count = std::count_if(
+      sample.begin(), sample.end(), [&](const Peer* peer) { return has_evidence(*peer); });
+  // The second condition ensures an honest peer when 30% of the hosts are hostile.
+  return 2 * (peer_count + self_count) >= max_size + self_count &&
+         10 * peer_count > 3 * (max_size + self_count);
+}
+
+bool PeerSample::is_caught_up(const Peer& peer) const {
+  return is_fully_received(peer.link.sync.verified) &&
+         !checks_.has_direct_alerts(context_.get_host_id(peer.index));
+}
+
+NeighbourPoll PeerSample::poll_neighbours(Duration timeout) const {
+  NeighbourPoll poll;
+  for (const auto& peer : context_.peers) {
+    if (peer->interest != Interest::Flood) continue;
+    if (peer->is_unresponsive(get_time(), timeout)) {
+      ++poll.silent_count;
+    } else if (peer->is_ready()) {
+      ++(peer->link.remote_state.suspects_partition ? poll.suspecting_count : poll.confident_count);
+    }
+  }
+  return poll;
+}
+
+void PeerSample::widen_sample(TimePoint close_time) {
+  const auto sample = topology_.get_sample();
+  std::size_t responsive_count = 0;
+  std::size_t unresponsive_count = 0;
+  std::size_t stalled_count = 0;
+  for (const Peer* peer : sample) {
+    if (peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
+      // A redial that is in progress decides nothing yet.
+      if (peer->phase == LinkPhase::Down ||
+          (get_time() - peer->attempt_time >= kUnresponsiveTimeout && !pacer_.is_overloaded())) {
+        ++unresponsive_count;
+      }
+    } else if (peer->is_ready()) {
+      ++responsive_count;
+      const TimePoint start_time = std::max(peer->attempt_time, close_time);
+      if (get_time() - start_time >= kUnresponsiveTimeout && !is_caught_up(*peer)) ++stalled_count;
+    }
+  }
+  // When nearly every peer is behind, the cause is this host's own backlog.
+  if (4 * stalled_count > 3 * responsive_count || pacer_.is_overloaded()) stalled_count = 0;
+  const std::size_t failed_count = unresponsive_count + stalled_count;
+  if (sample.size() >= kQuorumLead + 2 * failed_count) return;
+  const NeighbourPoll poll = poll_neighbours(kUnresponsiveTimeout);
+  const bool are_neighbours_open = poll.confident_count > poll.suspecting_count + poll.silent_count;
+  if (pacer_.is_wan_congested() && !are_neighbours_open) return;
+  const Membership& membership = *context_.membership;
+  if (2 * membership.get_site_size(context_.self) <= membership.get_counted_host_count() &&
+      pacer_.are_most_remote_peers_unresponsive()) {
+    return;
+  }
+  if (3 * responsive_count >= 2 * unresponsive_count || are_neighbours_open) {
+    topology_.set_sample_size(std::max(sample.size(), kQuorumLead + 4 * failed_count));
+  }
+}
+
+void PeerSample::adapt_sample_size() {
+  constexpr std::size_t kSpareCount = 8;
+  const std::size_t size = topology_.get_sample().size();
+  const std::size_t length = find_leading_prefix(
+      [&](const Peer& peer) { return !peer.is_unresponsive(get_time(), kRoundInterval); });
+  topology_.set_sample_size(length == 0 ? size + 2 : std::min(size, length + kSpareCount));
+}
+
+std::size_t PeerSample::find_leading_prefix(const PeerPredicate& has_evidence) const {
+  int lead = 0;
+  std::size_t length = 0;
+  for (const Peer* peer : topology_.get_sample()) {
+    ++length;
+    lead += has_evidence(*peer) ? 1 : -1;
+    if (lead == kQuorumLead) return length;
+  }
+  return 0;
+}
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+
+#include "overlay/check_scheduler.h"
+#include "overlay/topology.h"
+
+namespace tocsin::overlay {
+
+inline constexpr Duration kUnresponsiveTimeout = std::chrono::milliseconds(700);
+
+// What this host's flood neighbours say about partitions.
+struct NeighbourPoll {
+  std::size_t confident_count = 0;
+  std::size_t suspecting_count = 0;
+  std::size_t silent_count = 0;
+};
+
+// Evaluates the uniform sample of the fleet, and chooses its size.
+//
+// A quorum is a prefix of the sample in which peers with evidence lead the others by 16. A side
+// with a third of the fleet reaches that lead with probability 2^-16. Half of the largest sample is
+// also a quorum, which is the rule that small fleets use.
+class PeerSample {
+ public:
+  using PeerPredicate = std::function<bool(const Peer&)>;
+
+  PeerSample(const Context& context, Topology& topology, const DialPacer& pacer,
+             const CheckScheduler& checks)
+      : context_(context), topology_(topology), pacer_(pacer), checks_(checks) {}
+
+  [[nodiscard]] bool has_quorum(const PeerPredicate& has_evidence) const;
+  // True if every alert that the peer reports as verified has been handled.
+  [[nodiscard]] bool is_caught_up(const Peer& peer) const;
+  // A neighbour is silent if it has not answered within `timeout`.
+  [[nodiscard]] NeighbourPoll poll_neighbours(Duration timeout) const;
+
+  // Makes up for peers that are unresponsive, or that have stalled catch-up since `close_time`, but
+  // only if that is likely to produce a quorum.
+  void widen_sample(TimePoint close_time);
+  // Gradually keeps enough of the sample connected that a quorum needs no new connection.
+  void adapt_sample_size();
+
+ private:
+  // The length of the shortest prefix with the lead of a quorum, or zero.
+  [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
+  [[nodiscard]] TimePoint get_time() const { return context_.current_time; }
+
+  const Context& context_;
+  Topology& topology_;
+  const DialPacer& pacer_;
+  const CheckScheduler& checks_;
+};
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,1 @@
+tocsin_add_tests(overlay DEPENDS tocsin_overlay tocsin_sim)

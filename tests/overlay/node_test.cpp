@@ -1,0 +1,270 @@
+// One Node, with scripted peers. tests/sim covers whole fleets.
+#include "overlay/node.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "overlay/hashing.h"
+#include "overlay/messages.h"
+#include "sim/service_model.h"
+
+namespace tocsin::overlay {
+namespace {
+
+using namespace std::chrono_literals;
+using sim::Build;
+using testing::ElementsAre;
+
+constexpr HostIndex kHostCount = 9;
+
+Record make_record(std::uint32_t variant_index, Build build = Build::Vulnerable,
+                   std::uint32_t bug_index = 0) {
+  const Bytes encoded_alert = encode_alert(sim::make_exploit_alert({0, variant_index}));
+  return {.alert_id = compute_alert_id(encoded_alert),
+          .claim = sim::make_claim(build, bug_index),
+          .encoded_alert = encoded_alert};
+}
+
+// Host 0 is under test. A host's ID is its index, and its signature is that index as text.
+class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnvironment {
+ protected:
+  void SetUp() override {
+    std::vector<Member> members;
+    for (HostIndex host = 0; host < kHostCount; ++host) members.push_back({host});
+    node_ = std::make_unique<Node>(Settings{}, std::make_shared<Membership>(1, members), 0, 1,
+                                   *this, *this);
+    node_->start({sim::make_service_build(Build::Vulnerable)}, {}, time_);
+    for (HostIndex peer = 1; peer < kHostCount; ++peer) open_link(peer);
+  }
+
+  void open_link(HostIndex peer, std::uint64_t roster_version = 1) {
+    heads_[peer] = 0;
+    node_->handle_connected(peer, time_);
+    EXPECT_TRUE(deliver_message(peer, Hello{roster_version,
+                                            {compute_service_keys(claim_.service, claim_.build_id)},
+                                            {Interest::Flood},
+                                            1}));
+  }
+
+  Result<> deliver_message(HostIndex peer, const Message& message) {
+    return node_->handle_message(peer, encode_message(message), time_);
+  }
+
+  Result<> push_record(HostIndex peer, Record record, LogKind log = LogKind::Verified) {
+    const std::uint64_t head = record.sequence = log == LogKind::Verified ? ++heads_[peer] : 1;
+    return deliver_message(peer, RecordBatch{log, head - 1, head, head, false, {record}});
+  }
+
+  // Peers answer every ping.
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = time_ + duration; time_ < end_time; time_ += 5ms) {
+      for (const auto& [peer, nonce] : std::exchange(nonces_, {})) {
+        EXPECT_TRUE(deliver_message(peer, Pong{nonce, {heads_[peer]}}));
+      }
+      if (time_ >= timer_deadline_) node_->handle_timer(time_);
+    }
+  }
+
+  void finish_check(CheckVerdict verdict) {
+    node_->handle_check_result(last_check_id_, verdict, claim_.bug_id, time_);
+  }
+
+  [[nodiscard]] NodeStatus get_status() const { return node_->get_status(time_); }
+
+  void connect_peer(HostIndex /*peer*/) override {}
+  void disconnect_peer(HostIndex peer) override { disconnected_peers_.push_back(peer); }
+  void send_message(HostIndex peer, ByteView encoding) override {
+    const Message message = decode_message(encoding).value();
+    if (const auto* hello = std::get_if<Hello>(&message)) nonces_[peer] = hello->nonce;
+    if (const auto* ping = std::get_if<Ping>(&message)) nonces_[peer] = ping->nonce;
+    if (const auto* batch = std::get_if<RecordBatch>(&message)) sent_batches_.push_back(*batch);
+    if (std::holds_alternative<FetchRequest>(message) ||
+        std::holds_alternative<RosterRequest>(message)) {
+      asked_peers_.push_back(peer);
+    }
+  }
+  std::size_t get_queued_bytes(HostIndex /*peer*/) override { return queued_bytes_; }
+  Bytes sign_statement(ByteView /*statement*/) override { return "0"; }
+  bool verify_statement(HostIndex signer, ByteView /*statement*/, ByteView signature) override {
+    return signature == std::to_string(signer);
+  }
+  void set_timer(TimePoint deadline) override { timer_deadline_ = deadline; }
+  void start_check(CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
+                   std::uint32_t attempt_index) override {
+    last_check_id_ = check_id;
+    last_attempt_index_ = attempt_index;
+    checked_variants_.push_back(sim::parse_exploit(alert).value().variant_index);
+  }
+  Coverage get_coverage(const Alert& /*alert*/) override { return coverage_; }
+  std::optional<Bytes> load_alert(const AlertId& /*alert_id*/) override { return std::nullopt; }
+  void set_lease_deadline(TimePoint deadline) override { lease_deadline_ = deadline; }
+  ByteView get_roster_encoding() override { return "roster"; }
+  void offer_roster(Bytes encoding) override { offered_rosters_.push_back(encoding); }
+  Bytes get_self_report() override { return {}; }
+
+  const Claim claim_ = sim::make_claim(Build::Vulnerable, 0);
+  std::unique_ptr<Node> node_;
+  TimePoint time_{1s};
+  TimePoint timer_deadline_;
+  TimePoint lease_deadline_;
+  std::map<HostIndex, std::uint64_t> heads_;
+  std::map<HostIndex, std::uint32_t> nonces_;
+  std::size_t queued_bytes_ = 0;
+  Coverage coverage_ = Coverage::None;
+  CheckId last_check_id_ = 0;
+  std::uint32_t last_attempt_index_ = 0;
+  std::vector<std::uint32_t> checked_variants_;
+  std::vector<RecordBatch> sent_batches_;
+  std::vector<HostIndex> disconnected_peers_;
+  std::vector<HostIndex> asked_peers_;
+  std::vector<Bytes> offered_rosters_;
+};
+
+TEST_F(NodeTest, forwards_after_the_proof_and_opens_after_the_filter) {
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  EXPECT_TRUE(sent_batches_.empty());
+  finish_check(CheckVerdict::Verified);
+  EXPECT_EQ(sent_batches_.size(), kHostCount - 1);
+  advance_time(5s);
+  EXPECT_EQ(lease_deadline_, TimePoint{});
+  EXPECT_EQ(get_status().lease_state, LeaseState::CatchingUp);
+  node_->handle_filter_enforced(claim_, time_);
+  advance_time(1s);
+  EXPECT_GT(lease_deadline_, time_);
+  EXPECT_LT(lease_deadline_, time_ + 3s);
+}
+
+TEST_F(NodeTest, answers_to_pings_from_before_a_pause_do_not_open_the_lease) {
+  time_ += 5s;
+  for (const auto& [peer, nonce] : std::exchange(nonces_, {}))
+    ASSERT_TRUE(deliver_message(peer, Pong{nonce}));
+  for (int step = 0; step < 100; ++step) node_->handle_timer(time_ += 20ms);
+  EXPECT_EQ(lease_deadline_, TimePoint{});
+}
+
+TEST_F(NodeTest, refuted_peer_stays_muted_after_it_reconnects) {
+  advance_time(100ms);
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  finish_check(CheckVerdict::Refuted);
+  node_->handle_disconnected(1, time_);
+  open_link(1);
+  ASSERT_TRUE(push_record(1, make_record(2)));
+  ASSERT_TRUE(push_record(2, make_record(3)));
+  advance_time(1s);
+  EXPECT_THAT(checked_variants_, ElementsAre(1, 3));
+  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
+  EXPECT_TRUE(sent_batches_.empty());
+}
+
+TEST_F(NodeTest, garbled_copy_and_false_claim_do_not_suppress_the_true_alert) {
+  advance_time(100ms);
+  Record garbled = make_record(1);
+  garbled.encoded_alert.back() ^= 1;
+  EXPECT_FALSE(push_record(1, garbled));
+  EXPECT_THAT(disconnected_peers_, ElementsAre(1));
+  ASSERT_TRUE(push_record(2, make_record(1, Build::Vulnerable, 99)));
+  finish_check(CheckVerdict::Verified);
+  EXPECT_EQ(sent_batches_.at(0).records.at(0).claim, claim_);
+  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1, 2));
+}
+
+TEST_F(NodeTest, blames_the_origin_of_a_relayed_forgery_and_the_relay_of_a_bad_signature) {
+  advance_time(100ms);
+  Record record = make_record(1);
+  record.origin_id = 5;
+  record.signature = "wrong";
+  EXPECT_FALSE(push_record(1, record, LogKind::Relayed));
+  record.signature = "5";
+  ASSERT_TRUE(push_record(2, record, LogKind::Relayed));
+  finish_check(CheckVerdict::Refuted);
+  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1, 5));
+}
+
+TEST_F(NodeTest, unsigned_forgery_does_not_use_up_the_check_for_another_build) {
+  advance_time(100ms);
+  for (HostIndex peer = 1; peer <= 5; ++peer) {
+    ASSERT_TRUE(push_record(peer, make_record(peer, Build::LargerBuffer)));
+    finish_check(CheckVerdict::Refuted);
+    advance_time(2s);
+  }
+  EXPECT_EQ(checked_variants_.size(), 5);
+  EXPECT_TRUE(get_status().muted_hosts.empty());
+}
+
+TEST_F(NodeTest, slow_checks_overlap_up_to_the_limit) {
+  advance_time(100ms);
+  for (HostIndex peer = 1; peer <= 5; ++peer) ASSERT_TRUE(push_record(peer, make_record(peer)));
+  EXPECT_EQ(checked_variants_.size(), 1);
+  advance_time(1s);
+  EXPECT_EQ(checked_variants_.size(), 3);
+}
+
+TEST_F(NodeTest, retries_an_inconclusive_check_a_bounded_number_of_times_without_blame) {
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  for (std::uint32_t attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_EQ(last_attempt_index_, attempt);
+    finish_check(CheckVerdict::Inconclusive);
+    advance_time(60ms * (1 << 2 * attempt));
+  }
+  for (int count = 0; count < 20; ++count) {
+    finish_check(CheckVerdict::Inconclusive);
+    advance_time(1s);
+  }
+  EXPECT_EQ(checked_variants_.size(), 4);
+  EXPECT_TRUE(get_status().muted_hosts.empty());
+  EXPECT_EQ(get_status().lease_state, LeaseState::Open);
+}
+
+TEST_F(NodeTest, screening_covers_variants_of_its_bug_but_not_a_second_bug) {
+  node_->publish_alert(claim_, make_record(1).encoded_alert, time_);
+  ASSERT_TRUE(push_record(1, make_record(2)));
+  coverage_ = Coverage::Screened;
+  node_->handle_filter_enforced(claim_, time_);
+  ASSERT_TRUE(push_record(1, make_record(3, Build::Vulnerable, 1)));
+  EXPECT_THAT(checked_variants_, ElementsAre(3));
+}
+
+TEST_F(NodeTest, undelivered_offer_delays_the_fetch_once) {
+  Record offer = make_record(1);
+  offer.encoded_alert.clear();
+  for (HostIndex peer = 1; peer <= 3; ++peer) ASSERT_TRUE(push_record(peer, offer));
+  EXPECT_THAT(asked_peers_, ElementsAre(1));
+  advance_time(160ms);
+  EXPECT_THAT(asked_peers_, ElementsAre(1, 2, 3));
+}
+
+TEST_F(NodeTest, fetch_waits_for_a_full_link_and_reports_an_unreadable_alert) {
+  node_->publish_alert(claim_, make_record(1).encoded_alert, time_);
+  sent_batches_.clear();
+  queued_bytes_ = 1 << 20;
+  ASSERT_TRUE(deliver_message(1, FetchRequest{LogKind::Verified, {1, 7}}));
+  advance_time(100ms);
+  EXPECT_TRUE(sent_batches_.empty());
+  queued_bytes_ = 0;
+  advance_time(100ms);
+  EXPECT_THAT(sent_batches_.at(0).missing_sequences, ElementsAre(1, 7));
+}
+
+TEST_F(NodeTest, flooding_peer_has_a_bounded_queue_and_is_disconnected) {
+  for (std::uint32_t variant = 0; variant < 10'000; ++variant)
+    ASSERT_TRUE(push_record(1, make_record(variant)));
+  EXPECT_EQ(get_status().queued_alert_count, 128);
+  EXPECT_THAT(disconnected_peers_, ElementsAre(1));
+}
+
+TEST_F(NodeTest, roster_download_moves_past_peers_that_stall_or_lie) {
+  for (HostIndex peer = 1; peer <= 3; ++peer) {
+    node_->handle_disconnected(peer, time_);
+    open_link(peer, 2);
+  }
+  advance_time(1600ms);
+  ASSERT_TRUE(deliver_message(1, RosterChunk{2, 0, 4, "late"}));
+  ASSERT_TRUE(deliver_message(2, RosterChunk{2, 0, 3, "bad"}));
+  advance_time(600ms);
+  EXPECT_THAT(asked_peers_, ElementsAre(1, 2, 3));
+  EXPECT_THAT(offered_rosters_, ElementsAre("bad"));
+}
+
+}  // namespace
+}  // namespace tocsin::overlay

@@ -1,0 +1,111 @@
+#include "tests/sim/fleet_fixture.h"
+
+namespace tocsin::sim {
+namespace {
+
+class Lease : public FleetFixture {
+ protected:
+  void expect_only_isolated_hosts_close(const IndexPredicate& is_isolated, Duration timeout = 3s) {
+    isolate_hosts(is_isolated, 1h);
+    EXPECT_TRUE(wait_until_all(
+        [&](const SimulatedHost& host) {
+          return !is_isolated(host.get_index()) || !host.is_serving();
+        },
+        timeout));
+    fleet_->run_for(5s);
+    EXPECT_EQ(count_serving(is_isolated), 0);
+    EXPECT_EQ(fleet_->count_hosts([&](const SimulatedHost& host) {
+      return host.get_status().counters.lease_lapse_count !=
+             (is_isolated(host.get_index()) ? 1 : 0);
+    }),
+              0);
+  }
+};
+
+TEST_P(Lease, small_fleet_opens_at_once_and_survives_the_loss_of_a_minority) {
+  for (std::size_t host_count = 1; host_count <= 10; ++host_count) {
+    SCOPED_TRACE(host_count);
+    create_fleet(make_sites({host_count}));
+    fleet_->start_agents(5ms);
+    EXPECT_TRUE(wait_until_serving(200ms));
+    for (HostIndex host = 0; host < (host_count - 1) / 2; ++host) {
+      host % 2 == 0 ? get_host(host).kill_agent() : get_host(host).cut_power();
+    }
+    fleet_->run_for(30s);
+    EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+  }
+}
+
+TEST_P(Lease, lone_host_holds) {
+  for (const std::size_t host_count : {2, 3, 10, 100}) {
+    create_fleet(make_sites({host_count}));
+    get_host(0).start_agent();
+    fleet_->run_for(30s);
+    EXPECT_FALSE(get_host(0).is_serving());
+    EXPECT_EQ(get_host(0).get_status().lease_state, overlay::LeaseState::NoQuorum);
+    EXPECT_LT(get_host(0).get_status().counters.dial_count, 64 + 30 * 10);
+  }
+}
+
+TEST_P(Lease, hosts_that_are_not_counted_may_be_absent) {
+  auto hosts = make_sites({100, 100});
+  for (std::size_t index = 3; index < hosts.size(); ++index) hosts[index].is_counted = false;
+  create_fleet(hosts);
+  for (const HostIndex host : {0, 1, 2, 150}) get_host(host).start_agent();
+  EXPECT_TRUE(wait_until_serving(1s));
+  fleet_->run_for(20s);
+  get_host(150).send_trigger({});
+  EXPECT_TRUE(wait_until_protected({}, 200ms));
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+}
+
+TEST_P(Lease, cut_off_host_closes) {
+  start_fleet(make_sites({60}));
+  expect_only_isolated_hosts_close([](HostIndex host) { return host == 0; });
+}
+
+TEST_P(Lease, cut_off_site_closes_despite_liars) {
+  start_fleet(make_sites({40, 60, 50}));
+  for (HostIndex host = 0; host < 12; ++host) get_host(host).turn_hostile(hostile::Behaviour::Lie);
+  expect_only_isolated_hosts_close([](HostIndex host) { return host < 40; });
+}
+
+TEST_P(Lease, third_of_the_fleet_in_whole_sites_closes) {
+  start_fleet(make_sites(std::vector<std::size_t>(12, 25)));
+  expect_only_isolated_hosts_close([](HostIndex host) { return host < 100; });
+}
+
+TEST_P(Lease, third_of_every_site_closes) {
+  start_fleet(make_sites({150, 90, 60}));
+  expect_only_isolated_hosts_close([](HostIndex host) { return host % 3 == 0; });
+}
+
+TEST_P(Lease, hostile_peers_and_loss_close_no_gate) {
+  settings_.network.wan_loss = settings_.network.lan_loss = 0.15;
+  start_fleet(make_sites({5, 70, 45, 30}));
+  turn_hostile(GetParam() % 2 == 0 ? "silent" : "silent,lie,trickle");
+  fleet_->run_for(30s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+}
+
+TEST_P(Lease, whole_fleet_reopens_after_a_restart) {
+  start_fleet(make_sites({60, 40}));
+  get_host(0).send_trigger({});
+  ASSERT_TRUE(wait_until_protected());
+  for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
+  fleet_->start_agents(5ms);
+  EXPECT_TRUE(wait_until_rejoined([](HostIndex /*host*/) { return true; }, 1s));
+  EXPECT_EQ(fleet_->sum_counter(&Counters::check_count), 0);
+}
+
+TEST_P(Lease, fleet_opens_when_its_handshakes_congest_the_wan) {
+  settings_.network.wan_megabits_per_second = 4;
+  create_fleet(make_sites({120, 120}));
+  fleet_->start_agents(5ms);
+  EXPECT_TRUE(wait_until_serving(60s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Lease, list_seeds());
+
+}  // namespace
+}  // namespace tocsin::sim

@@ -1,0 +1,46 @@
+#include "sim/outbreak.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tocsin::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+OutbreakOptions make_options() {
+  return {.scenario = {.host_count = 100, .hostile_share = 0.3, .variant_count = 200},
+          .world = {.network = {.wan_round_trip = 80ms, .wan_loss = 0.05}}};
+}
+
+TEST(Outbreak, result_depends_on_the_seed_and_not_on_the_thread_count) {
+  OutbreakOptions options = make_options();
+  const nlohmann::json report = simulate_outbreak(options).value();
+  EXPECT_EQ(report["passed"], true);
+  options.world.thread_count = 4;
+  EXPECT_EQ(simulate_outbreak(options).value(), report);
+  ++options.scenario.seed;
+  EXPECT_NE(simulate_outbreak(options).value(), report);
+}
+
+TEST(Outbreak, worm_spreads_only_without_flooding) {
+  OutbreakOptions options{
+      .scenario = {.host_count = 100, .initial_infected_count = 4, .doubling_time = 2s},
+      .min_duration = 15s,
+      .timeout = 15s};
+  EXPECT_LE(simulate_outbreak(options).value()["infected_after_detection_count"], 1);
+  options.scenario.is_flooding_disabled = true;
+  const nlohmann::json control = simulate_outbreak(options).value();
+  EXPECT_GT(control["infected_after_detection_count"], 20);
+  EXPECT_EQ(control["passed"], false);
+}
+
+TEST(Outbreak, rejects_an_unknown_behaviour) {
+  const auto result = simulate_outbreak({.scenario = {.behaviours = "forge,polite"}});
+  ASSERT_FALSE(result);
+  EXPECT_NE(result.error().message.find("behaviour=\"polite\""), std::string::npos);
+}
+
+}  // namespace
+}  // namespace tocsin::sim
