@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
 constexpr Duration kBuildSwitchPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kReverificationRetryDelay = std::chrono::seconds(1);
+// A session that starts this soon after a filter is sent may have preceded it in the guard.
+constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
 
 std::vector<std::string> list_private_paths(const Config& config) {
   // `tocsin init` puts the operator's key beside the host directories.
@@ -104,6 +106,7 @@ void ProtectedService::serve_build(const RunningService& service, TimePoint swit
     if (const Result<> result = catalog_.load_build(service.build_id); !result) {
       return handle_stopped("cannot load the saved filters: " + result.error().message);
     }
+    bypass_description_.clear();
     start_pool();
     on_build_changed_();
   }
@@ -140,9 +143,11 @@ void ProtectedService::start_pool() {
           [this](Detector::SessionsHandler handler) {
             context_.guard.get_recent_sessions(config_.name, std::move(handler));
           },
-      .on_detection = [this](Detection detection) { handle_detection(std::move(detection)); }};
+      .on_detection = [this](Detection detection) { handle_detection(std::move(detection)); },
+      .on_known_bug_reached = std::bind_front(&ProtectedService::handle_known_bug_reached, this)};
   detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.guard.protocol,
                                          config_.detector, std::move(handlers));
+  last_filter_time_ = get_current_time();
   last_reverified_id_ = {};
   schedule_reverification(Duration::zero());
 }
@@ -213,6 +218,24 @@ void ProtectedService::handle_detection(Detection detection) {
   install_filter(finding.alert, std::move(finding.filter));
 }
 
+// Only a learned safe path lets such input pass, so none of them is trusted any longer.
+void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {
+  const BugId bug_id = compute_bug_id(bug.type, bug.site);
+  const auto record = catalog_.get_records().find(bug_id);
+  const bool was_enforced = record != catalog_.get_records().end() && record->second.is_enforced &&
+                            catalog_.find_disablement(bug_id) == nullptr &&
+                            config_.guard.mode != GuardMode::Observe &&
+                            session.start_time > last_filter_time_ + kEnforcementMargin;
+  if (!was_enforced || !bypass_description_.empty()) return;
+  bypass_description_ =
+      fmt::format("input from client={} reached {}", to_string(session.client), bug.site);
+  context_.guard.clear_safe_paths(config_.name);
+  spdlog::warn("service={} now screens all input: {}", config_.name, bypass_description_);
+  context_.events.write_event("filter_bypassed", {{"service", config_.name},
+                                                  {"filter_id", bug_id.to_hex()},
+                                                  {"client", to_string(session.client)}});
+}
+
 void ProtectedService::record_proof(std::string_view event_name, const Alert& alert, const Bug& bug,
                                     nlohmann::json fields) {
   Bytes encoded_alert = encode_alert(alert);
@@ -234,6 +257,7 @@ void ProtectedService::publish_alert(const Alert& alert, const Bug& bug) {
 
 void ProtectedService::install_filter(const Alert& alert, Filter filter) {
   const Bug bug{filter.type, filter.site};
+  last_filter_time_ = get_current_time();
   catalog_.install_filter(alert, std::move(filter));
   if (!catalog_.get_demoted_filters().empty()) {
     catalog_.resolve_demoted_filter(compute_alert_id(encode_alert(alert)), bug);
@@ -273,6 +297,7 @@ void ProtectedService::screen_session(ObservedSession session,
   if (!detector_) return send_verdict({ScreeningOutcome::Inconclusive});
   detector_->screen_session(
       std::move(session), [this, send_verdict = std::move(send_verdict)](SessionResult result) {
+        if (!bypass_description_.empty()) result.safe_paths.clear();
         for (Bytes& safe_path : result.safe_paths)
           context_.guard.add_safe_path(config_.name, std::move(safe_path));
         if (result.check.verdict == Verdict::Inconclusive)

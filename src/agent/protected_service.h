@@ -58,6 +58,8 @@ class ProtectedService {
   [[nodiscard]] const std::optional<RunningService>& get_last_start() const { return last_start_; }
   // Empty while the service is running.
   [[nodiscard]] const std::string& get_stop_reason() const { return stop_reason_; }
+  // Not empty once a variant has passed the guard on this build. Then all input is screened.
+  [[nodiscard]] const std::string& get_bypass_description() const { return bypass_description_; }
   [[nodiscard]] std::uint64_t get_check_count(Verdict verdict) const {
     return check_counts_.at(static_cast<std::size_t>(verdict));
   }
@@ -74,6 +76,7 @@ class ProtectedService {
   void handle_stopped(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_detection(Detection detection);
+  void handle_known_bug_reached(const Bug& bug, const ObservedSession& session);
   void handle_verdict(std::list<PendingCheck>::iterator check, const CheckResult& result);
   void start_pool();
   void install_filter(const Alert& alert, Filter filter);
@@ -92,6 +95,8 @@ class ProtectedService {
   std::array<std::uint64_t, 3> check_counts_{};  // Indexed by Verdict.
   std::list<PendingCheck> pending_checks_;
   TimePoint gate_override_;
+  TimePoint last_filter_time_;  // When a filter was last sent to the guard.
+  std::string bypass_description_;
   AlertId last_reverified_id_;
   asio::steady_timer reverification_timer_;
   std::shared_ptr<asio::steady_timer> build_switch_timer_;  // Resetting it cancels the switch.

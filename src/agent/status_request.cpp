@@ -121,6 +121,8 @@ std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeSt
     const WorkerPoolStatus pool = service->get_pool_status();
     add_warning("service=" + name + " is not running", service->get_stop_reason());
     add_warning("service=" + name + " CANNOT BE VERIFIED, so no alert protects it", pool.error);
+    add_warning("service=" + name + " screens all input because a variant passed its filter",
+                service->get_bypass_description());
     add_warning("service=" + name + " cannot be traced and uses exact-match filters",
                 pool.tracing_error);
   }

@@ -49,6 +49,7 @@ Result<> analyse_candidate(Replayer& replayer, const AnalysisRequest& request, s
                            std::span<const Bug> known_bugs, AnalysisResult& result) {
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_session(request.candidates[index]));
   if (reaches_known_bug(observation, known_bugs)) {
+    result.known_bug_matches.push_back({observation.suspects.front().bug, index});
     ++result.explained_event_count;
     return {};
   }
@@ -58,6 +59,8 @@ Result<> analyse_candidate(Replayer& replayer, const AnalysisRequest& request, s
     finding->candidate_index = index;
     if (std::ranges::find(known_bugs, finding->bug) == known_bugs.end()) {
       result.finding = std::move(finding);
+    } else {
+      result.known_bug_matches.push_back({finding->bug, index});
     }
     return {};
   }

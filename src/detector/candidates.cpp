@@ -24,13 +24,17 @@ std::vector<Session> list_segmentations(const ObservedSession& session, Protocol
   return segmentations;
 }
 
-std::vector<Session> list_candidates(const ObservedSession& session, Protocol protocol) {
-  std::vector<Session> candidates = list_segmentations(session, protocol);
+std::vector<Candidate> list_candidates(const std::shared_ptr<const ObservedSession>& session,
+                                       Protocol protocol) {
+  std::vector<Session> segmentations = list_segmentations(*session, protocol);
   // The merged form has fewer messages, so every host replays its alert faster.
-  std::ranges::reverse(candidates);
-  const Session& coarsest = candidates.front();
-  if (coarsest.size() > (session.is_truncated ? 1 : kMaxShortSessionMessageCount)) {
-    candidates.insert(candidates.begin(), Session{coarsest.back()});
+  std::ranges::reverse(segmentations);
+  std::vector<Candidate> candidates;
+  if (segmentations.front().size() > (session->is_truncated ? 1 : kMaxShortSessionMessageCount)) {
+    candidates.push_back({{segmentations.front().back()}, session, false});
+  }
+  for (Session& messages : segmentations) {
+    candidates.push_back({std::move(messages), session, !session->is_truncated});
   }
   return candidates;
 }

@@ -1,10 +1,18 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "guard/observed_session.h"
 
 namespace tocsin {
+
+// One replayable form of an observed session.
+struct Candidate {
+  Session messages;
+  std::shared_ptr<const ObservedSession> session;
+  bool is_complete = true;  // It holds every byte that the client sent.
+};
 
 // Returns the distinct ways in which the live service can have read the session: as the guard
 // received it, and for TCP with unanswered messages merged.
@@ -13,8 +21,8 @@ namespace tocsin {
 
 // Returns the segmentations, preceded by the last request alone if the session is long or has a
 // gap.
-[[nodiscard]] std::vector<Session> list_candidates(const ObservedSession& session,
-                                                   Protocol protocol);
+[[nodiscard]] std::vector<Candidate> list_candidates(
+    const std::shared_ptr<const ObservedSession>& session, Protocol protocol);
 
 // Sorts the sessions by how likely each is to have caused an event: first by the number of `hints`
 // (a faulting address, program names) that it contains, then unanswered ones, then recent ones.

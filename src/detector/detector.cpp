@@ -1,7 +1,10 @@
 #include "detector/detector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <asio/steady_timer.hpp>
+#include <list>
 #include <map>
 
 #include "detector/candidates.h"
@@ -26,6 +29,18 @@ constexpr std::size_t kMaxIgnoredSignatureCount = 4096;
 constexpr std::size_t kAddressHintBytes = 6;
 constexpr std::size_t kMaxPendingShadowCount = 32;
 constexpr Duration kShadowBurstPeriod = 10s;  // The unused budget of this period accumulates.
+
+constexpr std::array<Duration, 5> kRetryDelays = {200ms, 1s, 4s, 15s, 60s};
+constexpr std::size_t kMaxPendingRetryCount = 8;
+
+struct Analysis {
+  std::vector<Candidate> candidates;
+  DetectionSource source = DetectionSource::CrashMonitor;
+  std::size_t event_count = 1;  // These two are as in AnalysisRequest.
+  std::vector<Bytes> exec_signatures;
+  std::size_t retry_count = 0;
+};
+using AnalysisHandler = std::function<void(const Analysis&, const AnalysisResult&)>;
 
 }  // namespace
 
@@ -58,7 +73,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
   [[nodiscard]] bool is_investigating() const {
-    return investigation_ || pending_events_.count_events() > 0 || !bugs_in_analysis_.empty();
+    return investigation_ || pending_events_.count_events() > 0 || !bugs_in_analysis_.empty() ||
+           pending_retry_count_ > 0;
   }
 
   void report_crash(std::optional<std::uint64_t> target_address) {
@@ -101,7 +117,10 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     const std::vector<Session> segmentations = list_segmentations(session, protocol_);
     auto handle_result = [this, kind, session = std::move(session),
                           handler = std::move(handler)](SessionResult result) {
-      if (result.has_challenge_proof) {
+      if (kind == JobKind::Shadow && !session.is_truncated &&
+          pool_.is_known_bug(result.check.bug)) {
+        report_known_bug(result.check.bug, session);
+      } else if (result.has_challenge_proof) {
         raise_alert(
             result.check.bug, session,
             kind == JobKind::Shadow ? DetectionSource::ShadowReplay : DetectionSource::Screening);
@@ -127,17 +146,63 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source) {
     if (pool_.is_known_bug(bug) || std::ranges::count(bugs_in_analysis_, bug) > 0) return;
     bugs_in_analysis_.push_back(bug);
-    pool_.analyse_sessions(
-        {.candidates = list_candidates(session, protocol_)},
-        bind_weakly([this, bug, source, client = session.client](AnalysisResult result) {
-          std::erase(bugs_in_analysis_, bug);
-          if (result.finding) report_detection({std::move(*result.finding), source, client});
-        }));
+    run_analysis({list_candidates(std::make_shared<ObservedSession>(session), protocol_), source},
+                 [this, bug](const Analysis&, const AnalysisResult&) {
+                   std::erase(bugs_in_analysis_, bug);
+                 });
   }
 
-  void report_detection(Detection detection) {
+  void run_analysis(Analysis analysis, AnalysisHandler handler) {
+    AnalysisRequest request{.event_count = analysis.event_count,
+                            .exec_signatures = analysis.exec_signatures};
+    for (const Candidate& candidate : analysis.candidates) {
+      request.candidates.push_back(candidate.messages);
+    }
+    auto handle_result = [this, analysis = std::move(analysis),
+                          handler = std::move(handler)](AnalysisResult result) {
+      for (const Bytes& signature : result.permitted_exec_signatures) {
+        ignore_signature(signature, TimePoint::max());
+      }
+      if (!result.error.empty()) schedule_retry(analysis, result.error);
+      handler(analysis, result);
+      report_result(analysis, std::move(result));
+    };
+    pool_.analyse_sessions(request, bind_weakly(std::move(handle_result)));
+  }
+
+  // The retry keeps its candidates, which may have left the guard's log by then.
+  void schedule_retry(Analysis analysis, const std::string& error) {
+    const bool can_retry =
+        analysis.retry_count < kRetryDelays.size() && pending_retry_count_ < kMaxPendingRetryCount;
+    spdlog::warn("an analysis for the {} was inconclusive and is {}: {}",
+                 to_string(analysis.source), can_retry ? "retried" : "abandoned", error);
+    if (!can_retry) return;
+    ++pending_retry_count_;
+    const auto timer = retry_timers_.emplace(retry_timers_.end(), timer_.get_executor(),
+                                             kRetryDelays.at(analysis.retry_count++));
+    timer->async_wait(bind_weakly([this, timer, analysis = std::move(analysis)](std::error_code) {
+      retry_timers_.erase(timer);
+      run_analysis(analysis,
+                   [this](const Analysis&, const AnalysisResult&) { --pending_retry_count_; });
+    }));
+  }
+
+  void report_result(const Analysis& analysis, AnalysisResult result) {
+    for (const auto& [bug, candidate_index] : result.known_bug_matches) {
+      const Candidate& candidate = analysis.candidates[candidate_index];
+      if (candidate.is_complete && analysis.source != DetectionSource::Screening) {
+        report_known_bug(bug, *candidate.session);
+      }
+    }
+    if (!result.finding || is_stopped_) return;
     ++counters_.detection_count;
-    handlers_.on_detection(std::move(detection));
+    const Endpoint& client = analysis.candidates[result.finding->candidate_index].session->client;
+    handlers_.on_detection({std::move(*result.finding), analysis.source, client});
+  }
+
+  void report_known_bug(const Bug& bug, const ObservedSession& session) const {
+    if (handlers_.on_known_bug_reached && !is_stopped_)
+      handlers_.on_known_bug_reached(bug, session);
   }
 
   // At most one request to the guard or the pool is outstanding.
@@ -159,9 +224,12 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
         start_investigation(std::move(sessions));
       }));
     } else {
-      pool_.analyse_sessions(
-          investigation_->make_request(),
-          bind_weakly([this](AnalysisResult result) { apply_analysis(std::move(result)); }));
+      const EventBatch& events = investigation_->get_events();
+      const auto source =
+          events.crash_count > 0 ? DetectionSource::CrashMonitor : DetectionSource::ExecMonitor;
+      run_analysis({investigation_->take_candidates(), source,
+                    investigation_->get_unexplained_count(), events.exec_signatures},
+                   std::bind_front(&Implementation::apply_analysis, this));
     }
   }
 
@@ -186,26 +254,18 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     advance_investigation();
   }
 
-  void apply_analysis(AnalysisResult result) {
-    const Endpoint client = investigation_->apply_result(result);
-    const bool has_crash = investigation_->get_events().crash_count > 0;
-    for (const Bytes& signature : result.permitted_exec_signatures) {
-      ignore_signature(signature, TimePoint::max());
-    }
+  void apply_analysis(const Analysis& analysis, const AnalysisResult& result) {
+    investigation_->apply_result(analysis.candidates, result);
     if (result.finding) resume_time_ = get_current_time() + kDelayAfterFinding;
     if (investigation_->is_finished()) {
-      if (!has_crash && investigation_->get_unexplained_count() > 0) {
+      if (analysis.source == DetectionSource::ExecMonitor &&
+          investigation_->get_unexplained_count() > 0) {
         exec_resume_time_ = get_current_time() + kDelayAfterUnexplainedExec;
       }
       investigation_.reset();
     }
     is_waiting_ = false;
     advance_investigation();
-    if (!result.finding) return;
-    const bool is_exec = !has_crash || result.finding->bug.type == ViolationType::FunctionArgument;
-    report_detection({std::move(*result.finding),
-                      is_exec ? DetectionSource::ExecMonitor : DetectionSource::CrashMonitor,
-                      client});
   }
 
   WorkerPool& pool_;
@@ -224,6 +284,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   TimePoint exec_resume_time_;
   std::map<Digest, TimePoint> ignored_signatures_;  // The value is the end of the exemption.
   std::vector<Bug> bugs_in_analysis_;
+  std::list<asio::steady_timer> retry_timers_;
+  std::size_t pending_retry_count_ = 0;  // Waiting or running.
 
   std::size_t pending_shadow_count_ = 0;
   // Shadow replay has spent its budget up to this time.

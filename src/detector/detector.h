@@ -43,6 +43,8 @@ class Detector {
     // Requests the guard's session log. Must call its argument once, with no sessions on failure.
     std::function<void(SessionsHandler)> get_recent_sessions;
     std::function<void(Detection)> on_detection;
+    // Optional. A session that the guard forwarded commits the violation of a known bug.
+    std::function<void(const Bug&, const ObservedSession&)> on_known_bug_reached;
   };
 
   Detector(asio::io_context& io_context, WorkerPool& pool, Protocol protocol,

@@ -27,58 +27,57 @@ bool ExaminedSessions::has_session(const ObservedSession& session) const {
 Investigation::Investigation(EventBatch events, std::vector<ObservedSession> sessions,
                              Protocol protocol, ExaminedSessions& examined_sessions)
     : events_(std::move(events)),
-      sessions_(std::move(sessions)),
       examined_sessions_(examined_sessions),
       unexplained_count_(events_.count_events()) {
-  std::erase_if(sessions_, [&](const ObservedSession& session) {
+  std::erase_if(sessions, [&](const ObservedSession& session) {
     return session.messages.empty() || examined_sessions_.has_session(session);
   });
-  rank_sessions(sessions_, events_.hints);
-  sessions_.resize(std::min(
-      sessions_.size(), events_.crash_count > 0 ? kMaxCrashSessionCount : kMaxExecSessionCount));
-  for (std::size_t index = 0; index < sessions_.size(); ++index) {
-    for (Session& messages : list_candidates(sessions_[index], protocol)) {
-      candidates_.push_back({std::move(messages), index});
-    }
+  rank_sessions(sessions, events_.hints);
+  sessions.resize(std::min(sessions.size(),
+                           events_.crash_count > 0 ? kMaxCrashSessionCount : kMaxExecSessionCount));
+  for (ObservedSession& session : sessions) {
+    std::ranges::move(
+        list_candidates(std::make_shared<ObservedSession>(std::move(session)), protocol),
+        std::back_inserter(candidates_));
   }
 }
 
 bool Investigation::is_finished() const { return unexplained_count_ == 0 || candidates_.empty(); }
 
-AnalysisRequest Investigation::make_request() const {
-  AnalysisRequest request{.event_count = unexplained_count_,
-                          .exec_signatures = events_.exec_signatures};
-  for (std::size_t index = 0; index < std::min(candidates_.size(), kMaxCandidatesPerJob); ++index) {
-    request.candidates.push_back(candidates_[index].messages);
+std::vector<Candidate> Investigation::take_candidates() {
+  std::vector<Candidate> candidates;
+  for (; !candidates_.empty() && candidates.size() < kMaxCandidatesPerJob;
+       candidates_.pop_front()) {
+    candidates.push_back(std::move(candidates_.front()));
   }
-  return request;
+  return candidates;
 }
 
-Endpoint Investigation::apply_result(const AnalysisResult& result) {
-  Endpoint client;
-  std::size_t tried_count = std::min(candidates_.size(), kMaxCandidatesPerJob);
-  if (result.finding) {
-    const std::size_t session_index = candidates_[result.finding->candidate_index].session_index;
-    client = sessions_[session_index].client;
-    examined_sessions_.add_session(sessions_[session_index]);
-    tried_count = std::ranges::count_if(candidates_, [&](const Candidate& candidate) {
-      return candidate.session_index <= session_index;
-    });
+void Investigation::apply_result(const std::vector<Candidate>& candidates,
+                                 const AnalysisResult& result) {
+  for (std::size_t index = 0; index < result.examined_count; ++index) {
+    const auto& session = candidates[index].session;
+    const bool has_other_form =
+        index + 1 < candidates.size()
+            ? candidates[index + 1].session == session
+            : !candidates_.empty() && candidates_.front().session == session;
+    if (!has_other_form) examined_sessions_.add_session(*session);
   }
-  for (std::size_t index = 0; index < tried_count; ++index) {
-    const std::size_t session_index = candidates_.front().session_index;
-    candidates_.pop_front();
-    const bool is_last_of_session =
-        candidates_.empty() || candidates_.front().session_index != session_index;
-    if (is_last_of_session && index < result.examined_count) {
-      examined_sessions_.add_session(sessions_[session_index]);
+  if (result.finding) {
+    // The job stopped at its finding, so the later sessions remain to be examined.
+    const auto& session = candidates[result.finding->candidate_index].session;
+    examined_sessions_.add_session(*session);
+    for (auto later = candidates.rbegin(); later->session != session; ++later) {
+      candidates_.push_front(*later);
     }
+  }
+  for (const KnownBugMatch& match : result.known_bug_matches) {
+    examined_sessions_.add_session(*candidates[match.candidate_index].session);
   }
   for (const Bytes& signature : result.permitted_exec_signatures) {
     std::erase(events_.exec_signatures, signature);
   }
   unexplained_count_ -= std::min(unexplained_count_, result.explained_event_count);
-  return client;
 }
 
 }  // namespace tocsin

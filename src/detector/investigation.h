@@ -5,7 +5,7 @@
 #include <tuple>
 #include <vector>
 
-#include "detector/analysis_request.h"
+#include "detector/candidates.h"
 #include "guard/observed_session.h"
 #include "worker/job_results.h"
 
@@ -50,21 +50,15 @@ class Investigation {
 
   // True once every event is explained or no candidate remains.
   [[nodiscard]] bool is_finished() const;
-  [[nodiscard]] AnalysisRequest make_request() const;
-  // Takes the result of the last request. Returns the client of its finding, if it has one.
-  Endpoint apply_result(const AnalysisResult& result);
+  // Removes the candidates of the next job.
+  [[nodiscard]] std::vector<Candidate> take_candidates();
+  void apply_result(const std::vector<Candidate>& candidates, const AnalysisResult& result);
 
   [[nodiscard]] const EventBatch& get_events() const { return events_; }
   [[nodiscard]] std::size_t get_unexplained_count() const { return unexplained_count_; }
 
  private:
-  struct Candidate {
-    Session messages;
-    std::size_t session_index = 0;
-  };
-
   EventBatch events_;
-  std::vector<ObservedSession> sessions_;
   ExaminedSessions& examined_sessions_;
   std::deque<Candidate> candidates_;
   std::size_t unexplained_count_;

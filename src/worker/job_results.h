@@ -29,8 +29,14 @@ struct Finding {
   std::size_t candidate_index = 0;  // The session that the alert was made from.
 };
 
+struct KnownBugMatch {
+  Bug bug;
+  std::size_t candidate_index = 0;
+};
+
 struct AnalysisResult {
   std::optional<Finding> finding;
+  std::vector<KnownBugMatch> known_bug_matches;
   // The leading candidates that were replayed conclusively; the others are unexamined.
   std::size_t examined_count = 0;
   // The get_exec_signature values of the calls that those candidates made without a violation.

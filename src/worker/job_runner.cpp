@@ -98,6 +98,9 @@ void JobRunner::run_analysis(const worker_protocol::AnalysisRequest& request) {
   analysis.set_explained_event_count(result.explained_event_count);
   analysis.mutable_permitted_exec_signatures()->Assign(result.permitted_exec_signatures.begin(),
                                                        result.permitted_exec_signatures.end());
+  for (const auto& [bug, candidate_index] : result.known_bug_matches) {
+    (*analysis.mutable_known_bugs_by_candidate())[candidate_index] = encode_bug(bug);
+  }
   if (result.finding) {
     analysis.set_alert(encode_alert(result.finding->alert));
     analysis.set_candidate_index(result.finding->candidate_index);

@@ -50,6 +50,11 @@ Result<AnalysisResult> decode_analysis(const worker_protocol::AnalysisReport& me
       result.permitted_exec_signatures.push_back(signature);
     }
   }
+  for (const auto& [candidate_index, bug_message] : message.known_bugs_by_candidate()) {
+    TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(bug_message));
+    if (candidate_index < candidate_count)
+      result.known_bug_matches.push_back({std::move(bug), candidate_index});
+  }
   if (has_finding) {
     TOCSIN_ASSIGN_OR_RETURN(finding, decode_finding(message, report, service));
     result.finding = std::move(finding);

@@ -15,10 +15,16 @@ using testing::Not;
 // A detector whose session log is filled by the test.
 struct DetectorFixture : PoolFixture {
   explicit DetectorFixture(const std::string& program = "freightd", DetectorSettings settings = {})
-      : PoolFixture(make_pool_options("toys/" + program)),
+      : DetectorFixture(make_pool_options("toys/" + program), settings) {}
+
+  DetectorFixture(WorkerPoolOptions options, DetectorSettings settings)
+      : PoolFixture(std::move(options)),
         detector(io_context, pool, Protocol::Tcp, settings,
                  {[this](const Detector::SessionsHandler& handler) { handler(sessions); },
-                  [this](Detection detection) { detections.push_back(std::move(detection)); }}) {}
+                  [this](Detection detection) { detections.push_back(std::move(detection)); },
+                  [this](const Bug&, const ObservedSession& session) {
+                    known_bug_session_ids.push_back(session.session_id);
+                  }}) {}
 
   // The client's port is the session's index.
   ObservedSession log_session(const Session& messages) {
@@ -51,6 +57,7 @@ struct DetectorFixture : PoolFixture {
 
   std::vector<ObservedSession> sessions;
   std::vector<Detection> detections;
+  std::vector<std::uint64_t> known_bug_session_ids;
   Detector detector;
 };
 
@@ -115,6 +122,36 @@ TEST(CrashMonitor, raises_one_alert_for_each_bug_in_burst_of_crashes) {
   EXPECT_NE(fixture.detections[0].finding.bug, fixture.detections[1].finding.bug);
   EXPECT_EQ(fixture.detector.get_counters().investigation_count, 2);
   EXPECT_EQ(fixture.get_counters(JobKind::Analysis).native_run_count, 2);
+}
+
+TEST(CrashMonitor, retries_inconclusive_analysis_after_session_leaves_log) {
+  const TemporaryDirectory directory;
+  WorkerPoolOptions options = make_pool_options("toys/freightd");
+  options.worker_command = {directory.get_path() / "worker"};
+  DetectorFixture fixture(options, {});
+  fixture.log_session(freight::build_label_trigger());
+  fixture.detector.report_crash(std::nullopt);
+  fixture.wait_for_jobs(JobKind::Analysis, 1);
+  EXPECT_TRUE(fixture.detector.is_investigating());
+  fixture.sessions.clear();
+  std::filesystem::create_symlink(get_sibling_path("tocsin-worker"), options.worker_command[0]);
+  fixture.wait_for_detections(1);
+}
+
+TEST(KnownBug, is_reported_for_forwarded_sessions_only) {
+  DetectorFixture fixture;
+  ASSERT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
+  const Session trigger = freight::build_label_trigger();
+  fixture.wait_for_result<SessionResult>([&](const auto& handler) {
+    fixture.detector.screen_session(fixture.log_session(trigger), handler);
+  });
+  fixture.detector.submit_shadow_sample(fixture.log_session(trigger));
+  fixture.wait_for_jobs(JobKind::Shadow, 1);
+  fixture.log_session(trigger);
+  fixture.detector.report_crash(std::nullopt);
+  fixture.wait_for_jobs(JobKind::Analysis, 1);
+  EXPECT_THAT(fixture.known_bug_session_ids, testing::ElementsAre(1, 2));
+  EXPECT_TRUE(fixture.detections.empty());
 }
 
 TEST(ExecMonitor, analyses_designed_command_once_and_still_catches_injection) {

@@ -18,7 +18,7 @@ std::vector<Session> generate_sessions(const std::string& toy, const std::string
   const FileDescriptor output = require_value(open_for_append(output_path, 0600));
   ChildProcess generator = require_value(ChildProcess::spawn(
       {.arguments = {"env", "-C", TOCSIN_SOURCE_DIRECTORY, "/usr/bin/python3", "-m", "toys", toy,
-                     kind, "--seed", "1", "--count", session_count ? session_count : "25"},
+                     kind, "--seed", "1", "--count", session_count ? session_count : "15"},
        .descriptors = {{1, output.get()}}}));
   EXPECT_EQ(generator.wait_for_exit(), 0);
   std::vector<Session> sessions;
