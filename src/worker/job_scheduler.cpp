@@ -8,6 +8,7 @@
 #include <span>
 
 #include "platform/clock.h"
+#include "platform/system_load.h"
 #include "verifier/replay_budget.h"
 
 namespace tocsin {
@@ -20,6 +21,7 @@ constexpr Duration kMinSpawnBackoff = 50ms;
 constexpr Duration kMaxSpawnBackoff = 30s;
 // A backlog of this many screening jobs starts another worker without waiting for scale_up_delay.
 constexpr std::size_t kScreeningBacklogCount = 4;
+constexpr int kSaturatedDelayFactor = 20;
 
 // Adjusts an inconclusive job for its next attempt. Returns false if it gets none.
 bool prepare_retry(Job& job, bool has_exceeded_budget, bool is_worker_lost) {
@@ -111,6 +113,12 @@ TimePoint JobScheduler::spawn_needed_worker(TimePoint current_time) {
         job->request.budget_level() > 0 ||
         (job->kind == JobKind::Screening && queue_.count_waiting_jobs() >= kScreeningBacklogCount);
     if (!is_urgent) spawn_time = std::max(spawn_time, job->queue_time + options_.scale_up_delay);
+    // Without a free core, starting a worker only slows the ones that could take the job.
+    if (spawn_time <= current_time && job->request.budget_level() == 0 &&
+        current_time < job->queue_time + kSaturatedDelayFactor * options_.scale_up_delay &&
+        is_cpu_saturated()) {
+      spawn_time = current_time + options_.scale_up_delay;
+    }
   }
   if (spawn_time > current_time) return spawn_time;
   spawn_worker(unused - workers_.begin());

@@ -3,6 +3,7 @@
 
 #include "common/message_framing.h"
 #include "platform/child_process.h"
+#include "platform/clock.h"
 #include "platform/process_control.h"
 #include "worker/job_runner.h"
 #include "worker/protocol.h"
@@ -10,9 +11,8 @@
 namespace tocsin {
 namespace {
 
-// Starting a replica costs more CPU than a check. After a proof the host has an alert to save and
-// forward, so replenishment waits for this long without a job.
-constexpr Duration kReplenishDelay = std::chrono::seconds(1);
+constexpr Duration kReplenishDelay = std::chrono::seconds(3);
+constexpr Duration kEmptyPoolReplenishDelay = std::chrono::milliseconds(300);
 constexpr std::size_t kReplicasPerCheck = 2;
 
 Result<worker_protocol::Setup> receive_setup() {
@@ -30,19 +30,27 @@ void send_report(const worker_protocol::Report& report) {
   std::ignore = send_message(kChannelDescriptor, report.SerializeAsString());
 }
 
+// Replacing the replicas of a check costs as much CPU as the check. That work waits while an alert
+// is saved and flooded, and for as long as the warm replicas suffice for another check.
+Duration get_replenish_delay(const worker_protocol::Job& last_job, std::size_t warm_count,
+                             TimePoint flood_end_time) {
+  if (last_job.has_check() && warm_count >= kReplicasPerCheck) return kReplenishDelay;
+  return std::clamp(flood_end_time - get_current_time(), Duration::zero(),
+                    warm_count > 0 ? kReplenishDelay : kEmptyPoolReplenishDelay);
+}
+
 // Returns when the agent closes the channel.
 void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
-  bool has_new_filter = false;
+  TimePoint flood_end_time;
   JobRunner runner(replicas, setup, [&](const worker_protocol::Report& report) {
-    has_new_filter = !report.filter().empty();
+    if (!report.filter().empty()) flood_end_time = get_current_time() + kReplenishDelay;
     send_report(report);
   });
   runner.prepare_worker(setup.is_primary());
   worker_protocol::Job job;
   while (true) {
-    const bool can_wait =
-        has_new_filter || (job.has_check() && replicas.get_warm_count() >= kReplicasPerCheck);
-    if (!wait_until_readable(kChannelDescriptor, can_wait ? kReplenishDelay : Duration::zero())) {
+    const Duration delay = get_replenish_delay(job, replicas.get_warm_count(), flood_end_time);
+    if (!wait_until_readable(kChannelDescriptor, delay)) {
       // The next job starts a replica itself, and reports the error if it persists.
       std::ignore = replicas.replenish(kChannelDescriptor);
     }

@@ -16,7 +16,8 @@ Result<> run_worker(std::string_view fault) {
   TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(kChannelDescriptor));
   worker_protocol::Job job;
   job.ParseFromString(payload);
-  if (fault == "hang") std::this_thread::sleep_for(std::chrono::hours(1));
+  if (fault == "none") TOCSIN_RETURN_IF_ERROR(send_message(kChannelDescriptor, ""));
+  if (fault == "none" || fault == "hang") std::this_thread::sleep_for(std::chrono::hours(1));
   if (fault == "exit" || (fault == "exit-while-tracing" && job.use_tracing())) return {};
   if (fault == "garble") return send_message(kChannelDescriptor, "\xff\xff");
   // Any other fault reports a proof, and exits before the filter.

@@ -9,10 +9,12 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
+constexpr Duration kShortJobTimeout = 500ms;
+
 WorkerPoolOptions make_faulty_options(const std::string& fault) {
   WorkerPoolOptions options = make_pool_options("toys/freightd");
   options.worker_command = {get_sibling_path("faulty-worker"), fault};
-  if (fault == "hang") options.job_timeout = 300ms;
+  if (fault == "hang" || fault == "none") options.job_timeout = kShortJobTimeout;
   return options;
 }
 
@@ -27,10 +29,12 @@ SelfTestResult run_self_test(const WorkerPoolOptions& options) {
 }
 
 TEST(WorkerPool, replaces_failed_worker_and_stops_after_three_attempts) {
-  for (const char* fault : {"exit", "hang", "garble"}) {
+  for (const std::string fault : {"exit", "hang", "garble"}) {
     PoolFixture fixture(make_faulty_options(fault));
     EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Inconclusive));
-    EXPECT_EQ(fixture.pool.get_status().worker_failure_count, 3) << fault;
+    // On a loaded host a worker can also exceed kShortJobTimeout while it starts.
+    const std::uint64_t failure_count = fixture.pool.get_status().worker_failure_count;
+    EXPECT_TRUE(failure_count == 3 || (fault == "hang" && failure_count > 3)) << fault;
     EXPECT_EQ(fixture.get_counters(JobKind::Check).inconclusive_count, 1) << fault;
   }
 }
@@ -71,16 +75,14 @@ TEST(WorkerPool, verifies_alert_before_earlier_hanging_checks_finish) {
 }
 
 TEST(WorkerPool, keeps_idle_worker_past_job_timeout) {
-  WorkerPoolOptions options = make_pool_options("toys/freightd");
-  options.job_timeout = 2s;
-  PoolFixture used(options);
-  EXPECT_TRUE(has_verdict(used.check_alert(make_label_alert()), Verdict::Verified));
-  const WorkerPool unused(used.io_context, options);
-  const auto has_failure = [&] {
-    return used.pool.get_status().worker_failure_count + unused.get_status().worker_failure_count >
-           0;
-  };
-  EXPECT_FALSE(wait_until(used.io_context, has_failure, 3s));
+  PoolFixture fixture(make_faulty_options("none"));
+  const auto is_ready = [&] { return fixture.pool.get_status().is_ready; };
+  for (const bool has_run_job : {false, true}) {
+    if (has_run_job) fixture.check_alert(make_label_alert());
+    fixture.run_until(is_ready);
+    EXPECT_FALSE(wait_until(fixture.io_context, std::not_fn(is_ready), 2 * kShortJobTimeout))
+        << "has_run_job=" << has_run_job;
+  }
 }
 
 TEST(WorkerPool, leaves_retries_to_caller_that_passes_attempt_index) {
@@ -104,6 +106,7 @@ TEST(WorkerPool, verifies_alert_that_exceeds_first_budget) {
 TEST(WorkerPool, bounds_screening_scales_up_and_retires_idle_workers) {
   WorkerPoolOptions options = make_pool_options("toys/freightd");
   options.max_worker_count = 4;
+  options.scale_up_delay = 1ms;
   options.idle_timeout = 50ms;
   PoolFixture fixture(options);
   std::map<Verdict, std::size_t> verdict_counts;

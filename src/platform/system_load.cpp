@@ -1,0 +1,19 @@
+#include "platform/system_load.h"
+
+#include <sstream>
+#include <thread>
+
+#include "platform/files.h"
+
+namespace tocsin {
+
+bool is_cpu_saturated() {
+  // The format is "0.10 0.20 0.30 RUNNABLE/TOTAL LAST_PID".
+  std::istringstream fields(read_file("/proc/loadavg").value_or(""));
+  std::string average;
+  unsigned runnable_count = 0;
+  fields >> average >> average >> average >> runnable_count;
+  return runnable_count > 2 * std::thread::hardware_concurrency();
+}
+
+}  // namespace tocsin
