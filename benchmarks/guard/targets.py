@@ -4,7 +4,7 @@ import os
 import socket
 import struct
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -21,6 +21,7 @@ from tests.system.cluster import (
 ECHOD = str(TOY_DIRECTORY / "echod")
 UNMAPPED_ADDRESS = 0x424242424242
 RETURN_ADDRESS_OFFSET = 72
+TRIGGER_BATCH_COUNT = 8
 HAPROXY_CONFIGURATION = """
 global
     nbthread 1
@@ -49,8 +50,9 @@ def pin_command(cores: list[int], *command: object) -> list[str]:
 
 
 def pin_process(pid: int, cores: list[int]) -> None:
-    for thread_id in os.listdir(f"/proc/{pid}/task"):
-        os.sched_setaffinity(int(thread_id), cores)
+    with suppress(FileNotFoundError, ProcessLookupError):  # Replicas exit at any time.
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            os.sched_setaffinity(int(thread_id), cores)
 
 
 def read_process_file(pid: int, name: str) -> str:
@@ -139,7 +141,8 @@ class TargetFactory:
                 splice_option="option splice-request\noption splice-response" if splice else "",
             )
         )
-        pid = self.start_server(pin_command(self.cores.proxy, "/usr/sbin/haproxy", "-f", path), port)
+        command = pin_command(self.cores.proxy, "/usr/sbin/haproxy", "-f", path)
+        pid = self.start_server(command, port)
         return Target(f"HAProxy, {buffer_kib} KiB buffers" + (", splice" * splice), port, pid)
 
     def start_agent(self, filter_count: int, **settings: object) -> Target:
@@ -154,17 +157,18 @@ class TargetFactory:
             command=[ECHOD, self.protocol, "{port}"],
             **settings,
         )
-        own_cores = os.sched_getaffinity(0)
-        os.sched_setaffinity(0, self.cores.proxy)
-        host.start()
-        os.sched_setaffinity(0, own_cores)
+        cluster.start()
+        for first_index in range(0, filter_count, TRIGGER_BATCH_COUNT):
+            end_index = min(first_index + TRIGGER_BATCH_COUNT, filter_count)
+            for bug_index in range(first_index, end_index):
+                self.send_trigger(host.port, bug_index)
+                if bug_index == 0:  # It crashes the service; screening catches the others.
+                    host.wait_for_filter_count(1)
+            host.wait_for_filter_count(end_index)
         host.wait_until_serving()
-        for bug_index in range(filter_count):
-            send_trigger(self.protocol, host.port, bug_index)
-            host.wait_for_filter_count(bug_index + 1)
-        host.wait_until_serving()
-        service_pid = host.get_service_status()["pid"]
-        pin_process(service_pid, self.cores.service)
         assert host.process is not None
+        service_pid = host.get_service_status()["pid"]
+        for pid in [host.process.pid, *list_descendant_pids(host.process.pid)]:
+            pin_process(pid, self.cores.service if pid == service_pid else self.cores.proxy)
         labels = [f"Tocsin, {filter_count} filters", *(f"{k}={v}" for k, v in settings.items())]
         return Target(", ".join(labels), host.port, host.process.pid, service_pid, host)
