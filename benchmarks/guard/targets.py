@@ -161,7 +161,7 @@ class TargetFactory:
         for first_index in range(0, filter_count, TRIGGER_BATCH_COUNT):
             end_index = min(first_index + TRIGGER_BATCH_COUNT, filter_count)
             for bug_index in range(first_index, end_index):
-                self.send_trigger(host.port, bug_index)
+                send_trigger(self.protocol, host.port, bug_index)
                 if bug_index == 0:  # It crashes the service; screening catches the others.
                     host.wait_for_filter_count(1)
             host.wait_for_filter_count(end_index)
