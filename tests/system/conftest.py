@@ -1,6 +1,15 @@
+import subprocess
+
 import pytest
 
-from tests.system.cluster import Cluster
+from tests.system.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY, Cluster
+
+
+@pytest.fixture(scope="session")
+def package_path(tmp_path_factory):
+    output_directory = tmp_path_factory.mktemp("package")
+    command = [ROOT_DIRECTORY / "packaging/build-deb.sh", BINARY_DIRECTORY, output_directory]
+    return subprocess.check_output(command, text=True).strip()
 
 
 @pytest.fixture

@@ -4,14 +4,12 @@ import json
 import re
 import subprocess
 
-from tests.system.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY, run_tocsin
+from tests.system.cluster import ROOT_DIRECTORY, run_tocsin
 
 PACKAGING_DIRECTORY = ROOT_DIRECTORY / "packaging"
 
 
-def test_drill_runs_from_the_unpacked_package(tmp_path):
-    build_command = [PACKAGING_DIRECTORY / "build-deb.sh", BINARY_DIRECTORY, tmp_path]
-    package_path = subprocess.check_output(build_command, text=True).strip()
+def test_drill_runs_from_the_unpacked_package(package_path, tmp_path):
     root = tmp_path / "root"
     subprocess.run(["dpkg-deb", "--extract", package_path, root], check=True)
     assert b"libssl3" in subprocess.check_output(["dpkg-deb", "--field", package_path, "Depends"])
