@@ -9,6 +9,7 @@
 #include "drill/record.h"
 #include "drill/report.h"
 #include "drill/require.h"
+#include "report/html_report.h"
 
 namespace tocsin::drill {
 namespace {
@@ -75,9 +76,15 @@ void add_machine_options(CLI::App& parser, DrillOptions& options) {
   machines->excludes("--loss", "--scan-load", "--fault");
 }
 
-int print_report(const FleetHistory& history, bool is_json) {
+// Returns an error message, or an empty string.
+std::string check_parent_directory(const std::string& path) {
+  return CLI::ExistingDirectory(("." / Path(path)).parent_path().string());
+}
+
+int print_report(const FleetHistory& history, bool is_json, const std::string& report_path) {
   const Json report = build_report(history);
   std::cout << (is_json ? encode_json(report) + '\n' : '\n' + format_report(report));
+  if (!report_path.empty()) require_success(report::write_report(report, report_path));
   return report.at("passed").get<bool>() ? 0 : kFailedRunStatus;
 }
 
@@ -94,15 +101,21 @@ int run_command(int argument_count, char** arguments) {
       parser.add_subcommand("merge", "Report on a drill from its machines' --record files");
   merge->add_option("records", record_paths, "One record of each machine")->required();
   merge->add_flag("--json", options.scenario.is_json, "Print the result as JSON");
+  std::string report_path;
+  for (CLI::App* command : {&parser, merge}) {
+    command->add_option("--report", report_path, "Also write an HTML report, or a .svg plot")
+        ->check(check_parent_directory);
+  }
+  parser.get_option("--report")->excludes("--machines");
   CLI11_PARSE(parser, argument_count, arguments);
 
   if (merge->parsed()) {
     return print_report(require_success(merge_records({record_paths.begin(), record_paths.end()})),
-                        options.scenario.is_json);
+                        options.scenario.is_json, report_path);
   }
   const DrillPlan plan = require_success(make_plan(options));
   const FleetHistory history = run_drill(plan);
-  return plan.is_multi_machine() ? 0 : print_report(history, options.scenario.is_json);
+  return plan.is_multi_machine() ? 0 : print_report(history, options.scenario.is_json, report_path);
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
 find_package(CLI11 REQUIRED)
-tocsin_add_library(cli DEPENDS tocsin_metrics tocsin_agent tocsin_config tocsin_pcap CLI11::CLI11)
+tocsin_add_library(cli
+  DEPENDS tocsin_metrics tocsin_agent tocsin_config tocsin_pcap tocsin_report CLI11::CLI11)
 tocsin_add_executable(tocsin SOURCES main.cpp DEPENDS tocsin_cli)

@@ -21,6 +21,7 @@ void add_commands(CLI::App& program) {
   add_service_commands(program);
   add_fleet_commands(program);
   add_gate_commands(program);
+  add_report_command(program);
   add_key_commands(program);
   add_roster_commands(program);
   add_config_commands(program);

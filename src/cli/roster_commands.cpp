@@ -2,6 +2,7 @@
 
 #include "agent/control_client.h"
 #include "cli/command_groups.h"
+#include "cli/file_arguments.h"
 #include "config/host_identity.h"
 #include "platform/local_socket.h"
 #include "roster/inventory.h"
@@ -23,31 +24,9 @@ struct RosterOptions {
   bool is_json = false;
 };
 
-template <typename Value>
-Result<Value> parse_file(const std::string& path, Result<Value> (*parse)(std::string_view)) {
-  TOCSIN_ASSIGN_OR_RETURN(text, read_file(path, kMaxInventoryBytes));
-  Result<Value> value = parse(text);
-  if (!value) {
-    return make_error("{}: {}", path, value.error().message);
-  }
-  return value;
-}
-
-// Checks the signature against the key that the encoding names, which proves integrity only.
-Result<std::shared_ptr<const Roster>> decode_untrusted_roster(ByteView encoding) {
-  TOCSIN_ASSIGN_OR_RETURN(signer, read_roster_signer(encoding));
-  return Roster::decode(Bytes(encoding), signer);
-}
-
-// A mistyped --output must not destroy the operator key or the inventory.
 Result<> write_output(const RosterOptions& options, ByteView content) {
-  for (const std::string& input_path :
-       {options.input_path, options.previous_path, options.key_path}) {
-    if (std::error_code error;
-        std::filesystem::equivalent(input_path, options.output_path, error)) {
-      return make_error("--output={} is also an input of this command", options.output_path);
-    }
-  }
+  TOCSIN_RETURN_IF_ERROR(check_output_path(
+      options.output_path, {options.input_path, options.previous_path, options.key_path}));
   return write_file_atomically(options.output_path, content);
 }
 

@@ -1,0 +1,1 @@
+tocsin_add_library(report DEPENDS tocsin_alert tocsin_roster)

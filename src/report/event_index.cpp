@@ -1,0 +1,88 @@
+#include "report/event_index.h"
+
+#include "common/endpoint.h"
+#include "report/outbreak.h"
+
+namespace tocsin::report {
+namespace {
+
+constexpr std::int64_t kMinPlausibleTimeNs = 1'577'836'800'000'000'000;  // 2020-01-01.
+constexpr std::size_t kMaxLineBytes = 65536;
+
+// Unlike get<>, this refuses a negative or fractional value instead of converting it.
+std::int64_t get_natural_number(const Json& value) {
+  return static_cast<std::int64_t>(
+      std::min<std::uint64_t>(value.get_ref<const Json::number_unsigned_t&>(), kUnknownTimeNs));
+}
+
+void add_exploit(const Json& event, std::int64_t time_ns, BugEvidence& bug, HostEvidence& host) {
+  // Input that screening proves is logged twice: as alert_raised and as input_blocked.
+  const std::uint64_t count = event.value("detector", "") == "screening" ? 0 : 1;
+  if (event.at("reached_service").get<bool>()) {
+    host.exploits.add_occurrences({1, time_ns});
+  } else {
+    bug.blocked_count +=
+        count +
+        (event.contains("suppressed_count") ? get_natural_number(event["suppressed_count"]) : 0);
+  }
+  if (const Result<Endpoint> client = parse_endpoint(event.at("client").get<std::string>()))
+    bug.exploits_by_address[client->address].add_occurrences({count, time_ns});
+}
+
+void add_event(const Json& event, EventIndex& index) {
+  const std::string name = event.at("event");
+  const std::string host_name = event.at("host");
+  const std::string service = event.value("service", "");
+  const std::int64_t host_time_ns = get_natural_number(event.at("time_unix_ns"));
+  auto& modes = index.service_modes_by_host[host_name];
+  if (service.empty()) return;
+  LatestValue& mode = modes[service];
+  if (event.contains("mode")) mode.update_value(event["mode"].get<std::string>(), host_time_ns);
+  if (!event.contains("filter_id")) return;
+
+  const std::int64_t time_ns = host_time_ns < kMinPlausibleTimeNs ? kUnknownTimeNs : host_time_ns;
+  if (time_ns == kUnknownTimeNs) index.hosts_with_unset_clock.insert(host_name);
+  BugEvidence& bug = index.bugs_by_filter_id[event["filter_id"].get<std::string>()];
+  HostEvidence& host = bug.hosts_by_name[host_name];
+  bug.events.add_occurrences({1, time_ns});
+  if (name == "alert_raised" || name == "alert_verified") {
+    bug.type = event.at("type");
+    bug.site = event.at("site");
+  }
+  bug.service = service;
+  if (event.contains("alert_id"))
+    bug.proofs_by_alert_id[event["alert_id"].get<std::string>()].add_occurrences({1, time_ns});
+  if (name == "alert_raised" || name == "input_blocked") add_exploit(event, time_ns, bug, host);
+  if (name == "filter_saved") host.saves.add_occurrences({1, time_ns});
+  if (name == "filter_saved" || name == "filter_disabled" || name == "filter_enabled" ||
+      name == "filter_retired") {
+    host.filter_event.update_value(name, host_time_ns);
+  }
+}
+
+}  // namespace
+
+void LatestValue::update_value(std::string_view new_value, std::int64_t new_time_ns) {
+  if (new_time_ns < time_ns) return;
+  value = new_value;
+  time_ns = new_time_ns;
+}
+
+void Occurrences::add_occurrences(const Occurrences& other) {
+  count += other.count;
+  first_time_ns = std::min(first_time_ns, other.first_time_ns);
+}
+
+void EventIndex::add_log(std::string_view content) {
+  while (!content.empty()) {
+    const std::string_view line = content.substr(0, content.find('\n'));
+    content.remove_prefix(std::min(content.size(), line.size() + 1));
+    try {
+      add_event(Json::parse(line.substr(0, kMaxLineBytes)), *this);
+    } catch (const Json::exception&) {
+      ++invalid_line_count;
+    }
+  }
+}
+
+}  // namespace tocsin::report

@@ -1,0 +1,1 @@
+tocsin_add_tests(report DEPENDS tocsin_report)
