@@ -102,7 +102,7 @@ void set_resource_limit(int process_id, int resource, std::uint64_t soft_limit,
                         std::uint64_t hard_limit) {
   const auto kind = static_cast<__rlimit_resource>(resource);
   rlimit limit{};
-  if (prlimit(process_id, kind, nullptr, &limit) != 0) return;
+  if (getrlimit(kind, &limit) != 0) return;
   limit.rlim_max = std::min(limit.rlim_max, hard_limit);
   limit.rlim_cur = std::min(limit.rlim_max, soft_limit);
   prlimit(process_id, kind, &limit, nullptr);

@@ -56,7 +56,7 @@ void die_with_parent();
 // Other processes of the same user cannot trace or inspect a process that is not dumpable.
 void set_dumpable(bool is_dumpable);
 
-// Lowers one RLIMIT_* of a process (0: the caller). Values above its hard limit are clamped.
+// Sets one RLIMIT_* of a process (0: the caller), at most to the caller's hard limit.
 void set_resource_limit(int process_id, int resource, std::uint64_t soft_limit,
                         std::uint64_t hard_limit);
 

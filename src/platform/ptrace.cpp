@@ -163,10 +163,8 @@ SignalInfo read_signal_info(int task_id) {
   return {info.si_code, reinterpret_cast<std::uint64_t>(info.si_addr)};
 }
 
-bool is_syscall_exit_stop(int task_id) {
-  __ptrace_syscall_info info{};
-  ptrace(PTRACE_GET_SYSCALL_INFO, task_id, sizeof(info), &info);
-  return info.op == PTRACE_SYSCALL_INFO_EXIT;
+bool is_syscall_entry(const Registers& registers) {
+  return static_cast<std::int64_t>(registers.rax) == -ENOSYS;
 }
 
 void skip_syscall(int task_id, Registers registers, std::int64_t result) {

@@ -85,7 +85,8 @@ void write_registers(int task_id, const Registers& registers);
 [[nodiscard]] inline std::array<std::uint64_t, 6> get_syscall_arguments(const Registers& values) {
   return {values.rdi, values.rsi, values.rdx, values.r10, values.r8, values.r9};
 }
-[[nodiscard]] bool is_syscall_exit_stop(int task_id);
+// At a Syscall stop. Also true at the exit of a syscall that failed with ENOSYS.
+[[nodiscard]] bool is_syscall_entry(const Registers& registers);
 // At a Seccomp stop: makes the syscall return `result` without running.
 void skip_syscall(int task_id, Registers registers, std::int64_t result);
 

@@ -28,9 +28,6 @@ class Replay {
   Result<ReplayOutcome> run_to_end() {
     const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
     if (frozen_ids.empty()) return make_error("the replica has already been used");
-    if (tasks_.poll_event() || !tasks_.is_init_alive()) {
-      return make_error("the replica was killed before the replay");
-    }
     if (options_.stop_handler) pinning_.emplace(tasks_.get_task_ids());
     TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
@@ -82,7 +79,7 @@ class Replay {
   bool handle_pending_events() {
     bool has_resumed_task = false;
     for (int count = 0; count < 16 && !outcome_; ++count) {
-      const auto event = tasks_.poll_event();
+      const auto event = tasks_.poll_event(sandbox_.get_context().event_generation);
       if (!event) break;
       handle_event(*event);
       has_resumed_task = !event->is_termination();
@@ -127,6 +124,7 @@ class Replay {
     const TimePoint current_time = get_current_time();
     if (current_time < next_limit_check_time_) return std::nullopt;
     next_limit_check_time_ = current_time + kLimitCheckInterval;
+    ++sandbox_.get_context().event_generation;
     // A replay that takes this long may be waiting for a busy CPU while others are idle.
     if (pinning_) pinning_->release_tasks(tasks_.get_task_ids());
 

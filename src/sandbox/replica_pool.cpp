@@ -86,7 +86,7 @@ class SandboxPool final : public ReplicaPool {
     return {};
   }
 
-  void wait_for_activity(pollfd& entry) const {
+  void wait_for_activity(pollfd& entry) {
     Duration timeout = Duration::max();
     for (const auto& sandbox : sandboxes_) {
       timeout = std::min(timeout, sandbox->get_advance_timeout());

@@ -30,11 +30,11 @@ void limit_process(int process_id, const ReplicaLimits& limits) {
 
 }  // namespace
 
-bool SandboxContext::wait_for_activity(pollfd& entry, Duration timeout) const {
+void SandboxContext::wait_for_activity(pollfd& entry, Duration timeout) {
   std::array<pollfd, 2> entries = {entry, {child_signals.get_descriptor(), POLLIN, 0}};
   poll_descriptors(entries, timeout);
   entry = entries[0];
-  return entries[1].revents != 0 && child_signals.take_signal();
+  if (entries[1].revents != 0 && child_signals.take_signal()) ++event_generation;
 }
 
 Result<std::unique_ptr<Sandbox>> Sandbox::create(SandboxContext& context) {
@@ -78,7 +78,7 @@ void Sandbox::stop_replica() {
 
 Result<> Sandbox::advance_state() {
   if (state_ == State::Stopping) {
-    while (const auto event = tasks_.poll_event()) {
+    while (const auto event = tasks_.poll_event(context_.event_generation)) {
       if (!event->is_termination()) tasks_.kill_service();
     }
     if (!tasks_.is_init_alive()) return make_error("the sandbox's init process has ended");
@@ -89,7 +89,8 @@ Result<> Sandbox::advance_state() {
   }
   if (state_ != State::Starting && state_ != State::Freezing) return {};
 
-  while (const auto event = tasks_.poll_event()) handle_startup_event(*event);
+  while (const auto event = tasks_.poll_event(context_.event_generation))
+    handle_startup_event(*event);
   TOCSIN_RETURN_IF_ERROR(check_startup());
   if (state_ == State::Freezing) {
     if (replica_.frozen_ids.size() != tasks_.get_tasks().size()) return {};

@@ -21,8 +21,10 @@ struct SandboxContext {
   SignalReceiver child_signals;
   StackUnwinder unwinder;
 
-  // Waits for a possible task event or for `entry`. Returns true if there may be a task event.
-  bool wait_for_activity(pollfd& entry, Duration timeout) const;
+  std::uint64_t event_generation = 0;  // Changes whenever there may be a new task event.
+
+  // Waits for SIGCHLD or for `entry`.
+  void wait_for_activity(pollfd& entry, Duration timeout);
 };
 
 // One set of namespaces with its init process. It holds one replica at a time and is reused for the

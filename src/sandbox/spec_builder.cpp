@@ -101,15 +101,16 @@ Result<> ReplicaSpecBuilder::insert_file(const Path& destination, FileDescriptor
   if (is_kernel_path(destination)) {
     return make_error("path={} cannot be part of a replica", destination.string());
   }
+  const FileMetadata metadata = read_file_metadata(file.get());
   const auto existing = spec_.files.find(destination);
-  if (existing != spec_.files.end() && role != FileRole::Seed) {
+  const bool is_new_code = role == FileRole::Code && source_metadata_[destination] != metadata;
+  if (existing != spec_.files.end() && role != FileRole::Seed && !is_new_code) {
     existing->second.role = std::min(existing->second.role, role);
     return {};
   }
   if (is_within_any_directory(read_descriptor_path(file.get()), private_paths_)) {
     return make_error("path={} is private to the agent", destination.string());
   }
-  const FileMetadata metadata = read_file_metadata(file.get());
   const bool is_copied = role == FileRole::Seed ||
                          (metadata.size_bytes <= kMaxSnapshotBytes && !is_elf_file(file.get()));
   if (spec_.files.size() >= kMaxReplicaFileCount ||
@@ -127,7 +128,22 @@ Result<> ReplicaSpecBuilder::insert_file(const Path& destination, FileDescriptor
   }
   spec_.files[destination] = std::move(entry);
   spec_.unlisted_files.erase(destination);
+  if (role != FileRole::Seed) source_metadata_[destination] = metadata;
+  // A new file in a directory of /etc may be one that the service includes.
+  if (role == FileRole::Support) {
+    source_metadata_[destination.parent_path()] = read_file_metadata(destination.parent_path());
+  }
   return {};
+}
+
+bool ReplicaSpecBuilder::is_current() const {
+  std::error_code error;
+  return std::all_of(
+             source_metadata_.begin(), source_metadata_.end(),
+             [](const auto& file) { return read_file_metadata(file.first) == file.second; }) &&
+         std::all_of(spec_.symlinks.begin(), spec_.symlinks.end(), [&](const auto& link) {
+           return filesystem::read_symlink(link.first, error) == link.second;
+         });
 }
 
 Result<> ReplicaSpecBuilder::add_open_file(const Path& path, FileDescriptor file, FileRole role) {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "platform/files.h"
+#include "platform/open_file.h"
 #include "sandbox/replica_spec.h"
 
 namespace tocsin {
@@ -39,6 +39,8 @@ class ReplicaSpecBuilder {
   // Returns the canonical form of a path, and records the symlinks in it.
   Path add_symlinks(const Path& path);
 
+  // True if the files and symlinks on disk are still those that were added. Seed data is exempt.
+  [[nodiscard]] bool is_current() const;
   [[nodiscard]] const ReplicaSpec& get_spec() const { return spec_; }
 
  private:
@@ -52,6 +54,7 @@ class ReplicaSpecBuilder {
   ReplicaSpec spec_;
   std::vector<std::string> private_paths_;  // Canonical.
   std::size_t copied_bytes_ = 0;
+  std::map<std::string, FileMetadata> source_metadata_;
 };
 
 // Returns a spec without files for a command with the caller's environment, directory and user.

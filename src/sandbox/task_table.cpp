@@ -6,13 +6,18 @@
 
 namespace tocsin {
 
-std::optional<TaskEvent> TaskTable::poll_event() {
-  while (is_init_alive_) {
+std::optional<TaskEvent> TaskTable::poll_event(std::uint64_t generation) {
+  while (is_init_alive_ && (announced_event_ || generation != drained_generation_)) {
     const auto event = announced_event_ ? std::exchange(announced_event_, std::nullopt)
                                         : poll_task_event(init_process_id_);
-    if (!event) break;
+    if (!event) {
+      drained_generation_ = generation;
+      break;
+    }
     if (tasks_.contains(event->task_id)) {
       apply_event(*event);
+      // The only task is stopped. An event of the init process can wait for the next generation.
+      if (!event->is_termination() && tasks_.size() == 1) drained_generation_ = generation;
       return event;
     }
     if (event->task_id != init_process_id_) {

@@ -21,8 +21,9 @@ class TaskTable {
  public:
   explicit TaskTable(int init_process_id) : init_process_id_(init_process_id) {}
 
-  // Does not block. The table already reflects the event that it returns.
-  [[nodiscard]] std::optional<TaskEvent> poll_event();
+  // Does not block. The table already reflects the event that it returns. waitpid takes a
+  // kernel-wide lock, so once no event is left it is called only after `generation` has changed.
+  [[nodiscard]] std::optional<TaskEvent> poll_event(std::uint64_t generation);
 
   [[nodiscard]] const std::map<int, TracedTask>& get_tasks() const { return tasks_; }
   [[nodiscard]] std::vector<int> get_task_ids() const;
@@ -40,6 +41,7 @@ class TaskTable {
 
   int init_process_id_;
   bool is_init_alive_ = true;
+  std::optional<std::uint64_t> drained_generation_;
   std::map<int, TracedTask> tasks_;
   std::map<int, TaskEvent> unannounced_events_;
   std::optional<TaskEvent> announced_event_;

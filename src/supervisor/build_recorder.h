@@ -30,6 +30,14 @@ class BuildRecorder {
   // Before a file is mapped as code. Returns true if the spec has changed.
   bool record_library(int task_id, int descriptor, bool is_starting);
 
+  // A complete recording covers a whole start. If it is also current, no file or symlink that it
+  // depends on has changed, and a restart can use it without observing every syscall again.
+  void mark_complete() { is_complete_ = true; }
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+  [[nodiscard]] bool is_current() const {
+    return is_complete_ && first_error_.empty() && builder_.is_current();
+  }
+
   [[nodiscard]] ReplicaSpec get_spec() const;
   [[nodiscard]] const std::set<std::string>& get_late_libraries() const { return late_libraries_; }
 
@@ -41,6 +49,7 @@ class BuildRecorder {
   ReplicaSpecBuilder builder_;
   std::set<std::string> late_libraries_;
   std::string first_error_;
+  bool is_complete_ = false;
 };
 
 }  // namespace tocsin

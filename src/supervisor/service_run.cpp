@@ -104,8 +104,9 @@ void ServiceRun::forward_signal(int signal_number) const {
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
-  return syscall_stop_count_ < kMaxSyscallStopCount &&
-         (!is_ready_ || get_current_time() < reload_end_time_);
+  if (syscall_stop_count_ >= kMaxSyscallStopCount) return false;
+  if (is_ready_) return get_current_time() < reload_end_time_;
+  return !recorder_.is_complete() || port_.is_listening();
 }
 
 void ServiceRun::handle_event(const TaskEvent& event) {
@@ -209,7 +210,8 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
 
 void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   ++syscall_stop_count_;
-  if (!is_syscall_exit_stop(task_id)) {
+  if (!is_ready_ && recorder_.is_complete()) return report_build();  // listen has returned.
+  if (is_syscall_entry(registers)) {
     // The start must end before any input is read, or a client could influence the build.
     if (!is_ready_ && port_.is_listening() &&
         is_input_syscall(registers.orig_rax, port_.get_protocol())) {
@@ -229,6 +231,7 @@ void ServiceRun::schedule_build_report() {
 void ServiceRun::report_build() {
   is_ready_ = true;
   build_report_time_.reset();
+  recorder_.mark_complete();
   ReplicaSpec spec = recorder_.get_spec();
   const BuildId build_id = hasher_.compute_build_id(spec);
   report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), main_process_id_});

@@ -22,7 +22,7 @@ struct ServiceEnd {
 };
 
 // Monitors one run of a live service, from its launch until its main process fails or its last
-// process exits. Every syscall is observed while the service starts and briefly after SIGHUP. At
+// process exits. Every syscall is observed while a new build starts and briefly after SIGHUP. At
 // other times a task stops only for signals, new tasks, exec, bind, listen and library loads.
 class ServiceRun {
  public:

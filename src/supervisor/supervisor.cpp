@@ -88,7 +88,7 @@ class Supervisor {
   }
 
   void handle_end(ServiceEnd end) {
-    if (run_) late_libraries_ = run_->get_recorder().get_late_libraries();
+    if (run_) previous_recorder_ = run_->get_recorder();
     run_.reset();
     if (!exec_command_.empty() && (is_stopping_ || !end.was_ready || !end.has_crashed)) {
       if (end.exit_status != 0) fmt::print(stderr, "tocsin exec: {}\n", end.reason);
@@ -117,6 +117,18 @@ class Supervisor {
     return get_bound_endpoint(port_reservation_.get()).value();
   }
 
+  BuildRecorder make_recorder(ReplicaSpec spec) {
+    const bool has_same_settings = std::exchange(recorded_settings_, settings_) == settings_;
+    if (!previous_recorder_) return {std::move(spec), settings_->private_paths, {}};
+    BuildRecorder recorder = *std::exchange(previous_recorder_, std::nullopt);
+    if (!has_same_settings || !recorder.is_current() ||
+        recorder.get_spec().program != spec.program) {
+      return {std::move(spec), settings_->private_paths, recorder.get_late_libraries()};
+    }
+    recorder.apply_settings(spec.settings);  // A listed directory may have new files.
+    return recorder;
+  }
+
   Result<> start_service() {
     launch_time_ = get_current_time();
     const SupervisorSettings& settings = *settings_;
@@ -138,7 +150,7 @@ class Supervisor {
     }
     if (is_isolated_) launch.isolation.emplace(settings.private_paths);
 
-    BuildRecorder recorder(std::move(spec), settings.private_paths, late_libraries_);
+    BuildRecorder recorder = make_recorder(std::move(spec));
     TOCSIN_ASSIGN_OR_RETURN(launched, launch_service(launch, policy_));
     run_.emplace(std::move(launched), is_isolated_, PrivatePort(settings.protocol, endpoint),
                  std::move(recorder), hasher_,
@@ -156,7 +168,8 @@ class Supervisor {
   bool is_isolated_ = true;  // A service with a user of its own is kept apart by file permissions.
   FileDescriptor port_reservation_;
   BuildHasher hasher_;
-  std::set<std::string> late_libraries_;
+  std::optional<BuildRecorder> previous_recorder_;
+  std::optional<SupervisorSettings> recorded_settings_;
 
   std::optional<ServiceRun> run_;
   TimePoint launch_time_;

@@ -54,6 +54,18 @@ TEST(BuildIdentityTest, follows_a_patch_and_a_rollback_only_when_the_service_res
   EXPECT_EQ(service.wait_for_start(2).build_id, original.build_id);
 }
 
+TEST(BuildIdentityTest, follows_an_edit_of_the_configuration_at_the_next_restart) {
+  const Installation installation;
+  SupervisedService service(installation.settings);
+  const BuildId original = service.wait_for_start().build_id;
+  const std::string configuration = installation.settings.command.back();
+  require_value(write_file(configuration, "edited"));
+  service.client->restart_service();
+  const RunningService restarted = service.wait_for_start(1);
+  EXPECT_NE(restarted.build_id, original);
+  EXPECT_EQ(FixturePool(restarted.replica_spec).run_command("read " + configuration), "edited");
+}
+
 TEST(BuildIdentityTest, includes_a_library_that_is_loaded_late_even_after_a_restart) {
   SupervisedService service(make_fixture_settings());
   EXPECT_EQ(service.run_command("dlopen libseccomp.so.2"), "ok");
