@@ -56,3 +56,6 @@ other three screened shares are far above the 1% target, but may not be steady-s
 3. **`customs`, `dispatch` and `gatehouse` screen too much benign traffic**, as the table shows.
 
 `dispatch` also ended with two filters for its one bug, at two call sites in the loop that joins the stops.
+
+The two single-variant sequences were repeated at commit `2699717`: 9 of 40 `sorter` variants and 1 of
+460 `customs` variants reached the bug.
