@@ -59,3 +59,4 @@ other three screened shares are far above the 1% target, but may not be steady-s
 
 The two single-variant sequences were repeated at commit `2699717`: 9 of 40 `sorter` variants and 1 of
 460 `customs` variants reached the bug.
+In both `customs` sequences the first to pass was variant 9,229, which is stopped when it is sent alone.
