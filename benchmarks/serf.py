@@ -137,24 +137,25 @@ class SerfCluster:
         send_times = {}
         arrivals: dict[str, dict[str, float]] = {}
         for _ in range(event_count):
-            payload = self.generator.randbytes(PAYLOAD_BYTES // 2).hex()
-            arrivals[payload] = {}
-            send_times[payload] = time.monotonic()
-            event = {"Name": "alert", "Payload": payload, "Coalesce": False}
+            payload = self.generator.randbytes(PAYLOAD_BYTES)
+            name = payload[:8].hex()
+            arrivals[name] = {}
+            send_times[name] = time.monotonic()
+            event = {"Name": name, "Payload": payload, "Coalesce": False}
             self.generator.choice(self.clients).call_command("event", event)
             deadline = time.monotonic() + EVENT_INTERVAL_SECONDS * self.generator.uniform(0.8, 1.2)
             while time.monotonic() < deadline:
                 self.record_arrivals(arrivals, deadline)
 
-        def is_complete(payload: str) -> bool:
-            return len(arrivals[payload]) == len(self.clients)
+        def is_complete(name: str) -> bool:
+            return len(arrivals[name]) == len(self.clients)
 
         deadline = time.monotonic() + DELIVERY_TIMEOUT_SECONDS
         while time.monotonic() < deadline and not all(map(is_complete, arrivals)):
             self.record_arrivals(arrivals, deadline)
         return [
-            1000 * (max(times.values()) - send_times[payload]) if is_complete(payload) else math.inf
-            for payload, times in arrivals.items()
+            1000 * (max(times.values()) - send_times[name]) if is_complete(name) else math.inf
+            for name, times in arrivals.items()
         ]
 
     def record_arrivals(self, arrivals: dict[str, dict[str, float]], deadline: float) -> None:
@@ -162,5 +163,5 @@ class SerfCluster:
             stream: RpcClient = key.data
             stream.fill_buffer()
             for message in stream.unpacker:
-                if message.get("Payload") in arrivals:
-                    arrivals[message["Payload"]].setdefault(stream.address, time.monotonic())
+                if message.get("Name") in arrivals:
+                    arrivals[message["Name"]].setdefault(stream.address, time.monotonic())

@@ -8,6 +8,7 @@
 
 #include "agent/agent.h"
 #include "agent/control_requests.h"
+#include "platform/heap.h"
 #include "platform/local_socket.h"
 
 namespace tocsin {
@@ -19,6 +20,14 @@ void wait_for_signal(asio::signal_set& signals, Agent& agent) {
     if (signal_number != SIGHUP) return agent.get_context().io_context.stop();
     agent.reload_config([](const Result<>& /*result*/) {});
     wait_for_signal(signals, agent);
+  });
+}
+
+// Start-up and large reports briefly need several times the agent's usual memory.
+void schedule_heap_release(asio::steady_timer& timer) {
+  timer.expires_after(std::chrono::seconds(2));
+  timer.async_wait([](std::error_code error) {
+    if (!error) release_free_heap();
   });
 }
 
@@ -38,9 +47,15 @@ Result<> run_agent(const Config& config) {
   TOCSIN_ASSIGN_OR_RETURN(control_listener, listen_local_socket(config.control_socket));
 
   Agent agent(io_context, config, std::move(identity), std::move(store));
+  asio::steady_timer heap_timer(io_context);
+  schedule_heap_release(heap_timer);
   ControlServer control_server(io_context, std::move(control_listener),
                                [&](const nlohmann::json& request, const ReplySender& send_reply) {
-                                 handle_control_request(agent, request, send_reply);
+                                 handle_control_request(
+                                     agent, request, [&heap_timer, send_reply](Result<Json> reply) {
+                                       send_reply(std::move(reply));
+                                       schedule_heap_release(heap_timer);
+                                     });
                                });
   Result<> startup_result;
   TOCSIN_RETURN_IF_ERROR(agent.start([&](const Result<>& result) {

@@ -15,4 +15,6 @@ void retain_free_heap(std::size_t byte_count) {
   explicit_bzero(block.get(), byte_count);
 }
 
+void release_free_heap() { malloc_trim(0); }
+
 }  // namespace tocsin

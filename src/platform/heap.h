@@ -8,4 +8,7 @@ namespace tocsin {
 // returning that much to the kernel, so that later allocations cause no page faults.
 void retain_free_heap(std::size_t byte_count);
 
+// Returns free heap memory to the kernel.
+void release_free_heap();
+
 }  // namespace tocsin
