@@ -10,10 +10,36 @@ namespace {
 
 constexpr std::size_t kMaxRelatedExpressionCount = 2048;
 constexpr std::size_t kMaxKeywordBytes = 32;
-constexpr std::size_t kMinChecksumInputBytes = 4;
+constexpr std::size_t kMinChecksumInputBytes = 5;
+constexpr std::size_t kMaxSmallRelationNodeCount = 128;
 // Adding this constant subtracts 1 from each byte of a word, which finds a zero byte.
 constexpr std::uint64_t kZeroByteSearchConstant = 0xfefe'fefe'fefe'feff;
 constexpr std::size_t kMaxZeroByteSearchNodeCount = 256;
+
+std::uint64_t measure_margin(const ExpressionPool& pool, const ExpressionNode& comparison,
+                             const ConditionSplitter& splitter) {
+  const bool is_unsigned = comparison.operation == Operation::UnsignedLess ||
+                           comparison.operation == Operation::UnsignedLessOrEqual;
+  // Inverting the sign bits turns the signed order into the unsigned one.
+  const std::uint64_t bias =
+      is_unsigned ? 0 : std::uint64_t{1} << (pool.get_width(comparison.operands[0]) - 1);
+  const std::uint64_t left = splitter.get_traced_value(comparison.operands[0]) ^ bias;
+  const std::uint64_t right = splitter.get_traced_value(comparison.operands[1]) ^ bias;
+  return std::max(left, right) - std::min(left, right);
+}
+
+// Whether a condition, or a value that it compares, selects some of the bits of a number.
+bool has_bit_test(const ExpressionPool& pool, ExpressionId id) {
+  const ExpressionNode& node = pool.get_node(id);
+  if (node.operation == Operation::Not) return has_bit_test(pool, node.operands[0]);
+  if (is_comparison(node.operation))
+    return has_bit_test(pool, node.operands[0]) || has_bit_test(pool, node.operands[1]);
+  const ExpressionNode& value =
+      node.operation == Operation::ZeroExtend ? pool.get_node(node.operands[0]) : node;
+  return value.operation == Operation::And ||
+         (value.operation == Operation::Extract && value.width < 8 &&
+          value.immediate + 1 < pool.get_width(value.operands[0]));
+}
 
 }  // namespace
 
@@ -156,9 +182,14 @@ void ByteAnnotator::add_relation(ExpressionId id, const PathCondition& condition
              (is_service_branch(condition) && node.width >= 8 && result != 0 &&
               node.input_begin >= request_.begin &&
               node.input_end - node.input_begin <= kMaxKeywordBytes)) {
-    // The service selects code by a hashed or masked keyword. Other uses of a hash are omitted.
+    // The service selects code by a hashed or masked keyword.
+    pin_input_bytes(id, code_id);
+  } else if (is_service_branch(condition) && hash_uses_[id] == HashUse::None &&
+             !pool.list_subgraph({&id, 1}, kMaxSmallRelationNodeCount).empty() &&
+             ExpressionEvaluator(pool, id).get_input_offsets().size() < kMinChecksumInputBytes) {
     pin_input_bytes(id, code_id);
   }
+  // Any other condition is on a hash or a sum of many bytes, and is omitted.
 }
 
 void ByteAnnotator::add_number_condition(ExpressionId id, const PathCondition& condition) {
@@ -168,12 +199,27 @@ void ByteAnnotator::add_number_condition(ExpressionId id, const PathCondition& c
   modify_byte(number.begin);
   const bool is_jump = condition.kind == ConditionKind::JumpTable;
   if (!is_service_branch(condition) && !is_jump) return;
-  // The outcome separates the intervals of accepted and rejected values.
-  const bool is_negated =
-      trace_.expressions.get_node(condition.expression).operation == Operation::Not;
+  const ExpressionPool& pool = trace_.expressions;
+  const ExpressionNode& node = pool.get_node(id);
+  annotations_[number.begin].has_bit_tests |=
+      hash_uses_[id] != HashUse::None || has_bit_test(pool, condition.expression);
+  // The outcome separates the intervals of accepted and rejected values. An inequality has two
+  // outcomes, so that no interval spans the excluded value.
+  std::uint64_t outcome = pool.get_node(condition.expression).operation == Operation::Not ? 1 : 0;
+  if (is_jump) {
+    outcome = splitter_.get_traced_value(id);
+  } else if (node.operation == Operation::Equal) {
+    const std::uint64_t difference =
+        splitter_.get_traced_value(node.operands[0]) - splitter_.get_traced_value(node.operands[1]);
+    if (sign_extend(difference, pool.get_width(node.operands[0])) < 0) outcome = 2;
+  }
   last_tested_offset_.reset();
-  add_test(number.begin, {hash_values(get_code_id(condition), is_negated,
-                                      is_jump ? splitter_.get_traced_value(id) : 0)});
+  const std::uint64_t test_id = hash_values(get_code_id(condition), outcome);
+  add_test(number.begin, {test_id});
+  auto& margins = annotations_[number.begin].margins;
+  if (!is_comparison(node.operation) || margins.size() == kMaxMarginCount) return;
+  std::uint64_t& margin = margins.try_emplace(test_id, kMaxMargin).first->second;
+  margin = std::min(margin, measure_margin(pool, node, splitter_));
 }
 
 void ByteAnnotator::add_condition(const PathCondition& condition) {

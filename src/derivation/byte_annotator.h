@@ -30,7 +30,10 @@ struct ByteAnnotation {
   std::vector<std::uint64_t> entry_code_ids;
   std::uint64_t copy_hash = 0;  // Identifies the copies that span the byte.
   bool is_related = false;      // As in PathElement::has_related_bytes.
-  bool is_structural = false;   // It is shell syntax, so repeating or omitting it is not safe.
+  std::map<std::uint64_t, std::uint64_t>
+      margins;                 // The smallest of each test; like the next field.
+  bool has_bit_tests = false;  // As in PathElement; set on the first byte of a number.
+  bool is_structural = false;  // It is shell syntax, so repeating or omitting it is not safe.
 };
 
 // Annotates the input of one trace, request by request. A request may add to the annotations of

@@ -145,16 +145,23 @@ class LoopBuilder {
   // Returns the offset at which the loop must end, if that is before its last token.
   [[nodiscard]] std::optional<std::size_t> find_terminator() const {
     const Token& last = element_.tokens[last_token_index_];
-    if (token_count_ == 1 || last.size() > 1) return std::nullopt;
+    if (token_count_ == 1) return std::nullopt;
+    const bool is_delimiter = last.size() == 1 && is_literal(last[0]);
     if (element_.tokens.size() == 1) {
-      const bool is_keyword = is_literal(last[0]) && token_count_ < kMinLiteralLoopTokenCount;
+      const bool is_keyword = is_delimiter && token_count_ < kMinLiteralLoopTokenCount;
       return is_keyword ? std::optional<std::size_t>(1) : std::nullopt;
     }
-    // A loop ends at a delimiter, or at the first byte outside a character class.
+    // Only an earlier occurrence of each of its sets shows that the loop continues after a token.
     const std::size_t offset = first_offsets_[last_token_index_];
-    const bool is_complement =
-        offset + 1 == element_.length && last[0].size() > kByteValueCount / 2;
-    return is_literal(last[0]) || is_complement ? std::optional(offset) : std::nullopt;
+    bool has_new_values = false;
+    for (std::size_t index = 0; index < last.size() && offset + last.size() == element_.length;
+         ++index) {
+      has_new_values |=
+          std::none_of(element_.tokens.begin(), element_.tokens.end() - 1, [&](const Token& token) {
+            return token.size() == last.size() && token[index] == last[index];
+          });
+    }
+    return is_delimiter || has_new_values ? std::optional(offset) : std::nullopt;
   }
 
   PathElement element_;
@@ -189,7 +196,15 @@ std::vector<PathElement> fold_elements(const ByteAnnotator& annotator, const Req
       for (const ByteAnnotation& byte : bytes.subspan(offset, number->end - offset)) {
         if (byte.is_structural) label = hash_values(label, byte.values.compute_hash());
       }
-      elements.push_back({number->type, static_cast<std::uint32_t>(number->end - offset), label});
+      elements.push_back({number->type,
+                          static_cast<std::uint32_t>(number->end - offset),
+                          label,
+                          {},
+                          false,
+                          number->is_applied,
+                          bytes[offset].has_bit_tests});
+      for (const auto& [test_id, margin] : bytes[offset].margins)
+        elements.back().margins.push_back(margin);
       continue;
     }
     foldable_end = std::max(foldable_end, offset);

@@ -165,8 +165,12 @@ void NumberFinder::add_condition(const PathCondition& condition, const RequestSp
   } else {
     // A range test of one byte, or of a character that is decoded from several, is a character
     // class.
+    const bool compares_inputs = pool.get_node(comparison.operands[0]).input_end != 0 &&
+                                 pool.get_node(comparison.operands[1]).input_end != 0;
     is_quantity =
-        !is_one_byte && (fields->size() == 1 || fields->front().end - fields->front().begin > 1);
+        !is_one_byte && (fields->size() == 1 ||
+                         (compares_inputs && root.input_end <= request.begin + kMaxHeaderBytes) ||
+                         fields->front().end - fields->front().begin > 1);
   }
   const bool is_request_length = !has_request_length_ && fields->size() == 1 &&
                                  resembles_request_length(fields->front(), request);

@@ -31,6 +31,18 @@ ExpressionId replace_operands(ExpressionPool& pool, ExpressionId id,
   return node == pool.get_node(id) ? id : pool.add_node(node);
 }
 
+ExpressionId extract_bit(ExpressionPool& pool, ExpressionId id, unsigned bit, unsigned depth = 0) {
+  constexpr unsigned kMaxDepth = 4;
+  const ExpressionNode node = pool.get_node(id);
+  if (node.operation == Operation::Constant) return pool.make_constant(node.immediate >> bit, 1);
+  if (node.operation != Operation::Or || node.input_end - node.input_begin == 1 ||
+      depth == kMaxDepth) {
+    return pool.make_extract(id, bit, 1);
+  }
+  const ExpressionId left = extract_bit(pool, node.operands[0], bit, depth + 1);
+  return pool.make_binary(Operation::Or, left, extract_bit(pool, node.operands[1], bit, depth + 1));
+}
+
 void replace_data_expressions(Trace& trace, const Replacements& replacements) {
   for (InputCopy& copy : trace.copies) {
     for (ExpressionId& id : copy.expressions) id = replacements[id];
@@ -112,6 +124,9 @@ class LiteralFolder {
     if (node.operation == Operation::Select && fix_value(first)) {
       return replacements[node.operands[splitter_.get_traced_value(first) != 0 ? 1 : 2]];
     }
+    // A compiler merges several sign tests into one test of the values' union.
+    if (node.operation == Operation::Extract && node.width == 1)
+      return extract_bit(pool_, replacements[first], node.immediate);
     const bool is_test_result =
         node.operation == Operation::Lookup ||
         (node.operation == Operation::ZeroExtend && pool_.get_width(first) == 1);

@@ -43,6 +43,18 @@ bool is_bounded_by(std::span<const Feature> features, std::span<const Feature> b
 
 }  // namespace
 
+ValueRange::ValueRange(Precision precision) : precision_(precision) {
+  if (precision == Precision::Unbounded) std::swap(min_, max_);
+}
+
+void ValueRange::add_value(Feature value) {
+  min_ = std::min(min_, value);
+  max_ = std::max(max_, value);
+  residues_.set(value % (precision_ == Precision::Length ? kLengthModulus : kBitsModulus));
+  one_bits_ |= value;
+  zero_bits_ |= ~value;
+}
+
 void AffineHull::add_vector(const FeatureVector& features) {
   FeatureVector direction = features;
   for (Feature& value : direction) value %= kModulus;
@@ -71,10 +83,12 @@ void AffineHull::rebuild_equations() {
   equations_.assign(origin_.size(), {});
   for (const Row& row : basis_) {
     subtract_multiple(constants, row.values, origin_[row.pivot]);
-    equations_[row.pivot].is_free = true;
+    equations_[row.pivot].required_count = SIZE_MAX;
     for (std::size_t index = row.pivot + 1; index < row.values.size(); ++index) {
-      if (row.values[index] != 0)
-        equations_[index].terms.emplace_back(row.pivot, row.values[index]);
+      if (row.values[index] == 0) continue;
+      Equation& equation = equations_[index];
+      equation.terms.emplace_back(row.pivot, row.values[index]);
+      equation.required_count = std::max(equation.required_count, row.pivot + 1);
     }
   }
   for (std::size_t index = 0; index < constants.size(); ++index) {
@@ -109,12 +123,6 @@ bool OrderRelations::allows_vector(std::span<const Feature> features) const {
   return std::all_of(pairs_.begin(), pairs_.end(), [&](const auto& pair) {
     return features[pair.first] <= features[pair.second];
   });
-}
-
-std::size_t DifferenceSet::get_bit_index(const FeatureVector& features) const {
-  const auto difference =
-      static_cast<std::int64_t>(features[first_index_] - features[second_index_]);
-  return std::clamp(difference, -kMaxDifference, kMaxDifference) + kMaxDifference;
 }
 
 void MaximalVectors::add_vector(const FeatureVector& features) {

@@ -15,6 +15,43 @@ namespace tocsin {
 using Feature = std::uint64_t;
 using FeatureVector = std::vector<Feature>;
 
+// The values of one feature: an interval, and optionally the residues and the bits that occurred.
+class ValueRange {
+ public:
+  enum class Precision : std::uint8_t {
+    Unbounded,
+    Interval,
+    Length,  // And the residue modulo 4, which decoders of hexadecimal and base64 text test.
+    Bits,    // And the residue modulo 240, and each bit that has had only one value.
+  };
+
+  explicit ValueRange(Precision precision);
+  void add_value(Feature value);
+  [[nodiscard]] bool contains(Feature value) const {
+    return value >= min_ && value <= max_ &&
+           (precision_ <= Precision::Interval || allows_bits(value));
+  }
+  [[nodiscard]] Feature get_min() const { return min_; }
+  [[nodiscard]] Feature get_max() const { return max_; }
+
+ private:
+  static constexpr std::size_t kLengthModulus = 4;
+  static constexpr std::size_t kBitsModulus = 240;
+
+  [[nodiscard]] bool allows_bits(Feature value) const {
+    if (precision_ == Precision::Length) return residues_[value % kLengthModulus];
+    return residues_[value % kBitsModulus] && (value & ~one_bits_) == 0 &&
+           (~value & ~zero_bits_) == 0;
+  }
+
+  Feature min_ = ~Feature{0};
+  Feature max_ = 0;
+  Precision precision_;
+  std::bitset<kBitsModulus> residues_;
+  Feature one_bits_ = 0;  // The bits that were 1 in some value.
+  Feature zero_bits_ = 0;
+};
+
 // The linear equalities that hold for every added vector, such as "the frame length is the field
 // length plus 4". Arithmetic is modulo the prime 2^61 - 1, so coefficients may be fractions.
 class AffineHull {
@@ -22,11 +59,11 @@ class AffineHull {
   void add_vector(const FeatureVector& features);
 
   // Returns the value that the features before `index` imply for the feature at `index`, if they
-  // imply one. Requires that a vector was added.
+  // imply one and `features` holds all that it depends on. Requires that a vector was added.
   [[nodiscard]] std::optional<Feature> predict_feature(std::span<const Feature> features,
                                                        std::size_t index) const {
     const Equation& equation = equations_[index];
-    if (equation.is_free) return std::nullopt;
+    if (equation.required_count > features.size()) return std::nullopt;
     return equation.terms.empty() ? equation.constant : evaluate_equation(equation, features);
   }
   [[nodiscard]] bool allows_feature(std::span<const Feature> features, std::size_t index) const {
@@ -42,7 +79,7 @@ class AffineHull {
 
  private:
   struct Equation {
-    bool is_free = false;
+    std::size_t required_count = 0;  // Of leading features; SIZE_MAX if the feature is free.
     Feature constant = 0;
     std::vector<std::pair<std::size_t, Feature>> terms;  // (feature index, coefficient)
   };
@@ -71,25 +108,6 @@ class OrderRelations {
 
  private:
   std::vector<std::pair<std::size_t, std::size_t>> pairs_;
-};
-
-// The differences between two features in the added vectors. Those beyond +-32 count as equal.
-class DifferenceSet {
- public:
-  DifferenceSet(std::size_t first_index, std::size_t second_index)
-      : first_index_(first_index), second_index_(second_index) {}
-  void add_vector(const FeatureVector& features) { differences_.set(get_bit_index(features)); }
-  [[nodiscard]] bool allows_vector(const FeatureVector& features) const {
-    return differences_[get_bit_index(features)];
-  }
-
- private:
-  static constexpr std::int64_t kMaxDifference = 32;
-  [[nodiscard]] std::size_t get_bit_index(const FeatureVector& features) const;
-
-  std::size_t first_index_;
-  std::size_t second_index_;
-  std::bitset<2 * kMaxDifference + 1> differences_;
 };
 
 // The newest 64 added vectors that no other exceeds in every feature.

@@ -149,14 +149,14 @@ FilterVerdict SessionMatcher::judge_frame(const FilterSet& filters, const Sessio
   }
   const SafeRequestModel& model = filters.contents_->model;
   const std::size_t last_index = session.frames.size() - 1;
-  for (std::size_t index = find_next_frame(model, session); index < last_index; ++index) {
-    match_frame(model, session, index);
+  std::size_t index = find_next_frame(model, session);
+  // Frames that did not match are tried again with the next one: by then they may have been
+  // learned.
+  SessionMatcher advanced = *this;
+  for (; index <= last_index; ++index) {
+    if (advanced.match_frame(model, session, index)) *this = advanced;
   }
-  // A screened frame may be dropped, so it becomes part of the state only with the next one.
-  const SessionMatcher previous_state = *this;
-  if (match_frame(model, session, last_index)) return {};
-  *this = previous_state;
-  return {FilterAction::Screen};
+  return {frame_count_ == session.total_frame_count ? FilterAction::Pass : FilterAction::Screen};
 }
 
 }  // namespace tocsin

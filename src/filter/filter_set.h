@@ -96,7 +96,7 @@ class SessionMatcher {
   bool match_frame(const SafeRequestModel& model, const SessionView& session,
                    std::size_t frame_index);
 
-  // What the matcher has seen of the session, the frames that did not match included.
+  // The part of the session that is known to be safe.
   std::uint64_t frame_count_ = 0;
   std::uint64_t byte_count_ = 0;
   std::uint64_t generation_ = 0;  // Of the model that history_ refers to.

@@ -14,12 +14,15 @@ constexpr std::size_t kMinConfirmationCount = 2;
 constexpr std::size_t kMaxExampleHashCount = 64;
 constexpr std::size_t kFeaturesPerSink = 2;
 
+using Precision = ValueRange::Precision;
+
 bool is_binary_number(ElementType type) {
   return type == ElementType::BigEndianNumber || type == ElementType::LittleEndianNumber;
 }
 
 std::uint64_t hash_element_shape(const PathElement& element, ByteView bytes) {
-  const std::uint64_t hash = hash_values(element.label, element.type, element.has_related_bytes);
+  const std::uint64_t hash = hash_values(element.label, element.type, element.has_related_bytes,
+                                         element.has_bit_tests, element.margins.size());
   if (element.type == ElementType::Byte) {
     return hash_values(hash, element.tokens[0][0].compute_hash());
   }
@@ -62,42 +65,50 @@ std::uint64_t hash_request_shape(const RequestExample& example) {
 
 RequestTemplate::RequestTemplate(const RequestExample& example)
     : sink_uses_(example.sink_uses.begin(), example.sink_uses.end()),
-      intervals_(1 + sink_uses_.size(), {0, ~Feature{0}}) {
+      ranges_(1 + sink_uses_.size(), ValueRange(Precision::Unbounded)) {
   std::vector<std::size_t> ordered_features{0};
   for (const PathPattern& pattern : example.request.patterns) {
     patterns_.emplace_back().reserve(pattern.elements.size());
     for (const PathElement& element : pattern.elements) add_element(element, ordered_features);
-    if (patterns_.size() > 1 || pattern.elements.back().type != ElementType::Loop) continue;
-    last_loop_feature_ = intervals_.size() - std::tuple_size_v<LoopFeatures>;
-    for (const std::size_t index : ordered_features) {
-      if (intervals_[index].is_number) length_differences_.emplace_back(last_loop_feature_, index);
+    if (patterns_.size() == 1 && !number_features_.empty() &&
+        pattern.elements.back().type == ElementType::Loop) {
+      last_loop_feature_ = ranges_.size() - std::tuple_size_v<LoopFeatures>;
     }
   }
-  intervals_.resize(intervals_.size() + kFeaturesPerSink * sink_uses_.size());
+  ranges_.resize(ranges_.size() + kFeaturesPerSink * sink_uses_.size() + margin_count_,
+                 ValueRange(Precision::Interval));
   if (uses_sink()) order_relations_ = OrderRelations(ordered_features);
 }
 
 void RequestTemplate::add_element(const PathElement& traced,
                                   std::vector<std::size_t>& ordered_features) {
   Element& element = patterns_.back().emplace_back(Element{traced.type, traced.length});
+  margin_count_ += traced.margins.size();
   if (traced.type == ElementType::Byte) {
     element.values = traced.tokens[0][0];
     return;
   }
-  // A loop and a decimal number have their length in bytes before their count or value.
-  intervals_.resize(intervals_.size() + (is_binary_number(traced.type) ? 1 : 2));
-  ordered_features.push_back(intervals_.size() - 1);
-  intervals_.back().is_number = traced.type != ElementType::Loop;
   if (traced.type == ElementType::Loop) {
-    intervals_.resize(intervals_.size() + kLiteralCounterCount, {0, ~Feature{0}});
+    ranges_.emplace_back(Precision::Length);
+    ordered_features.push_back(ranges_.size());
+    ranges_.emplace_back(Precision::Interval);
+    ranges_.resize(ranges_.size() + kLiteralCounterCount, ValueRange(Precision::Unbounded));
     element.loop_index = loops_.size();
     loops_.emplace_back();
+    return;
   }
+  if (traced.type == ElementType::DecimalNumber) ranges_.emplace_back(Precision::Interval);
+  ordered_features.push_back(ranges_.size());
+  element.is_applied = traced.is_applied;
+  number_features_.push_back(ranges_.size());
+  ranges_.emplace_back(traced.has_bit_tests ? Precision::Bits : Precision::Interval);
 }
 
 // The structure is compared too, because the shape hash does not resist deliberate collisions.
 bool RequestTemplate::is_compatible(const RequestExample& example) const {
+  std::size_t margin_count = 0;
   const auto is_same_element = [&](const Element& element, const PathElement& traced) {
+    margin_count += traced.margins.size();
     if (element.type != traced.type) return false;
     if (element.type == ElementType::Loop) return loops_[element.loop_index].is_compatible(traced);
     if (element.type == ElementType::Byte) return element.values == traced.tokens[0][0];
@@ -110,7 +121,8 @@ bool RequestTemplate::is_compatible(const RequestExample& example) const {
   };
   return sink_uses_.size() == example.sink_uses.size() &&
          std::equal(patterns_.begin(), patterns_.end(), example.request.patterns.begin(),
-                    example.request.patterns.end(), is_same_pattern);
+                    example.request.patterns.end(), is_same_pattern) &&
+         margin_count == margin_count_;
 }
 
 // `input` extends from the element to the end of its request.
@@ -131,18 +143,22 @@ void RequestTemplate::measure_element(const PathElement& traced, ByteView input,
 
 void RequestTemplate::add_example(const RequestExample& example) {
   FeatureVector features{example.previous_number};
+  FeatureVector margins;
   for (const SinkUse& use : example.sink_uses) features.push_back(use.previous_extent);
   for (std::size_t pattern_index = 0; pattern_index < patterns_.size(); ++pattern_index) {
     const PathPattern& pattern = example.request.patterns[pattern_index];
     ByteView input = example.path.get_request_bytes(pattern.request_index);
     for (std::size_t index = 0; index < pattern.elements.size(); ++index) {
-      measure_element(pattern.elements[index], input, patterns_[pattern_index][index], features);
-      input.remove_prefix(pattern.elements[index].length);
+      const PathElement& traced = pattern.elements[index];
+      measure_element(traced, input, patterns_[pattern_index][index], features);
+      margins.insert(margins.end(), traced.margins.begin(), traced.margins.end());
+      input.remove_prefix(traced.length);
     }
   }
   for (const SinkUse& use : example.sink_uses) {
     features.insert(features.end(), {use.extent, use.end_address});
   }
+  features.insert(features.end(), margins.begin(), margins.end());
 
   // A repeated example must not count as a confirmation of the equalities.
   std::uint64_t hash = 0;
@@ -153,12 +169,11 @@ void RequestTemplate::add_example(const RequestExample& example) {
   example_hashes_.push_back(hash);
 
   for (std::size_t index = 0; index < features.size(); ++index) {
-    intervals_[index].min = std::min(intervals_[index].min, features[index]);
-    intervals_[index].max = std::max(intervals_[index].max, features[index]);
+    ranges_[index].add_value(features[index]);
   }
   hull_.add_vector(features);
   order_relations_.add_vector(features);
-  for (DifferenceSet& differences : length_differences_) differences.add_vector(features);
+
   features[0] = 0;  // As in check_bounds.
   if (uses_sink()) maximal_vectors_.add_vector(features);
 }
@@ -171,10 +186,14 @@ ParseStatus RequestTemplate::parse_loop(const Element& element, bool is_last, By
   const bool is_at_end = measured[0] == input.size();
   if (implied_length ? *implied_length > measured[0]
                      : is_at_end && !is_last && element.length == 0) {
-    const bool is_bounded =
-        implied_length.value_or(measured[0]) <= intervals_[features.size()].max &&
-        measured[1] <= intervals_[features.size() + 1].max;
-    return is_at_end && is_bounded ? ParseStatus::Prefix : ParseStatus::Mismatch;
+    if (implied_length) measured[0] = *implied_length;
+    for (std::size_t index = 0; index < 2; ++index) {
+      if (!is_at_end || measured[index] > ranges_[features.size() + index].get_max())
+        return ParseStatus::Mismatch;
+    }
+    features.push_back(
+        implied_length.value_or(std::max(measured[0], ranges_[features.size()].get_min())));
+    return ParseStatus::Prefix;
   }
   if (!implied_length) {
     // Nothing but the end of the message ends a last loop whose length is not implied.
@@ -212,7 +231,8 @@ ParseStatus RequestTemplate::parse_pattern(std::size_t pattern_index, ByteView& 
       features.push_back(length);
     }
     if (length > input.size()) return ParseStatus::Prefix;
-    last_number = features.emplace_back(parse_number(element.type, take_bytes(input, length)));
+    features.push_back(parse_number(element.type, take_bytes(input, length)));
+    if (!element.is_applied) last_number = features.back();
   }
   return ParseStatus::Complete;
 }
@@ -239,46 +259,46 @@ bool RequestTemplate::parse_dependency(std::size_t dependency_index, ByteView in
          input.empty();
 }
 
-bool RequestTemplate::allows_features(const FeatureVector& features,
-                                      std::size_t first_index) const {
-  for (std::size_t index = first_index; index < features.size(); ++index) {
-    if (features[index] < intervals_[index].min || features[index] > intervals_[index].max ||
-        !hull_.allows_feature(features, index)) {
+bool RequestTemplate::allows_features(std::span<const Feature> features) const {
+  for (std::size_t index = 0; index < features.size(); ++index) {
+    if (!ranges_[index].contains(features[index]) || !hull_.allows_feature(features, index))
       return false;
-    }
+  }
+  return true;
+}
+
+// A margin that is no linear function of the features cannot be checked.
+bool RequestTemplate::keeps_margins(const FeatureVector& features) const {
+  for (std::size_t index = ranges_.size() - margin_count_; index < ranges_.size(); ++index) {
+    const std::optional<Feature> margin = hull_.predict_feature(features, index);
+    if (margin && (*margin > kMaxMargin || (*margin == 0 && ranges_[index].get_min() > 0)))
+      return false;
   }
   return true;
 }
 
 bool RequestTemplate::check_bounds(ParsedRequest& parsed, SinkExtents& extents) const {
   FeatureVector& features = parsed.features;
-  if (!allows_features(features, 0) || !order_relations_.allows_vector(features)) return false;
-  if (may_be_truncated(parsed) &&
-      !std::all_of(
-          length_differences_.begin(), length_differences_.end(),
-          [&](const DifferenceSet& differences) { return differences.allows_vector(features); })) {
+  if (!allows_features(features) || !keeps_margins(features) ||
+      !order_relations_.allows_vector(features))
     return false;
-  }
-  if (!uses_sink()) return true;
 
   // The writes are computed from the equalities. Where those are missing or unconfirmed, one traced
   // request must be at least as large as this one in every feature.
-  const std::size_t measured_count = features.size();
   const FeatureVector* upper_bound = nullptr;
-  for (std::size_t index = measured_count; index < intervals_.size(); ++index) {
+  for (std::size_t count = 0; count < kFeaturesPerSink * sink_uses_.size(); ++count) {
+    const std::size_t index = features.size() + count;
     const std::optional<Feature> implied = hull_.predict_feature(features, index);
     if (upper_bound == nullptr &&
         (!implied || hull_.get_confirmation_count() < kMinConfirmationCount)) {
       const Feature previous_number = std::exchange(features[0], 0);
-      upper_bound = maximal_vectors_.find_upper_bound({features.data(), measured_count});
+      upper_bound = maximal_vectors_.find_upper_bound(features);
       features[0] = previous_number;
       if (upper_bound == nullptr) return false;
     }
-    features.push_back(implied ? *implied : (*upper_bound)[index]);
-  }
-  if (!allows_features(features, measured_count)) return false;
-  for (std::size_t index = 0; index < sink_uses_.size(); ++index) {
-    extents[sink_uses_[index].slot] = features[measured_count + kFeaturesPerSink * index];
+    const Feature value = implied ? *implied : (*upper_bound)[index];
+    if (!ranges_[index].contains(value)) return false;
+    if (count % kFeaturesPerSink == 0) extents[sink_uses_[count / kFeaturesPerSink].slot] = value;
   }
   return true;
 }
@@ -287,18 +307,36 @@ bool RequestTemplate::is_on_another_path(const ParsedRequest& parsed) const {
   bool has_smaller_feature = false;
   bool has_larger_feature = false;
   for (std::size_t index = 0; index < parsed.features.size(); ++index) {
-    const Interval& interval = intervals_[index];
+    const ValueRange& range = ranges_[index];
     const Feature feature = parsed.features[index];
-    if (interval.is_number && interval.min == interval.max && feature != interval.min) return true;
-    has_smaller_feature |= feature < interval.min;
-    has_larger_feature |= !interval.is_number && feature > interval.max;
+    if (feature >= range.get_min() && feature <= range.get_max()) continue;
+    const bool is_number =
+        std::binary_search(number_features_.begin(), number_features_.end(), index);
+    if (is_number && range.get_min() == range.get_max()) return true;
+    has_smaller_feature |= feature < range.get_min();
+    has_larger_feature |= !is_number && feature > range.get_max();
   }
   return has_smaller_feature && !has_larger_feature;
 }
 
-bool RequestTemplate::check_prefix_bounds(const ParsedRequest& parsed) const {
+bool RequestTemplate::check_prefix_bounds(ParsedRequest& parsed) const {
+  FeatureVector& features = parsed.features;
+  // The last feature may be that of an unfinished element.
+  const std::size_t last_index = features.size() - 1;
+  if (!allows_features({features.data(), last_index}) ||
+      !hull_.allows_feature(features, last_index) ||
+      features.back() > ranges_[last_index].get_max()) {
+    return false;
+  }
+  // The length fields must leave room for the shortest rest. Otherwise the input is a whole request
+  // of another shape.
+  while (features.size() < ranges_.size() - margin_count_ - kFeaturesPerSink * sink_uses_.size()) {
+    const Feature min_value = ranges_[features.size()].get_min();
+    features.push_back(hull_.predict_feature(features, features.size()).value_or(min_value));
+    if (features.back() < min_value || features.back() > kMaxMargin) return false;
+  }
   // The length of an append is unknown until the request is complete.
-  return allows_features(parsed.features, 0) &&
+  return keeps_margins(features) &&
          std::none_of(sink_uses_.begin(), sink_uses_.end(), std::mem_fn(&SinkUse::is_append));
 }
 
@@ -320,7 +358,7 @@ std::size_t RequestTemplate::count_allocated_bytes() const {
   // Per feature: its interval, origin and equation, and an entry in each basis and maximal vector.
   const std::size_t words_per_feature = 8 + 3 * hull_.get_dimension() + maximal_vectors_.size();
   std::size_t byte_count =
-      (intervals_.size() * words_per_feature + example_hashes_.size()) * sizeof(Feature);
+      (ranges_.size() * words_per_feature + example_hashes_.size()) * sizeof(Feature);
   for (const std::vector<Element>& elements : patterns_)
     byte_count += elements.size() * sizeof(Element);
   for (const LoopPattern& loop : loops_) byte_count += loop.count_allocated_bytes();

@@ -53,7 +53,7 @@ class RequestTemplate {
   // Call it for each dependency, in order, after a complete parse.
   [[nodiscard]] bool parse_dependency(std::size_t dependency_index, ByteView input,
                                       ParsedRequest& parsed) const;
-  // Updates `extents` if the result is true.
+  // Updates `extents`, which is meaningful only if the result is true.
   [[nodiscard]] bool check_bounds(ParsedRequest& parsed, SinkExtents& extents) const;
   // After a complete parse: whether the request is out of bounds in a way that suggests another
   // operation and no larger write, because it differs in a number that is constant in this template
@@ -61,11 +61,10 @@ class RequestTemplate {
   [[nodiscard]] bool is_on_another_path(const ParsedRequest& parsed) const;
   // Whether the request has a number, and a last loop that only the end of the message ends.
   [[nodiscard]] bool may_be_truncated(const ParsedRequest& parsed) const {
-    return !length_differences_.empty() &&
-           !hull_.predict_feature(parsed.features, last_loop_feature_);
+    return last_loop_feature_ != 0 && !hull_.predict_feature(parsed.features, last_loop_feature_);
   }
   // Replaces the last two steps after ParseStatus::Prefix.
-  [[nodiscard]] bool check_prefix_bounds(const ParsedRequest& parsed) const;
+  [[nodiscard]] bool check_prefix_bounds(ParsedRequest& parsed) const;
 
   // The values that each byte may have, up to the first element of variable length.
   [[nodiscard]] std::vector<ByteSet> list_prefix_values() const;
@@ -79,12 +78,8 @@ class RequestTemplate {
     // A binary number's width. For a loop, the number of following bytes that also are tokens.
     std::uint32_t length = 0;
     std::uint32_t loop_index = 0;
+    bool is_applied = false;
     ByteSet values;
-  };
-  struct Interval {
-    Feature min = ~Feature{0};
-    Feature max = 0;
-    bool is_number = false;
   };
 
   void add_element(const PathElement& traced, std::vector<std::size_t>& ordered_features);
@@ -94,22 +89,21 @@ class RequestTemplate {
                                           FeatureVector& features, Feature& last_number) const;
   [[nodiscard]] ParseStatus parse_loop(const Element& element, bool is_last, ByteView& input,
                                        FeatureVector& features) const;
-  [[nodiscard]] bool allows_features(const FeatureVector& features, std::size_t first_index) const;
+  [[nodiscard]] bool allows_features(std::span<const Feature> features) const;
+  [[nodiscard]] bool keeps_margins(const FeatureVector& features) const;
 
   std::vector<std::vector<Element>> patterns_;  // As in PathRequest::patterns.
   std::vector<LoopPattern> loops_;
   std::vector<SinkUse> sink_uses_;  // Of the first example.
   // The features, in order: the previous request's last number, each sink's previous extent, those
-  // of each element, and each sink's extent and end address.
-  std::vector<Interval> intervals_;
+  // of each element, each sink's extent and end address, and the margins.
+  std::vector<ValueRange> ranges_;
+  std::vector<std::size_t> number_features_;  // Indices, in ascending order.
   AffineHull hull_;
-  // A service compares a length field with the number of bytes that have arrived, which a trace
-  // shows only as a constant. So if the request ends with a loop, each number is related to its
-  // length.
-  std::vector<DifferenceSet> length_differences_;
-  std::size_t last_loop_feature_ = 0;
-  OrderRelations order_relations_;             // Only if uses_sink().
-  MaximalVectors maximal_vectors_;             // Only if uses_sink().
+  std::size_t margin_count_ = 0;
+  std::size_t last_loop_feature_ = 0;  // 0 unless the request has a number and ends with a loop.
+  OrderRelations order_relations_;     // Only if uses_sink().
+  MaximalVectors maximal_vectors_;     // Only if uses_sink().
   std::vector<std::uint64_t> example_hashes_;  // Of the newest feature vectors.
 };
 

@@ -13,6 +13,9 @@ void encode_element(const PathElement& element, proto::PathElement& message) {
   message.set_length(element.length);
   message.set_label(element.label);
   message.set_has_related_bytes(element.has_related_bytes);
+  message.set_has_bit_tests(element.has_bit_tests);
+  message.set_is_applied(element.is_applied);
+  message.mutable_margins()->Assign(element.margins.begin(), element.margins.end());
   for (const Token& token : element.tokens) {
     proto::PathToken& encoded = *message.add_tokens();
     for (const ByteSet& values : token) encoded.add_ranges(values.encode_ranges());
@@ -59,11 +62,15 @@ Result<PathElement> decode_element(const proto::PathElement& message) {
   TOCSIN_RETURN_IF_ERROR(check_count("element type", message.type(),
                                      static_cast<std::uint32_t>(ElementType::DecimalNumber)));
   TOCSIN_RETURN_IF_ERROR(check_count("token_count", message.tokens_size(), kMaxTokenCount));
+  TOCSIN_RETURN_IF_ERROR(check_count("margin_count", message.margins_size(), kMaxMarginCount));
   PathElement element{static_cast<ElementType>(message.type()),
                       message.length(),
                       message.label(),
                       {},
-                      message.has_related_bytes()};
+                      message.has_related_bytes(),
+                      message.is_applied(),
+                      message.has_bit_tests(),
+                      {message.margins().begin(), message.margins().end()}};
   for (const proto::PathToken& encoded : message.tokens()) {
     TOCSIN_RETURN_IF_ERROR(check_count("token length", encoded.ranges_size(), kMaxTokenBytes));
     if (encoded.ranges().empty()) return make_error("safe path has a token with length=0");

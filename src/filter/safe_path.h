@@ -20,6 +20,8 @@ inline constexpr std::size_t kMaxTokenCount = 256;
 inline constexpr std::size_t kMaxTokenBytes = 16;
 inline constexpr std::size_t kMaxBinaryNumberBytes = 8;
 inline constexpr std::size_t kMaxDecimalNumberBytes = 18;
+inline constexpr std::size_t kMaxMarginCount = 32;  // Per number.
+inline constexpr std::uint64_t kMaxMargin = std::uint64_t{1} << 40;
 
 // A set of at most this many values is a delimiter, an escape or a keyword letter, and not data.
 inline constexpr std::size_t kMaxLiteralValueCount = 2;
@@ -49,6 +51,11 @@ struct PathElement {
   std::vector<Token> tokens;
   // A byte's set depends on the previous byte, so the sets of two tokens cannot be recombined.
   bool has_related_bytes = false;
+  bool is_applied = false;     // The number's own request used it as a length or an offset.
+  bool has_bit_tests = false;  // A branch depends on some bits, or on a remainder, of the number.
+  // For each comparison that involves the number, the distance between its two sides. The outcome
+  // stays the same as long as the distance stays positive.
+  std::vector<std::uint64_t> margins;
 };
 
 // The elements of one request; their lengths add up to the request's length.

@@ -50,8 +50,9 @@ class SessionHistory {
     return {recorded_.data(), recorded_count_};
   }
 
-  std::uint64_t end_offset = 0;   // Where the next request starts.
-  std::uint64_t last_number = 0;  // Of the last request; it may be the length of the next one.
+  std::uint64_t end_offset = 0;  // Where the next request starts.
+  // The last request's last number that was not applied. It may be the length of the next request.
+  std::uint64_t last_number = 0;
   SinkExtents sink_extents{};
   bool allows_pipelining = true;  // The last request is known to end even if more bytes follow.
 
