@@ -114,7 +114,7 @@ def test_incident_report_follows_from_the_hosts_logs(create_cluster, tmp_path):
     [
         ("", "report.html", "mention no alert"),
         ("[" * 10_000 + "]" * 10_000, "report.html", "invalid_line_count=1"),
-        ('{"timeline": []}', "report.html", "'passed' not found"),
+        ('{"timeline": []}', "report.html", "the JSON report is invalid"),
         ("{}", "input", "is also an input"),
     ],
     ids=["empty", "nested", "incomplete", "same-file"],
