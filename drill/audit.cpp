@@ -42,7 +42,7 @@ class Auditor {
     host_ = queue_.back();
     queue_.pop_back();
     scenario::SeededRandom random = context_.make_random(fmt::format("audit {}", host_));
-    near_misses_ = generate_near_misses(random);
+    near_misses_ = generate_near_misses(random, context_.plan.get_bug_count());
     variants_.clear();
     for (std::size_t bug_index = 0; bug_index < context_.plan.get_bug_count(); ++bug_index) {
       if (context_.get_host(host_).get_saved_time(bug_index) == kNever) continue;
