@@ -141,8 +141,10 @@ class Prover {
     TOCSIN_ASSIGN_OR_RETURN(
         outcome, replayer_.replay_session(split_input(challenge.input, observation_.session)));
     if (suspect_.bug.type == ViolationType::CodeExecution) {
+      // A trace already shows that the unmodified input runs the bytes that the marker replaces.
       return outcome.end == ReplayEnd::Trap && has_expected_sink(outcome.trap_code, challenge) &&
-             has_same_page_offset(outcome.trap_address, suspect_.context_address);
+             (suspect_.condition_count ||
+              has_same_page_offset(outcome.trap_address, suspect_.context_address));
     }
     if (suspect_.bug.type == ViolationType::FunctionArgument) {
       return std::ranges::any_of(outcome.exec_calls, [&](const ObservedExec& call) {

@@ -202,9 +202,7 @@ std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input
   Suspect suspect = make_suspect(violation.type, violation.site, violation.sink_bytes);
   suspect.condition_count = trace.conditions.size();
   suspect.transfer_kind = violation.transfer_kind;
-  suspect.context_address = violation.type == ViolationType::CodeExecution
-                                ? violation.target_address
-                                : violation.stack_pointer;
+  suspect.context_address = violation.stack_pointer;
   return {suspect};
 }
 

@@ -31,16 +31,19 @@ CheckResult make_refuted_result(const Observation& observation) {
 
 bool has_crashed(const ReplayOutcome& outcome) { return outcome.signal_number != 0; }
 
-// Covers the inputs that no challenge can: those that control too few bits of the target, and those
-// that crash between the overwrite and the control transfer.
+// Covers the inputs that no challenge can: those that control too few bits of the target or code,
+// and those that crash between the overwrite and the control transfer.
 Result<std::optional<Bug>> find_overwritten_target(Replayer& replayer,
                                                    const Observation& observation) {
   if (!observation.trace) return std::nullopt;
   const Trace& trace = *observation.trace;
   Bug bug;
-  if (trace.violation && trace.violation->type == ViolationType::ExecutionControl) {
-    bug.site = trace.violation->site;
-    if (trace.violation->transfer_kind == BranchKind::Return) return bug;
+  if (trace.violation && !trace.violation->sink_bytes.empty()) {
+    bug = {trace.violation->type, trace.violation->site};
+    if (bug.type == ViolationType::ExecutionControl &&
+        trace.violation->transfer_kind == BranchKind::Return) {
+      return bug;
+    }
   } else if (trace.end == TraceEnd::Crash && trace.corrupting_write) {
     bug.site = describe_location(trace, trace.corrupting_write->caller);
   } else {

@@ -67,7 +67,9 @@ INSTANTIATE_TEST_SUITE_P(Toys, Variants,
                                          ToyAlert{"tracking", "trackingd"},
                                          ToyAlert{"tracking-hardened", "trackingd-hardened"},
                                          ToyAlert{"telemetry", "telemetryd", {}, "", Protocol::Udp},
-                                         ToyAlert{"spooler", "spoolerd"}));
+                                         ToyAlert{"spooler", "spoolerd"},
+                                         ToyAlert{"customs", "customsd"},
+                                         ToyAlert{"sorter", "sorterd"}));
 
 }  // namespace
 }  // namespace tocsin

@@ -132,9 +132,14 @@ static void use_data(int sink, const uint8_t* data, size_t length) {
   }
   if (sink == 'F' || sink == 'L') call_record_handler(data, length);
   if (sink == 'C') ((void (*)(void))memcpy(code_page, data, length))();  // Planted bug.
-  if (sink == 'P') run_program("%s", text);                              // Planted bug.
-  if (sink == 'S') run_shell("echo %s", text);                           // Planted bug.
-  if (sink == 'G') run_program("/srv/cgi-bin/%s", text);                 // Planted bug: "../".
+  if (sink == 'N') {  // The same bug, with a nop that falls through into the input.
+    code_page[0] = 0x90;
+    memcpy(code_page + 1, data, length);
+    ((void (*)(void))code_page)();
+  }
+  if (sink == 'P') run_program("%s", text);               // Planted bug.
+  if (sink == 'S') run_shell("echo %s", text);            // Planted bug.
+  if (sink == 'G') run_program("/srv/cgi-bin/%s", text);  // Planted bug: "../".
   // The other sinks are safe.
   if (sink == 'Q' && strchr(text, '\'') == NULL) run_shell("echo '%s'", text);
   if (sink == 'A' && strcmp(text, "uptime") == 0) run_program("%s", text);

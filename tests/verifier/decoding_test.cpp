@@ -45,6 +45,7 @@ std::vector<Exploit> list_exploits() {
           {"two_bytes", "rF" + kName + "BC", control, true},
           {"one_byte", "rF" + kName + "B", control, true},
           {"code", "rC" + kTrapCode, code},
+          {"code_after_fall_through", "rN" + kTrapCode, code},
           {"hex_code", "hC" + encode_hex(kTrapCode), code},
           {"base64_invalid_opcode", "bCDwsPCw8LDwsPCw8LDwsPCw8L", code},
           {"one_byte_of_code", "rC\xcc", code, true},
