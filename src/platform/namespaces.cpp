@@ -170,6 +170,14 @@ Result<> replace_root(const Path& new_root) {
   return {};
 }
 
+Result<> cover_root(const Path& new_root) {
+  if (chdir(new_root.c_str()) != 0 || mount(".", "/", nullptr, MS_MOVE, nullptr) != 0 ||
+      chroot(".") != 0 || chdir("/") != 0) {
+    return make_system_error("cannot move path={} over the root", new_root.string());
+  }
+  return {};
+}
+
 FileDescriptor open_mount_table() {
   return FileDescriptor(open("/proc/self/mounts", O_RDONLY | O_CLOEXEC));
 }

@@ -53,8 +53,11 @@ inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
 [[nodiscard]] Result<> hide_directory(const Path& path);
 [[nodiscard]] Result<> hide_file(const Path& path);
 [[nodiscard]] bool is_mount_point(const Path& path);
-// Makes the mount at new_root the root and detaches every mount outside it.
+// Makes the mount at new_root the root and detaches every mount outside it. For this the kernel
+// visits every task of the machine, and meanwhile no process can start or exit.
 [[nodiscard]] Result<> replace_root(const Path& new_root);
+// Like replace_root in constant time, but the old mounts remain beneath the new root.
+[[nodiscard]] Result<> cover_root(const Path& new_root);
 // Returns a descriptor that reports POLLPRI once after each change of the mount table.
 [[nodiscard]] FileDescriptor open_mount_table();
 

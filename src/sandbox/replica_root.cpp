@@ -151,7 +151,9 @@ Result<> enter_replica_root(const ReplicaSpec& spec, RootPurpose purpose) {
       mount_proc(get_staged_path("/proc"), /*is_read_only=*/true,
                  purpose == RootPurpose::Replica ? "subset=pid,hidepid=ptraceable" : ""));
   TOCSIN_RETURN_IF_ERROR(make_mount_read_only(kStagingDirectory));
-  return replace_root(kStagingDirectory);
+  // A replica can neither unmount nor change its root, and beneath it lies only its owner's root.
+  return purpose == RootPurpose::Replica ? cover_root(kStagingDirectory)
+                                         : replace_root(kStagingDirectory);
 }
 
 }  // namespace tocsin

@@ -142,8 +142,8 @@ Result<SeccompProgram> compile_pool_owner_policy() {
   policy.add_rules(kAllowSyscall, kObservedSyscalls);
   policy.add_rules(kAllowSyscall, {SYS_writev, SYS_kill, SYS_prctl, SYS_prlimit64, SYS_clone});
   // Building a sandbox.
-  policy.add_rules(kAllowSyscall, {SYS_mount, SYS_umount2, SYS_mount_setattr, SYS_pivot_root,
-                                   SYS_personality, SYS_memfd_create});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_mount, SYS_mount_setattr, SYS_chroot, SYS_personality, SYS_memfd_create});
   policy.add_rule(kAllowSyscall, SYS_socket,
                   {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_SOCK_DIAG}});
   // Tracing replicas.

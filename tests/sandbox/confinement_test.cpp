@@ -35,7 +35,8 @@ class ConfinementTest : public testing::Test {
 TEST_F(ConfinementTest, replica_cannot_read_an_unlisted_file_even_if_its_command_names_it) {
   FixturePool pool(
       require_value(make_replica_spec({program_, "single", "{port}", key_path_}, Protocol::Tcp)));
-  for (const char* prefix : {"", "/..", "/proc/1/root", "/proc/self/root"}) {
+  for (const char* prefix :
+       {"", "/..", "/proc/1/root", "/proc/self/root", "../../../../../../../.."}) {
     EXPECT_EQ(pool.run_command("read " + (prefix + key_path_)), "failed") << prefix;
   }
 }
@@ -67,8 +68,8 @@ TEST_F(ConfinementTest, replica_cannot_reach_listeners_of_the_host) {
 
 TEST_F(ConfinementTest, replica_cannot_leave_the_monitor_or_affect_other_processes) {
   FixturePool pool;
-  for (const char* command :
-       {"unshare", "clone-untraced", "unmount /tmp", "trace 1", "limit 1", "read /proc/1/maps"}) {
+  for (const char* command : {"unshare", "clone-untraced", "unmount /", "chroot /tmp", "trace 1",
+                              "limit 1", "read /proc/1/maps"}) {
     EXPECT_EQ(pool.run_command(command), "failed") << command;
   }
   EXPECT_EQ(pool.run_command("signal -1"), "failed");  // No other process can be signalled.
