@@ -9,6 +9,7 @@
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -107,6 +108,21 @@ Result<> mount_tmpfs(const Path& target, const std::string& options) {
   if (mount("tmpfs", target.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, options.c_str()) != 0) {
     return make_system_error("cannot mount tmpfs at path={} with options={}", target.string(),
                              options);
+  }
+  return {};
+}
+
+Result<> limit_tmpfs(const Path& target, std::uint64_t free_bytes, std::uint64_t free_inode_count) {
+  struct statfs usage {};
+  const bool is_measured = statfs(target.c_str(), &usage) == 0;
+  const std::uint64_t size_bytes = (usage.f_blocks - usage.f_bfree) * usage.f_bsize + free_bytes;
+  // A size of 0 would mean no limit.
+  const std::string options =
+      fmt::format("size={},nr_inodes={}", std::max<std::uint64_t>(size_bytes, 1),
+                  usage.f_files - usage.f_ffree + free_inode_count);
+  if (!is_measured || mount(nullptr, target.c_str(), nullptr, MS_REMOUNT | MS_NOSUID | MS_NODEV,
+                            options.c_str()) != 0) {
+    return make_system_error("cannot set options={} on path={}", options, target.string());
   }
   return {};
 }

@@ -40,6 +40,9 @@ inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
 // Stops mounts from propagating to the parent namespace.
 [[nodiscard]] Result<> isolate_mount_propagation();
 [[nodiscard]] Result<> mount_tmpfs(const Path& target, const std::string& options);
+// Limits what can be added to the present content.
+[[nodiscard]] Result<> limit_tmpfs(const Path& target, std::uint64_t free_bytes,
+                                   std::uint64_t free_inode_count);
 [[nodiscard]] Result<> mount_proc(const Path& target, bool is_read_only,
                                   const std::string& options = "");
 // Returns a writable /proc that shows only processes and belongs to no mount namespace.

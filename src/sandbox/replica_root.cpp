@@ -8,7 +8,6 @@ namespace {
 
 // The new root is assembled on a directory that always exists and holds none of its sources.
 constexpr const char* kStagingDirectory = "/proc";
-constexpr std::uint64_t kPageBytes = 4096;
 constexpr std::size_t kMaxScratchInodeCount = 8192;
 
 Path get_staged_path(const std::string& path) { return kStagingDirectory + path; }
@@ -20,26 +19,17 @@ Result<> create_directory_tree(const Path& path) {
   return {};
 }
 
-// Leaves room for the scratch space beside everything that is copied into the tmpfs.
-std::string make_tmpfs_options(const ReplicaSpec& spec, std::uint64_t copied_bytes) {
-  std::uint64_t size_bytes = spec.settings.limits.max_scratch_bytes + copied_bytes + kPageBytes;
-  for (const auto& [path, file] : spec.files) size_bytes += file.content.size() + kPageBytes;
-  return fmt::format("mode=755,size={},nr_inodes={}", size_bytes,
-                     kMaxScratchInodeCount + 4 * spec.files.size());
-}
-
 // The service's user may have opened a file to which the caller has no access.
 bool is_at_path(const ReplicaFile& file, const Path& path) {
   return file.descriptor && can_access_file(path, file.is_executable) &&
          read_file_metadata(path).is_same_file(read_file_metadata(file.descriptor->get()));
 }
 
-std::uint64_t count_replaced_bytes(const ReplicaSpec& spec) {
-  std::uint64_t total_bytes = 0;
+std::uint64_t count_writable_bytes(const ReplicaSpec& spec) {
+  constexpr std::uint64_t kPageBytes = 4096;
+  std::uint64_t total_bytes = spec.settings.limits.max_scratch_bytes;
   for (const auto& [path, file] : spec.files) {
-    if (file.descriptor && !is_at_path(file, path)) {
-      total_bytes += read_file_metadata(file.descriptor->get()).size_bytes;
-    }
+    if (file.role == FileRole::Seed) total_bytes += file.content.size() + kPageBytes;
   }
   return total_bytes;
 }
@@ -66,12 +56,13 @@ Result<> add_file(const ReplicaSpec& spec, const std::string& path, const Replic
     return add_file_in_runtime_directory(target, file);
   }
   TOCSIN_RETURN_IF_ERROR(create_directory_tree(target.parent_path()));
-  if (is_at_path(file, path)) {
-    TOCSIN_RETURN_IF_ERROR(write_file(target, ""));
-    TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(path, target));
+  // The kernel refuses to bind a file that has been deleted, even from another bind mount.
+  if (is_at_path(file, path) && write_file(target, "") && bind_mount(path, target)) {
     if (!is_at_path(file, target)) return make_error("path={} was replaced during set-up", path);
-    return {};
+    return make_mount_read_only(target);
   }
+  std::error_code ignored_error;
+  std::filesystem::remove(target, ignored_error);
   TOCSIN_RETURN_IF_ERROR(write_copy(file, target));
   if (!is_within_any_directory(path, spec.scratch_directories)) return {};
   return bind_mount_read_only(target, target);
@@ -135,8 +126,7 @@ std::vector<std::string> get_scratch_roots(const ReplicaSpec& spec) {
 
 Result<> enter_replica_root(const ReplicaSpec& spec, RootPurpose purpose) {
   TOCSIN_RETURN_IF_ERROR(isolate_mount_propagation());
-  TOCSIN_RETURN_IF_ERROR(
-      mount_tmpfs(kStagingDirectory, make_tmpfs_options(spec, count_replaced_bytes(spec))));
+  TOCSIN_RETURN_IF_ERROR(mount_tmpfs(kStagingDirectory, "mode=755"));
   TOCSIN_RETURN_IF_ERROR(add_devices());
   TOCSIN_RETURN_IF_ERROR(add_directories(spec, purpose));
   for (const auto& [path, file] : spec.files) {
@@ -150,6 +140,8 @@ Result<> enter_replica_root(const ReplicaSpec& spec, RootPurpose purpose) {
   TOCSIN_RETURN_IF_ERROR(
       mount_proc(get_staged_path("/proc"), /*is_read_only=*/true,
                  purpose == RootPurpose::Replica ? "subset=pid,hidepid=ptraceable" : ""));
+  TOCSIN_RETURN_IF_ERROR(limit_tmpfs(kStagingDirectory, count_writable_bytes(spec),
+                                     kMaxScratchInodeCount + 2 * spec.files.size()));
   TOCSIN_RETURN_IF_ERROR(make_mount_read_only(kStagingDirectory));
   // A replica can neither unmount nor change its root, and beneath it lies only its owner's root.
   return purpose == RootPurpose::Replica ? cover_root(kStagingDirectory)

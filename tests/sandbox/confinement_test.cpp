@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -107,6 +108,12 @@ TEST_F(ConfinementTest, replica_does_not_outlive_its_limits) {
   }
 }
 
+TEST_F(ConfinementTest, scratch_space_is_bounded) {
+  FixturePool pool("single", {.limits = {.max_scratch_bytes = 4096}});
+  EXPECT_THAT(pool.replay_session({"write /tmp/first", "write /tmp/second"}).replies,
+              ElementsAre("ok", "failed"));
+}
+
 TEST_F(ConfinementTest, work_limit_counts_both_running_and_sleeping) {
   FixturePool pool;
   for (const char* command : {"spin", "sleep 60000"}) {
@@ -139,6 +146,20 @@ TEST_F(ConfinementTest, confined_owner_replays_but_reaches_nothing_of_the_host) 
   };
   EXPECT_EXIT(run_confined(), testing::ExitedWithCode(7),
               "hardening abort at service.*; read=false write=false connect=false signal=false");
+}
+
+TEST_F(ConfinementTest, confined_owner_creates_a_sandbox_after_the_program_is_deleted) {
+  const auto run_confined = [&] {
+    const FileDescriptor directory(open(directory_.get_path().c_str(), O_PATH | O_CLOEXEC));
+    const auto pool = require_value(ReplicaPool::create(
+        require_value(make_replica_spec({program_, "single", "{port}"}, Protocol::Tcp)),
+        {.confine_caller = true}));
+    const int status = unlinkat(directory.get(), "service", 0);
+    fmt::print(stderr, "{}",
+               require_value(require_value(pool->acquire()).replay({"echo running"})).replies[0]);
+    std::_Exit(status);
+  };
+  EXPECT_EXIT(run_confined(), testing::ExitedWithCode(0), "running");
 }
 
 TEST_F(ConfinementTest, no_replica_survives_sigkill_of_its_owner) {
