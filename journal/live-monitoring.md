@@ -1,0 +1,47 @@
+# Monitoring the live service
+
+## Problem
+
+The agent needs a fault in any thread or child at once, also when the service handles `SIGSEGV`
+itself, and needs exec arguments. Normal traffic should not pay for either.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Exit status of the child | Misses forked workers, and waits for Redis's crash report. Not built. |
+| A preloaded library | Misses static executables and changes the service. Not built. |
+| eBPF or the audit subsystem | Needs privileges. Not built. |
+| ptrace, with seccomp stops at five syscalls | Chosen. |
+
+Real processes on a loaded 32-core virtual machine, connecting directly to the private port; three
+alternating runs, medians of 2,000 checked requests:
+
+| Workload | Bare | Supervised |
+|---|---|---|
+| epoll, new connection per request, us | 87, 104, 81 | 88, 93, 82 |
+| Thread per connection, us | 232, 235, 232 | 311, 323, 329 |
+| Process per connection, us | 474, 572, 470 | 663, 648, 615 |
+| `redis-benchmark` SET, thousands per second | 52.5, 46.2, 47.4 | 52.3, 51.7, 49.6 |
+
+Requests are unaffected. A new thread costs about 90 us and a new process 80 to 190 us; under a load
+average of 70 the worst runs showed 350 and 410 us. From `abort` to the next reply takes 20 to 38 ms.
+The supervisor and its init process use 1.7 MiB PSS.
+
+## Finding a replica's files
+
+Listing linked libraries misses `dlopen`, wrappers, interpreters' modules and log directories, and
+sharing all of `/usr` and `/etc` is not minimal. The supervisor instead observes every syscall until
+the service first accepts input. With that, Redis, nginx and a Python script behind a shell wrapper
+start as replicas without any setting.
+
+Observing each restart too was wasteful in an outbreak, when many hosts restart at once. Reusing the
+recording while no file has changed, together with one call fewer per stop, took a test with one
+start, one restart and two replicas from 1,242 `ptrace` calls to 464.
+
+## What failed
+
+- glibc loads `libgcc_s` on the first `pthread_exit` or `backtrace`, before or after the service is
+  ready, so the build identity depended on timing. Libraries that glibc loads for itself no longer count.
+- A syscall that began before readiness and ended after it was taken for a configuration reload, and
+  repeated the ready event. A reload now needs a `SIGHUP` and changed content.
