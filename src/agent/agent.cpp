@@ -101,6 +101,7 @@ GuardClient::Handlers Agent::make_guard_handlers() {
   handlers.on_block = [this](const std::string& name, const BlockEvent& block) {
     nlohmann::json fields = describe_block(block);
     fields["service"] = name;
+    fields["first_seen_unix_ms"] = get_catalog(name).record_first_seen_time(block.bug_id);
     events_.write_event("input_blocked", std::move(fields));
   };
   handlers.on_guard_lost = [this](const Error& reason) {

@@ -35,6 +35,7 @@ void handle_control_request(Agent& agent, const Json& request, const ReplySender
       {"fleet_status", handle_fleet_status_request},
       {"gate_open", handle_gate_open_request},
       {"reload", handle_reload_request},
+      {"service_describe", handle_service_describe_request},
       {"service_restart", handle_service_restart_request},
       {"service_test", handle_running_build_request},
       {"status", handle_status_request},

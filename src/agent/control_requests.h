@@ -24,6 +24,7 @@ ControlHandler handle_filter_disable_request;
 ControlHandler handle_filter_enable_request;
 ControlHandler handle_fleet_status_request;
 ControlHandler handle_gate_open_request;
+ControlHandler handle_service_describe_request;
 ControlHandler handle_service_restart_request;
 
 // Handles "alert_verify" and "service_test", which change nothing and so need only a worker pool.

@@ -10,7 +10,7 @@ namespace tocsin {
 void EventLog::write_event(std::string_view name, nlohmann::json fields) {
   fields["event"] = name;
   fields["host"] = host_name_;
-  fields["time_unix_ns"] = get_unix_time_ns();
+  if (!fields.contains("time_unix_ns")) fields["time_unix_ns"] = get_unix_time_ns();
   const Result<> result = append_line(encode_json(fields) + '\n');
   if (!result && !has_failed_write_) spdlog::warn("{}: {}", path_.native(), result.error().message);
   has_failed_write_ = !result;

@@ -18,7 +18,7 @@ class EventLog {
   EventLog(Path path, std::string host_name)
       : path_(std::move(path)), host_name_(std::move(host_name)) {}
 
-  // Adds the keys "event", "host" and "time_unix_ns" to `fields`.
+  // Adds the keys "event", "host" and, unless present, "time_unix_ns" to `fields`.
   void write_event(std::string_view name, nlohmann::json fields = {});
 
  private:

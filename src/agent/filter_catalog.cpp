@@ -81,6 +81,8 @@ Result<std::vector<AlertId>> FilterCatalog::list_checked_alerts() {
   TOCSIN_ASSIGN_OR_RETURN(entries, context_.archive.list_entries());
   for (const AlertLogEntry& entry : entries) {
     if (entry.key.build_id == build_id_) alert_ids.push_back(entry.alert_id);
+    if (entry.key.service == service_)
+      first_seen_unix_ms_.try_emplace(entry.key.bug_id, entry.first_seen_unix_ms);
   }
   std::sort(alert_ids.begin(), alert_ids.end());
   return alert_ids;
@@ -255,6 +257,10 @@ void FilterCatalog::schedule_expiry() {
 const DisabledFilter* FilterCatalog::find_disablement(const BugId& bug_id) const {
   const auto entry = disablements_.find(bug_id);
   return entry == disablements_.end() ? nullptr : &entry->second;
+}
+
+std::int64_t FilterCatalog::record_first_seen_time(const BugId& bug_id) {
+  return first_seen_unix_ms_.try_emplace(bug_id, get_unix_time_ms()).first->second;
 }
 
 FilterCounts FilterCatalog::get_counts() const {

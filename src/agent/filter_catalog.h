@@ -73,6 +73,9 @@ class FilterCatalog {
   [[nodiscard]] FilterKey make_key(const BugId& bug_id) const {
     return {service_, build_id_, bug_id};
   }
+  // Returns the Unix time in milliseconds at which this host first proved the bug: now, if it is
+  // new.
+  std::int64_t record_first_seen_time(const BugId& bug_id);
 
  private:
   Result<> load_disablements();
@@ -91,6 +94,7 @@ class FilterCatalog {
   std::map<BugId, FilterRecord> records_;
   std::map<AlertId, DemotedFilter> demoted_filters_;
   std::map<BugId, DisabledFilter> disablements_;
+  std::map<BugId, std::int64_t> first_seen_unix_ms_;
   bool has_loaded_disablements_ = false;
   asio::system_timer expiry_timer_;
 };

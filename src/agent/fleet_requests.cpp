@@ -23,8 +23,20 @@ void add_service_states(const fleet_wire::ServiceReport& service, bool is_catchi
   }
 }
 
+// A filter from an earlier outbreak must not make a host count as protected.
+bool lacks_filter(const fleet_wire::ServiceReport& service,
+                  const fleet_wire::SelfReport& own_report) {
+  return std::any_of(own_report.services().begin(), own_report.services().end(),
+                     [&](const fleet_wire::ServiceReport& own) {
+                       return own.name() == service.name() &&
+                              own.build_id_prefix() == service.build_id_prefix() &&
+                              own.saved_filter_count() > service.saved_filter_count();
+                     });
+}
+
 // Returns the members of kStateNames that apply. An empty service_name selects every service.
 std::set<std::string> classify_host(const overlay::HostReport& answer,
+                                    const fleet_wire::SelfReport& own_report,
                                     const std::string& service_name) {
   if (answer.state == overlay::HostReport::State::NotAsked) return {"not_asked"};
   fleet_wire::SelfReport report;
@@ -32,10 +44,13 @@ std::set<std::string> classify_host(const overlay::HostReport& answer,
       !report.ParseFromString(answer.report))
     return {"unreachable"};
   std::set<std::string> states;
+  bool is_lacking_filter = false;
   for (const fleet_wire::ServiceReport& service : report.services()) {
-    if (service_name.empty() || service.name() == service_name)
-      add_service_states(service, report.is_catching_up(), states);
+    if (!service_name.empty() && service.name() != service_name) continue;
+    add_service_states(service, report.is_catching_up(), states);
+    is_lacking_filter |= lacks_filter(service, own_report);
   }
+  if (is_lacking_filter) states.erase("protected");
   if (states.contains("unsaved")) {
     states.erase("protected");
   } else if (!states.contains("protected") && !states.contains("observing")) {
@@ -45,7 +60,7 @@ std::set<std::string> classify_host(const overlay::HostReport& answer,
 }
 
 Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport>& answers,
-                     const std::string& service_name) {
+                     const fleet_wire::SelfReport& own_report, const std::string& service_name) {
   Json empty_counts{{"host_count", 0}};
   for (const std::string state : kStateNames) empty_counts[state + "_count"] = 0;
   Json totals = empty_counts;
@@ -57,7 +72,7 @@ Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport
     const auto increment_count = [&](const std::string& key) {
       for (Json* counts : {&totals, &site_counts}) (*counts)[key] = counts->at(key).get<int>() + 1;
     };
-    const std::set<std::string> states = classify_host(answer, service_name);
+    const std::set<std::string> states = classify_host(answer, own_report, service_name);
     increment_count("host_count");
     for (const std::string& state : states) increment_count(state + "_count");
     hosts.push_back({{"host", host.name}, {"site", host.site}, {"states", states}});
@@ -73,9 +88,7 @@ Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport
           {"hosts", std::move(hosts)}};
 }
 
-}  // namespace
-
-Bytes encode_self_report(const Agent& agent) {
+fleet_wire::SelfReport make_self_report(const Agent& agent) {
   const TimePoint current_time = get_current_time();
   const overlay::LeaseState lease_state =
       agent.get_context().node.get_status(current_time).lease_state;
@@ -86,6 +99,8 @@ Bytes encode_self_report(const Agent& agent) {
     const FilterCounts filters = service->get_catalog().get_counts();
     fleet_wire::ServiceReport& entry = *report.add_services();
     entry.set_name(name);
+    if (const auto& start = service->get_last_start())
+      entry.set_build_id_prefix(load_big_endian<std::uint32_t>(start->build_id.as_bytes()));
     entry.set_can_verify(service->can_verify());
     entry.set_is_observing(settings.mode == GuardMode::Observe);
     entry.set_is_gate_closed(lease_state != overlay::LeaseState::Open && !entry.is_observing() &&
@@ -95,8 +110,12 @@ Bytes encode_self_report(const Agent& agent) {
                                  std::min(filters.saved_count, filters.disabled_count));
     entry.set_unsaved_filter_count(filters.unsaved_count);
   }
-  return report.SerializeAsString();
+  return report;
 }
+
+}  // namespace
+
+Bytes encode_self_report(const Agent& agent) { return make_self_report(agent).SerializeAsString(); }
 
 Result<> handle_fleet_status_request(Agent& agent, const Json& request,
                                      const ReplySender& send_reply) {
@@ -111,9 +130,9 @@ Result<> handle_fleet_status_request(Agent& agent, const Json& request,
   if (hosts.empty()) return make_error("site=\"{}\" is not in the roster", escape_bytes(site));
   return agent.get_context().node.start_fleet_query(
       hosts, timeout,
-      [roster, service_name = request.value("service", ""),
+      [roster, own_report = make_self_report(agent), service_name = request.value("service", ""),
        send_reply](const std::vector<overlay::HostReport>& answers) {
-        send_reply(summarize_fleet(*roster, answers, service_name));
+        send_reply(summarize_fleet(*roster, answers, own_report, service_name));
       },
       get_current_time());
 }

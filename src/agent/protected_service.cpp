@@ -17,6 +17,15 @@ constexpr Duration kReverificationRetryDelay = std::chrono::seconds(1);
 // A session that starts this soon after a filter is sent may have preceded it in the guard.
 constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
 
+void post_inconclusive_result(asio::io_context& io_context,
+                              ProtectedService::VerdictHandler handler) {
+  asio::post(io_context, [handler = std::move(handler)] {
+    handler({.description = "the service has not started, or changed during the check"});
+  });
+}
+
+}  // namespace
+
 std::vector<std::string> list_private_paths(const Config& config) {
   // `tocsin init` puts the operator's key beside the host directories.
   const Path operator_key_path = config.path.parent_path().parent_path() / "operator.key";
@@ -28,15 +37,6 @@ std::vector<std::string> list_private_paths(const Config& config) {
   }
   return paths;
 }
-
-void post_inconclusive_result(asio::io_context& io_context,
-                              ProtectedService::VerdictHandler handler) {
-  asio::post(io_context, [handler = std::move(handler)] {
-    handler({.description = "the service has not started, or changed during the check"});
-  });
-}
-
-}  // namespace
 
 WorkerPoolOptions make_pool_options(const ServiceConfig& config, ReplicaSpec replica_spec) {
   replica_spec.settings.connection_preamble = make_replay_preamble(config.guard);
@@ -52,7 +52,16 @@ ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& ca
       catalog_(catalog),
       config_(std::move(config)),
       on_build_changed_(std::move(on_build_changed)),
-      reverification_timer_(context.io_context) {}
+      reverification_timer_(context.io_context) {
+  record_config();
+}
+
+void ProtectedService::record_config() {
+  context_.events.write_event("service_configured",
+                              {{"service", config_.name},
+                               {"mode", to_string(config_.guard.mode)},
+                               {"gate_policy", to_string(config_.guard.gate_policy)}});
+}
 
 Result<> ProtectedService::start_supervisor(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
@@ -79,6 +88,7 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
 void ProtectedService::update_config(ServiceConfig config) {
   const bool is_changed = config != config_;
   config_ = std::move(config);
+  if (is_changed) record_config();
   if (is_changed && pool_) {
     abandon_checks();
     start_pool();
@@ -218,15 +228,21 @@ void ProtectedService::handle_detection(Detection detection) {
   install_filter(finding.alert, std::move(finding.filter));
 }
 
-// Only a learned safe path lets such input pass, so none of them is trusted any longer.
 void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {
   const BugId bug_id = compute_bug_id(bug.type, bug.site);
+  context_.events.write_event("known_bug_reached",
+                              {{"service", config_.name},
+                               {"filter_id", bug_id.to_hex()},
+                               {"client", to_string(session.client)},
+                               {"reached_service", true},
+                               {"first_seen_unix_ms", catalog_.record_first_seen_time(bug_id)}});
   const auto record = catalog_.get_records().find(bug_id);
   const bool was_enforced = record != catalog_.get_records().end() && record->second.is_enforced &&
                             catalog_.find_disablement(bug_id) == nullptr &&
                             config_.guard.mode != GuardMode::Observe &&
                             session.start_time > last_filter_time_ + kEnforcementMargin;
   if (!was_enforced || !bypass_description_.empty()) return;
+  // Only a learned safe path lets such input pass, so none of them is trusted any longer.
   bypass_description_ =
       fmt::format("input from client={} reached {}", to_string(session.client), bug.site);
   context_.guard.clear_safe_paths(config_.name);
@@ -241,9 +257,11 @@ void ProtectedService::record_proof(std::string_view event_name, const Alert& al
   Bytes encoded_alert = encode_alert(alert);
   const AlertId alert_id = compute_alert_id(encoded_alert);
   context_.archive.remember_alert(alert_id, std::move(encoded_alert));
+  const BugId bug_id = compute_bug_id(bug.type, bug.site);
   fields.update({{"service", config_.name},
                  {"alert_id", alert_id.to_hex()},
-                 {"filter_id", compute_bug_id(bug.type, bug.site).to_hex()},
+                 {"filter_id", bug_id.to_hex()},
+                 {"first_seen_unix_ms", catalog_.record_first_seen_time(bug_id)},
                  {"type", to_string(bug.type)},
                  {"site", bug.site}});
   context_.events.write_event(event_name, std::move(fields));

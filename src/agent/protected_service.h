@@ -14,6 +14,9 @@
 
 namespace tocsin {
 
+// The existing files of the agent, which neither a service nor its replicas may reach.
+[[nodiscard]] std::vector<std::string> list_private_paths(const Config& config);
+
 [[nodiscard]] WorkerPoolOptions make_pool_options(const ServiceConfig& config,
                                                   ReplicaSpec replica_spec);
 
@@ -78,6 +81,7 @@ class ProtectedService {
   void handle_detection(Detection detection);
   void handle_known_bug_reached(const Bug& bug, const ObservedSession& session);
   void handle_verdict(std::list<PendingCheck>::iterator check, const CheckResult& result);
+  void record_config();
   void start_pool();
   void install_filter(const Alert& alert, Filter filter);
   void publish_alert(const Alert& alert, const Bug& bug);

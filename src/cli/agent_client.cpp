@@ -1,30 +1,25 @@
 #include "cli/agent_client.h"
 
 #include <asio/io_context.hpp>
+#include <thread>
 
 #include "agent/control_client.h"
 #include "agent/control_requests.h"
+#include "cli/candidate_build.h"
+#include "platform/clock.h"
 #include "platform/local_socket.h"
 
 namespace tocsin {
 namespace {
 
-Result<ReplicaSpec> make_candidate_spec(const ServiceConfig& service,
-                                        const std::vector<std::string>& candidate_command) {
-  const SupervisorSettings& settings = service.supervisor;
-  std::vector<std::string> command = candidate_command;
-  if (command.size() <= 1 && !settings.command.empty()) {
-    command.insert(command.end(), settings.command.begin() + std::ssize(command),
-                   settings.command.end());
+// A service manager can report a service as started just before the agent learns its build.
+Result<Json> wait_for_running_build(const AgentCommandOptions& options) {
+  const TimePoint deadline = get_current_time() + std::chrono::seconds(3);
+  while (true) {
+    Result<Json> build = query_agent(options, {{"command", "service_describe"}});
+    if (build || get_current_time() >= deadline) return build;
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
-  if (command.empty()) {
-    return make_error(
-        "service={} has no command and no agent is running; give the command after --",
-        service.name);
-  }
-  TOCSIN_ASSIGN_OR_RETURN(spec, make_replica_spec(command, settings.protocol, settings.replica));
-  if (settings.backend) spec.port = settings.backend->port;
-  return spec;
 }
 
 }  // namespace
@@ -43,11 +38,14 @@ Result<Json> query_agent(const AgentCommandOptions& options, Json request, Durat
 Result<Json> query_sandbox(const AgentCommandOptions& options,
                            const std::vector<std::string>& candidate_command, const Json& request) {
   TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
-  if (candidate_command.empty() && connect_local_socket(config.control_socket)) {
-    return query_agent(options, request, kSandboxRequestTimeout);
-  }
   TOCSIN_ASSIGN_OR_RETURN(service, get_service_config(config, options.service));
-  TOCSIN_ASSIGN_OR_RETURN(spec, make_candidate_spec(service, candidate_command));
+  Json running_build;
+  if (connect_local_socket(config.control_socket)) {
+    running_build = wait_for_running_build(options).value_or(Json());
+    if (candidate_command.empty()) return query_agent(options, request, kSandboxRequestTimeout);
+  }
+  TOCSIN_ASSIGN_OR_RETURN(spec,
+                          make_candidate_spec(config, service, running_build, candidate_command));
   asio::io_context io_context;
   WorkerPool pool(io_context, make_pool_options(service, std::move(spec)));
   Result<Json> reply = make_error("the sandbox job did not finish");

@@ -134,7 +134,7 @@ void add_alert_commands(CLI::App& program) {
       ->check(CLI::IsMember({"alert", "pcap"}));
   verify.parser.add_option(
       "command,--binary", verify.options.candidate_command,
-      "A candidate program, or after -- a whole command; default: the running build");
+      "A candidate program or library, or after -- a whole command; default: the running build");
   for (const auto& command : {submit, verify})
     command.parser.footer("Exit status: 0 verified, 3 refuted, 1 inconclusive or error.");
 }

@@ -2,7 +2,6 @@
 #include "cli/agent_client.h"
 #include "cli/command_groups.h"
 #include "cli/text_output.h"
-#include "common/bytes.h"
 
 namespace tocsin {
 namespace {
@@ -14,7 +13,7 @@ struct GateOptions : AgentCommandOptions {
 
 void print_status(const nlohmann::json& status) {
   for (const auto& warning : status.at("warnings"))
-    fmt::print("WARNING: {}\n", escape_bytes(warning.get<std::string>(), 2048));
+    fmt::print("WARNING: {}\n", make_printable(warning.get<std::string>()));
   print_fields(status, {{"Host", "host"},
                         {"Site", "site"},
                         {"Serving", "serving"},
@@ -42,6 +41,7 @@ void print_status(const nlohmann::json& status) {
                            {"  Blocked frames", "guard/blocked_count"}});
     if (service.at("mode") == "observe") {
       print_fields(service, {{"  Would have blocked", "guard/would_block_count"},
+                             {"  Would have screened", "guard/would_screen_count"},
                              {"  Would have held", "guard/would_hold_count"}});
     }
   }

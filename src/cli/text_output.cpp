@@ -8,7 +8,6 @@ namespace tocsin {
 namespace {
 
 std::string format_field(const nlohmann::json& report, const std::string& key) {
-  constexpr std::size_t kMaxFieldBytes = 2048;
   const nlohmann::json::json_pointer pointer("/" + key);
   if (!report.contains(pointer)) return "";
   const nlohmann::json& value = report.at(pointer);
@@ -16,7 +15,7 @@ std::string format_field(const nlohmann::json& report, const std::string& key) {
     return fmt::format("{:%FT%TZ}", fmt::gmtime(value.get<std::time_t>() / 1000));
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
-  return escape_bytes(value.is_string() ? value.get<std::string>() : value.dump(), kMaxFieldBytes);
+  return make_printable(value.is_string() ? value.get<std::string>() : value.dump());
 }
 
 void print_aligned(const std::vector<std::vector<std::string>>& lines) {
@@ -34,6 +33,14 @@ void print_aligned(const std::vector<std::vector<std::string>>& lines) {
 }
 
 }  // namespace
+
+std::string make_printable(std::string_view text) {
+  constexpr std::size_t kMaxTextBytes = 2048;
+  std::string printable;
+  for (const char& character : text.substr(0, kMaxTextBytes))
+    printable += character == '\\' ? "\\" : escape_bytes({&character, 1});
+  return text.size() > kMaxTextBytes ? printable + "..." : printable;
+}
 
 void print_fields(const nlohmann::json& report, const std::vector<TextField>& fields) {
   std::vector<std::vector<std::string>> lines;

@@ -19,4 +19,7 @@ void print_fields(const nlohmann::json& report, const std::vector<TextField>& fi
 // A heading and one line for each element of `rows`.
 void print_table(const nlohmann::json& rows, const std::vector<TextField>& columns);
 
+// Like escape_bytes, but keeps backslashes, because the agent has escaped some text already.
+[[nodiscard]] std::string make_printable(std::string_view text);
+
 }  // namespace tocsin

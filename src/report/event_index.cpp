@@ -16,8 +16,10 @@ std::int64_t get_natural_number(const Json& value) {
 }
 
 void add_exploit(const Json& event, std::int64_t time_ns, BugEvidence& bug, HostEvidence& host) {
-  // Input that screening proves is logged twice: as alert_raised and as input_blocked.
-  const std::uint64_t count = event.value("detector", "") == "screening" ? 0 : 1;
+  // An input_blocked event can describe the same input as either of these.
+  const bool may_be_duplicate =
+      event.value("detector", "") == "screening" || event["event"] == "known_bug_reached";
+  const std::uint64_t count = may_be_duplicate ? 0 : 1;
   if (event.at("reached_service").get<bool>()) {
     host.exploits.add_occurrences({1, time_ns});
   } else {
@@ -52,7 +54,7 @@ void add_event(const Json& event, EventIndex& index) {
   bug.service = service;
   if (event.contains("alert_id"))
     bug.proofs_by_alert_id[event["alert_id"].get<std::string>()].add_occurrences({1, time_ns});
-  if (name == "alert_raised" || name == "input_blocked") add_exploit(event, time_ns, bug, host);
+  if (event.contains("reached_service")) add_exploit(event, time_ns, bug, host);
   if (name == "filter_saved") host.saves.add_occurrences({1, time_ns});
   if (name == "filter_saved" || name == "filter_disabled" || name == "filter_enabled" ||
       name == "filter_retired") {

@@ -166,7 +166,7 @@ std::string render_sources(const Json& outbreak) {
   }
   return "<p>Addresses that sent the exploit, earliest first. NAT and proxies hide the sender, and "
          "a UDP source can be forged.</p>\n" +
-         render_table({"Address", "Host", "Site", "Exploits sent", "First seen"}, 3, rows);
+         render_table({"Address", "Host", "Site", "Exploits seen", "First seen"}, 3, rows);
 }
 
 std::string render_affected_hosts(const Json& outbreak) {

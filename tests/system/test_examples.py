@@ -1,21 +1,25 @@
 """The files in examples/, as installed by the package, with Debian's own units and settings."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
 
+from tests.system.cluster import TOY_DIRECTORY
 from tests.system.packaged_host import (
     CLIENT_ADDRESS,
     ON_CLIENT,
     SERVER_ADDRESS,
     create_packaged_host,
 )
+from toys.redis_module.commands import OVERFLOWING_TEXT
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
 EXAMPLE_DIRECTORY = "/usr/share/tocsin/examples"
 UNIT_NAMES = {"redis": "redis-server", "nginx": "nginx"}
+PURGE_COMMAND = "dpkg --no-triggers --purge tocsin"
 REMOTE_SET_COMMAND = f"{ON_CLIENT} redis-cli -h {SERVER_ADDRESS} SET key remote"
 
 
@@ -145,3 +149,27 @@ def test_service_user_cannot_reach_key_store_or_control_sockets(host):
     ]:
         script = f"setpriv --reuid=redis --regid=redis --init-groups {command}"
         assert "Permission denied" in host.run_shell(script, check=False).stderr, command
+
+
+def test_alert_verify_tries_a_candidate_with_the_arguments_of_the_unit(host):
+    install_example(host, "redis")
+    shutil.copy(TOY_DIRECTORY / "redis-parcel.so", host.root / "usr/lib/parcel.so")
+    shutil.copy(TOY_DIRECTORY / "redis-parcel-patched.so", host.root / "run/parcel.so")
+    host.run_shell("echo 'loadmodule /usr/lib/parcel.so' >>/etc/redis/redis.conf")
+    host.run_shell("cp /usr/bin/redis-server /run/redis-new")
+    (host.root / "run/text").write_bytes(OVERFLOWING_TEXT)
+    start_example(host, "redis")
+    host.run_shell("redis-cli -x PARCEL.LABEL </run/text", check=False)
+    host.wait_for_filter_count()
+    (alert,) = host.query("alert", "list")
+    for candidate, verdict in [("/run/redis-new", "verified"), ("/run/parcel.so", "refuted")]:
+        result = host.run("alert", "verify", alert["id"], candidate, check=False)
+        assert result.stdout.split()[:2] == ["Verdict:", verdict], result
+
+
+def test_package_is_removed_only_when_no_unit_needs_it(host):
+    install_example(host, "redis")
+    assert "redis-server.service.d" in host.run_shell(PURGE_COMMAND, check=False).stderr
+    assert host.run("key", "show").stdout
+    host.run_shell(f"rm /etc/systemd/system/redis-server.service.d/tocsin.conf; {PURGE_COMMAND}")
+    assert host.run_shell("ls -d /etc/tocsin /var/lib/tocsin /usr/*/tocsin", False).stdout == ""

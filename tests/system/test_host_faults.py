@@ -1,4 +1,4 @@
-"""Full disks, cloned keys, changed addresses, wrong clocks and invalid peer messages."""
+"""Mass failure, full disks, cloned keys, changed addresses, wrong clocks, invalid messages."""
 
 import calendar
 import contextlib
@@ -11,6 +11,7 @@ import struct
 import subprocess
 import time
 
+from benchmarks.guard import targets
 from tests.system import freight
 from tests.system.cluster import BINARY_DIRECTORY, TIMEOUT_SECONDS, TOCSIN, Host, wait_until
 from tests.system.freight import FREIGHT
@@ -80,6 +81,7 @@ def test_agent_starts_on_a_full_disk_and_saves_once_it_is_cleared(create_cluster
         wait_for_warning(host, "disk is full")
         host.wait_for_status(lambda status: status["unsaved_filter_count"] == 1)
         assert host.get_status()["filter_count"] == 0
+        assert origin.query("fleet", "status")["totals"]["unsaved_count"] == 1
         freight.assert_protected(host)
     host.wait_for_filter_count(1)
     assert host.get_status()["unsaved_filter_count"] == 0
@@ -171,3 +173,18 @@ def test_invalid_peer_messages_get_clear_errors_and_lose_no_alert(create_cluster
         target.wait_for_filter_count(1)
         wait_until(trickle_byte)
     freight.assert_protected(target)
+
+
+def test_every_alert_arrives_after_a_mass_failure(create_cluster):
+    cluster = create_cluster(13, site_count=2)
+    for host in cluster:
+        command = [targets.ECHOD, "tcp", "{port}"]
+        host.add_service(name="echod", listen=host.listen, command=command)
+    cluster.start()
+    failed_hosts, live_hosts = cluster.hosts[:4], cluster.hosts[4:]
+    for host in failed_hosts:
+        host.send_signal(signal.SIGSTOP)  # Its connections stay open and are never read.
+    for bug_index, origin in enumerate(live_hosts):
+        targets.send_trigger("tcp", origin.port, bug_index)
+        for host in live_hosts:
+            host.wait_for_filter_count(bug_index + 1)

@@ -49,7 +49,8 @@ def test_filter_show_reports_location_hits_and_clients(protected_cluster):
     details = host.query("filter", "show", entry["id"])
     assert details["clients"] == [{"address": "127.0.0.1", "hit_count": 10}]
     assert len(details["samples"]) == 4
-    assert "freightd+0x" in host.run("filter", "show", entry["id"]).stdout
+    text = host.run("filter", "show", entry["id"]).stdout
+    assert "freightd+0x" in text and details["samples"][0]["sample"] in text
     assert "matches 0 filters" in host.run("filter", "show", "xyz", check=False).stderr
 
 
@@ -100,6 +101,11 @@ def test_events_name_the_attacker_and_are_not_repeated_after_a_restart(protected
     (event,) = origin.read_events("alert_raised")
     assert event["client"].startswith("127.0.0.1:") and event["reached_service"]
     assert len(origin.read_events("filter_saved")) == 1
+    freight.send_trigger(origin)
+    (block,) = wait_until(lambda: origin.read_events("input_blocked"))
+    assert block["client"].startswith("127.0.0.1:") and not block["reached_service"]
+    restart_time_ms = origin.read_events("agent_started")[1]["time_unix_ns"] / 1e6
+    assert event["first_seen_unix_ms"] <= block["first_seen_unix_ms"] < restart_time_ms
 
 
 def test_observe_mode_counts_and_forwards(create_cluster):

@@ -3,7 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.system.cluster import TOY_DIRECTORY, run_tocsin
+from tests.system.cluster import TOY_DIRECTORY, run_tocsin, wait_until
 from toys.redis_module import commands
 from toys.redis_module.commands import encode_command, exchange_messages
 
@@ -62,3 +62,16 @@ def test_one_trigger_protects_every_redis_without_a_failed_request(create_cluste
         arguments = ["alert", "verify", alert["id"], "-c", origin.config_path, "--", *command]
         result = run_tocsin(*arguments, TOY_DIRECTORY / module_name, check=False)
         assert result.returncode == exit_status, result
+
+
+def test_observing_host_logs_a_variant_that_only_screening_would_have_blocked(create_cluster):
+    origin, host = cluster = create_cluster(2)
+    for entry in cluster:
+        settings = commands.get_service_settings(TOY_DIRECTORY, entry.listen)
+        entry.add_service(**settings, mode="observe")
+    cluster.start()
+    exchange_messages(origin.port, [commands.TRIGGER])
+    host.wait_for_filter_count()
+    exchange_messages(host.port, list(commands.generate_variants(seed=1))[-1])
+    event = wait_until(lambda: host.read_events("known_bug_reached"))[0]
+    assert event["client"].startswith("127.0.0.1:") and event["reached_service"]

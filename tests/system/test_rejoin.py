@@ -86,6 +86,7 @@ def test_saved_filter_is_enforced_after_a_restart_without_peers(create_cluster):
 def test_cut_off_host_holds_until_the_operator_opens_the_gate(create_cluster):
     host = cut_off_first_host(create_cluster(5, FREIGHT))
     assert "this host is cut off" in host.run("status").stdout
+    assert host.query("fleet", "status")["totals"]["cut_off_count"] == 1
     assert client.read_bug_evidence(FREIGHT, host.port, timeout=0.3) is None
     assert host.query("gate", "open", "--for", "1h")["services"][0]["gate"] == "overridden"
     freight.assert_serves_benign_sessions(host)

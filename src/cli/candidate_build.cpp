@@ -1,0 +1,87 @@
+#include "cli/candidate_build.h"
+
+#include "agent/control_requests.h"
+#include "platform/open_file.h"
+#include "platform/process_control.h"
+#include "sandbox/spec_builder.h"
+
+namespace tocsin {
+namespace {
+
+using Arguments = std::vector<std::string>;
+
+Arguments complete_command(Arguments command, const Arguments& default_command) {
+  if (command.size() <= 1 && !default_command.empty()) {
+    command.insert(command.end(), default_command.begin() + std::ssize(command),
+                   default_command.end());
+  }
+  return command;
+}
+
+Result<ReplicaSpec> make_configured_spec(const SupervisorSettings& settings,
+                                         const Arguments& candidate_command) {
+  if (settings.command.empty() && candidate_command.size() <= 1) {
+    return make_error(
+        "service={} is not running and has no `command`; give its program and arguments after --",
+        settings.name);
+  }
+  TOCSIN_ASSIGN_OR_RETURN(spec,
+                          make_replica_spec(complete_command(candidate_command, settings.command),
+                                            settings.protocol, settings.replica));
+  for (const std::string& variable : settings.environment) set_variable(spec.environment, variable);
+  if (settings.backend) spec.port = settings.backend->port;
+  return spec;
+}
+
+std::optional<Path> find_replaced_file(const Json& running_build,
+                                       const Arguments& candidate_command) {
+  if (candidate_command.size() != 1) return std::nullopt;
+  for (const std::string path : running_build.at("files")) {
+    if (Path(path).filename() == Path(candidate_command[0]).filename()) return path;
+  }
+  return std::nullopt;
+}
+
+Result<ReplicaSpec> inherit_settings(const SupervisorSettings& settings, const Json& running_build,
+                                     const Arguments& command) {
+  TOCSIN_ASSIGN_OR_RETURN(
+      spec, describe_command(complete_command(command, running_build.at("arguments"))));
+  spec.protocol = settings.protocol;
+  spec.settings = settings.replica;
+  running_build.at("port").get_to(spec.port);
+  running_build.at("user_id").get_to(spec.user_id);
+  running_build.at("group_id").get_to(spec.group_id);
+  running_build.at("environment").get_to(spec.environment);
+  running_build.at("working_directory").get_to(spec.working_directory);
+  running_build.at("scratch_directories").get_to(spec.scratch_directories);
+  running_build.at("runtime_directories").get_to(spec.runtime_directories);
+  return spec;
+}
+
+}  // namespace
+
+Result<ReplicaSpec> make_candidate_spec(const Config& config, const ServiceConfig& service,
+                                        const Json& running_build,
+                                        const Arguments& candidate_command) {
+  if (running_build.is_null()) return make_configured_spec(service.supervisor, candidate_command);
+  const std::optional<Path> replaced_path = find_replaced_file(running_build, candidate_command);
+  const Arguments command =
+      replaced_path ? Arguments{running_build.at("program").get<std::string>()} : candidate_command;
+  TOCSIN_ASSIGN_OR_RETURN(spec, inherit_settings(service.supervisor, running_build, command));
+  ReplicaSpecBuilder builder(spec, list_private_paths(config));
+  for (const std::string path : running_build.at("symlinks")) builder.add_symlinks(path);
+  // An upgrade may have removed a file that only the running build needs.
+  for (const std::string path : running_build.at("files"))
+    std::ignore = builder.add_file(path, FileRole::Support);
+  TOCSIN_RETURN_IF_ERROR(builder.add_file_with_dependencies(spec.program));
+  TOCSIN_RETURN_IF_ERROR(builder.add_configured_paths());
+  if (replaced_path) {
+    const Path candidate_path = std::filesystem::absolute(candidate_command[0]);
+    TOCSIN_ASSIGN_OR_RETURN(file, open_regular_file(candidate_path));
+    TOCSIN_RETURN_IF_ERROR(builder.add_file_with_dependencies(candidate_path));
+    TOCSIN_RETURN_IF_ERROR(builder.replace_file(*replaced_path, std::move(file), FileRole::Code));
+  }
+  return builder.get_spec();
+}
+
+}  // namespace tocsin
