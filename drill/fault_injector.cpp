@@ -13,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 5ms;  // Each fault sends at most one trigger per tick.
-constexpr Duration kPromisedLeaseLimit = 3s;
 constexpr Duration kRecoveryRetryInterval = 50ms;
 constexpr Duration kTriggerTimeAfterRecovery = 500ms;
 constexpr std::string_view kMachineRestartFault = "machine-restart";

@@ -18,6 +18,9 @@ using UnixTime = Duration;
 
 inline constexpr UnixTime kNever = UnixTime::max();
 
+// A host that is cut off closes its gate within this time.
+inline constexpr Duration kPromisedLeaseLimit = std::chrono::seconds(3);
+
 struct SentTrigger {
   UnixTime time{};
   std::size_t bug_index = 0;

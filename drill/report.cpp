@@ -17,6 +17,14 @@ bool is_interrupted(const HostHistory& host, UnixTime start_time, UnixTime end_t
   });
 }
 
+// The lease that was running when a fault started can expire just after a short fault has ended.
+bool is_closed_by_fault(const HostHistory& host, UnixTime closure_time) {
+  return std::any_of(host.faults.begin(), host.faults.end(), [&](const HostFault& fault) {
+    return fault.interrupts_service && fault.start_time <= closure_time &&
+           closure_time <= std::max(fault.recovery_time, fault.start_time + kPromisedLeaseLimit);
+  });
+}
+
 // An outage lasts from the first trigger that can have caused it until the service is ready again.
 bool overlaps_worm_crash(const HostHistory& host, const BenignFailure& failure) {
   UnixTime previous_crash_time{};
@@ -107,7 +115,7 @@ Json describe_timing(const FleetHistory& history) {
   std::size_t closure_count = 0;
   for (const HostHistory& host : history.hosts) {
     for (const UnixTime time : host.gate_closure_times) {
-      closure_count += time >= release_time && !is_interrupted(host, time, time) ? 1 : 0;
+      closure_count += time >= release_time && !is_closed_by_fault(host, time) ? 1 : 0;
     }
   }
   timing["connected_gate_closure_count"] = closure_count;

@@ -29,12 +29,11 @@ void WormDriver::schedule_triggers() {
     const scenario::PlannedTrigger planned = triggers[index];
     const UnixTime time = context_.release_time + planned.time;
     if (!context_.plan.is_local(planned.target) || time < resume_time_) continue;
-    context_.loop.schedule_at(
-        time, [this, planned,
-               trigger = generate_numbered_variant(options.seed, index, planned.bug_index)] {
-          send_trigger(planned.target, trigger,
-                       {{"bug_index", planned.bug_index}, {"causes_crash", true}}, std::nullopt);
-        });
+    const Trigger trigger = generate_numbered_variant(options.seed, index, planned.bug_index);
+    context_.loop.schedule_at(time, [this, planned, trigger] {
+      send_trigger(planned.target, trigger,
+                   {{"bug_index", planned.bug_index}, {"causes_crash", true}}, std::nullopt);
+    });
   }
 }
 

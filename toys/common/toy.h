@@ -18,7 +18,7 @@
 #endif
 
 // Serves one connection and closes it. Returns false if a marker ran during the session.
-typedef bool (*ToyConnectionHandler)(int connection);
+typedef bool (*ToyConnectionHandler)(int connection);  // NOLINT(modernize-use-using): this is C.
 
 // Prints `operation` with the errno text and exits with status 1.
 _Noreturn void toy_exit_with_errno(const char* operation);
