@@ -54,6 +54,7 @@ ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& ca
       on_build_changed_(std::move(on_build_changed)),
       reverification_timer_(context.io_context) {
   record_config();
+  set_gate_override({});  // A detached guard may still have one from the previous agent.
 }
 
 void ProtectedService::record_config() {

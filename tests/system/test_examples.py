@@ -173,3 +173,13 @@ def test_package_is_removed_only_when_no_unit_needs_it(host):
     assert host.run("key", "show").stdout
     host.run_shell(f"rm /etc/systemd/system/redis-server.service.d/tocsin.conf; {PURGE_COMMAND}")
     assert host.run_shell("ls -d /etc/tocsin /var/lib/tocsin /usr/*/tocsin", False).stdout == ""
+
+
+def test_gate_override_ends_with_the_agent_that_reports_it(host):
+    install_example(host, "redis")
+    start_example(host, "redis")
+    host.run("gate", "open", "--for", "1h")
+    restart_agent(host, "TERM")
+    assert host.get_service_status()["gate_override_remaining_ms"] == 0
+    host.stop_unit("tocsin")
+    wait_until(lambda: host.run_shell("timeout 1 redis-cli PING", check=False).returncode == 124)
