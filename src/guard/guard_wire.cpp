@@ -106,7 +106,7 @@ guard_wire::ScreeningVerdict encode_message(const ScreeningVerdict& verdict) {
 }
 
 ScreeningVerdict decode_message(const guard_wire::ScreeningVerdict& message) {
-  if (message.outcome() > static_cast<std::uint32_t>(ScreeningOutcome::Block)) return {};
+  if (message.outcome() > static_cast<std::uint32_t>(ScreeningOutcome::EndedEarly)) return {};
   return {static_cast<ScreeningOutcome>(message.outcome()), decode_bug_id(message.bug_id())};
 }
 

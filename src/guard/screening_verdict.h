@@ -10,6 +10,8 @@ enum class ScreeningOutcome : std::uint8_t {
   Inconclusive,  // The guard asks again, twice, and then drops the input.
   Pass,
   Block,
+  // No violation, but the replica crashed or closed the connection before the last message.
+  EndedEarly,
 };
 
 struct ScreeningVerdict {

@@ -184,6 +184,11 @@ void SessionInspector::apply_verdict(const ScreeningVerdict& verdict) {
     reject_first_frame();
   } else if (verdict.outcome == ScreeningOutcome::Block) {
     handle_proof(verdict.bug_id);
+  } else if (verdict.outcome == ScreeningOutcome::EndedEarly && batch_frame_count_ > 1) {
+    max_batch_frame_count_ = batch_frame_count_ / 2;
+  } else if (verdict.outcome == ScreeningOutcome::EndedEarly &&
+             !session_->record.get_view().frames.empty()) {
+    shorten_history();  // The live service has outlasted the replica, and will read the frame.
   } else {
     approved_frame_count_ = batch_frame_count_;
     approve_history();
@@ -199,17 +204,19 @@ void SessionInspector::approve_history() {
 // earlier, and joining the head and tail of a benign session can form one. In both cases a batch of
 // no frames is screened before a frame is blamed.
 void SessionInspector::handle_proof(const BugId& bug_id) {
-  SessionRecord& record = session_->record;
-  if (batch_frame_count_ == 0) {
-    return record.is_truncated() ? record.widen_gap() : restart_history(session_->last_input_time);
-  }
+  if (batch_frame_count_ == 0) return shorten_history();
   if (batch_frame_count_ > 1 ||
-      (has_unscreened_history_ && (is_datagram() || record.is_truncated()))) {
+      (has_unscreened_history_ && (is_datagram() || session_->record.is_truncated()))) {
     max_batch_frame_count_ = batch_frame_count_ / 2;
     return;
   }
   delegate_.report_block(bug_id, ByteView(held_bytes_).substr(0, held_frames_.front().size), true);
   reject_first_frame();
+}
+
+void SessionInspector::shorten_history() {
+  if (session_->record.is_truncated()) return session_->record.widen_gap();
+  restart_history(session_->last_input_time);
 }
 
 void SessionInspector::reject_first_frame() {

@@ -75,7 +75,7 @@ class SessionInspector {
   [[nodiscard]] std::optional<ObservedSession> start_screening(TimePoint current_time);
   void apply_verdict(const ScreeningVerdict& verdict);
 
-  // For a UDP flow whose earlier datagrams no longer describe the state of the service.
+  // For a session whose earlier frames no longer describe the state of the service.
   void restart_history(TimePoint current_time);
 
   [[nodiscard]] bool is_gate_closed(TimePoint current_time) const {
@@ -99,6 +99,7 @@ class SessionInspector {
   void observe_last_frame(ByteView bytes, Admission admission);
   void approve_history();
   void handle_proof(const BugId& bug_id);
+  void shorten_history();
   void reject_first_frame();
 
   InspectionContext& context_;

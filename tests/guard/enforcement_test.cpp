@@ -113,6 +113,23 @@ TEST_F(EnforcementTest, never_forwards_input_whose_screening_is_inconclusive) {
   EXPECT_EQ(get_status().counters.blocked_count, 0U);
 }
 
+TEST_F(EnforcementTest, screens_again_without_a_history_that_ends_the_replay_early) {
+  start_manual_screening();
+  auto [client, service] = open_connection();
+  client.send_bytes("a\nb\n");
+  const std::vector<std::pair<Session, ScreeningOutcome>> expected_calls = {
+      {{"a\n", "b\n"}, ScreeningOutcome::EndedEarly},
+      {{"a\n"}, ScreeningOutcome::Pass},
+      {{"a\n", "b\n"}, ScreeningOutcome::EndedEarly},
+      {{"b\n"}, ScreeningOutcome::Block}};
+  for (const auto& [expected_messages, outcome] : expected_calls) {
+    const ScreeningCall call = take_screening_call();
+    EXPECT_EQ(call.session.messages, expected_messages);
+    call.send_verdict({outcome});
+  }
+  EXPECT_EQ(service.receive_until_end(), "a\n");
+}
+
 TEST_F(EnforcementTest, bounds_outstanding_screening_and_serves_a_proven_attacker_last) {
   start_manual_screening();
   std::vector<TestConnection> connections;
