@@ -104,6 +104,9 @@ GuardClient::Handlers Agent::make_guard_handlers() {
     fields["first_seen_unix_ms"] = get_catalog(name).record_first_seen_time(block.bug_id);
     events_.write_event("input_blocked", std::move(fields));
   };
+  handlers.load_filter = [this](const std::string& name, const BugId& filter_id) {
+    return get_catalog(name).load_guard_filter(filter_id);
+  };
   handlers.on_guard_lost = [this](const Error& reason) {
     spdlog::error("the guard was lost: {}", reason.message);
     events_.write_event("guard_lost", {{"reason", reason.message}});
@@ -255,7 +258,7 @@ overlay::Coverage Agent::get_coverage(const Alert& alert) {
   const ProtectedService* service = find_service(alert.service);
   const FilterAction action = service == nullptr
                                   ? FilterAction::Pass
-                                  : service->get_catalog().judge_session(alert.messages).action;
+                                  : service->get_catalog().estimate_coverage(alert.messages);
   if (action == FilterAction::Pass) return overlay::Coverage::None;
   return action == FilterAction::Block ? overlay::Coverage::Blocked : overlay::Coverage::Screened;
 }

@@ -10,6 +10,8 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kMaxRecentFilterCount = 256;
+
 // In the guard a demoted filter needs an ID that no filter of the running build has.
 BugId get_demoted_filter_id(const AlertId& alert_id) { return {alert_id.bytes}; }
 
@@ -55,7 +57,7 @@ Result<> FilterCatalog::load_build(const BuildId& build_id) {
 
 void FilterCatalog::unload_build() {
   build_id_ = {};
-  filter_set_ = {};
+  recent_filters_ = {};
   records_.clear();
   demoted_filters_.clear();
 }
@@ -99,7 +101,7 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   const Bug bug = filter ? Bug{filter->type, filter->site} : Bug{.site = "unknown"};
   if (filter && stored.key.build_id == build_id_) {
     records_[bug_id] = {stored.alert_id, bug, is_saved, /*is_enforced=*/true};
-    filter_set_.add_filter(bug_id, std::move(*filter));
+    add_recent_filter(bug_id, std::move(*filter));
     if (is_enabled) context_.guard.add_filter(service_, bug_id, stored.encoded_filter);
     return;
   }
@@ -147,7 +149,7 @@ void FilterCatalog::install_filter(const Alert& alert, Filter filter) {
         spdlog::error("filter={} is not saved: {}", key.bug_id.to_hex(), commit.error().message);
         write_filter_event("filter_unsaved", key.bug_id, {{"error", commit.error().message}});
       });
-  filter_set_.add_filter(key.bug_id, std::move(filter));
+  add_recent_filter(key.bug_id, std::move(filter));
   if (disablements_.contains(key.bug_id)) {
     context_.guard.remove_filter(service_, key.bug_id, handle_acknowledgement);
   } else {
@@ -218,13 +220,30 @@ Result<> FilterCatalog::enable_filter(const BugId& bug_id, AsyncStore::CommitHan
                                            std::move(handler));
 }
 
+void FilterCatalog::add_recent_filter(const BugId& bug_id, Filter filter) {
+  if (recent_filters_.size() == kMaxRecentFilterCount) recent_filters_ = {};
+  recent_filters_.add_filter(bug_id, std::move(filter));
+}
+
+Result<FilterVerdict> FilterCatalog::judge_session(const Session& session) const {
+  FilterSet filters;
+  TOCSIN_RETURN_IF_ERROR(
+      context_.archive.visit_filters(service_, [&](const StoredFilter& stored, bool /*is_saved*/) {
+        Result<Filter> filter = decode_filter(stored.encoded_filter);
+        if (filter && stored.key.build_id == build_id_)
+          filters.add_filter(stored.key.bug_id, std::move(*filter));
+      }));
+  return filters.judge_session(session);
+}
+
+Bytes FilterCatalog::load_guard_filter(const BugId& filter_id) const {
+  return context_.archive.find_encoded_filter(make_key(filter_id))
+      .value_or(encode_demoted_filter({.site = "unknown"}));
+}
+
 void FilterCatalog::restore_guard_filters(const BugId& bug_id) {
-  if (const auto entry = records_.find(bug_id); entry != records_.end()) {
-    // If the store is unreadable, screening still stops the bug.
-    context_.guard.add_filter(service_, bug_id,
-                              context_.archive.find_encoded_filter(make_key(bug_id))
-                                  .value_or(encode_demoted_filter(entry->second.bug)));
-  }
+  if (records_.contains(bug_id))
+    context_.guard.add_filter(service_, bug_id, load_guard_filter(bug_id));
   for (const auto& [alert_id, demoted] : demoted_filters_) {
     if (demoted.key.bug_id == bug_id) {
       context_.guard.add_filter(service_, get_demoted_filter_id(alert_id),

@@ -59,10 +59,16 @@ class FilterCatalog {
                                         std::string reason, AsyncStore::CommitHandler handler);
   [[nodiscard]] Result<> enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler);
 
-  // Uses the filters of the loaded build, disabled ones included, and no safe paths.
-  [[nodiscard]] FilterVerdict judge_session(const Session& session) const {
-    return filter_set_.judge_session(session);
+  // Reads every filter of the loaded build, disabled ones included, and uses no safe paths.
+  [[nodiscard]] Result<FilterVerdict> judge_session(const Session& session) const;
+  // Like judge_session without reading the store, so it may return Screen instead of Block.
+  [[nodiscard]] FilterAction estimate_coverage(const Session& session) const {
+    return recent_filters_.judge_session(session).action;
   }
+
+  // Returns what the guard holds under filter_id. If the store is unreadable, the result only
+  // screens, which still stops the bug.
+  [[nodiscard]] Bytes load_guard_filter(const BugId& filter_id) const;
 
   [[nodiscard]] const DisabledFilter* find_disablement(const BugId& bug_id) const;
   [[nodiscard]] const std::map<BugId, FilterRecord>& get_records() const { return records_; }
@@ -81,6 +87,7 @@ class FilterCatalog {
   Result<> load_disablements();
   Result<std::vector<AlertId>> list_checked_alerts();
   void load_filter(const StoredFilter& stored, bool is_saved);
+  void add_recent_filter(const BugId& bug_id, Filter filter);
   void restore_guard_filters(const BugId& bug_id);
   Result<> apply_disablement(const DisabledFilter& disablement, AsyncStore::CommitHandler handler);
   void mark_progress(const FilterKey& key, bool FilterRecord::*flag);
@@ -90,7 +97,7 @@ class FilterCatalog {
   HostContext context_;
   std::string service_;
   BuildId build_id_;  // All zero while no build is loaded.
-  FilterSet filter_set_;
+  FilterSet recent_filters_;
   std::map<BugId, FilterRecord> records_;
   std::map<AlertId, DemotedFilter> demoted_filters_;
   std::map<BugId, DisabledFilter> disablements_;

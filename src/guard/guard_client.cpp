@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "guard/guard_link.h"
 #include "guard/guard_wire.h"
@@ -107,8 +108,10 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
   void restore_state() {
     std::deque<Request> unanswered_requests = std::exchange(requests_, {});
     if (configuration_) send_request(*configuration_, nullptr);
-    for (const auto& [key, encoding] : filters_) {
-      send_request(make_filter_command(key.first, key.second, encoding), nullptr);
+    for (const auto& [service, bug_id] : filters_) {
+      send_request(
+          make_filter_command(service, bug_id.as_bytes(), handlers_.load_filter(service, bug_id)),
+          nullptr);
     }
     for (Request& request : unanswered_requests) {
       send_request(std::move(request.command), std::move(request.handler));
@@ -154,10 +157,9 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
 
   void record_update(const Command& command) {
     if (command.has_install_filter()) {
-      const guard_wire::FilterEntry& filter = command.install_filter();
-      filters_[{command.service(), filter.id()}] = filter.encoding();
+      filters_.emplace(command.service(), BugId::from_bytes(command.install_filter().id()).value());
     } else if (command.has_remove_filter()) {
-      filters_.erase({command.service(), command.remove_filter()});
+      filters_.erase({command.service(), BugId::from_bytes(command.remove_filter()).value()});
     } else if (command.has_configure()) {
       configuration_ = command;
       forget_removed_services();
@@ -166,14 +168,16 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
 
   void forget_removed_services() {
     const auto& services = configuration_->configure().services();
-    const auto is_removed = [&](const auto& entry) {
-      const std::string& name = entry.first.first;
+    const auto is_removed = [&](const std::string& name) {
       return !name.empty() && std::none_of(services.begin(), services.end(),
                                            [&](const auto& item) { return item.name() == name; });
     };
-    std::erase_if(filters_, is_removed);
+    std::erase_if(filters_, [&](const auto& key) { return is_removed(key.first); });
     // Gate commands are recorded when sent, so they can belong to a pending configuration.
-    if (find_pending_configuration() == nullptr) std::erase_if(gate_commands_, is_removed);
+    if (find_pending_configuration() == nullptr) {
+      std::erase_if(gate_commands_,
+                    [&](const auto& entry) { return is_removed(entry.first.first); });
+    }
   }
 
   void handle_screening_request(const Report& report) {
@@ -228,7 +232,7 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
 
   // What a new guard receives. Each key starts with the service's name.
   std::optional<Command> configuration_;
-  std::map<std::pair<std::string, Bytes>, Bytes> filters_;
+  std::set<std::pair<std::string, BugId>> filters_;
   std::map<std::pair<std::string, Command::ActionCase>, Command> gate_commands_;
 };
 

@@ -28,7 +28,7 @@ struct GuardClientOptions {
 };
 
 // The agent's handle on tocsin-guard. Not thread-safe. Handlers run from the event loop, never
-// inside the call that supplied them and never after destruction. Any handler may be empty.
+// inside the call that supplied them and never after destruction. Event handlers may be empty.
 // Invariants:
 // - Calls take effect in the order in which they are made.
 // - When the guard dies or its socket closes, it is restarted or attached to again, and receives
@@ -52,6 +52,9 @@ class GuardClient {
     std::function<void(const std::string& service, const BlockEvent&)> on_block;
     // Called once per outage of the guard. Recovery needs no action.
     std::function<void(const Error& reason)> on_guard_lost;
+    // Returns the encoding of an added filter for a restarted guard; the client keeps no copy.
+    // Required by add_filter.
+    std::function<Bytes(const std::string& service, const BugId& bug_id)> load_filter;
   };
 
   GuardClient(asio::io_context& io_context, GuardClientOptions options, Handlers handlers);

@@ -102,6 +102,7 @@ void GuardFixture::create_agent() {
       },
       [this](const std::string&, const BlockEvent& event) { block_events_.push_back(event); },
       [this](const Error& reason) { guard_losses_.push_back(reason); }};
+  handlers.load_filter = [this](const std::string&, const BugId&) { return encoded_filter_; };
   guard_.reset();
   guard_ = std::make_unique<GuardClient>(io_context_, options_, std::move(handlers));
 }
@@ -124,8 +125,9 @@ void GuardFixture::close_gate() {
 void GuardFixture::add_exact_filter(const Session& session) {
   const Filter filter =
       make_exact_match_filter(ViolationType::ExecutionControl, "toy+0x1", session);
+  encoded_filter_ = encode_filter(filter);
   require_value(await_result<Result<>>(io_context_, [&](auto handler) {
-    guard_->add_filter(settings_.name, kTestBugId, encode_filter(filter), handler);
+    guard_->add_filter(settings_.name, kTestBugId, encoded_filter_, handler);
   }));
 }
 

@@ -92,6 +92,7 @@ class GuardFixture : public testing::Test {
   std::vector<ObservedSession> shadow_samples_;
   std::vector<BlockEvent> block_events_;
   std::vector<Error> guard_losses_;
+  Bytes encoded_filter_;
 };
 
 }  // namespace tocsin

@@ -1,9 +1,11 @@
 """A host that returns, or is cut off, lets no trigger through (P3, P4)."""
 
 import contextlib
+import os
 import shutil
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -110,3 +112,15 @@ def test_agent_leaves_no_process(create_cluster, signal_number):
     assert len(pids) >= 5  # Guard, supervisor, service, worker and replicas.
     host.stop(signal_number)
     wait_until(lambda: not any(map(is_process_running, pids)))
+
+
+def test_restarted_guard_gets_the_saved_filters(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    freight.protect_cluster(cluster)
+    for pid in list_descendant_pids(host.process.pid):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A replica has exited.
+            if Path(f"/proc/{pid}/comm").read_text() == "tocsin-guard\n":
+                os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: host.read_events("guard_lost"))
+    host.wait_until_serving()
+    freight.assert_protected(host)
