@@ -1,9 +1,11 @@
 #include "drill/report_details.h"
 
-#include "drill/scenario/summary.h"
+#include "report/outbreak.h"
 
 namespace tocsin::drill {
 namespace {
+
+using report::list_host_times;
 
 void add_count(Json& object, const std::string& key, std::size_t increment = 1) {
   object[key] = object.value(key, std::size_t{0}) + increment;
@@ -42,32 +44,12 @@ Json describe_hosts(const FleetHistory& history) {
   return hosts;
 }
 
-std::vector<double> list_host_times(const Json& hosts, const char* key) {
-  std::vector<double> times_ms;
-  for (const Json& host : hosts) {
-    if (!host.at(key).is_null()) times_ms.push_back(host.at(key));
+std::vector<std::string> list_site_names(const FleetHistory& history) {
+  std::vector<std::string> names;
+  for (const HostHistory& host : history.hosts) {
+    while (names.size() <= host.site) names.push_back(fmt::format("site-{}", names.size()));
   }
-  return times_ms;
-}
-
-Json describe_sites(const Json& hosts) {
-  Json sites = Json::array();
-  for (const Json& host : hosts) {
-    const auto index = host.at("site").get<std::size_t>();
-    Json& site = sites[index];
-    if (site.is_null()) {
-      site = {{"name", fmt::format("site-{}", index)},
-              {"protected_count", 0},
-              {"unprotected_count", 0},
-              {"infected_count", 0},
-              {"hostile_count", 0},
-              {"patched_count", 0}};
-    }
-    add_count(site, "host_count");
-    add_count(site, host.at("state").get<std::string>() + "_count");
-    keep_maximum(site["last_host_ms"], host.at("protected_ms"));
-  }
-  return sites;
+  return names;
 }
 
 // Divides the key number along its path: the host that raised the first alert, then the last host.
@@ -156,9 +138,9 @@ Json describe_faults(const FleetHistory& history) {
 Json describe_details(const FleetHistory& history) {
   const Json hosts = describe_hosts(history);
   Json details{{"hosts", hosts},
-               {"sites", describe_sites(hosts)},
-               {"timeline", scenario::encode_timeline(list_host_times(hosts, "infected_ms"),
-                                                      list_host_times(hosts, "protected_ms"))},
+               {"sites", report::describe_sites(hosts, list_site_names(history))},
+               {"timeline", report::encode_timeline(list_host_times(hosts, "infected_ms"),
+                                                    list_host_times(hosts, "protected_ms"))},
                {"origin_count", list_host_times(hosts, "detected_ms").size()},
                {"stages_ms", describe_stages(history)},
                {"sources", describe_sources(history)},

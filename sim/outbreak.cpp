@@ -4,6 +4,7 @@
 
 #include "drill/scenario/summary.h"
 #include "drill/scenario/worm.h"
+#include "report/outbreak.h"
 #include "sim/simulated_fleet.h"
 
 namespace tocsin::sim {
@@ -99,7 +100,7 @@ class Outbreak {
     report["duration_ms"] = to_milliseconds(fleet_.get_time() - release_time_);
     report["muted_honest_count"] = fleet_.count_muted_honest_hosts();
     for (const auto& [key, total] : sum_totals()) report[key] = total - initial_totals_[key];
-    report["timeline"] = scenario::encode_timeline(infection_times_ms_, times_ms);
+    report["timeline"] = report::encode_timeline(infection_times_ms_, times_ms);
     return report;
   }
 

@@ -1,1 +1,1 @@
-tocsin_add_library(scenario DEPENDS tocsin_common nlohmann_json::nlohmann_json)
+tocsin_add_library(scenario DEPENDS tocsin_report nlohmann_json::nlohmann_json)

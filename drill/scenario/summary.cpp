@@ -52,31 +52,4 @@ std::string format_summary(const nlohmann::json& report) {
   return text;
 }
 
-nlohmann::json encode_timeline(const std::vector<double>& infection_times_ms,
-                               const std::vector<double>& protection_times_ms) {
-  constexpr std::size_t kMaxEntryCount = 500;
-  std::vector<std::pair<double, bool>> changes;  // Time, and whether it is an infection.
-  changes.reserve(infection_times_ms.size() + protection_times_ms.size());
-  for (const double time_ms : infection_times_ms) {
-    changes.emplace_back(time_ms, true);
-  }
-  for (const double time_ms : protection_times_ms) {
-    changes.emplace_back(time_ms, false);
-  }
-  std::sort(changes.begin(), changes.end());
-
-  const std::size_t stride = 1 + changes.size() / kMaxEntryCount;
-  nlohmann::json timeline = nlohmann::json::array();
-  std::size_t infected_count = 0;
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    infected_count += changes[index].second ? 1 : 0;
-    if (index % stride == 0 || index + 1 == changes.size()) {
-      timeline.push_back({{"time_ms", changes[index].first},
-                          {"infected_count", infected_count},
-                          {"protected_count", index + 1 - infected_count}});
-    }
-  }
-  return timeline;
-}
-
 }  // namespace tocsin::scenario

@@ -30,8 +30,4 @@ void add_standard_failures(Summary& summary);
 // Returns lines of text for the keys of encode_summary; `report` may have others.
 [[nodiscard]] std::string format_summary(const nlohmann::json& report);
 
-// Returns [{time_ms, infected_count, protected_count}], with at most about 500 entries.
-[[nodiscard]] nlohmann::json encode_timeline(const std::vector<double>& infection_times_ms,
-                                             const std::vector<double>& protection_times_ms);
-
 }  // namespace tocsin::scenario
