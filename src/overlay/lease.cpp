@@ -40,11 +40,14 @@ void Lease::handle_evidence_change() {
   if (!context_.is_lease_open || stage_ != Stage::Renewed) schedule_run(kEvaluationDelay);
 }
 
-void Lease::handle_neighbour_suspicion() {
+void Lease::handle_peer_suspicion() {
   if (!context_.is_lease_open) return;
   revoke_if_corroborated();
   if (stage_ == Stage::Sampling || quorum_deadline_ >= deadline_) return;
-  if (sample_.poll_neighbours(reply_timeout_).suspecting_count >= kSamplingSuspicionCount &&
+  const auto is_suspecting = [](const Peer& peer) {
+    return peer.is_needed() && peer.link.remote_state.suspects_partition;
+  };
+  if (context_.peers.count_peers(is_suspecting) >= kSamplingSuspicionCount &&
       suspicion_round_budget_.try_take_tokens(get_time())) {
     start_sampling();
   }
@@ -68,7 +71,7 @@ void Lease::close_lease() {
   context_.is_lease_open = false;
   close_time_ = next_round_time_ = next_refresh_time_ = get_time();
   if (!pacer_.is_wan_congested()) refresh_count_ = 0;
-  caught_up_time_ = neighbour_review_time_ = kNever;
+  caught_up_time_ = review_time_ = kNever;
   set_suspicion(true);
   links_.schedule_run();
   schedule_run();
@@ -98,8 +101,8 @@ void Lease::run() {
   if (!context_.is_lease_open) {
     run_closed();
   } else {
-    if (await_time(neighbour_review_time_)) {
-      neighbour_review_time_ = kNever;
+    if (await_time(review_time_)) {
+      review_time_ = kNever;
       revoke_if_corroborated();
     }
     if (stage_ == Stage::Routine) evaluate_routine_round();
@@ -245,7 +248,7 @@ void Lease::start_sampling() {
   stage_ = Stage::Sampling;
   stage_start_time_ = get_time();
   next_round_time_ = kNever;
-  neighbour_review_time_ = get_time() + reply_timeout_;
+  review_time_ = get_time() + reply_timeout_;
   ping_needed_peers(kNever);
   schedule_run();
 }
@@ -279,8 +282,8 @@ void Lease::evaluate_sampling() {
   const bool has_half = 2 * answer_count >= sample_size;
   const bool needs_quorum = topology_.get_sample_candidates().get_population() <= kBaseSampleSize ||
                             (lacks_remote_answer && !has_remote_answer) ||
-                            is_partition_corroborated();
-  if (!needs_quorum && (has_half || (is_timed_out && 4 * answer_count >= sample_size))) {
+                            !sample_.has_confident_quarter(has_answered);
+  if (!needs_quorum && (has_half || is_timed_out)) {
     set_suspicion(!has_half);
     renew_lease(evidence_time);
   } else if (is_timed_out) {
@@ -290,8 +293,12 @@ void Lease::evaluate_sampling() {
   }
 }
 
+bool Lease::is_partition_corroborated() const {
+  return !sample_.has_confident_quarter(
+      [&](const Peer& peer) { return !peer.is_unresponsive(get_time(), reply_timeout_); });
+}
+
 void Lease::renew_with_quorum(TimePoint evidence_time) {
-  is_corroborated_ = false;
   set_suspicion(false);
   renew_lease(evidence_time);
   quorum_deadline_ = deadline_;
@@ -311,16 +318,6 @@ void Lease::set_deadline(TimePoint deadline) {
 void Lease::set_suspicion(bool suspects_partition) {
   if (context_.suspects_partition != suspects_partition) links_.schedule_run();
   context_.suspects_partition = suspects_partition;
-}
-
-// Stays true until a quorum answers, because replacing neighbours briefly lowers the share.
-bool Lease::is_partition_corroborated() {
-  const NeighbourPoll poll = sample_.poll_neighbours(reply_timeout_);
-  // Silence alone is not enough: under packet loss, hostile neighbours would often reach the share.
-  is_corroborated_ =
-      is_corroborated_ || (3 * poll.confident_count <= poll.suspecting_count + poll.silent_count &&
-                           poll.confident_count <= poll.suspecting_count);
-  return is_corroborated_;
 }
 
 }  // namespace tocsin::overlay

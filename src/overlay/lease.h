@@ -10,10 +10,11 @@ namespace tocsin::overlay {
 // idle WAN budget, so an open lease is renewed by the cheapest evidence that suffices:
 // 1. Routine: two thirds of the site neighbours and one remote peer answer. Liars in a cut-off
 //    site cannot supply the remote answer.
-// 2. If they are late, the sample is pinged. A quarter of it, with a remote peer, renews the lease,
-//    but with under half the host tells its neighbours that it suspects a partition.
-// 3. If three quarters of its neighbours suspect one or are silent, only a quorum renews the lease.
-//    The neighbours' samples thus add up to a large one, without any new connection.
+// 2. If they are late, or two peers suspect a partition, the sample is pinged. If under half of it
+//    answers, the host tells its peers that it suspects one too. Answers from a quarter of the
+//    sample that do not suspect one, and from a remote peer, renew the lease. The peers' samples
+//    thus add up to a large one, without any new connection.
+// 3. Otherwise only a quorum renews the lease, and what remains of it is cut to 600 ms.
 class Lease : public Component {
  public:
   Lease(Context& context, LinkManager& links, DialPacer& pacer, Topology& topology,
@@ -21,7 +22,7 @@ class Lease : public Component {
 
   // Reports a pong, a lost link or catch-up progress.
   void handle_evidence_change();
-  void handle_neighbour_suspicion();
+  void handle_peer_suspicion();
   void handle_membership_change();
   // Closes the lease until catch-up has been repeated with new evidence.
   void close_lease();
@@ -48,7 +49,7 @@ class Lease : public Component {
   void set_deadline(TimePoint deadline);
   void set_suspicion(bool suspects_partition);
 
-  [[nodiscard]] bool is_partition_corroborated();
+  [[nodiscard]] bool is_partition_corroborated() const;
 
   LinkManager& links_;
   DialPacer& pacer_;
@@ -66,8 +67,8 @@ class Lease : public Component {
   TimePoint caught_up_time_ = kNever;  // While closed: since when a quorum is caught up.
 
   Stage stage_ = Stage::Renewed;
-  bool is_corroborated_ = false;
-  TimePoint neighbour_review_time_ = kNever;  // When the pings of a sampling stage are overdue.
+
+  TimePoint review_time_ = kNever;  // When the pings of a sampling stage are overdue.
   TimePoint stage_start_time_;
   Duration reply_timeout_;
   std::vector<HostIndex> pinged_neighbours_;

@@ -64,9 +64,7 @@ void LinkManager::handle_hello(Peer& peer, Hello hello) {
 
 void LinkManager::handle_link_state(Peer& peer, const LinkState& state) {
   peer.link.remote_state = state;
-  if (state.interest == Interest::None || get_link_state(peer) != peer.link.sent_state) {
-    schedule_run(50ms);
-  }
+  if (state.interest == Interest::None && !peer.is_needed()) schedule_run(50ms);
 }
 
 void LinkManager::handle_ping(Peer& peer, std::uint32_t nonce) {
@@ -213,10 +211,8 @@ void LinkManager::send_hello(Peer& peer, std::uint32_t nonce) {
 }
 
 LinkState LinkManager::get_link_state(const Peer& peer) const {
-  const bool is_flood_link =
-      std::max(peer.interest, peer.link.remote_state.interest) == Interest::Flood;
   return {peer.is_queried ? std::max(peer.interest, Interest::Link) : peer.interest,
-          is_flood_link && context_.suspects_partition};
+          context_.suspects_partition};
 }
 
 }  // namespace tocsin::overlay

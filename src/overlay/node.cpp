@@ -196,7 +196,7 @@ class Node::Components {
   void handle_link_state(Peer& peer, const LinkState& state) {
     links.handle_link_state(peer, state);
     if (state.interest >= Interest::Repair) sender.announce_heads(peer);
-    if (state.suspects_partition) lease.handle_neighbour_suspicion();
+    if (state.suspects_partition) lease.handle_peer_suspicion();
   }
 
   TimePoint timer_deadline_ = kNever;

@@ -9,6 +9,10 @@ namespace {
 
 constexpr int kQuorumLead = 16;
 
+bool is_confident(const Peer& peer) {
+  return peer.is_ready() && !peer.link.remote_state.suspects_partition;
+}
+
 }  // namespace
 
 bool PeerSample::has_quorum(const PeerPredicate& has_evidence) const {
@@ -24,22 +28,27 @@ bool PeerSample::has_quorum(const PeerPredicate& has_evidence) const {
          10 * peer_count > 3 * (max_size + self_count);
 }
 
+bool PeerSample::has_confident_quarter(const PeerPredicate& has_evidence) const {
+  const auto sample = topology_.get_base_sample();
+  const std::size_t confident_count =
+      std::count_if(sample.begin(), sample.end(),
+                    [&](const Peer* peer) { return is_confident(*peer) && has_evidence(*peer); });
+  return 4 * confident_count >= sample.size();
+}
+
+bool PeerSample::are_neighbours_open() const {
+  int lead = 0;
+  for (const auto& peer : context_.peers) {
+    if (peer->interest != Interest::Flood) continue;
+    lead +=
+        is_confident(*peer) && !peer->is_unresponsive(get_time(), kUnresponsiveTimeout) ? 1 : -1;
+  }
+  return lead > 0;
+}
+
 bool PeerSample::is_caught_up(const Peer& peer) const {
   return is_fully_received(peer.link.sync.verified) &&
          !checks_.has_direct_alerts(context_.get_host_id(peer.index));
-}
-
-NeighbourPoll PeerSample::poll_neighbours(Duration timeout) const {
-  NeighbourPoll poll;
-  for (const auto& peer : context_.peers) {
-    if (peer->interest != Interest::Flood) continue;
-    if (peer->is_unresponsive(get_time(), timeout)) {
-      ++poll.silent_count;
-    } else if (peer->is_ready()) {
-      ++(peer->link.remote_state.suspects_partition ? poll.suspecting_count : poll.confident_count);
-    }
-  }
-  return poll;
 }
 
 void PeerSample::widen_sample(TimePoint close_time) {
@@ -64,15 +73,14 @@ void PeerSample::widen_sample(TimePoint close_time) {
   if (4 * stalled_count > 3 * responsive_count || pacer_.is_overloaded()) stalled_count = 0;
   const std::size_t failed_count = unresponsive_count + stalled_count;
   if (sample.size() >= kQuorumLead + 2 * failed_count) return;
-  const NeighbourPoll poll = poll_neighbours(kUnresponsiveTimeout);
-  const bool are_neighbours_open = poll.confident_count > poll.suspecting_count + poll.silent_count;
-  if (pacer_.is_wan_congested() && !are_neighbours_open) return;
+
+  if (pacer_.is_wan_congested() && !are_neighbours_open()) return;
   const Membership& membership = *context_.membership;
   if (2 * membership.get_site_size(context_.self) <= membership.get_counted_host_count() &&
       pacer_.are_most_remote_peers_unresponsive()) {
     return;
   }
-  if (3 * responsive_count >= 2 * unresponsive_count || are_neighbours_open) {
+  if (3 * responsive_count >= 2 * unresponsive_count || are_neighbours_open()) {
     topology_.set_sample_size(std::max(sample.size(), kQuorumLead + 4 * failed_count));
   }
 }

@@ -9,13 +9,6 @@ namespace tocsin::overlay {
 
 inline constexpr Duration kUnresponsiveTimeout = std::chrono::milliseconds(700);
 
-// What this host's flood neighbours say about partitions.
-struct NeighbourPoll {
-  std::size_t confident_count = 0;
-  std::size_t suspecting_count = 0;
-  std::size_t silent_count = 0;
-};
-
 // Evaluates the uniform sample of the fleet, and chooses its size.
 //
 // A quorum is a prefix of the sample in which peers with evidence lead the others by 16. A side
@@ -32,8 +25,8 @@ class PeerSample {
   [[nodiscard]] bool has_quorum(const PeerPredicate& has_evidence) const;
   // True if every alert that the peer reports as verified has been handled.
   [[nodiscard]] bool is_caught_up(const Peer& peer) const;
-  // A neighbour is silent if it has not answered within `timeout`.
-  [[nodiscard]] NeighbourPoll poll_neighbours(Duration timeout) const;
+  // True if a quarter of the base sample has evidence and does not suspect a partition.
+  [[nodiscard]] bool has_confident_quarter(const PeerPredicate& has_evidence) const;
 
   // Makes up for peers that are unresponsive, or that have stalled catch-up since `close_time`, but
   // only if that is likely to produce a quorum.
@@ -44,6 +37,7 @@ class PeerSample {
  private:
   // The length of the shortest prefix with the lead of a quorum, or zero.
   [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
+  [[nodiscard]] bool are_neighbours_open() const;
   [[nodiscard]] TimePoint get_time() const { return context_.current_time; }
 
   const Context& context_;

@@ -78,7 +78,7 @@ void Topology::select_site_neighbours() {
 
 void Topology::select_wan_links() {
   std::size_t link_count = 0;
-  for (Peer* peer : get_sample().first(std::min(sample_.size(), kBaseSampleSize))) {
+  for (Peer* peer : get_base_sample()) {
     if (!is_wan_flood_link(*peer)) continue;
     peer->interest = Interest::Flood;
     ++link_count;

@@ -26,6 +26,9 @@ class Topology : public Component {
 
   // Valid until the next call to another function of this class.
   [[nodiscard]] std::span<Peer* const> get_sample() const { return sample_; }
+  [[nodiscard]] std::span<Peer* const> get_base_sample() const {
+    return get_sample().first(std::min(sample_.size(), kBaseSampleSize));
+  }
   [[nodiscard]] const CandidateList& get_sample_candidates() const { return fleet_candidates_; }
   // `size` is clamped to the range from kBaseSampleSize to the number of candidates.
   void set_sample_size(std::size_t size);
