@@ -91,3 +91,6 @@ first 4 ms.
   the worker's shadow memory. The limit is now set after the service's `execve`.
 - A bind mount keeps a deleted executable running, but cannot be bound again for a new sandbox. The
   file is copied in that case.
+- The init process first passed its sockets with `SCM_RIGHTS`. The kernel counts descriptors in flight
+  per user against the sender's `RLIMIT_NOFILE`, so replicas failed to start with `ETOOMANYREFS` while
+  the machine was busy with other sandboxes. The pool now takes them with `pidfd_getfd`.

@@ -4,7 +4,7 @@
 
 namespace tocsin {
 
-InputFeeder::InputFeeder(const ReplaySockets& sockets, const ReplicaSpec& spec, Endpoint server,
+InputFeeder::InputFeeder(const ReplayDescriptors& sockets, const ReplicaSpec& spec, Endpoint server,
                          const Session& session, bool half_close)
     : sockets_(sockets),
       spec_(spec),

@@ -15,7 +15,7 @@ namespace tocsin {
 class InputFeeder {
  public:
   // The references must outlive the feeder.
-  InputFeeder(const ReplaySockets& sockets, const ReplicaSpec& spec, Endpoint server,
+  InputFeeder(const ReplayDescriptors& sockets, const ReplicaSpec& spec, Endpoint server,
               const Session& session, bool half_close);
 
   // The client socket is connected and the service is still frozen.
@@ -42,7 +42,7 @@ class InputFeeder {
   [[nodiscard]] bool has_next_step() const;
   bool send_stream_data();
 
-  const ReplaySockets& sockets_;
+  const ReplayDescriptors& sockets_;
   const ReplicaSpec& spec_;
   Endpoint server_;
   const Session& session_;

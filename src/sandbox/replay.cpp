@@ -20,8 +20,8 @@ class Replay {
         tasks_(sandbox.get_tasks()),
         limits_(sandbox.get_context().spec.settings.limits),
         options_(options),
-        feeder_(sandbox.get_sockets(), sandbox.get_context().spec, sandbox.get_server_endpoint(),
-                session, options.half_close),
+        feeder_(sandbox.get_descriptors(), sandbox.get_context().spec,
+                sandbox.get_server_endpoint(), session, options.half_close),
         idle_policy_(sandbox.get_initial_waits()),
         monitor_(sandbox) {}
 

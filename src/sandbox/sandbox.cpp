@@ -52,7 +52,7 @@ Result<std::unique_ptr<Sandbox>> Sandbox::create(SandboxContext& context) {
   if (const Result<> seized = seize_process(process_id); !seized) {
     // An init process that has already failed cannot be seized, and has sent the reason.
     if (!wait_until_readable(sandbox->channel_.get(), {})) return forward_error(seized);
-    return forward_error(receive_replay_sockets(sandbox->channel_.get()));
+    return forward_error(receive_replay_descriptors(sandbox->channel_.get(), process_id));
   }
   return sandbox;
 }
@@ -61,12 +61,11 @@ Sandbox::Sandbox(SandboxContext& context, int init_process_id, FileDescriptor ch
     : context_(context), tasks_(init_process_id), channel_(std::move(channel)) {}
 
 Result<> Sandbox::start_replica() {
-  TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
-  replica_ = {get_current_time(), std::move(output)};
+  replica_ = {get_current_time()};
   replica_.port.emplace(context_.spec.protocol, Endpoint{"127.0.0.1", context_.spec.port});
   state_ = State::Starting;
   // If the init process has failed, advance_state reports its reason.
-  const Result<> requested = request_replica(channel_.get(), replica_.output.get());
+  const Result<> requested = request_replica(channel_.get());
   return requested || wait_until_readable(channel_.get(), {}) ? Result<>() : requested;
 }
 
@@ -96,7 +95,7 @@ Result<> Sandbox::advance_state() {
     if (replica_.frozen_ids.size() != tasks_.get_tasks().size()) return {};
     state_ = State::Warm;
     // The connection waits in the listen queue, so the service's timeouts do not start yet.
-    return connect_to_ipv4(replica_.sockets.client.get(), get_server_endpoint());
+    return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
   }
   if (auto waits = replica_.listen_time ? scan_tasks() : std::nullopt) {
     replica_.waits = std::move(*waits);
@@ -160,10 +159,10 @@ void Sandbox::observe_startup_syscall(int task_id) {
 Result<> Sandbox::check_startup() {
   // The init process answers before it creates the service's first task, or before it exits.
   const bool has_started = !tasks_.get_tasks().empty() || replica_.last_termination.task_id != 0;
-  while (!tasks_.is_init_alive() || (has_started && !replica_.sockets.client.is_valid())) {
-    auto sockets = receive_replay_sockets(channel_.get());
-    if (!sockets) return make_error("cannot set up a sandbox: {}", sockets.error().message);
-    replica_.sockets = std::move(*sockets);
+  while (!tasks_.is_init_alive() || (has_started && !replica_.descriptors.client.is_valid())) {
+    auto received = receive_replay_descriptors(channel_.get(), tasks_.get_init_process_id());
+    if (!received) return make_error("cannot set up a sandbox: {}", received.error().message);
+    replica_.descriptors = std::move(*received);
   }
   if (has_started && tasks_.get_tasks().empty()) {
     return tl::make_unexpected(
@@ -178,11 +177,12 @@ Result<> Sandbox::check_startup() {
 
 Error Sandbox::describe_startup_failure(const std::string& reason) const {
   std::string message = fmt::format("the replica of program={} {}", context_.spec.program, reason);
-  const std::uint64_t output_bytes = read_file_metadata(replica_.output.get()).size_bytes;
+  const std::uint64_t output_bytes =
+      read_file_metadata(replica_.descriptors.output.get()).size_bytes;
   if (output_bytes > 0) {
     const std::uint64_t offset = output_bytes - std::min(output_bytes, kQuotedOutputBytes);
     const Bytes output =
-        read_open_file(replica_.output.get(), offset, kQuotedOutputBytes).value_or("");
+        read_open_file(replica_.descriptors.output.get(), offset, kQuotedOutputBytes).value_or("");
     message += fmt::format("; its output ends with \"{}\"", escape_bytes(output, output.size()));
   }
   if (!context_.spec.unlisted_files.empty()) {

@@ -59,7 +59,7 @@ class Sandbox {
   // For the replay of a replica that is InUse.
   [[nodiscard]] SandboxContext& get_context() const { return context_; }
   [[nodiscard]] TaskTable& get_tasks() { return tasks_; }
-  [[nodiscard]] const ReplaySockets& get_sockets() const { return replica_.sockets; }
+  [[nodiscard]] const ReplayDescriptors& get_descriptors() const { return replica_.descriptors; }
   [[nodiscard]] const Endpoint& get_server_endpoint() const {
     return replica_.port->get_endpoint();
   }
@@ -71,8 +71,7 @@ class Sandbox {
  private:
   struct CurrentReplica {
     TimePoint start_time;
-    FileDescriptor output;  // The service's stdout and stderr.
-    ReplaySockets sockets;
+    ReplayDescriptors descriptors;
     std::optional<PrivatePort> port;
     std::optional<TimePoint> listen_time;
     TaskEvent last_termination;

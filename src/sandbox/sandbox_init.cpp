@@ -5,8 +5,10 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "platform/local_socket.h"
 #include "platform/open_file.h"
 #include "platform/process_control.h"
+#include "platform/ptrace.h"
 #include "platform/replica_network.h"
 #include "platform/service_socket.h"
 #include "sandbox/replica_root.h"
@@ -17,6 +19,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxErrorBytes = 4096;
+constexpr std::size_t kDescriptorCount = 4;
 
 // All replicas get these variables, so that traced and native replays run the same instructions.
 // The tunables select glibc's SSE2 routines, which the tracer can decode.
@@ -62,29 +65,42 @@ Result<> confine_init(const ReplicaSpec& spec, UserIdentity outer_identity,
   return disable_address_randomization();
 }
 
-Result<> send_replay_sockets(int channel, Protocol protocol, int diagnostics) {
-  TOCSIN_ASSIGN_OR_RETURN(client, create_replay_client(protocol));
-  if (protocol == Protocol::Tcp) {
-    return send_with_descriptors(channel, "+", std::array{client.get(), diagnostics});
-  }
-  TOCSIN_ASSIGN_OR_RETURN(probe, reserve_port(Protocol::Udp, 0));
-  return send_with_descriptors(channel, "+", std::array{client.get(), diagnostics, probe.get()});
+// The pool duplicates the descriptors by number. SCM_RIGHTS would fail whenever all processes of
+// the user together have more descriptors in flight than the sandbox may open.
+Result<> send_descriptor_numbers(int channel,
+                                 const std::array<int, kDescriptorCount>& descriptors) {
+  Bytes message = "+";
+  for (const int descriptor : descriptors) append_big_endian<std::uint32_t>(message, descriptor);
+  return send_all(channel, message);
+}
+
+// A new open file description discards any offset or flag that the previous replica set.
+Result<> reset_output(int output) {
+  const Path path = fmt::format("/proc/self/fd/{}", output);
+  TOCSIN_RETURN_IF_ERROR(write_file(path, ""));
+  TOCSIN_ASSIGN_OR_RETURN(stream, open_for_append(path, 0));
+  return redirect_standard_streams(stream.get());
 }
 
 Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, int channel) {
   TOCSIN_ASSIGN_OR_RETURN(diagnostics, open_socket_diagnostics());
   TOCSIN_ASSIGN_OR_RETURN(stubs, StubServer::create(spec.settings.backend_stubs));
+  TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
   TOCSIN_RETURN_IF_ERROR(policy.install());
   const ScratchSpace scratch(spec);
   const ProgramInvocation invocation = make_invocation(spec);
   while (true) {
-    TOCSIN_ASSIGN_OR_RETURN(request, receive_with_descriptors(channel, 1));
-    TOCSIN_RETURN_IF_ERROR(redirect_standard_streams(request.descriptors.at(0).get()));
+    TOCSIN_RETURN_IF_ERROR(receive_exactly(channel, 1));
     kill_all_children();
     stubs.close_connections();
     if (has_system_v_objects()) return make_error("a replica left System V IPC objects");
     TOCSIN_RETURN_IF_ERROR(scratch.restore_content());
-    TOCSIN_RETURN_IF_ERROR(send_replay_sockets(channel, spec.protocol, diagnostics.get()));
+    TOCSIN_RETURN_IF_ERROR(reset_output(output.get()));
+    TOCSIN_ASSIGN_OR_RETURN(client, create_replay_client(spec.protocol));
+    TOCSIN_ASSIGN_OR_RETURN(
+        probe, spec.protocol == Protocol::Udp ? reserve_port(Protocol::Udp, 0) : FileDescriptor());
+    TOCSIN_RETURN_IF_ERROR(send_descriptor_numbers(
+        channel, {client.get(), diagnostics.get(), probe.get(), output.get()}));
     TOCSIN_RETURN_IF_ERROR(spawn_program(invocation));
     stubs.serve_until_readable(channel);
   }
@@ -97,20 +113,30 @@ void run_sandbox_init(const ReplicaSpec& spec, const SeccompProgram& policy,
   const Result<> result = confine_init(spec, outer_identity, writable_proc, channel).and_then([&] {
     return serve_requests(spec, policy, channel);
   });
-  std::ignore = send_with_descriptors(channel, result.error().message.substr(0, kMaxErrorBytes));
+  std::ignore = send_all(channel, "-" + result.error().message.substr(0, kMaxErrorBytes));
   std::_Exit(EXIT_FAILURE);
 }
 
-Result<> request_replica(int channel, int output_descriptor) {
-  return send_with_descriptors(channel, "+", std::array{output_descriptor});
-}
+Result<> request_replica(int channel) { return send_all(channel, "+"); }
 
-Result<ReplaySockets> receive_replay_sockets(int channel) {
-  TOCSIN_ASSIGN_OR_RETURN(message, receive_with_descriptors(channel, kMaxErrorBytes));
-  std::vector<FileDescriptor>& sockets = message.descriptors;
-  if (sockets.empty()) return make_error("{}", message.payload);
-  sockets.resize(3);
-  return ReplaySockets{std::move(sockets[0]), std::move(sockets[1]), std::move(sockets[2])};
+Result<ReplayDescriptors> receive_replay_descriptors(int channel, int init_process_id) {
+  TOCSIN_ASSIGN_OR_RETURN(status, receive_exactly(channel, 1));
+  if (status != "+") return make_error("{}", receive_available(channel, Protocol::Tcp).data);
+  TOCSIN_ASSIGN_OR_RETURN(numbers, receive_exactly(channel, kDescriptorCount * sizeof(int)));
+  std::array<FileDescriptor, kDescriptorCount> copies;
+  for (std::size_t index = 0; index < copies.size(); ++index) {
+    const auto number = static_cast<int>(
+        load_big_endian<std::uint32_t>(ByteView(numbers).substr(index * sizeof(int))));
+    if (number < 0) continue;
+    copies[index] = duplicate_process_descriptor(init_process_id, number);
+    if (copies[index].is_valid()) continue;
+    // The init process may have failed since, and then has sent the reason.
+    if (wait_until_readable(channel, {}))
+      return receive_replay_descriptors(channel, init_process_id);
+    return make_system_error("cannot duplicate descriptor={} of the init process", number);
+  }
+  return ReplayDescriptors{std::move(copies[0]), std::move(copies[1]), std::move(copies[2]),
+                           std::move(copies[3])};
 }
 
 }  // namespace tocsin

@@ -9,11 +9,12 @@
 // inspect nor change it.
 namespace tocsin {
 
-// Sockets in the sandbox's network, for one replay.
-struct ReplaySockets {
+// What one replay needs. The sockets are in the sandbox's network.
+struct ReplayDescriptors {
   FileDescriptor client;
   FileDescriptor diagnostics;
   FileDescriptor delivery_probe;  // UDP only: a socket that is connected to itself.
+  FileDescriptor output;          // The service's stdout and stderr.
 };
 
 // Runs in a process that has just entered new namespaces, and exits when `channel` closes.
@@ -22,8 +23,9 @@ struct ReplaySockets {
                                    int channel);
 
 // Asks the init process to remove every trace of the last replica and to start another.
-[[nodiscard]] Result<> request_replica(int channel, int output_descriptor);
+[[nodiscard]] Result<> request_replica(int channel);
 // Blocks for the answer, which precedes the replica's start. An error is final for the sandbox.
-[[nodiscard]] Result<ReplaySockets> receive_replay_sockets(int channel);
+[[nodiscard]] Result<ReplayDescriptors> receive_replay_descriptors(int channel,
+                                                                   int init_process_id);
 
 }  // namespace tocsin

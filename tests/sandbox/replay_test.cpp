@@ -2,6 +2,7 @@
 
 #include "platform/files.h"
 #include "platform/local_socket.h"
+#include "platform/open_file.h"
 #include "platform/process_control.h"
 #include "tests/sandbox/fixture_pool.h"
 
@@ -118,6 +119,21 @@ TEST(ReplicaPoolTest, reports_an_error_when_the_replica_has_closed_its_listener)
   EXPECT_TRUE(has_error(pool.get_pool().acquire().and_then(
                             [](Replica replica) { return replica.replay({kBadReturn}); }),
                         "refused"));
+}
+
+TEST(ReplicaPoolTest, starts_a_replica_while_the_user_has_many_descriptors_in_flight) {
+  raise_descriptor_limit();
+  const auto [sender, receiver] = require_value(create_socket_pair());
+  const FileDescriptor file = require_value(create_memory_file(""));
+  for (int index = 0; index < 5; ++index) {
+    require_value(send_with_descriptors(sender.get(), "x", std::vector(250, file.get())));
+  }
+  EXPECT_EQ(FixturePool().run_command("count"), "1");
+}
+
+TEST(ReplicaPoolTest, names_a_program_that_cannot_be_executed) {
+  EXPECT_TRUE(has_error(FixturePool(ReplicaSpec{"/absent", {"absent"}}).get_pool().acquire(),
+                        "program=/absent"));
 }
 
 TEST(ReplicaPoolTest, quotes_the_output_of_a_service_that_fails_to_start) {
