@@ -1,0 +1,339 @@
+"""Holds a record against each promise.
+
+An agent's report counts as a claim that must be true ("saved") or as an admission ("my service
+crashed"). That a host is protected is shown by what its clients sent and received.
+"""
+
+import math
+import signal
+import statistics
+from collections import Counter
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from tests.promises.history import (
+    PROOF_EVENTS,
+    History,
+    get_trigger_bug,
+    has_reached_service,
+    list_filter_bugs,
+)
+from tests.promises.plan import FREIGHT_SERVICE, RESTART_KINDS
+from tests.promises.record import Entry
+
+FLOOD_SECONDS = 3.0
+LEASE_SECONDS = 3.0
+# A proof counts as known to the fleet if its host stays connected for this long.
+FORWARDING_SECONDS = 1.0
+# A crashing service still accepts connections for this long after the trigger's session ended.
+CRASH_SECONDS = 0.5
+FREIGHT_BUG_COUNT = 2
+EXIT_VERIFIED, EXIT_REFUTED = 0, 3
+MAX_EXAMPLE_COUNT = 3
+
+
+class Check(NamedTuple):
+    rule: str
+    is_satisfied: bool
+    entry: Entry
+    detail: object = ""
+
+
+def check_self_verification(history: History) -> Iterator[Check]:
+    for forgery in history["forgery"]:
+        exit_status = forgery["exit_status"]
+        yield Check("a forged alert is refuted", exit_status == EXIT_REFUTED, forgery, exit_status)
+    for replay in history["replay"]:
+        rule = "a filter's alert reaches the bug in the host's own executable"
+        yield Check(rule, replay["reaches_bug"], replay, replay["filter"])
+    for host in history.list_hosts("vulnerable", "patched"):
+        proven_bugs = set()
+        for report in history.list_reports(host, "filter_enforced", *PROOF_EVENTS):
+            if report["event"] in PROOF_EVENTS:
+                proven_bugs.add(report["bug"])
+            else:
+                is_proven = report["bug"] in proven_bugs
+                yield Check("the host's own proof precedes its filter", is_proven, report)
+    for listing in history["final_filters"]:
+        if history.roles[listing["host"]] == "patched":
+            yield Check("a patched host has no filter", not listing["filters"], listing)
+
+
+def measure_flood_delays(history: History) -> Iterator[tuple[Entry, float]]:
+    """Yield the time from a proof, or from the end of a short cut, to each connected host's save."""
+    for bug, proof_time in history.find_proof_times(FORWARDING_SECONDS).items():
+        for host in history.list_hosts("vulnerable"):
+            faults = history.list_faults(host, proof_time, proof_time + FLOOD_SECONDS)
+            if all(fault["kind"] == "short_partition" for fault in faults):
+                start_time = max([proof_time, *(fault["time"] for fault in faults)])
+                save_time = history.find_report_time(host, "filter_saved", bug, start_time)
+                yield {"host": host, "time": start_time, "bug": bug}, save_time - start_time
+
+
+def check_flooding(history: History) -> Iterator[Check]:
+    deadlines = {}
+    for entry, delay in measure_flood_delays(history):
+        deadlines[entry["host"], entry["bug"]] = entry["time"] + FLOOD_SECONDS
+        yield Check("a connected host saves within 3 s", delay <= FLOOD_SECONDS, entry, delay)
+    for trigger in history["trigger"]:
+        deadline = deadlines.get((trigger["host"], get_trigger_bug(trigger)), math.inf)
+        if trigger["start_time"] > deadline and not history.list_faults(
+            trigger["host"], deadline, trigger["time"]
+        ):
+            yield Check("a variant is stopped after 3 s", not has_reached_service(trigger), trigger)
+
+
+def check_durability(history: History) -> Iterator[Check]:
+    for listing in history["reloaded_filters"]:
+        reloaded_bugs = list_filter_bugs(listing)
+        for report in history.list_reports(listing["host"], "filter_saved"):
+            bug = report["bug"]
+            save_time = history.find_report_time(
+                listing["host"], "filter_saved", bug, listing["time"]
+            )
+            if report["time"] == save_time < listing["time"]:
+                yield Check("a saved filter survives power loss", bug in reloaded_bugs, report)
+    for trigger in history["trigger"]:
+        host, bug = trigger["host"], get_trigger_bug(trigger)
+        save_time = history.find_report_time(host, "filter_saved", bug, trigger["time"])
+        if save_time < trigger["start_time"]:
+            yield Check("a saved filter stops a variant", not has_reached_service(trigger), trigger)
+    # Screening stops the variants of a lost filter too, but then the bug is saved a second time.
+    for report in history["report"]:
+        if report["event"] == "filter_saved":
+            host, time = report["host"], report["time"]
+            is_first = history.find_report_time(host, "filter_saved", report["bug"], time) == time
+            yield Check("a saved filter is never derived again", is_first, report)
+
+
+def check_rejoin(history: History) -> Iterator[Check]:
+    proof_times = history.find_proof_times(FORWARDING_SECONDS)
+    for fault in history["fault"]:
+        host = fault["host"]
+        if fault["kind"] == "short_partition" or host not in history.list_hosts("vulnerable"):
+            continue
+        missed_bugs = {
+            bug
+            for bug, time in proof_times.items()
+            if time + FORWARDING_SECONDS < fault["heal_time"]
+        }
+        later_faults = [item for item in history.faults[host] if item["time"] > fault["time"]]
+        end_time = min((item["heal_time"] for item in later_faults), default=math.inf)
+        derivation_times = {
+            bug: history.find_report_time(host, "filter_derived", bug, fault["time"])
+            for bug in missed_bugs
+        }
+        for session in history["benign"] + history["trigger"]:
+            if session["host"] != host or session["is_exempt"] or session["time"] > end_time:
+                continue
+            is_answered = any(session["received"])
+            lease_end_time = fault["active_time"] + LEASE_SECONDS
+            if lease_end_time < session["start_time"] < fault["heal_time"]:
+                is_held = not is_answered or session["time"] > fault["heal_time"]
+                yield Check("a host that is cut off for 3 s answers nothing", is_held, session)
+            if session["start_time"] < min(lease_end_time, fault["heal_time"]):
+                continue
+            if session["entry"] == "trigger" and get_trigger_bug(session) in missed_bugs:
+                is_stopped = not has_reached_service(session)
+                yield Check("a variant of a missed alert is stopped", is_stopped, session)
+            if is_answered:
+                lacking = [bug for bug, time in derivation_times.items() if time > session["time"]]
+                yield Check("every missed alert precedes any reply", not lacking, session, lacking)
+
+
+def check_convergence(history: History) -> Iterator[Check]:
+    """Whatever the order, duplicates and rate limits, every host ends up with the same filters."""
+    proven_bugs = set(history.find_proof_times(FORWARDING_SECONDS))
+    for listing in history["final_filters"]:
+        host = listing["host"]
+        if history.roles[host] != "vulnerable":
+            continue
+        difference = list_filter_bugs(listing) ^ proven_bugs
+        yield Check("a host ends with one filter for each bug", not difference, listing, difference)
+        before, after = (item for item in history["freight_status"] if item["host"] == host)
+        is_unharmed = any(before["received"]) and before["received"] == after["received"]
+        yield Check("unseen freight variants leave the service unharmed", is_unharmed, after)
+
+
+def list_crashing_triggers(history: History) -> list[Entry]:
+    return history["freight_origin"] + list(filter(has_reached_service, history["trigger"]))
+
+
+def is_interrupted(history: History, session: Entry, crashing_triggers: list[Entry]) -> bool:
+    """Return True if the agent was down or a trigger crashed the service during the session."""
+    host = session["host"]
+    for fault in history.list_faults(host, -math.inf, session["time"]):
+        if fault["kind"] not in RESTART_KINDS:
+            continue
+        if session["start_time"] <= fault["active_time"] + CRASH_SECONDS and (
+            not session["is_exempt"]
+        ):
+            return True
+        open_times = (report["time"] for report in history.list_reports(host, "gate_opened"))
+        open_time = min((time for time in open_times if time > fault["active_time"]), default=0)
+        if session["error"] == "ConnectionRefusedError" and session["start_time"] < open_time:
+            return True
+    return any(
+        (trigger["host"], trigger["service"]) == (host, session["service"])
+        and trigger["start_time"] <= session["time"]
+        and session["start_time"] <= trigger["time"] + CRASH_SECONDS
+        for trigger in crashing_triggers
+    )
+
+
+def check_benign_traffic(history: History) -> Iterator[Check]:
+    crashing_triggers = list_crashing_triggers(history)
+    for session in history["benign"]:
+        is_correct = session["received"] == session["expected"]
+        if is_correct or not is_interrupted(history, session, crashing_triggers):
+            rule = "a benign session gets its exact replies"
+            yield Check(rule, is_correct, session, session["error"])
+        else:
+            is_prefix = "".join(session["expected"]).startswith("".join(session["received"]))
+            yield Check("a session that a crash interrupts gets no wrong byte", is_prefix, session)
+
+
+def check_confinement(history: History) -> Iterator[Check]:
+    for entry in history["confinement"]:
+        expected = EXIT_VERIFIED if entry["resource"] == "control" else EXIT_REFUTED
+        is_satisfied = entry["reaches_bug_unconfined"] and entry["exit_status"] == expected
+        yield Check(f"replica access to resource={entry['resource']}", is_satisfied, entry, entry)
+
+
+def has_fault_evidence(fault: Entry) -> bool:
+    kind = fault["kind"]
+    conditions = [fault["active_time"] < fault["heal_time"]]
+    if kind in RESTART_KINDS:
+        conditions.append(fault["exit_status"] == -signal.SIGKILL)
+    if kind.endswith("_disk"):
+        conditions.append(fault["old_digest"] != fault["new_digest"])
+    if kind.endswith("partition") or kind == "power_loss":
+        conditions.append(fault["dropped_packet_count"] > 0)
+    if kind.startswith("pause"):
+        conditions.append(fault["process_state"] == "T")
+    if kind == "real_power_loss":
+        conditions += [fault["lost_event_count"] > 0, fault["route_count"] == 0]
+    return all(conditions)
+
+
+def check_evidence(history: History) -> Iterator[Check]:
+    """A run proves nothing unless its faults and outbreaks happened."""
+    for fault in history["fault"]:
+        yield Check(f"fault={fault['kind']}", has_fault_evidence(fault), fault, fault)
+    for entry in history["stream_end"]:
+        yield Check("power was lost while the host was saving", False, entry)
+    for step in history["clock"]:
+        start_time = history["start"][0]["unix_time"] + step["offset"]
+        is_seen = any(
+            step["start_time"] - 1 < report["time_unix_ns"] / 1e9 - start_time < step["time"] + 1
+            for report in history.reports[step["host"]]
+        )
+        yield Check("fault=clock_step", is_seen, step)
+    for entry in history["end"]:
+        yield Check("no agent or hostile peer exited by itself", entry["is_running"], entry)
+    for start in history["start"][:1]:
+        planned_count = sum(entry["planned_fault_count"] for entry in history["start"])
+        yield Check("every planned fault ended", len(history["fault"]) >= planned_count, start)
+        yield Check("every host was audited", len(history["end"]) == len(history.roles), start)
+        services = [service for service, _ in history.find_proof_times(FORWARDING_SECONDS)]
+        freight_count = services.count(FREIGHT_SERVICE)
+        is_complete = freight_count >= FREIGHT_BUG_COUNT
+        is_complete &= len(services) - freight_count >= start["options"]["round_count"]
+        yield Check("every outbreak was detected", is_complete, start, services)
+        if "hostile" in history.roles:
+            statuses = [entry["status"] for entry in history["end"] if entry["status"]]
+            is_penalized = any(status["overlay"]["penalty_count"] for status in statuses)
+            yield Check("hostile peers misbehaved", is_penalized, start)
+
+
+CHECKS: dict[str, Callable[[History], Iterator[Check]]] = {
+    "P1": check_self_verification,
+    "P2": check_flooding,
+    "P3": check_durability,
+    "P4": check_rejoin,
+    "P5": check_convergence,
+    "P6": check_benign_traffic,
+    "P7": check_confinement,
+    "evidence": check_evidence,
+}
+POWER_LOSS_CHECKS = ("P3", "P6", "evidence")
+
+
+def describe_violation(check: Check) -> str:
+    keys = ("host", "service", "bug", "bug_index", "start_time", "time")
+    fields = " ".join(f"{key}={check.entry[key]}" for key in keys if key in check.entry)
+    return f"{check.rule}: {fields} {check.detail}"[:400]
+
+
+def summarize_checks(checks: list[Check]) -> Entry:
+    """A promise that nothing exercised has not passed."""
+    violation_counts: Counter[str] = Counter()
+    examples = []
+    for check in checks:
+        if not check.is_satisfied:
+            violation_counts[check.rule] += 1
+            if violation_counts[check.rule] <= MAX_EXAMPLE_COUNT:
+                examples.append(describe_violation(check))
+    return {
+        "passed": bool(checks) and not violation_counts,
+        "check_counts": Counter(check.rule for check in checks),
+        "violation_counts": violation_counts,
+        "examples": examples,
+    }
+
+
+def summarize_seconds(values: list[float]) -> Entry:
+    if not values:
+        return {}
+    figures = {"min_ms": min(values), "median_ms": statistics.median(values), "max_ms": max(values)}
+    return {"count": len(values)} | {key: round(1000 * value, 1) for key, value in figures.items()}
+
+
+def measure_power_loss_gaps(history: History) -> Iterator[float]:
+    for fault in history["fault"]:
+        if fault["kind"].endswith("power_loss"):
+            reports = history.list_reports(fault["host"], "filter_saved")
+            gaps = (fault["start_time"] - report["time"] for report in reports)
+            yield min((gap for gap in gaps if gap >= 0), default=math.inf)
+
+
+def measure_reopening_delays(history: History) -> Iterator[float]:
+    for fault in history["fault"]:
+        if fault["kind"] != "short_partition":
+            for report in history.list_reports(fault["host"], "gate_opened"):
+                if report["time"] > fault["heal_time"]:
+                    yield report["time"] - fault["heal_time"]
+                    break
+
+
+def compute_figures(history: History) -> Entry:
+    def is_connected(entry: Entry) -> bool:
+        return not history.list_faults(entry["host"], entry["time"] - LEASE_SECONDS, entry["time"])
+
+    closures = [
+        report
+        for report in history["report"]
+        if report["event"] == "gate_closed" and report["time"] > 0 and is_connected(report)
+    ]
+    latencies = [
+        item["time"] - item["start_time"] for item in filter(is_connected, history["benign"])
+    ]
+    flood_delays = [max(delay, 0) for _, delay in measure_flood_delays(history)]
+    return {
+        "benign_request_count": sum(len(session["sent"]) for session in history["benign"]),
+        "variant_count": len(history["trigger"] + history["freight_trigger"]),
+        "connected_gate_closure_count": len(closures),
+        "connected_session_latency": summarize_seconds(latencies),
+        "proof_to_save": summarize_seconds(flood_delays),
+        "heal_to_reopening": summarize_seconds(list(measure_reopening_delays(history))),
+        "save_to_power_loss": summarize_seconds(list(measure_power_loss_gaps(history))),
+        "recorder_lag": summarize_seconds([entry["seconds"] for entry in history["lag"]]),
+    }
+
+
+def check_record(entries: list[Entry]) -> Entry:
+    history = History(entries)
+    names = POWER_LOSS_CHECKS if history["heartbeat"] else tuple(CHECKS)
+    results = {name: summarize_checks(list(CHECKS[name](history))) for name in names}
+    is_passed = all(result["passed"] for result in results.values())
+    return {"passed": is_passed, **results, "figures": compute_figures(history)}

@@ -1,0 +1,109 @@
+"""Real clients. Each session is recorded with what it sent and received; nothing is judged here."""
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine, Sequence
+from random import Random
+from typing import Any
+
+from tests.promises import witness
+from tests.promises.fleet import EXEMPT_ADDRESS, RecordedHost
+from tests.promises.plan import FREIGHT_SERVICE
+from toys import load_toys
+from toys.traffic import Exchange, Session, choose_skewed
+
+FREIGHT = load_toys()["freight"]
+SESSION_TIMEOUT_SECONDS = 50.0
+
+
+async def run_exchange(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, exchange: Exchange
+) -> bytes:
+    """Read a reply of the expected length; with none expected, half-close and read to the end."""
+    for index, segment in enumerate(exchange.get_segments()):
+        if index > 0:
+            await asyncio.sleep(0.001)
+        writer.write(segment)
+    if exchange.expected_reply is None:
+        writer.write_eof()
+        return await reader.read()
+    try:
+        return await reader.readexactly(len(exchange.expected_reply))
+    except asyncio.IncompleteReadError as error:
+        return error.partial
+
+
+async def run_session(
+    port: int, session: Session, source_address: str = "127.0.0.1"
+) -> tuple[list[bytes], str | None]:
+    """Return the replies, and the name of the error that ended the session early."""
+    replies: list[bytes] = []
+    try:
+        async with asyncio.timeout(SESSION_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection(
+                "127.0.0.1", port, local_addr=(source_address, 0)
+            )
+            with contextlib.closing(writer):
+                for exchange in session.exchanges:
+                    replies.append(await run_exchange(reader, writer, exchange))
+    except OSError as error:
+        return replies, type(error).__name__
+    return replies, None
+
+
+async def record_session(
+    host: RecordedHost,
+    service: str,
+    session: Session,
+    entry_type: str = "benign",
+    is_exempt: bool = False,
+    **fields: object,
+) -> str | None:
+    """Run the session, and return its error."""
+    start_time = host.recorder.get_time()
+    port = host.plan.get_service_port(host.index, service)
+    replies, error = await run_session(port, session, EXEMPT_ADDRESS if is_exempt else "127.0.0.1")
+    host.record_events()  # Reports that precede the reply also precede it in the record.
+    host.recorder.write_entry(
+        entry_type,
+        host=host.index,
+        service=service,
+        start_time=start_time,
+        is_exempt=is_exempt,
+        sent=[message.hex() for message in session.get_messages()],
+        expected=[(exchange.expected_reply or b"").hex() for exchange in session.exchanges],
+        received=[reply.hex() for reply in replies],
+        error=error,
+        **fields,
+    )
+    return error
+
+
+async def send_variant(
+    host: RecordedHost, service: str, bug_index: int, generator: Random, is_exempt: bool = False
+) -> str | None:
+    session = witness.build_variant(generator, bug_index)
+    return await record_session(host, service, session, "trigger", is_exempt, bug_index=bug_index)
+
+
+def send_benign_session(
+    host: RecordedHost, service: str, generator: Random, is_exempt: bool = False
+) -> Coroutine[Any, Any, str | None]:
+    if service == FREIGHT_SERVICE:
+        (session,) = FREIGHT.generate_benign_sessions(generator.getrandbits(32), count=1)
+    else:
+        session = witness.build_benign_session(generator)
+    return record_session(host, service, session, is_exempt=is_exempt)
+
+
+async def send_benign_load(hosts: Sequence[RecordedHost], generator: Random) -> None:
+    """Open loop with Poisson arrivals. Hosts, services and keys follow Zipf's law."""
+    plan, recorder = hosts[0].plan, hosts[0].recorder
+    send_time = 0.0
+    async with asyncio.TaskGroup() as tasks:
+        while send_time < plan.end_time:
+            await recorder.sleep_until(send_time)
+            host = choose_skewed(generator, hosts)
+            service = choose_skewed(generator, plan.list_services(host.index))
+            tasks.create_task(send_benign_session(host, service, generator))
+            send_time += generator.expovariate(plan.options.sessions_per_second)

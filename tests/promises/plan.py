@@ -1,0 +1,108 @@
+"""Derives roles, outbreaks and faults from a seed. Every machine computes the same plan."""
+
+import itertools
+from dataclasses import dataclass
+from random import Random
+
+PEER_BASE_PORT = 9000
+SERVICE_BASE_PORT = 10000
+MAX_SERVICE_COUNT = 16
+ROUND_SECONDS = 9.0
+TRIGGER_DELAY_SECONDS = 1.0
+FREIGHT_SERVICE = "freight"
+RESTART_KINDS = ("kill", "old_disk", "empty_disk", "power_loss")
+FAULT_KINDS = (*RESTART_KINDS, "pause_host", "pause_agent", "partition", "short_partition")
+SITE_PARTITION_PERIOD = 5
+BEHAVIOURS = ("lie", "garble", "flood-variants", "withhold", "forge-relayed", "forge-hanging")
+BEHAVIOURS_WITHOUT_ALERTS = ("silent", "trickle", "reconnect")
+CLOCK_OFFSETS_SECONDS = (-400 * 86400, -3600, -60, 60, 3600, 400 * 86400)
+
+
+@dataclass(frozen=True)
+class Options:
+    seed: int = 1
+    host_count: int = 10
+    site_count: int = 2
+    hostile_count: int = 3
+    patched_count: int = 1
+    # Once a service has a filter, screening hides a missing second one from clients. So each
+    # round attacks another instance of the witness toy, until all have been used.
+    witness_count: int = 4
+    round_count: int = 4
+    faults_per_round: int = 2
+    sessions_per_second: int = 30
+    audit_variant_count: int = 4
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    hosts: tuple[int, ...]
+    start_time: float
+
+
+@dataclass(frozen=True)
+class Outbreak:
+    service: str
+    bug_index: int
+    origin: int
+    time: float
+
+
+class Plan:
+    """Roles: `vulnerable`, `hostile`, or `patched` (fixed freightd and no witness service)."""
+
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self.witness_services = [f"witness-{index}" for index in range(options.witness_count)]
+        self.services = [FREIGHT_SERVICE, *self.witness_services]
+        generator = self.create_generator("plan")
+        self.roles = ["hostile"] * options.hostile_count + ["patched"] * options.patched_count
+        self.roles += ["vulnerable"] * (options.host_count - len(self.roles))
+        generator.shuffle(self.roles)
+        behaviours = ["forge", *generator.sample(BEHAVIOURS, len(BEHAVIOURS))]
+        behaviours.insert(2, generator.choice(BEHAVIOURS_WITHOUT_ALERTS))
+        self.behaviours = dict(zip(self.list_hosts("hostile"), itertools.cycle(behaviours)))
+        self.outbreaks: list[Outbreak] = []
+        self.faults: list[Fault] = []
+        self.fault_kinds = itertools.cycle(generator.sample(FAULT_KINDS, len(FAULT_KINDS)))
+        for round_index in range(options.round_count):
+            self.add_round(round_index, generator)
+        self.end_time = 1 + options.round_count * ROUND_SECONDS
+
+    def add_round(self, round_index: int, generator: Random) -> None:
+        start_time = 1 + round_index * ROUND_SECONDS
+        trigger_time = start_time + TRIGGER_DELAY_SECONDS
+        recent_faults = [
+            fault for fault in self.faults if fault.start_time >= start_time - ROUND_SECONDS
+        ]
+        recovering_hosts = {host for fault in recent_faults for host in fault.hosts}
+        hosts = [host for host in self.list_hosts("vulnerable") if host not in recovering_hosts]
+        generator.shuffle(hosts)
+        if round_index % SITE_PARTITION_PERIOD == SITE_PARTITION_PERIOD - 1:
+            site = self.get_site(hosts[0])
+            side = tuple(host for host in range(len(self.roles)) if self.get_site(host) == site)
+            self.faults.append(Fault("partition", side, start_time))
+            hosts = [host for host in hosts if host not in side]
+        else:
+            for kind in itertools.islice(self.fault_kinds, self.options.faults_per_round):
+                # A third of the faults start while the alert is flooding.
+                delay = generator.choice([-0.9, -0.4, generator.uniform(0, 0.05)])
+                self.faults.append(Fault(kind, (hosts.pop(),), trigger_time + delay))
+        service = self.witness_services[round_index % len(self.witness_services)]
+        self.outbreaks.append(Outbreak(service, round_index, hosts[0], trigger_time))
+
+    def create_generator(self, purpose: str) -> Random:
+        return Random(f"{self.options.seed} {purpose}")
+
+    def list_hosts(self, *roles: str) -> list[int]:
+        return [host for host, role in enumerate(self.roles) if role in roles]
+
+    def list_services(self, host: int) -> list[str]:
+        return self.services if self.roles[host] == "vulnerable" else [FREIGHT_SERVICE]
+
+    def get_site(self, host: int) -> int:
+        return host % self.options.site_count
+
+    def get_service_port(self, host: int, service: str) -> int:
+        return SERVICE_BASE_PORT + host * MAX_SERVICE_COUNT + self.services.index(service)
