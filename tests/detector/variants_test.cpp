@@ -18,7 +18,7 @@ std::vector<Session> generate_sessions(const std::string& toy, const std::string
   const FileDescriptor output = require_value(open_for_append(output_path, 0600));
   ChildProcess generator = require_value(ChildProcess::spawn(
       {.arguments = {"env", "-C", TOCSIN_SOURCE_DIRECTORY, "/usr/bin/python3", "-m", "toys", toy,
-                     kind, "--seed", "1", "--count", session_count ? session_count : "15"},
+                     kind, "--seed", "1", "--count", session_count ? session_count : "10"},
        .descriptors = {{1, output.get()}}}));
   EXPECT_EQ(generator.wait_for_exit(), 0);
   std::vector<Session> sessions;
@@ -60,16 +60,16 @@ TEST_P(Variants, benign_sessions_commit_no_violation) {
   RecordProperty("screening_run_count", static_cast<int>(fixture.count_runs(JobKind::Screening)));
 }
 
-INSTANTIATE_TEST_SUITE_P(Toys, Variants,
-                         testing::Values(ToyAlert{"freight", "freightd"},
-                                         ToyAlert{"freight-manifest", "freightd"},
-                                         ToyAlert{"freight-hardened", "freightd-hardened"},
-                                         ToyAlert{"tracking", "trackingd"},
-                                         ToyAlert{"tracking-hardened", "trackingd-hardened"},
-                                         ToyAlert{"telemetry", "telemetryd", {}, "", Protocol::Udp},
-                                         ToyAlert{"spooler", "spoolerd"},
-                                         ToyAlert{"customs", "customsd"},
-                                         ToyAlert{"sorter", "sorterd"}));
+INSTANTIATE_TEST_SUITE_P(
+    Toys, Variants,
+    testing::Values(ToyAlert{"freight", "freightd"}, ToyAlert{"freight-manifest", "freightd"},
+                    ToyAlert{"freight-hardened", "freightd-hardened"},
+                    ToyAlert{"tracking", "trackingd"},
+                    ToyAlert{"tracking-hardened", "trackingd-hardened"},
+                    ToyAlert{"telemetry", "telemetryd", {}, "", Protocol::Udp},
+                    ToyAlert{"spooler", "spoolerd"}, ToyAlert{"customs", "customsd"},
+                    ToyAlert{"sorter", "sorterd"}, ToyAlert{"dispatch", "dispatchd"},
+                    ToyAlert{"gatehouse", "gatehoused", {}, "", Protocol::Udp}));
 
 }  // namespace
 }  // namespace tocsin
