@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "alert/alert.h"
+#include "common/time.h"
 #include "overlay/record.h"
 
 namespace tocsin::overlay {
@@ -22,6 +23,7 @@ struct QueuedAlert {
   bool is_running = false;
   bool was_deferred = false;
   bool was_inconclusive = false;
+  TimePoint retry_time;
   Coverage coverage = Coverage::None;
   std::uint64_t filter_generation = 0;  // The set of filters that `coverage` was computed with.
 };

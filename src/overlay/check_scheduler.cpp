@@ -8,8 +8,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A second check starts this long after the first, and a third twice as long after the second.
-constexpr Duration kOverlapDelay = 60ms;
+// A second check starts this long after the first, and a third twice as long after the second. An
+// overlap starts a worker process, so a shorter delay turns CPU overload into more load.
+constexpr Duration kOverlapDelay = 500ms;
+constexpr Duration kMaxContestedRetryDelay = 20s;
 // After a proof, the queue waits for the filter, which will cover most of it.
 constexpr Duration kSameClaimPause = 10s;
 constexpr Duration kSameServicePause = 500ms;
@@ -72,10 +74,11 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdic
   if (check.is_obsolete) return std::nullopt;
 
   entry.was_deferred = false;
-  // First failures drain the budget too: one slow alert is retried at once, an attack is not.
+  // First failures drain the budgets too: one slow alert is retried at once, an attack is not.
   if (verdict != CheckVerdict::Verified && context_.runs_claimed_build(entry.record.claim) &&
       count_wasted_checks(context_.get_account(entry.record.origin_id)) == 0) {
     static_cast<void>(repeated_budget_.try_take_tokens(get_time()));
+    static_cast<void>(other_builds_budget_.try_take_tokens(get_time()));
   }
   if (verdict == CheckVerdict::Refuted) record_refutation(entry);
   if (verdict == CheckVerdict::Inconclusive) {
@@ -259,8 +262,7 @@ bool CheckScheduler::start_next_check() {
 }
 
 TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account& account) const {
-  TimePoint time = std::max(get_slot_time(entry, account),
-                            histories_.get_value(entry.record.alert_id).retry_time);
+  TimePoint time = std::max(get_slot_time(entry, account), entry.retry_time);
   for (const auto& [claim_key, proof] : unenforced_proofs_) {
     if (proof.service != entry.alert.service) continue;
     time = std::max(
@@ -296,7 +298,10 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
     }
     if (check.entry->alert.service != entry.alert.service) continue;
     ++running_count;
-    last_start_time = check.start_time;
+    // A retry has a worker of its own.
+    if (histories_.get_value(check.entry->record.alert_id).inconclusive_count == 0) {
+      last_start_time = check.start_time;
+    }
   }
   // Retries and origins that have wasted a check share one slot. The last is for chosen peers.
   auto slot_count = static_cast<std::int64_t>(context_.settings.max_concurrent_check_count);
@@ -313,13 +318,18 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
 CheckScheduler::Budget CheckScheduler::select_budget(const QueuedAlert& entry,
                                                      const Account& account) const {
   if (count_wasted_checks(account) > 0) return Budget::Repeated;
-  if (!context_.is_lease_open && entry.source != AlertSource::Relay) return Budget::Unlimited;
+  const bool was_refuted = account.other_build_refutation_count.get_count(get_time()) > 0;
+  // Catch-up is not rate-limited, except for likely forgers.
+  if (!context_.is_lease_open &&
+      (entry.source == AlertSource::ChosenPeer ||
+       (entry.source == AlertSource::OtherPeer && !(was_refuted && has_seen_forgery())))) {
+    return Budget::Unlimited;
+  }
   if (context_.runs_claimed_build(entry.record.claim)) {
     return entry.source == AlertSource::OtherPeer ? Budget::OtherPeers : Budget::Unlimited;
   }
   if (entry.source == AlertSource::ChosenPeer) return Budget::PerPeer;
-  return account.other_build_refutation_count.get_count(get_time()) == 0 ? Budget::OtherBuilds
-                                                                         : Budget::Repeated;
+  return was_refuted ? Budget::Repeated : Budget::OtherBuilds;
 }
 
 CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
@@ -347,9 +357,18 @@ void CheckScheduler::record_refutation(const QueuedAlert& entry) {
   }
 }
 
-void CheckScheduler::record_inconclusive_check(const QueuedAlert& entry, Duration duration) {
+void CheckScheduler::record_inconclusive_check(QueuedAlert& entry, Duration duration) {
   AlertHistory& history = histories_[entry.record.alert_id];
-  history.retry_time = get_time() + compute_backoff(50ms, 2 * history.inconclusive_count++, 1s);
+  const bool has_other_failures =
+      forgery_count_.get_count(get_time()) > history.inconclusive_count + 1;
+  // Among forgeries, a hang is likely to be one too. The sender's neighbours retry at random times,
+  // so one of them soon finds out, and a copy from another peer is still retried at once.
+  entry.retry_time =
+      get_time() + (has_other_failures
+                        ? context_.random.draw_duration(compute_backoff(
+                              kMaxContestedRetryDelay, 2 * history.inconclusive_count, 2min))
+                        : compute_backoff(50ms, 2 * history.inconclusive_count, 1s));
+  ++history.inconclusive_count;
   // The delay is proportional to the time used, so a replica that fails at once costs little.
   Account& account = context_.get_account(entry.record.origin_id);
   const std::uint32_t previous_count = account.inconclusive_count.add_event(get_time());

@@ -65,7 +65,6 @@ class CheckScheduler : public Component {
   struct AlertHistory {
     bool is_refuted = false;
     std::uint32_t inconclusive_count = 0;
-    TimePoint retry_time = kDistantPast;
   };
   struct RunningCheck {
     CheckId check_id;
@@ -94,7 +93,7 @@ class CheckScheduler : public Component {
   [[nodiscard]] Rank get_rank(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] std::uint32_t count_wasted_checks(const Account& account) const;
   void record_refutation(const QueuedAlert& entry);
-  void record_inconclusive_check(const QueuedAlert& entry, Duration duration);
+  void record_inconclusive_check(QueuedAlert& entry, Duration duration);
   void record_false_claim(const QueuedAlert& entry);
 
   Handlers handlers_;
