@@ -5,3 +5,4 @@ tocsin_add_executable(store_benchmark SOURCES store_benchmark.cpp DEPENDS tocsin
 tocsin_add_executable(transport_benchmark SOURCES transport_benchmark.cpp DEPENDS tocsin_transport)
 add_subdirectory(guard)
 tocsin_add_executable(trace_benchmark SOURCES trace_benchmark.cpp DEPENDS tocsin_trace)
+tocsin_add_executable(lease_benchmark SOURCES lease_benchmark.cpp DEPENDS tocsin_sim)

@@ -38,6 +38,18 @@ std::vector<HostSpec> make_host_specs(const scenario::FleetLayout& layout) {
   return specs;
 }
 
+// Each probe of a new host is caught with probability detecting_share, and otherwise infects it.
+std::size_t draw_undetected_infection_count(const scenario::ScenarioOptions& options) {
+  scenario::SeededRandom random(options.seed, "undetected");
+  const std::size_t detecting_count =
+      std::max<std::size_t>(1, scenario::apply_share(options.detecting_share, options.host_count));
+  std::size_t infection_count = 0;
+  while (random.draw_index(options.host_count - infection_count) >= detecting_count)
+    ++infection_count;
+  return scenario::apply_share((1 - options.hostile_share) * (1 - options.patched_share),
+                               infection_count);
+}
+
 class Outbreak {
  public:
   Outbreak(const OutbreakOptions& options, const scenario::FleetLayout& layout,
@@ -165,7 +177,12 @@ class Outbreak {
   }
 
   void infect_host(std::size_t index) {
-    turn_hostile(index);
+    // As in the drill, infected hosts only withhold alerts unless the scenario has hostile peers.
+    if (options_.scenario.hostile_share == 0 && options_.scenario.behaviours == "mixed") {
+      fleet_.get_host(index).turn_hostile(hostile::Behaviour::Withhold);
+    } else {
+      turn_hostile(index);
+    }
     is_infected_[index] = true;
     infection_times_ms_.push_back(to_milliseconds(fleet_.get_time() - trigger_time_));
     if (next_trigger_index_ > 0) ++summary_.infected_after_detection_count;
@@ -223,7 +240,11 @@ class Outbreak {
 
 }  // namespace
 
-Result<nlohmann::json> simulate_outbreak(const OutbreakOptions& options) {
+Result<nlohmann::json> simulate_outbreak(OutbreakOptions options) {
+  if (options.uses_natural_detection) {
+    options.scenario.initial_infected_count += draw_undetected_infection_count(options.scenario);
+    options.scenario.detection_delay = {};
+  }
   TOCSIN_ASSIGN_OR_RETURN(layout, scenario::plan_fleet(options.scenario));
   TOCSIN_ASSIGN_OR_RETURN(behaviours, hostile::parse_behaviours(options.scenario.behaviours));
   Outbreak outbreak(options, layout, std::move(behaviours));

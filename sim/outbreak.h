@@ -12,6 +12,9 @@ struct OutbreakOptions {
   scenario::ScenarioOptions scenario;
   WorldSettings world;  // Its seed and is_flooding_enabled are taken from `scenario`.
   std::size_t session_bytes = kDefaultSessionBytes;
+  // Sets scenario.initial_infected_count to the infections before the first probe of a detecting
+  // host.
+  bool uses_natural_detection = false;
   // The run lasts at least this long after the first trigger, and until every honest host is
   // protected or `timeout` has passed.
   Duration min_duration{};
@@ -20,6 +23,6 @@ struct OutbreakOptions {
 
 // Starts a simulated fleet, waits until it serves, releases the worm, and returns the drill's JSON
 // report with the simulator's additional keys (docs/simulator.md).
-[[nodiscard]] Result<nlohmann::json> simulate_outbreak(const OutbreakOptions& options);
+[[nodiscard]] Result<nlohmann::json> simulate_outbreak(OutbreakOptions options);
 
 }  // namespace tocsin::sim

@@ -64,6 +64,8 @@ void add_run_options(CLI::App& parser, OutbreakOptions& options) {
                       "Minimum simulated time after the first trigger");
   add_duration_option(parser, "--timeout", options.timeout,
                       "Simulated time after which unprotected hosts count as missed");
+  parser.add_flag("--natural-detection", options.uses_natural_detection,
+                  "Start when the worm first probes a detecting host, not after --detection-delay");
   options.world.thread_count = std::max(1U, std::thread::hardware_concurrency());
   parser.add_option("--threads", options.world.thread_count, "Does not affect the results")
       ->check(CLI::Range(1, 1024));

@@ -26,7 +26,7 @@ Bytes encode_roster(const Membership& membership) {
   return encoding;
 }
 
-std::shared_ptr<const hostile::AttackInputs> make_attack_inputs() {
+std::shared_ptr<const hostile::AttackInputs> make_attack_inputs(bool signs_forgeries) {
   hostile::AttackInputs inputs{make_service_build(Build::Vulnerable),
                                make_claim(Build::Vulnerable, 0).bug_id,
                                {make_benign_alert()},
@@ -34,6 +34,7 @@ std::shared_ptr<const hostile::AttackInputs> make_attack_inputs() {
   for (std::uint32_t index = 0; index < 2000; ++index) {
     inputs.valid_alerts.push_back(make_exploit_alert({.variant_index = ~index}));
   }
+  inputs.signs_forgeries = signs_forgeries;
   return std::make_shared<hostile::AttackInputs>(std::move(inputs));
 }
 
@@ -42,7 +43,12 @@ std::shared_ptr<const hostile::AttackInputs> make_attack_inputs() {
 SimulatedFleet::SimulatedFleet(const WorldSettings& settings, const std::vector<HostSpec>& hosts)
     : world_(settings, make_membership(hosts, settings.seed)),
       rosters_{{encode_roster(*world_.get_membership()), world_.get_membership()}} {
-  const auto attack_inputs = make_attack_inputs();
+  // Forgers sign whenever that could get their forgeries relayed.
+  const auto attack_inputs =
+      make_attack_inputs(settings.overlay.forwards_before_verifying ||
+                         std::any_of(hosts.begin(), hosts.end(), [](const HostSpec& host) {
+                           return host.build != Build::Vulnerable;
+                         }));
   for (const HostSpec& host : hosts) {
     hosts_.emplace_back(world_, rosters_, hosts_.size(), host.build, attack_inputs);
   }

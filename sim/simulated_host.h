@@ -54,6 +54,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   // The filters that were enforced at the instant that the gate last opened.
   [[nodiscard]] std::size_t get_last_opening_filter_count() const { return opening_filter_count_; }
   [[nodiscard]] std::uint64_t get_roster_version() const { return roster_->second->get_version(); }
+  [[nodiscard]] Duration get_agent_cpu_time() const { return network_.get_agent_cpu_time(); }
   [[nodiscard]] std::size_t get_valid_check_count() const { return valid_check_count_; }
   // Requires a running agent.
   [[nodiscard]] overlay::NodeStatus get_status() const {

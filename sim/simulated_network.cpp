@@ -160,6 +160,7 @@ void SimulatedNetwork::close_link(HostIndex destination) {
 }
 
 TimePoint SimulatedNetwork::charge_agent(Duration cost) {
+  agent_cpu_time_ += cost;
   agent_idle_time_ = std::max(std::max(agent_idle_time_, current_time_) + cost,
                               world_.get_processor().submit_agent_work(current_time_, cost));
   return agent_idle_time_;

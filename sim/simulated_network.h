@@ -25,6 +25,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   SimulatedNetwork(World& world, HostIndex self);
 
   [[nodiscard]] TimePoint get_time() const { return current_time_; }
+  [[nodiscard]] Duration get_agent_cpu_time() const { return agent_cpu_time_; }
   void set_time(TimePoint current_time) { current_time_ = current_time; }
   [[nodiscard]] Notification handle_event(const Event& event);
 
@@ -70,6 +71,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   std::uint32_t dial_count_ = 0;
   TimePoint current_time_;
   TimePoint agent_idle_time_;
+  Duration agent_cpu_time_{};
   TimePoint timer_deadline_ = kNever;
   TimePoint timer_event_time_ = kNever;  // Of the earliest timer event in the queue.
 };

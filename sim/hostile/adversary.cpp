@@ -199,7 +199,10 @@ std::optional<Record> Adversary::make_attack_record() {
 Record Adversary::make_forgery(const std::vector<Alert>& templates) {
   Alert alert = templates[random_.draw_index(templates.size())];
   alert.messages.push_back(fmt::format("{}{:x}", kForgeryMarker, random_.draw_integer()));
-  return make_record(alert);
+  Record record = make_record(alert);
+  if (inputs_->signs_forgeries)
+    record.signature = network_.sign_statement(overlay::encode_statement(record));
+  return record;
 }
 
 Record Adversary::make_record(const Alert& alert) const {

@@ -36,6 +36,7 @@ struct AttackInputs {
   std::vector<Alert> forged_alerts;   // Benign sessions. Must not be empty. Copies are made unique.
   std::vector<Alert> hanging_alerts;  // If empty, ForgeHanging sends forged_alerts.
   std::vector<Alert> valid_alerts;    // If empty, FloodVariants repeats the alerts it receives.
+  bool signs_forgeries = false;  // Hosts that cannot check them, or forward first, then relay them.
 };
 
 }  // namespace tocsin::hostile

@@ -17,7 +17,7 @@ constexpr Duration kEvaluationDelay = 20ms;  // Coalesces the pongs of one round
 constexpr Duration kPollInterval = 150ms;
 constexpr Duration kMaxOpeningEvidenceAge = 1700ms;
 // Once a quorum is caught up, other peers and pending dials may delay opening by this much.
-constexpr Duration kCatchUpGracePeriod = 1s;
+constexpr Duration kCatchUpGracePeriod = 700ms;
 constexpr Duration kDialGracePeriod = 400ms;
 constexpr Duration kRevocationDelay = 600ms;
 constexpr Duration kWanFloodPingInterval = 15s;
@@ -181,6 +181,9 @@ void Lease::start_round() {
   if (!context_.is_lease_open) {
     next_round_time_ = get_time() + kRoundInterval;
     ping_needed_peers(get_time() - kWanFloodPingInterval);
+    for (Peer* peer : topology_.get_sample()) {
+      if (!peer->is_remote) links_.send_ping(*peer);
+    }
     return;
   }
   next_round_time_ = kNever;

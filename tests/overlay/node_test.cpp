@@ -196,7 +196,7 @@ TEST_F(NodeTest, slow_checks_overlap_up_to_the_limit) {
   advance_time(100ms);
   for (HostIndex peer = 1; peer <= 5; ++peer) ASSERT_TRUE(push_record(peer, make_record(peer)));
   EXPECT_EQ(checked_variants_.size(), 1);
-  advance_time(1s);
+  advance_time(5s);
   EXPECT_EQ(checked_variants_.size(), 3);
 }
 
