@@ -181,6 +181,7 @@ ServiceConfig read_service_config(TableReader& reader) {
   reader.read_parsed("name", service.name, parse_service_name);
   read_guard_settings(reader, service.guard);
   read_supervisor_settings(reader, service.supervisor);
+  service.detector.shadow_cpu_share = std::clamp(service.guard.shadow_share, 0.01, 0.5);
   reader.read_share("shadow_cpu_share", service.detector.shadow_cpu_share);
   reader.read_parsed_list("allowed_programs", service.call_policy.allowed_programs, parse_text);
   reader.read_integer("max_worker_count", service.max_worker_count, 2, 256);
