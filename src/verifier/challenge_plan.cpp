@@ -1,5 +1,7 @@
 #include "verifier/challenge_plan.h"
 
+#include <map>
+
 #include "verifier/traced_model.h"
 
 namespace tocsin {
@@ -24,6 +26,19 @@ std::vector<SinkAlphabet> list_guessed_alphabets(ViolationType type) {
   return {digits | make_alphabet(0x80, 0xfe), lowercase, uppercase, digits};
 }
 
+// A call may repeat the program name in an argument, as argv[0] usually does.
+void share_alphabets_with_copies(const Suspect& suspect, std::vector<SinkAlphabet>& alphabets) {
+  std::map<ExpressionId, SinkAlphabet> challenged;
+  for (const std::size_t index : suspect.challenged_indices) {
+    if (const auto& expression = suspect.sink[index].expression)
+      challenged[*expression] = alphabets[index];
+  }
+  for (std::size_t index = 0; index < alphabets.size(); ++index) {
+    const auto& expression = suspect.sink[index].expression;
+    if (expression && challenged.contains(*expression)) alphabets[index] = challenged[*expression];
+  }
+}
+
 // The marker that replaces injected code is a trap instruction followed by the random value.
 // Sink bytes that are not challenged keep their values.
 std::vector<SinkAlphabet> make_sink_alphabets(const Suspect& suspect, const SinkAlphabet& alphabet,
@@ -38,6 +53,8 @@ std::vector<SinkAlphabet> make_sink_alphabets(const Suspect& suspect, const Sink
     alphabets[index] = allows_original ? alphabets[index] | alphabet : alphabet;
   }
   if (suspect.bug.type == ViolationType::CodeExecution) alphabets[0].reset().set(kTrapOpcode);
+  if (suspect.bug.type == ViolationType::FunctionArgument)
+    share_alphabets_with_copies(suspect, alphabets);
   return alphabets;
 }
 

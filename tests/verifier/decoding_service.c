@@ -90,6 +90,7 @@ static size_t decode_payload(int decoder, const uint8_t* payload, size_t length,
   if (decoder == 's' || decoder == 'u') length = strcspn((const char*)payload, " \r\n");
   for (size_t index = 0; index < length; ++index) {
     output[index] = payload[decoder == 'e' ? length - 1 - index : index];
+    if (decoder == 'o') output[index] ^= 1;
     if (decoder == 'u') output[index] = toupper(output[index]);
   }
   return length;

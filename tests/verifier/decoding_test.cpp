@@ -50,6 +50,7 @@ std::vector<Exploit> list_exploits() {
           {"base64_invalid_opcode", "bCDwsPCw8LDwsPCw8LDwsPCw8L", code},
           {"one_byte_of_code", "rC\xcc", code, true},
           {"program", "rPtoy_marker", argument},
+          {"masked_program", "oPunx^l`sjds", argument, true},
           {"program_path", "rP/toy/marker", argument},
           {"program_traversal", "rG../../toy_marker", argument},
           {"command_word", "rSa; toy_marker b", argument},
