@@ -321,6 +321,7 @@ void ProtectedService::screen_session(ObservedSession session,
           context_.guard.add_safe_path(config_.name, std::move(safe_path));
         if (result.check.verdict == Verdict::Inconclusive)
           return send_verdict({ScreeningOutcome::Inconclusive});
+        if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});
         if (result.check.verdict == Verdict::Refuted) return send_verdict({ScreeningOutcome::Pass});
         const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.site);
         const bool is_disabled = catalog_.find_disablement(bug_id) != nullptr;

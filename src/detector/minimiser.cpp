@@ -81,12 +81,6 @@ Bytes blank_unneeded_bytes(const Observation& observation, const Suspect& suspec
   return evaluator.get_input();
 }
 
-std::size_t count_consumed_messages(const Observation& observation) {
-  return observation.suspects.front().condition_count || !observation.native_outcome
-             ? observation.trace->consumed_message_count
-             : observation.native_outcome->sent_message_count;
-}
-
 }  // namespace
 
 Session minimise_session(Replayer& replayer, const Observation& observation) {
@@ -95,7 +89,7 @@ Session minimise_session(Replayer& replayer, const Observation& observation) {
   const Observation& shortest = shortened ? *shortened : observation;
   Session session =
       split_input(blank_unneeded_bytes(shortest, shortest.suspects.front()), shortest.session);
-  session.resize(std::clamp<std::size_t>(count_consumed_messages(shortest), 1, session.size()));
+  session.resize(std::clamp<std::size_t>(shortest.count_consumed_messages(), 1, session.size()));
   return session;
 }
 

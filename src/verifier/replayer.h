@@ -33,6 +33,10 @@ struct Observation {
   std::optional<Trace> trace;
   std::optional<ReplayOutcome> native_outcome;
   std::vector<Suspect> suspects;
+
+  [[nodiscard]] std::size_t count_consumed_messages() const {
+    return native_outcome ? native_outcome->sent_message_count : trace->consumed_message_count;
+  }
 };
 
 // Runs sessions in replicas, one replica for each run. An error means that a run was inconclusive.

@@ -78,10 +78,21 @@ Result<Judgement> judge_session(Replayer& replayer, const Session& session,
   }
   TOCSIN_ASSIGN_OR_RETURN(bug, find_overwritten_target(replayer, observation));
   if (bug) return Judgement{.result = make_verified_result(*bug)};
-  Judgement judgement{.result = make_refuted_result(observation)};
+  Judgement judgement{.result = make_refuted_result(observation),
+                      .has_ended_early = observation.count_consumed_messages() < session.size()};
   if (observation.trace)
     judgement.safe_path = derive_safe_path(*observation.trace, session, get_exec_signature);
   return judgement;
+}
+
+std::optional<Bytes> learn_from_shortened_session(Replayer& replayer, Session session) {
+  constexpr std::ptrdiff_t kHeadMessageCount = 2;
+  constexpr std::ptrdiff_t kTailMessageCount = 6;
+  if (std::ssize(session) <= 2 * (kHeadMessageCount + kTailMessageCount)) return std::nullopt;
+  session.erase(session.begin() + kHeadMessageCount, session.end() - kTailMessageCount);
+  const Result<Trace> trace = replayer.trace_session(session);
+  if (!trace || trace->end != TraceEnd::Completed) return std::nullopt;
+  return derive_safe_path(*trace, session, get_exec_signature);
 }
 
 bool reaches_known_bug(const Observation& observation, std::span<const Bug> known_bugs) {

@@ -24,6 +24,8 @@ struct Judgement {
   CheckResult result;
   // A challenge proved the violation, so an alert can be made from the session.
   bool has_challenge_proof = false;
+  // The replica crashed or closed the connection before the last message, which is unexamined.
+  bool has_ended_early = false;
   std::optional<Bytes> safe_path;
 };
 
@@ -31,6 +33,11 @@ struct Judgement {
 // reaches a known bug, and a crash after input bytes overwrote part of a control target.
 [[nodiscard]] Result<Judgement> judge_session(Replayer& replayer, const Session& session,
                                               std::span<const Bug> known_bugs);
+
+// The trace of a long session reaches its limit before the last request. This traces the first and
+// the last few messages instead. Returns std::nullopt for a short session.
+[[nodiscard]] std::optional<Bytes> learn_from_shortened_session(Replayer& replayer,
+                                                                Session session);
 
 // Whether the trace alone shows that the observation commits the violation of a known bug.
 [[nodiscard]] bool reaches_known_bug(const Observation& observation,

@@ -49,6 +49,7 @@ struct AnalysisResult {
 struct SessionResult {
   CheckResult check;
   bool has_challenge_proof = false;  // An alert can be made from the session.
+  bool has_ended_early = false;      // Refuted, but the replica never read the last message.
   // Encoded safe-path updates for the guard. Empty unless check.verdict is Refuted.
   std::vector<Bytes> safe_paths;
   Duration duration{};  // The time for which the job occupied a worker.

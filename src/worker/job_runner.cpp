@@ -112,7 +112,8 @@ void JobRunner::run_analysis(const worker_protocol::AnalysisRequest& request) {
 
 Result<> JobRunner::run_judgement(const worker_protocol::JudgeRequest& request) {
   Report report;
-  for (const Session& session : decode_sessions(request.segmentations())) {
+  const std::vector<Session> segmentations = decode_sessions(request.segmentations());
+  for (const Session& session : segmentations) {
     TOCSIN_ASSIGN_OR_RETURN(judgement, judge_session(replayer_, session, known_bugs_));
     set_verdict(report, judgement.result);
     report.set_has_challenge_proof(judgement.has_challenge_proof);
@@ -120,7 +121,13 @@ Result<> JobRunner::run_judgement(const worker_protocol::JudgeRequest& request) 
       report.clear_safe_paths();
       break;
     }
+    if (judgement.has_ended_early) report.set_has_ended_early(true);
     if (judgement.safe_path) report.add_safe_paths(std::move(*judgement.safe_path));
+  }
+  if (!report.has_bug() && replayer_.get_statistics().traced_run_count > 0) {
+    if (auto safe_path = learn_from_shortened_session(replayer_, segmentations.back())) {
+      report.add_safe_paths(std::move(*safe_path));
+    }
   }
   send_with_statistics(std::move(report));
   return {};

@@ -82,6 +82,7 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     result.check.bug = std::move(bug);
     result.has_challenge_proof = message.has_challenge_proof();
   } else {
+    result.has_ended_early = message.has_ended_early();
     result.safe_paths.assign(message.safe_paths().begin(), message.safe_paths().end());
   }
   return result;

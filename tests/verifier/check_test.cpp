@@ -103,6 +103,14 @@ TEST_P(FreightCheck, locates_controlling_bytes_that_span_messages) {
 
 INSTANTIATE_TEST_SUITE_P(Tracing, FreightCheck, testing::Bool());
 
+TEST(Screening, reports_replay_that_ends_before_last_message) {
+  PoolFixture fixture(make_pool_options("toys/freightd"));
+  EXPECT_TRUE(fixture.screen_session({freight::build_crash_request(), encode_request('P')})
+                  .has_ended_early);
+  EXPECT_FALSE(fixture.screen_session({encode_request('P'), freight::build_crash_request()})
+                   .has_ended_early);
+}
+
 TEST(Screening, blocks_every_length_that_reaches_return_address) {
   PoolFixture fixture(make_pool_options("toys/freightd"));
   ASSERT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
