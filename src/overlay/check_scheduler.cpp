@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 
 // A second check starts this long after the first, and a third twice as long after the second. An
 // overlap starts a worker process, so a shorter delay turns CPU overload into more load.
-constexpr Duration kOverlapDelay = 500ms;
+constexpr Duration kMinOverlapDelay = 500ms;
+constexpr Duration kMaxOverlapDelay = 2s;
 constexpr Duration kMaxContestedRetryDelay = 20s;
 // After a proof, the queue waits for the filter, which will cover most of it.
 constexpr Duration kSameClaimPause = 10s;
@@ -74,6 +75,10 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdic
   if (check.is_obsolete) return std::nullopt;
 
   entry.was_deferred = false;
+  if (verdict != CheckVerdict::Inconclusive &&
+      histories_.get_value(entry.record.alert_id).inconclusive_count == 0) {
+    recent_check_duration_ = std::max(recent_check_duration_ / 2, get_time() - check.start_time);
+  }
   // First failures drain the budgets too: one slow alert is retried at once, an attack is not.
   if (verdict != CheckVerdict::Verified && context_.runs_claimed_build(entry.record.claim) &&
       count_wasted_checks(context_.get_account(entry.record.origin_id)) == 0) {
@@ -312,7 +317,8 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
     slot_count = 1;
   }
   if (running_count > 0 && running_count >= slot_count) return kNever;
-  return last_start_time + running_count * kOverlapDelay;
+  return last_start_time +
+         running_count * std::clamp(8 * recent_check_duration_, kMinOverlapDelay, kMaxOverlapDelay);
 }
 
 CheckScheduler::Budget CheckScheduler::select_budget(const QueuedAlert& entry,

@@ -101,6 +101,7 @@ class CheckScheduler : public Component {
   CheckQueue deferred_queue_;
   std::vector<RunningCheck> running_checks_;
   CheckId last_check_id_ = 0;
+  Duration recent_check_duration_{};  // A decaying maximum over conclusive first attempts.
 
   std::unordered_set<AlertId> verified_ids_;  // On any build: the host checks those again itself.
   std::map<std::string, std::unordered_set<std::uint64_t>, std::less<>> enforced_claim_keys_;

@@ -202,11 +202,14 @@ void Lease::start_routine_round() {
   stage_start_time_ = get_time();
   reply_timeout_ = kMaxReplyTimeout;
   pinged_neighbours_.clear();
+  std::size_t neighbour_position = round_count_++;
   for (const auto& peer : context_.peers) {
     if (!peer->is_ready() || peer->link.ping_time != kNever) continue;
     const bool is_neighbour = peer->interest == Interest::Flood;
     const Duration idle_duration = get_time() - peer->link.evidence_time;
     if (is_neighbour && !peer->is_remote) {
+      // The two halves of the neighbours take turns.
+      if (++neighbour_position % 2 == 0) continue;
       pinged_neighbours_.push_back(peer->index);
       links_.send_ping(*peer);
     } else if (idle_duration >= (is_neighbour ? kWanFloodPingInterval : kIdlePingInterval)) {

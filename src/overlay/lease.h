@@ -8,7 +8,7 @@ namespace tocsin::overlay {
 //
 // A closed lease opens when a quorum is caught up. Pinging a quorum every round would exceed the
 // idle WAN budget, so an open lease is renewed by the cheapest evidence that suffices:
-// 1. Routine: two thirds of the site neighbours and one remote peer answer. Liars in a cut-off
+// 1. Routine: two thirds of 8 site neighbours and one remote peer answer. Liars in a cut-off
 //    site cannot supply the remote answer.
 // 2. If they are late, or two peers suspect a partition, the sample is pinged. If under half of it
 //    answers, the host tells its peers that it suspects one too. Answers from a quarter of the
@@ -74,6 +74,7 @@ class Lease : public Component {
   std::vector<HostIndex> pinged_neighbours_;
   HostIndex probed_peer_ = 0;
   std::size_t probe_position_ = 0;
+  std::size_t round_count_ = 0;
   TokenBucket<3, 20'000> suspicion_round_budget_;
 };
 

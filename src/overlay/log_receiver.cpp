@@ -99,7 +99,7 @@ void LogReceiver::send_requests(Peer& peer, LogKind log) {
     return;
   }
   auto& budget = peer.account->sent_sync_budget;
-  if (!await_time(budget.get_available_time())) return;
+  if (!await_time(std::max(budget.get_available_time(), peer.account->mute_end_time))) return;
   budget.take_tokens(get_time());
   // Hashing hides the generator's state from the peer.
   SyncRequest request{log, sync.cursor,

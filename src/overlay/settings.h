@@ -23,7 +23,9 @@ struct Settings {
   std::size_t max_wan_push_bytes = std::size_t{16} << 10;
   // False suppresses all alert traffic and keeps the lease: the control in an experiment.
   bool is_flooding_enabled = true;
-  // Also sends an alert through the relay queue before it is checked.
+  // Also relays an alert before it is checked. With 50 ms checks and no hostile peers it shortens
+  // the flood. It is off because every host then checks every origin's forgery. Turn it on only
+  // where checks are slow and peers are trusted. See journal/overlay-flooding.md.
   bool forwards_before_verifying = false;
 
   bool operator==(const Settings&) const = default;
