@@ -87,6 +87,8 @@ async def audit_filters(host: RecordedHost) -> None:
 async def audit_protection(host: RecordedHost) -> None:
     plan = host.plan
     generator = plan.create_generator(f"audit {host.index}")
+    # The audit's variants would teach a host the filters that it lacks.
+    await host.record_filters("filters_before_audit")
     variant_count = plan.options.audit_variant_count
     for outbreak in plan.outbreaks * variant_count:
         await send_variant(host, outbreak.service, outbreak.bug_index, generator)

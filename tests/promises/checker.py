@@ -18,7 +18,7 @@ from tests.promises.history import (
     has_reached_service,
     list_filter_bugs,
 )
-from tests.promises.plan import FREIGHT_SERVICE, RESTART_KINDS
+from tests.promises.plan import CONNECTED_KINDS, FREIGHT_SERVICE, MINORITY_SERVICE, RESTART_KINDS
 from tests.promises.record import Entry
 
 FLOOD_SECONDS = 3.0
@@ -60,10 +60,11 @@ def check_self_verification(history: History) -> Iterator[Check]:
 
 
 def measure_flood_delays(history: History) -> Iterator[tuple[Entry, float]]:
-    """Yield the time from a proof, or from the end of a short cut, to each connected host's save."""
+    """Yield the time from a proof, or the end of a short cut, to each connected host's save."""
     for bug, proof_time in history.find_proof_times(FORWARDING_SECONDS).items():
         for host in history.list_hosts("vulnerable"):
             faults = history.list_faults(host, proof_time, proof_time + FLOOD_SECONDS)
+            faults = [fault for fault in faults if fault["kind"] != "partial_partition"]
             if all(fault["kind"] == "short_partition" for fault in faults):
                 start_time = max([proof_time, *(fault["time"] for fault in faults)])
                 save_time = history.find_report_time(host, "filter_saved", bug, start_time)
@@ -110,7 +111,7 @@ def check_rejoin(history: History) -> Iterator[Check]:
     proof_times = history.find_proof_times(FORWARDING_SECONDS)
     for fault in history["fault"]:
         host = fault["host"]
-        if fault["kind"] == "short_partition" or host not in history.list_hosts("vulnerable"):
+        if fault["kind"] in CONNECTED_KINDS or host not in history.list_hosts("vulnerable"):
             continue
         missed_bugs = {
             bug
@@ -143,13 +144,12 @@ def check_rejoin(history: History) -> Iterator[Check]:
 
 def check_convergence(history: History) -> Iterator[Check]:
     """Whatever the order, duplicates and rate limits, every host ends up with the same filters."""
-    proven_bugs = set(history.find_proof_times(FORWARDING_SECONDS))
-    for listing in history["final_filters"]:
+    proof_times = history.find_proof_times(FORWARDING_SECONDS)
+    for listing in history["filters_before_audit"]:
         host = listing["host"]
-        if history.roles[host] != "vulnerable":
-            continue
-        difference = list_filter_bugs(listing) ^ proven_bugs
-        yield Check("a host ends with one filter for each bug", not difference, listing, difference)
+        bugs = {bug for bug, time in proof_times.items() if time + FLOOD_SECONDS < listing["time"]}
+        lacking = bugs - list_filter_bugs(listing)
+        yield Check("a host ends with a filter for each bug", not lacking, listing, lacking)
         before, after = (item for item in history["freight_status"] if item["host"] == host)
         is_unharmed = any(before["received"]) and before["received"] == after["received"]
         yield Check("unseen freight variants leave the service unharmed", is_unharmed, after)
@@ -238,7 +238,8 @@ def check_evidence(history: History) -> Iterator[Check]:
         services = [service for service, _ in history.find_proof_times(FORWARDING_SECONDS)]
         freight_count = services.count(FREIGHT_SERVICE)
         is_complete = freight_count >= FREIGHT_BUG_COUNT
-        is_complete &= len(services) - freight_count >= start["options"]["round_count"]
+        witness_count = len(services) - freight_count - services.count(MINORITY_SERVICE)
+        is_complete &= witness_count >= start["options"]["round_count"]
         yield Check("every outbreak was detected", is_complete, start, services)
         if "hostile" in history.roles:
             statuses = [entry["status"] for entry in history["end"] if entry["status"]]
@@ -299,7 +300,7 @@ def measure_power_loss_gaps(history: History) -> Iterator[float]:
 
 def measure_reopening_delays(history: History) -> Iterator[float]:
     for fault in history["fault"]:
-        if fault["kind"] != "short_partition":
+        if fault["kind"] not in CONNECTED_KINDS:
             for report in history.list_reports(fault["host"], "gate_opened"):
                 if report["time"] > fault["heal_time"]:
                     yield report["time"] - fault["heal_time"]

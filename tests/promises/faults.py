@@ -18,7 +18,7 @@ from tests.promises import witness
 from tests.promises.clients import send_benign_session, send_variant
 from tests.promises.fleet import WALL_CLOCK_LIBRARY, RecordedHost
 from tests.promises.network import HEARTBEAT_SECONDS, ContactMonitor, Partition
-from tests.promises.plan import FREIGHT_SERVICE, ROUND_SECONDS, Fault
+from tests.promises.plan import MINORITY_SERVICE, ROUND_SECONDS, Fault
 from tests.promises.record import Entry
 
 LEASE_SECONDS = 3.0
@@ -58,6 +58,15 @@ async def probe_hosts(hosts: Sequence[RecordedHost]) -> AsyncIterator[None]:
         is_finished.set()
 
 
+async def attack_minority(hosts: Sequence[RecordedHost]) -> None:
+    """Raise an alert that only the cut-off side has, so that catch-up must work both ways."""
+    for host in [host for host in hosts if host.role == "vulnerable"][:1]:
+        bug_index = int(host.recorder.get_time())
+        generator = host.plan.create_generator(f"minority {bug_index}")
+        await send_variant(host, MINORITY_SERVICE, bug_index, generator, is_exempt=True)
+        await asyncio.sleep(3 * PROBE_INTERVAL_SECONDS)
+
+
 def compute_store_digest(directory: Path) -> str:
     paths = [path for name in ("store.db", "store.db-wal") if (path := directory / name).exists()]
     return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()
@@ -75,11 +84,12 @@ def replace_store(source_directory: Path, directory: Path) -> None:
 def list_saved_bugs(events: Sequence[Entry]) -> list[tuple[str, int]]:
     """Return the service and index of each witness bug that `events` report as saved."""
     sites = {event["filter_id"]: event["site"] for event in events if "site" in event}
-    return [
+    bugs = [
         (event["service"], witness.get_bug_index(sites[event["filter_id"]]))
         for event in events
-        if event["event"] == "filter_saved" and event["service"] != FREIGHT_SERVICE
+        if event["event"] == "filter_saved"
     ]
+    return [(service, bug_index) for service, bug_index in bugs if bug_index >= 0]
 
 
 async def audit_isolated_restart(host: RecordedHost) -> None:
@@ -144,9 +154,13 @@ class FaultInjector:
 
     async def inject_partition(self) -> None:
         await self.wait_for_start()
-        partition = Partition(self.fault.hosts)
+        is_partial = self.fault.kind == "partial_partition"
+        reachable_hosts = self.host.plan.list_hosts("patched", "hostile") if is_partial else []
+        partition = Partition(self.fault.hosts, reachable_hosts)
         await partition.add_rules()
         async with self.wait_for_heal():
+            if self.fault.kind == "partition":
+                await attack_minority(self.hosts)
             dropped_packet_count = await partition.count_dropped_packets()
             self.mark_time("heal_time")
             await partition.remove_rules()
@@ -234,9 +248,13 @@ async def observe_partitions(monitor: ContactMonitor, hosts: Sequence[RecordedHo
             while monitor.get_contact_time() <= contact_time:
                 if not is_probing and recorder.get_time() > contact_time + LEASE_SECONDS:
                     await stack.enter_async_context(probe_hosts(hosts))
+                    tasks = await stack.enter_async_context(asyncio.TaskGroup())
+                    tasks.create_task(attack_minority(hosts))
                     is_probing = True
                 await asyncio.sleep(HEARTBEAT_SECONDS / 4)
-            silence = monitor.get_contact_time() - contact_time
+            silence = recorder.get_time() - contact_time
+            while monitor.get_contact_time() < contact_time + silence:
+                await asyncio.sleep(HEARTBEAT_SECONDS / 4)  # The links return one by one.
             for host in hosts:
                 recorder.write_entry(
                     "fault",

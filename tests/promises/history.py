@@ -15,7 +15,7 @@ PROOF_EVENTS = ("alert_raised", "alert_verified")
 
 
 def identify_bug(service: str, site: str) -> Bug:
-    return service, site if service == FREIGHT_SERVICE or "+" not in site else get_bug_index(site)
+    return service, site if service == FREIGHT_SERVICE else get_bug_index(site)
 
 
 def get_trigger_bug(trigger: Entry) -> Bug:
@@ -69,13 +69,20 @@ class History:
         ]
 
     def find_proof_times(self, connected_seconds: float) -> dict[Bug, float]:
-        """Return each bug's first proof by a host that then had no fault for connected_seconds."""
+        """Return each bug's first proof by a host that then had no fault for connected_seconds.
+
+        A proof on the cut-off side of a partition counts from the partition's end.
+        """
         proof_times: dict[Bug, float] = {}
         for report in self["report"]:
-            if report["event"] in PROOF_EVENTS and not self.list_faults(
-                report["host"], report["time"], report["time"] + connected_seconds
-            ):
-                proof_times.setdefault(report["bug"], report["time"])
+            if report["event"] not in PROOF_EVENTS:
+                continue
+            time = report["time"]
+            for fault in self.faults[report["host"]]:
+                if fault["start_time"] - connected_seconds <= time <= fault["time"]:
+                    time = fault["time"] if fault["kind"].endswith("partition") else math.inf
+            if time < proof_times.get(report["bug"], math.inf):
+                proof_times[report["bug"]] = time
         return proof_times
 
     def find_report_time(self, host: int, event: str, bug: Bug, time: float) -> float:

@@ -33,6 +33,10 @@ def get_loopback_address(host: int) -> str:
     return f"127.1.{host // 250}.{host % 250 + 1}"
 
 
+def format_address_set(hosts: Sequence[int]) -> str:
+    return "{" + ", ".join(map(get_loopback_address, hosts)) + "}"
+
+
 async def run_nft(script: str) -> str:
     process = await asyncio.create_subprocess_exec("nft", script, stdout=subprocess.PIPE)
     output, _ = await process.communicate()
@@ -41,17 +45,18 @@ async def run_nft(script: str) -> str:
 
 
 class Partition:
-    """Drops every packet between the peer addresses of `hosts` and those of all other hosts."""
+    """Drops every packet between `hosts` and all other hosts except reachable_hosts."""
 
-    def __init__(self, hosts: Sequence[int]) -> None:
+    def __init__(self, hosts: Sequence[int], reachable_hosts: Sequence[int] = ()) -> None:
         self.table = f"ip partition_{next(TABLE_NUMBERS)}"
-        self.side = "{" + ", ".join(map(get_loopback_address, hosts)) + "}"
+        self.side = format_address_set(hosts)
+        self.reachable = format_address_set([*hosts, *reachable_hosts])
 
     async def add_rules(self) -> None:
         await run_nft(
             f"table {self.table} {{ chain input {{ type filter hook input priority 0;"
-            f" ip saddr {self.side} ip daddr != {self.side} counter drop;"
-            f" ip daddr {self.side} ip saddr != {self.side} counter drop; }}; }}"
+            f" ip saddr {self.side} ip daddr != {self.reachable} counter drop;"
+            f" ip daddr {self.side} ip saddr != {self.reachable} counter drop; }}; }}"
         )
 
     async def count_dropped_packets(self) -> int:

@@ -10,9 +10,13 @@ MAX_SERVICE_COUNT = 16
 ROUND_SECONDS = 9.0
 TRIGGER_DELAY_SECONDS = 1.0
 FREIGHT_SERVICE = "freight"
+# A witness instance that is attacked only on hosts that are cut off.
+MINORITY_SERVICE = "witness-minority"
 RESTART_KINDS = ("kill", "old_disk", "empty_disk", "power_loss")
-FAULT_KINDS = (*RESTART_KINDS, "pause_host", "pause_agent", "partition", "short_partition")
-SITE_PARTITION_PERIOD = 5
+# P2, not P4, covers these. A partial partition leaves only links to patched and hostile hosts.
+CONNECTED_KINDS = ("short_partition", "partial_partition")
+FAULT_KINDS = (*RESTART_KINDS, "pause_host", "pause_agent", "partition", *CONNECTED_KINDS)
+SITE_PARTITION_PERIOD = 6
 BEHAVIOURS = ("lie", "garble", "flood-variants", "withhold", "forge-relayed", "forge-hanging")
 BEHAVIOURS_WITHOUT_ALERTS = ("silent", "trickle", "reconnect")
 CLOCK_OFFSETS_SECONDS = (-400 * 86400, -3600, -60, 60, 3600, 400 * 86400)
@@ -27,8 +31,8 @@ class Options:
     patched_count: int = 1
     # Once a service has a filter, screening hides a missing second one from clients. So each
     # round attacks another instance of the witness toy, until all have been used.
-    witness_count: int = 4
-    round_count: int = 4
+    witness_count: int = 5
+    round_count: int = 5
     faults_per_round: int = 2
     sessions_per_second: int = 30
     audit_variant_count: int = 4
@@ -55,7 +59,7 @@ class Plan:
     def __init__(self, options: Options) -> None:
         self.options = options
         self.witness_services = [f"witness-{index}" for index in range(options.witness_count)]
-        self.services = [FREIGHT_SERVICE, *self.witness_services]
+        self.services = [FREIGHT_SERVICE, MINORITY_SERVICE, *self.witness_services]
         generator = self.create_generator("plan")
         self.roles = ["hostile"] * options.hostile_count + ["patched"] * options.patched_count
         self.roles += ["vulnerable"] * (options.host_count - len(self.roles))
@@ -88,7 +92,8 @@ class Plan:
             for kind in itertools.islice(self.fault_kinds, self.options.faults_per_round):
                 # A third of the faults start while the alert is flooding.
                 delay = generator.choice([-0.9, -0.4, generator.uniform(0, 0.05)])
-                self.faults.append(Fault(kind, (hosts.pop(),), trigger_time + delay))
+                hostile_hosts = self.list_hosts("hostile")[:2] if kind == "partition" else []
+                self.faults.append(Fault(kind, (hosts.pop(), *hostile_hosts), trigger_time + delay))
         service = self.witness_services[round_index % len(self.witness_services)]
         self.outbreaks.append(Outbreak(service, round_index, hosts[0], trigger_time))
 

@@ -13,7 +13,7 @@ from tests.promises.faults import audit_isolated_restart
 from tests.promises.record import Entry
 from tests.promises.workload import Workload
 
-BUGS_PER_SECOND = 60
+BUGS_PER_SECOND = 200
 HEARTBEAT_SECONDS = 0.001
 
 

@@ -20,7 +20,9 @@ TARGET_BYTES = 8
 
 
 def get_bug_index(site: str) -> int:
-    return int(site.rpartition("+")[2], 16) // BUG_FUNCTION_BYTES % BUG_COUNT
+    """Return -1 for a site that is not in the toy's executable."""
+    name, _, offset = site.partition("+")
+    return int(offset, 16) // BUG_FUNCTION_BYTES % BUG_COUNT if name == "witnessd" else -1
 
 
 def encode_copy_payload(bug_index: int, data: bytes) -> bytes:
