@@ -60,7 +60,7 @@ class Auditor {
  private:
   void send_next_variant() {
     if (variants_.empty()) return check_service();
-    context_.send_session(host_, variants_.back(), [this](const SessionResult& result) {
+    context_.send_trigger(host_, variants_.back(), [this](const SessionResult& result) {
       if (result.replies.size() == variants_.back().size()) {
         return finish_audit(
             fmt::format("a variant got reply=\"{}\"", escape_bytes(result.replies.back())));

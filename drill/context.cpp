@@ -5,19 +5,26 @@
 namespace tocsin::drill {
 
 void DrillContext::send_session(std::size_t host, Exchanges exchanges, SessionHandler handler,
-                                std::optional<std::size_t> source) {
+                                std::string source_address) {
   assert(plan.is_local(host));
   SessionRequest request{.server = plan.placements[host].service_endpoint,
+                         .source_address = std::move(source_address),
                          .exchanges = std::move(exchanges),
                          .timeout = std::chrono::seconds(20)};
-  if (source && plan.is_local(*source))
-    request.source_address = plan.placements[*source].service_endpoint.address;
   ++open_session_count;
   start_session(loop.get_io_context(), std::move(request),
                 [this, handler = std::move(handler)](const SessionResult& result) {
                   --open_session_count;
                   handler(result);
                 });
+}
+
+void DrillContext::send_trigger(std::size_t host, Exchanges exchanges, SessionHandler handler,
+                                std::optional<std::size_t> source) {
+  const bool has_local_source = source && plan.is_local(*source);
+  send_session(
+      host, std::move(exchanges), std::move(handler),
+      has_local_source ? plan.placements[*source].service_endpoint.address : "127.0.0.254");
 }
 
 void DrillContext::wait_for_sessions() {

@@ -18,8 +18,11 @@ struct DrillContext {
   std::size_t open_session_count = 0;
 
   // All client traffic goes through this function, so it reaches only local hosts of this drill.
-  // With `source`, the connection comes from that host's address if the host is local.
   void send_session(std::size_t host, Exchanges exchanges, SessionHandler handler,
+                    std::string source_address = "");
+  // Connects from the address of `source` if that is a local host, and otherwise from an address
+  // that no benign client has.
+  void send_trigger(std::size_t host, Exchanges exchanges, SessionHandler handler,
                     std::optional<std::size_t> source = std::nullopt);
 
   // Runs the event loop until no session is open. Each session has a timeout.

@@ -163,7 +163,7 @@ void FaultInjector::send_trigger(const Fault& fault, std::size_t host) {
   const bool is_exposed =
       !fault.type.interrupts_service && history.get_event_time("filter_enforced") == kNever;
   if (!history.is_honest() || is_exposed) return;
-  context_.send_session(
+  context_.send_trigger(
       host, generate_variant(random_, 0, TriggerEffect::RunMarker).exchanges,
       [this, &fault, host](const SessionResult& result) {
         const bool reached_bug = has_marker_reply(result.replies);

@@ -69,7 +69,7 @@ void WormDriver::send_trigger(std::size_t target, const Trigger& trigger, Json f
                               sent_time = get_unix_time()](const SessionResult& result) {
     if (has_marker_reply(result.replies)) infect_host(target, sent_time);
   };
-  context_.send_session(target, trigger.exchanges, handle_result, source);
+  context_.send_trigger(target, trigger.exchanges, handle_result, source);
 }
 
 void WormDriver::infect_host(std::size_t host, UnixTime sent_time) {
