@@ -6,3 +6,4 @@ tocsin_add_executable(transport_benchmark SOURCES transport_benchmark.cpp DEPEND
 add_subdirectory(guard)
 tocsin_add_executable(trace_benchmark SOURCES trace_benchmark.cpp DEPENDS tocsin_trace)
 tocsin_add_executable(lease_benchmark SOURCES lease_benchmark.cpp DEPENDS tocsin_sim)
+tocsin_add_executable(filter_benchmark SOURCES filter_benchmark.cpp DEPENDS tocsin_filter tocsin_platform)

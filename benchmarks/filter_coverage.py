@@ -142,7 +142,9 @@ def measure_coverage(
     return CoverageReport(
         variant_count=variant_count,
         blocked_count=get_guard_counters(receiver)["blocked_count"],
-        reaching_batch_count=sender.reaching_batch_count,
+        reaching_batch_count=max(
+            sender.reaching_batch_count, len(receiver.read_events("filter_bypassed"))
+        ),
         median_batch_ms=statistics.median(sender.batch_times_ms),
         first_half=first_half,
         second_half=second_half,

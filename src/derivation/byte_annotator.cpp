@@ -12,9 +12,17 @@ constexpr std::size_t kMaxRelatedExpressionCount = 2048;
 constexpr std::size_t kMaxKeywordBytes = 32;
 constexpr std::size_t kMinChecksumInputBytes = 5;
 constexpr std::size_t kMaxSmallRelationNodeCount = 128;
-// Adding this constant subtracts 1 from each byte of a word, which finds a zero byte.
-constexpr std::uint64_t kZeroByteSearchConstant = 0xfefe'fefe'fefe'feff;
 constexpr std::size_t kMaxZeroByteSearchNodeCount = 256;
+
+bool resembles_random_word(std::uint64_t word) {
+  Bytes bytes;
+  append_big_endian(bytes, word);
+  constexpr std::size_t kMinDistinctByteCount = 6;
+  const ByteSet values = ByteSet::from_values(bytes);
+  return values.size() >= kMinDistinctByteCount &&
+         !(ByteSet::make_range(' ', '~') | ByteSet::from_values({"\0\r\n", 3}))
+              .contains_all(values);
+}
 
 std::uint64_t measure_margin(const ExpressionPool& pool, const ExpressionNode& comparison,
                              const ConditionSplitter& splitter) {
@@ -163,6 +171,12 @@ void ByteAnnotator::add_relation(ExpressionId id, const PathCondition& condition
     return;
   }
 
+  // The allocator compares each freed block with its random key. A magic number starts its request.
+  if (node.operation == Operation::Equal && result == 0 && node.input_begin > request_.begin + 4 &&
+      right.width == kMaxExpressionWidth && resembles_random_word(right.immediate)) {
+    return;
+  }
+
   const std::size_t operand_index = left.input_end != 0 ? 0 : 1;
   const ExpressionId subject = is_comparison(node.operation) ? node.operands[operand_index] : id;
   OperandValues operands{splitter_.get_traced_value(node.operands[0]),
@@ -197,7 +211,10 @@ void ByteAnnotator::add_number_condition(ExpressionId id, const PathCondition& c
   // The lengths of earlier requests remain in the service's buffer offsets without any effect.
   if (number.begin < request_.begin && number.is_applied) return;
   modify_byte(number.begin);
-  const bool is_jump = condition.kind == ConditionKind::JumpTable;
+  // An earlier request's number that the tracer pins may be part of generated code.
+  const bool is_jump =
+      condition.kind == ConditionKind::JumpTable ||
+      (condition.kind == ConditionKind::Unmodelled && number.begin < request_.begin);
   if (!is_service_branch(condition) && !is_jump) return;
   const ExpressionPool& pool = trace_.expressions;
   const ExpressionNode& node = pool.get_node(id);
@@ -232,7 +249,7 @@ void ByteAnnotator::add_condition(const PathCondition& condition) {
       add_number_condition(part, condition);
     } else if (const std::optional<ByteSet> values = splitter_.find_byte_values(part)) {
       restrict_byte({offset, *values}, condition);
-    } else if (!is_library_branch(condition) || !add_terminator_search(part, condition)) {
+    } else if (!add_terminator_search(part, condition)) {
       add_relation(part, condition);
     }
   }
@@ -256,19 +273,36 @@ void ByteAnnotator::add_exec_call(const TracedExec& call) {
   }
 }
 
+void ByteAnnotator::mark_escapes(const FieldCopy& copy) {
+  for (const auto& [offset, length] : copy.escapes) {
+    // The copy does not show an escape sequence at its start or its end, except by resemblance.
+    for (const std::size_t candidate :
+         {offset, copy.input_begin - length, copy.input_begin + 1 - length, copy.input_end}) {
+      if (candidate < request_.end &&
+          annotations_[candidate].values == annotations_[offset].values) {
+        annotations_[candidate].escape_length = length;
+      }
+    }
+  }
+}
+
 void ByteAnnotator::add_copies(std::span<const FieldCopy> copies) {
   // (function, begin, end). An inlined memcpy stores overlapping ranges in any order.
   std::set<std::tuple<std::uint64_t, std::size_t, std::size_t>> ranges;
   for (const FieldCopy& copy : copies) {
     effects_.writes.insert(effects_.writes.end(), copy.writes.begin(), copy.writes.end());
     const ExpressionNode& first = trace_.expressions.get_node(copy.first_byte);
-    // One stored byte may be a spilled register. Printed numbers and checksums are no copies.
+    // Printed numbers and checksums are no copies.
     const std::size_t source_length = first.input_end - first.input_begin;
     const bool is_computed =
         first.operation != Operation::InputByte &&
         (source_length > kMaxTokenBytes || hash_uses_[copy.first_byte] != HashUse::None ||
          numbers_.depends_only_on_numbers(copy.first_byte));
-    if (copy.input_end - copy.input_begin < 2 || is_computed) continue;
+    if (copy.input_end == 0 || is_computed) continue;
+    if (copy.input_begin < request_.begin) effects_.copied_offsets.insert(copy.input_begin);
+    mark_escapes(copy);
+    // One stored byte may be a spilled register, so it delimits no field.
+    if (copy.input_end - copy.input_begin == 1) continue;
     ranges.emplace(copy.call_stack_hash, copy.input_begin, copy.input_end);
   }
   std::map<std::uint64_t, std::size_t> covered_ends;

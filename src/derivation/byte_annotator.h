@@ -28,8 +28,9 @@ struct ByteAnnotation {
   // The code that began each uninterrupted series of tests, sorted. The iterations of one loop
   // agree in this, whichever branches they take afterwards.
   std::vector<std::uint64_t> entry_code_ids;
-  std::uint64_t copy_hash = 0;  // Identifies the copies that span the byte.
-  bool is_related = false;      // As in PathElement::has_related_bytes.
+  std::uint64_t copy_hash = 0;    // Identifies the copies that span the byte.
+  std::size_t escape_length = 0;  // If a copy decoded several bytes from this one on to one byte.
+  bool is_related = false;        // As in PathElement::has_related_bytes.
   std::map<std::uint64_t, std::uint64_t>
       margins;                 // The smallest of each test; like the next field.
   bool has_bit_tests = false;  // As in PathElement; set on the first byte of a number.
@@ -69,6 +70,7 @@ class ByteAnnotator {
   void add_condition(const PathCondition& condition);
   void add_number_condition(ExpressionId id, const PathCondition& condition);
   void add_exec_call(const TracedExec& call);
+  void mark_escapes(const FieldCopy& copy);
   void add_copies(std::span<const FieldCopy> copies);
 
   const Trace& trace_;

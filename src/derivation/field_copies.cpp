@@ -22,6 +22,11 @@ bool continues_copy(const FieldCopy& copy, const FieldCopy& fragment) {
 // Keeps the write that ends last at the back.
 void append_fragment(FieldCopy& copy, const FieldCopy& fragment) {
   PathWrite merged = fragment.writes[0];
+  if (merged.begin_address == get_end_address(copy.writes.back()) + 1 &&
+      fragment.input_begin > copy.input_end + 1) {
+    copy.escapes.emplace_back(copy.input_end, fragment.input_begin - copy.input_end);
+  }
+  copy.escapes.insert(copy.escapes.end(), fragment.escapes.begin(), fragment.escapes.end());
   const auto earlier =
       std::find_if(copy.writes.begin(), copy.writes.end(),
                    [&](const PathWrite& write) { return write.writer_id == merged.writer_id; });
@@ -70,10 +75,15 @@ FieldCopy find_fragment(const Trace& trace, const InputCopy& copy, std::size_t b
                         std::size_t request_end) {
   const std::size_t first_offset = get_source_offset(trace, copy, begin_index);
   std::size_t last_offset = first_offset;
+  std::vector<std::pair<std::size_t, std::size_t>> escapes;
   std::size_t index = begin_index + 1;
   for (; index < copy.expressions.size(); ++index) {
     const std::size_t offset = get_source_offset(trace, copy, index);
     if (offset - last_offset > kMaxGapBytes || offset >= request_end) break;
+    if (offset > last_offset + 1 &&
+        trace.expressions.get_node(copy.expressions[index]).operation != Operation::InputByte) {
+      escapes.emplace_back(last_offset + 1, offset - last_offset);
+    }
     last_offset = offset;
   }
   return {copy.call_stack_hash,
@@ -81,7 +91,8 @@ FieldCopy find_fragment(const Trace& trace, const InputCopy& copy, std::size_t b
           last_offset + 1,
           {{get_code_id(copy), copy.destination_address + begin_index,
             static_cast<std::uint32_t>(index - begin_index)}},
-          copy.expressions[begin_index]};
+          copy.expressions[begin_index],
+          std::move(escapes)};
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ struct FieldCopy {
   std::size_t input_end = 0;
   std::vector<PathWrite> writes;  // One per instruction or library call. Never empty.
   ExpressionId first_byte{};      // The expression of the first stored byte.
+  // (offset, length) of each run of input bytes that it decoded to one byte.
+  std::vector<std::pair<std::size_t, std::size_t>> escapes;
 };
 
 // Returns the copies that the service made while it handled each request.

@@ -211,9 +211,8 @@ Filter derive_filter(const Trace& trace, const Session& session, ViolationType t
   if (trace.corrupting_write) {
     filter.write_location = describe_location(trace, trace.corrupting_write->caller);
   }
-  if (trace.nondeterministic_condition_count || depends_on_end_of_input(trace)) {
-    filter.specific.reset();
-  } else if (filter.specific && trace.violation && trace.violation->type == type) {
+  filter.can_block = !trace.nondeterministic_condition_count && !depends_on_end_of_input(trace);
+  if (filter.specific && trace.violation && trace.violation->type == type) {
     SpecificFilterBuilder builder(trace.expressions, session);
     for (const PathCondition& condition : trace.conditions) {
       builder.pin_expression(condition.expression);

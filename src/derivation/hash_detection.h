@@ -13,6 +13,9 @@ enum class HashUse : std::uint8_t {
   TableEntry,  // It derives from a table entry that such a value selected.
 };
 
+// Adding this constant subtracts 1 from each byte of a word, which finds a zero byte.
+inline constexpr std::uint64_t kZeroByteSearchConstant = 0xfefe'fefe'fefe'feff;
+
 // Classifies every expression of the pool, in linear time.
 [[nodiscard]] std::vector<HashUse> find_hash_uses(const ExpressionPool& pool);
 

@@ -23,11 +23,6 @@ bool starts_with_same_code(Annotations bytes, Annotations prefix) {
          std::equal(prefix.begin(), prefix.end(), bytes.begin(), has_same_entry_code);
 }
 
-std::uint64_t hash_code_ids(std::uint64_t hash, std::span<const std::uint64_t> code_ids) {
-  for (const std::uint64_t code_id : code_ids) hash = hash_values(hash, code_id);
-  return hash;
-}
-
 Token make_token(Annotations bytes) {
   Token token;
   for (const ByteAnnotation& byte : bytes) token.push_back(byte.values);
@@ -40,6 +35,11 @@ bool has_values(Annotations bytes, const Token& token) {
       [](const ByteAnnotation& byte, const ByteSet& values) { return byte.values == values; });
 }
 
+// A decoded byte is attributed to the last byte of its token, which may also be copied by itself.
+bool is_in_copy(Annotations token, std::uint64_t copy_hash) {
+  return token.front().copy_hash == copy_hash || token.back().copy_hash == copy_hash;
+}
+
 // An escape sequence is a literal and a few bytes that the literal's loop skips, inside one copy.
 bool is_escape_sequence(Annotations token, const ByteAnnotation& next_byte) {
   const auto list_skipping_loops = [&](const ByteAnnotation& byte) {
@@ -50,7 +50,7 @@ bool is_escape_sequence(Annotations token, const ByteAnnotation& next_byte) {
     return code_ids;
   };
   if (!is_literal(token[0].values) || token.size() > kMaxEscapeBytes || next_byte.copy_hash == 0 ||
-      token.back().copy_hash != next_byte.copy_hash || token[0].library_values == token[0].values) {
+      !is_in_copy(token, next_byte.copy_hash) || token[0].library_values == token[0].values) {
     return false;
   }
   const std::vector<std::uint64_t> skipping_loops = list_skipping_loops(token[1]);
@@ -76,7 +76,7 @@ class LoopBuilder {
       return LoopBuilder().build_loop(bytes.first(std::max<std::size_t>(*offset, 1)));
     }
     element_.type = element_.length == 1 ? ElementType::Byte : ElementType::Loop;
-    element_.label = hash_code_ids(copy_hash_, first_byte_->entry_code_ids);
+
     return std::move(element_);
   }
 
@@ -112,9 +112,8 @@ class LoopBuilder {
   }
 
   bool add_token(Annotations bytes) {
-    // A decoded byte is attributed to the last byte of its token.
     if (token_count_ == 0) copy_hash_ = bytes.back().copy_hash;
-    if (bytes.back().copy_hash != copy_hash_) return false;
+    if (!is_in_copy(bytes, copy_hash_)) return false;
     std::vector<Token>& tokens = element_.tokens;
     const std::size_t index =
         std::find_if(tokens.begin(), tokens.end(),
@@ -146,9 +145,9 @@ class LoopBuilder {
   [[nodiscard]] std::optional<std::size_t> find_terminator() const {
     const Token& last = element_.tokens[last_token_index_];
     if (token_count_ == 1) return std::nullopt;
-    const bool is_delimiter = last.size() == 1 && is_literal(last[0]);
+    const bool is_last_literal = last.size() == 1 && is_literal(last[0]);
     if (element_.tokens.size() == 1) {
-      const bool is_keyword = is_delimiter && token_count_ < kMinLiteralLoopTokenCount;
+      const bool is_keyword = is_last_literal && token_count_ < kMinLiteralLoopTokenCount;
       return is_keyword ? std::optional<std::size_t>(1) : std::nullopt;
     }
     // Only an earlier occurrence of each of its sets shows that the loop continues after a token.
@@ -161,7 +160,7 @@ class LoopBuilder {
             return token.size() == last.size() && token[index] == last[index];
           });
     }
-    return is_delimiter || has_new_values ? std::optional(offset) : std::nullopt;
+    return is_last_literal || has_new_values ? std::optional(offset) : std::nullopt;
   }
 
   PathElement element_;
@@ -175,42 +174,130 @@ class LoopBuilder {
   bool has_short_token_ = false;
 };
 
+// Whether a loop would lose a condition by repeating the byte. A service that finds a separator
+// often tests the next byte too, as for the empty line after a block.
+bool is_delimiter(const ByteAnnotation& byte) {
+  return byte.is_structural || (is_literal(byte.values) &&
+                                (byte.library_values == byte.values || byte.values.contains('\n')));
+}
+
+bool is_data(const PathElement& element) {
+  return element.type == ElementType::Loop ||
+         (element.type == ElementType::Byte && !is_literal(element.tokens[0][0]));
+}
+
+bool has_token(const PathElement& element, const Token& token) {
+  return std::find(element.tokens.begin(), element.tokens.end(), token) != element.tokens.end();
+}
+
+bool is_escape(const Token& token) { return token.size() > 1 && is_literal(token[0]); }
+
+bool has_tokens_of(const PathElement& element, const PathElement& other) {
+  return std::all_of(other.tokens.begin(), other.tokens.end(), [&](const Token& token) {
+    return is_escape(token) || has_token(element, token);
+  });
+}
+
+// Whether an escape sequence of `element` starts with a byte that is data in `other`.
+bool has_ambiguous_escape(const PathElement& element, const PathElement& other) {
+  ByteSet data_values;
+  for (const Token& token : other.tokens) {
+    if (!is_escape(token)) data_values |= token[0];
+  }
+  return std::any_of(element.tokens.begin(), element.tokens.end(), [&](const Token& token) {
+    return is_escape(token) && data_values.contains_all(token[0]);
+  });
+}
+
+// Unrolled loops and growing buffers handle one field with several pieces of code. Neighbours that
+// accept the same values are one field.
+void append_element(std::vector<PathElement>& elements, PathElement element) {
+  if (elements.empty() || !is_data(elements.back()) || !is_data(element) ||
+      elements.back().tokens.size() + element.tokens.size() > kMaxTokenCount ||
+      has_ambiguous_escape(elements.back(), element) ||
+      has_ambiguous_escape(element, elements.back()) ||
+      (!has_tokens_of(elements.back(), element) && !has_tokens_of(element, elements.back()))) {
+    return elements.push_back(std::move(element));
+  }
+  PathElement& field = elements.back();
+  field.type = ElementType::Loop;
+  field.length += element.length;
+  field.has_related_bytes |= element.has_related_bytes;
+  for (Token& token : element.tokens) {
+    if (!has_token(field, token)) field.tokens.push_back(std::move(token));
+  }
+}
+
+// The service has tested the first byte itself, and not found it by a search for a delimiter.
+bool starts_decoded_escape(const ByteAnnotation& byte) {
+  return byte.escape_length > 1 && byte.escape_length <= kMaxEscapeBytes &&
+         is_literal(byte.values) && byte.library_values != byte.values;
+}
+
+PathElement make_escape_element(Annotations bytes) {
+  const bool has_related_bytes = std::any_of(
+      bytes.begin() + 1, bytes.end(),
+      [](const ByteAnnotation& byte) { return byte.is_related || is_literal(byte.values); });
+  return {ElementType::Loop,
+          static_cast<std::uint32_t>(bytes.size()),
+          0,
+          {make_token(bytes)},
+          has_related_bytes};
+}
+
+PathElement make_number_element(ElementType type, Annotations bytes) {
+  PathElement element{.type = type,
+                      .length = static_cast<std::uint32_t>(bytes.size()),
+                      .has_bit_tests = bytes[0].has_bit_tests};
+  for (const std::uint64_t code_id : bytes[0].entry_code_ids)
+    element.label = hash_values(element.label, code_id);
+  // Bytes that are pinned for another reason make the value part of the label.
+  for (const ByteAnnotation& byte : bytes) {
+    if (byte.is_structural) element.label = hash_values(element.label, byte.values.compute_hash());
+  }
+  for (const auto& [test_id, margin] : bytes[0].margins) element.margins.push_back(margin);
+  return element;
+}
+
 }  // namespace
 
 std::vector<PathElement> fold_elements(const ByteAnnotator& annotator, const RequestSpan& request) {
   const Annotations bytes = annotator.get_annotations();
   const NumberFinder& numbers = annotator.get_numbers();
   const auto is_foldable = [&](std::size_t offset) {
-    return offset < request.end && !bytes[offset].is_structural &&
+    return offset < request.end && !is_delimiter(bytes[offset]) &&
            numbers.find_number(offset) == nullptr;
   };
   std::vector<PathElement> elements;
   std::size_t foldable_end = 0;
   for (std::size_t offset = request.begin;
-       offset < request.end && elements.size() <= kMaxPathElementCount;
-       offset += elements.back().length) {
+       offset < request.end && elements.size() <= kMaxPathElementCount;) {
     const NumberField* number = numbers.find_number(offset);
     if (number != nullptr && number->begin == offset && number->end <= request.end) {
-      // Bytes that are pinned for another reason make the value part of the label.
-      std::uint64_t label = hash_code_ids(0, bytes[offset].entry_code_ids);
-      for (const ByteAnnotation& byte : bytes.subspan(offset, number->end - offset)) {
-        if (byte.is_structural) label = hash_values(label, byte.values.compute_hash());
-      }
-      elements.push_back({number->type,
-                          static_cast<std::uint32_t>(number->end - offset),
-                          label,
-                          {},
-                          false,
-                          number->is_applied,
-                          bytes[offset].has_bit_tests});
-      for (const auto& [test_id, margin] : bytes[offset].margins)
-        elements.back().margins.push_back(margin);
+      elements.push_back(
+          make_number_element(number->type, bytes.subspan(offset, number->end - offset)));
+      elements.back().is_applied = number->is_applied;
+      offset = number->end;
       continue;
     }
     foldable_end = std::max(foldable_end, offset);
     while (is_foldable(foldable_end)) ++foldable_end;
-    elements.push_back(LoopBuilder().build_loop(
-        bytes.subspan(offset, std::max<std::size_t>(foldable_end - offset, 1))));
+    PathElement element = LoopBuilder().build_loop(
+        bytes.subspan(offset, std::max<std::size_t>(foldable_end - offset, 1)));
+    const std::size_t escape_length = bytes[offset].escape_length;
+    if (element.length < escape_length && offset + escape_length <= request.end &&
+        starts_decoded_escape(bytes[offset])) {
+      element = make_escape_element(bytes.subspan(offset, escape_length));
+    }
+    offset += element.length;
+    append_element(elements, std::move(element));
+  }
+  // The last data byte before a delimiter is a field that happens to be short.
+  for (std::size_t index = 1; index < elements.size(); ++index) {
+    const bool is_last =
+        index + 1 == elements.size() ||
+        (elements[index + 1].type == ElementType::Byte && !is_data(elements[index + 1]));
+    if (is_last && is_data(elements[index])) elements[index].type = ElementType::Loop;
   }
   return elements;
 }

@@ -86,6 +86,9 @@ std::optional<std::vector<NumberField>> NumberFinder::list_new_fields(Expression
         })) {
       continue;
     }
+    if (node.operation == Operation::Add &&
+        splitter_.get_traced_value(node.operands[1]) == kZeroByteSearchConstant)
+      return std::nullopt;
     if (const std::optional<NumberField> field = match_field(visited[index])) {
       fields.push_back(*field);
     } else {
@@ -196,8 +199,11 @@ void NumberFinder::add_request(const RequestSpan& request) {
     add_condition(trace_.conditions[index], request);
   }
   for (const std::size_t offset : std::exchange(applied_offsets_, {})) {
-    if (offset >= request.begin && find_number(offset) != nullptr)
-      numbers_.upper_bound(offset)->second.is_applied = true;
+    if (offset < request.begin || find_number(offset) == nullptr) continue;
+    NumberField& number = numbers_.upper_bound(offset)->second;
+    const ByteView bytes = input_.substr(number.begin, number.end - number.begin);
+    number.is_applied = parse_number(number.type, bytes) <= request.end - request.begin ||
+                        (bytes.size() == 1 && is_digit(bytes[0]));
   }
 }
 

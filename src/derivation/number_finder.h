@@ -16,7 +16,7 @@ struct NumberField {
   std::size_t begin = 0;  // Input offsets.
   std::size_t end = 0;
   ElementType type = ElementType::BigEndianNumber;
-  bool is_applied = false;  // Its own request used it as a length or an offset.
+  bool is_applied = false;  // It is a length or an offset within its own request.
 };
 
 // Finds the input fields that a service uses as quantities: lengths, counts, offsets, and values

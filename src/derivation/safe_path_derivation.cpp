@@ -20,9 +20,11 @@ std::uint64_t hash_request_kind(std::set<std::uint64_t> members,
       keyword_hash = hash_values(keyword_hash, element.tokens[0][0].compute_hash());
       continue;
     }
-    // A later request that copies a value of under two bytes does not appear to depend on it, so
-    // the kind says whether a keyword is followed by a longer one.
-    members.insert(hash_values(keyword_hash, element.type));
+    // A keyword with a value differs from one with an empty value. A value of one byte may be a
+    // flag.
+    const bool is_flag = element.length == 1 && !element.tokens.empty() &&
+                         element.tokens[0][0].size() <= kByteValueCount / 2;
+    members.insert(hash_values(keyword_hash, is_flag ? element.tokens[0][0].compute_hash() : 0));
     keyword_hash = element.tokens.empty() ? element.label : 0;
   }
   members.insert(keyword_hash);

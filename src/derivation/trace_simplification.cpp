@@ -58,6 +58,13 @@ void replace_data_expressions(Trace& trace, const Replacements& replacements) {
   }
 }
 
+bool is_membership_test(const ExpressionPool& pool, ExpressionId id) {
+  const ExpressionNode& node = pool.get_node(id);
+  if (node.operation != Operation::Lookup) return false;
+  const LookupTable& table = pool.get_tables()[node.immediate];
+  return *std::max_element(table.begin(), table.end()) == 1;
+}
+
 class LiteralFolder {
  public:
   LiteralFolder(Trace& trace, ByteView input)
@@ -88,7 +95,7 @@ class LiteralFolder {
  private:
   struct AssumedByte {
     ByteSet values = ByteSet::make_full();
-    PathCondition* last_condition = nullptr;
+    PathCondition* first_condition = nullptr;
   };
 
   // Returns whether the condition narrows the values of one byte.
@@ -97,22 +104,26 @@ class LiteralFolder {
     if (!values) return false;
     AssumedByte& byte = bytes_[pool_.get_node(condition.expression).input_begin];
     if (values->contains_all(byte.values)) return false;
-    byte = {byte.values & *values, &condition};
+    byte.values &= *values;
+    if (byte.first_condition == nullptr) byte.first_condition = &condition;
     return true;
   }
 
   // Returns whether the conditions imply the expression's value. A string routine stops at either
-  // a delimiter or the terminator, so if needed, that condition is narrowed to the traced one.
+  // a delimiter or the terminator, so if needed, that condition is narrowed to the traced one. It
+  // also tests several bytes at once against a set of delimiters.
   bool fix_value(ExpressionId id) {
     const std::optional<ByteSet> values = splitter_.find_byte_values(id);
     if (!values) return false;
     AssumedByte& byte = bytes_[pool_.get_node(id).input_begin];
     if (values->contains_all(byte.values)) return true;
-    if (!is_literal(byte.values) || !byte.values.contains(0)) return false;
+    const bool is_delimiter = is_literal(byte.values) && byte.values.contains(0);
+    if (byte.first_condition == nullptr || (!is_delimiter && !is_membership_test(pool_, id)))
+      return false;
     byte.values &= *values;
     const ExpressionId constant =
         pool_.make_constant(splitter_.get_traced_value(id), pool_.get_width(id));
-    ExpressionId& condition = byte.last_condition->expression;
+    ExpressionId& condition = byte.first_condition->expression;
     condition = pool_.make_binary(Operation::And, condition,
                                   pool_.make_binary(Operation::Equal, id, constant));
     return true;

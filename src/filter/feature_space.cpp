@@ -51,6 +51,7 @@ void ValueRange::add_value(Feature value) {
   min_ = std::min(min_, value);
   max_ = std::max(max_, value);
   residues_.set(value % (precision_ == Precision::Length ? kLengthModulus : kBitsModulus));
+  if (precision_ == Precision::Length) residues_.set(get_size_class_bit(value));
   one_bits_ |= value;
   zero_bits_ |= ~value;
 }

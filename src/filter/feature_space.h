@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
@@ -21,8 +22,11 @@ class ValueRange {
   enum class Precision : std::uint8_t {
     Unbounded,
     Interval,
-    Length,  // And the residue modulo 4, which decoders of hexadecimal and base64 text test.
-    Bits,    // And the residue modulo 240, and each bit that has had only one value.
+    // And the residue modulo 4, which decoders of hexadecimal and base64 text test, and the half
+    // octave, because a service may treat the lengths between a short and a rejected one
+    // differently.
+    Length,
+    Bits,  // And the residue modulo 240, and each bit that has had only one value.
   };
 
   explicit ValueRange(Precision precision);
@@ -38,8 +42,15 @@ class ValueRange {
   static constexpr std::size_t kLengthModulus = 4;
   static constexpr std::size_t kBitsModulus = 240;
 
+  static std::size_t get_size_class_bit(Feature length) {
+    constexpr Feature kMaxShortLength = 15;
+    const std::size_t width = std::bit_width(length);
+    return kLengthModulus +
+           (length <= kMaxShortLength ? 0 : 2 * width + (length >> (width - 2) & 1));
+  }
   [[nodiscard]] bool allows_bits(Feature value) const {
-    if (precision_ == Precision::Length) return residues_[value % kLengthModulus];
+    if (precision_ == Precision::Length)
+      return residues_[value % kLengthModulus] && residues_[get_size_class_bit(value)];
     return residues_[value % kBitsModulus] && (value & ~one_bits_) == 0 &&
            (~value & ~zero_bits_) == 0;
   }

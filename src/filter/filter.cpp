@@ -116,6 +116,7 @@ Bytes encode_filter(const Filter& filter) {
   if (const auto& specific = filter.specific) {
     message.mutable_message_lengths()->Assign(specific->message_lengths.begin(),
                                               specific->message_lengths.end());
+    message.set_is_screening_only(!filter.can_block);
     message.set_example(specific->example);
     for (const ByteRun& run : specific->runs) {
       proto::FilterRun& encoded = *message.add_runs();
@@ -151,6 +152,7 @@ Result<Filter> decode_filter(ByteView encoding) {
   if (!message.message_lengths().empty()) {
     TOCSIN_ASSIGN_OR_RETURN(specific, decode_specific_filter(message));
     filter.specific = std::move(specific);
+    filter.can_block = !message.is_screening_only();
   }
   return filter;
 }

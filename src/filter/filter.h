@@ -34,6 +34,9 @@ struct Filter {
   std::string write_location;  // The first corrupting write; empty if unknown. Printable ASCII.
   std::optional<Sink> sink;
   std::optional<SpecificFilter> specific;  // Empty: the filter only screens.
+  // False if the traced path also depends on time, randomness or the end of the input. Then
+  // `specific` only describes the alert, and a match is screened.
+  bool can_block = true;
 };
 
 // The fallback for a binary that cannot be traced: blocks exactly `session`.

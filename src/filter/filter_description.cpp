@@ -70,7 +70,7 @@ std::vector<std::string> list_conditions(const SpecificFilter& specific) {
 std::string describe_specific_filter(const SpecificFilter& specific) {
   const std::span lengths(specific.message_lengths);
   std::string text =
-      fmt::format("blocks a session of {} message(s) with lengths {}{}, where\n", lengths.size(),
+      fmt::format(" a session of {} message(s) with lengths {}{}, where\n", lengths.size(),
                   fmt::join(lengths.first(std::min(lengths.size(), kMaxConditionLineCount)), ", "),
                   lengths.size() > kMaxConditionLineCount ? ", ..." : "");
   std::vector<std::string> conditions = list_conditions(specific);
@@ -91,7 +91,8 @@ std::string describe_filter(const Filter& filter) {
     text += fmt::format("first corrupting write at {}\n", filter.write_location);
   }
   if (!filter.specific) return text + "screens all input that is not known to be safe\n";
-  return text + describe_specific_filter(*filter.specific) +
+  return text + (filter.can_block ? "blocks" : "screens") +
+         describe_specific_filter(*filter.specific) +
          "screens all other input that is not known to be safe\n";
 }
 

@@ -44,7 +44,8 @@ void FilterSet::add_filter(const FilterId& filter_id, Filter filter) {
   if (previous == contents_->sinks.end() || previous->second != filter.sink) clear_safe_paths();
   remove_filter(filter_id);
   contents_->sinks[filter_id] = filter.sink;
-  if (filter.specific) contents_->specific_index.add_filter(filter_id, std::move(*filter.specific));
+  if (filter.specific && filter.can_block)
+    contents_->specific_index.add_filter(filter_id, std::move(*filter.specific));
 }
 
 void FilterSet::remove_filter(const FilterId& filter_id) {

@@ -7,6 +7,16 @@
 namespace tocsin {
 
 bool LoopPattern::is_compatible(const PathElement& element) const {
+  // One byte does not show that the loop continues after it, so it must occur in a longer element.
+  if (element.length == 1) {
+    return std::count(single_byte_tokens_.begin(), single_byte_tokens_.end(),
+                      element.tokens[0][0]) > 0;
+  }
+  if (!has_repeated_ && !single_byte_tokens_.empty() &&
+      std::count(element.tokens.begin(), element.tokens.end(), Token{single_byte_tokens_[0]}) ==
+          0) {
+    return false;
+  }
   for (const Token& token : element.tokens) {
     for (const ByteSet& known : single_byte_tokens_) {
       if (!(known & token[0]).empty() && (token.size() > 1 || known != token[0])) return false;
@@ -16,11 +26,13 @@ bool LoopPattern::is_compatible(const PathElement& element) const {
 }
 
 void LoopPattern::add_tokens(const PathElement& element) {
+  has_repeated_ |= element.length > 1;
+  has_related_bytes_ |= element.has_related_bytes;
   for (const Token& token : element.tokens) {
     if (token.size() == 1) {
       add_single_byte_token(token[0]);
     } else {
-      add_multiple_byte_token(token, element.has_related_bytes);
+      add_multiple_byte_token(token);
     }
   }
 }
@@ -39,7 +51,7 @@ void LoopPattern::add_single_byte_token(const ByteSet& values) {
   single_byte_tokens_.push_back(values);
 }
 
-void LoopPattern::add_multiple_byte_token(const Token& token, bool has_related_bytes) {
+void LoopPattern::add_multiple_byte_token(const Token& token) {
   for (Token& known : multiple_byte_tokens_) {
     if (known.size() != token.size()) continue;
     if (std::equal(known.begin(), known.end(), token.begin(),
@@ -49,7 +61,7 @@ void LoopPattern::add_multiple_byte_token(const Token& token, bool has_related_b
     // The union of two tokens that differ in one byte holds no new combination.
     const int difference_count = std::inner_product(known.begin(), known.end(), token.begin(), 0,
                                                     std::plus(), std::not_equal_to());
-    if (has_related_bytes && difference_count > 1) continue;
+    if (has_related_bytes_ && difference_count > 1) continue;
     std::transform(known.begin(), known.end(), token.begin(), known.begin(), std::bit_or());
     return;
   }
@@ -71,6 +83,8 @@ LoopFeatures LoopPattern::scan_tokens(ByteView input) const {
   LoopFeatures features{};
   std::size_t offset = 0;
   std::size_t continuation_count = 0;
+  std::size_t literal_run_begin = 0;
+  std::size_t literal_run_end = 0;
   while (offset < input.size()) {
     const std::uint8_t role = byte_roles_[static_cast<std::uint8_t>(input[offset])];
     if (role == kData) [[likely]] {
@@ -79,7 +93,9 @@ LoopFeatures LoopPattern::scan_tokens(ByteView input) const {
       offset += length;
       continuation_count += length - 1;
     } else if (role != kNoToken) {
-      ++offset;
+      if (literal_run_end != offset) literal_run_begin = offset;
+      literal_run_end = ++offset;
+      features.back() = std::max<Feature>(features.back(), literal_run_end - literal_run_begin);
       ++features[2 + role - kFirstCounter];
     } else {
       break;

@@ -13,8 +13,9 @@ namespace tocsin {
 // count. A service may expand such a byte, so its count can determine the length of a write.
 inline constexpr std::size_t kLiteralCounterCount = 4;
 
-// The length in bytes, the number of tokens, and the count of each literal byte.
-using LoopFeatures = std::array<Feature, 2 + kLiteralCounterCount>;
+// The length in bytes, the number of tokens, the count of each literal byte, and the longest run of
+// literal bytes. A service may give such a run a meaning that the single bytes do not have.
+using LoopFeatures = std::array<Feature, 3 + kLiteralCounterCount>;
 
 // Any sequence of the tokens that traces showed one loop to consume.
 class LoopPattern {
@@ -30,7 +31,7 @@ class LoopPattern {
 
  private:
   void add_single_byte_token(const ByteSet& values);
-  void add_multiple_byte_token(const Token& token, bool has_related_bytes);
+  void add_multiple_byte_token(const Token& token);
   [[nodiscard]] std::size_t match_multiple_byte_token(ByteView input) const;
 
   enum ByteRole : std::uint8_t { kNoToken, kData, kFirstCounter };
@@ -38,6 +39,8 @@ class LoopPattern {
   std::array<std::uint8_t, kByteValueCount> byte_roles_{};
   std::uint8_t used_counter_count_ = 0;
   bool accepts_any_byte_ = false;
+  bool has_related_bytes_ = false;
+  bool has_repeated_ = false;
   std::vector<ByteSet> single_byte_tokens_;
   std::vector<Token> multiple_byte_tokens_;
 };

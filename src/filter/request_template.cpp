@@ -21,8 +21,8 @@ bool is_binary_number(ElementType type) {
 }
 
 std::uint64_t hash_element_shape(const PathElement& element, ByteView bytes) {
-  const std::uint64_t hash = hash_values(element.label, element.type, element.has_related_bytes,
-                                         element.has_bit_tests, element.margins.size());
+  const std::uint64_t hash =
+      hash_values(element.label, element.type, element.has_bit_tests, element.margins.size());
   if (element.type == ElementType::Byte) {
     return hash_values(hash, element.tokens[0][0].compute_hash());
   }
@@ -69,7 +69,14 @@ RequestTemplate::RequestTemplate(const RequestExample& example)
   std::vector<std::size_t> ordered_features{0};
   for (const PathPattern& pattern : example.request.patterns) {
     patterns_.emplace_back().reserve(pattern.elements.size());
+    const std::size_t first_feature = ranges_.size();
     for (const PathElement& element : pattern.elements) add_element(element, ordered_features);
+    // A request that is only copied has passed its own bounds, and only the sink's bound is left.
+    for (std::size_t index = first_feature;
+         !pattern.is_examined && uses_sink() && index < ranges_.size(); ++index) {
+      ranges_[index] = ValueRange(Precision::Unbounded);
+      std::erase(ordered_features, index);
+    }
     if (patterns_.size() == 1 && !number_features_.empty() &&
         pattern.elements.back().type == ElementType::Loop) {
       last_loop_feature_ = ranges_.size() - std::tuple_size_v<LoopFeatures>;
@@ -93,6 +100,7 @@ void RequestTemplate::add_element(const PathElement& traced,
     ordered_features.push_back(ranges_.size());
     ranges_.emplace_back(Precision::Interval);
     ranges_.resize(ranges_.size() + kLiteralCounterCount, ValueRange(Precision::Unbounded));
+    ranges_.emplace_back(Precision::Interval).add_value(0);
     element.loop_index = loops_.size();
     loops_.emplace_back();
     return;

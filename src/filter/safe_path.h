@@ -47,11 +47,11 @@ using Token = std::vector<ByteSet>;
 struct PathElement {
   ElementType type = ElementType::Byte;
   std::uint32_t length = 0;  // In the traced input.
-  std::uint64_t label = 0;   // Hash of the code that examined or copied the bytes.
+  std::uint64_t label = 0;   // For a number, identifies its comparisons and their outcomes.
   std::vector<Token> tokens;
   // A byte's set depends on the previous byte, so the sets of two tokens cannot be recombined.
   bool has_related_bytes = false;
-  bool is_applied = false;     // The number's own request used it as a length or an offset.
+  bool is_applied = false;     // The number is a length or an offset within its own request.
   bool has_bit_tests = false;  // A branch depends on some bits, or on a remainder, of the number.
   // For each comparison that involves the number, the distance between its two sides. The outcome
   // stays the same as long as the distance stays positive.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
+#include <set>
 
 #include "filter/hash.h"
 
@@ -15,6 +17,19 @@ static_assert(kMaxTemplateCount + 4 * kMaxPathRequestCount < kMaxEntryIndex);
 
 bool contains_hash(const std::vector<std::uint64_t>& hashes, std::uint64_t hash) {
   return std::find(hashes.begin(), hashes.end(), hash) != hashes.end();
+}
+
+// A session's state can change which values the service accepts in a field, so the histories of one
+// kind are kept apart by the sets that exclude only a few values.
+std::uint64_t hash_data_values(const PathRequest& request) {
+  std::set<std::uint64_t> hashes;
+  for (const PathElement& element : request.patterns.front().elements) {
+    for (const Token& token : element.tokens) {
+      if (element.type == ElementType::Loop && token[0].size() > kByteValueCount / 2)
+        hashes.insert(token[0].compute_hash());
+    }
+  }
+  return std::accumulate(hashes.begin(), hashes.end(), std::uint64_t{0});
 }
 
 std::uint64_t hash_element_lengths(std::uint64_t hash, const PathRequest& request) {
@@ -48,16 +63,14 @@ RequestKind SafeRequestModel::get_kind(std::uint64_t kind_hash) {
 SafeRequestModel::Entry& SafeRequestModel::find_entry(
     const RequestExample& example, std::uint64_t shape_hash,
     const std::vector<RequestKind>& dependency_kinds) {
-  std::size_t incompatible_count = 0;
   for (const std::unique_ptr<Entry>& entry : entries_) {
     if (entry->shape_hash != shape_hash || entry->dependency_kinds != dependency_kinds) continue;
     if (entry->request_template.is_compatible(example)) return *entry;
-    ++incompatible_count;
   }
   // A request that overwrites the alert's target is a kind of its own, so that each request after
   // it is screened until a trace shows that it does not use the target.
   std::uint64_t kind_hash = example.request.kind_hash;
-  std::uint64_t condition_hash = incompatible_count;
+  std::uint64_t condition_hash = hash_data_values(example.request);
   for (const SinkUse& use : example.sink_uses) {
     kind_hash = hash_values(kind_hash, use.slot, use.reaches_target);
     condition_hash = hash_values(condition_hash, use.is_append);

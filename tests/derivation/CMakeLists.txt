@@ -1,5 +1,4 @@
-tocsin_add_tests(derivation DEPENDS tocsin_verifier)
-add_dependencies(derivation_tests toys)
+tocsin_add_tests(derivation DEPENDS tocsin_verifier tocsin_pool_fixture)
 
 foreach(optimisation O0 O2)
   set(fixture overflow-service-${optimisation})

@@ -81,7 +81,8 @@ class FilteredService {
  private:
   static ReplicaSettings make_settings() {
     ReplicaSettings settings;
-    settings.limits.replay_timeout = settings.limits.replay_cpu_limit = std::chrono::seconds(120);
+    settings.limits.startup_timeout = settings.limits.replay_timeout =
+        settings.limits.replay_cpu_limit = std::chrono::seconds(120);
     return settings;
   }
 
