@@ -4,50 +4,13 @@
 
 #include "derivation/code_identity.h"
 #include "derivation/exec_arguments.h"
+#include "derivation/relation_rules.h"
 
 namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxRelatedExpressionCount = 2048;
-constexpr std::size_t kMaxKeywordBytes = 32;
-constexpr std::size_t kMinChecksumInputBytes = 5;
-constexpr std::size_t kMaxSmallRelationNodeCount = 128;
-constexpr std::size_t kMaxZeroByteSearchNodeCount = 256;
-
-bool resembles_random_word(std::uint64_t word) {
-  Bytes bytes;
-  append_big_endian(bytes, word);
-  constexpr std::size_t kMinDistinctByteCount = 6;
-  const ByteSet values = ByteSet::from_values(bytes);
-  return values.size() >= kMinDistinctByteCount &&
-         !(ByteSet::make_range(' ', '~') | ByteSet::from_values({"\0\r\n", 3}))
-              .contains_all(values);
-}
-
-std::uint64_t measure_margin(const ExpressionPool& pool, const ExpressionNode& comparison,
-                             const ConditionSplitter& splitter) {
-  const bool is_unsigned = comparison.operation == Operation::UnsignedLess ||
-                           comparison.operation == Operation::UnsignedLessOrEqual;
-  // Inverting the sign bits turns the signed order into the unsigned one.
-  const std::uint64_t bias =
-      is_unsigned ? 0 : std::uint64_t{1} << (pool.get_width(comparison.operands[0]) - 1);
-  const std::uint64_t left = splitter.get_traced_value(comparison.operands[0]) ^ bias;
-  const std::uint64_t right = splitter.get_traced_value(comparison.operands[1]) ^ bias;
-  return std::max(left, right) - std::min(left, right);
-}
-
-// Whether a condition, or a value that it compares, selects some of the bits of a number.
-bool has_bit_test(const ExpressionPool& pool, ExpressionId id) {
-  const ExpressionNode& node = pool.get_node(id);
-  if (node.operation == Operation::Not) return has_bit_test(pool, node.operands[0]);
-  if (is_comparison(node.operation))
-    return has_bit_test(pool, node.operands[0]) || has_bit_test(pool, node.operands[1]);
-  const ExpressionNode& value =
-      node.operation == Operation::ZeroExtend ? pool.get_node(node.operands[0]) : node;
-  return value.operation == Operation::And ||
-         (value.operation == Operation::Extract && value.width < 8 &&
-          value.immediate + 1 < pool.get_width(value.operands[0]));
-}
+constexpr std::size_t kMaxSearchedNodeCount = 256;
 
 }  // namespace
 
@@ -119,7 +82,7 @@ void ByteAnnotator::restrict_byte(const ByteRestriction& restriction,
 // Returns whether the expression is a string routine's test of a whole word for the terminator.
 bool ByteAnnotator::add_terminator_search(ExpressionId id, const PathCondition& condition) {
   const ExpressionPool& pool = trace_.expressions;
-  for (const ExpressionId sum_id : pool.list_subgraph({&id, 1}, kMaxZeroByteSearchNodeCount)) {
+  for (const ExpressionId sum_id : pool.list_subgraph({&id, 1}, kMaxSearchedNodeCount)) {
     const ExpressionNode& sum = pool.get_node(sum_id);
     if (sum.operation != Operation::Add ||
         splitter_.get_traced_value(sum.operands[1]) != kZeroByteSearchConstant)
@@ -150,67 +113,59 @@ void ByteAnnotator::add_restrictions(std::span<const ByteRestriction> restrictio
   }
 }
 
-// Handles an expression of several input bytes that must keep its traced value.
-void ByteAnnotator::add_relation(ExpressionId id, const PathCondition& condition) {
+// Returns whether the expression could be reduced to sets of its bytes.
+bool ByteAnnotator::separate_relation(ExpressionId id, const PathCondition& condition) {
   const ExpressionPool& pool = trace_.expressions;
   const ExpressionNode& node = pool.get_node(id);
-  const std::uint64_t code_id = get_code_id(condition);
   const std::uint64_t result = splitter_.get_traced_value(id);
-  const ExpressionNode& left = pool.get_node(node.operands[0]);
-  const ExpressionNode& right = pool.get_node(node.operands[1]);
+  const std::size_t operand_index = pool.get_node(node.operands[0]).input_end != 0 ? 0 : 1;
+  const bool is_test = is_comparison(node.operation);
+  if (is_test && pool.get_node(node.operands[1 - operand_index]).input_end != 0) return false;
+  const RelatedBytes* related = find_related_bytes(is_test ? node.operands[operand_index] : id);
+  if (related == nullptr) return false;
 
-  if (is_comparison(node.operation) && left.input_end != 0 && right.input_end != 0) {
-    // A service skips a request whose checksum is wrong, which says nothing about similar requests.
-    // Every other comparison of two parts of the input is omitted.
-    if (node.operation == Operation::Equal && result == 0 && is_service_branch(condition) &&
-        node.input_begin >= request_.begin &&
-        std::max(left.input_end - left.input_begin, right.input_end - right.input_begin) >=
-            kMinChecksumInputBytes) {
-      pin_input_bytes(id, code_id);
-    }
-    return;
-  }
-
-  // The allocator compares each freed block with its random key. A magic number starts its request.
-  if (node.operation == Operation::Equal && result == 0 && node.input_begin > request_.begin + 4 &&
-      right.width == kMaxExpressionWidth && resembles_random_word(right.immediate)) {
-    return;
-  }
-
-  const std::size_t operand_index = left.input_end != 0 ? 0 : 1;
-  const ExpressionId subject = is_comparison(node.operation) ? node.operands[operand_index] : id;
   OperandValues operands{splitter_.get_traced_value(node.operands[0]),
                          splitter_.get_traced_value(node.operands[1])};
   const auto keeps_result = [&](std::uint64_t value) {
     operands[operand_index] = value;
-    return (subject == id ? value : pool.evaluate_node(node, operands)) == result;
+    return (is_test ? pool.evaluate_node(node, operands) : value) == result;
   };
-  if (const RelatedBytes* related = find_related_bytes(subject)) {
-    const std::vector<ByteRestriction> restrictions =
-        node.operation == Operation::Equal && result == 0
-            ? related->exclude_value(operands[1 - operand_index])
-            : related->restrict_value(keeps_result);
-    if (restrictions.size() == 1) return restrict_byte(restrictions.front(), condition);
-    add_restrictions(restrictions, code_id);
-  } else if (condition.kind == ConditionKind::JumpTable ||
-             (is_service_branch(condition) && node.width >= 8 && result != 0 &&
-              node.input_begin >= request_.begin &&
-              node.input_end - node.input_begin <= kMaxKeywordBytes)) {
-    // The service selects code by a hashed or masked keyword.
-    pin_input_bytes(id, code_id);
-  } else if (is_service_branch(condition) && hash_uses_[id] == HashUse::None &&
-             !pool.list_subgraph({&id, 1}, kMaxSmallRelationNodeCount).empty() &&
-             ExpressionEvaluator(pool, id).get_input_offsets().size() < kMinChecksumInputBytes) {
-    pin_input_bytes(id, code_id);
+  const std::vector<ByteRestriction> restrictions =
+      node.operation == Operation::Equal && result == 0
+          ? related->exclude_value(operands[1 - operand_index])
+          : related->restrict_value(keeps_result);
+  if (restrictions.size() == 1) {
+    restrict_byte(restrictions.front(), condition);
+  } else {
+    add_restrictions(restrictions, get_code_id(condition));
   }
-  // Any other condition is on a hash or a sum of many bytes, and is omitted.
+  // If no single byte changes the result, several together still can.
+  return !restrictions.empty();
+}
+
+// Handles an expression of several input bytes that must keep its traced value.
+void ByteAnnotator::add_relation(ExpressionId id, const PathCondition& condition) {
+  const Relation relation{trace_.expressions, id,        splitter_.get_traced_value(id),
+                          hash_uses_[id],     condition, request_.begin};
+  if (is_allocator_key_test(relation) || add_terminator_search(id, condition) ||
+      separate_relation(id, condition))
+    return;
+  if (!is_omitted(relation)) pin_input_bytes(id, get_code_id(condition));
 }
 
 void ByteAnnotator::add_number_condition(ExpressionId id, const PathCondition& condition) {
   const NumberField& number = *numbers_.find_number(trace_.expressions.get_node(id).input_end - 1);
   // The lengths of earlier requests remain in the service's buffer offsets without any effect.
+  if (trace_.expressions.get_node(id).input_begin < request_.begin) {
+    for (const ExpressionId operand :
+         trace_.expressions.list_subgraph({&id, 1}, kMaxSearchedNodeCount)) {
+      const ExpressionNode& byte = trace_.expressions.get_node(operand);
+      const NumberField* source =
+          byte.operation == Operation::InputByte ? numbers_.find_number(byte.input_begin) : nullptr;
+      if (source != nullptr && !source->is_applied) modify_byte(source->begin);
+    }
+  }
   if (number.begin < request_.begin && number.is_applied) return;
-  modify_byte(number.begin);
   // An earlier request's number that the tracer pins may be part of generated code.
   const bool is_jump =
       condition.kind == ConditionKind::JumpTable ||
@@ -249,7 +204,7 @@ void ByteAnnotator::add_condition(const PathCondition& condition) {
       add_number_condition(part, condition);
     } else if (const std::optional<ByteSet> values = splitter_.find_byte_values(part)) {
       restrict_byte({offset, *values}, condition);
-    } else if (!add_terminator_search(part, condition)) {
+    } else {
       add_relation(part, condition);
     }
   }

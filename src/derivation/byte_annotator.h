@@ -66,6 +66,7 @@ class ByteAnnotator {
   void restrict_byte(const ByteRestriction& restriction, const PathCondition& condition);
   void add_restrictions(std::span<const ByteRestriction> restrictions, std::uint64_t code_id);
   bool add_terminator_search(ExpressionId id, const PathCondition& condition);
+  bool separate_relation(ExpressionId id, const PathCondition& condition);
   void add_relation(ExpressionId id, const PathCondition& condition);
   void add_condition(const PathCondition& condition);
   void add_number_condition(ExpressionId id, const PathCondition& condition);

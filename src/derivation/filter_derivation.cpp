@@ -3,6 +3,7 @@
 #include "derivation/code_identity.h"
 #include "derivation/condition_splitter.h"
 #include "derivation/derivation.h"
+#include "derivation/request_boundaries.h"
 
 namespace tocsin {
 namespace {
@@ -169,8 +170,23 @@ void add_violation_condition(const Trace& trace, SpecificFilterBuilder& builder)
   }
 }
 
+// An overflow may have replaced the path of a program. Finds the last copy that ran into it.
+std::optional<Sink> find_path_sink(const Trace& trace) {
+  if (trace.exec_calls.empty() || trace.exec_calls.back().path.empty()) return std::nullopt;
+  const std::optional<ExpressionId> first_byte = trace.exec_calls.back().path.front().expression;
+  for (auto copy = trace.copies.rbegin(); copy != trace.copies.rend(); ++copy) {
+    const auto position = std::find(copy->expressions.begin(), copy->expressions.end(), first_byte);
+    if (position == copy->expressions.begin() || position == copy->expressions.end()) continue;
+    return Sink{get_code_id(*copy), copy->destination_address,
+                copy->destination_address + (position - copy->expressions.begin())};
+  }
+  return std::nullopt;
+}
+
 std::optional<Sink> find_sink(const Trace& trace) {
   if (!trace.corrupting_write) {
+    if (trace.violation && trace.violation->type == ViolationType::FunctionArgument)
+      return find_path_sink(trace);
     // A fortify check aborts inside the call that would have written.
     const bool is_prevented =
         trace.violation && trace.violation->type == ViolationType::BufferOverflow;
@@ -197,9 +213,7 @@ std::optional<Sink> find_sink(const Trace& trace) {
 
 // After the end of the input the service takes a path that a longer session would not take.
 bool depends_on_end_of_input(const Trace& trace) {
-  return std::any_of(trace.reads.begin(), trace.reads.end(), [](const InputRead& read) {
-    return read.received_length == 0 && read.requested_length > 0;
-  });
+  return std::any_of(trace.reads.begin(), trace.reads.end(), is_end_of_input);
 }
 
 }  // namespace

@@ -60,6 +60,17 @@ bool is_escape_sequence(Annotations token, const ByteAnnotation& next_byte) {
          });
 }
 
+bool is_escape(const Token& token) { return token.size() > 1 && is_literal(token[0]); }
+
+// Whether the service may have compared the decoded byte with a keyword. Only preceding data shows
+// that it did not, so such an escape sequence cannot start a loop.
+bool is_tested_escape(Annotations bytes) {
+  return is_literal(bytes[0].values) &&
+         std::any_of(bytes.begin() + 1, bytes.end(), [](const ByteAnnotation& byte) {
+           return byte.is_related || is_literal(byte.values);
+         });
+}
+
 // Collects the consecutive iterations of one set of loops.
 class LoopBuilder {
  public:
@@ -112,6 +123,7 @@ class LoopBuilder {
   }
 
   bool add_token(Annotations bytes) {
+    if (token_count_ == 0 && is_tested_escape(bytes)) return false;
     if (token_count_ == 0) copy_hash_ = bytes.back().copy_hash;
     if (!is_in_copy(bytes, copy_hash_)) return false;
     std::vector<Token>& tokens = element_.tokens;
@@ -190,8 +202,6 @@ bool has_token(const PathElement& element, const Token& token) {
   return std::find(element.tokens.begin(), element.tokens.end(), token) != element.tokens.end();
 }
 
-bool is_escape(const Token& token) { return token.size() > 1 && is_literal(token[0]); }
-
 bool has_tokens_of(const PathElement& element, const PathElement& other) {
   return std::all_of(other.tokens.begin(), other.tokens.end(), [&](const Token& token) {
     return is_escape(token) || has_token(element, token);
@@ -212,8 +222,9 @@ bool has_ambiguous_escape(const PathElement& element, const PathElement& other) 
 // Unrolled loops and growing buffers handle one field with several pieces of code. Neighbours that
 // accept the same values are one field.
 void append_element(std::vector<PathElement>& elements, PathElement element) {
-  if (elements.empty() || !is_data(elements.back()) || !is_data(element) ||
-      elements.back().tokens.size() + element.tokens.size() > kMaxTokenCount ||
+  if (elements.empty() || !is_data(elements.back()) ||
+      (elements.back().has_related_bytes && is_escape(elements.back().tokens[0])) ||
+      !is_data(element) || elements.back().tokens.size() + element.tokens.size() > kMaxTokenCount ||
       has_ambiguous_escape(elements.back(), element) ||
       has_ambiguous_escape(element, elements.back()) ||
       (!has_tokens_of(elements.back(), element) && !has_tokens_of(element, elements.back()))) {
@@ -228,21 +239,19 @@ void append_element(std::vector<PathElement>& elements, PathElement element) {
   }
 }
 
-// The service has tested the first byte itself, and not found it by a search for a delimiter.
-bool starts_decoded_escape(const ByteAnnotation& byte) {
+// The loop that consumed the previous byte has tested this one, and it is not a delimiter.
+bool starts_decoded_escape(const ByteAnnotation& byte, const PathElement& previous) {
   return byte.escape_length > 1 && byte.escape_length <= kMaxEscapeBytes &&
-         is_literal(byte.values) && byte.library_values != byte.values;
+         is_literal(byte.values) && !is_delimiter(byte) && is_data(previous) &&
+         !previous.tokens[0][0].contains_all(byte.values);
 }
 
 PathElement make_escape_element(Annotations bytes) {
-  const bool has_related_bytes = std::any_of(
-      bytes.begin() + 1, bytes.end(),
-      [](const ByteAnnotation& byte) { return byte.is_related || is_literal(byte.values); });
   return {ElementType::Loop,
           static_cast<std::uint32_t>(bytes.size()),
           0,
           {make_token(bytes)},
-          has_related_bytes};
+          is_tested_escape(bytes)};
 }
 
 PathElement make_number_element(ElementType type, Annotations bytes) {
@@ -286,7 +295,8 @@ std::vector<PathElement> fold_elements(const ByteAnnotator& annotator, const Req
         bytes.subspan(offset, std::max<std::size_t>(foldable_end - offset, 1)));
     const std::size_t escape_length = bytes[offset].escape_length;
     if (element.length < escape_length && offset + escape_length <= request.end &&
-        starts_decoded_escape(bytes[offset])) {
+        !elements.empty() && starts_decoded_escape(bytes[offset], elements.back()) &&
+        !numbers.has_number_in(offset, offset + escape_length)) {
       element = make_escape_element(bytes.subspan(offset, escape_length));
     }
     offset += element.length;

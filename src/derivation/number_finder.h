@@ -32,6 +32,10 @@ class NumberFinder {
 
   // Returns the number that holds the byte at `offset`, or null.
   [[nodiscard]] const NumberField* find_number(std::size_t offset) const;
+  [[nodiscard]] bool has_number_in(std::size_t begin, std::size_t end) const {
+    const auto item = numbers_.upper_bound(begin);
+    return item != numbers_.end() && item->second.begin < end;
+  }
   // Whether every input byte of the expression is part of a number.
   [[nodiscard]] bool depends_only_on_numbers(ExpressionId id);
 

@@ -54,7 +54,9 @@ class BoundaryFinder {
     const bool is_examined_with_previous =
         bytes_[offset - 1].signature[0] != 0 &&
         bytes_[offset - 1].first_condition_index == bytes_[offset].first_condition_index;
-    return anchor < bytes_.size() && !bytes_[offset].continues_scan && !is_examined_with_previous &&
+    // With only one piece of code, the service has done no more than search for a terminator.
+    return bytes_[anchor_offset_].signature[1] != 0 && anchor < bytes_.size() &&
+           !bytes_[offset].continues_scan && !is_examined_with_previous &&
            are_similar(bytes_[anchor].signature, bytes_[anchor_offset_].signature);
   }
 
@@ -76,6 +78,17 @@ class BoundaryFinder {
   std::vector<ByteHistory> bytes_;
   std::size_t anchor_offset_ = 0;  // The session's first byte that has a condition.
 };
+
+// Whether the service replied, or passed input to a string routine, after the end of file.
+bool acts_after_close(const Trace& trace) {
+  const auto close = std::find_if(trace.reads.begin(), trace.reads.end(), is_end_of_input);
+  if (close == trace.reads.end()) return false;
+  const std::size_t read_index = close - trace.reads.begin();
+  return std::any_of(trace.writes.begin(), trace.writes.end(),
+                     [&](const OutputWrite& write) { return write.read_count > read_index; }) ||
+         std::any_of(trace.conditions.begin() + static_cast<std::ptrdiff_t>(close->condition_count),
+                     trace.conditions.end(), is_library_branch);
+}
 
 // The input offsets after which the service replied before it read again.
 std::set<std::size_t> list_answered_offsets(const Trace& trace) {
@@ -124,6 +137,7 @@ std::vector<RequestSpan> find_requests(const Trace& trace, const Session& sessio
   if (request.end > request.begin) {
     finish_request(false);
     requests.back().is_complete = false;
+    requests.back().is_ended_by_close = acts_after_close(trace);
   }
   // The service may not have finished the last request that a truncated trace reached.
   if (trace.end != TraceEnd::Completed && !requests.empty()) requests.pop_back();

@@ -17,7 +17,12 @@ struct RequestSpan {
   bool is_complete = false;
   bool is_pipelined = false;
   bool is_split = false;
+  bool is_ended_by_close = false;
 };
+
+[[nodiscard]] inline bool is_end_of_input(const InputRead& read) {
+  return read.received_length == 0 && read.requested_length > 0;
+}
 
 // Divides the input that the service read into requests, without knowledge of the protocol.
 // A request ends where the service answered a message, and where it started over: it examined the

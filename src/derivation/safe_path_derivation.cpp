@@ -57,7 +57,8 @@ std::optional<PathRequest> describe_request(ByteAnnotator& annotator,
                       .writes = std::move(effects.writes),
                       .is_complete = span.is_complete,
                       .is_pipelined = span.is_pipelined,
-                      .is_split = span.is_split};
+                      .is_split = span.is_split,
+                      .is_ended_by_close = span.is_ended_by_close};
   std::size_t element_count = 0;
   for (auto index = static_cast<std::uint32_t>(spans.size()); index-- > 0;) {
     const bool is_examined =

@@ -358,6 +358,13 @@ std::vector<ByteSet> RequestTemplate::list_prefix_values() const {
   return prefix;
 }
 
+bool RequestTemplate::has_keyword() const {
+  return std::any_of(patterns_[0].begin(), patterns_[0].end(), [](const Element& element) {
+    return element.type == ElementType::Byte && is_literal(element.values) &&
+           !element.values.contains('\r') && !element.values.contains('\n');
+  });
+}
+
 bool RequestTemplate::reaches_target() const {
   return std::any_of(sink_uses_.begin(), sink_uses_.end(), std::mem_fn(&SinkUse::reaches_target));
 }

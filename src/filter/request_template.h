@@ -70,6 +70,8 @@ class RequestTemplate {
   [[nodiscard]] std::vector<ByteSet> list_prefix_values() const;
   [[nodiscard]] bool uses_sink() const { return !sink_uses_.empty(); }
   [[nodiscard]] bool reaches_target() const;
+  // Whether the service has recognised more in the request than the ends of lines.
+  [[nodiscard]] bool has_keyword() const;
   [[nodiscard]] std::size_t count_allocated_bytes() const;
 
  private:

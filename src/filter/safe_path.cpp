@@ -28,6 +28,7 @@ void encode_request(const PathRequest& request, proto::PathRequest& message) {
   message.set_is_pipelined(request.is_pipelined);
   message.set_is_split(request.is_split);
   message.set_has_omitted_dependencies(request.has_omitted_dependencies);
+  message.set_is_ended_by_close(request.is_ended_by_close);
   for (const PathPattern& pattern : request.patterns) {
     proto::PathPattern& encoded = *message.add_patterns();
     encoded.set_request_index(pattern.request_index);
@@ -126,7 +127,8 @@ Result<> decode_request(const proto::PathRequest& message, SafePath& path) {
                            message.is_complete(),
                            message.is_pipelined(),
                            message.is_split(),
-                           message.has_omitted_dependencies()});
+                           message.has_omitted_dependencies(),
+                           message.is_ended_by_close()});
   path.input += message.input();
   for (const proto::PathWrite& write : message.writes()) {
     path.requests.back().writes.push_back(

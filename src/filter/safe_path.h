@@ -90,6 +90,8 @@ struct PathRequest {
   bool is_pipelined = false;              // ...also if that byte is in the same message.
   bool is_split = false;                  // It arrived in several messages.
   bool has_omitted_dependencies = false;  // It copied from too many requests.
+  bool is_ended_by_close =
+      false;  // It is incomplete, and the service handled it at the end of file.
 };
 
 struct SafePath {

@@ -11,12 +11,14 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxSeparatorCount = 256;
+constexpr std::size_t kBytesPerSeparator = 64;
 constexpr std::uint64_t kMaxUseCount = std::uint64_t{1} << 46;
 constexpr std::uint64_t kMaxEntryIndex = std::uint64_t{1} << 16;
 static_assert(kMaxTemplateCount + 4 * kMaxPathRequestCount < kMaxEntryIndex);
 
-bool contains_hash(const std::vector<std::uint64_t>& hashes, std::uint64_t hash) {
-  return std::find(hashes.begin(), hashes.end(), hash) != hashes.end();
+bool is_oldest_of_kind(std::span<const RequestKind> kinds, std::size_t index) {
+  const std::span<const RequestKind> older_kinds = kinds.subspan(index + 1);
+  return std::find(older_kinds.begin(), older_kinds.end(), kinds[index]) == older_kinds.end();
 }
 
 // A session's state can change which values the service accepts in a field, so the histories of one
@@ -92,11 +94,11 @@ SafeRequestModel::Entry& SafeRequestModel::add_example(
     std::span<const RecordedRequest> earlier_requests, const SessionHistory& history) {
   const PathRequest& request = example.request;
   std::vector<RequestKind> dependency_kinds;
-  std::uint64_t separator_hash = kFirstOfKind;
+
   for (const PathPattern& pattern : std::span(request.patterns).subspan(1)) {
     const RecordedRequest& dependency = earlier_requests[pattern.request_index];
     dependency_kinds.push_back(dependency.kind);
-    separator_hash = dependency.separator_hash;
+
     // Open sessions have not recorded the requests of this kind.
     if (!dependency_kinds_[dependency.kind]) ++generation_;
     dependency_kinds_.set(dependency.kind);
@@ -105,16 +107,23 @@ SafeRequestModel::Entry& SafeRequestModel::add_example(
   Entry& entry = find_entry(example, shape_hash, dependency_kinds);
   entry.request_template.add_example(example);
   entry.history_condition->add_history(history);
-  if (!contains_hash(entry.separator_hashes, separator_hash) &&
-      entry.separator_hashes.size() < kMaxSeparatorCount) {
-    entry.separator_hashes.push_back(separator_hash);
+  entry.max_length = std::max<std::size_t>(entry.max_length, request.length);
+  for (std::size_t index = 0; index < dependency_kinds.size(); ++index) {
+    if (!is_oldest_of_kind(dependency_kinds, index) ||
+        entry.separators.size() == kMaxSeparatorCount)
+      continue;
+    entry.separators.emplace(
+        dependency_kinds[index],
+        earlier_requests[request.patterns[index + 1].request_index].separator_hash);
   }
   entry.is_complete |= request.is_complete;
   entry.is_pipelined |= request.is_pipelined;
   (request.is_split ? entry.is_split : entry.is_unsplit) = true;
   is_stream_oriented_ |= entry.is_complete && entry.is_split && entry.is_unsplit;
+  if (!request.is_complete)
+    (request.is_ended_by_close ? has_acted_at_close_ : has_discarded_at_close_) = true;
   entry.allocated_bytes = sizeof(Entry) + entry.request_template.count_allocated_bytes() +
-                          entry.separator_hashes.size() * sizeof(std::uint64_t);
+                          entry.separators.size() * kBytesPerSeparator;
   ++entry.use_count;
   return entry;
 }
@@ -220,10 +229,12 @@ bool SafeRequestModel::parse_dependencies(const Entry& entry, const RetainedByte
             index, session.find_range(request.offset, request.length), parsed_)) {
       return false;
     }
-    if (++index == kinds.size()) {
-      return contains_hash(entry.separator_hashes, request.separator_hash) ||
-             contains_hash(entry.separator_hashes, kNoSeparator);
+    if (is_oldest_of_kind(kinds, index) &&
+        !entry.separators.contains({request.kind, request.separator_hash}) &&
+        !entry.separators.contains({request.kind, kNoSeparator})) {
+      return false;
     }
+    if (++index == kinds.size()) return true;
   }
   return false;
 }
@@ -239,7 +250,8 @@ SafeRequestModel::EntryMatch SafeRequestModel::match_entry(const Entry& entry,
   }
   const bool may_split = entry.is_split || is_stream_oriented_;
   if (status == ParseStatus::Prefix) {
-    const bool is_safe = may_split && entry.is_complete && entry.dependency_kinds.empty() &&
+    const bool is_safe = may_split && has_discarded_at_close_ && !has_acted_at_close_ &&
+                         entry.is_complete && entry.dependency_kinds.empty() &&
                          request_template.check_prefix_bounds(parsed_);
     return is_safe ? EntryMatch::SafeSoFar : EntryMatch::Mismatch;
   }
@@ -247,8 +259,10 @@ SafeRequestModel::EntryMatch SafeRequestModel::match_entry(const Entry& entry,
     return EntryMatch::Mismatch;
   SinkExtents extents = history.sink_extents;
   if ((input.is_screened && request_template.uses_sink()) || (input.is_split && !may_split) ||
+      (!request_template.uses_sink() && parsed_.length > entry.max_length) ||
       (parsed_.length < input.bytes.size() && !entry.is_pipelined) ||
-      (!entry.is_complete && request_template.may_be_truncated(parsed_)) ||
+      (!entry.is_complete &&
+       (request_template.may_be_truncated(parsed_) || !request_template.has_keyword())) ||
       !parse_dependencies(entry, input.session, history) ||
       !request_template.check_bounds(parsed_, extents)) {
     return EntryMatch::OutOfBounds;

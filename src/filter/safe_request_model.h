@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -64,9 +65,10 @@ class SafeRequestModel {
     RequestKind kind = 0;
     std::vector<RequestKind> dependency_kinds;
     std::shared_ptr<HistoryCondition> history_condition;
-    // The traced values of the oldest dependency's separator_hash. They show that the request does
-    // not use still older requests of that kind.
-    std::vector<std::uint64_t> separator_hashes;
+    // The traced (kind, separator_hash) of the oldest dependency of each kind. They show that the
+    // request does not use still older requests of that kind.
+    std::set<std::pair<RequestKind, std::uint64_t>> separators;
+    std::size_t max_length = 0;  // Bounds sums of fields for which no sink is known.
     // Whether any example had the flag of the same name in PathRequest.
     bool is_complete = false;
     bool is_pipelined = false;
@@ -108,6 +110,9 @@ class SafeRequestModel {
   std::vector<std::uint64_t> slot_writer_ids_;
   // One template has matched both split and unsplit requests, so the service reassembles them.
   bool is_stream_oriented_ = false;
+  // The start of a safe request is safe only if the service discards it when the client closes.
+  bool has_discarded_at_close_ = false;
+  bool has_acted_at_close_ = false;
   // Reused between calls, so that matching does not allocate.
   mutable ParsedRequest parsed_;
   mutable std::vector<std::uint64_t> candidates_;

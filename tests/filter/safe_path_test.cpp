@@ -55,6 +55,7 @@ class SafePaths : public testing::Test {
     SafePath path = make_path({make_request('N', 10), make_request('N', 11), make_request('N', 13),
                                make_request('N', 20)});
     path.requests[0].is_pipelined = path.requests[0].is_split = is_stream_oriented;
+    path.requests[3].is_complete = !is_stream_oriented;
     add_path(path);
   }
   [[nodiscard]] bool passes_session(const Session& session) const {
