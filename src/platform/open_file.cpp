@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -36,6 +37,16 @@ FileMetadata read_file_metadata(const Path& path) {
 
 bool can_access_file(const Path& path, bool must_be_executable) {
   return access(path.c_str(), R_OK | (must_be_executable ? X_OK : 0)) == 0;
+}
+
+bool is_open_for_reading(int descriptor) {
+  char unused = 0;
+  return pread(descriptor, &unused, 0, 0) == 0;
+}
+
+bool is_on_read_only_mount(int descriptor) {
+  struct statvfs status {};
+  return fstatvfs(descriptor, &status) == 0 && (status.f_flag & ST_RDONLY) != 0;
 }
 
 std::string read_descriptor_path(int descriptor) {

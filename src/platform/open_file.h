@@ -28,6 +28,9 @@ struct FileMetadata {
 [[nodiscard]] FileMetadata read_file_metadata(const Path& path);
 
 [[nodiscard]] bool can_access_file(const Path& path, bool must_be_executable);
+// False for an O_PATH descriptor, which needs no permission on the file.
+[[nodiscard]] bool is_open_for_reading(int descriptor);
+[[nodiscard]] bool is_on_read_only_mount(int descriptor);
 
 // Returns the canonical path under which the file was opened.
 [[nodiscard]] std::string read_descriptor_path(int descriptor);

@@ -2,6 +2,7 @@
 
 #include "platform/namespaces.h"
 #include "platform/open_file.h"
+#include "platform/process_control.h"
 
 namespace tocsin {
 namespace {
@@ -19,9 +20,11 @@ Result<> create_directory_tree(const Path& path) {
   return {};
 }
 
-// The service's user may have opened a file to which the caller has no access.
+// The service's user may have opened a file to which the caller has no access, or may name
+// one to which only the caller has access.
 bool is_at_path(const ReplicaFile& file, const Path& path) {
-  return file.descriptor && can_access_file(path, file.is_executable) &&
+  return file.descriptor && is_open_for_reading(file.descriptor->get()) &&
+         can_access_file(path, file.is_executable) &&
          read_file_metadata(path).is_same_file(read_file_metadata(file.descriptor->get()));
 }
 
@@ -102,9 +105,11 @@ Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
     }
   }
   for (const std::string& directory : spec.runtime_directories) {
-    if (read_file_metadata(directory).inode == 0) continue;  // Its package has been removed.
+    // Its package may have been removed, or its owner may have replaced it by a symlink.
+    std::error_code error;
+    if (!enter_directory(directory) || std::filesystem::current_path(error) != directory) continue;
     TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(directory)));
-    TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(directory, get_staged_path(directory)));
+    TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(".", get_staged_path(directory)));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -149,9 +150,17 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
   if (state_ == State::Freezing) interrupt_task(event.task_id);  // Any stop cancels an interrupt.
 }
 
+void Sandbox::skip_host_file_lock(int task_id, const Registers& registers) const {
+  if (registers.orig_rax != SYS_flock && registers.orig_rax != SYS_fcntl) return;
+  const FileDescriptor file = duplicate_process_descriptor(
+      tasks_.get_tasks().at(task_id).process_id, static_cast<int>(registers.rdi));
+  if (!file.is_valid() || is_on_read_only_mount(file.get())) skip_syscall(task_id, registers, 0);
+}
+
 void Sandbox::observe_startup_syscall(int task_id) {
   const auto registers = read_registers(task_id);
   if (!registers) return;
+  skip_host_file_lock(task_id, *registers);
   replica_.port->handle_syscall(task_id, tasks_.get_tasks().at(task_id).process_id, *registers);
   if (replica_.port->is_listening()) replica_.listen_time = get_current_time();
 }

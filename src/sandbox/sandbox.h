@@ -67,6 +67,9 @@ class Sandbox {
   [[nodiscard]] std::set<int> take_frozen_tasks() { return std::exchange(replica_.frozen_ids, {}); }
   // scan_blocked_tasks for the service and its back-end stubs.
   [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks() const;
+  // At a Seccomp stop: a lock call on a read-only file succeeds without locking, because the live
+  // service may use the same inode.
+  void skip_host_file_lock(int task_id, const Registers& registers) const;
 
  private:
   struct CurrentReplica {

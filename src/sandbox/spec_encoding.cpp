@@ -25,7 +25,8 @@ void encode_pair(const std::string& source, const std::string& destination,
 }
 
 Result<> validate_path(const ReplicaSpec& spec, const Path& path, bool is_symlink) {
-  bool is_valid = path.is_absolute() && path.lexically_normal().native() == path.native() &&
+  bool is_valid = path.is_absolute() && (path.has_filename() || path == "/") &&
+                  path.lexically_normal().native() == path.native() &&
                   !path.native().starts_with("//") && path.native().find('\0') == std::string::npos;
   for (Path prefix = is_symlink ? path.parent_path() : path; is_valid && prefix != "/";
        prefix = prefix.parent_path()) {

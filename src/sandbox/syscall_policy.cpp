@@ -1,5 +1,6 @@
 #include "sandbox/syscall_policy.h"
 
+#include <fcntl.h>
 #include <linux/netlink.h>
 #include <sched.h>
 #include <sys/prctl.h>
@@ -29,9 +30,9 @@ void allow_files(SeccompPolicy& policy) {
   policy.add_rules(kAllowSyscall, {SYS_read, SYS_write, SYS_readv, SYS_pread64, SYS_pwrite64,
                                    SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2, SYS_lseek,
                                    SYS_sendfile, SYS_splice, SYS_tee, SYS_copy_file_range});
-  policy.add_rules(kAllowSyscall, {SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_close,
-                                   SYS_close_range, SYS_dup, SYS_dup2, SYS_dup3, SYS_pipe,
-                                   SYS_pipe2, SYS_fcntl, SYS_flock, SYS_ioctl});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_close, SYS_close_range,
+                    SYS_dup, SYS_dup2, SYS_dup3, SYS_pipe, SYS_pipe2, SYS_ioctl});
   policy.add_rules(kAllowSyscall, {SYS_stat, SYS_fstat, SYS_lstat, SYS_newfstatat, SYS_statx,
                                    SYS_statfs, SYS_fstatfs, SYS_access, SYS_faccessat,
                                    SYS_faccessat2, SYS_getdents, SYS_getdents64, SYS_readlink,
@@ -100,6 +101,20 @@ void allow_processes(SeccompPolicy& policy) {
                                    SYS_uname, SYS_getrandom});
 }
 
+// See Sandbox::skip_host_file_lock. F_SETLEASE, which delays other processes' open, stays unlisted.
+void observe_file_locks(SeccompPolicy& policy) {
+  policy.add_rule(kTraceSyscall, SYS_flock);
+  for (const std::uint64_t command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {
+    policy.add_rule(kTraceSyscall, SYS_fcntl, {{1, Condition::Equal, command}});
+  }
+  for (const std::uint64_t command :
+       {F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_GETLK, F_OFD_GETLK,
+        F_GETOWN, F_SETOWN, F_GETOWN_EX, F_SETOWN_EX, F_GETSIG, F_SETSIG, F_GETPIPE_SZ,
+        F_SETPIPE_SZ}) {
+    policy.add_rule(kAllowSyscall, SYS_fcntl, {{1, Condition::Equal, command}});
+  }
+}
+
 SeccompPolicy make_common_policy() {
   SeccompPolicy policy(SyscallAction::return_error(ENOSYS));
   allow_files(policy);
@@ -117,6 +132,7 @@ Result<SeccompProgram> compile_replica_policy() {
   SeccompPolicy policy = make_common_policy();
   policy.add_rules(kReturnSuccess, kIdentitySyscalls);
   policy.add_rules(kTraceSyscall, kObservedSyscalls);
+  observe_file_locks(policy);
   // glibc reports a failed hardening check with writev on stderr.
   policy.add_rule(kTraceSyscall, SYS_writev, {{0, Condition::Equal, STDERR_FILENO}});
   policy.add_rule(kAllowSyscall, SYS_writev, {{0, Condition::NotEqual, STDERR_FILENO}});
@@ -140,7 +156,8 @@ Result<SeccompProgram> compile_pool_owner_policy() {
   SeccompPolicy policy = make_common_policy();
   policy.add_rules(kAllowSyscall, kIdentitySyscalls);
   policy.add_rules(kAllowSyscall, kObservedSyscalls);
-  policy.add_rules(kAllowSyscall, {SYS_writev, SYS_kill, SYS_prctl, SYS_prlimit64, SYS_clone});
+  policy.add_rules(kAllowSyscall, {SYS_writev, SYS_kill, SYS_prctl, SYS_prlimit64, SYS_clone,
+                                   SYS_fcntl, SYS_flock});
   // Building a sandbox.
   policy.add_rules(kAllowSyscall,
                    {SYS_mount, SYS_mount_setattr, SYS_chroot, SYS_personality, SYS_memfd_create});

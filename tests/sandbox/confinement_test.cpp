@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -172,6 +173,39 @@ TEST_F(ConfinementTest, no_replica_survives_sigkill_of_its_owner) {
   EXPECT_EXIT(kill_owner(), testing::KilledBySignal(SIGKILL), "");
   const int task_id = std::stoi(require_value(read_file(key_path_)));
   EXPECT_TRUE(wait_until([&] { return read_task_link(task_id, "exe") != kFixtureService; }));
+}
+
+TEST_F(ConfinementTest, replica_holds_no_lock_on_a_file_that_it_shares_with_the_host) {
+  FixturePool pool("single", {}, program_);
+  Replica replica = require_value(pool.get_pool().acquire());
+  const Session session = {"lock " + program_, "lock-record " + program_, "lease " + program_};
+  EXPECT_THAT(require_value(replica.replay(session)).replies, ElementsAre("ok", "ok", "failed"));
+  const FileDescriptor file(open(program_.c_str(), O_RDONLY | O_CLOEXEC));
+  EXPECT_EQ(flock(file.get(), LOCK_EX | LOCK_NB), 0);
+  struct flock conflict = {.l_type = F_WRLCK};
+  ASSERT_EQ(fcntl(file.get(), F_GETLK, &conflict), 0);
+  EXPECT_EQ(conflict.l_type, F_UNLCK);
+}
+
+TEST_F(ConfinementTest, locks_on_scratch_files_exclude_each_other) {
+  EXPECT_THAT(FixturePool().replay_session({"write /tmp/a", "lock /tmp/a", "lock /tmp/a"}).replies,
+              ElementsAre("ok", "ok", "failed"));
+}
+
+TEST_F(ConfinementTest, runtime_directory_that_became_a_symlink_is_not_shared) {
+  const TemporaryDirectory prefix;
+  const Path library = prefix.get_path() / "library";
+  std::filesystem::create_symlink(directory_.get_path(), library);
+  ReplicaSpec spec = FixturePool().get_pool().get_spec();
+  spec.runtime_directories.insert(library);
+  EXPECT_EQ(FixturePool(spec).run_command("read " + (library / "host.key").native()), "failed");
+}
+
+TEST_F(ConfinementTest, descriptor_without_read_access_does_not_share_its_file) {
+  ReplicaSpec spec = FixturePool().get_pool().get_spec();
+  spec.files[key_path_].descriptor =
+      std::make_shared<FileDescriptor>(open(key_path_.c_str(), O_PATH | O_CLOEXEC));
+  EXPECT_TRUE(has_error(FixturePool(spec).get_pool().acquire(), "cannot read descriptor"));
 }
 
 }  // namespace
