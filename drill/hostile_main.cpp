@@ -103,6 +103,7 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--variants", options.variant_count, "Number of the drill's variants");
   CLI11_PARSE(parser, argument_count, arguments);
   std::signal(SIGPIPE, SIG_IGN);
+  tocsin::raise_descriptor_limit();
   try {
     tocsin::drill::run_hostile_peer(options);
   } catch (const std::exception& error) {

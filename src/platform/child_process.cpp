@@ -52,6 +52,7 @@ __attribute__((no_sanitize("address", "thread"))) int execute_child(void* contex
     sigset_t no_signals;
     sigemptyset(&no_signals);
     sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+    restore_descriptor_limit();
     execvp(context.arguments[0], context.arguments.data());
   }
   context.error_number = errno;

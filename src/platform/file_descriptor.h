@@ -27,5 +27,8 @@ class FileDescriptor {
 
 // Raises this process's soft limit on open descriptors to the hard limit.
 void raise_descriptor_limit();
+// Undoes raise_descriptor_limit before execve: a program that uses select relies on its soft limit
+// to keep descriptors below FD_SETSIZE.
+void restore_descriptor_limit();
 
 }  // namespace tocsin

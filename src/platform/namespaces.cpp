@@ -104,6 +104,8 @@ Result<> isolate_mount_propagation() {
   return {};
 }
 
+Result<> forbid_mount_namespaces() { return write_file("/proc/sys/user/max_mnt_namespaces", "0"); }
+
 Result<> mount_tmpfs(const Path& target, const std::string& options) {
   if (mount("tmpfs", target.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, options.c_str()) != 0) {
     return make_system_error("cannot mount tmpfs at path={} with options={}", target.string(),

@@ -39,6 +39,9 @@ inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
 
 // Stops mounts from propagating to the parent namespace.
 [[nodiscard]] Result<> isolate_mount_propagation();
+// Applies to the caller's user namespace, which must be a new one, and to those below it. Only
+// CAP_SYS_RESOURCE in that namespace can undo it.
+[[nodiscard]] Result<> forbid_mount_namespaces();
 [[nodiscard]] Result<> mount_tmpfs(const Path& target, const std::string& options);
 // Limits what can be added to the present content.
 [[nodiscard]] Result<> limit_tmpfs(const Path& target, std::uint64_t free_bytes,

@@ -169,6 +169,7 @@ Error exec_program(const ProgramInvocation& invocation) {
   sigset_t signals;
   sigemptyset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  restore_descriptor_limit();
   execve(invocation.program.c_str(), make_c_string_array(invocation.arguments).data(),
          make_c_string_array(invocation.environment).data());
   return make_system_error("cannot execute program={}", invocation.program).value();

@@ -145,6 +145,8 @@ void rewind_interrupted_syscall(int task_id) {
   write_registers(task_id, *registers);
 }
 
+void restart_interrupted_syscall(int task_id) { restart_unless_handled(task_id, -EINTR); }
+
 void restart_with_original_syscall(int task_id) { restart_unless_handled(task_id, kRestartBlock); }
 
 std::optional<Registers> read_registers(int task_id) {

@@ -74,6 +74,8 @@ void interrupt_task(int task_id);
 [[nodiscard]] bool is_syscall_interrupted(const Registers& registers);
 // At an Interrupted stop: moves a task that was blocked back to its `syscall` instruction.
 void rewind_interrupted_syscall(int task_id);
+// At an Interrupted stop: the blocked syscall restarts, unless a pending signal's handler runs.
+void restart_interrupted_syscall(int task_id);
 // At a Signal stop: an interrupted wait restarts in full, not as restart_syscall, whose arguments
 // /proc does not show.
 void restart_with_original_syscall(int task_id);

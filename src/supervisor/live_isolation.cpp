@@ -64,17 +64,24 @@ Result<> LiveIsolation::apply_isolation() const {
   TOCSIN_RETURN_IF_ERROR(pin_parent_directories());
   TOCSIN_RETURN_IF_ERROR(mount_proc("/proc", /*is_read_only=*/false));
   TOCSIN_RETURN_IF_ERROR(cover_paths());
-  return drop_bounding_capabilities({CAP_SYS_ADMIN, CAP_SYS_PTRACE});
+  // A mount point can be renamed or removed from any namespace that lacks the mount.
+  TOCSIN_RETURN_IF_ERROR(forbid_mount_namespaces());
+  return drop_bounding_capabilities({CAP_SYS_ADMIN, CAP_SYS_PTRACE, CAP_SYS_RESOURCE});
 }
 
 Result<> LiveIsolation::maintain_isolation() const {
   const FileDescriptor mount_table = open_mount_table();
   pollfd change{mount_table.get(), POLLPRI, 0};
+  constexpr Duration kMinInterval = std::chrono::milliseconds(8);
+  constexpr Duration kMaxInterval = std::chrono::seconds(2);
+  Duration interval = kMaxInterval;
   while (true) {
     // A path can disappear between the check and the mount; a second failure is real.
     if (!cover_paths()) TOCSIN_RETURN_IF_ERROR(cover_paths());
-    // Creating a path that was missing does not change the mount table.
-    poll_descriptors({&change, 1}, std::chrono::seconds(2));
+    // Creating a path that was missing does not change the mount table, but usually follows a
+    // removal, which does.
+    const bool has_changed = poll_descriptors({&change, 1}, interval);
+    interval = has_changed ? kMinInterval : std::min(2 * interval, kMaxInterval);
   }
 }
 

@@ -124,7 +124,7 @@ void ServiceRun::handle_event(const TaskEvent& event) {
     if (event.value != event.task_id) task_ids_.erase(event.value);
     if (!is_ready_) recorder_.record_executable(event.task_id);
   } else if (event.kind == TaskEventKind::Interrupted) {
-    rewind_interrupted_syscall(event.task_id);
+    restart_interrupted_syscall(event.task_id);
   } else if (event.kind == TaskEventKind::Seccomp || event.kind == TaskEventKind::Syscall) {
     const auto registers = read_registers(event.task_id);
     if (!registers) return;

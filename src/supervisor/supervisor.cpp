@@ -181,6 +181,8 @@ class Supervisor {
 }  // namespace
 
 Result<int> run_supervisor(AgentLink link, std::vector<std::string> exec_command) {
+  // The soft limit also bounds the descriptors that all of the user's processes have in flight.
+  raise_descriptor_limit();
   TOCSIN_ASSIGN_OR_RETURN(policy, compile_live_policy());
   return Supervisor(std::move(link), std::move(exec_command), std::move(policy)).run_event_loop();
 }

@@ -12,6 +12,7 @@
 #include "platform/namespaces.h"
 #include "platform/process_control.h"
 #include "platform/replica_network.h"
+#include "sandbox/replica_root.h"
 #include "supervisor/authentication.h"
 #include "supervisor/protocol.h"
 
@@ -25,8 +26,14 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMinWarningInterval = 10s;
 constexpr Duration kExitTimeout = 1s;
 
-Path get_socket_path(const Path& socket_directory, const std::string& service_name) {
-  return socket_directory / (service_name + ".sock");
+// Workers mount these directories with the agent's permissions, which the supervisor's user may
+// lack.
+void remove_private_directories(ReplicaSpec& spec, const std::vector<std::string>& private_paths) {
+  for (const std::string& path : private_paths) {
+    std::erase_if(spec.runtime_directories, [&](const std::string& directory) {
+      return is_within_directory(path, directory) || is_within_directory(directory, path);
+    });
+  }
 }
 
 class Client final : public SupervisorClient {
@@ -69,7 +76,8 @@ class Client final : public SupervisorClient {
     std::error_code ignored_error;  // listen_local_socket reports the missing directory.
     std::filesystem::create_directories(socket_directory, ignored_error);
     TOCSIN_ASSIGN_OR_RETURN(
-        socket, listen_local_socket(get_socket_path(socket_directory, settings_.name), 0666));
+        socket,
+        listen_local_socket(get_supervisor_socket_path(socket_directory, settings_.name), 0666));
     listener_.assign(socket.release());
     listener_.non_blocking(true);
     call_when_readable(listener_, &Client::accept_supervisor);
@@ -119,8 +127,11 @@ class Client final : public SupervisorClient {
     if (!wait_until_readable(channel_.native_handle(), Duration::zero())) {
       return call_when_readable(channel_, &Client::receive_event);
     }
-    const Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
+    Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
     if (!event) return handle_loss(event.error());
+    if (auto* service = std::get_if<RunningService>(&*event)) {
+      remove_private_directories(service->replica_spec, settings_.private_paths);
+    }
     call_when_readable(channel_, &Client::receive_event);
     dispatch_event(*event);
   }
@@ -180,10 +191,15 @@ Result<std::unique_ptr<SupervisorClient>> SupervisorClient::create(asio::io_cont
   return client;
 }
 
+Path get_supervisor_socket_path(const Path& socket_directory, const std::string& service_name) {
+  return socket_directory / (service_name + ".sock");
+}
+
 Error exec_supervisor(const Path& socket_directory, const std::string& service_name,
                       const std::vector<std::string>& command) {
   const Path program = get_sibling_path(kSupervisorProgram);
-  std::vector<std::string> arguments = {program, get_socket_path(socket_directory, service_name)};
+  std::vector<std::string> arguments = {program,
+                                        get_supervisor_socket_path(socket_directory, service_name)};
   arguments.insert(arguments.end(), command.begin(), command.end());
   return exec_program({program, arguments, get_environment()});
 }

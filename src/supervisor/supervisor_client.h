@@ -45,6 +45,9 @@ class SupervisorClient {
   virtual void restart_service() = 0;
 };
 
+[[nodiscard]] Path get_supervisor_socket_path(const Path& socket_directory,
+                                              const std::string& service_name);
+
 // Implements `tocsin exec`: replaces this process by a supervisor that runs `command`. Returns only
 // on failure.
 [[nodiscard]] Error exec_supervisor(const Path& socket_directory, const std::string& service_name,

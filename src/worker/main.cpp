@@ -61,6 +61,7 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
 }
 
 Result<> run_worker() {
+  raise_descriptor_limit();
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
   TOCSIN_ASSIGN_OR_RETURN(setup, receive_setup());
   ReplicaPoolOptions options{.confine_caller = true};

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -129,6 +130,30 @@ TEST_F(ExecModeTest, only_the_configured_user_is_accepted_and_cannot_inspect_its
   EXPECT_EQ(FixturePool(service.replica_spec).run_command("echo a"), "a");
   agent_->run_command("abort");
   EXPECT_EQ(agent_->wait_for_start(1).build_id, service.build_id);
+}
+
+// The kernel exempts root from the limit, so this test has its effect in the unprivileged run.
+TEST_F(ExecModeTest, reports_the_build_while_descriptors_in_flight_exceed_the_soft_limit) {
+  const auto sockets = require_value(create_socket_pair());
+  require_value(send_with_descriptors(sockets.first.get(), "+", std::vector(200, output_.get())));
+  start_agent();
+  const ChildProcess supervisor = spawn_supervisor({"prlimit", "--nofile=100:"});
+  const Path limits = fmt::format("/proc/{}/limits", agent_->wait_for_start().process_id);
+  EXPECT_THAT(require_value(read_file(limits)), testing::ContainsRegex("Max open files +100 "));
+}
+
+TEST_F(ExecModeTest, supervisor_cannot_name_a_directory_that_holds_a_private_file) {
+  settings_.private_paths = {directory_.get_path() / "host.key"};
+  start_agent();
+  const Bytes process_name = read_status_field(getpid(), "Name");
+  require_value(write_file("/proc/self/comm", "tocsin-supervis"));
+  const FileDescriptor socket = require_value(connect_local_socket(socket_path_));
+  RunningService service{.backend = backend_};
+  service.replica_spec.runtime_directories = {directory_.get_path(), "/usr/lib/python3"};
+  require_value(send_service_event(socket.get(), service));
+  EXPECT_THAT(agent_->wait_for_start().replica_spec.runtime_directories,
+              testing::ElementsAre("/usr/lib/python3"));
+  require_value(write_file("/proc/self/comm", process_name));
 }
 
 }  // namespace

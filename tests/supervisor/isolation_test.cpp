@@ -106,5 +106,11 @@ TEST_F(LiveIsolationTest, daemonised_service_does_not_survive_sigkill_of_the_age
   EXPECT_TRUE(wait_until([&] { return listen_on_ipv4(backend).has_value(); }));
 }
 
+TEST_F(LiveIsolationTest, service_cannot_remove_a_private_file_from_another_mount_namespace) {
+  settings_.working_directory = host_;
+  EXPECT_EQ(SupervisedService(settings_).run_command("remove-unmounted host.key"), "failed");
+  EXPECT_EQ(read_file(key_), "secret");
+}
+
 }  // namespace
 }  // namespace tocsin

@@ -1,3 +1,5 @@
+#include <sys/syscall.h>
+
 #include <csignal>
 
 #include "platform/procfs.h"
@@ -110,6 +112,23 @@ TEST(SupervisorTest, explains_why_a_command_cannot_start) {
     SupervisedService service({.name = "fixture", .command = command});
     EXPECT_THAT(service.wait_for_event(service.stop_reasons, 1), HasSubstr(reason));
   }
+}
+
+TEST(SupervisorTest, signal_that_is_pending_at_sigcont_interrupts_a_blocked_syscall) {
+  SupervisedService service(make_fixture_settings());
+  const RunningService start = service.wait_for_start();
+  const FileDescriptor client = require_value(create_replay_client(Protocol::Tcp));
+  require_value(connect_to_ipv4(client.get(), start.backend));
+  ASSERT_TRUE(wait_until([&] { return send_available(client.get(), "pause") > 0; }));
+  ASSERT_TRUE(wait_until([&] {
+    return read_blocked_syscall(start.process_id).value_or(BlockedSyscall{}).number == SYS_pause;
+  }));
+  signal_process(start.process_id, SIGSTOP);
+  ASSERT_TRUE(wait_until([&] { return read_task_state(start.process_id) == 't'; }));
+  signal_process(start.process_id, SIGUSR1);
+  signal_process(start.process_id, SIGCONT);
+  ASSERT_TRUE(wait_until_readable(client.get(), kTestTimeout));
+  EXPECT_EQ(receive_available(client.get(), Protocol::Tcp).data, "ok");
 }
 
 }  // namespace
