@@ -171,18 +171,24 @@ Result<> Agent::replace_services() {
   ServiceMap previous_services = std::exchange(services_, {});
   for (auto& [name, service] : previous_services) {
     const Result<ServiceConfig> config = get_service_config(config_, name);
-    if (config && config->supervisor == service->get_config().supervisor) {
+    if (config && config->supervisor == service->get_config().supervisor &&
+        config->call_policy == service->get_config().call_policy) {
       service->update_config(*config);
       services_[name] = std::move(service);
       continue;
     }
     guard_.set_backend(name, std::nullopt);
     service->abandon_checks();
-    if (!config || config->guard.protocol != service->get_config().guard.protocol)
-      service->get_catalog().unload_build();
     service.reset();
   }
-  for (const ServiceConfig& config : config_.services) {
+  for (auto& [name, catalog] : catalogs_) {
+    if (!get_service_config(config_, name)) catalog.unload_build();
+  }
+  // The sockets for `tocsin exec` must exist before they can be hidden from a spawned service.
+  std::vector<ServiceConfig> configs = config_.services;
+  std::partition(configs.begin(), configs.end(),
+                 [](const ServiceConfig& config) { return config.supervisor.command.empty(); });
+  for (const ServiceConfig& config : configs) {
     if (services_.contains(config.name)) continue;
     auto service = std::make_unique<ProtectedService>(context_, get_catalog(config.name), config,
                                                       [this] { announce_builds(); });

@@ -41,7 +41,10 @@ Result<> FilterCatalog::load_build(const BuildId& build_id) {
       }
     });
   });
-  if (!result) build_id_ = {};
+  if (!result) {
+    build_id_ = {};
+    context_.guard.set_backend(service_, std::nullopt);
+  }
 
   // Removal comes last, so that an open connection never meets an empty set.
   for (const auto& [bug_id, record] : previous_records) {

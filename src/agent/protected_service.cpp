@@ -4,7 +4,9 @@
 
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
+#include <set>
 
+#include "config/local_fleet.h"
 #include "guard/proxy_protocol.h"
 #include "platform/clock.h"
 
@@ -13,6 +15,7 @@ namespace {
 
 constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
 constexpr Duration kBuildSwitchPollInterval = std::chrono::milliseconds(5);
+constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 constexpr Duration kReverificationRetryDelay = std::chrono::seconds(1);
 // A session that starts this soon after a filter is sent may have preceded it in the guard.
 constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
@@ -24,18 +27,31 @@ void post_inconclusive_result(asio::io_context& io_context,
   });
 }
 
+// The policy decides what is a violation, so a filter or a refutation holds under one policy only.
+BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySettings& policy) {
+  const std::set<std::string> programs(policy.allowed_programs.begin(),
+                                       policy.allowed_programs.end());
+  if (programs.empty()) return build_id;
+  Bytes input(build_id.as_bytes());
+  for (const std::string& program : programs) input += program + '\0';
+  return {compute_sha256(input).bytes};
+}
+
 }  // namespace
 
 std::vector<std::string> list_private_paths(const Config& config) {
-  // `tocsin init` puts the operator's key beside the host directories.
-  const Path operator_key_path = config.path.parent_path().parent_path() / "operator.key";
-  std::vector<std::string> paths;
-  for (const Path& path :
-       {config.path, config.key_file, config.roster_file, config.data_directory,
-        config.control_socket, config.guard_socket.value_or(Path()), operator_key_path}) {
-    if (std::error_code error; std::filesystem::exists(path, error)) paths.push_back(path);
+  std::vector<Path> paths = list_fleet_private_paths(config.path.parent_path().parent_path());
+  paths.insert(paths.end(), {config.path, config.key_file, config.roster_file,
+                             config.data_directory, config.control_socket});
+  std::error_code error;
+  std::erase_if(paths, [&](const Path& path) { return !exists(path, error); });
+  // These sockets can be created after a service has started.
+  if (config.guard_socket) paths.push_back(*config.guard_socket);
+  for (const ServiceConfig& service : config.services) {
+    if (!service.supervisor.command.empty()) continue;
+    paths.push_back(get_supervisor_socket_path(config.supervisor_socket_directory, service.name));
   }
-  return paths;
+  return {paths.begin(), paths.end()};
 }
 
 WorkerPoolOptions make_pool_options(const ServiceConfig& config, ReplicaSpec replica_spec) {
@@ -69,7 +85,8 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
   settings.private_paths = list_private_paths(host_config);
   SupervisorClient::Handlers handlers{
       .on_ready =
-          [this](const RunningService& service) {
+          [this](RunningService service) {
+            service.build_id = compute_policy_build_id(service.build_id, config_.call_policy);
             serve_build(service, get_current_time() + kMaxBuildSwitchDelay);
           },
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },
@@ -103,19 +120,14 @@ void ProtectedService::serve_build(const RunningService& service, TimePoint swit
   if (is_new_build && detector_ && detector_->is_investigating() &&
       get_current_time() < switch_deadline) {
     context_.guard.set_backend(config_.name, std::nullopt);
-    build_switch_timer_ =
-        std::make_shared<asio::steady_timer>(context_.io_context, kBuildSwitchPollInterval);
-    return build_switch_timer_->async_wait(
-        [this, service, switch_deadline,
-         timer = std::weak_ptr(build_switch_timer_)](std::error_code /*error*/) {
-          if (!timer.expired()) serve_build(service, switch_deadline);
-        });
+    return defer_build(service, switch_deadline, kBuildSwitchPollInterval);
   }
   last_start_ = service;
   if (is_new_build) {
     abandon_checks();
     if (const Result<> result = catalog_.load_build(service.build_id); !result) {
-      return handle_stopped("cannot load the saved filters: " + result.error().message);
+      handle_stopped("cannot load the saved filters: " + result.error().message);
+      return defer_build(service, switch_deadline, kLoadRetryDelay);
     }
     bypass_description_.clear();
     start_pool();
@@ -126,6 +138,16 @@ void ProtectedService::serve_build(const RunningService& service, TimePoint swit
   context_.events.write_event("service_started", {{"service", config_.name},
                                                   {"build_id", service.build_id.to_hex()},
                                                   {"pid", service.process_id}});
+}
+
+void ProtectedService::defer_build(const RunningService& service, TimePoint switch_deadline,
+                                   Duration delay) {
+  build_switch_timer_ = std::make_shared<asio::steady_timer>(context_.io_context, delay);
+  build_switch_timer_->async_wait(
+      [this, service, switch_deadline,
+       timer = std::weak_ptr(build_switch_timer_)](std::error_code /*error*/) {
+        if (!timer.expired()) serve_build(service, switch_deadline);
+      });
 }
 
 void ProtectedService::handle_stopped(const std::string& reason) {

@@ -14,7 +14,7 @@
 
 namespace tocsin {
 
-// The existing files of the agent, which neither a service nor its replicas may reach.
+// The files of the agent, which neither a service nor its replicas may reach.
 [[nodiscard]] std::vector<std::string> list_private_paths(const Config& config);
 
 [[nodiscard]] WorkerPoolOptions make_pool_options(const ServiceConfig& config,
@@ -31,7 +31,7 @@ class ProtectedService {
                    std::function<void()> on_build_changed);
 
   [[nodiscard]] Result<> start_supervisor(const Config& host_config);
-  // Requires the same supervisor settings as before.
+  // Requires the same supervisor settings and call policy as before.
   void update_config(ServiceConfig config);
   // Completes every check that is in progress. Call it before destruction in a running agent.
   void abandon_checks();
@@ -76,6 +76,7 @@ class ProtectedService {
   };
 
   void serve_build(const RunningService& service, TimePoint switch_deadline);
+  void defer_build(const RunningService& service, TimePoint switch_deadline, Duration delay);
   void handle_stopped(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_detection(Detection detection);

@@ -119,4 +119,14 @@ Result<std::vector<Path>> list_host_config_paths(const Path& directory) {
   return paths;
 }
 
+std::vector<Path> list_fleet_private_paths(const Path& directory) {
+  std::vector<Path> paths = {directory / "operator.key"};
+  std::error_code error;
+  if (exists(get_host_config_path(directory, kMaxMutuallyHiddenHostCount), error)) return paths;
+  for (const Path& path : list_host_config_paths(directory).value_or(std::vector<Path>())) {
+    paths.insert(paths.end(), {path, path.parent_path() / "host.key", path.parent_path() / "data"});
+  }
+  return paths;
+}
+
 }  // namespace tocsin

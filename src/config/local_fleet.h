@@ -32,4 +32,10 @@ struct LocalHost {
 // The configuration files of the fleet in `directory`, ordered by I. Fails if there are none.
 [[nodiscard]] Result<std::vector<Path>> list_host_config_paths(const Path& directory);
 
+// Hiding every host from every other takes a quadratic number of mounts.
+inline constexpr std::size_t kMaxMutuallyHiddenHostCount = 32;
+// The operator's key and, up to kMaxMutuallyHiddenHostCount hosts, each host's configuration, key
+// and data directory. The paths need not exist.
+[[nodiscard]] std::vector<Path> list_fleet_private_paths(const Path& directory);
+
 }  // namespace tocsin

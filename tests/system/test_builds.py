@@ -1,6 +1,8 @@
 """Filters follow the build that is running."""
 
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -67,3 +69,17 @@ def test_checks_the_running_build_after_a_patch_is_installed_on_disk(create_clus
     freight.send_trigger(origin)
     receiver.wait_for_filter_count()
     freight.assert_protected(receiver)
+
+
+def test_service_is_served_once_the_store_is_readable_again(create_cluster, program_path):
+    (host,) = cluster = create_cluster(1, FREIGHT, command=[program_path, "{port}"])
+    freight.protect_cluster(cluster)
+    with closing(sqlite3.connect(host.data_directory / "store.db")) as store:
+        store.execute("ALTER TABLE non_reproductions RENAME TO unreadable")
+        install_build(program_path, "freightd-hardened")
+        host.run("service", "restart", FREIGHT.name)
+        host.wait_for_status(lambda status: "cannot load" in "".join(status["warnings"]))
+        assert not host.get_status()["serving"]
+        store.execute("ALTER TABLE unreadable RENAME TO non_reproductions")
+    host.wait_until_serving()
+    freight.assert_protected(host)

@@ -1,0 +1,58 @@
+"""What a live service inherits from its agent, and which of the agent's files it can reach."""
+
+import resource
+import socket
+
+from tests.system.cluster import BINARY_DIRECTORY
+
+FIXTURE_COMMAND = [BINARY_DIRECTORY / "sandbox-fixtures/fixture_service", "single", "{port}"]
+
+
+def add_fixture_service(host):
+    host.add_service(name="fixture", protocol="tcp", listen=host.listen, command=FIXTURE_COMMAND)
+
+
+def run_fixture_command(host, command):
+    with socket.create_connection(("127.0.0.1", host.port), timeout=60) as connection:
+        connection.sendall(command.encode())
+        return connection.recv(4096).decode(errors="replace")
+
+
+def test_service_cannot_reach_the_other_hosts_of_its_directory(create_cluster):
+    host, sibling = cluster = create_cluster(2)
+    add_fixture_service(host)
+    cluster.start()
+    (control_socket,) = sibling.directory.rglob("*.sock")
+    for command in [
+        f"read {sibling.directory}/host.key",
+        f"read {sibling.data_directory}/store.db",
+        f"write {sibling.config_path}",
+        f"connect {control_socket}",
+    ]:
+        assert run_fixture_command(host, command) == "failed", command
+    assert run_fixture_command(host, f"write {sibling.directory}/service.log") == "ok"
+
+
+def test_service_cannot_replace_the_socket_of_another_supervisor(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1)
+    host.append_config(f'supervisor_socket_directory = "{tmp_path}/services"\n')
+    add_fixture_service(host)
+    listen, backend = (f"127.0.0.1:{cluster.ports.reserve_ports()}" for _ in range(2))
+    host.add_service(name="other", protocol="tcp", listen=listen, backend=backend)
+    host.start()
+    host.wait_for_status(lambda status: any(entry["serving"] for entry in status["services"]))
+    assert run_fixture_command(host, f"remove {tmp_path}/services/other.sock") == "failed"
+    assert (tmp_path / "services/other.sock").is_socket()
+
+
+def test_service_gets_the_descriptor_limit_that_the_agent_started_with(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    add_fixture_service(host)
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1000, hard_limit))
+    try:
+        cluster.start()
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+    service_pid = host.get_service_status()["pid"]
+    assert resource.prlimit(service_pid, resource.RLIMIT_NOFILE) == (1000, hard_limit)

@@ -1,0 +1,67 @@
+"""After any reload the guard has the filters of the running build, and no others."""
+
+import signal
+
+from tests.system import freight
+from tests.system.cluster import wait_until
+from tests.system.freight import FREIGHT
+from toys import load_toys
+from toys.gatehouse.traffic import TOKEN_PREFIX
+
+TELEMETRY = load_toys()["telemetry"]
+GATEHOUSE = load_toys()["gatehouse"]
+
+
+def remove_services(host):
+    host.config_path.write_text(host.config_path.read_text().partition("\n[[service]]")[0])
+
+
+def reload_config(host, expected_event="config_reloaded"):
+    event_count = len(host.read_events(expected_event))
+    host.send_signal(signal.SIGHUP)
+    wait_until(lambda: len(host.read_events(expected_event)) > event_count)
+
+
+def reload_with_toy(host, toy, **overrides):
+    remove_services(host)
+    host.add_toy(toy, **overrides)
+    reload_config(host)
+    host.wait_for_status(
+        lambda status: status["serving"] and status["services"][0]["demoted_filter_count"] == 0
+    )
+
+
+def test_filter_is_enforced_after_its_service_fails_is_removed_and_returns(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    freight.protect_cluster(cluster)
+    remove_services(host)
+    backend = f"127.0.0.1:{cluster.ports.reserve_ports()}"
+    host.add_service(
+        name=FREIGHT.name, protocol="tcp", listen=host.listen, backend=backend, user="no-such-user"
+    )
+    reload_config(host, "config_refused")
+    remove_services(host)
+    reload_config(host)
+    reload_with_toy(host, FREIGHT)
+    freight.assert_protected(host)
+
+
+def test_filter_leaves_the_guard_when_the_protocol_changes(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    freight.protect_cluster(cluster)
+    reload_with_toy(host, TELEMETRY, name=FREIGHT.name)
+    screening_count = host.get_service_status()["guard"]["screening_count"]
+    freight.assert_serves_benign_sessions(host, TELEMETRY)
+    assert host.get_service_status()["guard"]["screening_count"] == screening_count
+
+
+def test_filter_follows_allowed_programs(create_cluster):
+    (host,) = create_cluster(1, GATEHOUSE)
+    freight.send_trigger(host, GATEHOUSE)
+    host.wait_for_filter_count()
+    (trigger,) = GATEHOUSE.build_trigger().get_messages()
+    program = TOKEN_PREFIX + trigger.partition(TOKEN_PREFIX)[2]
+    reload_with_toy(host, GATEHOUSE, allowed_programs=[program.decode()])
+    assert host.query("filter", "list") == []
+    reload_with_toy(host, GATEHOUSE)
+    assert len(host.query("filter", "list")) == 1
