@@ -38,6 +38,7 @@ def format_address_set(hosts: Sequence[int]) -> str:
 
 
 async def run_nft(script: str) -> str:
+    assert NAMESPACE_VARIABLE in os.environ, "nft may run only in the private network namespace"
     process = await asyncio.create_subprocess_exec("nft", script, stdout=subprocess.PIPE)
     output, _ = await process.communicate()
     assert process.returncode == 0, f"nft failed for script={script!r}"

@@ -24,7 +24,7 @@ EVENT_POLL_SECONDS = 0.005
 # Machines keep their agents running this long after the last round, for the others' audits.
 AUDIT_SECONDS = 25.0
 # These faults need the private network namespace. On several machines the operator supplies them.
-NAMESPACE_FAULT_KINDS = ("partition", "short_partition", "power_loss")
+NAMESPACE_FAULT_KINDS = ("partition", "short_partition", "partial_partition", "power_loss")
 
 
 @dataclasses.dataclass(frozen=True)
