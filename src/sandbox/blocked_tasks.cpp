@@ -113,7 +113,10 @@ std::optional<std::vector<TimedWait>> scan_blocked_tasks(const std::vector<int>&
 }
 
 Duration get_scan_interval(Duration inactive_time) {
-  return std::clamp<Duration>(inactive_time, microseconds(50), milliseconds(4));
+  // A replica that loops or waits for a core is scanned less often as time passes.
+  const Duration max_interval =
+      std::clamp<Duration>(inactive_time / 4, milliseconds(4), milliseconds(32));
+  return std::clamp<Duration>(inactive_time, microseconds(50), max_interval);
 }
 
 }  // namespace tocsin

@@ -23,6 +23,10 @@ JobQueue::JobClass JobQueue::classify_job(const Job& job) {
 
 bool JobQueue::can_start(JobClass job_class) const {
   if (job_class == QuickCheck) return true;
+  if ((job_class == SlowCheck || job_class == SlowestCheck) &&
+      waiting_jobs_[job_class].front().queue_time > slow_check_cutoff_) {
+    return false;
+  }
   const std::size_t other_count = std::reduce(running_counts_.begin() + 1, running_counts_.end());
   if (other_count + 1 >= max_worker_count_) return false;
   const std::size_t limit = job_class == SlowScreening ? max_worker_count_ / 2 : 1;

@@ -54,6 +54,12 @@ class JobQueue {
   [[nodiscard]] std::optional<Job> start_job(bool is_primary_worker);
   void finish_job(const Job& job);
 
+  // Checks above budget level 0 that were queued after cutoff_time do not start.
+  void set_slow_check_cutoff(TimePoint cutoff_time) { slow_check_cutoff_ = cutoff_time; }
+  [[nodiscard]] bool has_waiting_slow_check() const {
+    return !waiting_jobs_[SlowCheck].empty() || !waiting_jobs_[SlowestCheck].empty();
+  }
+
   [[nodiscard]] std::deque<Job> remove_waiting_jobs();
   [[nodiscard]] std::size_t count_waiting_jobs() const;
 
@@ -75,6 +81,7 @@ class JobQueue {
   [[nodiscard]] bool can_start(JobClass job_class) const;
 
   std::size_t max_worker_count_;
+  TimePoint slow_check_cutoff_ = TimePoint::max();
   std::array<std::deque<Job>, ClassCount> waiting_jobs_;
   std::array<std::size_t, ClassCount> running_counts_{};
 };

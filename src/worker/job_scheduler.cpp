@@ -21,7 +21,10 @@ constexpr Duration kMinSpawnBackoff = 50ms;
 constexpr Duration kMaxSpawnBackoff = 30s;
 // A backlog of this many screening jobs starts another worker without waiting for scale_up_delay.
 constexpr std::size_t kScreeningBacklogCount = 4;
-constexpr int kSaturatedDelayFactor = 20;
+// On a host with no free core, these multiples of scale_up_delay pass before a job starts another
+// worker, and before a check that exceeded its first budget, which is usually a forgery, continues.
+constexpr int kSaturatedDelayFactor = 100;
+constexpr int kSlowCheckDelayFactor = 50;
 
 // Adjusts an inconclusive job for its next attempt. Returns false if it gets none.
 bool prepare_retry(Job& job, bool has_exceeded_budget, bool is_worker_lost) {
@@ -68,13 +71,24 @@ void JobScheduler::enqueue_job(Job job) {
   }
 }
 
+TimePoint JobScheduler::defer_slow_checks(TimePoint current_time) {
+  const bool should_defer = queue_.has_waiting_slow_check() && is_cpu_saturated();
+  queue_.set_slow_check_cutoff(should_defer
+                                   ? current_time - kSlowCheckDelayFactor * options_.scale_up_delay
+                                   : TimePoint::max());
+  return should_defer ? current_time + kSlowCheckDelayFactor / 10 * options_.scale_up_delay
+                      : TimePoint::max();
+}
+
 void JobScheduler::run_schedule() {
+  const TimePoint current_time = get_current_time();
+  const TimePoint slow_check_time = defer_slow_checks(current_time);
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     if (workers_[index].is_ready && !workers_[index].job) assign_job(index);
   }
-  const TimePoint current_time = get_current_time();
   const TimePoint spawn_time = spawn_needed_worker(current_time);
-  const TimePoint wake_time = std::min(spawn_time, retire_idle_workers(current_time));
+  const TimePoint wake_time =
+      std::min({slow_check_time, spawn_time, retire_idle_workers(current_time)});
   if (wake_time >= wake_time_) return;
   wake_time_ = wake_time;
   timer_.expires_after(wake_time - current_time);
@@ -91,6 +105,7 @@ void JobScheduler::assign_job(std::size_t worker_index) {
   worker.job = queue_.start_job(worker_index == 0);
   if (!worker.job) return;
   worker_protocol::Job& request = worker.job->request;
+  request.set_is_host_saturated(worker.job->kind <= JobKind::Analysis && is_cpu_saturated());
   request.clear_new_known_bugs();
   for (; worker.known_bug_count < known_bugs_.size(); ++worker.known_bug_count) {
     *request.add_new_known_bugs() = encode_bug(known_bugs_[worker.known_bug_count]);

@@ -37,7 +37,8 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
   void enqueue_job(Job job);
   void assign_job(std::size_t worker_index);
   void spawn_worker(std::size_t worker_index);
-  // Both return the time at which to call them again.
+  // These return the time at which to call them again.
+  TimePoint defer_slow_checks(TimePoint current_time);
   TimePoint spawn_needed_worker(TimePoint current_time);
   TimePoint retire_idle_workers(TimePoint current_time);
 

@@ -31,10 +31,13 @@ void send_report(const worker_protocol::Report& report) {
 }
 
 // Replacing the replicas of a check costs as much CPU as the check. That work waits while an alert
-// is saved and flooded, and for as long as the warm replicas suffice for another check.
+// is saved and flooded, while the host has no free core, and for as long as the warm replicas
+// suffice for another check.
 Duration get_replenish_delay(const worker_protocol::Job& last_job, std::size_t warm_count,
                              TimePoint flood_end_time) {
-  if (last_job.has_check() && warm_count >= kReplicasPerCheck) return kReplenishDelay;
+  if (last_job.is_host_saturated() || (last_job.has_check() && warm_count >= kReplicasPerCheck)) {
+    return kReplenishDelay;
+  }
   return std::clamp(flood_end_time - get_current_time(), Duration::zero(),
                     warm_count > 0 ? kReplenishDelay : kEmptyPoolReplenishDelay);
 }

@@ -28,7 +28,7 @@ struct WorkerPoolOptions {
   // At least 2. Zero selects the number of cores, clamped to 4..16.
   std::size_t max_worker_count = 0;
   // A job that has waited this long behind busy workers starts another worker. On a host with no
-  // free core it waits 20 times as long.
+  // free core it waits 100 times as long.
   Duration scale_up_delay = std::chrono::milliseconds(100);
   // All workers but one exit after this time without a job.
   Duration idle_timeout = std::chrono::seconds(5);

@@ -18,7 +18,9 @@ inline WorkerPoolOptions make_pool_options(const std::string& program,
                                            Protocol protocol = Protocol::Tcp) {
   std::vector<std::string> command = {get_sibling_path(program), "{port}"};
   if (!server_model.empty()) command.push_back(server_model);
-  return {.service = "toy", .replica_spec = require_value(make_replica_spec(command, protocol))};
+  return {.service = "toy",
+          .replica_spec = require_value(make_replica_spec(command, protocol)),
+          .scale_up_delay = std::chrono::milliseconds(20)};
 }
 
 inline Alert make_label_alert(std::uint64_t target = freight::kUnmappedAddress) {

@@ -37,6 +37,9 @@ TEST(JobQueue, runs_slow_checks_one_at_a_time_and_not_on_primary_worker) {
   queue.add_job(make_job(JobKind::Check, 1));
   queue.add_job(make_job(JobKind::Check, 1));
   EXPECT_FALSE(queue.start_job(true));
+  queue.set_slow_check_cutoff(TimePoint::min());
+  EXPECT_FALSE(queue.start_job(false));
+  queue.set_slow_check_cutoff(TimePoint::max());
   const std::optional<Job> first_job = queue.start_job(false);
   EXPECT_FALSE(queue.start_job(false));
   queue.finish_job(first_job.value());
