@@ -60,3 +60,11 @@ other three screened shares are far above the 1% target, but may not be steady-s
 The two single-variant sequences were repeated at commit `2699717`: 9 of 40 `sorter` variants and 1 of
 460 `customs` variants reached the bug.
 In both `customs` sequences the first to pass was variant 9,229, which is stopped when it is sent alone.
+
+## Fixes in the verifier
+
+- `sorter`: the shortest variant enters its table by fall-through, and the proof expected the trap at the
+  last branch target. After the fix 0 of 60 variants reached the bug, and 400 of 400 yield a verified alert.
+- `gatehouse`: variants whose program name is escaped were screened correctly but could not be made into
+  an alert, because the name is repeated in an argument. After the fix 200 of 200 yield one.
+- `customs`: screening verified 400 of 400 variants. Variant 9,229 was never screened: a safe path passed it.
