@@ -94,6 +94,15 @@ asio::ip::address map_to_ipv6(const asio::ip::address& address) {
   return asio::ip::make_address_v6(asio::ip::v4_mapped, address.to_v4());
 }
 
+// Version 1 allows only hexadecimal groups for IPv6, but inet_ntop ends some with a dotted quad.
+std::string format_v1_address(const asio::ip::address& address) {
+  std::string text = address.to_string();
+  if (address.is_v4() || text.find('.') == std::string::npos) return text;
+  const auto bytes = address.to_v6().to_bytes();
+  return fmt::format("{}:{:x}:{:x}", text.substr(0, text.rfind(':')), bytes[12] << 8 | bytes[13],
+                     bytes[14] << 8 | bytes[15]);
+}
+
 void append_address(Bytes& output, const asio::ip::address& address) {
   if (address.is_v4()) return append_big_endian<std::uint32_t>(output, address.to_v4().to_uint());
   const auto bytes = address.to_v6().to_bytes();
@@ -115,8 +124,8 @@ Bytes encode_proxy_header(ClientAddressMode mode, const ProxiedAddresses& addres
   const asio::ip::address source = is_ipv4 ? client.address() : map_to_ipv6(client.address());
   const asio::ip::address destination = is_ipv4 ? server.address() : map_to_ipv6(server.address());
   if (mode == ClientAddressMode::ProxyV1) {
-    return fmt::format("PROXY TCP{} {} {} {} {}\r\n", is_ipv4 ? 4 : 6, source.to_string(),
-                       destination.to_string(), client.port(), server.port());
+    return fmt::format("PROXY TCP{} {} {} {} {}\r\n", is_ipv4 ? 4 : 6, format_v1_address(source),
+                       format_v1_address(destination), client.port(), server.port());
   }
   if (mode != ClientAddressMode::ProxyV2) return {};
   Bytes header(kV2Signature);

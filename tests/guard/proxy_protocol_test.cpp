@@ -42,6 +42,13 @@ RC_GTEST_PROP(ProxyProtocolProperty, stays_inside_a_damaged_header, (const Bytes
   RC_ASSERT(header.value_or(ProxyHeader()).size <= input.size());
 }
 
+TEST(ProxyProtocolTest, writes_a_mapped_version_1_address_in_hexadecimal) {
+  const ProxiedAddresses addresses{*to_socket_address({"192.0.2.7", 1}),
+                                   *to_socket_address({"::1", 2})};
+  EXPECT_EQ(encode_proxy_header(ClientAddressMode::ProxyV1, addresses),
+            "PROXY TCP6 ::ffff:c000:207 ::1 1 2\r\n");
+}
+
 TEST(ProxyProtocolTest, skips_version_2_extensions) {
   const Bytes input = make_v2_header("21110010c0000207c00002010fa001bb04000100");
   const ProxyHeader header = require_value(parse_proxy_header(input + "data")).value();
