@@ -307,7 +307,11 @@ std::vector<PathElement> fold_elements(const ByteAnnotator& annotator, const Req
     const bool is_last =
         index + 1 == elements.size() ||
         (elements[index + 1].type == ElementType::Byte && !is_data(elements[index + 1]));
-    if (is_last && is_data(elements[index])) elements[index].type = ElementType::Loop;
+    const bool is_skipped = elements[index - 1].type == ElementType::Byte &&
+                            is_data(elements[index]) &&
+                            elements[index].tokens[0][0].size() == kByteValueCount;
+    if (is_last && !is_skipped && is_data(elements[index]))
+      elements[index].type = ElementType::Loop;
   }
   return elements;
 }

@@ -25,7 +25,8 @@ std::uint64_t hash_request_kind(std::set<std::uint64_t> members,
     const bool is_flag = element.length == 1 && !element.tokens.empty() &&
                          element.tokens[0][0].size() <= kByteValueCount / 2;
     members.insert(hash_values(keyword_hash, is_flag ? element.tokens[0][0].compute_hash() : 0));
-    keyword_hash = element.tokens.empty() ? element.label : 0;
+    // The comparisons of a length field depend on what else the service has buffered or stored.
+    keyword_hash = element.is_applied ? 1 : element.label;
   }
   members.insert(keyword_hash);
   std::uint64_t hash = 0;
@@ -43,6 +44,18 @@ void remove_duplicate_writes(std::vector<PathWrite>& writes) {
 
 bool intersects_request(const std::set<std::size_t>& offsets, const RequestSpan& request) {
   return offsets.lower_bound(request.begin) != offsets.lower_bound(request.end);
+}
+
+bool copies_all_fields(const PathPattern& pattern, const RequestSpan& request,
+                       const std::set<std::size_t>& copied_offsets) {
+  std::size_t end = request.begin;
+  return std::all_of(
+      pattern.elements.begin(), pattern.elements.end(), [&](const PathElement& element) {
+        end += element.length;
+        if (element.type != ElementType::Loop)
+          return element.type == ElementType::Byte || element.is_applied;
+        return copied_offsets.contains(end - element.length) && copied_offsets.contains(end - 1);
+      });
 }
 
 // Returns std::nullopt if the last of `spans` exceeds a limit of the safe-path format.
@@ -69,6 +82,10 @@ std::optional<PathRequest> describe_request(ByteAnnotator& annotator,
       continue;
     }
     request.patterns.push_back({index, fold_elements(annotator, spans[index]), is_examined});
+    if (!is_examined &&
+        copies_all_fields(request.patterns.back(), spans[index], effects.copied_offsets)) {
+      request.patterns.back().elements.clear();
+    }
     element_count += request.patterns.back().elements.size();
     if (element_count > kMaxPathElementCount || request.patterns.size() > kMaxDependencyCount + 1 ||
         request.writes.size() > kMaxPathWriteCount) {

@@ -10,6 +10,8 @@
 namespace tocsin {
 namespace {
 
+constexpr std::uint64_t kMaxAttemptCount = 4;
+
 std::size_t get_frame_begin(const SessionView& session, std::size_t frame_index) {
   return frame_index == 0 ? 0 : session.frames[frame_index - 1].end_offset;
 }
@@ -91,35 +93,45 @@ FilterVerdict FilterSet::judge_session(const Session& session) const {
   return strictest;
 }
 
-bool SessionMatcher::match_frame(const SafeRequestModel& model, const SessionView& session,
-                                 std::size_t frame_index) {
-  const std::size_t frame_begin = get_frame_begin(session, frame_index);
+// Matches the requests that start before byte_count_, which is the end of the given frame.
+bool SessionMatcher::match_requests(const SafeRequestModel& model, const SessionView& session,
+                                    std::size_t frame_index) {
   const std::size_t frame_end = session.frames[frame_index].end_offset;
   const std::size_t tail_begin = get_frame_begin(session, get_first_tail_index(session));
-  const std::uint64_t missing_byte_count = byte_count_ - frame_begin;
+  const std::uint64_t missing_byte_count = byte_count_ - frame_end;
   const RetainedBytes retained{session.bytes.substr(0, tail_begin),
                                session.bytes.substr(tail_begin), tail_begin + missing_byte_count};
-  const bool is_last = frame_index + 1 == session.frames.size();
-  // Two requests that are each safe may be one exploit if the service reads them together.
-  if (is_last && !session.frames[frame_index].is_separate && history_.end_offset == byte_count_ &&
-      !history_.allows_pipelining) {
-    return false;
-  }
-  ++frame_count_;
-  byte_count_ += frame_end - frame_begin;
   RequestMatch match = RequestMatch::Unknown;
   while (history_.end_offset < byte_count_) {
     const std::size_t begin = history_.end_offset - missing_byte_count;
     RequestInput input{session.bytes.substr(begin, frame_end - begin), retained,
-                       begin < frame_begin};
+                       begin < get_frame_begin(session, frame_index)};
     match = model.match_request(input, history_);
-    if (match == RequestMatch::Unknown && !is_last) {
+    if (match == RequestMatch::Unknown && frame_index + 1 < session.frames.size()) {
       input.is_screened = true;
       match = model.match_request(input, history_);
     }
     if (match != RequestMatch::Safe) break;
   }
   return match != RequestMatch::Unknown;
+}
+
+void SessionMatcher::count_frame(const SessionView& session, std::size_t frame_index) {
+  ++frame_count_;
+  byte_count_ += session.frames[frame_index].end_offset - get_frame_begin(session, frame_index);
+}
+
+bool SessionMatcher::match_frame(const SafeRequestModel& model, const SessionView& session,
+                                 std::size_t frame_index) {
+  // The model may have learned since that the previous frame's last request is complete.
+  if (history_.end_offset < byte_count_) match_requests(model, session, frame_index - 1);
+  // Two requests that are each safe may be one exploit if the service reads them together.
+  if (frame_index + 1 == session.frames.size() && !session.frames[frame_index].is_separate &&
+      history_.end_offset == byte_count_ && !history_.allows_pipelining) {
+    return false;
+  }
+  count_frame(session, frame_index);
+  return match_requests(model, session, frame_index);
 }
 
 // Returns the index of the first frame that is not part of the state, after a reset if that frame,
@@ -155,7 +167,12 @@ FilterVerdict SessionMatcher::judge_frame(const FilterSet& filters, const Sessio
   // learned.
   SessionMatcher advanced = *this;
   for (; index <= last_index; ++index) {
-    if (advanced.match_frame(model, session, index)) *this = advanced;
+    // Each attempt reads the whole unmatched part, so their number is bounded.
+    if (advanced.frame_count_ - frame_count_ >= kMaxAttemptCount && index + 1 < last_index) {
+      advanced.count_frame(session, index);
+    } else if (advanced.match_frame(model, session, index)) {
+      *this = advanced;
+    }
   }
   return {frame_count_ == session.total_frame_count ? FilterAction::Pass : FilterAction::Screen};
 }

@@ -71,6 +71,8 @@ RequestTemplate::RequestTemplate(const RequestExample& example)
     patterns_.emplace_back().reserve(pattern.elements.size());
     const std::size_t first_feature = ranges_.size();
     for (const PathElement& element : pattern.elements) add_element(element, ordered_features);
+    if (pattern.elements.empty())
+      ranges_.resize(ranges_.size() + 2, ValueRange(Precision::Interval));
     // A request that is only copied has passed its own bounds, and only the sink's bound is left.
     for (std::size_t index = first_feature;
          !pattern.is_examined && uses_sink() && index < ranges_.size(); ++index) {
@@ -93,6 +95,7 @@ void RequestTemplate::add_element(const PathElement& traced,
   margin_count_ += traced.margins.size();
   if (traced.type == ElementType::Byte) {
     element.values = traced.tokens[0][0];
+    element.is_data_byte = !is_literal(element.values);
     return;
   }
   if (traced.type == ElementType::Loop) {
@@ -155,6 +158,10 @@ void RequestTemplate::add_example(const RequestExample& example) {
   for (const SinkUse& use : example.sink_uses) features.push_back(use.previous_extent);
   for (std::size_t pattern_index = 0; pattern_index < patterns_.size(); ++pattern_index) {
     const PathPattern& pattern = example.request.patterns[pattern_index];
+    if (pattern.elements.empty()) {
+      const FieldTotals totals = example.earlier_requests[pattern.request_index].totals;
+      features.insert(features.end(), {totals.token_count, totals.field_count});
+    }
     ByteView input = example.path.get_request_bytes(pattern.request_index);
     for (std::size_t index = 0; index < pattern.elements.size(); ++index) {
       const PathElement& traced = pattern.elements[index];
@@ -214,33 +221,51 @@ ParseStatus RequestTemplate::parse_loop(const Element& element, bool is_last, By
   return ParseStatus::Complete;
 }
 
+ParseStatus RequestTemplate::parse_number_field(const Element& element, ByteView& input,
+                                                FeatureVector& features) const {
+  std::size_t length = element.length;
+  if (element.type == ElementType::DecimalNumber) {
+    const std::size_t digit_count = count_leading_digits(input);
+    length = hull_.predict_feature(features, features.size()).value_or(digit_count);
+    if (length > kMaxDecimalNumberBytes || digit_count < std::min(length, input.size()))
+      return ParseStatus::Mismatch;
+    features.push_back(length);
+  }
+  if (length > input.size()) return ParseStatus::Prefix;
+  features.push_back(parse_number(element.type, take_bytes(input, length)));
+  return ParseStatus::Complete;
+}
+
 ParseStatus RequestTemplate::parse_pattern(std::size_t pattern_index, ByteView& input,
-                                           FeatureVector& features, Feature& last_number) const {
+                                           ParsedRequest& parsed) const {
   const std::vector<Element>& elements = patterns_[pattern_index];
+  FeatureVector& features = parsed.features;
+  FieldTotals totals;
+  Feature last_number = 0;
   for (const Element& element : elements) {
     if (input.empty()) return ParseStatus::Prefix;
     if (element.type == ElementType::Byte) {
       if (!element.values.contains(input.front())) return ParseStatus::Mismatch;
       input.remove_prefix(1);
+      totals.token_count += element.is_data_byte ? 1 : 0;
       continue;
     }
-    if (element.type == ElementType::Loop) {
-      const ParseStatus status = parse_loop(element, &element == &elements.back(), input, features);
-      if (status != ParseStatus::Complete) return status;
-      continue;
+    const std::size_t first_feature = features.size();
+    const bool is_loop = element.type == ElementType::Loop;
+    const ParseStatus status =
+        is_loop ? parse_loop(element, &element == &elements.back(), input, features)
+                : parse_number_field(element, input, features);
+    if (status != ParseStatus::Complete) return status;
+    if (is_loop) {
+      totals.token_count += features[first_feature + 1];
+      ++totals.field_count;
+    } else if (!element.is_applied) {
+      last_number = features.back();
     }
-    std::size_t length = element.length;
-    if (element.type == ElementType::DecimalNumber) {
-      const std::size_t digit_count = count_leading_digits(input);
-      length = hull_.predict_feature(features, features.size()).value_or(digit_count);
-      if (length > kMaxDecimalNumberBytes || digit_count < std::min(length, input.size())) {
-        return ParseStatus::Mismatch;
-      }
-      features.push_back(length);
-    }
-    if (length > input.size()) return ParseStatus::Prefix;
-    features.push_back(parse_number(element.type, take_bytes(input, length)));
-    if (!element.is_applied) last_number = features.back();
+  }
+  if (pattern_index == 0) {
+    parsed.totals = totals;
+    parsed.last_number = last_number;
   }
   return ParseStatus::Complete;
 }
@@ -253,17 +278,18 @@ ParseStatus RequestTemplate::parse_request(ByteView input, const SessionHistory&
     parsed.features.push_back(use.is_append ? history.sink_extents[use.slot] : 0);
   }
   ByteView remaining = input;
-  parsed.last_number = 0;
-  const ParseStatus status = parse_pattern(0, remaining, parsed.features, parsed.last_number);
+  const ParseStatus status = parse_pattern(0, remaining, parsed);
   parsed.length = input.size() - remaining.size();
   return status;
 }
 
 bool RequestTemplate::parse_dependency(std::size_t dependency_index, ByteView input,
-                                       ParsedRequest& parsed) const {
-  Feature last_number = 0;
-  return parse_pattern(dependency_index + 1, input, parsed.features, last_number) ==
-             ParseStatus::Complete &&
+                                       FieldTotals totals, ParsedRequest& parsed) const {
+  if (patterns_[dependency_index + 1].empty()) {
+    parsed.features.insert(parsed.features.end(), {totals.token_count, totals.field_count});
+    return true;
+  }
+  return parse_pattern(dependency_index + 1, input, parsed) == ParseStatus::Complete &&
          input.empty();
 }
 

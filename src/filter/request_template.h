@@ -17,6 +17,7 @@ struct RequestExample {
   const SafePath& path;
   const PathRequest& request;
   std::span<const SinkUse> sink_uses;
+  std::span<const RecordedRequest> earlier_requests;  // By request index.
   Feature previous_number = 0;  // SessionHistory::last_number before the request.
 };
 
@@ -30,6 +31,7 @@ struct ParsedRequest {
   FeatureVector features;
   std::size_t length = 0;
   Feature last_number = 0;
+  FieldTotals totals;
 };
 
 // The generalisation of the traced requests of one shape. It accepts a request that has the same
@@ -52,7 +54,7 @@ class RequestTemplate {
                                           ParsedRequest& parsed) const;
   // Call it for each dependency, in order, after a complete parse.
   [[nodiscard]] bool parse_dependency(std::size_t dependency_index, ByteView input,
-                                      ParsedRequest& parsed) const;
+                                      FieldTotals totals, ParsedRequest& parsed) const;
   // Updates `extents`, which is meaningful only if the result is true.
   [[nodiscard]] bool check_bounds(ParsedRequest& parsed, SinkExtents& extents) const;
   // After a complete parse: whether the request is out of bounds in a way that suggests another
@@ -81,6 +83,7 @@ class RequestTemplate {
     std::uint32_t length = 0;
     std::uint32_t loop_index = 0;
     bool is_applied = false;
+    bool is_data_byte = false;
     ByteSet values;
   };
 
@@ -88,7 +91,9 @@ class RequestTemplate {
   void measure_element(const PathElement& traced, ByteView input, Element& element,
                        FeatureVector& features);
   [[nodiscard]] ParseStatus parse_pattern(std::size_t pattern_index, ByteView& input,
-                                          FeatureVector& features, Feature& last_number) const;
+                                          ParsedRequest& parsed) const;
+  [[nodiscard]] ParseStatus parse_number_field(const Element& element, ByteView& input,
+                                               FeatureVector& features) const;
   [[nodiscard]] ParseStatus parse_loop(const Element& element, bool is_last, ByteView& input,
                                        FeatureVector& features) const;
   [[nodiscard]] bool allows_features(std::span<const Feature> features) const;

@@ -104,7 +104,8 @@ Result<> decode_pattern(const proto::PathPattern& message, SafePath& path) {
     total_length += element.length;
     pattern.elements.push_back(std::move(element));
   }
-  if (total_length != path.requests[request_index].length) {
+  if (total_length != path.requests[request_index].length &&
+      (pattern.is_examined || total_length != 0)) {
     return make_error("safe path pattern has length={}, expected {}", total_length,
                       path.requests[request_index].length);
   }

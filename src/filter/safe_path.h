@@ -58,7 +58,8 @@ struct PathElement {
   std::vector<std::uint64_t> margins;
 };
 
-// The elements of one request; their lengths add up to the request's length.
+// The elements of one request; their lengths add up to the request's length. A dependency that was
+// not examined, and whose fields were all copied, has no elements: only their total size matters.
 struct PathPattern {
   std::uint32_t request_index = 0;
   std::vector<PathElement> elements;

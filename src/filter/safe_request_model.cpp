@@ -4,6 +4,7 @@
 #include <functional>
 #include <numeric>
 #include <set>
+#include <tuple>
 
 #include "filter/hash.h"
 
@@ -89,14 +90,14 @@ SafeRequestModel::Entry& SafeRequestModel::find_entry(
   return entry;
 }
 
-SafeRequestModel::Entry& SafeRequestModel::add_example(
-    const RequestExample& example, std::uint64_t shape_hash,
-    std::span<const RecordedRequest> earlier_requests, const SessionHistory& history) {
+SafeRequestModel::Entry& SafeRequestModel::add_example(const RequestExample& example,
+                                                       std::uint64_t shape_hash,
+                                                       const SessionHistory& history) {
   const PathRequest& request = example.request;
   std::vector<RequestKind> dependency_kinds;
 
   for (const PathPattern& pattern : std::span(request.patterns).subspan(1)) {
-    const RecordedRequest& dependency = earlier_requests[pattern.request_index];
+    const RecordedRequest& dependency = example.earlier_requests[pattern.request_index];
     dependency_kinds.push_back(dependency.kind);
 
     // Open sessions have not recorded the requests of this kind.
@@ -114,7 +115,7 @@ SafeRequestModel::Entry& SafeRequestModel::add_example(
       continue;
     entry.separators.emplace(
         dependency_kinds[index],
-        earlier_requests[request.patterns[index + 1].request_index].separator_hash);
+        example.earlier_requests[request.patterns[index + 1].request_index].separator_hash);
   }
   entry.is_complete |= request.is_complete;
   entry.is_pipelined |= request.is_pipelined;
@@ -128,29 +129,32 @@ SafeRequestModel::Entry& SafeRequestModel::add_example(
   return entry;
 }
 
-void SafeRequestModel::add_request(const RequestExample& example,
-                                   std::span<const RecordedRequest> earlier_requests,
-                                   SessionHistory& history) {
+FieldTotals SafeRequestModel::add_request(const RequestExample& example, SessionHistory& history) {
   const PathRequest& request = example.request;
-  const ByteView bytes = example.path.get_request_bytes(earlier_requests.size());
+  const ByteView bytes = example.path.get_request_bytes(example.earlier_requests.size());
   const std::uint64_t shape_hash = hash_request_shape(example);
-  const Entry& entry = add_example(example, shape_hash, earlier_requests, history);
+  const Entry& entry = add_example(example, shape_hash, history);
   if (entry.request_template.parse_request(bytes, history, parsed_) != ParseStatus::Complete ||
       parsed_.length != bytes.size()) {
     // Neither a delimiter nor a number shows where a loop ends, so the lengths must be fixed.
-    add_example(example, hash_element_lengths(shape_hash, request), earlier_requests, history);
+    const Entry& fixed = add_example(example, hash_element_lengths(shape_hash, request), history);
+    std::ignore = fixed.request_template.parse_request(bytes, history, parsed_);
   }
+  const FieldTotals totals = parsed_.totals;
 
   // Several templates may accept the request. The history must be the one that matching produces.
+  const ByteView message =
+      ByteView(example.path.input)
+          .substr(request.offset, request.length + (request.is_pipelined ? 1 : 0));
   SessionHistory matched = history;
-  if (match_request({bytes, {example.path.input}, request.is_split}, matched) ==
-          RequestMatch::Safe &&
+  if (match_request({message, {example.path.input}}, matched) == RequestMatch::Safe &&
       matched.end_offset == history.end_offset + bytes.size()) {
     history = matched;
-    return;
+    return totals;
   }
-  history.add_request(entry.kind, bytes.size(), dependency_kinds_[entry.kind]);
+  history.add_request(entry.kind, bytes.size(), totals, dependency_kinds_[entry.kind]);
   for (const SinkUse& use : example.sink_uses) history.sink_extents[use.slot] = use.extent;
+  return totals;
 }
 
 void SafeRequestModel::add_requests(const SafePath& path, std::span<const Sink> sinks) {
@@ -167,8 +171,9 @@ void SafeRequestModel::add_requests(const SafePath& path, std::span<const Sink> 
     } else if (request.has_omitted_dependencies) {
       break;
     }
-    add_request({path, request, *sink_uses, history.last_number}, earlier_requests, history);
-    full_history.add_request(history.get_kinds().front(), request.length, true);
+    const FieldTotals totals =
+        add_request({path, request, *sink_uses, earlier_requests, history.last_number}, history);
+    full_history.add_request(history.get_kinds().front(), request.length, totals, true);
     earlier_requests.push_back(full_history.get_recorded_requests().front());
   }
 }
@@ -226,7 +231,7 @@ bool SafeRequestModel::parse_dependencies(const Entry& entry, const RetainedByte
     if (std::find(kinds.begin(), kinds.end(), request.kind) == kinds.end()) continue;
     if (request.kind != kinds[index] ||
         !entry.request_template.parse_dependency(
-            index, session.find_range(request.offset, request.length), parsed_)) {
+            index, session.find_range(request.offset, request.length), request.totals, parsed_)) {
       return false;
     }
     if (is_oldest_of_kind(kinds, index) &&
@@ -269,7 +274,7 @@ SafeRequestModel::EntryMatch SafeRequestModel::match_entry(const Entry& entry,
   }
   ++entry.use_count;
   if (!entry.is_complete) return EntryMatch::SafeSoFar;
-  history.add_request(entry.kind, parsed_.length, dependency_kinds_[entry.kind]);
+  history.add_request(entry.kind, parsed_.length, parsed_.totals, dependency_kinds_[entry.kind]);
   history.sink_extents = extents;
   history.last_number = parsed_.last_number;
   history.allows_pipelining = entry.is_pipelined;

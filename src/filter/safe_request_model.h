@@ -87,10 +87,8 @@ class SafeRequestModel {
   Entry& find_entry(const RequestExample& example, std::uint64_t shape_hash,
                     const std::vector<RequestKind>& dependency_kinds);
   Entry& add_example(const RequestExample& example, std::uint64_t shape_hash,
-                     std::span<const RecordedRequest> earlier_requests,
                      const SessionHistory& history);
-  void add_request(const RequestExample& example, std::span<const RecordedRequest> earlier_requests,
-                   SessionHistory& history);
+  FieldTotals add_request(const RequestExample& example, SessionHistory& history);
   void add_requests(const SafePath& path, std::span<const Sink> sinks);
 
   void evict_entries();

@@ -17,7 +17,8 @@ RequestKindSet make_kind_set(std::span<const RequestKind> kinds) {
 
 }  // namespace
 
-void SessionHistory::add_request(RequestKind kind, std::size_t length, bool is_recorded) {
+void SessionHistory::add_request(RequestKind kind, std::size_t length, FieldTotals totals,
+                                 bool is_recorded) {
   std::size_t index = 0;
   std::uint64_t separator_hash = kNoSeparator;
   for (; index < kind_count_ && kinds_[index] != kind; ++index) {
@@ -32,7 +33,7 @@ void SessionHistory::add_request(RequestKind kind, std::size_t length, bool is_r
   kinds_[0] = kind;
   if (is_recorded) {
     std::copy_backward(recorded_.begin(), recorded_.end() - 1, recorded_.end());
-    recorded_[0] = {end_offset, separator_hash, static_cast<std::uint32_t>(length), kind};
+    recorded_[0] = {end_offset, separator_hash, static_cast<std::uint32_t>(length), kind, totals};
     if (recorded_count_ < recorded_.size()) ++recorded_count_;
   }
   end_offset += length;

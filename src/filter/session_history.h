@@ -22,6 +22,12 @@ inline constexpr std::size_t kMaxSinkCount = 8;
 // For each vulnerable buffer, how many bytes of it the session has filled.
 using SinkExtents = std::array<std::uint32_t, kMaxSinkCount>;
 
+// The total size of a request's data fields.
+struct FieldTotals {
+  std::uint32_t token_count = 0;
+  std::uint16_t field_count = 0;
+};
+
 // An earlier request whose bytes a later one may use.
 struct RecordedRequest {
   std::uint64_t offset = 0;  // From the start of the session.
@@ -29,6 +35,7 @@ struct RecordedRequest {
   std::uint64_t separator_hash = 0;
   std::uint32_t length = 0;
   RequestKind kind = 0;
+  FieldTotals totals;
 };
 // Values of separator_hash: there is no such request; it directly precedes this one.
 inline constexpr std::uint64_t kFirstOfKind = 1;
@@ -38,7 +45,7 @@ inline constexpr std::uint64_t kNoSeparator = 0;
 class SessionHistory {
  public:
   // `is_recorded` keeps the request's location for get_recorded_requests.
-  void add_request(RequestKind kind, std::size_t length, bool is_recorded);
+  void add_request(RequestKind kind, std::size_t length, FieldTotals totals, bool is_recorded);
 
   // Each kind that occurred, once, by its last occurrence, newest first. Ends with
   // kSessionStartKind unless the session has more than kMaxHistoryKindCount kinds.
