@@ -21,8 +21,12 @@ SYNCED_COPY_LIBRARY = BINARY_DIRECTORY / "fixtures/synced_copy.so"
 
 
 def start_process(command: Sequence[object], **options: Any) -> "subprocess.Popen[bytes]":
-    """The kernel kills the process if this one dies."""
-    return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *map(str, command)], **options)
+    """The kernel kills the process if this one dies.
+
+    Its own session keeps away the SIGCONT of job control, which would end a pause early.
+    """
+    arguments = ["setpriv", "--pdeathsig=KILL", *map(str, command)]
+    return subprocess.Popen(arguments, start_new_session=True, **options)
 
 
 def create_fleet_files(

@@ -1,0 +1,76 @@
+# The independent promise check
+
+The drill was written with the product and judges itself. This check was written by someone who wrote
+none of `src/`, from the promises, and shares no verdict code with the drill. It found no violation of
+P1 to P7. Every failure on an unmodified build was a fault of the check; they are listed below.
+
+## How a client knows that a trigger reached the service
+
+| Option | Result |
+|---|---|
+| The agent's `service_crashed` event | Trusts the system under test. |
+| A status request before and after | Impossible while the gate is closed, which is when P4 matters. Kept for freight's final audit. |
+| A toy that echoes a request before handling it (`toys/witness`) | Chosen. Each session's own bytes decide. |
+
+Screening hides faults. Once a service has one filter, a variant of a bug whose filter was lost or
+never fetched is screened and blocked, and clients see nothing wrong. So each round attacks a fresh
+instance of the toy, and the checker also uses admissions: a second `filter_saved` for one bug, or a
+reply that precedes the derivation of a missed filter. The audit's variants also teach a host: at
+first the build without catch-up ended with every filter. The list is now taken before the audit.
+
+## Builds that must fail (real processes, short form, seed 1)
+
+| Removed | Change | Violations |
+|---|---|---|
+| fsync | `synchronous = OFF` | P3: 2 saved filters lost, 1 variant reached the service |
+| Verification | A refuted alert counts as verified | P1: 10 forgeries accepted, 7 filters whose alert is harmless; P6: 5 benign sessions blocked |
+| Catch-up | The cursor jumps to the peer's head | P4: 5 variants reached the service, 383 early replies; also P2 and P5 |
+| Lease | The guard's deadline is 24 h ahead | P4: 14 variants reached the service, 50 replies while cut off |
+
+SIGKILL keeps the page cache, so on one machine a preloaded library copies each file when it is synced,
+and the power loss restores the copies. It does not model unsynced directory entries or torn writes.
+
+## Fault mix
+
+| Run | Proof to save: median, maximum | Heal to reopening: median, maximum |
+|---|---|---|
+| Real processes, 10 hosts on 2 cores of a loaded machine | 48 ms, 192 ms | 1.1 s, 2.0 s |
+| Real processes, 30 hosts, loaded machine | 37 ms, 391 ms | 1.1 s, 2.0 s |
+| 15 real machines, 45 hosts, LAN | 26 ms, 107 ms | 1.2 s, 2.9 s |
+| 15 real machines, 120 hosts, 80 ms, 5% loss | 92 ms, 948 ms | 2.1 s, 9.1 s |
+
+The three reopenings over 8 s were hosts whose machine was also partitioned; the slowest other took
+3.8 s. No connected host closed its gate in any run. The machines were 4-core virtual machines on a
+tunnelled network, whose speeds vary by up to a factor of two. P2 was not checked at 1,000 hosts here.
+
+## Real power loss (15 real machines at once, restart without peers)
+
+The cut cannot be timed to a millisecond, so every host saves continuously and a heartbeat every
+millisecond dates the cut. The gap is from the observation of the last report to the last heartbeat.
+The agent's event log is never synced, so its missing lines show that writes were dropped.
+
+| Build | Offered bugs per second | Gap: minimum, median, maximum | Saved | Lost |
+|---|---|---|---|---|
+| Unmodified | 60 | 1.4, 20.5, 50.9 ms | 4,016 | 0 |
+| Unmodified | 200 | under 0.1, 13.3, 44.8 ms | 7,153 | 0 |
+| Unmodified, disk capped at 200 IOPS | 200 | 2.3, 16.2, 161.8 ms | 6,364 | 0 |
+| Without fsync | 60 | 1.2, 11.0, 28.6 ms | 7,214 | 7,018; 137 variants reached the service |
+
+## Faults of the check itself
+
+- Evidence of hostile peers was read from `muted_hosts`, which stayed empty. It now reads
+  `penalty_count`.
+- A long run (seed 2) showed 29 replies from a paused host. The evidence rule showed that its agent was
+  not stopped: it had resumed after 0.6 s and logged a SIGHUP, in the second when the shell that had
+  started the run exited. That suggests the SIGHUP and SIGCONT of an orphaned process group, although
+  no other agent logged one. Agents now get their own sessions. No rule or seed changed.
+- In the 45-host run, 9 of 30 observed partitions got a length of zero: the heal time came from an order
+  statistic that moves at the first returning heartbeat. The evidence rule rejected the run, whose
+  seven promises held. The heal time is now that heartbeat's arrival.
+- The 120-host run was recorded before the filter list moved, so its P5 rules did not run.
+- Its repetition was void. A new fault kind called `nft` on the real machines, where it was absent,
+  and five of the 15 workloads exited with their agents. The checker reported the missing hosts. On
+  the others no promise was violated, and alerts from the cut-off side arrived within 0.62 s of the heal.
+  `nft` now refuses to run outside the private namespace.
+
+So each promise held on real machines, but no single fault mix there has yet passed as a whole.
