@@ -35,9 +35,10 @@ bool apply_fault_event(HostHistory& host, const std::string& name, const Json& e
     for (HostFault& fault : host.faults) {
       if (event.at("fault") == fault.text) fault.end_time = std::min(fault.end_time, time);
     }
-  } else if (name == "host_recovered") {
+  } else if (name == "host_recovered" || name == "gate_opened") {
     for (HostFault& fault : host.faults) {
-      if (fault.end_time <= time) fault.recovery_time = std::min(fault.recovery_time, time);
+      UnixTime& first_time = name == "gate_opened" ? fault.gate_open_time : fault.recovery_time;
+      if (fault.end_time <= time) first_time = std::min(first_time, time);
     }
   } else {
     return false;

@@ -38,7 +38,8 @@ struct HostFault {
   bool delays_filter = false;
   UnixTime start_time{};
   UnixTime end_time = kNever;
-  UnixTime recovery_time = kNever;  // The first correct benign reply after end_time.
+  UnixTime gate_open_time = kNever;  // The agent's first "gate_opened" event after end_time.
+  UnixTime recovery_time = kNever;   // The first correct benign reply after end_time.
 };
 
 struct BenignFailure {

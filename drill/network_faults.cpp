@@ -134,9 +134,11 @@ LinkImpairment::LinkImpairment(DrillContext& context)
     scan_targets_[plan.layout.hosts[host].site] = {
         asio::ip::make_address(plan.placements[host].peer_endpoint.address), kPeerPort};
   }
-  context.loop.repeat_while(kScanInterval, [this] {
-    send_scan_packets();
-    return true;
+  scan_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      send_scan_packets();
+      std::this_thread::sleep_for(kScanInterval);
+    }
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/ip/udp.hpp>
+#include <thread>
 
 #include "drill/context.h"
 
@@ -30,6 +31,8 @@ class LinkImpairment {
   asio::ip::udp::socket scan_socket_;
   std::vector<asio::ip::udp::endpoint> scan_targets_;  // One host of each site.
   UnixTime next_scan_time_;
+  // Scan traffic takes much of a core, which would delay the event loop's measurements.
+  std::jthread scan_thread_;
 };
 
 }  // namespace tocsin::drill

@@ -117,6 +117,8 @@ Json describe_faults(const FleetHistory& history) {
       add_count(description, "caught_up_count", host.last_saved_time > fault.end_time ? 1 : 0);
       add_count(description, "reported_unsaved_count",
                 host.get_event_time("filter_unsaved") != kNever ? 1 : 0);
+      keep_maximum(description["max_gate_open_ms"],
+                   encode_elapsed_ms(fault.end_time, fault.gate_open_time));
       keep_maximum(description["max_recovery_ms"], encode_recovery_ms(host, fault));
       keep_maximum(description["last_enforced_ms"],
                    encode_elapsed_ms(history.first_trigger_times[0],
