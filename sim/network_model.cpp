@@ -87,11 +87,14 @@ TimePoint NetworkModel::transmit_packet(Uplink& uplink, const Path& path, std::s
 TimePoint NetworkModel::occupy_uplink(Uplink& uplink, const Path& path, std::size_t byte_count,
                                       TimePoint send_time) const {
   if (!path.is_wan) return send_time;
-  uplink.wan_byte_count += byte_count;
-
-  uplink.idle_time = std::max(uplink.idle_time, send_time) +
-                     Duration(8000 * byte_count / settings_.wan_megabits_per_second);
+  uplink.idle_time = std::max(uplink.idle_time, send_time);
+  add_wan_traffic(uplink, byte_count);
   return uplink.idle_time;
+}
+
+void NetworkModel::add_wan_traffic(Uplink& uplink, std::size_t byte_count) const {
+  uplink.wan_byte_count += byte_count;
+  uplink.idle_time += Duration(8000 * byte_count / settings_.wan_megabits_per_second);
 }
 
 // TCP needs acknowledgements, so a cut in one direction stops both.

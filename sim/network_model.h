@@ -56,6 +56,8 @@ class NetworkModel {
   [[nodiscard]] TimePoint transmit_handshake(Uplink& uplink, const Path& path,
                                              TimePoint dial_time) const;
 
+  void add_wan_traffic(Uplink& uplink, std::size_t byte_count) const;
+
  private:
   [[nodiscard]] TimePoint transmit_packet(Uplink& uplink, const Path& path, std::size_t byte_count,
                                           TimePoint send_time, Duration timeout) const;

@@ -14,12 +14,13 @@ using namespace std::chrono_literals;
 using overlay::Counters;
 using scenario::Role;
 
-constexpr Duration kStartInterval = 1s;
-constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStartInterval = kBatchInterval;
+constexpr std::size_t kMaxExactHostCount = 4000;
+constexpr Duration kStartTimeout = 5min;
 constexpr Duration kSettlingDuration = 1500ms;  // For cohort links.
 // Probes, triggers and benign requests take effect at the start of the step that they fall in.
 constexpr Duration kStep = 10ms;
-constexpr std::size_t kBenignRequestsPerStep = 100;
+constexpr Duration kBenignRequestInterval = 100us;
 
 WorldSettings make_world_settings(const OutbreakOptions& options) {
   WorldSettings settings = options.world;
@@ -64,9 +65,10 @@ class Outbreak {
         random_(options.scenario.seed, "simulator") {}
 
   Result<> start_fleet() {
+    fleet_.get_world().set_batching(is_large_fleet());
     fleet_.start_agents(kStartInterval);
     fleet_.run_for(kStartInterval);
-    if (!fleet_.run_until_all(&SimulatedHost::is_serving, kStartTimeout, 100ms)) {
+    if (!fleet_.run_until_all(&SimulatedHost::is_serving, kStartTimeout, kBatchInterval)) {
       return make_error("serving_count={} of {} hosts after {} ms on the simulated network",
                         fleet_.count_hosts(&SimulatedHost::is_serving), layout_.hosts.size(),
                         to_milliseconds(kStartTimeout));
@@ -84,9 +86,13 @@ class Outbreak {
     while (!is_finished()) {
       // No step spans the first trigger, so the clock starts exactly at it.
       const Duration remaining = trigger_time_ - fleet_.get_time();
-      const Duration step = remaining > 0ns ? std::min(kStep, remaining) : kStep;
+      const bool is_batched =
+          is_large_fleet() && (remaining >= kBatchInterval || are_all_hosts_protected());
+      fleet_.get_world().set_batching(is_batched);
+      Duration step = is_batched ? kBatchInterval : kStep;
+      if (remaining > 0ns) step = std::min(step, remaining);
       send_attacks(fleet_.get_time() + step - release_time_);
-      send_benign_requests();
+      send_benign_requests(step);
       fleet_.run_for(step);
     }
   }
@@ -124,14 +130,19 @@ class Outbreak {
   bool is_finished() {
     const Duration elapsed = fleet_.get_time() - trigger_time_;
     if (elapsed < options_.min_duration) return false;
-    if (elapsed >= options_.timeout) return true;
+    return elapsed >= options_.timeout ||
+           (next_trigger_index_ == triggers_.size() && are_all_hosts_protected());
+  }
+
+  [[nodiscard]] bool is_large_fleet() const { return layout_.hosts.size() > kMaxExactHostCount; }
+
+  bool are_all_hosts_protected() {
     const auto is_unprotected = [&](const SimulatedHost& host) {
       return host.is_honest() && is_vulnerable(host) &&
              (host.get_protection_time(0) == kNever ||
               (options_.scenario.second_bug_delay && host.get_protection_time(1) == kNever));
     };
-    return next_trigger_index_ == triggers_.size() &&
-           std::none_of(fleet_.get_hosts().begin(), fleet_.get_hosts().end(), is_unprotected);
+    return std::none_of(fleet_.get_hosts().begin(), fleet_.get_hosts().end(), is_unprotected);
   }
 
   void send_attacks(Duration end_offset) {
@@ -162,8 +173,8 @@ class Outbreak {
   }
 
   // The filter model blocks no benign input, so only a closed gate can stop these requests.
-  void send_benign_requests() {
-    for (std::size_t count = 0; count < kBenignRequestsPerStep; ++count) {
+  void send_benign_requests(Duration step) {
+    for (auto count = step / kBenignRequestInterval; count > 0; --count) {
       const SimulatedHost& host = fleet_.get_host(random_.draw_skewed_index(layout_.hosts.size()));
       if (!host.is_honest()) continue;
       ++summary_.benign_sent_count;

@@ -1,6 +1,7 @@
 #include "sim/world.h"
 
 #include <atomic>
+#include <map>
 #include <thread>
 #include <utility>
 
@@ -8,6 +9,7 @@ namespace tocsin::sim {
 namespace {
 
 constexpr std::size_t kMaxShardCount = 64;
+constexpr HostIndex kLaneHostCount = 256;
 // With shorter windows, synchronisation costs more than parallelism gains.
 constexpr Duration kMinParallelRoundTrip = std::chrono::milliseconds(2);
 
@@ -31,43 +33,86 @@ World::World(const WorldSettings& settings, std::shared_ptr<const overlay::Membe
       network_(settings.network),
       processor_(settings.shared_core_count) {
   overlay::RandomGenerator random(settings.seed);
+  std::map<std::pair<std::size_t, HostIndex>, std::size_t> lane_indexes;
   for (HostIndex host = 0; host < membership_->get_host_count(); ++host) {
-    while (uplinks_.size() <= membership_->get_member(host).site_index) {
-      uplinks_.push_back({{overlay::RandomGenerator(random.draw_integer())}});
-    }
+    const std::size_t site = get_site_index(host);
+    while (sites_.size() <= site)
+      sites_.push_back({{overlay::RandomGenerator(random.draw_integer())}});
+    const auto [lane, is_new] =
+        lane_indexes.try_emplace({site, host / kLaneHostCount}, lane_sites_.size());
+    if (is_new) lane_sites_.push_back(site);
+    host_lanes_.push_back(lane->second);
   }
   const bool is_parallel =
       settings.shared_core_count == 0 && settings.network.wan_round_trip >= kMinParallelRoundTrip;
-  shards_.resize(is_parallel ? std::min(uplinks_.size(), kMaxShardCount) : 1);
-  for (Shard& shard : shards_) shard.outboxes.resize(shards_.size());
+  shards_.resize(is_parallel ? std::min(sites_.size(), kMaxShardCount) : 1);
+  while (lanes_.size() < lane_sites_.size()) {
+    lanes_.push_back({{overlay::RandomGenerator(random.draw_integer())}});
+    lanes_.back().outboxes.resize(shards_.size());
+  }
 }
 
 void World::post_event(HostIndex source, Event event) {
   if (event.time == kNever) return;
-  const std::size_t source_index = get_shard_index(source);
-  const std::size_t destination_index = get_shard_index(event.host);
-  if (source_index == destination_index) {
-    shards_[source_index].queue.push_event(std::move(event));
+  const std::size_t shard_index = get_site_index(event.host) % shards_.size();
+  if (is_in_batched_window_) event.time = std::max(event.time, time_);
+  if (is_in_batched_window_ || shard_index != get_site_index(source) % shards_.size()) {
+    lanes_[host_lanes_[source]].outboxes[shard_index].push_back(std::move(event));
   } else {
-    shards_[source_index].outboxes[destination_index].push_back(std::move(event));
+    shards_[shard_index].queue.push_event(std::move(event));
   }
 }
 
 void World::run_until(TimePoint end_time, const EventHandler& handler) {
-  while (time_ < end_time) {
-    time_ = shards_.size() == 1 ? end_time
-                                : std::min(end_time, time_ + settings_.network.wan_round_trip / 2);
+  const auto collect_all_events = [&] {
     run_in_parallel(shards_.size(), settings_.thread_count,
                     [&](std::size_t index) { collect_events(index); });
-    run_in_parallel(shards_.size(), settings_.thread_count, [&](std::size_t index) {
-      EventQueue& queue = shards_[index].queue;
-      while (queue.get_next_time() < time_) handler(queue.pop_event());
-    });
+  };
+  for (std::size_t index = 0; index < shards_.size(); ++index) collect_events(index);
+  for (; time_ < end_time; collect_all_events()) {
+    if (is_batching_) {
+      for (Site& site : sites_) site.uplink.idle_time = std::max(site.uplink.idle_time, time_);
+      time_ = std::min(end_time, time_ + kBatchInterval);
+      run_batched_window(handler);
+    } else {
+      time_ = shards_.size() == 1
+                  ? end_time
+                  : std::min(end_time, time_ + settings_.network.wan_round_trip / 2);
+      run_exact_window(handler);
+    }
+  }
+}
+
+void World::run_exact_window(const EventHandler& handler) {
+  run_in_parallel(shards_.size(), settings_.thread_count, [&](std::size_t index) {
+    EventQueue& queue = shards_[index].queue;
+    while (queue.get_next_time() < time_) handler(queue.pop_event());
+  });
+}
+
+void World::run_batched_window(const EventHandler& handler) {
+  run_exact_window(
+      [&](Event event) { lanes_[host_lanes_[event.host]].batch.push_back(std::move(event)); });
+  is_in_batched_window_ = true;
+  run_in_parallel(lanes_.size(), settings_.thread_count, [&](std::size_t index) {
+    Lane& lane = lanes_[index];
+    lane.uplink.idle_time = sites_[lane_sites_[index]].uplink.idle_time;
+    std::vector<Event> batch = std::exchange(lane.batch, {});
+    std::vector<std::pair<HostIndex, Event*>> order;
+    order.reserve(batch.size());
+    for (Event& event : batch) order.emplace_back(event.host, &event);
+    std::sort(order.begin(), order.end());
+    for (const auto& [host, event] : order) handler(std::move(*event));
+  });
+  is_in_batched_window_ = false;
+  for (std::size_t index = 0; index < lanes_.size(); ++index) {
+    network_.add_wan_traffic(sites_[lane_sites_[index]].uplink,
+                             std::exchange(lanes_[index].uplink.wan_byte_count, 0));
   }
 }
 
 void World::collect_events(std::size_t shard_index) {
-  for (Shard& source : shards_) {
+  for (Lane& source : lanes_) {
     for (Event& event : std::exchange(source.outboxes[shard_index], {})) {
       shards_[shard_index].queue.push_event(std::move(event));
     }

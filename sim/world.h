@@ -36,6 +36,8 @@ struct WorldSettings {
   std::uint64_t seed = 1;
 };
 
+inline constexpr Duration kBatchInterval = std::chrono::milliseconds(80);
+
 // The clock and the event queues of a simulation.
 //
 // Each site has its own queue and random generator. No event crosses sites in less than half the
@@ -53,10 +55,18 @@ class World {
   [[nodiscard]] NetworkModel& get_network() { return network_; }
   [[nodiscard]] Processor& get_processor() { return processor_; }
   [[nodiscard]] Uplink& get_uplink(HostIndex host) {
-    return uplinks_[membership_->get_member(host).site_index].uplink;
+    return is_in_batched_window_ ? lanes_[host_lanes_[host]].uplink
+                                 : sites_[get_site_index(host)].uplink;
   }
   // The time between runs.
   [[nodiscard]] TimePoint get_time() const { return time_; }
+
+  // With batching, each host handles a whole window's events in a row, and what they cause waits
+  // for the next window. That adds up to kBatchInterval to every step, and runs large fleets
+  // several times faster. It is for phases whose timing is not reported.
+  void set_batching(bool is_enabled) {
+    is_batching_ = is_enabled && settings_.shared_core_count == 0;
+  }
 
   // `source` is the host whose event is being handled, or any host between runs.
   void post_event(HostIndex source, Event event);
@@ -64,25 +74,37 @@ class World {
   void run_until(TimePoint end_time, const EventHandler& handler);
 
  private:
-  struct alignas(64) Shard {
-    EventQueue queue;
+  // A group of hosts in one site, which one thread runs.
+  struct alignas(64) Lane {
+    Uplink uplink;  // With batching, a copy of the site's that is merged back after each window.
+    std::vector<Event> batch;
     std::vector<std::vector<Event>> outboxes;  // By destination shard.
   };
-  struct alignas(64) AlignedUplink {
+  struct alignas(64) Site {
     Uplink uplink;
   };
+  struct alignas(64) Shard {
+    EventQueue queue;
+  };
 
-  [[nodiscard]] std::size_t get_shard_index(HostIndex host) const {
-    return membership_->get_member(host).site_index % shards_.size();
+  [[nodiscard]] std::size_t get_site_index(HostIndex host) const {
+    return membership_->get_member(host).site_index;
   }
+  void run_exact_window(const EventHandler& handler);
+  void run_batched_window(const EventHandler& handler);
   void collect_events(std::size_t shard_index);
 
   WorldSettings settings_;
   std::shared_ptr<const overlay::Membership> membership_;
   NetworkModel network_;
   Processor processor_;
-  std::vector<AlignedUplink> uplinks_;
+  std::vector<Site> sites_;
   std::vector<Shard> shards_;
+  std::vector<Lane> lanes_;
+  std::vector<std::size_t> lane_sites_;
+  std::vector<std::uint32_t> host_lanes_;
+  bool is_batching_ = false;
+  bool is_in_batched_window_ = false;
   TimePoint time_{std::chrono::hours(1)};
 };
 
