@@ -5,7 +5,6 @@
 
 #include "drill/scenario/seeded_random.h"
 #include "sim/simulated_fleet.h"
-#include "sim/witness_fleet.h"
 
 namespace tocsin::sim {
 namespace {
@@ -15,11 +14,10 @@ using namespace std::chrono_literals;
 constexpr HostIndex kSiteSize = 700;
 constexpr HostIndex kHostCount = 6 * kSiteSize;
 
-template <typename Fleet>
-std::unique_ptr<Fleet> start_fleet(std::uint64_t seed, double loss = 0) {
+std::unique_ptr<SimulatedFleet> start_fleet(std::uint64_t seed, double loss = 0) {
   std::vector<HostSpec> hosts(kHostCount);
   for (HostIndex host = 0; host < kHostCount; ++host) hosts[host].site_index = host / kSiteSize;
-  auto fleet = std::make_unique<Fleet>(
+  auto fleet = std::make_unique<SimulatedFleet>(
       WorldSettings{.network = {.wan_round_trip = 80ms, .lan_loss = loss, .wan_loss = loss},
                     .thread_count = 6,
                     .seed = seed},
@@ -29,10 +27,9 @@ std::unique_ptr<Fleet> start_fleet(std::uint64_t seed, double loss = 0) {
   return fleet;
 }
 
-template <typename Fleet>
 std::string measure_idle_cost(std::uint64_t seed) {
   constexpr Duration kDuration = 30s;
-  const auto fleet = start_fleet<Fleet>(seed);
+  const auto fleet = start_fleet(seed);
   const auto read_totals = [&] {
     Duration cpu_time{};
     for (const auto& host : fleet->get_hosts()) cpu_time += host.get_agent_cpu_time();
@@ -48,14 +45,10 @@ std::string measure_idle_cost(std::uint64_t seed) {
 }
 
 // Returns the number of honest hosts that close in the minute after 30% of the hosts fall silent.
-template <typename Fleet>
-std::size_t count_false_closures(std::uint64_t seed, bool is_targeted) {
-  const auto fleet = start_fleet<Fleet>(seed, is_targeted ? 0 : 0.15);
+std::size_t count_false_closures(std::uint64_t seed) {
+  const auto fleet = start_fleet(seed, 0.15);
   std::vector<HostIndex> hosts(kHostCount);
   std::iota(hosts.begin(), hosts.end(), 0);
-  // Hosts with special roles come first in each site.
-  if (is_targeted)
-    std::erase_if(hosts, [](HostIndex host) { return host % kSiteSize >= kSiteSize * 3 / 10; });
   for (const HostIndex host :
        scenario::SeededRandom(seed, "silent").draw_sample(hosts, kHostCount * 3 / 10)) {
     fleet->get_hosts()[host].turn_hostile(hostile::Behaviour::Silent);
@@ -70,11 +63,10 @@ std::size_t count_false_closures(std::uint64_t seed, bool is_targeted) {
   return std::count(has_closed.begin(), has_closed.end(), true);
 }
 
-template <typename Fleet>
 std::string measure_partition(std::uint64_t seed) {
   constexpr HostIndex kIsolatedCount = kHostCount / 3;
   constexpr Duration kCutDuration = 12s;
-  const auto fleet = start_fleet<Fleet>(seed);
+  const auto fleet = start_fleet(seed);
   const auto wait_for_gates = [&](bool is_open) {
     const auto first = fleet->get_hosts().begin();
     const auto is_pending = [&](const auto& host) { return host.is_serving() != is_open; };
@@ -94,11 +86,9 @@ std::string measure_partition(std::uint64_t seed) {
                      to_milliseconds(wait_for_gates(true)));
 }
 
-template <typename Fleet>
-void print_row(std::string_view mechanism, std::uint64_t seed) {
-  fmt::print("| {} | {} | {} | {} | {} | {} |\n", mechanism, seed, measure_idle_cost<Fleet>(seed),
-             count_false_closures<Fleet>(seed, false), count_false_closures<Fleet>(seed, true),
-             measure_partition<Fleet>(seed));
+void print_row(std::uint64_t seed) {
+  fmt::print("| {} | {} | {} | {} |\n", seed, measure_idle_cost(seed), count_false_closures(seed),
+             measure_partition(seed));
 }
 
 }  // namespace
@@ -107,11 +97,10 @@ void print_row(std::string_view mechanism, std::uint64_t seed) {
 int main() {
   fmt::print(
       "Simulation of 6 sites of 700 hosts, with an 80 ms WAN round trip.\n\n"
-      "| Lease | Seed | Idle WAN (Mbit/s) | Idle CPU (%) | Closed: 30% silent, 15% loss "
-      "| Closed: 30% targeted | A third closes (ms) | It reopens (ms) |\n"
-      "|---|---|---|---|---|---|---|---|\n");
+      "| Seed | Idle WAN (Mbit/s) | Idle CPU (%) | Closed: 30% silent, 15% loss "
+      "| A third closes (ms) | It reopens (ms) |\n"
+      "|---|---|---|---|---|---|\n");
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    tocsin::sim::print_row<tocsin::sim::SimulatedFleet>("sampling", seed);
-    tocsin::sim::print_row<tocsin::sim::WitnessFleet>("witnesses", seed);
+    tocsin::sim::print_row(seed);
   }
 }
