@@ -14,7 +14,7 @@ constexpr std::size_t kMaxBytes = std::size_t{4} << 20;
 constexpr std::size_t kMinRecordBytes = kMaxBytes / 1024;
 constexpr Duration kBatchInterval = 150ms;
 constexpr std::size_t kLargeFleetHostCount = 2000;
-constexpr std::int64_t kLargeFleetTokenCount = 16;
+constexpr std::int64_t kLargeFleetTokenCount = 125;
 
 // If `items` exceed kMaxBytes, returns the oldest item of the origin that uses the most.
 template <typename Items, typename Projection>
