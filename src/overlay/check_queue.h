@@ -21,6 +21,8 @@ struct QueuedAlert {
   std::uint64_t claim_key = 0;
   std::uint64_t random_rank = 0;
   bool is_running = false;
+  bool repeats_claim =
+      false;  // Its peer sent another alert with this claim, as honest ones rarely do.
   bool was_deferred = false;
   bool was_inconclusive = false;
   TimePoint retry_time;
@@ -45,7 +47,7 @@ class CheckQueue {
   // Both kinds of peer count as one source.
   [[nodiscard]] std::size_t count_alerts(HostId origin_id, AlertSource source) const;
   [[nodiscard]] std::size_t count_copies(const AlertId& alert_id) const {
-    return copy_counts_.at(alert_id);
+    return copy_counts_.contains(alert_id) ? copy_counts_.at(alert_id) : 0;
   }
 
   [[nodiscard]] Iterator begin() { return entries_.begin(); }

@@ -12,6 +12,10 @@ using namespace std::chrono_literals;
 // overlap starts a worker process, so a shorter delay turns CPU overload into more load.
 constexpr Duration kMinOverlapDelay = 500ms;
 constexpr Duration kMaxOverlapDelay = 2s;
+// After a wasted check, alerts with one sender wait a multiple of its duration. Meanwhile true
+// alerts gain senders and forgers repeat themselves.
+constexpr int kUncorroboratedDelayFactor = 10;
+constexpr Duration kMaxUncorroboratedDelay = 300ms;
 constexpr Duration kMaxContestedRetryDelay = 20s;
 // After a proof, the queue waits for the filter, which will cover most of it.
 constexpr Duration kSameClaimPause = 10s;
@@ -52,12 +56,16 @@ bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource
     defer_alert(std::move(entry));
     return true;
   }
-  const TimePoint start_time = get_start_time(entry, context_.get_account(record.origin_id));
+
   if (is_backlogged(entry) || !queue_.add_alert(std::move(entry))) {
     ++context_.counters.dropped_alert_count;
     return false;
   }
-  schedule_run(start_time);
+  // A second copy may also release the first.
+  const QueuedAlert& added = *std::prev(queue_.end());
+  schedule_run(is_corroborated(added)
+                   ? get_time()
+                   : get_start_time(added, context_.get_account(record.origin_id)));
   return true;
 }
 
@@ -83,7 +91,9 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdic
   if (verdict != CheckVerdict::Verified && context_.runs_claimed_build(entry.record.claim) &&
       count_wasted_checks(context_.get_account(entry.record.origin_id)) == 0) {
     static_cast<void>(repeated_budget_.try_take_tokens(get_time()));
-    static_cast<void>(other_builds_budget_.try_take_tokens(get_time()));
+    uncorroborated_start_time_ =
+        get_time() + std::min(kUncorroboratedDelayFactor * (get_time() - check.start_time),
+                              kMaxUncorroboratedDelay);
   }
   if (verdict == CheckVerdict::Refuted) record_refutation(entry);
   if (verdict == CheckVerdict::Inconclusive) {
@@ -273,6 +283,8 @@ TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account
     time = std::max(
         time, proof.time + (claim_key == entry.claim_key ? kSameClaimPause : kSameServicePause));
   }
+  if (entry.source != AlertSource::Relay && !entry.was_inconclusive && !is_corroborated(entry))
+    time = std::max(time, uncorroborated_start_time_);
   const Budget budget = select_budget(entry, account);
   // A hostile host can sign a true alert, so a relayed alert is slowed by a mute but not held.
   if (entry.source != AlertSource::Relay) {
@@ -323,7 +335,10 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
 
 CheckScheduler::Budget CheckScheduler::select_budget(const QueuedAlert& entry,
                                                      const Account& account) const {
-  if (count_wasted_checks(account) > 0) return Budget::Repeated;
+  if (count_wasted_checks(account) > 0 ||
+      (entry.repeats_claim && !is_corroborated(entry) && has_seen_forgery())) {
+    return Budget::Repeated;
+  }
   const bool was_refuted = account.other_build_refutation_count.get_count(get_time()) > 0;
   // Catch-up is not rate-limited, except for likely forgers.
   if (!context_.is_lease_open &&
@@ -347,6 +362,10 @@ CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
           static_cast<std::uint64_t>(entry.source),
           ~queue_.count_copies(entry.record.alert_id),
           entry.random_rank};
+}
+
+bool CheckScheduler::is_corroborated(const QueuedAlert& entry) const {
+  return queue_.count_copies(entry.record.alert_id) > 1;
 }
 
 std::uint32_t CheckScheduler::count_wasted_checks(const Account& account) const {
@@ -385,6 +404,12 @@ void CheckScheduler::record_inconclusive_check(QueuedAlert& entry, Duration dura
 
 void CheckScheduler::record_false_claim(const QueuedAlert& entry) {
   context_.penalise_host(entry.record.origin_id);
+  // The bursts are for a fleet without forgers.
+  if (false_claim_count_.add_event(get_time()) == 0) {
+    repeated_budget_.take_all_tokens(get_time());
+    other_peers_budget_.take_all_tokens(get_time());
+    other_builds_budget_.take_all_tokens(get_time());
+  }
   forgery_count_.add_event(get_time());
 }
 

@@ -91,6 +91,7 @@ class CheckScheduler : public Component {
   [[nodiscard]] TimePoint get_slot_time(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] Budget select_budget(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] Rank get_rank(const QueuedAlert& entry, const Account& account) const;
+  [[nodiscard]] bool is_corroborated(const QueuedAlert& entry) const;
   [[nodiscard]] std::uint32_t count_wasted_checks(const Account& account) const;
   void record_refutation(const QueuedAlert& entry);
   void record_inconclusive_check(QueuedAlert& entry, Duration duration);
@@ -109,7 +110,9 @@ class CheckScheduler : public Component {
   std::uint64_t filter_generation_ = 1;
   BoundedMap<AlertId, AlertHistory, 16384> histories_;
   BoundedMap<std::uint64_t, RecentCount, 4096> other_build_check_counts_;  // By claim key.
-  RecentCount forgery_count_;
+  RecentCount forgery_count_;  // Includes inconclusive checks.
+  RecentCount false_claim_count_;
+  TimePoint uncorroborated_start_time_ = kDistantPast;
 
   // These are shared between origins, so the rate of wasted checks does not grow with their number.
   TokenBucket<2, 2000> other_peers_budget_;

@@ -25,6 +25,10 @@ class TokenBucket {
     full_time_ = std::max(full_time_, current_time) + token_count * kRefillInterval;
   }
 
+  void take_all_tokens(TimePoint current_time) {
+    full_time_ = std::max(full_time_, current_time + Capacity * kRefillInterval);
+  }
+
   [[nodiscard]] bool try_take_tokens(TimePoint current_time, std::int64_t token_count = 1) {
     if (get_available_time(token_count) > current_time) return false;
     take_tokens(current_time, token_count);

@@ -192,6 +192,22 @@ TEST_F(NodeTest, unsigned_forgery_does_not_use_up_the_check_for_another_build) {
   EXPECT_TRUE(get_status().muted_hosts.empty());
 }
 
+TEST_F(NodeTest, after_a_forgery_streams_wait_and_corroborated_alerts_do_not) {
+  advance_time(100ms);
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  advance_time(20ms);
+  finish_check(CheckVerdict::Refuted);
+  for (const std::uint32_t variant : {2, 3}) ASSERT_TRUE(push_record(2, make_record(variant)));
+  ASSERT_TRUE(push_record(3, make_record(4)));
+  for (const HostIndex peer : {4, 5}) ASSERT_TRUE(push_record(peer, make_record(5)));
+  EXPECT_THAT(checked_variants_, ElementsAre(1, 5));
+  finish_check(CheckVerdict::Refuted);
+  advance_time(300ms);
+  finish_check(CheckVerdict::Refuted);
+  advance_time(3s);
+  EXPECT_THAT(checked_variants_, ElementsAre(1, 5, 4));
+}
+
 TEST_F(NodeTest, slow_checks_overlap_up_to_the_limit) {
   advance_time(100ms);
   for (HostIndex peer = 1; peer <= 5; ++peer) ASSERT_TRUE(push_record(peer, make_record(peer)));
