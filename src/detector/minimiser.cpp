@@ -60,7 +60,7 @@ std::optional<Observation> drop_leading_messages(Replayer& replayer, const Obser
 
 // The whole sink keeps its value, because the syntax around a shell command word matters.
 Bytes blank_unneeded_bytes(const Observation& observation, const Suspect& suspect) {
-  if (!suspect.condition_count) return observation.input;
+  if (!suspect.condition_count || !observation.is_traced_from_start()) return observation.input;
   PathEvaluator evaluator(*observation.trace, *suspect.condition_count, suspect.sink,
                           observation.input);
   std::vector<bool> is_controlling(observation.input.size());

@@ -1,5 +1,7 @@
 #include "sandbox/replay.h"
 
+#include <algorithm>
+
 #include "platform/clock.h"
 #include "platform/cpu_affinity.h"
 #include "sandbox/input_feeder.h"
@@ -28,7 +30,7 @@ class Replay {
   Result<ReplayOutcome> run_to_end() {
     const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
     if (frozen_ids.empty()) return make_error("the replica has already been used");
-    if (options_.stop_handler) pinning_.emplace(tasks_.get_task_ids());
+    if (is_handler_due()) attach_handler();
     TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
       if (options_.use_low_priority) lower_task_priority(task_id);
@@ -50,12 +52,61 @@ class Replay {
   }
 
  private:
+  [[nodiscard]] bool is_handler_due() const {
+    return handler_ != options_.stop_handler &&
+           feeder_.get_sent_message_count() == options_.unhandled_message_count;
+  }
+
+  void attach_handler() {
+    pinning_.emplace(tasks_.get_task_ids());
+    handler_ = options_.stop_handler;
+    handler_->attach_tasks();
+  }
+
+  // Stops the tasks of an idle service as those of a fresh replica are stopped.
+  void freeze_tasks() {
+    std::set<int> frozen_ids;
+    const auto is_running = [&](int task_id) {
+      // A main thread that has exited never stops.
+      return !frozen_ids.contains(task_id) && read_task_state(task_id) != 'Z';
+    };
+    std::ranges::for_each(tasks_.get_task_ids(), interrupt_task);
+    while (!outcome_ && std::ranges::any_of(tasks_.get_task_ids(), is_running)) {
+      const auto event = tasks_.poll_event(++sandbox_.get_context().event_generation);
+      if (!event) {
+        pollfd unused_entry{.fd = -1};
+        sandbox_.get_context().wait_for_activity(unused_entry, kLimitCheckInterval);
+      } else if (event->kind == TaskEventKind::Interrupted) {
+        rewind_interrupted_syscall(event->task_id);
+        frozen_ids.insert(event->task_id);
+      } else {
+        frozen_ids.erase(event->task_id);
+        handle_event(*event);
+        // Any stop cancels an interrupt.
+        if (!event->is_termination()) interrupt_task(event->task_id);
+      }
+      if (!outcome_) outcome_ = check_limits();
+    }
+  }
+
+  void switch_to_handler() {
+    freeze_tasks();
+    if (outcome_) return;
+    attach_handler();
+    for (const int task_id : tasks_.get_task_ids()) {
+      if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});
+    }
+    std::ignore = feeder_.start_next_step();
+    idle_policy_.restart_waits();
+    last_activity_time_ = get_current_time();
+  }
+
   void run_iteration() {
     const auto previous_sleep_time = std::exchange(last_sleep_time_, std::nullopt);
     pollfd client = feeder_.get_poll_entry();
     const Duration interval = get_scan_interval(get_current_time() - last_activity_time_);
     sandbox_.get_context().wait_for_activity(
-        client, options_.stop_handler ? std::max(interval, kMinTracedScanInterval) : interval);
+        client, handler_ ? std::max(interval, kMinTracedScanInterval) : interval);
     const bool has_resumed_task = handle_pending_events();
     const bool has_moved_data = (client.revents != 0 || outcome_) && feeder_.transfer_data();
     if (has_resumed_task || has_moved_data) last_activity_time_ = get_current_time();
@@ -66,6 +117,8 @@ class Replay {
       outcome_.emplace();
     } else if (has_resumed_task || !is_service_idle(previous_sleep_time)) {
       if (!outcome_) outcome_ = check_limits();
+    } else if (is_handler_due()) {
+      switch_to_handler();
     } else if (feeder_.start_next_step()) {
       idle_policy_.restart_waits();
       last_activity_time_ = get_current_time();
@@ -88,15 +141,14 @@ class Replay {
   }
 
   void handle_event(const TaskEvent& event) {
-    StopHandler* const handler = options_.stop_handler;
-    const StopAction action = handler ? handler->handle_event(event) : StopAction::Default;
+    const StopAction action = handler_ ? handler_->handle_event(event) : StopAction::Default;
     if (action == StopAction::Finish) {
       outcome_ = {ReplayEnd::FinishedByHandler};
     } else if (action == StopAction::Default || event.is_termination()) {
       outcome_ = monitor_.observe_event(event);
       if (outcome_) return;
       if (event.kind == TaskEventKind::Signal) restart_with_original_syscall(event.task_id);
-      resume_transparently(event, handler ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+      resume_transparently(event, handler_ ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
     }
   }
 
@@ -165,6 +217,7 @@ class Replay {
   TaskTable& tasks_;
   const ReplicaLimits& limits_;
   const ReplayOptions& options_;
+  StopHandler* handler_ = nullptr;  // options_.stop_handler, once it is attached.
   InputFeeder feeder_;
   IdlePolicy idle_policy_;
   ViolationMonitor monitor_;

@@ -27,6 +27,8 @@ enum class StopAction : std::uint8_t {
 class StopHandler {
  public:
   virtual ~StopHandler() = default;
+  // Called once, while every task is frozen, before the first event.
+  virtual void attach_tasks() {}
   // Receives every event of the service's tasks, starting with one Interrupted event for each
   // frozen task. A new task's first stop is reported after its parent's NewTask event. For a
   // termination, every action but Finish is equivalent.
@@ -42,6 +44,8 @@ struct ReplayOptions {
   // exceed this. Time spent waiting for a CPU does not count, so the limit can be short.
   std::optional<Duration> work_limit;
   StopHandler* stop_handler = nullptr;
+  // The service consumes this many messages, and is frozen again, before stop_handler takes part.
+  std::size_t unhandled_message_count = 0;
 };
 
 // One confined copy of the service that has started, listens and has seen no input. Every task is

@@ -23,6 +23,7 @@ void CallStack::push_frame(std::uint64_t return_slot, CodeLocation return_locati
   discard_frames_below(return_slot + 1);
   Frame frame = frames_.back();
   frame.return_slot = frame.lowest_slot = return_slot;
+  frame.return_offset = return_location.offset;
   frame.is_from_runtime_library = is_from_runtime_library;
   if (!is_from_runtime_library) {
     frame.callers = {return_location, frame.callers[0], frame.callers[1]};

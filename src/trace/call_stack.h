@@ -44,6 +44,10 @@ class CallStack {
   // False if no protected object overlaps [begin, end).
   [[nodiscard]] bool may_protect(std::uint64_t begin, std::uint64_t end) const;
   [[nodiscard]] CodeContext get_context(CodeLocation location, bool is_runtime_library) const;
+  // Compares page offsets only, which do not depend on the load address of a module.
+  [[nodiscard]] bool is_expected_return(std::uint64_t target_address) const {
+    return ((frames_.back().return_offset ^ target_address) & 0xfff) == 0;
+  }
   [[nodiscard]] bool is_called_from_runtime_library() const {
     return frames_.back().is_from_runtime_library;
   }
@@ -54,6 +58,7 @@ class CallStack {
     std::uint64_t lowest_slot = ~std::uint64_t{0};  // The canary if there is one, else return_slot.
     std::array<CodeLocation, 3> callers{};  // Outside the runtime libraries; innermost first.
     std::uint64_t activation_id = 0;
+    std::uint32_t return_offset = 0;
     bool is_from_runtime_library = false;
   };
 

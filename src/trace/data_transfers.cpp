@@ -16,6 +16,9 @@ DataTransfers::DataTransfers(TraceState& state, const Replica& replica, const Se
     unread_preamble_bytes_ = spec.settings.connection_preamble.size();
   }
   for (const Bytes& message : session) message_ends_.push_back(input_.append(message).size());
+  datagram_count_ = state.options.untraced_message_count;
+  if (datagram_count_ > 0) input_offset_ = message_ends_.at(datagram_count_ - 1);
+  state.trace.untraced_input_bytes = input_offset_;
 }
 
 DataTransfers::Descriptor DataTransfers::classify_descriptor(const Task& task,

@@ -1,5 +1,7 @@
 #include "trace/interpreter.h"
 
+#include <algorithm>
+
 #include "trace/clock_functions.h"
 #include "trace/search_functions.h"
 
@@ -14,6 +16,32 @@ constexpr ByteView kReturnInstruction = "\xc3";
 BranchKind get_branch_kind(BlockExit exit) {
   if (exit == BlockExit::Return) return BranchKind::Return;
   return exit == BlockExit::Call ? BranchKind::Call : BranchKind::Jump;
+}
+
+bool ends_with_indirect_branch(const Block& block) {
+  // Segment, size and BND prefixes. REX prefixes are 0x40 to 0x4f.
+  constexpr ByteView kPrefixes = "\x26\x2e\x36\x3e\x64\x65\x66\x67\xf2";
+  ByteView code = ByteView(block.code).substr(block.last_instruction_offset);
+  while (!code.empty() && ((code[0] & 0xf0) == 0x40 || kPrefixes.find(code[0]) != ByteView::npos)) {
+    code.remove_prefix(1);
+  }
+  return code.starts_with('\xff');
+}
+
+// Input that ran natively has no expressions, but may still have chosen the target.
+void record_concrete_transfer(Trace& trace, const Task& task, const Block& block) {
+  const ControlTransfer& transfer = task.last_transfer;
+  if (transfer.kind == BranchKind::Return
+          ? task.call_stack.is_expected_return(transfer.target_address)
+          : !ends_with_indirect_branch(block)) {
+    return;
+  }
+  const auto [begin, end] = trace.concrete_transfers.equal_range(transfer.target_address);
+  if (std::none_of(begin, end,
+                   [&](const auto& entry) { return entry.second.location == transfer.location; })) {
+    trace.concrete_transfers.insert(
+        {transfer.target_address, {transfer.kind, transfer.location, transfer.stack_pointer}});
+  }
 }
 
 }  // namespace
@@ -61,6 +89,10 @@ std::optional<InterpreterStop> Interpreter::run_block(Task& task) {
   }
 
   complete_transfer(task, exit, executor_.get_frame() + next_address, address + block.code.size());
+  if (state_.trace.untraced_input_bytes > 0 && outcome == BlockExecutor::Outcome::Completed &&
+      task.last_transfer.location == state_.point.get_location()) {
+    record_concrete_transfer(state_.trace, task, block);
+  }
   task.call_stack.discard_frames_below(stack_pointer);
   if (exit == BlockExit::Call) {
     state_.push_frame(task, stack_pointer, block.code.size() - block.last_instruction_offset);

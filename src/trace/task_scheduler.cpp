@@ -19,13 +19,18 @@ TaskScheduler::TaskScheduler(TraceState& state, TraceCaches& caches, const Repli
                              const Session& session)
     : state_(state),
       caches_(caches),
+      replica_(replica),
       interpreter_(state, caches.blocks),
       system_calls_(state, replica, session) {
   state_.point.call_stack = &empty_call_stack_;
+}
+
+void TaskScheduler::attach_tasks() {
   std::map<int, std::shared_ptr<Process>> processes;
-  for (const int task_id : replica.get_task_ids()) {
-    std::shared_ptr<Process>& process = processes[replica.get_process_id(task_id)];
-    if (!process) process = std::make_shared<Process>(Process{AddressSpace(state.memory_counters)});
+  for (const int task_id : replica_.get_task_ids()) {
+    std::shared_ptr<Process>& process = processes[replica_.get_process_id(task_id)];
+    if (!process)
+      process = std::make_shared<Process>(Process{AddressSpace(state_.memory_counters)});
     tasks_[task_id].task = {task_id, process};
   }
 }

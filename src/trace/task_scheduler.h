@@ -33,6 +33,7 @@ class TaskScheduler final : public StopHandler {
   TaskScheduler(TraceState& state, TraceCaches& caches, const Replica& replica,
                 const Session& session);
 
+  void attach_tasks() override;
   [[nodiscard]] StopAction handle_event(const TaskEvent& event) override;
   // Call after the replay. Ends the trace if a program that is not interpreted may have read input.
   void check_input_coverage();
@@ -74,6 +75,7 @@ class TaskScheduler final : public StopHandler {
 
   TraceState& state_;
   TraceCaches& caches_;
+  const Replica& replica_;
   Interpreter interpreter_;
   SystemCalls system_calls_;
   std::map<int, ScheduledTask> tasks_;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -126,6 +127,13 @@ struct TracedViolation {
   std::uint64_t stack_pointer = 0;
 };
 
+// An indirect call or jump, or a return that misses its call site.
+struct ConcreteTransfer {
+  BranchKind kind = BranchKind::Jump;
+  CodeLocation location;
+  std::uint64_t stack_pointer = 0;
+};
+
 enum class TraceEnd : std::uint8_t {
   Completed,      // The input is consumed and every thread is blocked, or the service exited.
   Violation,      // Trace::violation is set.
@@ -158,6 +166,10 @@ struct Trace {
   // The condition_count at the first branch or address that depended on time or randomness.
   std::optional<std::size_t> nondeterministic_condition_count;
   std::size_t consumed_message_count = 0;  // Messages of which the service read at least one byte.
+  // The input before this offset ran natively. If it is not 0, the conditions omit that input, so
+  // no filter or safe path may be derived from them, and concrete_transfers is recorded.
+  std::size_t untraced_input_bytes = 0;
+  std::multimap<std::uint64_t, ConcreteTransfer> concrete_transfers;  // By target address.
   std::vector<Bytes> replies;
   TraceStatistics statistics;
 };

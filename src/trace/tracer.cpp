@@ -53,10 +53,12 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   const std::uint64_t initial_lifted_count = blocks.get_lifted_instruction_count();
   TraceState state(options);
   TaskScheduler scheduler(state, *caches_, replica, session);
-  Result<ReplayOutcome> outcome = replica.replay(session, {.half_close = options.half_close,
-                                                           .timeout = options.timeout,
-                                                           .work_limit = options.work_limit,
-                                                           .stop_handler = &scheduler});
+  Result<ReplayOutcome> outcome =
+      replica.replay(session, {.half_close = options.half_close,
+                               .timeout = options.timeout,
+                               .work_limit = options.work_limit,
+                               .stop_handler = &scheduler,
+                               .unhandled_message_count = options.untraced_message_count});
   blocks.trim_blocks(kMaxRetainedBlockCount);
   if (!outcome) return forward_error(outcome);
 

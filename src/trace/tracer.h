@@ -17,7 +17,8 @@ namespace tocsin {
 struct TraceCaches;
 
 struct TraceOptions {
-  bool half_close = true;  // TCP: send FIN once the last message is consumed.
+  bool half_close = true;                  // TCP: send FIN once the last message is consumed.
+  std::size_t untraced_message_count = 0;  // Leading messages that run natively.
   // The critical-call policy: returning true ends the trace with a function argument violation.
   // If it is empty, calls are only recorded.
   std::function<bool(const Trace& trace_so_far, const TracedExec&)> is_exec_violation;

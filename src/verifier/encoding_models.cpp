@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <cctype>
 #include <charconv>
 #include <optional>
@@ -225,6 +226,28 @@ std::vector<EncodingMatch> find_encoded_address(ByteView input, ByteView address
   }
   if (significant_length < kAddressBytes) append_address_matches(input, address, matches);
   return matches;
+}
+
+std::set<std::uint64_t> select_encoded_addresses(ByteView input,
+                                                 const std::set<std::uint64_t>& addresses) {
+  std::bitset<UINT16_MAX + 1> low_words;
+  for (const std::uint64_t address : addresses) low_words.set(address & UINT16_MAX);
+  std::set<std::uint64_t> selected;
+  const auto match_at_offset = [&](Encoding encoding, std::size_t cursor) {
+    std::uint64_t address = 0;
+    for (std::size_t index = 0; index < kAddressBytes; ++index) {
+      const auto value = decode_value(input, locate_next_byte(input, encoding, index, cursor));
+      if (!value) return;
+      address |= *value << (8 * index);
+      if (index == 0) continue;
+      if (!low_words[address & UINT16_MAX]) return;
+      if (addresses.contains(address)) selected.insert(address);
+    }
+  };
+  for (const Encoding encoding : kByteEncodings) {
+    for (std::size_t offset = 0; offset < input.size(); ++offset) match_at_offset(encoding, offset);
+  }
+  return selected;
 }
 
 std::unique_ptr<SinkModel> make_encoding_model(ByteView input, ByteView sink,

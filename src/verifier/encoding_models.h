@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "verifier/sink_model.h"
@@ -52,6 +53,11 @@ inline constexpr std::size_t kMaxMatchedSinkBytes = 64;
 // Finds the encodings of an 8-byte little-endian address, or of at least 2 of its low bytes, most
 // plausible first.
 [[nodiscard]] std::vector<EncodingMatch> find_encoded_address(ByteView input, ByteView address);
+
+// Returns those of `addresses` whose bytes, without high zero bytes, occur in the input raw or in
+// hex, percent or base64 encoding. The time is linear in the input for any number of addresses.
+[[nodiscard]] std::set<std::uint64_t> select_encoded_addresses(
+    ByteView input, const std::set<std::uint64_t>& addresses);
 
 [[nodiscard]] std::unique_ptr<SinkModel> make_encoding_model(ByteView input, ByteView sink,
                                                              const EncodingMatch& match);

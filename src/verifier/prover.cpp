@@ -132,7 +132,8 @@ class Prover {
 
   Result<bool> run_traced_challenge(const Challenge& challenge) {
     TOCSIN_ASSIGN_OR_RETURN(
-        trace, replayer_.trace_session(split_input(challenge.input, observation_.session)));
+        trace, replayer_.trace_session(split_input(challenge.input, observation_.session),
+                                       observation_.window));
     return trace.violation && Bug{trace.violation->type, trace.violation->site} == suspect_.bug &&
            has_expected_sink(get_values(trace.violation->sink_bytes), challenge);
   }
@@ -234,6 +235,7 @@ Result<std::optional<Proof>> prove_violation(Replayer& replayer, const Observati
                                              const Claim& claim) {
   std::size_t remaining_run_count = kMaxChallengeRunCount;
   for (const Suspect& suspect : observation.suspects) {
+    if (remaining_run_count == 0) break;
     Prover prover(replayer, observation, suspect, claim, remaining_run_count);
     TOCSIN_ASSIGN_OR_RETURN(is_proven, prover.prove_suspect());
     if (is_proven) return prover.get_proof();

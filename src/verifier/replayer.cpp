@@ -5,6 +5,25 @@
 #include "verifier/session_input.h"
 
 namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxWindowCount = 128;
+// A peer chooses the input of a check, so only its start and its end, where an alert has its
+// violation, are traced.
+constexpr std::size_t kMaxCheckWindowCount = 2;
+constexpr std::size_t kCheckTailBytes = 2 * kWindowOverlapBytes;
+
+// Replaces the suspects that an earlier run found for the same event.
+void prepend_suspects(Observation& observation, const std::vector<Suspect>& suspects) {
+  std::erase_if(observation.suspects, [&](const Suspect& earlier) {
+    return std::ranges::any_of(suspects, [&](const Suspect& suspect) {
+      return suspect.bug == earlier.bug && get_values(suspect.sink) == get_values(earlier.sink);
+    });
+  });
+  observation.suspects.insert(observation.suspects.begin(), suspects.begin(), suspects.end());
+}
+
+}  // namespace
 
 void Replayer::begin_job(const ReplaySettings& settings) {
   settings_ = settings;
@@ -22,21 +41,38 @@ Result<Observation> Replayer::observe_session(const Session& session) {
     observation.native_outcome = std::move(outcome);
   }
   if (should_trace) {
-    TOCSIN_ASSIGN_OR_RETURN(new_trace, trace_session(session));
-    const Trace& trace = observation.trace.emplace(std::move(new_trace));
-    if (trace.end == TraceEnd::Completed || trace.end == TraceEnd::Violation) {
-      observation.suspects = find_traced_suspects(trace, observation.input, call_policy_);
-      return observation;
-    }
+    TOCSIN_RETURN_IF_ERROR(trace_windows(observation));
+    const Trace& trace = *observation.trace;
+    if (trace.end == TraceEnd::Completed || trace.end == TraceEnd::Violation) return observation;
     if (trace.end != TraceEnd::Crash) statistics_.tracing_error = trace.end_description;
   }
   if (!observation.native_outcome) {
     TOCSIN_ASSIGN_OR_RETURN(outcome, replay_session(session));
     observation.native_outcome = std::move(outcome);
   }
-  observation.suspects =
-      find_native_suspects(*observation.native_outcome, observation.input, call_policy_);
+  prepend_suspects(observation, find_native_suspects(*observation.native_outcome, observation.input,
+                                                     call_policy_));
   return observation;
+}
+
+Result<> Replayer::trace_windows(Observation& observation) {
+  for (std::size_t window_count = 1; window_count <= kMaxWindowCount; ++window_count) {
+    observation.trace.reset();
+    TOCSIN_ASSIGN_OR_RETURN(new_trace, trace_session(observation.session, observation.window));
+    const Trace& trace = observation.trace.emplace(std::move(new_trace));
+    prepend_suspects(observation, find_traced_suspects(trace, observation.input, call_policy_));
+    if (trace.end != TraceEnd::LimitExceeded) return {};
+    const auto next_window = find_next_window(observation.session, replicas_.get_spec().protocol,
+                                              observation.window, trace);
+    if (!next_window || (settings_.is_check && window_count == kMaxCheckWindowCount)) return {};
+    observation.window = *next_window;
+    if (settings_.is_check &&
+        observation.input.size() > next_window->begin_offset + kCheckTailBytes) {
+      observation.window.begin_offset = observation.input.size() - kCheckTailBytes;
+    }
+  }
+  return make_error("tracing input_bytes={} exceeds max_window_count={}", observation.input.size(),
+                    kMaxWindowCount);
 }
 
 Result<ReplayOutcome> Replayer::replay_session(const Session& session) {
@@ -56,11 +92,13 @@ Result<ReplayOutcome> Replayer::replay_session(const Session& session) {
   return outcome;
 }
 
-Result<Trace> Replayer::trace_session(const Session& session) {
+Result<Trace> Replayer::trace_session(const Session& session, const TraceWindow& window) {
   TOCSIN_ASSIGN_OR_RETURN(replica, replicas_.acquire());
   const ReplayBudget& budget = kReplayBudgets.at(settings_.budget_level);
   const Bytes input = concatenate_messages(session);
+  const WindowedSession windowed = apply_window(session, replicas_.get_spec().protocol, window);
   TraceOptions options;
+  options.untraced_message_count = windowed.untraced_message_count;
   options.max_instruction_count = budget.max_traced_instruction_count;
   options.max_native_step_count = budget.max_native_step_count;
   options.max_expression_count =
@@ -73,7 +111,10 @@ Result<Trace> Replayer::trace_session(const Session& session) {
     return !is_computed_dispatch(partial_trace, transfer, input);
   };
   ++statistics_.traced_run_count;
-  TOCSIN_ASSIGN_OR_RETURN(trace, tracer_.trace_session(replica, session, options));
+  TOCSIN_ASSIGN_OR_RETURN(trace, tracer_.trace_session(replica, windowed.messages, options));
+  if (windowed.messages.size() != session.size()) {
+    trace.consumed_message_count = count_read_messages(session, trace);
+  }
   if (trace.end == TraceEnd::Timeout ||
       (trace.end == TraceEnd::LimitExceeded && settings_.budget_level == 0)) {
     return report_exceeded_budget(trace.end_description);

@@ -9,6 +9,7 @@
 #include "verifier/call_policy.h"
 #include "verifier/replay_budget.h"
 #include "verifier/suspect.h"
+#include "verifier/trace_window.h"
 
 namespace tocsin {
 
@@ -31,9 +32,14 @@ struct Observation {
   Session session;
   Bytes input;  // The concatenated session.
   std::optional<Trace> trace;
+  TraceWindow window;  // What `trace` covers.
   std::optional<ReplayOutcome> native_outcome;
   std::vector<Suspect> suspects;
 
+  // Only such a trace can yield a filter or a safe path.
+  [[nodiscard]] bool is_traced_from_start() const {
+    return trace && window.begin_offset == 0 && !window.is_divided;
+  }
   [[nodiscard]] std::size_t count_consumed_messages() const {
     return native_outcome ? native_outcome->sent_message_count : trace->consumed_message_count;
   }
@@ -49,16 +55,18 @@ class Replayer {
   void begin_job(const ReplaySettings& settings);
   [[nodiscard]] const ReplayStatistics& get_statistics() const { return statistics_; }
 
-  // Traces the session, and replays it natively only if the trace is incomplete or crashes.
+  // Traces the session, in several windows if necessary, and replays it natively only if the last
+  // trace is incomplete or crashes.
   [[nodiscard]] Result<Observation> observe_session(const Session& session);
 
   [[nodiscard]] Result<ReplayOutcome> replay_session(const Session& session);
-  [[nodiscard]] Result<Trace> trace_session(const Session& session);
+  [[nodiscard]] Result<Trace> trace_session(const Session& session, const TraceWindow& window = {});
 
   // Fills the tracer's code cache. Fails only if no replica starts.
   [[nodiscard]] Result<> warm_up();
 
  private:
+  [[nodiscard]] Result<> trace_windows(Observation& observation);
   [[nodiscard]] tl::unexpected<Error> report_exceeded_budget(const std::string& detail);
 
   ReplicaPool& replicas_;

@@ -138,6 +138,26 @@ Suspect make_suspect(ViolationType type, const std::string& site, TracedBytes si
           .challenged_indices = std::move(indices)};
 }
 
+// Returns the control transfers whose target occurs in the input that ran natively.
+std::vector<Suspect> guess_transfer_suspects(const Trace& trace, ByteView input) {
+  constexpr std::size_t kMaxEncodedAddressBytes = 24;
+  std::set<std::uint64_t> targets;
+  for (const auto& [target, transfer] : trace.concrete_transfers) targets.insert(target);
+  if (targets.empty()) return {};
+  targets = select_encoded_addresses(
+      input.substr(0, trace.untraced_input_bytes + kMaxEncodedAddressBytes), targets);
+  std::vector<Suspect> suspects;
+  for (const auto& [target, transfer] : trace.concrete_transfers) {
+    if (!targets.contains(target)) continue;
+    Suspect& suspect = suspects.emplace_back(
+        make_suspect(ViolationType::ExecutionControl, describe_location(trace, transfer.location),
+                     make_constant_bytes(encode_address(target))));
+    suspect.transfer_kind = transfer.kind;
+    suspect.context_address = transfer.stack_pointer;
+  }
+  return suspects;
+}
+
 }  // namespace
 
 Bytes get_values(const TracedBytes& bytes) {
@@ -192,7 +212,9 @@ std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input
     // A decoder that branches on each character leaves no expression on its output.
     std::vector<ObservedExec> calls;
     std::ranges::transform(trace.exec_calls, std::back_inserter(calls), to_observed_exec);
-    return guess_exec_suspects(calls, input, policy);
+    std::vector<Suspect> suspects = guess_exec_suspects(calls, input, policy);
+    std::ranges::move(guess_transfer_suspects(trace, input), std::back_inserter(suspects));
+    return suspects;
   }
   const TracedViolation& violation = *trace.violation;
   if (violation.type == ViolationType::FunctionArgument) {

@@ -80,7 +80,7 @@ Result<Judgement> judge_session(Replayer& replayer, const Session& session,
   if (bug) return Judgement{.result = make_verified_result(*bug)};
   Judgement judgement{.result = make_refuted_result(observation),
                       .has_ended_early = observation.count_consumed_messages() < session.size()};
-  if (observation.trace)
+  if (observation.is_traced_from_start())
     judgement.safe_path = derive_safe_path(*observation.trace, session, get_exec_signature);
   return judgement;
 }
@@ -101,7 +101,7 @@ bool reaches_known_bug(const Observation& observation, std::span<const Bug> know
 }
 
 Filter derive_observed_filter(const Observation& observation, const Bug& bug) {
-  return observation.trace
+  return observation.is_traced_from_start()
              ? derive_filter(*observation.trace, observation.session, bug.type, bug.site)
              : make_exact_match_filter(bug.type, bug.site, observation.session);
 }
