@@ -1,5 +1,6 @@
 // Preloaded into an agent by the drill. A file in the directory TOCSIN_DISK_FAULTS enables a fault:
-// "slow-disk" delays each sync call, and "failing-disk" fails each positioned write with ENOSPC.
+// "slow-disk" delays each sync call, "failing-sync" fails it with EIO, and "failing-disk" fails
+// each positioned write with ENOSPC.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
@@ -31,6 +32,10 @@ static bool is_fault_active(const char* fault_name) {
 
 static int sync_descriptor(long syscall_number, int descriptor) {
   if (is_fault_active("slow-disk")) sleep(SYNC_DELAY_SECONDS);
+  if (is_fault_active("failing-sync")) {
+    errno = EIO;
+    return -1;
+  }
   return (int)syscall(syscall_number, descriptor);
 }
 

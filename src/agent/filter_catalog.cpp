@@ -103,7 +103,9 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   }
   const Bug bug = filter ? Bug{filter->type, filter->site} : Bug{.site = "unknown"};
   if (filter && stored.key.build_id == build_id_) {
-    records_[bug_id] = {stored.alert_id, bug, is_saved, /*is_enforced=*/true};
+    const bool needs_sync = is_saved && !context_.store.is_synced();
+    records_[bug_id] = {stored.alert_id, bug, is_saved && !needs_sync, /*is_enforced=*/true};
+    if (needs_sync) mark_saved_after_sync(stored.key);
     add_recent_filter(bug_id, std::move(*filter));
     if (is_enabled) context_.guard.add_filter(service_, bug_id, stored.encoded_filter);
     return;
@@ -113,6 +115,19 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
     context_.guard.add_filter(service_, get_demoted_filter_id(stored.alert_id),
                               encode_demoted_filter(bug));
   }
+}
+
+void FilterCatalog::mark_saved_after_sync(const FilterKey& key) {
+  // An empty transaction cannot exceed max_unsaved_bytes.
+  std::ignore = context_.store.submit_transaction({}, [this, key](const Result<>& commit) {
+    if (commit) return mark_progress(key, &FilterRecord::is_saved);
+    report_unsaved_filter(key, commit.error());
+  });
+}
+
+void FilterCatalog::report_unsaved_filter(const FilterKey& key, const Error& error) {
+  spdlog::error("filter={} is not saved: {}", key.bug_id.to_hex(), error.message);
+  write_filter_event("filter_unsaved", key.bug_id, {{"error", error.message}});
 }
 
 void FilterCatalog::install_filter(const Alert& alert, Filter filter) {
@@ -146,12 +161,11 @@ void FilterCatalog::install_filter(const Alert& alert, Filter filter) {
   };
   write_filter_event("filter_derived", key.bug_id, {{"alert_id", alert_id.to_hex()}});
   Bytes encoded_filter = encode_filter(filter);
-  context_.archive.save_proof(
-      key, alert_id, std::move(encoded_alert), encoded_filter, [this, key](const Result<>& commit) {
-        if (commit) return mark_progress(key, &FilterRecord::is_saved);
-        spdlog::error("filter={} is not saved: {}", key.bug_id.to_hex(), commit.error().message);
-        write_filter_event("filter_unsaved", key.bug_id, {{"error", commit.error().message}});
-      });
+  context_.archive.save_proof(key, alert_id, std::move(encoded_alert), encoded_filter,
+                              [this, key](const Result<>& commit) {
+                                if (commit) return mark_progress(key, &FilterRecord::is_saved);
+                                report_unsaved_filter(key, commit.error());
+                              });
   add_recent_filter(key.bug_id, std::move(filter));
   if (disablements_.contains(key.bug_id)) {
     context_.guard.remove_filter(service_, key.bug_id, handle_acknowledgement);

@@ -87,6 +87,8 @@ class FilterCatalog {
   Result<> load_disablements();
   Result<std::vector<AlertId>> list_checked_alerts();
   void load_filter(const StoredFilter& stored, bool is_saved);
+  void mark_saved_after_sync(const FilterKey& key);
+  void report_unsaved_filter(const FilterKey& key, const Error& error);
   void add_recent_filter(const BugId& bug_id, Filter filter);
   void restore_guard_filters(const BugId& bug_id);
   Result<> apply_disablement(const DisabledFilter& disablement, AsyncStore::CommitHandler handler);

@@ -57,6 +57,7 @@ class AsyncStore {
 
   [[nodiscard]] StoreReader& get_reader() { return store_->get_reader(); }
   [[nodiscard]] std::uint64_t allocate_sequence() { return store_->allocate_sequence(); }
+  [[nodiscard]] bool is_synced() const { return store_->is_synced(); }
   [[nodiscard]] StoreStatus get_status() const;
 
  private:

@@ -1,5 +1,7 @@
 #include "store/store.h"
 
+#include <sqlite3.h>
+
 #include <tuple>
 
 #include "platform/private_files.h"
@@ -54,9 +56,8 @@ Result<std::unique_ptr<Store>> Store::open(const Path& data_directory) {
   TOCSIN_ASSIGN_OR_RETURN(last_sequence,
                           store->writer_->query_integer("SELECT max(sequence) FROM alerts"));
   store->last_sequence_ = last_sequence;
-  // This also syncs a commit that a killed agent wrote but did not sync. If it fails, so will the
-  // next commit, which reports the error.
-  std::ignore = store->restart_wal();
+  // The records must load even if this fails. The next commit repeats it and reports the error.
+  std::ignore = store->sync_loaded_records();
   // Makes a new data directory durable. The parent of an old one may be unreadable.
   std::ignore = sync_file(data_directory / "..");
   return store;
@@ -89,12 +90,23 @@ Result<> Store::open_verified_writer(const Path& path, WalIndexLocation wal_inde
 }
 
 Result<> Store::commit_transaction(const StoreTransaction& transaction) {
+  if (!is_synced_) TOCSIN_RETURN_IF_ERROR(sync_loaded_records());
   return writer_->run_transaction([&]() -> Result<> {
     for (const StoreWrite& write : transaction) {
       TOCSIN_RETURN_IF_ERROR(apply_write(*writer_, write));
     }
     return {};
   });
+}
+
+// A killed agent may have written a commit without syncing it. A checkpoint writes those pages
+// again, which a plain fsync does not do after an earlier one has failed.
+Result<> Store::sync_loaded_records() {
+  Result<> result = restart_wal();
+  // A checkpoint syncs the log before it needs any disk space.
+  if (!result && writer_->get_last_error_code() != SQLITE_FULL) return result;
+  is_synced_ = true;
+  return {};
 }
 
 Result<> Store::run_maintenance() {

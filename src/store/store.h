@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -34,6 +35,9 @@ class Store {
     return damage_report_;
   }
   [[nodiscard]] StoreReader& get_reader() { return *reader_; }
+  // False if open() could not sync the records that it found, until a commit succeeds. The
+  // transaction may be empty.
+  [[nodiscard]] bool is_synced() const { return is_synced_; }
   // Returns a sequence number above all those in the log and all those returned before.
   [[nodiscard]] std::uint64_t allocate_sequence() { return ++last_sequence_; }
 
@@ -49,12 +53,14 @@ class Store {
   Result<> open_connections(const std::filesystem::path& path, WalIndexLocation wal_index_location);
   Result<> open_verified_writer(const std::filesystem::path& path,
                                 WalIndexLocation wal_index_location);
+  Result<> sync_loaded_records();
   Result<> restart_wal();
 
   FileDescriptor directory_lock_;
   std::unique_ptr<Database> writer_;
   std::unique_ptr<StoreReader> reader_;
   std::uint64_t last_sequence_ = 0;
+  std::atomic<bool> is_synced_ = false;
   std::optional<std::string> damage_report_;
 };
 

@@ -78,6 +78,27 @@ TEST_F(StoreTest, commits_with_one_sync_and_survives_power_loss) {
   EXPECT_GT(maintenance_sync_count, 0);
 }
 
+TEST_F(StoreTest, is_unsynced_after_restart_until_sync_succeeds) {
+  commit_alerts(1);
+  // The copy is what a killed agent leaves: a log that has been written and never synced.
+  const TemporaryDirectory killed_directory;
+  std::filesystem::copy(directory.get_path(), killed_directory.get_path());
+  disk.is_sync_failing = true;
+  const auto restarted_store = require_value(Store::open(killed_directory.get_path()));
+  EXPECT_EQ(count_filters(restarted_store->get_reader()), 1);
+  EXPECT_TRUE(has_error(restarted_store->commit_transaction({}), "I/O error"));
+  EXPECT_FALSE(restarted_store->is_synced());
+
+  disk.is_sync_failing = false;
+  require_value(restarted_store->commit_transaction({}));
+  EXPECT_TRUE(restarted_store->is_synced());
+  const TemporaryDirectory recovered_directory;
+  std::filesystem::remove_all(directory.get_path());
+  disk.write_synced_files(recovered_directory.get_path());
+  const auto recovered_store = require_value(Store::open(recovered_directory.get_path()));
+  EXPECT_EQ(count_filters(recovered_store->get_reader()), 1);
+}
+
 TEST_F(StoreTest, applies_no_write_of_a_failed_transaction) {
   commit_alerts(1);
   StoreTransaction transaction = make_alert_transaction(2);

@@ -188,3 +188,21 @@ def test_every_alert_arrives_after_a_mass_failure(create_cluster):
         targets.send_trigger("tcp", origin.port, bug_index)
         for host in live_hosts:
             host.wait_for_filter_count(bug_index + 1)
+
+
+def test_reloaded_filter_is_unsaved_until_a_sync_succeeds(create_cluster, tmp_path, monkeypatch):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    freight.protect_cluster(cluster)
+    host.stop()
+    flag_path = tmp_path / "failing-sync"
+    flag_path.touch()
+    with monkeypatch.context() as environment:
+        environment.setenv("LD_PRELOAD", "$ORIGIN/tocsin-disk-faults.so")
+        environment.setenv("TOCSIN_DISK_FAULTS", str(tmp_path))
+        host.start()
+    wait_until(lambda: host.read_events("filter_unsaved"))
+    freight.assert_protected(host)
+    status = host.get_status()
+    assert (status["filter_count"], status["unsaved_filter_count"]) == (0, 1)
+    flag_path.unlink()
+    host.wait_for_filter_count(1)
