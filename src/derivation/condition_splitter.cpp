@@ -61,14 +61,20 @@ void ConditionSplitter::assign_shapes() {
     if (!has_shape) continue;
     Shape*& shape = shapes_by_key[key];
     if (shape == nullptr && shapes_.size() < kMaxShapeCount) {
-      shape = &shapes_.emplace_back(tabulate_shape(node));
+      shape = &shapes_.emplace_back(Shape{id});
     }
     node_shapes_[id] = shape;
   }
 }
 
-ConditionSplitter::Shape ConditionSplitter::tabulate_shape(const ExpressionNode& node) const {
-  Shape shape;
+// The depth of the recursion is at most kMaxShapeCount.
+void ConditionSplitter::tabulate_shape(Shape& shape) {
+  if (!shape.results.empty()) return;
+  const ExpressionNode node = pool_.get_node(shape.example);
+  for (const ExpressionId operand : node.get_operands()) {
+    if (node_shapes_[operand] != nullptr) tabulate_shape(*node_shapes_[operand]);
+  }
+  shape.results.resize(kByteValueCount);
   for (std::size_t byte = 0; byte < kByteValueCount; ++byte) {
     OperandValues operand_values{byte};
     std::size_t index = 0;
@@ -79,7 +85,6 @@ ConditionSplitter::Shape ConditionSplitter::tabulate_shape(const ExpressionNode&
     }
     shape.results[byte] = pool_.evaluate_node(node, operand_values);
   }
-  return shape;
 }
 
 // Whether the node's traced value implies the traced values of its input-dependent operands.
@@ -133,6 +138,7 @@ std::vector<ExpressionId> ConditionSplitter::split_expression(ExpressionId root)
 std::optional<ByteSet> ConditionSplitter::find_byte_values(ExpressionId id) {
   Shape* shape = node_shapes_[id];
   if (shape == nullptr) return std::nullopt;
+  tabulate_shape(*shape);
   const auto [preimage, is_new] = shape->preimages.try_emplace(values_[id]);
   for (std::size_t byte = 0; is_new && byte < kByteValueCount; ++byte) {
     if (shape->results[byte] == values_[id]) preimage->second.insert(byte);

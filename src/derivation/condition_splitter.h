@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -32,12 +31,13 @@ class ConditionSplitter {
   // Single-byte expressions that differ only in their input offset share a shape, so a loop over a
   // field tabulates its condition once.
   struct Shape {
-    std::array<std::uint64_t, kByteValueCount> results{};
+    ExpressionId example{};
+    std::vector<std::uint64_t> results;  // By byte value; empty until it is needed.
     std::map<std::uint64_t, ByteSet> preimages;
   };
 
   void assign_shapes();
-  [[nodiscard]] Shape tabulate_shape(const ExpressionNode& node) const;
+  void tabulate_shape(Shape& shape);
   [[nodiscard]] bool determines_operands(ExpressionId id) const;
 
   const ExpressionPool& pool_;

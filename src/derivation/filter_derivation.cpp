@@ -39,6 +39,8 @@ class SpecificFilterBuilder {
   void pin_expression(ExpressionId expression) {
     for (const ExpressionId part : splitter_.split_expression(expression)) {
       const std::size_t offset = pool_.get_node(part).input_begin;
+      if (pool_.get_node(part).input_end == offset + 1 && byte_values_[offset].size() == 1)
+        continue;
       const std::optional<ByteSet> values = splitter_.find_byte_values(part);
       if (values) {
         byte_values_[offset] &= *values;
@@ -174,13 +176,15 @@ void add_violation_condition(const Trace& trace, SpecificFilterBuilder& builder)
 std::optional<Sink> find_path_sink(const Trace& trace) {
   if (trace.exec_calls.empty() || trace.exec_calls.back().path.empty()) return std::nullopt;
   const std::optional<ExpressionId> first_byte = trace.exec_calls.back().path.front().expression;
-  for (auto copy = trace.copies.rbegin(); copy != trace.copies.rend(); ++copy) {
-    const auto position = std::find(copy->expressions.begin(), copy->expressions.end(), first_byte);
-    if (position == copy->expressions.begin() || position == copy->expressions.end()) continue;
-    return Sink{get_code_id(*copy), copy->destination_address,
-                copy->destination_address + (position - copy->expressions.begin())};
+  std::optional<Sink> sink;
+  for (const InputCopy& copy : trace.copies) {
+    const std::size_t index =
+        std::find(copy.expressions.begin(), copy.expressions.end(), first_byte) -
+        copy.expressions.begin();
+    if (index == 0 || index == copy.expressions.size()) continue;
+    sink = Sink{get_code_id(copy), copy.destination_address, copy.destination_address + index};
   }
-  return std::nullopt;
+  return sink;
 }
 
 std::optional<Sink> find_sink(const Trace& trace) {
@@ -228,9 +232,10 @@ Filter derive_filter(const Trace& trace, const Session& session, ViolationType t
   filter.can_block = !trace.nondeterministic_condition_count && !depends_on_end_of_input(trace);
   if (filter.specific && trace.violation && trace.violation->type == type) {
     SpecificFilterBuilder builder(trace.expressions, session);
-    for (const PathCondition& condition : trace.conditions) {
-      builder.pin_expression(condition.expression);
-    }
+    // A loop's last condition pins its count, which makes the earlier ones redundant.
+    std::for_each(
+        trace.conditions.rbegin(), trace.conditions.rend(),
+        [&](const PathCondition& condition) { builder.pin_expression(condition.expression); });
     add_violation_condition(trace, builder);
     filter.specific = std::move(builder).build_filter();
   }

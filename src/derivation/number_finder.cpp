@@ -181,16 +181,18 @@ void NumberFinder::add_condition(const PathCondition& condition, const RequestSp
   has_request_length_ |= is_request_length;
   if (is_request_length || comparison.operation == Operation::Equal)
     applied_offsets_.push_back(fields->front().begin);
-  for (const NumberField& field : *fields) {
-    // A field replaces the numbers that it contains, and must not overlap another one.
-    const NumberField* first = find_number(field.begin);
-    const NumberField* last = find_number(field.end - 1);
-    if ((first != nullptr && first->begin < field.begin) ||
-        (last != nullptr && last->end > field.end))
-      continue;
-    numbers_.erase(numbers_.upper_bound(field.begin), numbers_.upper_bound(field.end));
-    numbers_[field.end] = field;
-  }
+  for (const NumberField& field : *fields) add_number(field);
+}
+
+void NumberFinder::add_number(const NumberField& field) {
+  // A field replaces the numbers that it contains, and must not overlap another one.
+  const NumberField* first = find_number(field.begin);
+  const NumberField* last = find_number(field.end - 1);
+  if ((first != nullptr && first->begin < field.begin) ||
+      (last != nullptr && last->end > field.end))
+    return;
+  numbers_.erase(numbers_.upper_bound(field.begin), numbers_.upper_bound(field.end));
+  numbers_[field.end] = field;
 }
 
 void NumberFinder::add_request(const RequestSpan& request) {

@@ -58,6 +58,7 @@ class NumberFinder {
                                    const ExpressionNode& comparison);
   [[nodiscard]] bool resembles_request_length(const NumberField& field,
                                               const RequestSpan& request) const;
+  void add_number(const NumberField& field);
   void add_condition(const PathCondition& condition, const RequestSpan& request);
 
   const Trace& trace_;

@@ -23,6 +23,7 @@ struct Sink {
   std::uint64_t target_address = 0;
   bool is_on_stack = true;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const Sink&) const = default;
 };
 

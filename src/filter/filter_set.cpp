@@ -155,12 +155,7 @@ std::size_t SessionMatcher::find_next_frame(const SafeRequestModel& model,
   return 0;
 }
 
-FilterVerdict SessionMatcher::judge_frame(const FilterSet& filters, const SessionView& session) {
-  if (filters.empty()) return {};
-  if (const auto filter_id = filters.contents_->specific_index.find_match(session)) {
-    return {FilterAction::Block, *filter_id};
-  }
-  const SafeRequestModel& model = filters.contents_->model;
+bool SessionMatcher::match_new_frames(const SafeRequestModel& model, const SessionView& session) {
   const std::size_t last_index = session.frames.size() - 1;
   std::size_t index = find_next_frame(model, session);
   // Frames that did not match are tried again with the next one: by then they may have been
@@ -174,7 +169,23 @@ FilterVerdict SessionMatcher::judge_frame(const FilterSet& filters, const Sessio
       *this = advanced;
     }
   }
-  return {frame_count_ == session.total_frame_count ? FilterAction::Pass : FilterAction::Screen};
+  return frame_count_ == session.total_frame_count;
+}
+
+FilterVerdict SessionMatcher::judge_frame(const FilterSet& filters, const SessionView& session) {
+  if (filters.empty()) return {};
+  if (const auto filter_id = filters.contents_->specific_index.find_match(session)) {
+    return {FilterAction::Block, *filter_id};
+  }
+  const SafeRequestModel& model = filters.contents_->model;
+  if (match_new_frames(model, session)) return {};
+  // Screening and learning see only the retained frames, so no trace can vouch for an older
+  // history.
+  if (byte_count_ > session.bytes.size()) {
+    *this = SessionMatcher();
+    if (match_new_frames(model, session)) return {};
+  }
+  return {FilterAction::Screen};
 }
 
 }  // namespace tocsin

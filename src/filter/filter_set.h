@@ -94,6 +94,7 @@ class SessionMatcher {
   std::size_t find_next_frame(const SafeRequestModel& model, const SessionView& session);
   bool match_requests(const SafeRequestModel& model, const SessionView& session,
                       std::size_t frame_index);
+  bool match_new_frames(const SafeRequestModel& model, const SessionView& session);
   void count_frame(const SessionView& session, std::size_t frame_index);
   // Adds one frame to the state, and returns whether the session is known safe up to its end.
   bool match_frame(const SafeRequestModel& model, const SessionView& session,

@@ -55,7 +55,8 @@ static size_t add_item(struct Session* session, char* text) {
 
 static size_t commit_items(struct Session* session, char* text) {
   char buffer[BUFFER_BYTES] = "";
-  for (size_t index = 0; index < session->item_count; ++index) strcat(buffer, session->items[index]);
+  for (size_t index = 0; index < session->item_count; ++index)
+    strcat(buffer, session->items[index]);
   session->item_count = 0;
   return use_buffer(buffer) + use_buffer(text);
 }
@@ -66,7 +67,8 @@ static size_t decode_base64(struct Session* session, char* text) {
   for (size_t index = 0; index < 64; ++index) values[(int)alphabet[index]] = index;
   char buffer[BUFFER_BYTES] = "";
   char* end = buffer;
-  for (unsigned char* group = (unsigned char*)text; group[0] && group[1] && group[2] && group[3]; group += 4) {
+  for (unsigned char* group = (unsigned char*)text; group[0] && group[1] && group[2] && group[3];
+       group += 4) {
     *end++ = (char)(values[group[0]] << 2 | values[group[1]] >> 4);
     *end++ = (char)(values[group[1]] << 4 | values[group[2]] >> 2);
     *end++ = (char)(values[group[2]] << 6 | values[group[3]]);
@@ -116,12 +118,10 @@ static const struct {
   const char* name;
   size_t (*handle_argument)(struct Session* session, char* text);
 } commands[] = {
-    {"STORE", store_text},   {"PRINT", print_stored_text},
-    {"JOIN", join_words},    {"PUT", put_at_offset},
-    {"ITEM", add_item},      {"COMMIT", commit_items},
-    {"BASE64", decode_base64}, {"MARKUP", escape_markup},
-    {"SUM", copy_if_checksum_matches}, {"MODE", set_mode},
-    {"DATA", copy_in_raw_mode}, {"FIELDS", copy_named_field},
+    {"STORE", store_text},     {"PRINT", print_stored_text}, {"JOIN", join_words},
+    {"PUT", put_at_offset},    {"ITEM", add_item},           {"COMMIT", commit_items},
+    {"BASE64", decode_base64}, {"MARKUP", escape_markup},    {"SUM", copy_if_checksum_matches},
+    {"MODE", set_mode},        {"DATA", copy_in_raw_mode},   {"FIELDS", copy_named_field},
 };
 
 static void execute_line(struct Session* session, char* line) {
