@@ -13,7 +13,8 @@ from benchmarks.drill_scenarios import Report
 from benchmarks.run_drills import DEFAULT_TOCSIN, format_median_and_maximum, print_row
 
 WAN = "--wan-round-trip 80ms --loss 0.05"
-OUTBREAK = f"{WAN} --hostile 0.3"
+HOSTILE = "--hostile 0.3"
+OUTBREAK = f"{WAN} {HOSTILE}"
 SMALL_FLEET = "--hosts 1000 --sites 8"
 LARGE_FLEET = "--hosts 40000 --sites 60"
 # The forgers start at the first trigger, so none is muted yet when the true alert arrives.
@@ -73,7 +74,7 @@ EXPERIMENTS = {
         f"{SMALL_FLEET} {WAN}",
         [
             f"{condition} {design}"
-            for condition in ("", "--check-padding 48ms", "--hostile 0.3", f"--hostile 0.3 {FORGING}")
+            for condition in ("", "--check-padding 48ms", HOSTILE, f"{HOSTILE} {FORGING}")
             for design in ("", "--forward-first")
         ],
     ),
@@ -103,8 +104,8 @@ def run_experiment(arguments: argparse.Namespace, name: str) -> None:
     print(f"\n{name}: `{experiment.common_options}`\n")
     print_row(["Options", "Passed", *COLUMNS])
     print_row(["---"] * (2 + len(COLUMNS)))
+    options = experiment.common_options + (" --threads 1" if experiment.runs_in_parallel else "")
     with ThreadPoolExecutor(arguments.jobs if experiment.runs_in_parallel else 1) as executor:
-        options = experiment.common_options + (" --threads 1" if experiment.runs_in_parallel else "")
         runs = {
             case: [
                 executor.submit(run_simulation, arguments.tocsin, f"{options} {case} --seed {seed}")

@@ -51,6 +51,14 @@ std::size_t draw_undetected_infection_count(const scenario::ScenarioOptions& opt
                                infection_count);
 }
 
+Result<scenario::FleetLayout> plan_layout(const OutbreakOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(layout, scenario::plan_fleet(options.scenario));
+  if (!options.has_equal_sites) return layout;
+  std::vector<std::size_t> sizes(layout.site_count);
+  for (std::size_t host = 0; host < layout.hosts.size(); ++host) ++sizes[host % sizes.size()];
+  return scenario::plan_fleet(options.scenario, sizes);
+}
+
 class Outbreak {
  public:
   Outbreak(const OutbreakOptions& options, const scenario::FleetLayout& layout,
@@ -256,7 +264,7 @@ Result<nlohmann::json> simulate_outbreak(OutbreakOptions options) {
     options.scenario.initial_infected_count += draw_undetected_infection_count(options.scenario);
     options.scenario.detection_delay = {};
   }
-  TOCSIN_ASSIGN_OR_RETURN(layout, scenario::plan_fleet(options.scenario));
+  TOCSIN_ASSIGN_OR_RETURN(layout, plan_layout(options));
   TOCSIN_ASSIGN_OR_RETURN(behaviours, hostile::parse_behaviours(options.scenario.behaviours));
   Outbreak outbreak(options, layout, std::move(behaviours));
   TOCSIN_RETURN_IF_ERROR(outbreak.start_fleet());

@@ -11,6 +11,7 @@ namespace tocsin::sim {
 struct OutbreakOptions {
   scenario::ScenarioOptions scenario;
   WorldSettings world;  // Its seed and is_flooding_enabled are taken from `scenario`.
+  bool has_equal_sites = false;
   std::size_t session_bytes = kDefaultSessionBytes;
   // Sets scenario.initial_infected_count to the infections before the first probe of a detecting
   // host.

@@ -66,6 +66,8 @@ void add_run_options(CLI::App& parser, OutbreakOptions& options) {
                       "Simulated time after which unprotected hosts count as missed");
   parser.add_flag("--natural-detection", options.uses_natural_detection,
                   "Start when the worm first probes a detecting host, not after --detection-delay");
+  parser.add_flag("--equal-sites", options.has_equal_sites, "Give every site the same size")
+      ->excludes("--origin-site-hosts");
   options.world.thread_count = std::max(1U, std::thread::hardware_concurrency());
   parser.add_option("--threads", options.world.thread_count, "Does not affect the results")
       ->check(CLI::Range(1, 1024));

@@ -49,8 +49,14 @@ RecordBatch AlertLog::list_offers(const SyncRequest& request) const {
       batch.through_sequence = record.sequence - 1;
       break;
     }
-    batch.records.push_back(
-        {record.sequence, record.alert_id, record.claim, record.is_contested, record.origin_id});
+    batch.records.push_back({record.sequence,
+                             record.alert_id,
+                             record.claim,
+                             record.is_contested,
+                             record.origin_id,
+                             {},
+                             {},
+                             record.alert_bytes});
   }
   return batch;
 }

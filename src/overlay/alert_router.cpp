@@ -88,6 +88,7 @@ void AlertRouter::add_stored_alert(const VerifiedAlert& alert) {
 void AlertRouter::publish_record(Record record) {
   checks_.add_proof(record.alert_id, record.claim);
   const Bytes encoded_alert = std::exchange(record.encoded_alert, {});
+  record.alert_bytes = encoded_alert.size();
   record.is_contested = checks_.has_seen_forgery();
   const std::uint64_t claim_key = compute_claim_key(record.claim);
   if (append_verified_record(std::move(record), claim_key)) {

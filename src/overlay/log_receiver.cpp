@@ -70,6 +70,7 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
   sync.last_received_key = std::hash<AlertId>{}(record.alert_id);
   if (!record.encoded_alert.empty()) {
     remove_offer(sync, record.sequence);
+    record.alert_bytes = record.encoded_alert.size();
     return router_.route_record(peer, log, record);
   }
   const std::uint64_t record_key = compute_record_key(record);
@@ -78,12 +79,33 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
                   [&](const Offer& offer) { return offer.record.sequence == record.sequence; });
   if (is_listed || !router_.needs_alert(log, record, record_key)) return true;
   if (sync.offers.size() >= kMaxOfferCount) return false;
+  if (const Duration delay = draw_wan_fetch_delay(peer, record); delay > Duration::zero()) {
+    sync.offers.push_back({std::move(record), record_key, get_time() + delay});
+    return true;
+  }
   auto& earlier_time = request_times_[record_key];
   const TimePoint request_time = earlier_time ? *earlier_time + kDuplicateFetchDelay : get_time();
   if (!earlier_time || log == LogKind::Relayed)
     earlier_time = std::clamp(request_time, get_time(), get_time() + kMaxRelayedFetchDelay);
   sync.offers.push_back({std::move(record), record_key, request_time});
   return true;
+}
+
+// A site needs one copy of a large alert. Its hosts start their fetches at random times, at about 4
+// MB per second in all, and cancel them when the first copy spreads over the LAN.
+Duration LogReceiver::draw_wan_fetch_delay(const Peer& peer, const Record& offer) {
+  constexpr Duration kSiteByteInterval{250};
+  constexpr std::size_t kRepairOffersPerHost = 8;
+  if (!peer.is_remote || !context_.is_lease_open ||
+      offer.alert_bytes <= context_.settings.max_wan_push_bytes) {
+    return {};
+  }
+  const std::size_t site_size = context_.membership->get_site_size(context_.self);
+  const std::size_t offer_count = peer.is_flooding()
+                                      ? std::min(site_size, context_.settings.site_wan_link_count)
+                                      : site_size * kRepairOffersPerHost;
+  return context_.random.draw_duration(kSiteByteInterval *
+                                       static_cast<std::int64_t>(offer_count * offer.alert_bytes));
 }
 
 void LogReceiver::send_requests(Peer& peer, LogKind log) {

@@ -31,6 +31,7 @@ class LogReceiver : public Component {
   void run() override;
   // Returns false if the record must be requested again later.
   [[nodiscard]] Result<bool> receive_record(Peer& peer, LogKind log, Record record);
+  [[nodiscard]] Duration draw_wan_fetch_delay(const Peer& peer, const Record& offer);
   void send_requests(Peer& peer, LogKind log);
   void fetch_offers(Peer& peer, LogKind log);
 

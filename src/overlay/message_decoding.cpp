@@ -60,6 +60,7 @@ Result<Record> read_record(ByteView encoding) {
       check_limit("signature_bytes", input.signature().size(), kMaxSignatureBytes));
   TOCSIN_RETURN_IF_ERROR(
       check_limit("encoded_alert_bytes", input.encoded_alert().size(), kMaxEncodedAlertBytes));
+  TOCSIN_RETURN_IF_ERROR(check_limit("alert_bytes", input.alert_bytes(), kMaxEncodedAlertBytes));
   TOCSIN_ASSIGN_OR_RETURN(alert_id, AlertId::from_bytes(input.alert_id()));
   TOCSIN_ASSIGN_OR_RETURN(build_id, BuildId::from_bytes(input.build_id()));
   TOCSIN_ASSIGN_OR_RETURN(bug_id, BugId::from_bytes(input.bug_id()));
@@ -69,7 +70,8 @@ Result<Record> read_record(ByteView encoding) {
                 .is_contested = input.is_contested(),
                 .origin_id = input.origin_id(),
                 .signature = input.signature(),
-                .encoded_alert = std::move(*input.mutable_encoded_alert())};
+                .encoded_alert = std::move(*input.mutable_encoded_alert()),
+                .alert_bytes = input.alert_bytes()};
 }
 
 Result<Message> read_record_batch(const wire::RecordBatch& input) {

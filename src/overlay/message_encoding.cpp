@@ -20,6 +20,7 @@ void append_record(const Record& record, wire::RecordBatch& batch) {
   output.set_origin_id(record.origin_id);
   output.set_signature(record.signature);
   output.set_encoded_alert(record.encoded_alert);
+  output.set_alert_bytes(record.alert_bytes);
   output.AppendToString(batch.mutable_records());
   batch.add_record_lengths(output.GetCachedSize());
 }

@@ -34,6 +34,7 @@ struct Record {
   HostId origin_id = 0;  // The host that claims to have verified the alert.
   Bytes signature;       // By the origin, over encode_statement(). Needed only for relaying.
   Bytes encoded_alert;
+  std::uint32_t alert_bytes = 0;  // A hint for scheduling the fetch. Zero if unknown.
 
   bool operator==(const Record&) const = default;
 };

@@ -20,7 +20,7 @@ struct Settings {
   // Checks of one service that may overlap when earlier ones are slow.
   std::size_t max_concurrent_check_count = 3;
   // A larger alert is announced to peers in other sites, which fetch it if they need it.
-  std::size_t max_wan_push_bytes = std::size_t{16} << 10;
+  std::size_t max_wan_push_bytes = std::size_t{32} << 10;
   // False suppresses all alert traffic and keeps the lease: the control in an experiment.
   bool is_flooding_enabled = true;
   // Also relays an alert before it is checked. With 50 ms checks and no hostile peers it shortens

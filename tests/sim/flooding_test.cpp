@@ -156,6 +156,17 @@ TEST_P(Flooding, largest_alert_is_fetched_despite_false_offers) {
   EXPECT_TRUE(wait_until_protected());
 }
 
+TEST_P(Flooding, few_copies_of_a_large_alert_cross_the_wan) {
+  start_fleet(make_sites({50, 50}));
+  const Uplink& uplink = fleet_->get_world().get_uplink(0);
+  const std::uint64_t initial_bytes = uplink.wan_byte_count;
+  get_host(0).send_trigger({}, 100'000);
+  EXPECT_TRUE(wait_until_protected());
+  fleet_->run_for(3s);
+  // The sites have about 64 flood links.
+  EXPECT_LT(uplink.wan_byte_count - initial_bytes, 40 * 100'000);
+}
+
 TEST_P(Flooding, disabled_flooding_keeps_the_lease_and_spreads_nothing) {
   settings_.overlay.is_flooding_enabled = false;
   start_fleet(make_sites({10}));
