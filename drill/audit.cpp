@@ -4,6 +4,13 @@ namespace tocsin::drill {
 namespace {
 
 constexpr std::size_t kConcurrentAuditCount = 16;
+// Each unresponsive host costs a session timeout, so auditing a closed fleet would take very long.
+constexpr std::size_t kMaxFailedAuditCount = 16;
+
+struct AuditQueue {
+  std::vector<std::size_t> hosts;
+  std::size_t failed_count = 0;
+};
 
 Json select_counters(const Json& status) {
   const Json& service = status.at("services").at(0);
@@ -34,13 +41,13 @@ Result<Json> read_first_alert(const DrillContext& context, std::size_t host) {
 // Audits hosts one after another, taking them from a queue that several auditors share.
 class Auditor {
  public:
-  Auditor(DrillContext& context, BenignDriver& benign_driver, std::vector<std::size_t>& queue)
+  Auditor(DrillContext& context, BenignDriver& benign_driver, AuditQueue& queue)
       : context_(context), benign_driver_(benign_driver), queue_(queue) {}
 
   void audit_next_host() {
-    if (queue_.empty()) return;
-    host_ = queue_.back();
-    queue_.pop_back();
+    if (queue_.hosts.empty() || queue_.failed_count >= kMaxFailedAuditCount) return;
+    host_ = queue_.hosts.back();
+    queue_.hosts.pop_back();
     scenario::SeededRandom random = context_.make_random(fmt::format("audit {}", host_));
     near_misses_ = generate_near_misses(random, context_.plan.get_bug_count());
     variants_.clear();
@@ -80,12 +87,13 @@ class Auditor {
 
   void finish_audit(const std::string& error) {
     context_.record.add_host_event(host_, "host_audited", {{"error", error}});
+    queue_.failed_count += error.empty() ? 0 : 1;
     audit_next_host();
   }
 
   DrillContext& context_;
   BenignDriver& benign_driver_;
-  std::vector<std::size_t>& queue_;
+  AuditQueue& queue_;
   std::size_t host_ = 0;
   Exchanges near_misses_;
   std::vector<Exchanges> variants_;
@@ -116,11 +124,15 @@ void record_agent_reports(DrillContext& context) {
 }
 
 void audit_hosts(DrillContext& context, BenignDriver& benign_driver) {
-  std::vector<std::size_t> queue = context.list_local_agents();
-  std::erase_if(queue, [&](std::size_t host) { return context.lacks_filter(host); });
+  AuditQueue queue{context.list_local_agents()};
+  std::erase_if(queue.hosts, [&](std::size_t host) { return context.lacks_filter(host); });
   std::vector<Auditor> auditors(kConcurrentAuditCount, Auditor(context, benign_driver, queue));
   for (Auditor& auditor : auditors) auditor.audit_next_host();
   context.wait_for_sessions();
+  if (!queue.hosts.empty()) {
+    context.record.add_failure(fmt::format("{} hosts were not audited after failed_count={}",
+                                           queue.hosts.size(), queue.failed_count));
+  }
 }
 
 }  // namespace tocsin::drill
