@@ -129,7 +129,8 @@ Value ValueBuilder::combine_bases(Operation operation, Value left, Value right) 
   if (right.is_constant(0)) return left;
   if (operation == Operation::Add && left.is_constant(0)) return right;
   // As a shift, a doubled table index has one variable operand.
-  if (operation == Operation::Add && left.is_input_derived() && left == right) return apply(Operation::ShiftLeft, left, 1);
+  if (operation == Operation::Add && left.is_input_derived() && left == right)
+    return apply(Operation::ShiftLeft, left, 1);
   if (operation == Operation::Subtract && right.is_input_derived()) {
     if (left == right) return make_concrete(0, left.width);
     if (get_node(left).operation == Operation::Add) {

@@ -121,8 +121,9 @@ class Host:
         self.append_config("\n[[service]]\n" + "".join(lines))
 
     def add_toy(self, toy: Toy, patched: bool = False, **overrides: object) -> None:
-        settings = toy.get_service_settings(TOY_DIRECTORY, self.listen, patched)
-        self.add_service(**{**settings, **overrides})
+        settings: dict[str, object] = {}
+        settings.update(toy.get_service_settings(TOY_DIRECTORY, self.listen, patched), **overrides)
+        self.add_service(**settings)
 
     def start(self) -> None:
         # setpriv makes the kernel kill the agent if this process dies.
