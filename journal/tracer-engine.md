@@ -11,8 +11,8 @@ timed alternately, gave medians up to 13% apart, so smaller differences below me
 ## Choosing an engine
 
 The first two rows ran one `sscanf`, `strstr` and `snprintf` (4,800 instructions), five times, in a
-throwaway program. They track no data flow, so they are lower bounds, and we did not take either on
-to the toys, Redis or nginx. The third row is the whole tracer on the threaded freight toy's trigger,
+throwaway program. They track no data flow, so they are lower bounds.
+The third row is the whole tracer on the threaded freight toy's trigger,
 a different workload of similar size (5,700 instructions and 21 system calls), run once before any of
 the optimisations below.
 
@@ -28,6 +28,32 @@ second source of semantics. libVEX gives both from one description. We chose it.
 libVEX lifts at 1.2 us per instruction without optimisation and at 2.1 us with it. Unoptimised IR also
 keeps the registers exact after each instruction, which is what lets any instruction fall back to a
 native step. Stubbing out its sanity checks gained nothing.
+
+## The other two engines on real services
+
+We ran this comparison after the choice. A throwaway ptrace program ran each service natively until it
+had read its first request, and from there under one engine until the reply, the fault or (spooler) the
+process creation. Toys got their trigger, nginx one `GET` and Redis one `SET`. Unicorn copied pages on
+demand and ran system calls in the service. Neither engine tracked data flow, and the libVEX traces
+start earlier, at the connection. Real processes, load average 11 at the end; ranges of three first runs,
+in the tracing process's CPU milliseconds, without opening Unicorn.
+
+| Service | Instructions | Single steps | Unicorn, service unchanged | Unicorn, CPU features masked | libVEX, no warm-up (from Result) |
+|---|---|---|---|---|---|
+| telemetry | 2,600 | 90 to 106 | 1.5 (first run) | 1.2 to 1.4 | 3.5 |
+| freight | 2,000 | 59 to 81 | Fails after 37 instructions | 6.7 to 7.4 | 5.9 |
+| tracking | 7,800 to 8,300 | 265 to 316 | Fails after 66 | 11.8 to 13.0 | 16.4 |
+| spooler | 1,700 to 1,800 | 65 to 78 | Fails after 53 | 10.2 to 11.7 | 16.3 |
+| nginx | 6,800 to 7,000 | 201 to 251 | Fails after 427 | 26 to 29 | 26 |
+| Redis | 9,600 or 142,000 | 5,200 to 5,278 | Fails after 177 | 42, 53 and 307 | 68 |
+
+Each failure is `UC_ERR_INSN_INVALID`: at `xsavec` in the dynamic loader for freight, and at an
+EVEX-encoded instruction in libc for the others. "Masked" starts the service with a `GLIBC_TUNABLES`
+value that hides AVX, AVX-512, BMI and XSAVE, so the replica runs other libc code than the live service.
+Single stepping's wall time is about three times its CPU time. Redis took the long path in every
+single-stepped run and in the slowest Unicorn run; we did not find out why.
+
+The choice stands. Unicorn without data flow costs about as much as the whole libVEX tracer.
 
 ## Decisions
 
