@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 
 #include "agent/control_client.h"
+#include "common/json.h"
 
 namespace tocsin {
 
@@ -47,8 +48,11 @@ void ControlServer::handle_request(const std::weak_ptr<MessageChannel>& channel,
                               : nlohmann::json{{"error", result.error().message}};
     if (const auto open_channel = channel.lock()) open_channel->send_message(encode_json(reply));
   };
+  const Result<nlohmann::json> request = parse_json(payload);
+  if (!request)
+    return send_reply(make_error("invalid control request: {}", request.error().message));
   try {
-    handler_(nlohmann::json::parse(payload), send_reply);
+    handler_(*request, send_reply);
   } catch (const nlohmann::json::exception& error) {
     send_reply(make_error("invalid control request: {}", escape_bytes(error.what())));
   }

@@ -1,5 +1,6 @@
 #include "cli/command_groups.h"
 #include "cli/file_arguments.h"
+#include "common/json.h"
 #include "report/html_report.h"
 #include "report/incident.h"
 
@@ -19,11 +20,9 @@ struct ReportOptions {
 
 // Returns nothing if `content` is not the --json output of a drill, a simulation or this command.
 std::optional<Json> parse_outbreak(ByteView content) {
-  constexpr int kMaxDepth = 16;
-  const auto is_shallow = [](int depth, auto&&... /*event*/) { return depth < kMaxDepth; };
-  Json outbreak = Json::parse(content, is_shallow, /*allow_exceptions=*/false);
-  if (!outbreak.contains("timeline")) return std::nullopt;
-  return std::make_optional(std::move(outbreak));
+  Result<Json> outbreak = parse_json(content);
+  if (!outbreak || !outbreak->contains("timeline")) return std::nullopt;
+  return std::make_optional(std::move(*outbreak));
 }
 
 // Replaces each directory by the event logs below it.

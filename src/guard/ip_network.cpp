@@ -7,6 +7,7 @@
 #include <asio/ip/network_v6.hpp>
 #include <charconv>
 
+#include "common/bytes.h"
 #include "platform/inet_socket.h"
 
 namespace tocsin {
@@ -31,7 +32,8 @@ Result<IpNetwork> parse_ip_network(std::string_view text) {
   IpNetwork network{asio::ip::make_address(std::string(text.substr(0, slash_index)), error)};
   if (error || text.find('\0') != std::string_view::npos ||
       unmap_address(network.address) != network.address) {
-    return make_error("network \"{}\" is not an IPv4 or IPv6 address or CIDR block", text);
+    return make_error("network \"{}\" is not an IPv4 or IPv6 address or CIDR block",
+                      escape_bytes(text));
   }
   const unsigned bit_count = network.address.is_v4() ? kIpv4BitCount : kIpv6BitCount;
   network.prefix_length = bit_count;
@@ -39,13 +41,14 @@ Result<IpNetwork> parse_ip_network(std::string_view text) {
     const std::string_view digits = text.substr(slash_index + 1);
     const auto [end, status] = std::from_chars(digits.begin(), digits.end(), network.prefix_length);
     if (status != std::errc() || end != digits.end() || network.prefix_length > bit_count) {
-      return make_error("network \"{}\" needs a prefix length from 0 to {}", text, bit_count);
+      return make_error("network \"{}\" needs a prefix length from 0 to {}", escape_bytes(text),
+                        bit_count);
     }
   }
   const asio::ip::address masked = mask_address(network.address, network.prefix_length);
   if (masked != network.address) {
-    return make_error("network \"{}\" has bits set beyond its prefix; the block is {}/{}", text,
-                      masked.to_string(), network.prefix_length);
+    return make_error("network \"{}\" has bits set beyond its prefix; the block is {}/{}",
+                      escape_bytes(text), masked.to_string(), network.prefix_length);
   }
   return network;
 }

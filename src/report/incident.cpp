@@ -37,18 +37,20 @@ void merge_evidence(const BugEvidence& other, BugEvidence& bug) {
 }
 
 BugEvidence merge_other_builds(const EventIndex& index, const BugEntry& selected) {
+  std::map<std::string_view, std::vector<const BugEvidence*>> bugs_by_alert_id;
+  for (const BugEntry& entry : index.bugs_by_filter_id) {
+    for (const auto& proof : entry.second.proofs_by_alert_id)
+      bugs_by_alert_id[proof.first].push_back(&entry.second);
+  }
   BugEvidence bug = selected.second;
-  std::set<std::string> merged_ids = {selected.first};
-  const auto is_known_alert = [&](const auto& proof) {
-    return bug.proofs_by_alert_id.contains(proof.first);
-  };
-  for (std::size_t merged_count = 0; merged_count != merged_ids.size();) {
-    merged_count = merged_ids.size();
-    for (const auto& [filter_id, other] : index.bugs_by_filter_id) {
-      const auto& proofs = other.proofs_by_alert_id;
-      if (std::any_of(proofs.begin(), proofs.end(), is_known_alert) &&
-          merged_ids.insert(filter_id).second) {
-        merge_evidence(other, bug);
+  std::set<const BugEvidence*> merged_bugs = {&selected.second};
+  std::vector<const BugEvidence*> queue = {&selected.second};
+  for (std::size_t queue_index = 0; queue_index < queue.size(); ++queue_index) {
+    for (const auto& proof : queue[queue_index]->proofs_by_alert_id) {
+      for (const BugEvidence* other : std::exchange(bugs_by_alert_id[proof.first], {})) {
+        if (!merged_bugs.insert(other).second) continue;
+        merge_evidence(*other, bug);
+        queue.push_back(other);
       }
     }
   }

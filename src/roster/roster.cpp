@@ -6,6 +6,7 @@
 #include <map>
 #include <numeric>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "common/digest.h"
 #include "platform/files.h"
@@ -239,7 +240,9 @@ Result<> validate_roster_name(std::string_view parameter, std::string_view name)
 Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
   TOCSIN_RETURN_IF_ERROR(check_count("host_count", hosts.size(), kMaxRosterHostCount));
   std::unordered_map<std::string, const RosterHost*> hosts_by_field;
+  std::unordered_set<std::string_view> site_names;
   for (const RosterHost& host : hosts) {
+    site_names.insert(host.site);
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("name", host.name));
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("site", host.site));
     TOCSIN_RETURN_IF_ERROR(parse_endpoint(to_string(host.address)));
@@ -250,7 +253,7 @@ Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
       }
     }
   }
-  return {};
+  return check_count("site_count", site_names.size(), kMaxRosterSiteCount);
 }
 
 Result<Bytes> sign_roster(std::uint64_t version, const std::vector<RosterHost>& hosts,
@@ -269,7 +272,6 @@ Result<Bytes> sign_roster(std::uint64_t version, const std::vector<RosterHost>& 
     }
     append_host_record(host_records, host, site->second);
   }
-  TOCSIN_RETURN_IF_ERROR(check_count("site_count", site_indexes.size(), kMaxRosterSiteCount));
 
   Bytes encoding(kMagic);
   append_big_endian(encoding, kFormatVersion);

@@ -1,6 +1,6 @@
 #include "roster/unsigned_roster.h"
 
-#include <nlohmann/json.hpp>
+#include "common/json.h"
 
 namespace tocsin {
 namespace {
@@ -47,11 +47,15 @@ json encode_unsigned_roster(const UnsignedRoster& roster) {
 }
 
 Result<UnsignedRoster> parse_unsigned_roster(std::string_view text) {
+  const auto make_format_error = [](std::string_view reason) {
+    return make_error("not an unsigned roster from `tocsin roster build`: {}", reason);
+  };
+  const Result<json> document = parse_json(text);
+  if (!document) return make_format_error(document.error().message);
   try {
-    return parse_document(json::parse(text));
+    return parse_document(*document);
   } catch (const json::exception& error) {
-    return make_error("not an unsigned roster from `tocsin roster build`: {}",
-                      escape_bytes(error.what()));
+    return make_format_error(escape_bytes(error.what()));
   }
 }
 
