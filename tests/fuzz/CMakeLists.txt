@@ -1,0 +1,13 @@
+file(GLOB target_sources CONFIGURE_DEPENDS *_targets.cpp)
+tocsin_add_library(fuzz_targets SOURCES fuzz_target.cpp mutator.cpp ${target_sources}
+  DEPENDS protobuf::libprotobuf tocsin_config tocsin_pcap tocsin_report tocsin_sim tocsin_supervisor
+    tocsin_transport tocsin_worker_protocol GTest::gmock)
+tocsin_add_tests(fuzz DEPENDS tocsin_fuzz_targets)
+
+# Every build compiles the entry points. Only that of scripts/fuzz can link libFuzzer.
+if(TOCSIN_SANITIZE MATCHES fuzzer)
+  tocsin_add_executable(fuzzer SOURCES libfuzzer_entry.cpp DEPENDS tocsin_fuzz_targets)
+  target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
+else()
+  tocsin_add_library(libfuzzer_entry SOURCES libfuzzer_entry.cpp DEPENDS tocsin_fuzz_targets)
+endif()

@@ -1,0 +1,170 @@
+// Parsers of bytes that an enrolled but compromised peer chooses.
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "overlay/messages.h"
+#include "overlay/node.h"
+#include "sim/service_model.h"
+#include "tests/fuzz/fuzz_target.h"
+#include "tests/overlay/example_messages.h"
+#include "tests/support/result_matchers.h"
+#include "transport/frames.h"
+
+namespace tocsin::fuzz {
+namespace {
+
+using namespace overlay;
+
+std::vector<Bytes> make_link_seeds() {
+  Bytes stream;
+  append_link_frame(stream, LinkFrameType::Hello, encode_link_hello({1, 2, 3}));
+  append_link_frame(stream, LinkFrameType::Ping, "");
+  append_link_frame(stream, LinkFrameType::Message, encode_message(Ping{1}));
+  return {join_parts({stream.substr(0, 2), stream.substr(2, 9), stream.substr(11)})};
+}
+
+// Returns the frames' encoding, or the first error.
+Result<Bytes> decode_link_reads(const std::vector<Bytes>& reads) {
+  constexpr std::size_t kMaxPayloadBytes = 256;
+  LinkFrameDecoder decoder(kMaxPayloadBytes);
+  Bytes frames;
+  const auto handle_frame = [&](LinkFrameType type, ByteView payload) -> Result<> {
+    check_invariant(payload.size() <= kMaxPayloadBytes, "a payload is bounded");
+    if (type == LinkFrameType::Hello) TOCSIN_RETURN_IF_ERROR(decode_link_hello(payload));
+    append_link_frame(frames, type, payload);
+    return {};
+  };
+  for (const Bytes& read : reads) TOCSIN_RETURN_IF_ERROR(decoder.decode_frames(read, handle_frame));
+  return frames;
+}
+
+bool run_link(ByteView input) {
+  const std::vector<Bytes> reads = split_parts(input);
+  const Bytes stream = fmt::to_string(fmt::join(reads, ""));
+  const Result<Bytes> frames = decode_link_reads(reads);
+  check_invariant(frames.value_or("error") == decode_link_reads({stream}).value_or("error"),
+                  "segmentation does not change the frames");
+  check_invariant(stream.starts_with(frames.value_or("")), "the frames are a prefix of the stream");
+  return check_result(frames);
+}
+
+std::vector<Bytes> make_message_seeds() {
+  std::vector<Bytes> seeds;
+  for (const Message& message : list_example_messages()) seeds.push_back(encode_message(message));
+  return seeds;
+}
+
+bool run_message(ByteView input) {
+  const Result<Message> message = decode_message(input);
+  if (!check_result(message)) return false;
+  check_invariant(require_value(decode_message(encode_message(*message))) == *message,
+                  "a message survives encoding");
+  return true;
+}
+
+// A Node with two connected peers. Every signature is valid.
+class NodeHarness : NetworkEnvironment, HostEnvironment {
+ public:
+  NodeHarness() {
+    node_.start({sim::make_service_build(sim::Build::Vulnerable)}, {}, time_);
+    node_.publish_alert(claim_, stored_alert_, time_);
+    node_.handle_filter_enforced(claim_, time_);
+    for (const HostIndex peer : {1, 2}) node_.handle_connected(peer, time_);
+  }
+
+  // A part of one byte selects the sender, ends the running checks and advances the clock.
+  bool apply_part(ByteView part) {
+    if (part.size() != 1) return check_result(node_.handle_message(sender_, part, time_));
+    const auto value = static_cast<std::uint8_t>(part[0]);
+    sender_ = 1 + value % 2;
+    const auto verdict = static_cast<CheckVerdict>(value % 3);
+    for (const CheckId check_id : std::exchange(check_ids_, {})) {
+      node_.handle_check_result(check_id, verdict, claim_.bug_id, time_);
+      if (verdict == CheckVerdict::Verified) node_.handle_filter_enforced(claim_, time_);
+    }
+    time_ += std::chrono::milliseconds(value * value);
+    node_.handle_timer(time_);
+    while (!dialled_peers_.empty())
+      node_.handle_connected(dialled_peers_.extract(dialled_peers_.begin()).value(), time_);
+    return true;
+  }
+
+ private:
+  void connect_peer(HostIndex peer) override { dialled_peers_.insert(peer); }
+  void disconnect_peer(HostIndex peer) override { dialled_peers_.erase(peer); }
+  void send_message(HostIndex /*peer*/, ByteView message) override {
+    // Otherwise one peer could make the others penalise this host.
+    require_value(decode_message(message));
+  }
+  std::size_t get_queued_bytes(HostIndex /*peer*/) override { return 0; }
+  Bytes sign_statement(ByteView /*statement*/) override { return "signature"; }
+  bool verify_statement(HostIndex /*signer*/, ByteView /*statement*/,
+                        ByteView /*signature*/) override {
+    return true;
+  }
+  void set_timer(TimePoint /*deadline*/) override {}
+  void start_check(CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
+                   std::uint32_t /*attempt_index*/) override {
+    require_value(validate_alert(alert));
+    check_ids_.push_back(check_id);
+    check_invariant(check_ids_.size() <= Settings{}.max_concurrent_check_count,
+                    "at most max_concurrent_check_count checks run");
+  }
+  Coverage get_coverage(const Alert& /*alert*/) override { return Coverage::None; }
+  std::optional<Bytes> load_alert(const AlertId& /*alert_id*/) override { return stored_alert_; }
+  void set_lease_deadline(TimePoint /*deadline*/) override {}
+  ByteView get_roster_encoding() override { return "roster"; }
+  void offer_roster(Bytes /*encoding*/) override {}
+  Bytes get_self_report() override { return {}; }
+
+  const Claim claim_ = sim::make_claim(sim::Build::Vulnerable, 0);
+  const Bytes stored_alert_ = encode_alert(sim::make_exploit_alert({}, 0));
+  std::vector<CheckId> check_ids_;
+  std::set<HostIndex> dialled_peers_;
+  HostIndex sender_ = 1;
+  TimePoint time_{std::chrono::seconds(1)};
+  Node node_{{},    std::make_shared<Membership>(1, std::vector<Member>{{0}, {1}, {2}, {3}}),
+             0,     1,
+             *this, *this};
+};
+
+std::vector<Bytes> make_node_seeds() {
+  std::vector<Bytes> messages = make_message_seeds();
+  for (const auto& [log, build] : {std::pair(LogKind::Verified, sim::Build::Vulnerable),
+                                   std::pair(LogKind::Relayed, sim::Build::LargerBuffer)}) {
+    const Bytes alert = encode_alert(sim::make_exploit_alert({1, 1}, 0));
+    for (const Bytes& content : {alert, Bytes()}) {
+      const Record record{1,      compute_alert_id(alert), sim::make_claim(build, 1), false, 3, "s",
+                          content};
+      messages.push_back(encode_message(RecordBatch{log, 0, 1, 1, false, {record}}));
+    }
+  }
+  const ServiceBuild build = sim::make_service_build(sim::Build::Vulnerable);
+  const Bytes hello = encode_message(
+      Hello{2, {compute_service_keys(build.service, build.build_id)}, {Interest::Flood}, 1});
+  std::vector<Bytes> seeds;
+  seeds.reserve(messages.size());
+  for (const Bytes& message : messages)
+    seeds.push_back(join_parts({hello, "\x01", hello, message, "\x06", message, "\x30"}));
+  return seeds;
+}
+
+// Returns whether the first part was accepted.
+bool run_node(ByteView input) {
+  NodeHarness harness;
+  std::vector<bool> results;
+  for (const Bytes& part : split_parts(input)) results.push_back(harness.apply_part(part));
+  return results.front();
+}
+
+}  // namespace
+
+std::vector<Target> list_peer_targets() {
+  return {{"link_frames", make_link_seeds, run_link},
+          {"overlay_message", make_message_seeds, run_message},
+          {"overlay_node", make_node_seeds, run_node}};
+}
+
+}  // namespace tocsin::fuzz

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "overlay/messages.h"
+
+namespace tocsin::overlay {
+
+inline Record make_record() {
+  return {7, {{1}}, {"freight", {{2}}, {{3}}}, true, 9, Bytes(kMaxSignatureBytes, 's'), "alert"};
+}
+
+inline std::vector<Message> list_example_messages() {
+  return {Hello{3, {{1, 2}, {3, 4}}, {Interest::Repair, true}, 1},
+          LinkState{},
+          LinkState{Interest::Flood, true},
+          Ping{0},
+          Pong{5, {6, 7}},
+          RecordBatch{LogKind::Relayed, 1, 2, 3, true, {make_record(), make_record()}, {4, 5}},
+          SyncRequest{LogKind::Relayed, 1, 2, {3, 4}},
+          FetchRequest{LogKind::Verified, {1, 2}},
+          CohortRequest{1},
+          CohortReply{1, 2},
+          RosterRequest{0},
+          RosterChunk{2, 10, 14, "data"},
+          ReportRequest{},
+          Report{},
+          Report{"\xff"}};
+}
+
+}  // namespace tocsin::overlay
