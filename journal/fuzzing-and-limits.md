@@ -12,12 +12,14 @@ those for TOML, client requests and shell scripts, which have no encoder, are ha
 | Target | Seconds | Executions |
 |---|---|---|
 | `alert` | 30 | 1,079,392 |
-| `config` | 30 | 279,547 |
-| `event_log` | 230 | 104,452 |
+| `config` | 60 | 397,016 |
+| `event_log` | 260 | 115,787 |
 | `exec_call` | 230 | 237,788 |
+| `filter` | 30 | 305,617 |
 | `framing` | 230 | 896,068 |
+| `guard_command` | 30 | 245,603 |
 | `guard_report` | 30 | 568,330 |
-| `inventory` | 30 | 29,176 |
+| `inventory` | 60 | 40,894 |
 | `link_frames` | 30 | 359,843 |
 | `outbreak` | 30 | 214,835 |
 | `overlay_message` | 30 | 727,499 |
@@ -26,7 +28,7 @@ those for TOML, client requests and shell scripts, which have no encoder, are ha
 | `roster` | 30 | 138,726 |
 | `safe_path` | 230 | 76,531 |
 | `supervisor_event` | 30 | 562,642 |
-| `unsigned_roster` | 30 | 309,630 |
+| `unsigned_roster` | 60 | 489,067 |
 | `worker_report` | 30 | 407,273 |
 
 Only runs that ended without a failure are counted. They are short, and coverage was still growing
