@@ -115,6 +115,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void judge_session(JobKind kind, ObservedSession session, WorkerPool::SessionHandler handler) {
     const std::vector<Session> segmentations = list_segmentations(session, protocol_);
+    const std::size_t history_bytes = session.history_bytes;
     auto handle_result = [this, kind, session = std::move(session),
                           handler = std::move(handler)](SessionResult result) {
       if (kind == JobKind::Shadow && !session.is_truncated &&
@@ -127,7 +128,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       }
       handler(std::move(result));
     };
-    pool_.judge_session(kind, segmentations, bind_weakly(std::move(handle_result)));
+    pool_.judge_session(kind, segmentations, bind_weakly(std::move(handle_result)), history_bytes);
   }
 
  private:

@@ -22,6 +22,8 @@ struct ObservedSession {
   TimePoint last_input_time;
   bool is_answered = false;   // The service sent data after the last message.
   bool is_truncated = false;  // Messages between the head and the tail are missing.
+  // In a screening request: the leading input that the filters or a screening have passed.
+  std::size_t history_bytes = 0;
 };
 
 // Joins each message that does not follow a reply to its predecessor: the coarsest segmentation

@@ -168,6 +168,7 @@ std::optional<ObservedSession> SessionInspector::start_screening(TimePoint curre
     ++batch_frame_count_;
   }
   session.last_input_time = current_time;
+  if (batch_frame_count_ > 0) session.history_bytes = session_->record.get_view().bytes.size();
   state_ = State::AwaitsVerdict;
   return session;
 }

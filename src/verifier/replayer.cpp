@@ -31,8 +31,10 @@ void Replayer::begin_job(const ReplaySettings& settings) {
   if (!settings.use_tracing) statistics_.tracing_error = "tracing was disabled for the job";
 }
 
-Result<Observation> Replayer::observe_session(const Session& session) {
-  Observation observation{.session = session, .input = concatenate_messages(session)};
+Result<Observation> Replayer::observe_session(const Session& session,
+                                              const TraceWindow& first_window) {
+  Observation observation{
+      .session = session, .input = concatenate_messages(session), .window = first_window};
   bool should_trace = settings_.use_tracing;
   if (settings_.budget_level > 0) {
     // The input may loop forever, which a native run shows at a fraction of the cost.

@@ -57,7 +57,8 @@ class Replayer {
 
   // Traces the session, in several windows if necessary, and replays it natively only if the last
   // trace is incomplete or crashes.
-  [[nodiscard]] Result<Observation> observe_session(const Session& session);
+  [[nodiscard]] Result<Observation> observe_session(const Session& session,
+                                                    const TraceWindow& first_window = {});
 
   [[nodiscard]] Result<ReplayOutcome> replay_session(const Session& session);
   [[nodiscard]] Result<Trace> trace_session(const Session& session, const TraceWindow& window = {});

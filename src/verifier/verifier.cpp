@@ -56,6 +56,21 @@ Result<std::optional<Bug>> find_overwritten_target(Replayer& replayer,
   return has_crashed(outcome) ? std::optional(bug) : std::nullopt;
 }
 
+// A crash or a suspect may stem from the history, so the history is then traced too.
+Result<Observation> observe_new_input(Replayer& replayer, const Session& session,
+                                      std::size_t history_bytes) {
+  const TraceWindow window = choose_first_window(session, history_bytes);
+  TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_session(session, window));
+  const bool is_suspicious =
+      !observation.suspects.empty() ||
+      (observation.native_outcome && has_crashed(*observation.native_outcome));
+  if (window.begin_offset > 0 && is_suspicious && observation.trace &&
+      !observation.trace->violation) {
+    return replayer.observe_session(session);
+  }
+  return observation;
+}
+
 }  // namespace
 
 Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimMatching matching) {
@@ -67,8 +82,8 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
 }
 
 Result<Judgement> judge_session(Replayer& replayer, const Session& session,
-                                std::span<const Bug> known_bugs) {
-  TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_session(session));
+                                std::span<const Bug> known_bugs, std::size_t history_bytes) {
+  TOCSIN_ASSIGN_OR_RETURN(observation, observe_new_input(replayer, session, history_bytes));
   if (reaches_known_bug(observation, known_bugs)) {
     return Judgement{.result = make_verified_result(observation.suspects.front().bug)};
   }

@@ -31,8 +31,10 @@ struct Judgement {
 
 // Decides whether a session commits any violation. Besides a challenge, it accepts a trace that
 // reaches a known bug, and a crash after input bytes overwrote part of a control target.
+// The first history_bytes have been judged before, and most of a long history runs natively.
 [[nodiscard]] Result<Judgement> judge_session(Replayer& replayer, const Session& session,
-                                              std::span<const Bug> known_bugs);
+                                              std::span<const Bug> known_bugs,
+                                              std::size_t history_bytes = 0);
 
 // The trace of a long session reaches its limit before the last request. This traces the first and
 // the last few messages instead. Returns std::nullopt for a short session.

@@ -114,7 +114,8 @@ Result<> JobRunner::run_judgement(const worker_protocol::JudgeRequest& request) 
   Report report;
   const std::vector<Session> segmentations = decode_sessions(request.segmentations());
   for (const Session& session : segmentations) {
-    TOCSIN_ASSIGN_OR_RETURN(judgement, judge_session(replayer_, session, known_bugs_));
+    TOCSIN_ASSIGN_OR_RETURN(
+        judgement, judge_session(replayer_, session, known_bugs_, request.history_bytes()));
     set_verdict(report, judgement.result);
     report.set_has_challenge_proof(judgement.has_challenge_proof);
     if (report.has_bug()) {

@@ -90,8 +90,9 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
 }
 
 void WorkerPool::judge_session(JobKind kind, const std::vector<Session>& segmentations,
-                               SessionHandler handler) {
+                               SessionHandler handler, std::size_t history_bytes) {
   Job job{.kind = kind};
+  job.request.mutable_judge()->set_history_bytes(history_bytes);
   encode_sessions(segmentations, *job.request.mutable_judge()->mutable_segmentations());
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
     handler(std::move(report.result));

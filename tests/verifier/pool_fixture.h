@@ -62,9 +62,10 @@ struct PoolFixture {
     return result;
   }
 
-  SessionResult screen_session(const Session& session) {
-    return wait_for_result<SessionResult>(
-        [&](const auto& handler) { pool.judge_session(JobKind::Screening, {session}, handler); });
+  SessionResult screen_session(const Session& session, std::size_t history_bytes = 0) {
+    return wait_for_result<SessionResult>([&](const auto& handler) {
+      pool.judge_session(JobKind::Screening, {session}, handler, history_bytes);
+    });
   }
 
   AnalysisResult analyse_sessions(const AnalysisRequest& request) {
