@@ -36,8 +36,9 @@ Result<Observation> Replayer::observe_session(const Session& session,
   Observation observation{
       .session = session, .input = concatenate_messages(session), .window = first_window};
   bool should_trace = settings_.use_tracing;
-  if (settings_.budget_level > 0) {
-    // The input may loop forever, which a native run shows at a fraction of the cost.
+  if (settings_.budget_level > (settings_.is_check ? 0U : 1U)) {
+    // The input may loop forever, which a native run shows at a fraction of the cost. A
+    // client session at level 1 is usually just large.
     TOCSIN_ASSIGN_OR_RETURN(outcome, replay_session(session));
     should_trace = should_trace && outcome.end != ReplayEnd::LimitExceeded;
     observation.native_outcome = std::move(outcome);
