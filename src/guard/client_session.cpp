@@ -84,9 +84,8 @@ void ClientSession::report_block(const BugId& bug_id, ByteView frame, bool is_sc
 }
 
 void ClientSession::report_unscreened_frame(ByteView frame) {
-  if (!service_.screening.has_free_slot()) return;
   const LoggedSession& session = inspector_.get_session();
-  service_.screening.send_unqueued_request(
+  service_.screening.enqueue_background_request(
       session,
       [&service = service_, client = session.client,
        sample = Bytes(frame.substr(0, kMaxBlockSampleBytes))](const ScreeningVerdict& verdict) {

@@ -30,10 +30,15 @@ void ScreeningDispatcher::cancel_request(std::uint64_t screening_id) {
   }
 }
 
-void ScreeningDispatcher::send_unqueued_request(const LoggedSession& session,
-                                                VerdictHandler on_verdict) {
-  send_request(++last_screening_id_, {session.client.address(), nullptr, std::move(on_verdict)},
-               to_observed_session(session));
+void ScreeningDispatcher::enqueue_background_request(const LoggedSession& session,
+                                                     VerdictHandler on_verdict) {
+  if (queued_requests_.size() >= kMaxBackgroundCount) return;
+  auto get_session = [this, copy = to_observed_session(session)]() mutable {
+    return context_.settings.mode == GuardMode::Observe ? std::optional(std::move(copy))
+                                                        : std::nullopt;
+  };
+  std::ignore =
+      enqueue_request({session.client.address(), std::move(get_session), std::move(on_verdict)});
 }
 
 void ScreeningDispatcher::apply_verdict(std::uint64_t screening_id,

@@ -15,6 +15,7 @@ namespace tocsin {
 class ScreeningDispatcher {
  public:
   static constexpr std::size_t kMaxOutstandingCount = 4;
+  static constexpr std::size_t kMaxBackgroundCount = 64;
 
   using VerdictHandler = std::function<void(const ScreeningVerdict&)>;
 
@@ -32,9 +33,9 @@ class ScreeningDispatcher {
   // No callback of the request runs afterwards. If it was sent, it keeps its slot until the
   // verdict, so a client gains nothing by reconnecting.
   void cancel_request(std::uint64_t screening_id);
-  [[nodiscard]] bool has_free_slot() const;
-  // For observe mode, where no session waits. Requires has_free_slot().
-  void send_unqueued_request(const LoggedSession& session, VerdictHandler on_verdict);
+  // For observe mode, where no session waits: queues a copy of the session. Does nothing if
+  // kMaxBackgroundCount requests are queued.
+  void enqueue_background_request(const LoggedSession& session, VerdictHandler on_verdict);
 
   void apply_verdict(std::uint64_t screening_id, const ScreeningVerdict& verdict);
   // The agent has gone: each outstanding request is inconclusive.
@@ -47,6 +48,7 @@ class ScreeningDispatcher {
   }
 
  private:
+  [[nodiscard]] bool has_free_slot() const;
   void dispatch_requests();
   void send_request(std::uint64_t screening_id, Request request, const ObservedSession& session);
 

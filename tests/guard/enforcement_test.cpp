@@ -218,5 +218,22 @@ TEST_F(EnforcementTest, forwards_and_counts_in_observe_mode) {
   EXPECT_EQ(counters.blocked_count, 0U);
 }
 
+TEST_F(EnforcementTest, counts_proofs_from_a_bounded_backlog_in_observe_mode) {
+  settings_.mode = GuardMode::Observe;
+  is_screening_automatic_ = false;
+  start_guard();
+  add_exact_filter({"TRIGGER\n"});
+  constexpr std::size_t kCapacity =
+      ScreeningDispatcher::kMaxOutstandingCount + ScreeningDispatcher::kMaxBackgroundCount;
+  for (std::size_t count = 0; count < kCapacity + 5; ++count) {
+    open_connection().exchange_messages("variant TRIGGER\n");
+  }
+  EXPECT_EQ(get_status().screening_session_count, kCapacity);
+  for (std::size_t count = 0; count < kCapacity; ++count) {
+    take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId});
+  }
+  EXPECT_EQ(get_status().counters.would_block_count, kCapacity);
+}
+
 }  // namespace
 }  // namespace tocsin
