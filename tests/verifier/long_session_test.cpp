@@ -86,6 +86,15 @@ TEST_F(LongSession, proves_hijack_whose_target_is_in_judged_history) {
       has_verdict(fixture_.screen_session(session, history_bytes).check, Verdict::Verified));
 }
 
+TEST(TraceWindow, starts_in_middle_of_datagram_flow) {
+  PoolFixture fixture(make_pool_options("toys/telemetryd", "", Protocol::Udp));
+  Session session(40, Bytes(500, 'x'));
+  const std::size_t history_bytes = concatenate_messages(session).size();
+  session.push_back(Bytes("T\x01\x00\x01\xa0", 5) + Bytes(128, 'A') + Bytes(32, '\xcc'));
+  EXPECT_TRUE(has_verdict(fixture.screen_session(session, history_bytes).check, Verdict::Verified));
+  EXPECT_EQ(fixture.pool.get_status().tracing_error, "");
+}
+
 TEST(TraceWindow, divides_streams_but_not_datagrams) {
   const Session session = {Bytes(100, 'a'), Bytes(10'000, 'b')};
   const WindowedSession stream = apply_window(session, Protocol::Tcp, {5100, true});
