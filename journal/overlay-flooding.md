@@ -76,3 +76,8 @@ Infections in the 90 s after the first detection, three seeds.
 
 At 0.1% there is one detector, and the worm can take well over 30% of the fleet before it meets it. The
 last host then took up to 6.2 s.
+
+## 40,000 hosts
+
+60 sites, 2 ms checks, three seeds: 133 / 135 ms, and 336 / 611 ms with 30% hostile. On a busy 32-core
+machine a run took 29 s, and 84 to 175 s with hostile peers, which misses the goal of one minute.
