@@ -42,3 +42,9 @@ A budget for slow handshakes, scaled by site size, made them open after about 11
 while it is half spent gave about 55 s. The handshakes alone need 8 s, so there is room left. I also
 changed the network model during this work, capping queue loss at 50%, because it had charged packets
 that were never sent and reached 94% loss. Real thin links remain untested.
+
+## Ten minutes of hostile peers and loss
+
+With 1,000 hosts, 30% hostile and 15% loss, no gate closed in one run each of mixed, silent, and lying
+with silent peers. The links had spare capacity. On saturated ones real drills do close gates and keep
+them closed (journal/drill.md). That is not fixed.
