@@ -68,3 +68,7 @@ In both `customs` sequences the first to pass was variant 9,229, which is stoppe
 - `gatehouse`: variants whose program name is escaped were screened correctly but could not be made into
   an alert, because the name is repeated in an argument. After the fix 200 of 200 yield one.
 - `customs`: screening verified 400 of 400 variants. Variant 9,229 was never screened: a safe path passed it.
+
+## Fixes in the filters
+
+`filters.md` lists them, with the figures afterwards. `dispatch` still screens too much.

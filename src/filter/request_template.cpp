@@ -248,6 +248,7 @@ ParseStatus RequestTemplate::parse_pattern(std::size_t pattern_index, ByteView& 
       if (!element.values.contains(input.front())) return ParseStatus::Mismatch;
       input.remove_prefix(1);
       totals.token_count += element.is_data_byte ? 1 : 0;
+      parsed.literal_count += element.is_data_byte ? 0 : 1;
       continue;
     }
     const std::size_t first_feature = features.size();
@@ -273,6 +274,7 @@ ParseStatus RequestTemplate::parse_pattern(std::size_t pattern_index, ByteView& 
 ParseStatus RequestTemplate::parse_request(ByteView input, const SessionHistory& history,
                                            ParsedRequest& parsed) const {
   parsed.features.clear();
+  parsed.literal_count = 0;
   parsed.features.push_back(history.last_number);
   for (const SinkUse& use : sink_uses_) {
     parsed.features.push_back(use.is_append ? history.sink_extents[use.slot] : 0);
@@ -355,6 +357,9 @@ bool RequestTemplate::is_on_another_path(const ParsedRequest& parsed) const {
 
 bool RequestTemplate::check_prefix_bounds(ParsedRequest& parsed) const {
   FeatureVector& features = parsed.features;
+  // Any few bytes are the start of a binary number. They may instead complete a request whose first
+  // bytes the service had not yet examined, and which were taken for the end of the previous one.
+  if (parsed.literal_count == 0) return false;
   // The last feature may be that of an unfinished element.
   const std::size_t last_index = features.size() - 1;
   if (!allows_features({features.data(), last_index}) ||

@@ -32,6 +32,7 @@ struct ParsedRequest {
   std::size_t length = 0;
   Feature last_number = 0;
   FieldTotals totals;
+  std::size_t literal_count = 0;  // The literal bytes that have matched.
 };
 
 // The generalisation of the traced requests of one shape. It accepts a request that has the same

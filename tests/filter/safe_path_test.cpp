@@ -119,6 +119,15 @@ TEST_F(SafePaths, long_pipelined_session_passes_in_any_segmentation) {
   EXPECT_FALSE(passes_next_frame(make_request('N', 21).substr(0, 3), false));
 }
 
+TEST_F(SafePaths, start_of_a_request_passes_only_after_a_literal) {
+  learn_notes(true);
+  SafePath path = make_path({make_request('\0', 4)});
+  path.requests[0].patterns[0].elements[0] = {ElementType::BigEndianNumber, 1};
+  add_path(path);
+  EXPECT_TRUE(passes_session({make_request('\0', 4)}));
+  EXPECT_FALSE(passes_session({make_request('\0', 4).substr(0, 3)}));
+}
+
 TEST_F(SafePaths, session_passes_again_once_its_screened_request_is_learned) {
   learn_notes();
   EXPECT_FALSE(passes_next_frame(make_request('N', 30), true));

@@ -15,7 +15,7 @@ CASES = sorted(
 @pytest.mark.parametrize("name, framing", CASES)
 def test_one_alert_stops_every_variant_and_no_benign_request(create_cluster, name, framing):
     cluster = create_cluster(2, TOYS[name], framing=framing)
-    report = measure_coverage(cluster, TOYS[name], variant_count=100, request_count=1500)
+    report = measure_coverage(cluster, TOYS[name], variant_count=100, request_count=3000)
     assert report.reaching_batch_count == 0
     assert report.blocked_count == report.variant_count
     assert report.count_failed_requests() == 0
