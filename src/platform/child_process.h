@@ -35,8 +35,6 @@ class ChildProcess {
   ~ChildProcess();
 
   [[nodiscard]] int get_pid() const { return pid_; }
-  // Becomes readable when the child exits.
-  [[nodiscard]] int get_pidfd() const { return pidfd_.get(); }
 
   void send_signal(int signal_number) const;
   // Returns the exit status (128 + N after signal N), or std::nullopt after the timeout.

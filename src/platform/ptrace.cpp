@@ -212,25 +212,6 @@ std::string read_task_string(int task_id, std::uint64_t address, std::size_t max
   return text;
 }
 
-Result<> write_task_memory(int task_id, std::uint64_t address, ByteView bytes) {
-  const iovec local{const_cast<char*>(bytes.data()), bytes.size()};
-  const iovec remote{reinterpret_cast<void*>(address), bytes.size()};
-  if (process_vm_writev(task_id, &local, 1, &remote, 1, 0) == std::ssize(bytes)) return {};
-  // Only PTRACE_POKEDATA overrides page protection.
-  while (!bytes.empty()) {
-    const std::size_t word_offset = address % sizeof(std::uint64_t);
-    const std::size_t length = std::min(bytes.size(), sizeof(std::uint64_t) - word_offset);
-    std::uint64_t word = read_task_word(task_id, address - word_offset).value_or(0);
-    std::memcpy(reinterpret_cast<char*>(&word) + word_offset, bytes.data(), length);
-    if (ptrace(PTRACE_POKEDATA, task_id, address - word_offset, word) != 0) {
-      return make_system_error("cannot write address={:#x} of task_id={}", address, task_id);
-    }
-    address += length;
-    bytes.remove_prefix(length);
-  }
-  return {};
-}
-
 FileDescriptor duplicate_process_descriptor(int process_id, int descriptor) {
   const FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
   return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd.get(), descriptor, 0)));

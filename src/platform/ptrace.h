@@ -106,8 +106,6 @@ template <typename Value>
 // Reads up to the NUL terminator, an unreadable page or max_bytes.
 [[nodiscard]] std::string read_task_string(int task_id, std::uint64_t address,
                                            std::size_t max_bytes);
-// Also writes to read-only pages. The task must be stopped.
-[[nodiscard]] Result<> write_task_memory(int task_id, std::uint64_t address, ByteView bytes);
 
 // Returns a duplicate of one of a process's descriptors, or an invalid descriptor.
 [[nodiscard]] FileDescriptor duplicate_process_descriptor(int process_id, int descriptor);
