@@ -74,3 +74,16 @@ The agent's event log is never synced, so its missing lines show that writes wer
   `nft` now refuses to run outside the private namespace.
 
 So each promise held on real machines, but no single fault mix there has yet passed as a whole.
+
+## Review of these corrections
+
+A model that wrote none of the check read its changes since the first commit.
+
+- Separate sessions and the `nft` restriction change no rule.
+- The new heal time is later, so P4 requires silence for longer and covers more alerts. P2's 3 s
+  count from the fault's end, which is recorded once contact has returned.
+- `penalty_count` is evidence that hostile peers ran, not a promise. It does not show that any was
+  muted. That change predates the first commit, so only its result was read.
+- **One change was weaker.** When the filter list moved before the audit, P5's comparison changed from
+  equality to inclusion, so a filter for a bug outside the proven set passed. That half is a rule
+  again, on the final list. The other half now exempts bugs proven in the last 3 s, which is P2's bound.

@@ -153,6 +153,9 @@ def check_convergence(history: History) -> Iterator[Check]:
         before, after = (item for item in history["freight_status"] if item["host"] == host)
         is_unharmed = any(before["received"]) and before["received"] == after["received"]
         yield Check("unseen freight variants leave the service unharmed", is_unharmed, after)
+    for listing in history["final_filters"]:
+        unproven = list_filter_bugs(listing) - set(proof_times)
+        yield Check("a host ends with no filter for another bug", not unproven, listing, unproven)
 
 
 def list_crashing_triggers(history: History) -> list[Entry]:
