@@ -1,4 +1,4 @@
-// Usage: flood_floor NODE_COUNT SILENT_SHARE ROUND_COUNT
+// Usage: flood_floor HOST_COUNT SILENT_SHARE ROUND_COUNT
 // A lower bound for the main job on one machine. Processes on a random graph of loopback TCP links
 // flood 1 KiB. Each forks once (a minimal check), forwards, and calls fdatasync once (a minimal
 // save) on the disk of TMPDIR. There is no TLS, parsing or analysis. Silent nodes only read.
@@ -162,7 +162,7 @@ int main(int argument_count, char** arguments) {
   const int node_count = argument_count == 4 ? std::atoi(arguments[1]) : 0;
   if (node_count < 2 || std::cmp_greater(node_count, tocsin::kMaxNodeCount) ||
       std::atoi(arguments[3]) > 127) {
-    fmt::print(stderr, "usage: flood_floor NODE_COUNT(2..4096) SILENT_SHARE ROUND_COUNT(1..127)\n");
+    fmt::print(stderr, "usage: flood_floor HOST_COUNT(2..4096) SILENT_SHARE ROUND_COUNT(1..127)\n");
     return 2;
   }
   tocsin::measure_rounds(node_count, node_count - std::lround(node_count * std::atof(arguments[2])),

@@ -1,0 +1,31 @@
+"""Builds the project and runs every single-machine benchmark. It takes several hours."""
+
+import subprocess
+import sys
+
+from tests.system.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY
+
+MODULES = [
+    "compare_broadcast",
+    "agent_footprint",
+    "guard",
+    "filter_coverage",
+    "redis_outbreak",
+    "run_simulations",
+    "run_drills",
+]
+
+
+def main() -> int:
+    subprocess.run([ROOT_DIRECTORY / "scripts/build"], check=True)
+    commands = [[str(path)] for path in sorted(BINARY_DIRECTORY.glob("*benchmark"))]
+    commands += [[sys.executable, "-m", f"benchmarks.{module}"] for module in MODULES]
+    failure_count = 0
+    for command in commands:
+        print(f"\n## {command[-1]}\n", flush=True)
+        failure_count += subprocess.run(command, cwd=ROOT_DIRECTORY).returncode != 0
+    return int(failure_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
