@@ -25,6 +25,13 @@ that the manual names.
 | Five toys' `traffic.py` repeat a block of about eight lines | Share it |
 | Five comments in `src` use a toy's name in an example of a site. No code refers to a toy. | Use a neutral name |
 
+## A test that became weaker
+
+`tests/system/test_filter_coverage.py` requires that under 25% of the second half of the benign
+requests are screened. With 1,500 requests, `customs` with stream framing measured 25.6%, 25.7% and
+25.6% (real processes; the last run is after commit d31e8f3). That commit doubled the request count, which
+doubles the learning before the measurement. The original bound is still missed.
+
 ## No finding
 
 `overlay` includes only `alert` and `common`; `alert` and `filter` only `common`; `guard` adds only
