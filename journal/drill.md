@@ -26,7 +26,17 @@ The drill has to time 1,000 agents on 32 cores without using those cores, and ju
 - A gate that closed just after a 2.3 s cut counted as a connected host's. A closure within 3 s of a
   fault's start now belongs to that fault.
 
-The last three changed a test after a poor result, and nobody else has reviewed them.
+The last three changed a test after a poor result. A model that wrote none of the drill reviewed their
+diffs, without running the old versions:
+
+| Change | As strict? | Reason |
+|---|---|---|
+| Full disk (4ef8c4a) | Yes, except for one bound | `failing-disk` has every condition of the old scenario, and `tests/system/test_host_faults.py` requires the "unsaved" report on a real full tmpfs. But `full-disk` also lost `last_enforced_ms <= 3000`, which the cause did not require, so its hosts have no time bound. |
+| Source address (75620de) | For safety yes, for recovery time no | No rule or limit changed, but the workload is easier: benign requests now precede the triggers. That fits a worm on other hosts. The 4.2 s is real behaviour for a client that shares an attacker's address, as behind NAT, and no scenario measures it now. |
+| Gate closures (ae92eba) | Yes, against the promise | The old rule rejected a closure that P4 allows. The new one exempts only a host that the fault interrupted, for P4's 3 s. Other hosts' closures and the rule for failed benign requests are unchanged. |
+
+The review found a fourth change. Since 2e04e95 the audit omits the second bug's near miss unless that
+bug was triggered, which is weaker. Benign load still sends it, but not to every host.
 
 ## Results at 1,000 hosts
 
