@@ -32,6 +32,10 @@ requests are screened. With 1,500 requests, `customs` with stream framing measur
 25.6% (real processes; the last run is after commit d31e8f3). That commit doubled the request count, which
 doubles the learning before the measurement. The original bound is still missed.
 
+With 3,000 requests, `customs` measures 17.9%, `dispatch` 17.4% and the other toys at most 4.5%. The
+limits are now 20% for those two, which a learner that stalls at 25.6% fails, and 8% for the others.
+That is stricter about the final share, but no test bounds the share before request 1,500.
+
 ## No finding
 
 `overlay` includes only `alert` and `common`; `alert` and `filter` only `common`; `guard` adds only

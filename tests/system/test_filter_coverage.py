@@ -6,6 +6,8 @@ from benchmarks.filter_coverage import measure_coverage
 from toys import load_toys
 
 TOYS = load_toys()
+DEFAULT_MAX_SCREENED_SHARE = 0.08
+MAX_SCREENED_SHARES = {"customs": 0.20, "dispatch": 0.20}
 CASES = sorted(
     {(name, toy.framing) for name, toy in TOYS.items()}
     | {(name, "stream") for name, toy in TOYS.items() if toy.protocol == "tcp"}
@@ -19,5 +21,6 @@ def test_one_alert_stops_every_variant_and_no_benign_request(create_cluster, nam
     assert report.reaching_batch_count == 0
     assert report.blocked_count == report.variant_count
     assert report.count_failed_requests() == 0
-    assert report.second_half.screened_share < 0.25
+    max_screened_share = MAX_SCREENED_SHARES.get(name, DEFAULT_MAX_SCREENED_SHARE)
+    assert report.second_half.screened_share < max_screened_share
     assert report.check_count == 1
