@@ -32,7 +32,7 @@ diffs, without running the old versions:
 | Change | As strict? | Reason |
 |---|---|---|
 | Full disk (4ef8c4a) | Yes, except for one bound | `failing-disk` has every condition of the old scenario, and `tests/system/test_host_faults.py` requires the "unsaved" report on a real full tmpfs. But `full-disk` also lost `last_enforced_ms <= 3000`, which the cause did not require, so its hosts have no time bound. |
-| Source address (75620de) | For safety yes, for recovery time no | No rule or limit changed, but the workload is easier: benign requests now precede the triggers. That fits a worm on other hosts. The 4.2 s is real behaviour for a client that shares an attacker's address, as behind NAT, and no scenario measures it now. |
+| Source address (75620de) | For safety yes, for recovery time no | No rule or limit changed, but the workload is easier: benign requests now precede the triggers. That fits a worm on other hosts. The 4.2 s is real behaviour for a client that shares an attacker's address, as behind NAT, and no scenario measures it now. The [promise check](promise-check.md) still uses one address, and saw 9.7 s. |
 | Gate closures (ae92eba) | Yes, against the promise | The old rule rejected a closure that P4 allows. The new one exempts only a host that the fault interrupted, for P4's 3 s. Other hosts' closures and the rule for failed benign requests are unchanged. |
 
 The review found a fourth change. Since 2e04e95 the audit omits the second bug's near miss unless that

@@ -73,7 +73,7 @@ The agent's event log is never synced, so its missing lines show that writes wer
   the others no promise was violated, and alerts from the cut-off side arrived within 0.62 s of the heal.
   `nft` now refuses to run outside the private namespace.
 
-So each promise held on real machines, but no single fault mix there has yet passed as a whole.
+No fault mix on real machines passed as a whole until the [repetition](#repetition-after-the-last-fixes).
 
 ## Review of these corrections
 
@@ -87,3 +87,24 @@ A model that wrote none of the check read its changes since the first commit.
 - **One change was weaker.** When the filter list moved before the audit, P5's comparison changed from
   equality to inclusion, so a filter for a bug outside the proven set passed. That half is a rule
   again, on the final list. The other half now exempts bugs proven in the last 3 s, which is P2's bound.
+
+## Repetition after the last fixes
+
+A model that wrote neither the product nor the check ran it unchanged at commit 472c5af, once for each
+row. The builds that must fail were not repeated.
+
+| Run | Result | Proof to save: median, maximum | Heal to reopening: median, maximum |
+|---|---|---|---|
+| 15 real machines, 120 hosts, 80 ms, 5% loss, seed 2 | P1 to P7 and the evidence rules passed | 107 ms, 761 ms | 1.7 s, 12.1 s |
+| Long form, real processes on an idle 8-core machine, seed 1 | P1 to P7 and the evidence rules passed | 38 ms, 565 ms | 0.85 s, 1.4 s |
+| Power loss on 15 real machines | P3 and P6 passed: 5,000 saved, none lost; gaps under 0.1 to 39.3 ms | | |
+
+No connected host closed its gate. The 12.1 s host restarted inside a partition; the next took 4.1 s.
+
+**Reopening is not recovery.** Of 124,939 benign sessions that overlapped no fault in the 120-host run,
+1,224 took over 3 s and the slowest 9.7 s. They were on hosts that had just returned, although gates
+reopened within 2.2 s of a partition's end. All got their replies or fell under P6's crash exception,
+and no promise bounds this delay. The probable cause, not confirmed, is the screening of held input:
+this check sends triggers and benign requests from one address, so the guard cannot favour the latter.
+The checker's `connected_session_latency` has a maximum of 22.3 s because it also counts sessions that
+started during a fault and ended over 3 s after it.
