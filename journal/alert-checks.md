@@ -57,7 +57,7 @@ The floor for freightd is two loopback requests, about ten ptrace stops and 3,00
 instructions: an estimated 1 ms. In a 250-host drill the worker and its replicas used 4.6 ms for each
 host, in a flat profile: `/proc` reads 0.5, tracee memory 0.3, interpretation 0.35, allocation 0.3,
 block lookup 0.2, ptrace 0.2, the replicas 0.4. Not tried: caching the initial memory map for each
-pool, and a flat block index. Postponing the replicas' exit would save about 4%, but lets their
+pool. A faster block index gained nothing ([scale.md](scale.md)). Postponing the replicas' exit would save about 4%, but lets their
 threads outlive the CPU limit.
 
 ## Inputs that hang

@@ -11,6 +11,7 @@ that the manual names.
 | On a clean Debian 12 root, set-up removed the systemd links of nginx, Redis, HAProxy, Prometheus and Serf, but left their SysV start links | `scripts/install-dependencies` disables the init scripts that it added |
 | The lint gate failed: one type error, two unformatted files | Corrected |
 | `write_task_memory` and `ChildProcess::get_pidfd` had no caller | Removed |
+| Five functions in `src/filter` and `sim` had no caller; five comments in `src` named a toy | Removed; renamed |
 | A rule of the promise check had become weaker | Restored; see [promise-check.md](promise-check.md) |
 
 ## Not fixed
@@ -21,9 +22,7 @@ that the manual names.
 | `common` and `platform` form a link cycle, through `message_channel` and `message_framing` | Give those two files a module above both |
 | `config` depends on eight modules, because it fills their settings types directly | Acceptable for wiring code; the alternative repeats every default |
 | `sandbox`, `supervisor` and `trace` include Linux headers in 26 files, for constants and structure layouts. A search for 21 common calls found none outside `platform`. | A Windows port replaces these three modules as well as `platform` |
-| `make_zero_extend`, `make_sign_extend`, `make_select`, `get_kind_count` in `src/filter` and `SimulatedFleet::get_site` have no caller | Remove them |
 | Five toys' `traffic.py` repeat a block of about eight lines | Share it |
-| Five comments in `src` use a toy's name in an example of a site. No code refers to a toy. | Use a neutral name |
 
 ## A test that became weaker
 

@@ -72,3 +72,12 @@ In both `customs` sequences the first to pass was variant 9,229, which is stoppe
 ## Fixes in the filters
 
 `filters.md` lists them, with the figures afterwards. `dispatch` still screens too much.
+
+## After the last change to the learner
+
+The full `freight-manifest` run was repeated: 10,000 of 10,000 variants blocked, 0 of 100,004 benign
+requests failed, 0.07% screened in the second half.
+
+A scratch service that nothing had been tuned on (`fgets`, `strtok_r`, `strcpy`; stream framing; real
+processes) passed on the first try: 300 of 300 variants blocked, 0 of 3,000 benign requests failed,
+166 of them screened. It is one small service, so it is weak evidence.

@@ -27,10 +27,6 @@ class SimulatedFleet {
   [[nodiscard]] TimePoint get_time() const { return world_.get_time(); }
   [[nodiscard]] std::deque<SimulatedHost>& get_hosts() { return hosts_; }
   [[nodiscard]] SimulatedHost& get_host(HostIndex index) { return hosts_[index]; }
-  [[nodiscard]] std::uint16_t get_site(HostIndex index) const {
-    return world_.get_membership()->get_member(index).site_index;
-  }
-
   // Starts every agent at a random time within `interval`.
   void start_agents(Duration interval);
   // Returns the encoding of a new roster, whose members must all be in the first one.

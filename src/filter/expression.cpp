@@ -103,14 +103,6 @@ ExpressionId ExpressionPool::make_not(ExpressionId operand) {
   return add_node(make_node(Operation::Not, get_width(operand), {operand}));
 }
 
-ExpressionId ExpressionPool::make_zero_extend(ExpressionId operand, unsigned width) {
-  return add_node(make_node(Operation::ZeroExtend, width, {operand}));
-}
-
-ExpressionId ExpressionPool::make_sign_extend(ExpressionId operand, unsigned width) {
-  return add_node(make_node(Operation::SignExtend, width, {operand}));
-}
-
 ExpressionId ExpressionPool::make_extract(ExpressionId operand, unsigned lowest_bit,
                                           unsigned width) {
   return add_node(make_node(Operation::Extract, width, {operand}, lowest_bit));
@@ -126,11 +118,6 @@ ExpressionId ExpressionPool::make_binary(Operation operation, ExpressionId left,
   unsigned width = is_comparison(operation) ? 1 : get_width(left);
   if (operation == Operation::Concatenate) width += get_width(right);
   return add_node(make_node(operation, width, {left, right}));
-}
-
-ExpressionId ExpressionPool::make_select(ExpressionId condition, ExpressionId if_true,
-                                         ExpressionId if_false) {
-  return add_node(make_node(Operation::Select, get_width(if_true), {condition, if_true, if_false}));
 }
 
 bool ExpressionPool::is_well_formed(const ExpressionNode& node) const {

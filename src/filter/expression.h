@@ -103,15 +103,12 @@ class ExpressionPool {
   ExpressionId make_input_byte(std::size_t input_offset);
   ExpressionId make_constant(std::uint64_t value, unsigned width);  // Truncates value to width.
   ExpressionId make_not(ExpressionId operand);
-  ExpressionId make_zero_extend(ExpressionId operand, unsigned width);
-  ExpressionId make_sign_extend(ExpressionId operand, unsigned width);
   ExpressionId make_extract(ExpressionId operand, unsigned lowest_bit, unsigned width);
   // `index` may have any width. Requires 1 to kMaxTableEntryCount entries.
   ExpressionId make_lookup(ExpressionId index, std::span<const std::uint64_t> entries,
                            unsigned width);
   // Any operation with two operands, Concatenate and comparisons included.
   ExpressionId make_binary(Operation operation, ExpressionId left, ExpressionId right);
-  ExpressionId make_select(ExpressionId condition, ExpressionId if_true, ExpressionId if_false);
 
   // The general forms. A caller that looks up one table repeatedly can keep its index.
   ExpressionId add_node(ExpressionNode node);

@@ -31,7 +31,7 @@ struct Sink {
 // matches a specific filter is blocked, and all other input is screened unless it is known safe.
 struct Filter {
   ViolationType type = ViolationType::ExecutionControl;
-  std::string site;  // The faulting instruction, such as "freightd+0x1234". Printable ASCII.
+  std::string site;  // The faulting instruction, such as "server+0x1234". Printable ASCII.
   std::string write_location;  // The first corrupting write; empty if unknown. Printable ASCII.
   std::optional<Sink> sink;
   std::optional<SpecificFilter> specific;  // Empty: the filter only screens.

@@ -55,7 +55,6 @@ class SafeRequestModel {
   // A SessionHistory is valid only for the generation that built it. Never 0.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
   [[nodiscard]] std::size_t get_template_count() const { return entries_.size(); }
-  [[nodiscard]] std::size_t get_kind_count() const { return kinds_.size(); }
   [[nodiscard]] std::size_t count_allocated_bytes() const;
 
  private:

@@ -17,7 +17,7 @@ namespace tocsin {
 [[nodiscard]] Bytes read_bind_address(int task_id, const Registers& registers);
 
 // Returns the site of the first caller outside the runtime libraries. In a static executable it is
-// a chain of callers, as in "freightd+0x9a10,0x1234".
+// a chain of callers, as in "server+0x9a10,0x1234".
 [[nodiscard]] std::string find_call_site(StackUnwinder& unwinder, int task_id,
                                          const Registers& registers);
 

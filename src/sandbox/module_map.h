@@ -10,7 +10,7 @@
 namespace tocsin {
 
 // A snapshot of one process's mappings. It names code addresses by site: the file name and the
-// offset from the file's lowest mapping, as in "freightd+0x1234". A site does not depend on address
+// offset from the file's lowest mapping, as in "server+0x1234". A site does not depend on address
 // randomisation, so it is equal on all hosts that run the same build.
 class ModuleMap {
  public:

@@ -174,7 +174,7 @@ struct Trace {
   TraceStatistics statistics;
 };
 
-// Returns a string such as "freightd+0x1234".
+// Returns a string such as "server+0x1234".
 [[nodiscard]] std::string describe_location(const Trace& trace, CodeLocation location);
 
 }  // namespace tocsin

@@ -17,7 +17,7 @@ enum class Verdict : std::uint8_t {
 // The arguments of compute_bug_id.
 struct Bug {
   ViolationType type = ViolationType::ExecutionControl;
-  std::string site;  // Printable ASCII, such as "freightd+0x1234".
+  std::string site;  // Printable ASCII, such as "server+0x1234".
 
   bool operator==(const Bug&) const = default;
 };
