@@ -101,7 +101,12 @@ SCENARIOS = [
         for kind in ("empty-disk", "old-disk", "damaged-disk")
     ),
     # A full disk alone may not fail the commit, which can overwrite blocks that the store owns.
-    Scenario("full-disk", "--fault full-disk:10%:0s:protected+2s", ("faults.0.trigger_count > 0",)),
+    Scenario(
+        "full-disk",
+        "--fault full-disk:10%:0s:protected+2s",
+        ("faults.0.trigger_count > 0",),
+        ("faults.0.last_enforced_ms <= 3000",),
+    ),
     Scenario(
         "failing-disk",
         "--fault failing-disk:10%:0s:protected+2s",
