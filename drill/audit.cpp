@@ -49,7 +49,7 @@ class Auditor {
     host_ = queue_.hosts.back();
     queue_.hosts.pop_back();
     scenario::SeededRandom random = context_.make_random(fmt::format("audit {}", host_));
-    near_misses_ = generate_near_misses(random, context_.plan.get_bug_count());
+    near_misses_ = generate_near_misses(random);
     variants_.clear();
     for (std::size_t bug_index = 0; bug_index < context_.plan.get_bug_count(); ++bug_index) {
       if (context_.get_host(host_).get_saved_time(bug_index) == kNever) continue;

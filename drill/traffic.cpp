@@ -150,7 +150,7 @@ bool has_marker_reply(const std::vector<Bytes>& replies) {
 }
 
 Exchanges generate_benign_session(SeededRandom& random) {
-  if (random.draw_boolean(kNearMissShare)) return generate_near_misses(random, kMaxBugCount);
+  if (random.draw_boolean(kNearMissShare)) return generate_near_misses(random);
   Exchanges exchanges;
   for (std::size_t count = 1 + random.draw_skewed_index(kMaxOperationsPerSession); count > 0;
        --count) {
@@ -159,12 +159,11 @@ Exchanges generate_benign_session(SeededRandom& random) {
   return exchanges;
 }
 
-Exchanges generate_near_misses(SeededRandom& random, std::size_t bug_count) {
+Exchanges generate_near_misses(SeededRandom& random) {
   const Bytes trigger_name = build_plain_overflow(freight::kLabelControlOffset);
   Exchanges exchanges{build_label_exchange(random.draw_bytes(freight::kLabelBytes)),
                       build_label_exchange(draw_key(random), encode_field('C', trigger_name)),
                       build_note_exchange(trigger_name, draw_key(random))};
-  if (bug_count == 1) return exchanges;
   append_exchanges(exchanges, build_manifest_exchanges(random.draw_bytes(freight::kManifestBytes),
                                                        freight::kMaxItemBytes));
   return exchanges;

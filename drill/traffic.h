@@ -39,8 +39,8 @@ enum class TriggerEffect : std::uint8_t { Crash, RunMarker };
 
 // Operations, keys and the session length are skewed; 5% of sessions hold near misses.
 [[nodiscard]] Exchanges generate_benign_session(scenario::SeededRandom& random);
-// Legal requests that resemble the triggers of the first bug_count bugs.
-[[nodiscard]] Exchanges generate_near_misses(scenario::SeededRandom& random, std::size_t bug_count);
+// Legal requests that resemble the triggers of both bugs.
+[[nodiscard]] Exchanges generate_near_misses(scenario::SeededRandom& random);
 // Its reply changes exactly when the service restarts or its marker function runs.
 [[nodiscard]] Exchanges build_status_session();
 

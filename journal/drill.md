@@ -35,8 +35,9 @@ diffs, without running the old versions:
 | Source address (75620de) | For safety yes, for recovery time no | No rule or limit changed, but the workload is easier: benign requests now precede the triggers. That fits a worm on other hosts. The 4.2 s is real behaviour for a client that shares an attacker's address, as behind NAT, and no scenario measures it now. The [promise check](promise-check.md) still uses one address, and saw 9.7 s. |
 | Gate closures (ae92eba) | Yes, against the promise | The old rule rejected a closure that P4 allows. The new one exempts only a host that the fault interrupted, for P4's 3 s. Other hosts' closures and the rule for failed benign requests are unchanged. |
 
-The review found a fourth change. Since 2e04e95 the audit omits the second bug's near miss unless that
-bug was triggered, which is weaker. Benign load still sends it, but not to every host.
+The review found a fourth change. From 2e04e95 the audit omitted the second bug's near miss unless that
+bug was triggered, which is weaker. That near miss and the full-disk bound are now restored. The
+1,000-host and 10,000-host runs after the baseline used the weaker audit.
 
 ## Results at 1,000 hosts
 
