@@ -35,7 +35,8 @@ That is within the noise, so it was not committed. The same profile gave workers
 agents 27% and the hostile peers themselves 12%: about 108 ms of CPU for each host in 2.4 s. At 1,000
 hosts that is 3.4 s of a 32-core machine, so no local optimisation ends the overload on one machine.
 Once gates close, catch-up lifts the limits on checks, which probably feeds it. That is the next thing
-to test.
+to test. The overload is unstable: one run at 67ed0c4 took 10.9 s, and two at 7109d58 took 15.8 and
+19.2 s.
 
 ## Memory with 10,000 filters
 
