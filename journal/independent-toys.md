@@ -76,7 +76,8 @@ In both `customs` sequences the first to pass was variant 9,229, which is stoppe
 ## After the last change to the learner
 
 The full `freight-manifest` run was repeated: 10,000 of 10,000 variants blocked, 0 of 100,004 benign
-requests failed, 0.07% screened in the second half.
+requests failed, 0.07% screened in the second half. So was `dispatch`: 10,000 of 10,000, 0 of 100,001
+and 3.28%.
 
 A scratch service that nothing had been tuned on (`fgets`, `strtok_r`, `strcpy`; stream framing; real
 processes) passed on the first try: 300 of 300 variants blocked, 0 of 3,000 benign requests failed,
