@@ -23,6 +23,8 @@ enum class EventType : std::uint8_t {
   DialTimeout,
   Timer,
   Task,
+  // Within the PacketNetwork.
+  Packet,
 };
 
 struct Event {

@@ -1,29 +1,30 @@
 #include "sim/network_model.h"
 
+#include "overlay/context.h"
+
 namespace tocsin::sim {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kSegmentBytes = 1448;
-constexpr std::size_t kFramingBytes = 27;  // TLS record and frame header.
-constexpr std::size_t kPacketOverheadBytes =
-    78;  // IP and TCP headers, and half an acknowledgement.
-constexpr std::size_t kHandshakeFlightBytes = 600;
-constexpr Duration kMinRetransmissionTimeout = 200ms;
-constexpr Duration kSynTimeout = 1s;
-constexpr Duration kMaxRetransmissionTimeout = 120s;
+// IP and TCP headers, and half an acknowledgement.
+constexpr std::size_t kPacketOverheadBytes = 78;
 constexpr Duration kMaxQueueDelay = 250ms;
 constexpr int kMaxTransmissionCount = 16;
 
 }  // namespace
+
+Duration TcpTimers::compute_timeout(Duration first_timeout, int timeout_count) const {
+  return overlay::compute_backoff(first_timeout, std::max(0, timeout_count - linear_timeout_count),
+                                  max_timeout);
+}
 
 TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::size_t byte_count,
                                          TimePoint send_time) const {
   byte_count += kFramingBytes;
   const Duration round_trip = get_round_trip(path);
   const TimePoint last_packet_time = transmit_packet(
-      uplink, path, byte_count % kSegmentBytes, send_time, kMinRetransmissionTimeout + round_trip);
+      uplink, path, byte_count % kSegmentBytes, send_time, settings_.tcp.min_timeout + round_trip);
   if (last_packet_time == kNever || byte_count < kSegmentBytes) return last_packet_time;
 
   // Full segments are recovered by fast retransmit. The last one shares the first window's round.
@@ -35,7 +36,7 @@ TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::
     const std::size_t sent_count = std::min(window, remaining);
     std::size_t lost_count = 0;
     for (std::size_t index = 0; index < sent_count; ++index) {
-      if (draw_loss(uplink, path)) ++lost_count;
+      if (draw_loss(uplink.random, path)) ++lost_count;
     }
     remaining -= sent_count - lost_count;
     transmission_count += sent_count;
@@ -56,7 +57,7 @@ TimePoint NetworkModel::transmit_handshake(Uplink& uplink, const Path& path,
     const bool is_tls = flight > 0;
     if (is_tls) static_cast<void>(occupy_uplink(uplink, path, kHandshakeFlightBytes, dial_time));
     time = transmit_packet(future_uplink, path, 0, time,
-                           is_tls ? kMinRetransmissionTimeout + get_round_trip(path) : kSynTimeout);
+                           is_tls ? settings_.tcp.min_timeout + get_round_trip(path) : kSynTimeout);
   }
   return time;
 }
@@ -74,19 +75,18 @@ TimePoint NetworkModel::transmit_packet(Uplink& uplink, const Path& path, std::s
     const bool overflows =
         queue_delay > kMaxQueueDelay &&
         uplink.random.draw_duration(std::min(queue_delay, 2 * kMaxQueueDelay)) > kMaxQueueDelay;
-    if (!overflows && !is_cut(path, time) && !draw_loss(uplink, path)) {
+    if (!overflows && !is_cut(path, time) && !draw_loss(uplink.random, path)) {
       return time + std::min(queue_delay, kMaxQueueDelay) + one_way +
              uplink.random.draw_duration(one_way / 10);
     }
-    time += timeout;
-    timeout = std::min(2 * timeout, kMaxRetransmissionTimeout);
+    time += settings_.tcp.compute_timeout(timeout, attempt);
   }
   return kNever;
 }
 
 TimePoint NetworkModel::occupy_uplink(Uplink& uplink, const Path& path, std::size_t byte_count,
                                       TimePoint send_time) const {
-  if (!path.is_wan) return send_time;
+  if (path.distance != Distance::Wan) return send_time;
   uplink.idle_time = std::max(uplink.idle_time, send_time);
   add_wan_traffic(uplink, byte_count);
   return uplink.idle_time;
@@ -106,8 +106,9 @@ bool NetworkModel::is_cut(const Path& path, TimePoint time) const {
   });
 }
 
-bool NetworkModel::draw_loss(Uplink& uplink, const Path& path) const {
-  return uplink.random.draw_fraction() < (path.is_wan ? settings_.wan_loss : settings_.lan_loss);
+bool NetworkModel::draw_loss(overlay::RandomGenerator& random, const Path& path) const {
+  return random.draw_fraction() <
+         (path.distance == Distance::Wan ? settings_.wan_loss : settings_.lan_loss);
 }
 
 }  // namespace tocsin::sim

@@ -10,6 +10,26 @@
 namespace tocsin::sim {
 
 inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+inline constexpr Duration kSynTimeout = std::chrono::seconds(1);
+inline constexpr std::size_t kSegmentBytes = 1448;
+inline constexpr std::size_t kFramingBytes = 27;  // TLS record and frame header.
+inline constexpr std::size_t kHandshakeFlightBytes = 600;
+inline constexpr std::size_t kInitialWindowSegmentCount = 10;
+
+// The defaults are those of a Linux socket without options.
+struct TcpTimers {
+  Duration min_timeout = std::chrono::milliseconds(200);
+  Duration max_timeout = std::chrono::seconds(120);
+  Duration acknowledgement_delay = std::chrono::milliseconds(40);
+  int linear_timeout_count = 0;  // Timeouts before the exponential backoff starts.
+
+  // The retransmission timeout that follows `timeout_count` consecutive timeouts.
+  [[nodiscard]] Duration compute_timeout(Duration first_timeout, int timeout_count) const;
+};
+
+// The effect of the transport's socket options on Linux 6.15 and later.
+inline constexpr TcpTimers kTunedTcpTimers{std::chrono::milliseconds(20), std::chrono::seconds(1),
+                                           std::chrono::milliseconds(20), 6};
 
 struct NetworkSettings {
   Duration lan_round_trip = std::chrono::microseconds(200);
@@ -17,6 +37,11 @@ struct NetworkSettings {
   double lan_loss = 0;  // Per packet.
   double wan_loss = 0;
   std::uint64_t wan_megabits_per_second = 10'000;  // Of each site's uplink.
+  TcpTimers tcp;
+  // Sends WAN traffic through the PacketNetwork, which can limit packet rates and ignores
+  // wan_megabits_per_second. Off because it needs five times the events and a single thread. Turn
+  // it on to study scan traffic (journal/simulator.md).
+  bool simulates_wan_packets = false;
 };
 
 // Drops the packets from `source` to `destination` for which `is_cut` holds, during an interval.
@@ -33,10 +58,12 @@ struct Uplink {
   std::uint64_t wan_byte_count = 0;  // At the IP layer, with TLS records and acknowledgements.
 };
 
+enum class Distance : std::uint8_t { Lan, Wan };
+
 struct Path {
   HostIndex source = 0;
   HostIndex destination = 0;
-  bool is_wan = false;
+  Distance distance = Distance::Lan;
 };
 
 // Computes when TCP delivers data, without an event per packet. It models propagation with 10%
@@ -58,16 +85,18 @@ class NetworkModel {
 
   void add_wan_traffic(Uplink& uplink, std::size_t byte_count) const;
 
+  [[nodiscard]] const NetworkSettings& get_settings() const { return settings_; }
+  [[nodiscard]] bool is_cut(const Path& path, TimePoint time) const;
+  [[nodiscard]] bool draw_loss(overlay::RandomGenerator& random, const Path& path) const;
+
  private:
   [[nodiscard]] TimePoint transmit_packet(Uplink& uplink, const Path& path, std::size_t byte_count,
                                           TimePoint send_time, Duration timeout) const;
   // When the bytes have left the uplink.
   [[nodiscard]] TimePoint occupy_uplink(Uplink& uplink, const Path& path, std::size_t byte_count,
                                         TimePoint send_time) const;
-  [[nodiscard]] bool is_cut(const Path& path, TimePoint time) const;
-  [[nodiscard]] bool draw_loss(Uplink& uplink, const Path& path) const;
   [[nodiscard]] Duration get_round_trip(const Path& path) const {
-    return path.is_wan ? settings_.wan_round_trip : settings_.lan_round_trip;
+    return path.distance == Distance::Wan ? settings_.wan_round_trip : settings_.lan_round_trip;
   }
 
   NetworkSettings settings_;

@@ -26,6 +26,7 @@ WorldSettings make_world_settings(const OutbreakOptions& options) {
   WorldSettings settings = options.world;
   settings.seed = options.scenario.seed;
   settings.overlay.is_flooding_enabled = !options.scenario.is_flooding_disabled;
+  settings.network.simulates_wan_packets = options.packet_limit.scan_load > 0;
   return settings;
 }
 
@@ -89,6 +90,9 @@ class Outbreak {
     release_time_ = fleet_.get_time();
     trigger_time_ = release_time_ + options_.scenario.detection_delay;
     initial_totals_ = sum_totals();
+    if (has_scan_traffic()) {
+      fleet_.get_world().get_packet_network().limit_links(options_.packet_limit, release_time_);
+    }
     for (const std::size_t host : layout_.list_hosts(Role::Hostile)) turn_hostile(host);
     for (const std::size_t host : layout_.initially_infected) infect_host(host);
     while (!is_finished()) {
@@ -142,6 +146,7 @@ class Outbreak {
            (next_trigger_index_ == triggers_.size() && are_all_hosts_protected());
   }
 
+  [[nodiscard]] bool has_scan_traffic() const { return options_.packet_limit.scan_load > 0; }
   [[nodiscard]] bool is_large_fleet() const { return layout_.hosts.size() > kMaxExactHostCount; }
 
   bool are_all_hosts_protected() {
@@ -219,7 +224,16 @@ class Outbreak {
       totals["message_count"] += counters.sent_message_count;
       totals["sample_round_count"] += counters.sample_round_count;
     }
-    totals["largest_site_wan_bytes"] = fleet_.get_world().get_uplink(0).wan_byte_count;
+    if (!has_scan_traffic()) {
+      totals["largest_site_wan_bytes"] = fleet_.get_world().get_uplink(0).wan_byte_count;
+      return totals;
+    }
+    const PacketCounters& packets = fleet_.get_world().get_packet_network().get_counters();
+    totals["data_packet_count"] = packets.data_count;
+    totals["handshake_packet_count"] = packets.handshake_count;
+    totals["acknowledgement_packet_count"] = packets.acknowledgement_count;
+    totals["retransmitted_packet_count"] = packets.retransmission_count;
+    totals["dropped_packet_count"] = packets.dropped_count;
     return totals;
   }
 

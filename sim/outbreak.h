@@ -10,7 +10,8 @@ namespace tocsin::sim {
 
 struct OutbreakOptions {
   scenario::ScenarioOptions scenario;
-  WorldSettings world;  // Its seed and is_flooding_enabled are taken from `scenario`.
+  WorldSettings world;       // Its seed and is_flooding_enabled are taken from `scenario`.
+  PacketLimit packet_limit;  // Applies from the release of the worm, if scan_load is positive.
   bool has_equal_sites = false;
   std::size_t session_bytes = kDefaultSessionBytes;
   // Sets scenario.initial_infected_count to the infections before the first probe of a detecting

@@ -21,6 +21,23 @@ void add_network_options(CLI::App& parser, NetworkSettings& network) {
       .add_option("--wan-mbit", network.wan_megabits_per_second, "Uplink of each site, in Mbit/s")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
+  parser.add_flag_callback(
+      "--tuned-tcp", [&network] { network.tcp = kTunedTcpTimers; },
+      "Use the retransmission timeouts that agents get on Linux 6.15 and later");
+}
+
+void add_scan_options(CLI::App& parser, PacketLimit& limit) {
+  parser
+      .add_option("--scan-load", limit.scan_load,
+                  "Scan traffic into each site, as a multiple of --site-packet-rate")
+      ->check(CLI::Range(0.0, 10.0))
+      ->excludes("--wan-mbit");
+  parser
+      .add_option("--site-packet-rate", limit.packets_per_second,
+                  "Packets per second that the link into each site admits")
+      ->check(CLI::Range(1.0, 1e6))
+      ->needs("--scan-load")
+      ->capture_default_str();
 }
 
 void add_cost_options(CLI::App& parser, WorldSettings& world) {
@@ -79,6 +96,7 @@ int run_command(int argument_count, char** arguments) {
   OutbreakOptions options;
   scenario::add_scenario_options(parser, options.scenario);
   add_network_options(parser, options.world.network);
+  add_scan_options(parser, options.packet_limit);
   add_cost_options(parser, options.world);
   add_overlay_options(parser, options.world.overlay);
   add_run_options(parser, options);

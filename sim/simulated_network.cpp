@@ -108,12 +108,14 @@ void SimulatedNetwork::connect_peer(HostIndex peer) {
     return;
   }
   const TimePoint timeout_time = current_time_ + kHandshakeTimeout;
-  const TimePoint arrival_time = world_.get_network().transmit_handshake(
-      world_.get_uplink(self_), get_path(destination), current_time_);
-  if (arrival_time < timeout_time) {
-    Event event{arrival_time, EventType::Connect, destination, self_, identifier};
-    append_big_endian<std::uint64_t>(event.payload, current_time_.time_since_epoch().count());
-    world_.post_event(self_, std::move(event));
+  Event event{current_time_, EventType::Connect, destination, self_, identifier};
+  append_big_endian<std::uint64_t>(event.payload, current_time_.time_since_epoch().count());
+  if (const Path path = get_path(destination); uses_packet_network(path)) {
+    world_.get_packet_network().send_event(std::move(event));
+  } else {
+    event.time =
+        world_.get_network().transmit_handshake(world_.get_uplink(self_), path, current_time_);
+    if (event.time < timeout_time) world_.post_event(self_, std::move(event));
   }
   world_.post_event(self_, {timeout_time, EventType::DialTimeout, self_, destination, identifier});
 }
@@ -144,8 +146,13 @@ void SimulatedNetwork::set_timer(TimePoint deadline) {
 void SimulatedNetwork::send_segment(HostIndex destination, Connection& connection, EventType type,
                                     ByteView payload) {
   const Duration agent_delay = charge_agent(world_.get_settings().costs.message) - current_time_;
+  const Path path = get_path(destination);
+  if (uses_packet_network(path)) {
+    return world_.get_packet_network().send_event({current_time_ + agent_delay, type, destination,
+                                                   self_, connection.identifier, Bytes(payload)});
+  }
   const TimePoint arrival_time = world_.get_network().transmit_message(
-      world_.get_uplink(self_), get_path(destination), payload.size(), current_time_);
+      world_.get_uplink(self_), path, payload.size(), current_time_);
   connection.last_arrival_time = std::max(
       connection.last_arrival_time, arrival_time == kNever ? kNever : arrival_time + agent_delay);
   world_.post_event(self_, {connection.last_arrival_time, type, destination, self_,
@@ -179,7 +186,13 @@ std::optional<HostIndex> SimulatedNetwork::to_roster_index(HostIndex host) const
 }
 
 Path SimulatedNetwork::get_path(HostIndex destination) const {
-  return {self_, destination, !world_.get_membership()->is_same_site(self_, destination)};
+  return {
+      self_, destination,
+      world_.get_membership()->is_same_site(self_, destination) ? Distance::Lan : Distance::Wan};
+}
+
+bool SimulatedNetwork::uses_packet_network(const Path& path) const {
+  return path.distance == Distance::Wan && world_.get_settings().network.simulates_wan_packets;
 }
 
 }  // namespace tocsin::sim

@@ -63,6 +63,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   [[nodiscard]] HostIndex to_world_index(HostIndex peer) const;
   [[nodiscard]] std::optional<HostIndex> to_roster_index(HostIndex host) const;
   [[nodiscard]] Path get_path(HostIndex destination) const;
+  [[nodiscard]] bool uses_packet_network(const Path& path) const;
 
   World& world_;
   HostIndex self_;

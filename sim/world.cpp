@@ -43,12 +43,16 @@ World::World(const WorldSettings& settings, std::shared_ptr<const overlay::Membe
     if (is_new) lane_sites_.push_back(site);
     host_lanes_.push_back(lane->second);
   }
-  const bool is_parallel =
-      settings.shared_core_count == 0 && settings.network.wan_round_trip >= kMinParallelRoundTrip;
+  const bool is_parallel = settings.shared_core_count == 0 &&
+                           !settings.network.simulates_wan_packets &&
+                           settings.network.wan_round_trip >= kMinParallelRoundTrip;
   shards_.resize(is_parallel ? std::min(sites_.size(), kMaxShardCount) : 1);
   while (lanes_.size() < lane_sites_.size()) {
     lanes_.push_back({{overlay::RandomGenerator(random.draw_integer())}});
     lanes_.back().outboxes.resize(shards_.size());
+  }
+  if (settings.network.simulates_wan_packets) {
+    packet_network_.emplace(network_, *membership_, shards_[0].queue, random.draw_integer());
   }
 }
 
@@ -86,7 +90,14 @@ void World::run_until(TimePoint end_time, const EventHandler& handler) {
 void World::run_exact_window(const EventHandler& handler) {
   run_in_parallel(shards_.size(), settings_.thread_count, [&](std::size_t index) {
     EventQueue& queue = shards_[index].queue;
-    while (queue.get_next_time() < time_) handler(queue.pop_event());
+    while (queue.get_next_time() < time_) {
+      Event event = queue.pop_event();
+      if (event.type == EventType::Packet) {
+        packet_network_->handle_event(event);
+      } else {
+        handler(std::move(event));
+      }
+    }
   });
 }
 

@@ -4,11 +4,12 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "overlay/membership.h"
 #include "overlay/settings.h"
-#include "sim/network_model.h"
+#include "sim/packet_network.h"
 #include "sim/processor.h"
 
 namespace tocsin::sim {
@@ -53,6 +54,8 @@ class World {
   [[nodiscard]] const WorldSettings& get_settings() const { return settings_; }
   [[nodiscard]] const auto& get_membership() const { return membership_; }
   [[nodiscard]] NetworkModel& get_network() { return network_; }
+  // Requires NetworkSettings::simulates_wan_packets.
+  [[nodiscard]] PacketNetwork& get_packet_network() { return *packet_network_; }
   [[nodiscard]] Processor& get_processor() { return processor_; }
   [[nodiscard]] Uplink& get_uplink(HostIndex host) {
     return is_in_batched_window_ ? lanes_[host_lanes_[host]].uplink
@@ -65,7 +68,7 @@ class World {
   // for the next window. That adds up to kBatchInterval to every step, and runs large fleets
   // several times faster. It is for phases whose timing is not reported.
   void set_batching(bool is_enabled) {
-    is_batching_ = is_enabled && settings_.shared_core_count == 0;
+    is_batching_ = is_enabled && settings_.shared_core_count == 0 && !packet_network_;
   }
 
   // `source` is the host whose event is being handled, or any host between runs.
@@ -100,6 +103,7 @@ class World {
   Processor processor_;
   std::vector<Site> sites_;
   std::vector<Shard> shards_;
+  std::optional<PacketNetwork> packet_network_;
   std::vector<Lane> lanes_;
   std::vector<std::size_t> lane_sites_;
   std::vector<std::uint32_t> host_lanes_;
