@@ -61,6 +61,12 @@ function(tocsin_add_executable name)
   add_executable(${name} ${argument_SOURCES})
   target_link_libraries(${name} PRIVATE tocsin_options ${argument_DEPENDS})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+  # The processes that run on every host contain the C++ libraries. Loading those costs each of
+  # them thousands of symbol look-ups and private pages (journal/agent-cost.md). The C libraries,
+  # OpenSSL among them, stay shared and receive the distribution's updates.
+  if(name MATCHES "^tocsin(-guard|-supervisor|-worker)?$" AND NOT TOCSIN_SANITIZE)
+    target_link_options(${name} PRIVATE -static-libstdc++ -static-libgcc)
+  endif()
   file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
   if(NOT directory MATCHES "^(tests|benchmarks)")
     add_dependencies(programs ${name})

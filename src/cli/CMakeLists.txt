@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
 tocsin_add_library(cli
-  DEPENDS tocsin_metrics tocsin_agent tocsin_config tocsin_pcap tocsin_report CLI11::CLI11)
+  DEPENDS tocsin_agent tocsin_config tocsin_pcap tocsin_report CLI11::CLI11)
 tocsin_add_executable(tocsin SOURCES main.cpp DEPENDS tocsin_cli)
+tocsin_add_executable(tocsin-metrics SOURCES metrics_main.cpp DEPENDS tocsin_cli tocsin_metrics)

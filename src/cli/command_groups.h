@@ -22,7 +22,6 @@ void add_roster_commands(CLI::App& program);
 void add_config_commands(CLI::App& program);
 void add_exec_command(CLI::App& program);
 void add_report_command(CLI::App& program);
-void add_metrics_commands(CLI::App& program);
 
 // Lists, for --help, the commands that are separate executables beside this one.
 void add_sibling_commands(CLI::App& program);

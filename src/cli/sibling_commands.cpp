@@ -12,8 +12,10 @@ struct SiblingCommand {
   const char* description;
 };
 
-// These contain toy services and hostile behaviour, which stay out of the agent's executable.
-constexpr std::array<SiblingCommand, 2> kSiblingCommands = {{
+// These contain an HTTP server, toy services or hostile behaviour, which stay out of the agent's
+// executable.
+constexpr std::array<SiblingCommand, 3> kSiblingCommands = {{
+    {"metrics", "Publish the agent's status to Prometheus"},
     {"drill", "Run a synthetic worm against real agents on this machine"},
     {"simulate", "Simulate an outbreak in a large fleet"},
 }};

@@ -1,19 +1,18 @@
 #include "common/digest.h"
 
-#include <openssl/evp.h>
-
-#include <stdexcept>
+// The EVP interface would initialise OpenSSL's providers in every process, and allocate on every
+// call (journal/agent-cost.md).
+#define OPENSSL_API_COMPAT 10101
+#include <openssl/sha.h>
 
 namespace tocsin {
 
 Digest compute_sha256(ByteView input) {
-  // An explicit fetch avoids a provider lookup on every call.
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   Digest digest;
-  if (EVP_Digest(input.data(), input.size(), digest.bytes.data(), nullptr, algorithm, nullptr) !=
-      1) {
-    throw std::runtime_error("EVP_Digest failed for algorithm=SHA256");
-  }
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, input.data(), input.size());
+  SHA256_Final(digest.bytes.data(), &context);
   return digest;
 }
 

@@ -1,2 +1,3 @@
-pkg_check_modules(TOMLPLUSPLUS REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
-tocsin_add_library(config DEPENDS tocsin_alert tocsin_guard tocsin_roster PkgConfig::TOMLPLUSPLUS)
+tocsin_add_library(config DEPENDS tocsin_alert tocsin_guard tocsin_roster)
+pkg_check_modules(TOMLPLUSPLUS REQUIRED tomlplusplus)
+target_compile_options(tocsin_config PUBLIC ${TOMLPLUSPLUS_CFLAGS_OTHER})

@@ -1,2 +1,5 @@
 tocsin_add_library(supervisor DEPENDS tocsin_sandbox)
-tocsin_add_executable(tocsin-supervisor SOURCES main.cpp DEPENDS tocsin_supervisor)
+# It needs only SHA-256 from OpenSSL, which is not worth relocating the shared library.
+find_library(CRYPTO_ARCHIVE libcrypto.a REQUIRED)
+tocsin_add_executable(tocsin-supervisor SOURCES main.cpp
+  DEPENDS tocsin_supervisor tocsin_common ${CRYPTO_ARCHIVE})

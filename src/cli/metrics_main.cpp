@@ -1,5 +1,7 @@
+// `tocsin metrics` executes this program, so that the agent does not load an HTTP server.
+
 #include "agent/control_client.h"
-#include "cli/command_groups.h"
+#include "cli/program.h"
 #include "config/config.h"
 #include "metrics/exporter.h"
 
@@ -30,8 +32,6 @@ Result<> run_exporter(const MetricsOptions& options) {
   return serve_metrics(config.metrics_listen, make_status_source(config));
 }
 
-}  // namespace
-
 void add_metrics_commands(CLI::App& program) {
   CLI::App& group =
       add_command_group(program, "metrics", "Publish the agent's status to Prometheus");
@@ -42,4 +42,12 @@ void add_metrics_commands(CLI::App& program) {
   }
 }
 
+}  // namespace
 }  // namespace tocsin
+
+int main(int argument_count, char** arguments) {
+  std::vector<const char*> command{"tocsin", "metrics"};
+  command.insert(command.end(), arguments + 1, arguments + argument_count);
+  return tocsin::run_program(static_cast<int>(command.size()), command.data(),
+                             tocsin::add_metrics_commands);
+}
