@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <list>
 #include <map>
@@ -56,7 +57,9 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   auto bind_weakly(Function function) {
     return [weak_self = weak_from_this(), function = std::move(function)](auto argument) {
       if (const auto self = weak_self.lock(); self && !self->is_stopped_) {
+        const bool was_investigating = self->is_investigating();
         function(std::move(argument));
+        if (was_investigating && !self->is_investigating()) self->report_investigation_finished();
       }
     };
   }
@@ -132,6 +135,16 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   }
 
  private:
+  void report_investigation_finished() {
+    if (!handlers_.on_investigation_finished) return;
+    asio::post(timer_.get_executor(), [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock();
+          self && !self->is_stopped_ && !self->is_investigating()) {
+        self->handlers_.on_investigation_finished();
+      }
+    });
+  }
+
   void add_hint(Bytes hint) {
     std::vector<Bytes>& hints = pending_events_.hints;
     if (hints.size() < EventBatch::kMaxHintCount && std::ranges::count(hints, hint) == 0) {

@@ -45,6 +45,9 @@ class Detector {
     std::function<void(Detection)> on_detection;
     // Optional. A session that the guard forwarded commits the violation of a known bug.
     std::function<void(const Bug&, const ObservedSession&)> on_known_bug_reached;
+    // Optional. is_investigating has become false. It runs from the event loop, after any
+    // on_detection, and may destroy the detector.
+    std::function<void()> on_investigation_finished;
   };
 
   Detector(asio::io_context& io_context, WorkerPool& pool, Protocol protocol,

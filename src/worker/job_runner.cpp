@@ -1,8 +1,8 @@
 #include "worker/job_runner.h"
 
-#include "detector/analysis.h"
 #include "platform/clock.h"
 #include "verifier/verifier.h"
+#include "worker/analysis.h"
 #include "worker/protocol.h"
 
 namespace tocsin {

@@ -5,10 +5,10 @@
 #include <functional>
 #include <memory>
 
-#include "detector/analysis_request.h"
 #include "platform/files.h"
 #include "sandbox/replica_spec.h"
 #include "verifier/call_policy_settings.h"
+#include "worker/analysis_request.h"
 #include "worker/job_results.h"
 
 namespace asio {

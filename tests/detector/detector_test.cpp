@@ -24,7 +24,8 @@ struct DetectorFixture : PoolFixture {
                   [this](Detection detection) { detections.push_back(std::move(detection)); },
                   [this](const Bug&, const ObservedSession& session) {
                     known_bug_session_ids.push_back(session.session_id);
-                  }}) {}
+                  },
+                  [this] { detection_counts_at_finish.push_back(detections.size()); }}) {}
 
   // The client's port is the session's index.
   ObservedSession log_session(const Session& messages) {
@@ -58,6 +59,7 @@ struct DetectorFixture : PoolFixture {
   std::vector<ObservedSession> sessions;
   std::vector<Detection> detections;
   std::vector<std::uint64_t> known_bug_session_ids;
+  std::vector<std::size_t> detection_counts_at_finish;
   Detector detector;
 };
 
@@ -71,6 +73,16 @@ TEST(CrashMonitor, replays_session_with_faulting_address_first) {
   EXPECT_EQ(fixture.detections[0].client.port, 200);
   EXPECT_EQ(fixture.detections[0].source, DetectionSource::CrashMonitor);
   EXPECT_LE(fixture.count_runs(JobKind::Analysis), 3);
+}
+
+TEST(CrashMonitor, reports_end_of_each_investigation_after_its_detection) {
+  DetectorFixture fixture;
+  fixture.detector.report_crash(std::nullopt);
+  fixture.run_until([&] { return fixture.detection_counts_at_finish.size() == 1; });
+  fixture.log_session(freight::build_label_trigger());
+  fixture.detector.report_crash(std::nullopt);
+  fixture.run_until([&] { return fixture.detection_counts_at_finish.size() == 2; });
+  EXPECT_THAT(fixture.detection_counts_at_finish, testing::ElementsAre(0, 1));
 }
 
 TEST(CrashMonitor, finds_session_behind_hang_and_plain_crash_without_address) {

@@ -1,12 +1,12 @@
-#include "detector/analysis.h"
+#include "worker/analysis.h"
 
 #include <algorithm>
 #include <set>
 
-#include "detector/minimiser.h"
 #include "verifier/call_policy.h"
 #include "verifier/prover.h"
 #include "verifier/verifier.h"
+#include "worker/minimiser.h"
 
 namespace tocsin {
 namespace {

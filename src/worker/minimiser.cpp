@@ -1,4 +1,4 @@
-#include "detector/minimiser.h"
+#include "worker/minimiser.h"
 
 #include <algorithm>
 

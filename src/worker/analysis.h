@@ -3,8 +3,8 @@
 #include <span>
 #include <string>
 
-#include "detector/analysis_request.h"
 #include "verifier/replayer.h"
+#include "worker/analysis_request.h"
 #include "worker/job_results.h"
 
 namespace tocsin {
