@@ -12,3 +12,6 @@ tocsin_add_tests(verifier DEPENDS tocsin_pool_fixture)
 tocsin_add_executable(verifier-benchmark
   SOURCES ${PROJECT_SOURCE_DIR}/benchmarks/verifier_benchmark.cpp
   DEPENDS tocsin_pool_fixture GTest::gmock)
+tocsin_add_executable(check-cost-benchmark
+  SOURCES ${PROJECT_SOURCE_DIR}/benchmarks/check_cost_benchmark.cpp
+  DEPENDS tocsin_drill tocsin_pool_fixture GTest::gmock)
