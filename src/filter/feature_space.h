@@ -16,6 +16,12 @@ namespace tocsin {
 using Feature = std::uint64_t;
 using FeatureVector = std::vector<Feature>;
 
+// Increases by one at each power of two and halfway to the next. At most 129.
+[[nodiscard]] constexpr std::size_t get_half_octave(std::uint64_t length) {
+  const std::size_t width = std::bit_width(length);
+  return width < 2 ? width : 2 * width + (length >> (width - 2) & 1);
+}
+
 // The values of one feature: an interval, and optionally the residues and the bits that occurred.
 class ValueRange {
  public:
@@ -44,9 +50,7 @@ class ValueRange {
 
   static std::size_t get_size_class_bit(Feature length) {
     constexpr Feature kMaxShortLength = 15;
-    const std::size_t width = std::bit_width(length);
-    return kLengthModulus +
-           (length <= kMaxShortLength ? 0 : 2 * width + (length >> (width - 2) & 1));
+    return kLengthModulus + (length <= kMaxShortLength ? 0 : get_half_octave(length));
   }
   [[nodiscard]] bool allows_bits(Feature value) const {
     if (precision_ == Precision::Length)

@@ -11,7 +11,6 @@ namespace {
 // after its input and not only when it closes. The delay doubles with each report.
 constexpr Duration kMinShadowDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxShadowDelay = std::chrono::seconds(1);
-constexpr Duration kInconclusiveRetryDelay = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -36,7 +35,8 @@ ClientSession::~ClientSession() {
 void ClientSession::set_wait_reason(WaitReason reason) {
   if (reason == WaitReason::Screening && !screening_id_) {
     screening_id_ = service_.screening.enqueue_request(
-        {inspector_.get_session().client.address(), [this] { return start_screening(); },
+        {inspector_.get_session().client.address(), inspector_.get_first_frame_bytes(),
+         [this] { return start_screening(); },
          [this](const ScreeningVerdict& verdict) { handle_verdict(verdict); }});
   } else if (reason != WaitReason::Screening && screening_id_) {
     service_.screening.cancel_request(*std::exchange(screening_id_, std::nullopt));
@@ -86,7 +86,7 @@ void ClientSession::report_block(const BugId& bug_id, ByteView frame, bool is_sc
 void ClientSession::report_unscreened_frame(ByteView frame) {
   const LoggedSession& session = inspector_.get_session();
   service_.screening.enqueue_background_request(
-      session,
+      session, frame.size(),
       [&service = service_, client = session.client,
        sample = Bytes(frame.substr(0, kMaxBlockSampleBytes))](const ScreeningVerdict& verdict) {
         if (verdict.outcome == ScreeningOutcome::Block &&
@@ -108,8 +108,7 @@ std::optional<ObservedSession> ClientSession::start_screening() {
 void ClientSession::handle_verdict(const ScreeningVerdict& verdict) {
   screening_id_.reset();
   inspector_.apply_verdict(verdict);
-  const bool is_inconclusive = verdict.outcome == ScreeningOutcome::Inconclusive;
-  resume_timer_.start(is_inconclusive ? kInconclusiveRetryDelay : Duration());
+  resume_timer_.start(inspector_.get_retry_delay());
 }
 
 void ClientSession::handle_hold_timeout() {

@@ -16,7 +16,7 @@ ScreeningDispatcher::ScreeningDispatcher(EventLoop& loop, AgentChannel& agent,
 
 std::uint64_t ScreeningDispatcher::enqueue_request(Request request) {
   const std::uint64_t screening_id = ++last_screening_id_;
-  queue_.enqueue_entry(screening_id, request.client, get_current_time());
+  queue_.enqueue_entry({screening_id, request.client, request.frame_bytes}, get_current_time());
   queued_requests_.emplace(screening_id, std::move(request));
   schedule_dispatch();
   return screening_id;
@@ -24,21 +24,23 @@ std::uint64_t ScreeningDispatcher::enqueue_request(Request request) {
 
 void ScreeningDispatcher::cancel_request(std::uint64_t screening_id) {
   if (const auto node = queued_requests_.extract(screening_id)) {
-    queue_.remove_entry(screening_id, node.mapped().client);
+    queue_.remove_entry({screening_id, node.mapped().client, node.mapped().frame_bytes},
+                        get_current_time());
   } else {
     outstanding_requests_.at(screening_id).on_verdict = nullptr;
   }
 }
 
 void ScreeningDispatcher::enqueue_background_request(const LoggedSession& session,
+                                                     std::size_t frame_bytes,
                                                      VerdictHandler on_verdict) {
   if (queued_requests_.size() >= kMaxBackgroundCount) return;
   auto get_session = [this, copy = to_observed_session(session)]() mutable {
     return context_.settings.mode == GuardMode::Observe ? std::optional(std::move(copy))
                                                         : std::nullopt;
   };
-  std::ignore =
-      enqueue_request({session.client.address(), std::move(get_session), std::move(on_verdict)});
+  std::ignore = enqueue_request(
+      {session.client.address(), frame_bytes, std::move(get_session), std::move(on_verdict)});
 }
 
 void ScreeningDispatcher::apply_verdict(std::uint64_t screening_id,
@@ -46,8 +48,9 @@ void ScreeningDispatcher::apply_verdict(std::uint64_t screening_id,
   const auto node = outstanding_requests_.extract(screening_id);
   if (!node) return;
   const Request& request = node.mapped();
+  if (screening_id == suspect_screening_id_) suspect_screening_id_.reset();
   if (verdict.outcome == ScreeningOutcome::Block) {
-    mark_attacker(request.client);
+    mark_attacker(request.client, request.frame_bytes);
   } else if (verdict.outcome == ScreeningOutcome::Inconclusive) {
     ++context_.counters.inconclusive_count;
   }
@@ -63,8 +66,8 @@ void ScreeningDispatcher::schedule_dispatch() {
   if (!queued_requests_.empty()) dispatch_timer_.start_if_idle();
 }
 
-void ScreeningDispatcher::mark_attacker(const asio::ip::address& client) {
-  queue_.mark_attacker(client, get_current_time());
+void ScreeningDispatcher::mark_attacker(const asio::ip::address& client, std::size_t frame_bytes) {
+  queue_.mark_attacker(client, frame_bytes, get_current_time());
 }
 
 bool ScreeningDispatcher::has_free_slot() const {
@@ -74,10 +77,15 @@ bool ScreeningDispatcher::has_free_slot() const {
 
 void ScreeningDispatcher::dispatch_requests() {
   while (has_free_slot()) {
-    const std::optional<std::uint64_t> screening_id = queue_.dequeue_entry(get_current_time());
+    const TimePoint current_time = get_current_time();
+    const std::optional<std::uint64_t> screening_id = queue_.dequeue_entry(
+        suspect_screening_id_ ? Suspicion::SameAddress : Suspicion::SameSize, current_time);
     if (!screening_id) return;
     Request request = std::move(queued_requests_.extract(*screening_id).mapped());
     if (const std::optional<ObservedSession> session = request.get_session()) {
+      const ScreeningEntry entry{*screening_id, request.client, request.frame_bytes};
+      if (queue_.get_suspicion(entry, current_time) == Suspicion::SameSize)
+        suspect_screening_id_ = screening_id;
       send_request(*screening_id, std::move(request), *session);
     }
   }

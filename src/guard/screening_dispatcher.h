@@ -11,7 +11,9 @@
 namespace tocsin {
 
 // Sends the screening requests of one service to the agent, in the order of ScreeningQueue and at
-// most kMaxOutstandingCount at a time. Callbacks run from the event loop only.
+// most kMaxOutstandingCount at a time. Only one of them has Suspicion::SameSize, so a flood of
+// exploits occupies one worker and a benign request finds a free slot. Callbacks run from the event
+// loop only.
 class ScreeningDispatcher {
  public:
   static constexpr std::size_t kMaxOutstandingCount = 4;
@@ -21,6 +23,7 @@ class ScreeningDispatcher {
 
   struct Request {
     asio::ip::address client;
+    std::size_t frame_bytes = 0;  // As in ScreeningEntry.
     // Called at the request's turn. std::nullopt withdraws the request.
     std::function<std::optional<ObservedSession>()> get_session;
     VerdictHandler on_verdict;
@@ -35,13 +38,14 @@ class ScreeningDispatcher {
   void cancel_request(std::uint64_t screening_id);
   // For observe mode, where no session waits: queues a copy of the session. Does nothing if
   // kMaxBackgroundCount requests are queued.
-  void enqueue_background_request(const LoggedSession& session, VerdictHandler on_verdict);
+  void enqueue_background_request(const LoggedSession& session, std::size_t frame_bytes,
+                                  VerdictHandler on_verdict);
 
   void apply_verdict(std::uint64_t screening_id, const ScreeningVerdict& verdict);
   // The agent has gone: each outstanding request is inconclusive.
   void abandon_outstanding_requests();
   void schedule_dispatch();
-  void mark_attacker(const asio::ip::address& client);
+  void mark_attacker(const asio::ip::address& client, std::size_t frame_bytes);
 
   [[nodiscard]] std::size_t get_session_count() const {
     return queued_requests_.size() + outstanding_requests_.size();
@@ -58,6 +62,7 @@ class ScreeningDispatcher {
   ScreeningQueue queue_;
   std::map<std::uint64_t, Request> queued_requests_;
   std::map<std::uint64_t, Request> outstanding_requests_;
+  std::optional<std::uint64_t> suspect_screening_id_;  // The outstanding one.
   std::uint64_t last_screening_id_;
 };
 

@@ -7,7 +7,7 @@
 namespace tocsin {
 
 enum class ScreeningOutcome : std::uint8_t {
-  Inconclusive,  // The guard asks again, twice, and then drops the input.
+  Inconclusive,  // The guard asks again, until hold_timeout.
   Pass,
   Block,
   // No violation, but the replica crashed or closed the connection before the last message.

@@ -7,6 +7,8 @@ namespace {
 
 // The capacity of held_frames_ that an idle session keeps, so that requests need no allocation.
 constexpr std::size_t kMaxIdleFrameCapacity = 64;
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -175,15 +177,14 @@ std::optional<ObservedSession> SessionInspector::start_screening(TimePoint curre
 
 void SessionInspector::apply_verdict(const ScreeningVerdict& verdict) {
   state_ = State::Idle;
-  if (verdict.outcome == ScreeningOutcome::Inconclusive &&
-      ++inconclusive_count_ < kMaxScreeningAttemptCount) {
+  if (verdict.outcome == ScreeningOutcome::Inconclusive) {
+    // The cause is usually an overloaded host, on which a smaller batch may finish in time.
+    if (batch_frame_count_ > 1) max_batch_frame_count_ = batch_frame_count_ / 2;
+    retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
     return;
   }
-  inconclusive_count_ = 0;
-  if (verdict.outcome == ScreeningOutcome::Inconclusive) {
-    if (is_datagram()) ++context_.counters.dropped_datagram_count;
-    reject_first_frame();
-  } else if (verdict.outcome == ScreeningOutcome::Block) {
+  retry_delay_ = {};
+  if (verdict.outcome == ScreeningOutcome::Block) {
     handle_proof(verdict.bug_id);
   } else if (verdict.outcome == ScreeningOutcome::EndedEarly && batch_frame_count_ > 1) {
     max_batch_frame_count_ = batch_frame_count_ / 2;
@@ -192,6 +193,8 @@ void SessionInspector::apply_verdict(const ScreeningVerdict& verdict) {
     shorten_history();  // The live service has outlasted the replica, and will read the frame.
   } else {
     approved_frame_count_ = batch_frame_count_;
+    if (batch_frame_count_ == held_frames_.size())
+      max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
     approve_history();
   }
 }

@@ -50,10 +50,8 @@ class SessionInspector {
     NeedsGate,
     NeedsScreening,
     AwaitsVerdict,
-    Terminated,  // TCP only: a frame was blocked or could not be screened.
+    Terminated,  // TCP only: a frame was blocked.
   };
-
-  static constexpr int kMaxScreeningAttemptCount = 3;
 
   SessionInspector(InspectionContext& context, Delegate& delegate, const SocketAddress& client,
                    TimePoint current_time);
@@ -74,6 +72,8 @@ class SessionInspector {
   // now decide without it.
   [[nodiscard]] std::optional<ObservedSession> start_screening(TimePoint current_time);
   void apply_verdict(const ScreeningVerdict& verdict);
+  // The time to wait after a verdict. It doubles with each consecutive inconclusive one.
+  [[nodiscard]] Duration get_retry_delay() const { return retry_delay_; }
 
   // For a session whose earlier frames no longer describe the state of the service.
   void restart_history(TimePoint current_time);
@@ -85,6 +85,8 @@ class SessionInspector {
   [[nodiscard]] LoggedSession& get_session() const { return *session_; }
   [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_.size(); }
   [[nodiscard]] std::size_t get_held_frame_count() const { return held_frames_.size(); }
+  // Requires a held frame.
+  [[nodiscard]] std::size_t get_first_frame_bytes() const { return held_frames_.front().size; }
 
  private:
   [[nodiscard]] bool is_datagram() const { return context_.settings.protocol == Protocol::Udp; }
@@ -112,7 +114,7 @@ class SessionInspector {
   std::size_t approved_frame_count_ = 0;  // Leading held frames that screening has passed.
   std::size_t batch_frame_count_ = 0;     // Held frames in the outstanding screening request.
   std::size_t max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
-  int inconclusive_count_ = 0;
+  Duration retry_delay_{};
   State state_ = State::Idle;
   // No screening has passed the log as it is now.
   bool has_unscreened_history_ = false;

@@ -102,15 +102,47 @@ TEST_F(EnforcementTest, does_not_apply_a_verdict_to_input_that_arrived_after_the
   EXPECT_FALSE(service.has_input());
 }
 
-TEST_F(EnforcementTest, never_forwards_input_whose_screening_is_inconclusive) {
+TEST_F(EnforcementTest, serves_input_after_many_inconclusive_screenings) {
   start_manual_screening();
   auto [client, service] = open_connection();
   client.send_bytes("a\n");
-  for (int attempt = 0; attempt < SessionInspector::kMaxScreeningAttemptCount; ++attempt) {
+  for (int attempt = 0; attempt < 4; ++attempt) {
     take_screening_call();  // Discarding the call reports Inconclusive.
   }
-  EXPECT_EQ(service.receive_until_end(), "");
+  const ScreeningCall call = take_screening_call();
+  EXPECT_FALSE(service.has_input());
+  call.send_verdict({ScreeningOutcome::Pass});
+  EXPECT_EQ(service.receive_bytes(2), "a\n");
+}
+
+TEST_F(EnforcementTest, never_forwards_input_whose_screening_is_inconclusive) {
+  settings_.hold_timeout = std::chrono::seconds(1);
+  start_manual_screening();
+  auto [client, service] = open_connection();
+  client.send_bytes("a\n");
+  run_until([&] {
+    screening_calls_.clear();
+    return get_status().counters.hold_timeout_count == 1;
+  });
+  EXPECT_EQ(service.receive_until_end(), "<reset>");
   EXPECT_EQ(get_status().counters.blocked_count, 0U);
+}
+
+TEST_F(EnforcementTest, screens_a_request_at_once_during_a_flood_of_exploits_from_its_address) {
+  start_manual_screening();
+  std::vector<TestConnection> connections;
+  const auto send_request = [&](ByteView request) {
+    connections.push_back(open_connection());
+    connections.back().client.send_bytes(request);
+  };
+  send_request("a long TRIGGER\n");
+  take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId});
+  run_until([&] { return get_status().counters.blocked_count == 1; });
+  for (int index = 0; index < 10; ++index) send_request("a long TRIGGER\n");
+  run_until([&] { return get_status().screening_session_count == 10; });
+  send_request("a\n");
+  run_until([&] { return screening_calls_.size() == 2; });
+  EXPECT_EQ(screening_calls_.back().session.messages, Session{"a\n"});
 }
 
 TEST_F(EnforcementTest, screens_again_without_a_history_that_ends_the_replay_early) {
