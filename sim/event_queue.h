@@ -23,6 +23,9 @@ enum class EventType : std::uint8_t {
   DialTimeout,
   Timer,
   Task,
+  AgentRun,  // The agent's thread can handle its pending events.
+  // Within a Machine.
+  Scheduler,
   // Within the PacketNetwork.
   Packet,
 };

@@ -107,6 +107,7 @@ bool NetworkModel::is_cut(const Path& path, TimePoint time) const {
 }
 
 bool NetworkModel::draw_loss(overlay::RandomGenerator& random, const Path& path) const {
+  if (path.distance == Distance::Loopback) return false;
   return random.draw_fraction() <
          (path.distance == Distance::Wan ? settings_.wan_loss : settings_.lan_loss);
 }

@@ -58,7 +58,7 @@ struct Uplink {
   std::uint64_t wan_byte_count = 0;  // At the IP layer, with TLS records and acknowledgements.
 };
 
-enum class Distance : std::uint8_t { Lan, Wan };
+enum class Distance : std::uint8_t { Loopback, Lan, Wan };
 
 struct Path {
   HostIndex source = 0;
@@ -96,6 +96,7 @@ class NetworkModel {
   [[nodiscard]] TimePoint occupy_uplink(Uplink& uplink, const Path& path, std::size_t byte_count,
                                         TimePoint send_time) const;
   [[nodiscard]] Duration get_round_trip(const Path& path) const {
+    if (path.distance == Distance::Loopback) return std::chrono::microseconds(50);
     return path.distance == Distance::Wan ? settings_.wan_round_trip : settings_.lan_round_trip;
   }
 

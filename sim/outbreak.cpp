@@ -15,7 +15,6 @@ using overlay::Counters;
 using scenario::Role;
 
 constexpr Duration kStartInterval = kBatchInterval;
-constexpr std::size_t kMaxExactHostCount = 4000;
 constexpr Duration kStartTimeout = 5min;
 constexpr Duration kSettlingDuration = 1500ms;  // For cohort links.
 // Probes, triggers and benign requests take effect at the start of the step that they fall in.
@@ -52,7 +51,23 @@ std::size_t draw_undetected_infection_count(const scenario::ScenarioOptions& opt
                                infection_count);
 }
 
+// As in the drill, the sites are equal groups of machines.
+Result<scenario::FleetLayout> plan_machine_layout(const OutbreakOptions& options) {
+  const MachineSettings& machines = options.world.machines;
+  const std::size_t host_count = options.scenario.host_count;
+  std::vector<std::size_t> sizes(std::max<std::size_t>(1, options.scenario.site_count));
+  if (machines.machine_count < sizes.size() || machines.machine_count > host_count) {
+    return make_error("--machine-count={} is not between --sites={} and --hosts={}",
+                      machines.machine_count, sizes.size(), host_count);
+  }
+  for (std::size_t index = 0; index < machines.machine_count; ++index) {
+    sizes[index * sizes.size() / machines.machine_count] += machines.count_hosts(index, host_count);
+  }
+  return scenario::plan_fleet(options.scenario, sizes);
+}
+
 Result<scenario::FleetLayout> plan_layout(const OutbreakOptions& options) {
+  if (options.world.machines.machine_count > 1) return plan_machine_layout(options);
   TOCSIN_ASSIGN_OR_RETURN(layout, scenario::plan_fleet(options.scenario));
   if (!options.has_equal_sites) return layout;
   std::vector<std::size_t> sizes(layout.site_count);
@@ -82,6 +97,8 @@ class Outbreak {
                         fleet_.count_hosts(&SimulatedHost::is_serving), layout_.hosts.size(),
                         to_milliseconds(kStartTimeout));
     }
+    // A batch of events would otherwise reach the shared cores at the instant of the release.
+    if (options_.world.machines.is_shared()) fleet_.get_world().set_batching(false);
     fleet_.run_for(kSettlingDuration);
     return {};
   }
@@ -98,8 +115,8 @@ class Outbreak {
     while (!is_finished()) {
       // No step spans the first trigger, so the clock starts exactly at it.
       const Duration remaining = trigger_time_ - fleet_.get_time();
-      const bool is_batched =
-          is_large_fleet() && (remaining >= kBatchInterval || are_all_hosts_protected());
+      const bool is_batched = is_large_fleet() && !options_.world.machines.is_shared() &&
+                              (remaining >= kBatchInterval || are_all_hosts_protected());
       fleet_.get_world().set_batching(is_batched);
       Duration step = is_batched ? kBatchInterval : kStep;
       if (remaining > 0ns) step = std::min(step, remaining);
@@ -147,7 +164,9 @@ class Outbreak {
   }
 
   [[nodiscard]] bool has_scan_traffic() const { return options_.packet_limit.scan_load > 0; }
-  [[nodiscard]] bool is_large_fleet() const { return layout_.hosts.size() > kMaxExactHostCount; }
+  [[nodiscard]] bool is_large_fleet() const {
+    return layout_.hosts.size() > options_.max_exact_host_count;
+  }
 
   bool are_all_hosts_protected() {
     const auto is_unprotected = [&](const SimulatedHost& host) {

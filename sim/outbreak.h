@@ -21,6 +21,8 @@ struct OutbreakOptions {
   // protected or `timeout` has passed.
   Duration min_duration{};
   Duration timeout = std::chrono::seconds(30);
+  // Larger fleets use World::set_batching outside the reported interval.
+  std::size_t max_exact_host_count = 4000;
 };
 
 // Starts a simulated fleet, waits until it serves, releases the worm, and returns the drill's JSON

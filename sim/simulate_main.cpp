@@ -40,8 +40,7 @@ void add_scan_options(CLI::App& parser, PacketLimit& limit) {
       ->capture_default_str();
 }
 
-void add_cost_options(CLI::App& parser, WorldSettings& world) {
-  CostModel& costs = world.costs;
+void add_cost_options(CLI::App& parser, CostModel& costs) {
   add_duration_option(parser, "--detection-cost", costs.detection,
                       "CPU time from a trigger to its proof");
   add_duration_option(parser, "--check-cost", costs.check, "CPU time of one check");
@@ -51,10 +50,31 @@ void add_cost_options(CLI::App& parser, WorldSettings& world) {
   add_duration_option(parser, "--fsync-time", costs.fsync, "Waiting time to save a filter");
   add_duration_option(parser, "--message-cost", costs.message,
                       "CPU time to send or receive a message");
+  add_duration_option(parser, "--replica-cost", costs.replica_start,
+                      "CPU time to replace a replica after each replay");
+  add_duration_option(parser, "--installation-cost", costs.installation,
+                      "CPU time to enforce and save a filter");
+  add_duration_option(parser, "--tunnel-cost", costs.tunnel,
+                      "CPU time added to --message-cost between machines");
+}
+
+void add_machine_options(CLI::App& parser, MachineSettings& machines) {
+  CLI::Option* shared_cores =
+      parser
+          .add_option("--shared-cores", machines.core_count,
+                      "Cores of each machine, which its hosts share (default: a machine per host)")
+          ->check(CLI::Range(1, 100'000));
+  parser.add_option("--machine-count", machines.machine_count, "Machines, in equal groups by site")
+      ->check(CLI::Range(1, 65'535))
+      ->needs(shared_cores)
+      ->capture_default_str();
   parser
-      .add_option("--shared-cores", world.shared_core_count,
-                  "Cores of one machine that runs every host (default: a machine per host)")
-      ->check(CLI::Range(1, 100'000));
+      .add_option(
+          "--slowest-machine", machines.max_cost_factor,
+          "Factor on the slowest machine's CPU times; the others lie evenly between it and 1")
+      ->check(CLI::Range(1.0, 1000.0))
+      ->needs(shared_cores)
+      ->capture_default_str();
 }
 
 void add_overlay_options(CLI::App& parser, overlay::Settings& settings) {
@@ -85,6 +105,11 @@ void add_run_options(CLI::App& parser, OutbreakOptions& options) {
                   "Start when the worm first probes a detecting host, not after --detection-delay");
   parser.add_flag("--equal-sites", options.has_equal_sites, "Give every site the same size")
       ->excludes("--origin-site-hosts");
+  parser
+      .add_option("--max-exact-hosts", options.max_exact_host_count,
+                  "Larger fleets run in steps of 80 ms outside the reported interval")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
   options.world.thread_count = std::max(1U, std::thread::hardware_concurrency());
   parser.add_option("--threads", options.world.thread_count, "Does not affect the results")
       ->check(CLI::Range(1, 1024));
@@ -97,7 +122,8 @@ int run_command(int argument_count, char** arguments) {
   scenario::add_scenario_options(parser, options.scenario);
   add_network_options(parser, options.world.network);
   add_scan_options(parser, options.packet_limit);
-  add_cost_options(parser, options.world);
+  add_cost_options(parser, options.world.costs);
+  add_machine_options(parser, options.world.machines);
   add_overlay_options(parser, options.world.overlay);
   add_run_options(parser, options);
   CLI11_PARSE(parser, argument_count, arguments);

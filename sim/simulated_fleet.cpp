@@ -54,6 +54,11 @@ SimulatedFleet::SimulatedFleet(const WorldSettings& settings, const std::vector<
   }
 }
 
+SimulatedFleet::~SimulatedFleet() {
+  world_.get_threads().run_tasks(hosts_.size(),
+                                 [this](std::size_t index) { hosts_[index].cut_power(); });
+}
+
 void SimulatedFleet::start_agents(Duration interval) {
   overlay::RandomGenerator random(world_.get_settings().seed +
                                   get_time().time_since_epoch().count());

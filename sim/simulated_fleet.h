@@ -22,6 +22,8 @@ class SimulatedFleet {
 
   // The agents are not started. The roster has version 1.
   SimulatedFleet(const WorldSettings& settings, const std::vector<HostSpec>& hosts);
+  // Frees the hosts in parallel: one thread needs a quarter of a large simulation's time for it.
+  ~SimulatedFleet();
 
   [[nodiscard]] World& get_world() { return world_; }
   [[nodiscard]] TimePoint get_time() const { return world_.get_time(); }

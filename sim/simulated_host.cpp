@@ -21,13 +21,39 @@ SimulatedHost::SimulatedHost(World& world, const SignedRosters& rosters, HostInd
 }
 
 void SimulatedHost::handle_event(Event event) {
-  if (!has_power_) return;
+  if (!has_power_ && event.type != EventType::AgentRun) return;
   if (event.time < resume_time_) {
     event.time = resume_time_;
     world_.post_event(index_, std::move(event));
     return;
   }
   network_.set_time(event.time);
+  if (Machine* machine = world_.find_shared_machine(index_)) {
+    schedule_agent(*machine, std::move(event));
+  } else {
+    dispatch_event(event);
+  }
+}
+
+void SimulatedHost::schedule_agent(Machine& machine, Event event) {
+  const TimePoint time = event.time;
+  if (event.type != EventType::AgentRun) {
+    pending_events_.push_back(std::move(event));
+    if (std::exchange(is_agent_scheduled_, true)) return;
+    if (const Duration delay = machine.draw_wakeup_delay(random_); delay > Duration::zero()) {
+      return world_.post_event(index_, {time + delay, EventType::AgentRun, index_});
+    }
+  }
+  const Duration initial_cpu_time = get_agent_cpu_time();
+  for (const Event& pending_event : pending_events_) dispatch_event(pending_event);
+  pending_events_.clear();
+  is_agent_scheduled_ = get_agent_cpu_time() > initial_cpu_time;
+  if (is_agent_scheduled_) {
+    machine.start_job(get_agent_cpu_time() - initial_cpu_time, {time, EventType::AgentRun, index_});
+  }
+}
+
+void SimulatedHost::dispatch_event(const Event& event) {
   if (event.type != EventType::Task) {
     notify_node(network_.handle_event(event), event.payload);
   } else if (const auto task = tasks_.extract(event.identifier)) {
@@ -65,14 +91,18 @@ void SimulatedHost::turn_hostile(hostile::Behaviour behaviour) {
 }
 
 void SimulatedHost::send_trigger(const Exploit& exploit, std::size_t session_bytes) {
-  // Screening proves a bug that has no filter yet, as the crash monitor does.
-  if (!is_running() || is_analysing_ || !exploit.triggers_build(build_) ||
-      has_filter(exploit.bug_index)) {
+  if (!is_running() || is_analysing_ || !exploit.triggers_build(build_)) return;
+  network_.set_time(world_.get_time());
+  if (has_filter(exploit.bug_index)) {
+    // The screening that stops the variant matters only for the CPU time that it takes from others.
+    if (world_.find_shared_machine(index_) != nullptr) {
+      schedule_replay(world_.get_settings().costs.detection, {}, [] {});
+    }
     return;
   }
-  network_.set_time(world_.get_time());
+  // Screening proves a bug that has no filter yet, as the crash monitor does.
   is_analysing_ = true;
-  schedule_task(world_.get_settings().costs.detection, {}, [this, exploit, session_bytes] {
+  schedule_replay(world_.get_settings().costs.detection, {}, [this, exploit, session_bytes] {
     is_analysing_ = false;
     if (has_filter(exploit.bug_index)) return;
     const Bytes encoded_alert = encode_alert(make_exploit_alert(exploit, session_bytes));
@@ -113,7 +143,7 @@ void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*aler
                             ? costs.check + costs.check_timeouts[std::min<std::size_t>(
                                                 attempt_index, costs.check_timeouts.size() - 1)]
                             : costs.check;
-  schedule_task(cost, costs.check_padding, [this, check_id, alert, exploit] {
+  schedule_replay(cost, costs.check_padding, [this, check_id, alert, exploit] {
     if (exploit && exploit->triggers_build(build_)) {
       derive_filter(*exploit, encode_alert(alert));
       node_->handle_check_result(check_id, CheckVerdict::Verified,
@@ -176,6 +206,9 @@ void SimulatedHost::stop_agent(bool has_power) {
   has_power_ = has_power;
   node_.reset();
   tasks_.clear();
+  pending_events_.clear();
+  waiting_replays_.clear();
+  has_replica_ = true;
   lease_deadline_ = {};
   is_analysing_ = false;
   std::erase_if(proofs_, [](const auto& entry) { return entry.second.save_time == kNever; });
@@ -212,17 +245,45 @@ void SimulatedHost::derive_filter(const Exploit& exploit, Bytes encoded_alert) {
     proof.is_enforced = true;
     node_->handle_filter_enforced(make_claim(proof.build, proof.exploit.bug_index),
                                   network_.get_time());
-    schedule_task({}, world_.get_settings().costs.fsync,
+    schedule_task(world_.get_settings().costs.installation, world_.get_settings().costs.fsync,
                   [this, &proof] { proof.save_time = network_.get_time(); });
   });
 }
 
 void SimulatedHost::schedule_task(Duration cost, Duration delay, std::function<void()> task) {
-  tasks_[++last_task_id_] = std::move(task);
-  const TimePoint end_time = cost == Duration::zero() ? network_.get_time()
-                                                      : world_.get_processor().submit_sandbox_work(
-                                                            network_.get_time(), cost);
-  world_.post_event(index_, {end_time + delay, EventType::Task, index_, index_, last_task_id_});
+  Event completion{network_.get_time(), EventType::Task, index_, index_, ++last_task_id_};
+  Machine* machine = world_.find_shared_machine(index_);
+  if (machine == nullptr || cost == Duration::zero()) {
+    tasks_[last_task_id_] = std::move(task);
+    completion.time += cost + delay;
+    return world_.post_event(index_, std::move(completion));
+  }
+  if (delay > Duration::zero()) {
+    task = [this, delay, task = std::move(task)] { schedule_task({}, delay, task); };
+  }
+  tasks_[last_task_id_] = std::move(task);
+  machine->start_job(cost, std::move(completion));
+}
+
+void SimulatedHost::schedule_replay(Duration cost, Duration delay, std::function<void()> task) {
+  auto start_replay = [this, cost, delay, task = std::move(task)]() mutable {
+    schedule_task(cost, delay, [this, task = std::move(task)] {
+      start_replica();
+      task();
+    });
+  };
+  if (has_replica_) return start_replay();
+  waiting_replays_.emplace_back(std::move(start_replay));
+}
+
+void SimulatedHost::start_replica() {
+  const Duration cost = world_.get_settings().costs.replica_start;
+  if (cost == Duration::zero()) return;
+  has_replica_ = false;
+  schedule_task(cost, {}, [this] {
+    has_replica_ = true;
+    for (const auto& start_replay : std::exchange(waiting_replays_, {})) start_replay();
+  });
 }
 
 std::vector<overlay::ServiceBuild> SimulatedHost::list_services() const {

@@ -84,6 +84,9 @@ class SimulatedHost : private overlay::HostEnvironment {
   void offer_roster(Bytes encoding) override;
   Bytes get_self_report() override { return std::to_string(index_); }
 
+  // On a shared machine, events wait until the agent's thread has a core and has done earlier work.
+  void schedule_agent(Machine& machine, Event event);
+  void dispatch_event(const Event& event);
   void create_node();
   void stop_agent(bool has_power);
   void notify_node(const SimulatedNetwork::Notification& notification, ByteView message);
@@ -91,6 +94,9 @@ class SimulatedHost : private overlay::HostEnvironment {
   void derive_filter(const Exploit& exploit, Bytes encoded_alert);
   // Runs `task` after `cost` of CPU time and then `delay`, unless the agent stops first.
   void schedule_task(Duration cost, Duration delay, std::function<void()> task);
+  // The same for work that waits for a started replica, and uses it up.
+  void schedule_replay(Duration cost, Duration delay, std::function<void()> task);
+  void start_replica();
   [[nodiscard]] std::vector<overlay::ServiceBuild> list_services() const;
   [[nodiscard]] overlay::HostId get_host_id() const;
 
@@ -114,6 +120,10 @@ class SimulatedHost : private overlay::HostEnvironment {
   std::multimap<AlertId, Proof> proofs_;
   std::map<std::uint64_t, std::function<void()>> tasks_;
   std::uint64_t last_task_id_ = 0;
+  std::vector<Event> pending_events_;
+  bool is_agent_scheduled_ = false;  // An AgentRun event is outstanding.
+  bool has_replica_ = true;
+  std::vector<std::function<void()>> waiting_replays_;
   std::size_t valid_check_count_ = 0;
 };
 

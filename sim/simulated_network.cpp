@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSignCost = 60us;
 constexpr Duration kVerifyCost = 140us;
+constexpr int kHandshakeFlightCount = 5;
 
 Bytes compute_signature(HostIndex signer, ByteView statement) {
   Bytes signature;
@@ -43,11 +44,11 @@ SimulatedNetwork::Notification SimulatedNetwork::handle_event(const Event& event
   }
   Connection& connection = found->second;
   if (event.type == EventType::Data) {
-    charge_agent(world_.get_settings().costs.message);
+    charge_transfer(event.peer, world_.get_settings().costs.message);
     return {.peer = *peer, .has_message = true};
   }
   if (event.type == EventType::Accept) {
-    charge_agent(world_.get_settings().costs.handshake);
+    charge_transfer(event.peer, world_.get_settings().costs.handshake, kHandshakeFlightCount);
     connection.is_established = true;
     connection.establish_time = current_time_;
     return {.peer = *peer, .is_connected = true};
@@ -59,7 +60,7 @@ SimulatedNetwork::Notification SimulatedNetwork::handle_event(const Event& event
 
 SimulatedNetwork::Notification SimulatedNetwork::accept_connection(const Event& event,
                                                                    HostIndex peer) {
-  charge_agent(world_.get_settings().costs.handshake);
+  charge_transfer(event.peer, world_.get_settings().costs.handshake, kHandshakeFlightCount);
   const TimePoint dial_time{Duration(load_big_endian<std::uint64_t>(event.payload))};
   Connection& connection = connections_[event.peer];
   if (connection.is_established) {
@@ -110,7 +111,7 @@ void SimulatedNetwork::connect_peer(HostIndex peer) {
   const TimePoint timeout_time = current_time_ + kHandshakeTimeout;
   Event event{current_time_, EventType::Connect, destination, self_, identifier};
   append_big_endian<std::uint64_t>(event.payload, current_time_.time_since_epoch().count());
-  if (const Path path = get_path(destination); uses_packet_network(path)) {
+  if (const Path path = world_.get_path(self_, destination); uses_packet_network(path)) {
     world_.get_packet_network().send_event(std::move(event));
   } else {
     event.time =
@@ -145,8 +146,9 @@ void SimulatedNetwork::set_timer(TimePoint deadline) {
 
 void SimulatedNetwork::send_segment(HostIndex destination, Connection& connection, EventType type,
                                     ByteView payload) {
-  const Duration agent_delay = charge_agent(world_.get_settings().costs.message) - current_time_;
-  const Path path = get_path(destination);
+  const Duration agent_delay =
+      charge_transfer(destination, world_.get_settings().costs.message) - current_time_;
+  const Path path = world_.get_path(self_, destination);
   if (uses_packet_network(path)) {
     return world_.get_packet_network().send_event({current_time_ + agent_delay, type, destination,
                                                    self_, connection.identifier, Bytes(payload)});
@@ -168,9 +170,16 @@ void SimulatedNetwork::close_link(HostIndex destination) {
 
 TimePoint SimulatedNetwork::charge_agent(Duration cost) {
   agent_cpu_time_ += cost;
-  agent_idle_time_ = std::max(std::max(agent_idle_time_, current_time_) + cost,
-                              world_.get_processor().submit_agent_work(current_time_, cost));
+  const Machine* machine = world_.find_shared_machine(self_);
+  agent_idle_time_ = std::max(agent_idle_time_, current_time_) +
+                     (machine != nullptr ? machine->estimate_duration(cost) : cost);
   return agent_idle_time_;
+}
+
+TimePoint SimulatedNetwork::charge_transfer(HostIndex peer, Duration cost, int message_count) {
+  const bool is_tunnelled = world_.get_path(self_, peer).distance != Distance::Loopback;
+  return charge_agent(cost +
+                      (is_tunnelled ? message_count : 0) * world_.get_settings().costs.tunnel);
 }
 
 HostIndex SimulatedNetwork::to_world_index(HostIndex peer) const {
@@ -183,12 +192,6 @@ std::optional<HostIndex> SimulatedNetwork::to_roster_index(HostIndex host) const
   if (membership_ == world_.get_membership()) return host;
   if (membership_ == nullptr) return std::nullopt;
   return membership_->find_host(world_.get_membership()->get_member(host).host_id);
-}
-
-Path SimulatedNetwork::get_path(HostIndex destination) const {
-  return {
-      self_, destination,
-      world_.get_membership()->is_same_site(self_, destination) ? Distance::Lan : Distance::Wan};
 }
 
 bool SimulatedNetwork::uses_packet_network(const Path& path) const {

@@ -60,9 +60,10 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   void close_link(HostIndex destination);
   // Occupies the agent's thread, and returns when the work ends.
   TimePoint charge_agent(Duration cost);
+  // The same, with the tunnel's cost for `message_count` messages to or from `peer`.
+  TimePoint charge_transfer(HostIndex peer, Duration cost, int message_count = 1);
   [[nodiscard]] HostIndex to_world_index(HostIndex peer) const;
   [[nodiscard]] std::optional<HostIndex> to_roster_index(HostIndex host) const;
-  [[nodiscard]] Path get_path(HostIndex destination) const;
   [[nodiscard]] bool uses_packet_network(const Path& path) const;
 
   World& world_;

@@ -1,9 +1,11 @@
 #include "sim/world.h"
 
-#include <atomic>
+#include <cassert>
 #include <map>
-#include <thread>
+#include <numeric>
 #include <utility>
+
+#include "drill/scenario/seeded_random.h"
 
 namespace tocsin::sim {
 namespace {
@@ -13,16 +15,12 @@ constexpr HostIndex kLaneHostCount = 256;
 // With shorter windows, synchronisation costs more than parallelism gains.
 constexpr Duration kMinParallelRoundTrip = std::chrono::milliseconds(2);
 
-void run_in_parallel(std::size_t task_count, std::size_t thread_count,
-                     const std::function<void(std::size_t)>& run_task) {
-  std::atomic<std::size_t> next_index = 0;
-  const auto run_tasks = [&] {
-    for (std::size_t index = next_index++; index < task_count; index = next_index++)
-      run_task(index);
-  };
-  std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min(thread_count, task_count)) threads.emplace_back(run_tasks);
-  run_tasks();
+std::size_t count_shards(const WorldSettings& settings, std::size_t site_count) {
+  const bool sites_share_state =
+      settings.network.simulates_wan_packets ||
+      (settings.machines.is_shared() && settings.machines.machine_count == 1);
+  if (sites_share_state || settings.network.wan_round_trip < kMinParallelRoundTrip) return 1;
+  return std::min(site_count, kMaxShardCount);
 }
 
 }  // namespace
@@ -31,22 +29,20 @@ World::World(const WorldSettings& settings, std::shared_ptr<const overlay::Membe
     : settings_(settings),
       membership_(std::move(membership)),
       network_(settings.network),
-      processor_(settings.shared_core_count) {
+      threads_(settings.thread_count) {
   overlay::RandomGenerator random(settings.seed);
-  std::map<std::pair<std::size_t, HostIndex>, std::size_t> lane_indexes;
+  std::map<std::pair<std::size_t, HostIndex>, std::uint16_t> lane_indexes;
   for (HostIndex host = 0; host < membership_->get_host_count(); ++host) {
-    const std::size_t site = get_site_index(host);
+    const std::uint16_t site = membership_->get_member(host).site_index;
     while (sites_.size() <= site)
       sites_.push_back({{overlay::RandomGenerator(random.draw_integer())}});
     const auto [lane, is_new] =
         lane_indexes.try_emplace({site, host / kLaneHostCount}, lane_sites_.size());
     if (is_new) lane_sites_.push_back(site);
-    host_lanes_.push_back(lane->second);
+    placements_.push_back({.site = site, .lane = lane->second});
   }
-  const bool is_parallel = settings.shared_core_count == 0 &&
-                           !settings.network.simulates_wan_packets &&
-                           settings.network.wan_round_trip >= kMinParallelRoundTrip;
-  shards_.resize(is_parallel ? std::min(sites_.size(), kMaxShardCount) : 1);
+  shards_.resize(count_shards(settings, sites_.size()));
+  for (Placement& placement : placements_) placement.shard = placement.site % shards_.size();
   while (lanes_.size() < lane_sites_.size()) {
     lanes_.push_back({{overlay::RandomGenerator(random.draw_integer())}});
     lanes_.back().outboxes.resize(shards_.size());
@@ -54,14 +50,43 @@ World::World(const WorldSettings& settings, std::shared_ptr<const overlay::Membe
   if (settings.network.simulates_wan_packets) {
     packet_network_.emplace(network_, *membership_, shards_[0].queue, random.draw_integer());
   }
+  if (settings.machines.is_shared()) create_machines();
+}
+
+void World::create_machines() {
+  const MachineSettings& settings = settings_.machines;
+  std::vector<double> speed_ranks(settings.machine_count);
+  std::iota(speed_ranks.begin(), speed_ranks.end(), 1);
+  auto placement = placements_.begin();
+  for (const double rank : scenario::SeededRandom(settings_.seed, "machines")
+                               .draw_sample(speed_ranks, speed_ranks.size())) {
+    const std::size_t shard = placement->shard;
+    for (std::size_t count = settings.count_hosts(machines_.size(), placements_.size()); count > 0;
+         --count, ++placement) {
+      assert(placement->shard == shard);
+      placement->machine = machines_.size();
+    }
+    machines_.emplace_back(settings.core_count,
+                           std::lerp(1.0, settings.max_cost_factor, rank / speed_ranks.back()),
+                           shards_[shard].queue);
+  }
+}
+
+// On a single machine, the drill's network conditions apply to the loopback interface.
+Path World::get_path(HostIndex source, HostIndex destination) const {
+  const Placement& first = placements_[source];
+  const Placement& second = placements_[destination];
+  if (first.site != second.site) return {source, destination, Distance::Wan};
+  const bool is_loopback = machines_.size() > 1 && first.machine == second.machine;
+  return {source, destination, is_loopback ? Distance::Loopback : Distance::Lan};
 }
 
 void World::post_event(HostIndex source, Event event) {
   if (event.time == kNever) return;
-  const std::size_t shard_index = get_site_index(event.host) % shards_.size();
+  const std::size_t shard_index = placements_[event.host].shard;
   if (is_in_batched_window_) event.time = std::max(event.time, time_);
-  if (is_in_batched_window_ || shard_index != get_site_index(source) % shards_.size()) {
-    lanes_[host_lanes_[source]].outboxes[shard_index].push_back(std::move(event));
+  if (is_in_batched_window_ || shard_index != placements_[source].shard) {
+    lanes_[placements_[source].lane].outboxes[shard_index].push_back(std::move(event));
   } else {
     shards_[shard_index].queue.push_event(std::move(event));
   }
@@ -69,8 +94,7 @@ void World::post_event(HostIndex source, Event event) {
 
 void World::run_until(TimePoint end_time, const EventHandler& handler) {
   const auto collect_all_events = [&] {
-    run_in_parallel(shards_.size(), settings_.thread_count,
-                    [&](std::size_t index) { collect_events(index); });
+    threads_.run_tasks(shards_.size(), [&](std::size_t index) { collect_events(index); });
   };
   for (std::size_t index = 0; index < shards_.size(); ++index) collect_events(index);
   for (; time_ < end_time; collect_all_events()) {
@@ -88,12 +112,14 @@ void World::run_until(TimePoint end_time, const EventHandler& handler) {
 }
 
 void World::run_exact_window(const EventHandler& handler) {
-  run_in_parallel(shards_.size(), settings_.thread_count, [&](std::size_t index) {
+  threads_.run_tasks(shards_.size(), [&](std::size_t index) {
     EventQueue& queue = shards_[index].queue;
     while (queue.get_next_time() < time_) {
       Event event = queue.pop_event();
       if (event.type == EventType::Packet) {
         packet_network_->handle_event(event);
+      } else if (event.type == EventType::Scheduler) {
+        machines_[placements_[event.host].machine].handle_event(event);
       } else {
         handler(std::move(event));
       }
@@ -103,9 +129,9 @@ void World::run_exact_window(const EventHandler& handler) {
 
 void World::run_batched_window(const EventHandler& handler) {
   run_exact_window(
-      [&](Event event) { lanes_[host_lanes_[event.host]].batch.push_back(std::move(event)); });
+      [&](Event event) { lanes_[placements_[event.host].lane].batch.push_back(std::move(event)); });
   is_in_batched_window_ = true;
-  run_in_parallel(lanes_.size(), settings_.thread_count, [&](std::size_t index) {
+  threads_.run_tasks(lanes_.size(), [&](std::size_t index) {
     Lane& lane = lanes_[index];
     lane.uplink.idle_time = sites_[lane_sites_[index]].uplink.idle_time;
     std::vector<Event> batch = std::exchange(lane.batch, {});

@@ -9,8 +9,9 @@
 
 #include "overlay/membership.h"
 #include "overlay/settings.h"
+#include "sim/machine.h"
 #include "sim/packet_network.h"
-#include "sim/processor.h"
+#include "sim/thread_pool.h"
 
 namespace tocsin::sim {
 
@@ -19,10 +20,13 @@ struct CostModel {
   Duration detection = std::chrono::milliseconds(20);  // From a trigger to the origin's proof.
   Duration check = std::chrono::milliseconds(2);
   Duration check_padding{};  // Waiting time added to each check.
+  Duration replica_start{};  // Follows each replay. The next check waits for it.
+  Duration installation{};   // To enforce and save a filter.
   Duration derivation = std::chrono::milliseconds(10);
   Duration fsync = std::chrono::milliseconds(2);
   Duration message = std::chrono::microseconds(25);     // For the sender, and for the receiver.
   Duration handshake = std::chrono::microseconds(700);  // For each side.
+  Duration tunnel{};                                    // Added to `message` between machines.
   // Added to a check that hangs, by attempt. The last value applies to all later attempts.
   std::array<Duration, 3> check_timeouts{std::chrono::milliseconds(5),
                                          std::chrono::milliseconds(100), std::chrono::seconds(1)};
@@ -32,8 +36,8 @@ struct WorldSettings {
   NetworkSettings network;
   CostModel costs;
   overlay::Settings overlay;
-  std::size_t shared_core_count = 0;  // Zero gives each host a machine of its own.
-  std::size_t thread_count = 1;       // Does not affect the results.
+  MachineSettings machines;      // If there are several, the hosts of each must be in one site.
+  std::size_t thread_count = 1;  // Does not affect the results.
   std::uint64_t seed = 1;
 };
 
@@ -56,20 +60,24 @@ class World {
   [[nodiscard]] NetworkModel& get_network() { return network_; }
   // Requires NetworkSettings::simulates_wan_packets.
   [[nodiscard]] PacketNetwork& get_packet_network() { return *packet_network_; }
-  [[nodiscard]] Processor& get_processor() { return processor_; }
+  [[nodiscard]] ThreadPool& get_threads() { return threads_; }
+  // Null if the host's work never waits for a core.
+  [[nodiscard]] Machine* find_shared_machine(HostIndex host) {
+    return machines_.empty() || is_batching_ ? nullptr : &machines_[placements_[host].machine];
+  }
+  [[nodiscard]] Path get_path(HostIndex source, HostIndex destination) const;
   [[nodiscard]] Uplink& get_uplink(HostIndex host) {
-    return is_in_batched_window_ ? lanes_[host_lanes_[host]].uplink
-                                 : sites_[get_site_index(host)].uplink;
+    return is_in_batched_window_ ? lanes_[placements_[host].lane].uplink
+                                 : sites_[placements_[host].site].uplink;
   }
   // The time between runs.
   [[nodiscard]] TimePoint get_time() const { return time_; }
 
   // With batching, each host handles a whole window's events in a row, and what they cause waits
   // for the next window. That adds up to kBatchInterval to every step, and runs large fleets
-  // several times faster. It is for phases whose timing is not reported.
-  void set_batching(bool is_enabled) {
-    is_batching_ = is_enabled && settings_.shared_core_count == 0 && !packet_network_;
-  }
+  // several times faster. It is for phases whose timing is not reported. Cores are not shared
+  // meanwhile, so shared machines must have no job when it starts.
+  void set_batching(bool is_enabled) { is_batching_ = is_enabled && !packet_network_; }
 
   // `source` is the host whose event is being handled, or any host between runs.
   void post_event(HostIndex source, Event event);
@@ -89,10 +97,15 @@ class World {
   struct alignas(64) Shard {
     EventQueue queue;
   };
+  // Indexes into the vectors below.
+  struct Placement {
+    std::uint16_t site;
+    std::uint16_t shard;
+    std::uint16_t lane;
+    std::uint16_t machine;
+  };
 
-  [[nodiscard]] std::size_t get_site_index(HostIndex host) const {
-    return membership_->get_member(host).site_index;
-  }
+  void create_machines();
   void run_exact_window(const EventHandler& handler);
   void run_batched_window(const EventHandler& handler);
   void collect_events(std::size_t shard_index);
@@ -100,13 +113,14 @@ class World {
   WorldSettings settings_;
   std::shared_ptr<const overlay::Membership> membership_;
   NetworkModel network_;
-  Processor processor_;
+  ThreadPool threads_;
   std::vector<Site> sites_;
   std::vector<Shard> shards_;
   std::optional<PacketNetwork> packet_network_;
   std::vector<Lane> lanes_;
   std::vector<std::size_t> lane_sites_;
-  std::vector<std::uint32_t> host_lanes_;
+  std::vector<Machine> machines_;
+  std::vector<Placement> placements_;  // By host.
   bool is_batching_ = false;
   bool is_in_batched_window_ = false;
   TimePoint time_{std::chrono::hours(1)};

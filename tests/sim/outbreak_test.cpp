@@ -24,6 +24,36 @@ TEST(Outbreak, result_depends_on_the_seed_and_not_on_the_thread_count) {
   EXPECT_NE(simulate_outbreak(options).value(), report);
 }
 
+TEST(Outbreak, result_on_shared_machines_does_not_depend_on_the_thread_count) {
+  OutbreakOptions options = make_options();
+  options.scenario.site_count = 4;
+  options.world.machines = {.core_count = 2, .machine_count = 7, .max_cost_factor = 2};
+  options.world.costs.replica_start = 3ms;
+  const nlohmann::json report = simulate_outbreak(options).value();
+  EXPECT_EQ(report["passed"], true);
+  options.world.thread_count = 4;
+  EXPECT_EQ(simulate_outbreak(options).value(), report);
+}
+
+TEST(Outbreak, batched_result_does_not_depend_on_the_thread_count) {
+  OutbreakOptions options = make_options();
+  options.scenario.host_count = 400;  // Site 0 then has two lanes.
+  options.scenario.site_count = 2;
+  options.max_exact_host_count = 0;
+  const nlohmann::json report = simulate_outbreak(options).value();
+  EXPECT_EQ(report["passed"], true);
+  options.world.thread_count = 4;
+  EXPECT_EQ(simulate_outbreak(options).value(), report);
+}
+
+TEST(Outbreak, rejects_fewer_machines_than_sites) {
+  const auto result =
+      simulate_outbreak({.scenario = {.site_count = 3},
+                         .world = {.machines = {.core_count = 8, .machine_count = 2}}});
+  ASSERT_FALSE(result);
+  EXPECT_NE(result.error().message.find("--machine-count=2"), std::string::npos);
+}
+
 TEST(Outbreak, worm_spreads_only_without_flooding) {
   OutbreakOptions options{
       .scenario = {.host_count = 100, .initial_infected_count = 4, .doubling_time = 2s},
