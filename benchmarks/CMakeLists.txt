@@ -1,4 +1,4 @@
-tocsin_add_executable(flood_floor SOURCES flood_floor.cpp DEPENDS tocsin_common)
+tocsin_add_executable(flood_floor SOURCES flood_floor.cpp DEPENDS tocsin_platform)
 tocsin_add_executable(sandbox_benchmark SOURCES sandbox_benchmark.cpp DEPENDS tocsin_sandbox)
 tocsin_add_executable(roster_benchmark SOURCES roster_benchmark.cpp DEPENDS tocsin_roster)
 tocsin_add_executable(store_benchmark SOURCES store_benchmark.cpp DEPENDS tocsin_store)

@@ -1,5 +1,5 @@
 tocsin_add_library(control SOURCES control_client.cpp control_server.cpp
-  DEPENDS tocsin_common nlohmann_json::nlohmann_json)
+  DEPENDS tocsin_platform nlohmann_json::nlohmann_json)
 tocsin_add_library(overlay_network SOURCES overlay_network.cpp
   DEPENDS tocsin_overlay tocsin_transport)
 tocsin_add_library(agent

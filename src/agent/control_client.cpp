@@ -1,7 +1,7 @@
 #include "agent/control_client.h"
 
-#include "common/message_framing.h"
 #include "platform/local_socket.h"
+#include "platform/message_framing.h"
 
 namespace tocsin {
 

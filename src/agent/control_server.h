@@ -7,7 +7,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "common/message_channel.h"
+#include "platform/message_channel.h"
 
 namespace tocsin {
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "common/message_framing.h"
+#include "platform/message_framing.h"
 
 namespace tocsin {
 

@@ -6,10 +6,10 @@
 #include <memory>
 #include <optional>
 
-#include "common/message_channel.h"
 #include "guard/guard.pb.h"
 #include "guard/guard_client.h"
 #include "platform/child_process.h"
+#include "platform/message_channel.h"
 
 namespace tocsin {
 

@@ -1,1 +1,1 @@
-tocsin_add_library(sandbox DEPENDS tocsin_common dw elf Zydis)
+tocsin_add_library(sandbox DEPENDS tocsin_platform dw elf Zydis)

@@ -1,2 +1,2 @@
 find_package(SQLite3 REQUIRED)
-tocsin_add_library(store DEPENDS tocsin_common SQLite::SQLite3)
+tocsin_add_library(store DEPENDS tocsin_platform SQLite::SQLite3)

@@ -1,6 +1,6 @@
 #include "transport/frames.h"
 
-#include "common/message_framing.h"
+#include "platform/message_framing.h"
 
 namespace tocsin {
 namespace {

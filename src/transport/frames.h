@@ -7,7 +7,7 @@
 #include "common/bytes.h"
 #include "common/result.h"
 
-// The link protocol inside TLS. A frame is a message as in common/message_framing.h, whose first
+// The link protocol inside TLS. A frame is a message as in platform/message_framing.h, whose first
 // byte is the type. No I/O.
 namespace tocsin {
 

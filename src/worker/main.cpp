@@ -1,9 +1,9 @@
 // tocsin-worker: confines itself, then runs the agent's sandbox jobs for one build of one service.
 #include <fmt/core.h>
 
-#include "common/message_framing.h"
 #include "platform/child_process.h"
 #include "platform/clock.h"
+#include "platform/message_framing.h"
 #include "platform/process_control.h"
 #include "worker/job_runner.h"
 #include "worker/protocol.h"

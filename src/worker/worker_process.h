@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
-#include "common/message_channel.h"
 #include "platform/child_process.h"
+#include "platform/message_channel.h"
 #include "worker/worker_pool.h"
 
 namespace tocsin {

@@ -1,8 +1,8 @@
 // A stand-in for tocsin-worker that fails each job in the way that its argument names.
 #include <thread>
 
-#include "common/message_framing.h"
 #include "platform/child_process.h"
+#include "platform/message_framing.h"
 #include "sandbox/replica_spec.h"
 #include "worker/protocol.h"
 

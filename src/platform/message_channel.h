@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "common/bytes.h"
-#include "common/message_framing.h"
 #include "platform/file_descriptor.h"
+#include "platform/message_framing.h"
 
 namespace asio {
 class io_context;  // NOLINT(readability-identifier-naming): Asio's name.

@@ -1,4 +1,4 @@
-#include "common/message_framing.h"
+#include "platform/message_framing.h"
 
 #include "platform/local_socket.h"
 

@@ -1,4 +1,4 @@
-#include "common/message_channel.h"
+#include "platform/message_channel.h"
 
 #include <gtest/gtest.h>
 
