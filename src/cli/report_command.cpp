@@ -1,3 +1,5 @@
+#include <iostream>
+
 #include "cli/command_groups.h"
 #include "cli/file_arguments.h"
 #include "common/json.h"
@@ -46,7 +48,8 @@ Result<std::set<Path>> list_input_files(const std::vector<std::string>& input_pa
   return files;
 }
 
-Result<Json> load_outbreak(const ReportOptions& options) {
+// The result for a JSON report has only `outbreak`.
+Result<report::Incident> load_incident(const ReportOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(paths, list_input_files(options.input_paths));
   std::vector<Path> all_paths = {options.roster_path, options.alert_path, options.control_path};
   all_paths.insert(all_paths.end(), paths.begin(), paths.end());
@@ -55,17 +58,18 @@ Result<Json> load_outbreak(const ReportOptions& options) {
   for (const Path& path : paths) {
     TOCSIN_ASSIGN_OR_RETURN(content, read_file(path));
     if (auto outbreak = paths.size() == 1 ? parse_outbreak(content) : std::nullopt)
-      return std::move(*outbreak);
-    index.add_log(content);
+      return report::Incident{std::move(*outbreak)};
+    if (const Result<> added = index.add_log(content); !added)
+      return make_error("with {}, {}", path.native(), added.error().message);
   }
   std::vector<RosterHost> hosts;
   if (!options.roster_path.empty()) {
     TOCSIN_ASSIGN_OR_RETURN(roster, parse_file(options.roster_path, decode_untrusted_roster));
     hosts = roster->list_hosts();
   }
-  if (options.alert_path.empty()) return report::describe_incident(index, std::move(hosts), {});
+  if (options.alert_path.empty()) return report::describe_incident(std::move(index), hosts, {});
   TOCSIN_ASSIGN_OR_RETURN(alert, parse_file(options.alert_path, decode_alert));
-  return report::describe_incident(index, std::move(hosts), alert);
+  return report::describe_incident(std::move(index), hosts, alert);
 }
 
 Result<Json> parse_control_timeline(ByteView content) {
@@ -78,14 +82,20 @@ Result<Json> parse_control_timeline(ByteView content) {
 Result<> create_report(const ReportOptions& options) {
   if (options.output_path.empty() && !options.is_json)
     return make_error("either --output FILE or --json is required");
-  TOCSIN_ASSIGN_OR_RETURN(outbreak, load_outbreak(options));
+  TOCSIN_ASSIGN_OR_RETURN(incident, load_incident(options));
+  Json& outbreak = incident.outbreak;
   if (!options.control_path.empty()) {
     TOCSIN_ASSIGN_OR_RETURN(timeline, parse_file(options.control_path, parse_control_timeline));
     outbreak["control_timeline"] = std::move(timeline);
   }
   if (!options.output_path.empty())
     TOCSIN_RETURN_IF_ERROR(report::write_report(outbreak, options.output_path));
-  if (options.is_json) print_json(outbreak);
+  if (!options.is_json) return {};
+  if (incident.hosts.empty()) {
+    print_json(outbreak);
+  } else {
+    report::write_incident_json(incident, std::cout);
+  }
   return {};
 }
 

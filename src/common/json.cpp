@@ -6,8 +6,9 @@ namespace tocsin {
 namespace {
 
 // The library's parser callback could check this, but takes quadratic time on arrays of objects.
-Result<> check_depth(std::string_view text) {
+Result<> check_size(std::string_view text) {
   std::ptrdiff_t depth = 0;
+  std::size_t value_count = 0;
   bool is_in_string = false;
   for (std::size_t offset = 0; offset < text.size(); ++offset) {
     const char character = text[offset];
@@ -16,7 +17,10 @@ Result<> check_depth(std::string_view text) {
     } else if (is_in_string) {
       offset += character == '\\' ? 1 : 0;
     } else if (character == ']' || character == '}') {
-      --depth;
+      if (--depth == 0) break;  // The parser accepts nothing after the outermost value.
+    } else if ((character == ',' || character == '[' || character == '{') &&
+               ++value_count > kMaxJsonValueCount) {
+      return make_error("JSON at offset={} exceeds max_value_count={}", offset, kMaxJsonValueCount);
     } else if ((character == '[' || character == '{') && ++depth > kMaxJsonDepth) {
       return make_error("JSON at offset={} exceeds max_depth={}", offset, kMaxJsonDepth);
     }
@@ -27,7 +31,7 @@ Result<> check_depth(std::string_view text) {
 }  // namespace
 
 Result<nlohmann::json> parse_json(std::string_view text) {
-  TOCSIN_RETURN_IF_ERROR(check_depth(text));
+  TOCSIN_RETURN_IF_ERROR(check_size(text));
   try {
     return nlohmann::json::parse(text);
   } catch (const nlohmann::json::exception& error) {

@@ -15,7 +15,29 @@ std::int64_t get_natural_number(const Json& value) {
       std::min<std::uint64_t>(value.get_ref<const Json::number_unsigned_t&>(), kUnknownTimeNs));
 }
 
-void add_exploit(const Json& event, std::int64_t time_ns, BugEvidence& bug, HostEvidence& host) {
+// Like operator[], and charges a new entry to the index.
+template <typename Map>
+typename Map::mapped_type& get_entry(EventIndex& index, Map& map, const std::string& key) {
+  constexpr std::size_t kNodeOverheadBytes = 48;
+  const auto [entry, is_new] = map.try_emplace(key);
+  if (is_new) index.estimated_bytes += kNodeOverheadBytes + sizeof(*entry) + key.size();
+  return entry->second;
+}
+
+void replace_text(EventIndex& index, std::string& field, const std::string& text) {
+  index.estimated_bytes += text.size() - std::min(text.size(), field.capacity());
+  field = text;
+}
+
+std::optional<FilterState> find_filter_state(std::string_view event_name) {
+  if (event_name == "filter_saved" || event_name == "filter_enabled") return FilterState::Active;
+  if (event_name == "filter_disabled") return FilterState::Inactive;
+  if (event_name == "filter_retired") return FilterState::Retired;
+  return std::nullopt;
+}
+
+void add_exploit(const Json& event, std::int64_t time_ns, EventIndex& index, BugEvidence& bug,
+                 HostEvidence& host) {
   // An input_blocked event can describe the same input as either of these.
   const bool may_be_duplicate =
       event.value("detector", "") == "screening" || event["event"] == "known_bug_reached";
@@ -28,7 +50,7 @@ void add_exploit(const Json& event, std::int64_t time_ns, BugEvidence& bug, Host
         (event.contains("suppressed_count") ? get_natural_number(event["suppressed_count"]) : 0);
   }
   if (const Result<Endpoint> client = parse_endpoint(event.at("client").get<std::string>()))
-    bug.exploits_by_address[client->address].add_occurrences({count, time_ns});
+    get_entry(index, bug.exploits_by_address, client->address).add_occurrences({count, time_ns});
 }
 
 void add_event(const Json& event, EventIndex& index) {
@@ -36,46 +58,39 @@ void add_event(const Json& event, EventIndex& index) {
   const std::string host_name = event.at("host");
   const std::string service = event.value("service", "");
   const std::int64_t host_time_ns = get_natural_number(event.at("time_unix_ns"));
-  auto& modes = index.service_modes_by_host[host_name];
+  auto& modes = get_entry(index, index.service_modes_by_host, host_name);
   if (service.empty()) return;
-  LatestValue& mode = modes[service];
-  if (event.contains("mode")) mode.update_value(event["mode"].get<std::string>(), host_time_ns);
+  LatestValue<bool>& is_observing = get_entry(index, modes, service);
+  if (event.contains("mode"))
+    is_observing.update_value({event["mode"].get<std::string>() == "observe", host_time_ns});
   if (!event.contains("filter_id")) return;
 
   const std::int64_t time_ns = host_time_ns < kMinPlausibleTimeNs ? kUnknownTimeNs : host_time_ns;
   if (time_ns == kUnknownTimeNs) index.hosts_with_unset_clock.insert(host_name);
-  BugEvidence& bug = index.bugs_by_filter_id[event["filter_id"].get<std::string>()];
-  HostEvidence& host = bug.hosts_by_name[host_name];
+  BugEvidence& bug = get_entry(index, index.bugs_by_filter_id, event["filter_id"]);
+  HostEvidence& host = get_entry(index, bug.hosts_by_name, host_name);
   bug.events.add_occurrences({1, time_ns});
   if (name == "alert_raised" || name == "alert_verified") {
-    bug.type = event.at("type");
-    bug.site = event.at("site");
+    replace_text(index, bug.type, event.at("type"));
+    replace_text(index, bug.site, event.at("site"));
   }
-  bug.service = service;
+  replace_text(index, bug.service, service);
   if (event.contains("alert_id"))
-    bug.proofs_by_alert_id[event["alert_id"].get<std::string>()].add_occurrences({1, time_ns});
-  if (event.contains("reached_service")) add_exploit(event, time_ns, bug, host);
+    get_entry(index, bug.proofs_by_alert_id, event["alert_id"]).add_occurrences({1, time_ns});
+  if (event.contains("reached_service")) add_exploit(event, time_ns, index, bug, host);
   if (name == "filter_saved") host.saves.add_occurrences({1, time_ns});
-  if (name == "filter_saved" || name == "filter_disabled" || name == "filter_enabled" ||
-      name == "filter_retired") {
-    host.filter_event.update_value(name, host_time_ns);
-  }
+  if (const auto state = find_filter_state(name))
+    host.filter_state.update_value({*state, host_time_ns});
 }
 
 }  // namespace
-
-void LatestValue::update_value(std::string_view new_value, std::int64_t new_time_ns) {
-  if (new_time_ns < time_ns) return;
-  value = new_value;
-  time_ns = new_time_ns;
-}
 
 void Occurrences::add_occurrences(const Occurrences& other) {
   count += other.count;
   first_time_ns = std::min(first_time_ns, other.first_time_ns);
 }
 
-void EventIndex::add_log(std::string_view content) {
+Result<> EventIndex::add_log(std::string_view content) {
   while (!content.empty()) {
     const std::string_view line = content.substr(0, content.find('\n'));
     content.remove_prefix(std::min(content.size(), line.size() + 1));
@@ -84,7 +99,12 @@ void EventIndex::add_log(std::string_view content) {
     } catch (const Json::exception&) {
       ++invalid_line_count;
     }
+    if (estimated_bytes > kMaxIndexBytes) {
+      return make_error("the events of host_count={} and filter_count={} exceed max_index_bytes={}",
+                        service_modes_by_host.size(), bugs_by_filter_id.size(), kMaxIndexBytes);
+    }
   }
+  return {};
 }
 
 }  // namespace tocsin::report

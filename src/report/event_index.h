@@ -7,18 +7,28 @@
 #include <string>
 #include <string_view>
 
+#include "common/result.h"
+
 namespace tocsin::report {
 
 // Replaces the time of an event from before 2020, whose host had not set its clock.
 inline constexpr std::int64_t kUnknownTimeNs = std::numeric_limits<std::int64_t>::max();
 
+// The estimated memory of an index. It suffices for 40,000 hosts with 40 bugs, or 250,000 with 5.
+inline constexpr std::size_t kMaxIndexBytes = std::size_t{256} << 20;
+
 // The value that the latest event gave, in whatever order the logs are read.
+template <typename Value>
 struct LatestValue {
-  std::string value;
+  Value value{};
   std::int64_t time_ns = std::numeric_limits<std::int64_t>::min();
 
-  void update_value(std::string_view new_value, std::int64_t new_time_ns);
+  void update_value(const LatestValue& other) {
+    if (other.time_ns >= time_ns) *this = other;
+  }
 };
+
+enum class FilterState : std::uint8_t { Inactive, Active, Retired };
 
 // Repeated events of one kind.
 struct Occurrences {
@@ -32,7 +42,7 @@ struct Occurrences {
 struct HostEvidence {
   Occurrences exploits;  // Those that reached the live service.
   Occurrences saves;
-  LatestValue filter_event;  // filter_saved, filter_disabled, filter_enabled or filter_retired.
+  LatestValue<FilterState> filter_state;
 };
 
 struct BugEvidence {
@@ -50,13 +60,15 @@ struct BugEvidence {
 // alerts and client addresses, not the number of events. No I/O.
 struct EventIndex {
   std::map<std::string, BugEvidence> bugs_by_filter_id;
-  // Has every host that logged an event, and the mode of each of its services.
-  std::map<std::string, std::map<std::string, LatestValue>> service_modes_by_host;
+  // Has every host that logged an event, and whether each of its services is in observe mode.
+  std::map<std::string, std::map<std::string, LatestValue<bool>>> service_modes_by_host;
   std::set<std::string> hosts_with_unset_clock;
   std::uint64_t invalid_line_count = 0;
+  std::size_t estimated_bytes = 0;
 
-  // Accepts any bytes, because a compromised host may have written them.
-  void add_log(std::string_view content);
+  // Accepts any bytes, because a compromised host may have written them. Fails once the index
+  // exceeds kMaxIndexBytes.
+  [[nodiscard]] Result<> add_log(std::string_view content);
 };
 
 }  // namespace tocsin::report

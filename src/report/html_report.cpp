@@ -121,15 +121,16 @@ std::string render_messages(const Json& messages) {
   return markup + "</ul>\n";
 }
 
+std::uint64_t get_state_count(const Json& site, const HostState& state) {
+  return site.value(state.name + "_count", std::uint64_t{0});
+}
+
 std::string render_sites(const Json& outbreak) {
   const Json& sites = outbreak.at("sites");
-  const auto get_count = [](const Json& site, const HostState& state) {
-    return site.value(state.name + "_count", std::uint64_t{0});
-  };
   std::vector<HostState> states = list_host_states(outbreak);
   std::erase_if(states, [&](const HostState& state) {
     return std::all_of(sites.begin(), sites.end(),
-                       [&](const Json& site) { return get_count(site, state) == 0; });
+                       [&](const Json& site) { return get_state_count(site, state) == 0; });
   });
   TableRow titles = {"Site", "", "Hosts"};
   for (const HostState& state : states) titles.push_back(render_state(state));
@@ -139,7 +140,7 @@ std::string render_sites(const Json& outbreak) {
     TableRow row = {render_text(site.at("name")), "", render_count(site.at("host_count"))};
     std::string segments;
     for (const HostState& state : states) {
-      const std::uint64_t count = get_count(site, state);
+      const std::uint64_t count = get_state_count(site, state);
       segments += fmt::format("<i style='flex:{};background:{}'></i>", count, state.color);
       row.push_back(format_count(count));
     }
@@ -147,7 +148,7 @@ std::string render_sites(const Json& outbreak) {
     row.push_back(render_time(site.at("last_host_ms")));
     rows.push_back(std::move(row));
   }
-  return render_table(titles, 2, rows);
+  return render_table(titles, 2, rows, rows.size());
 }
 
 std::string render_sources(const Json& outbreak) {
@@ -166,24 +167,28 @@ std::string render_sources(const Json& outbreak) {
   }
   return "<p>Addresses that sent the exploit, earliest first. NAT and proxies hide the sender, and "
          "a UDP source can be forged.</p>\n" +
-         render_table({"Address", "Host", "Site", "Exploits seen", "First seen"}, 3, rows);
+         render_table({"Address", "Host", "Site", "Exploits seen", "First seen"}, 3, rows,
+                      outbreak.value("source_count", rows.size()));
 }
 
 std::string render_affected_hosts(const Json& outbreak) {
   std::vector<TableRow> rows;
+  std::uint64_t host_count = 0;
   for (const HostState& state : list_host_states(outbreak)) {
     if (state.name != "infected" && state.name != "unprotected" && state.name != "unknown")
       continue;
+    for (const Json& site : outbreak.at("sites")) host_count += get_state_count(site, state);
     for (const Json& host : outbreak.at("hosts")) {
-      if (host.at("state") != state.name) continue;
+      if (host.at("state") != state.name || rows.size() == kMaxTableRowCount) continue;
       rows.push_back({render_text(host.at("name")), render_site_name(outbreak, host.at("site")),
                       render_text(host.at("address")), render_state(state),
                       render_time(host.at("infected_ms"))});
     }
   }
   if (rows.empty()) return "";
-  return render_section("Hosts to investigate",
-                        render_table({"Host", "Site", "Address", "State", "Since"}, 4, rows));
+  return render_section(
+      "Hosts to investigate",
+      render_table({"Host", "Site", "Address", "State", "Since"}, 4, rows, host_count));
 }
 
 }  // namespace

@@ -2,18 +2,20 @@
 
 #include <fmt/chrono.h>
 
+#include "report/markup.h"
+
 namespace tocsin::report {
 namespace {
 
 using BugEntry = decltype(EventIndex::bugs_by_filter_id)::value_type;
 
-const BugEntry* select_bug(const EventIndex& index, const std::string& alert_id) {
+BugEntry* select_bug(EventIndex& index, const std::string& alert_id) {
   const auto get_rank = [](const BugEntry& entry) {
     const std::int64_t time_ns = entry.second.events.first_time_ns;
     return time_ns == kUnknownTimeNs ? 0 : time_ns;
   };
-  const BugEntry* selected = nullptr;
-  for (const BugEntry& entry : index.bugs_by_filter_id) {
+  BugEntry* selected = nullptr;
+  for (BugEntry& entry : index.bugs_by_filter_id) {
     const auto& proofs = entry.second.proofs_by_alert_id;
     if (proofs.empty() || (!alert_id.empty() && !proofs.contains(alert_id))) continue;
     if (selected == nullptr || get_rank(entry) > get_rank(*selected)) selected = &entry;
@@ -30,31 +32,29 @@ void merge_evidence(const BugEvidence& other, BugEvidence& bug) {
     HostEvidence& host = bug.hosts_by_name[name];
     host.exploits.add_occurrences(evidence.exploits);
     host.saves.add_occurrences(evidence.saves);
-    host.filter_event.update_value(evidence.filter_event.value, evidence.filter_event.time_ns);
+    host.filter_state.update_value(evidence.filter_state);
   }
   bug.events.add_occurrences(other.events);
   bug.blocked_count += other.blocked_count;
 }
 
-BugEvidence merge_other_builds(const EventIndex& index, const BugEntry& selected) {
-  std::map<std::string_view, std::vector<const BugEvidence*>> bugs_by_alert_id;
-  for (const BugEntry& entry : index.bugs_by_filter_id) {
+// Returns the other filters that a chain of shared alerts links to `bug`.
+std::vector<BugEvidence*> list_other_builds(EventIndex& index, BugEvidence& bug) {
+  std::multimap<std::string_view, BugEvidence*> bugs_by_alert_id;
+  for (BugEntry& entry : index.bugs_by_filter_id) {
     for (const auto& proof : entry.second.proofs_by_alert_id)
-      bugs_by_alert_id[proof.first].push_back(&entry.second);
+      bugs_by_alert_id.emplace(proof.first, &entry.second);
   }
-  BugEvidence bug = selected.second;
-  std::set<const BugEvidence*> merged_bugs = {&selected.second};
-  std::vector<const BugEvidence*> queue = {&selected.second};
+  std::set<const BugEvidence*> visited_bugs = {&bug};
+  std::vector<BugEvidence*> queue = {&bug};
   for (std::size_t queue_index = 0; queue_index < queue.size(); ++queue_index) {
     for (const auto& proof : queue[queue_index]->proofs_by_alert_id) {
-      for (const BugEvidence* other : std::exchange(bugs_by_alert_id[proof.first], {})) {
-        if (!merged_bugs.insert(other).second) continue;
-        merge_evidence(*other, bug);
-        queue.push_back(other);
+      while (const auto node = bugs_by_alert_id.extract(proof.first)) {
+        if (visited_bugs.insert(node.mapped()).second) queue.push_back(node.mapped());
       }
     }
   }
-  return bug;
+  return {queue.begin() + 1, queue.end()};
 }
 
 Json encode_elapsed_ms(const BugEvidence& bug, const Occurrences& occurrences) {
@@ -62,64 +62,118 @@ Json encode_elapsed_ms(const BugEvidence& bug, const Occurrences& occurrences) {
   return static_cast<double>(occurrences.first_time_ns - bug.events.first_time_ns) / 1e6;
 }
 
-std::string classify_host(const EventIndex& index, const std::string& service,
-                          const std::string& host_name, const HostEvidence& evidence) {
+std::string_view classify_host(const EventIndex& index, const std::string& service,
+                               const std::string& host_name, const HostEvidence& evidence) {
   const auto modes = index.service_modes_by_host.find(host_name);
   if (modes == index.service_modes_by_host.end()) return "unknown";
   if (evidence.exploits.count > 0) return "infected";
-  const auto mode = modes->second.find(service);
-  const std::string& filter_event = evidence.filter_event.value;
-  if (mode == modes->second.end() || filter_event == "filter_retired") return "patched";
-  if (mode->second.value == "observe") return "observing";
-  return filter_event.empty() || filter_event == "filter_disabled" ? "unprotected" : "protected";
+  const auto is_observing = modes->second.find(service);
+  const FilterState state = evidence.filter_state.value;
+  if (is_observing == modes->second.end() || state == FilterState::Retired) return "patched";
+  if (is_observing->second.value) return "observing";
+  return state == FilterState::Active ? "protected" : "unprotected";
 }
 
-// Returns the keys "hosts" and "sites".
-Json describe_fleet(const EventIndex& index, const BugEvidence& bug,
-                    const std::vector<RosterHost>& roster_hosts) {
-  std::vector<std::string> site_names;
+// Returns the roster's hosts and then the others that logged an event. Fills site_names.
+std::vector<IncidentHost> list_hosts(const EventIndex& index, const BugEvidence& bug,
+                                     const std::vector<RosterHost>& roster_hosts,
+                                     std::vector<std::string>& site_names) {
   std::map<std::string, std::size_t> site_indexes;
-  Json hosts = Json::array();
-  for (const RosterHost& host : roster_hosts) {
+  std::vector<IncidentHost> hosts;
+  hosts.reserve(roster_hosts.size() + index.service_modes_by_host.size());
+  const auto add_host = [&](const RosterHost& host) {
     const auto [site, is_new] = site_indexes.try_emplace(host.site, site_names.size());
     if (is_new) site_names.push_back(host.site);
     const auto entry = bug.hosts_by_name.find(host.name);
     const HostEvidence evidence = entry == bug.hosts_by_name.end() ? HostEvidence{} : entry->second;
-    const std::string state = classify_host(index, bug.service, host.name, evidence);
-    hosts.push_back(
-        {{"name", host.name},
-         {"site", site->second},
-         {"address", host.address.address},
-         {"state", state},
-         {"protected_ms", state == "protected" ? encode_elapsed_ms(bug, evidence.saves) : Json()},
-         {"infected_ms", encode_elapsed_ms(bug, evidence.exploits)}});
+    const std::string_view state = classify_host(index, bug.service, host.name, evidence);
+    hosts.push_back({host.name, host.address.address, site->second, state,
+                     state == "protected" ? encode_elapsed_ms(bug, evidence.saves) : Json(),
+                     encode_elapsed_ms(bug, evidence.exploits)});
+  };
+  std::set<std::string_view> listed_names;
+  for (const RosterHost& host : roster_hosts) {
+    add_host(host);
+    listed_names.insert(host.name);
   }
-  return {{"sites", describe_sites(hosts, site_names)}, {"hosts", std::move(hosts)}};
+  const std::string site = hosts.empty() ? "(all hosts)" : "(not in the roster)";
+  for (const auto& [name, modes] : index.service_modes_by_host) {
+    if (!listed_names.contains(name)) add_host({.name = name, .site = site});
+  }
+  return hosts;
 }
 
-Json describe_sources(const BugEvidence& bug, const Json& hosts) {
-  std::multimap<std::string, const Json*> hosts_by_address;
-  for (const Json& host : hosts) hosts_by_address.emplace(host.at("address"), &host);
-  Json sources = Json::array();
-  for (const auto& [address, exploits] : bug.exploits_by_address) {
-    Json source{{"address", address},
-                {"probe_count", std::max<std::uint64_t>(exploits.count, 1)},
-                {"first_seen_ms", encode_elapsed_ms(bug, exploits)}};
-    const bool is_identified = hosts_by_address.count(address) == 1;
-    for (const char* key : {"name", "site"})
-      source[key] = is_identified ? hosts_by_address.find(address)->second->at(key) : Json();
-    sources.push_back(std::move(source));
+// Ordered by first_seen_ms.
+std::vector<IncidentSource> list_sources(const BugEvidence& bug,
+                                         const std::vector<RosterHost>& roster_hosts) {
+  std::map<std::string_view, std::optional<std::size_t>> host_indexes;
+  for (std::size_t index = 0; index < roster_hosts.size(); ++index) {
+    const auto [entry, is_new] =
+        host_indexes.try_emplace(roster_hosts[index].address.address, index);
+    if (!is_new) entry->second.reset();
   }
+  std::vector<IncidentSource> sources;
+  sources.reserve(bug.exploits_by_address.size());
+  for (const auto& [address, exploits] : bug.exploits_by_address) {
+    const auto host = host_indexes.find(address);
+    sources.push_back({address, host == host_indexes.end() ? std::nullopt : host->second,
+                       std::max<std::uint64_t>(exploits.count, 1),
+                       encode_elapsed_ms(bug, exploits)});
+  }
+  std::stable_sort(sources.begin(), sources.end(), [](const auto& left, const auto& right) {
+    return left.first_seen_ms < right.first_seen_ms;
+  });
   return sources;
 }
 
-void append_unlisted_hosts(const EventIndex& index, std::vector<RosterHost>& hosts) {
-  std::set<std::string> listed_names;
-  for (const RosterHost& host : hosts) listed_names.insert(host.name);
-  const std::string site = hosts.empty() ? "(all hosts)" : "(not in the roster)";
-  for (const auto& [name, modes] : index.service_modes_by_host) {
-    if (!listed_names.contains(name)) hosts.push_back({.name = name, .site = site});
+Json encode_row(const Incident& /*incident*/, const IncidentHost& host) {
+  return {{"name", host.name},
+          {"site", host.site_index},
+          {"address", host.address},
+          {"state", host.state},
+          {"protected_ms", host.protected_ms},
+          {"infected_ms", host.infected_ms}};
+}
+
+Json encode_row(const Incident& incident, const IncidentSource& source) {
+  const IncidentHost* host = source.host_index ? &incident.hosts[*source.host_index] : nullptr;
+  return {{"address", source.address},
+          {"name", host == nullptr ? Json() : Json(host->name)},
+          {"site", host == nullptr ? Json() : Json(host->site_index)},
+          {"probe_count", source.probe_count},
+          {"first_seen_ms", source.first_seen_ms}};
+}
+
+std::string format_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+// Returns the keys of the outbreak that follow from the incident's rows.
+Json summarize_rows(const Incident& incident, const std::vector<std::string>& site_names) {
+  Json outbreak{{"sites", describe_sites(Json::array(), site_names)},
+                {"hosts", Json::array()},
+                {"sources", Json::array()},
+                {"host_count", incident.hosts.size()},
+                {"source_count", incident.sources.size()},
+                {"last_host_ms", nullptr}};
+  std::map<std::string_view, std::size_t> counts_by_state;
+  std::vector<double> infection_times_ms;
+  std::vector<double> protection_times_ms;
+  for (const IncidentHost& host : incident.hosts) {
+    add_host_to_site(host.state, host.protected_ms, outbreak["sites"][host.site_index]);
+    if (++counts_by_state[host.state] <= kMaxTableRowCount)
+      outbreak["hosts"].push_back(encode_row(incident, host));
+    if (!host.infected_ms.is_null()) infection_times_ms.push_back(host.infected_ms);
+    if (!host.protected_ms.is_null()) protection_times_ms.push_back(host.protected_ms);
   }
+  for (std::size_t index = 0; index < std::min(incident.sources.size(), kMaxTableRowCount); ++index)
+    outbreak["sources"].push_back(encode_row(incident, incident.sources[index]));
+  for (const Json& site : outbreak["sites"])
+    outbreak["last_host_ms"] = std::max(outbreak["last_host_ms"], site["last_host_ms"]);
+  outbreak["protected_count"] = counts_by_state["protected"];
+  outbreak["infected_count"] = counts_by_state["infected"];
+  outbreak["timeline"] = encode_timeline(infection_times_ms, protection_times_ms);
+  return outbreak;
 }
 
 std::vector<std::string> list_warnings(const EventIndex& index) {
@@ -148,44 +202,54 @@ std::string format_unix_time(std::int64_t time_ns) {
 
 }  // namespace
 
-Result<Json> describe_incident(const EventIndex& index, std::vector<RosterHost> roster_hosts,
-                               const std::optional<Alert>& alert) {
+void write_incident_json(const Incident& incident, std::ostream& output) {
+  const auto write_rows = [&](const char* key, const auto& rows) {
+    output << "  \"" << key << "\": [";
+    const char* separator = "\n    ";
+    for (const auto& row : rows)
+      output << std::exchange(separator, ",\n    ") << format_json(encode_row(incident, row));
+    output << "\n  ]";
+  };
+  output << "{\n";
+  for (const auto& [key, value] : incident.outbreak.items()) {
+    if (key != "hosts" && key != "sources")
+      output << "  \"" << key << "\": " << format_json(value) << ",\n";
+  }
+  write_rows("hosts", incident.hosts);
+  output << ",\n";
+  write_rows("sources", incident.sources);
+  output << "\n}\n";
+}
+
+Result<Incident> describe_incident(EventIndex index, const std::vector<RosterHost>& roster_hosts,
+                                   const std::optional<Alert>& alert) {
   const std::string alert_id = alert ? compute_alert_id(encode_alert(*alert)).to_hex() : "";
-  const BugEntry* selected = select_bug(index, alert_id);
+  BugEntry* selected = select_bug(index, alert_id);
   if (selected == nullptr) {
     return make_error("the logs of host_count={} mention no alert{} (invalid_line_count={})",
                       index.service_modes_by_host.size(), alert ? " with id=" + alert_id : "",
                       index.invalid_line_count);
   }
-  const BugEvidence bug = merge_other_builds(index, *selected);
-  append_unlisted_hosts(index, roster_hosts);
-  Json outbreak = describe_fleet(index, bug, roster_hosts);
-  const Json& hosts = outbreak["hosts"];
-  for (const std::string state : {"protected", "infected"}) {
-    outbreak[state + "_count"] = std::count_if(
-        hosts.begin(), hosts.end(), [&](const Json& host) { return host["state"] == state; });
-  }
-  Json last_host_ms;
-  for (const Json& site : outbreak["sites"])
-    last_host_ms = std::max(last_host_ms, site["last_host_ms"]);
+  BugEvidence& bug = selected->second;
+  for (BugEvidence* other : list_other_builds(index, bug))
+    merge_evidence(std::exchange(*other, {}), bug);
+  std::vector<std::string> site_names;
+  Incident incident{.hosts = list_hosts(index, bug, roster_hosts, site_names),
+                    .sources = list_sources(bug, roster_hosts)};
+  Json& outbreak = incident.outbreak = summarize_rows(incident, site_names);
   outbreak.update(
       {{"incident",
         {{"version", 1},
          {"first_seen", format_unix_time(bug.events.first_time_ns)},
          {"logged_host_count", index.service_modes_by_host.size()},
          {"blocked_count", bug.blocked_count}}},
-       {"host_count", hosts.size()},
-       {"last_host_ms", last_host_ms},
-       {"timeline", encode_timeline(list_host_times(hosts, "infected_ms"),
-                                    list_host_times(hosts, "protected_ms"))},
-       {"sources", describe_sources(bug, hosts)},
        {"warnings", list_warnings(index)},
        {"alert",
         {{"id", alert ? alert_id : find_first_alert_id(bug)},
          {"service", bug.service},
          {"filter", {{"id", selected->first}, {"type", bug.type}, {"site", bug.site}}}}}});
   if (alert) outbreak["alert"]["encoded_alert"] = encode_hex(encode_alert(*alert));
-  return outbreak;
+  return incident;
 }
 
 }  // namespace tocsin::report

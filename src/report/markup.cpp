@@ -50,14 +50,14 @@ std::string format_milliseconds(double time_ms) {
 }
 
 std::string render_table(const TableRow& titles, std::size_t text_column_count,
-                         const std::vector<TableRow>& rows) {
+                         const std::vector<TableRow>& rows, std::uint64_t total_row_count) {
   std::string markup = "<table>\n" + render_row(titles, "th", text_column_count);
   for (std::size_t index = 0; index < std::min(rows.size(), kMaxTableRowCount); ++index)
     markup += render_row(rows[index], "td", text_column_count);
   markup += "</table>\n";
-  if (rows.size() > kMaxTableRowCount) {
+  if (total_row_count > kMaxTableRowCount) {
     markup += fmt::format("<p>{} more rows are in the output of --json.</p>\n",
-                          format_count(rows.size() - kMaxTableRowCount));
+                          format_count(total_row_count - kMaxTableRowCount));
   }
   return markup;
 }

@@ -23,8 +23,9 @@ using TableRow = std::vector<std::string>;
 inline constexpr std::size_t kMaxTableRowCount = 500;
 
 // Columns from text_column_count on are right-aligned. Rows past kMaxTableRowCount are only
-// counted.
+// counted, so `rows` need not contain them.
 [[nodiscard]] std::string render_table(const TableRow& titles, std::size_t text_column_count,
-                                       const std::vector<TableRow>& rows);
+                                       const std::vector<TableRow>& rows,
+                                       std::uint64_t total_row_count);
 
 }  // namespace tocsin::report

@@ -27,17 +27,21 @@ std::vector<double> list_host_times(const Json& hosts, const char* key) {
   return times_ms;
 }
 
+void add_host_to_site(std::string_view state, const Json& protected_ms, Json& site) {
+  for (Json* count : {&site["host_count"], &site[std::string(state) + "_count"]})
+    *count = count->get<std::size_t>() + 1;
+  // JSON null orders before every number.
+  site["last_host_ms"] = std::max(site["last_host_ms"], protected_ms);
+}
+
 Json describe_sites(const Json& hosts, const std::vector<std::string>& site_names) {
   Json empty_site{{"host_count", 0}, {"last_host_ms", nullptr}};
   for (const HostState& state : list_host_states({})) empty_site[state.name + "_count"] = 0;
   Json sites = Json::array();
   for (const std::string& name : site_names) sites.emplace_back(empty_site)["name"] = name;
   for (const Json& host : hosts) {
-    Json& site = sites.at(host.at("site").get<std::size_t>());
-    for (Json* count : {&site["host_count"], &site[host.at("state").get<std::string>() + "_count"]})
-      *count = count->get<std::size_t>() + 1;
-    // JSON null orders before every number.
-    site["last_host_ms"] = std::max(site["last_host_ms"], host.at("protected_ms"));
+    add_host_to_site(host.at("state").get<std::string>(), host.at("protected_ms"),
+                     sites.at(host.at("site").get<std::size_t>()));
   }
   return sites;
 }

@@ -30,6 +30,7 @@ struct HostState {
 
 // Returns the outbreak's "sites". Each hosts[].site is an index into site_names.
 [[nodiscard]] Json describe_sites(const Json& hosts, const std::vector<std::string>& site_names);
+void add_host_to_site(std::string_view state, const Json& protected_ms, Json& site);
 
 // Returns [{time_ms, infected_count, protected_count}], with at most about 500 entries.
 [[nodiscard]] Json encode_timeline(const std::vector<double>& infection_times_ms,

@@ -156,8 +156,12 @@ std::vector<Bytes> make_event_log_seeds() {
 Result<Json> describe_log(ByteView log, const std::optional<Alert>& alert) {
   static const std::vector<RosterHost> hosts = make_sample_hosts(3);
   report::EventIndex index;
-  index.add_log(log);
-  return report::describe_incident(index, hosts, alert);
+  require_value(index.add_log(log));
+  TOCSIN_ASSIGN_OR_RETURN(incident, report::describe_incident(std::move(index), hosts, alert));
+  std::stringstream text;
+  report::write_incident_json(incident, text);
+  check_invariant(Json::parse(text) == incident.outbreak, "a small incident's page has every row");
+  return std::move(incident.outbreak);
 }
 
 bool run_event_log(ByteView input) {

@@ -34,11 +34,11 @@ class IncidentTest : public testing::Test {
                  const Json& fields = Json::object()) {
     Json event = make_event(host, name, time_ms);
     event.merge_patch(fields);
-    index_.add_log(event.dump() + '\n');
+    require_value(index_.add_log(event.dump() + '\n'));
   }
 
   Json describe_logs(const std::vector<RosterHost>& roster_hosts = {}) {
-    return require_value(describe_incident(index_, roster_hosts, std::nullopt));
+    return require_value(describe_incident(index_, roster_hosts, std::nullopt)).outbreak;
   }
 
   EventIndex index_;
@@ -87,8 +87,8 @@ TEST_F(IncidentTest, identifies_a_source_and_counts_a_screened_exploit_once) {
 TEST_F(IncidentTest, warns_of_invalid_lines_and_keeps_an_unset_clock_out_of_the_timeline) {
   log_event("a", "filter_saved", 0);
   log_event("b", "filter_saved", -kStartUnixMs);
-  index_.add_log("{\"event\":\n" + std::string(1'000'000, '[') + '\n' + std::string(30'000, '[') +
-                 std::string(30'000, ']'));
+  require_value(index_.add_log("{\"event\":\n" + std::string(1'000'000, '[') + '\n' +
+                               std::string(30'000, '[') + std::string(30'000, ']')));
   const Json outbreak = describe_logs();
   EXPECT_EQ(outbreak["protected_count"], 2);
   EXPECT_EQ(outbreak["last_host_ms"], 0);
@@ -109,7 +109,7 @@ TEST_F(IncidentTest, page_for_40000_hosts_stays_small) {
 
 RC_GTEST_PROP(IncidentPropertyTest, no_event_value_becomes_markup_or_prevents_the_report, ()) {
   EventIndex index;
-  index.add_log(make_event("a", "alert_verified", 0).dump());
+  require_value(index.add_log(make_event("a", "alert_verified", 0).dump()));
   for (const char* name : {"alert_raised", "input_blocked", "filter_saved"}) {
     Json event = make_event("b", name, 1);
     const Json values = {"<script>", *rc::gen::arbitrary<std::int64_t>(), 1e300, nullptr, {1}, ""};
@@ -117,9 +117,10 @@ RC_GTEST_PROP(IncidentPropertyTest, no_event_value_becomes_markup_or_prevents_th
       if (*rc::gen::arbitrary<std::uint8_t>() % 6 == 1)
         value = values[*rc::gen::arbitrary<std::uint8_t>() % values.size()];
     }
-    index.add_log(event.dump() + '\n' + *rc::gen::arbitrary<std::string>());
+    require_value(index.add_log(event.dump() + '\n' + *rc::gen::arbitrary<std::string>()));
   }
-  const std::string page = render_html_report(require_value(describe_incident(index, {}, {})));
+  const std::string page =
+      render_html_report(require_value(describe_incident(index, {}, {})).outbreak);
   RC_ASSERT(page.find("<script") == std::string::npos);
 }
 

@@ -11,14 +11,14 @@ from tests.system.alerts import encode_alert
 from tests.system.cluster import TOCSIN
 
 MEBIBYTE = 1 << 20
-RESOURCE_CAPS = ["prlimit", f"--data={1024 * MEBIBYTE}", "--cpu=60"]
 
 
-def run_capped(*arguments, expected_error=None):
-    command = [*RESOURCE_CAPS, TOCSIN, *arguments]
+def run_capped(*arguments, expected_error=None, max_data_bytes=1024 * MEBIBYTE):
+    command = ["prlimit", f"--data={max_data_bytes}", "--cpu=60", TOCSIN, *arguments]
     result = subprocess.run(command, capture_output=True, text=True, timeout=600)
     assert result.returncode == (1 if expected_error else 0), result.stderr
     assert (expected_error or "") in result.stdout + result.stderr
+    return result.stdout
 
 
 @pytest.mark.parametrize(
@@ -62,24 +62,50 @@ def test_roster_size(tmp_path, site_count, name_bytes, expected_error):
         run_capped("roster", "show", tmp_path / "signed")
 
 
-@pytest.mark.parametrize("depth", [30_000, 30_000_000])
-def test_deeply_nested_json_is_refused(tmp_path, depth):
+@pytest.mark.parametrize(
+    "prefix, suffix, count", [("[", "]", 30_000), ("[", "]", 30_000_000), ("", ",{}", 20_000_000)]
+)
+def test_json_that_is_too_deep_or_wide_is_refused(tmp_path, prefix, suffix, count):
     path, output_path = tmp_path / "input", tmp_path / "output"
-    path.write_text('{"timeline":[],"event":' + "[" * depth + "]" * depth + "}")
+    path.write_text('{"timeline":[],"event":[' + prefix * count + "0" + suffix * count + "]}")
     run_capped("report", path, "-o", output_path, expected_error="invalid")
     arguments = ["roster", "sign", path, "--key", tmp_path / "key", "-o", output_path]
     run_capped(*arguments, expected_error="not an unsigned roster")
     assert not output_path.exists()
 
 
-def test_report_merges_a_long_chain_of_filters_that_share_alerts(tmp_path):
-    path = tmp_path / "events.jsonl"
+def write_event_log(path, events):
+    defaults = {"event": "filter_saved", "host": "h", "service": "s", "filter_id": "f"}
     with path.open("w") as file:
-        for index in range(130_000):
-            ids = {"filter_id": f"{index // 2:06}", "alert_id": str((index + 1) // 2)}
-            event = {"event": "filter_saved", "host": "h", "service": "s", **ids}
-            print(json.dumps({**event, "time_unix_ns": 18 * 10**17 + index}), file=file)
-    run_capped("report", path, "-o", tmp_path / "report.html")
+        for index, fields in enumerate(events):
+            event = {**defaults, "alert_id": "a", "time_unix_ns": 18 * 10**17 + index, **fields}
+            print(json.dumps(event), file=file)
+    return path
+
+
+def test_report_merges_a_long_chain_of_filters_that_share_alerts(tmp_path):
+    events = (
+        {"filter_id": f"{index // 2:06}", "alert_id": str((index + 1) // 2)}
+        for index in range(130_000)
+    )
+    run_capped("report", write_event_log(tmp_path / "log", events), "-o", tmp_path / "report.html")
+
+
+def test_report_lists_every_host_of_a_large_log_in_little_memory(tmp_path):
+    events = ({"event": "filter_disabled", "host": f"host-{index}"} for index in range(100_000))
+    log_path, page_path = write_event_log(tmp_path / "log", events), tmp_path / "report.html"
+    output = run_capped("report", log_path, "-o", page_path, "--json", max_data_bytes=96 * MEBIBYTE)
+    assert len(json.loads(output)["hosts"]) == 100_000
+    assert "99,500 more rows" in page_path.read_text()
+
+
+def test_report_refuses_logs_that_together_exceed_its_memory_limit(tmp_path):
+    for log_index in range(3):
+        events = ({"host": f"{log_index}-{index:060000}"} for index in range(800))
+        write_event_log(tmp_path / f"{log_index}.jsonl", events)
+    run_capped(
+        "report", tmp_path, "--json", expected_error="2.jsonl, ", max_data_bytes=400 * MEBIBYTE
+    )
 
 
 def test_alert_size(create_cluster, tmp_path):
