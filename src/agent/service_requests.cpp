@@ -40,6 +40,7 @@ Result<> handle_service_describe_request(Agent& agent, const Json& request,
              {"group_id", spec.group_id},
              {"scratch_directories", spec.scratch_directories},
              {"runtime_directories", spec.runtime_directories},
+             {"hidden_paths", spec.hidden_paths},
              {"files", Json::array()},
              {"symlinks", Json::array()}};
   for (const auto& [path, file] : spec.files) {

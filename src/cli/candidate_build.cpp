@@ -55,6 +55,7 @@ Result<ReplicaSpec> inherit_settings(const SupervisorSettings& settings, const J
   running_build.at("working_directory").get_to(spec.working_directory);
   running_build.at("scratch_directories").get_to(spec.scratch_directories);
   running_build.at("runtime_directories").get_to(spec.runtime_directories);
+  spec.hidden_paths = running_build.value("hidden_paths", spec.hidden_paths);
   return spec;
 }
 

@@ -1,6 +1,7 @@
 #include "platform/namespaces.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/capability.h>
 #include <pwd.h>
 #include <sched.h>
@@ -159,6 +160,26 @@ Result<> bind_mount(const Path& source, const Path& target) {
 Result<> bind_mount_read_only(const Path& source, const Path& target) {
   TOCSIN_RETURN_IF_ERROR(bind_mount(source, target));
   return set_read_only(target, AT_RECURSIVE);
+}
+
+Result<> mount_overlay(const std::vector<std::string>& layers, const Path& target) {
+  // Without xino, a file keeps the inode number that it has in its layer.
+  const std::string options = fmt::format("xino=off,lowerdir={}", fmt::join(layers, ":"));
+  if (mount("overlay", target.c_str(), "overlay", MS_RDONLY | MS_NOSUID | MS_NODEV,
+            options.c_str()) != 0) {
+    return make_system_error(
+        "cannot mount overlayfs at path={} (it needs the overlay module, and a directory that "
+        "contains no mount point)",
+        target.string());
+  }
+  return {};
+}
+
+Result<> create_whiteout(const Path& path) {
+  if (mknod(path.c_str(), S_IFCHR, 0) != 0) {
+    return make_system_error("cannot create a whiteout at path={}", path.string());
+  }
+  return {};
 }
 
 Result<> make_mount_read_only(const Path& target) { return set_read_only(target, 0); }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <string>
+#include <vector>
 
 #include "platform/files.h"
 
@@ -53,6 +54,12 @@ inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
 // Includes the mounts below `source`.
 [[nodiscard]] Result<> bind_mount(const Path& source, const Path& target);
 [[nodiscard]] Result<> bind_mount_read_only(const Path& source, const Path& target);
+// Mounts the read-only union of `layers`, of which the first is on top. Its files share their page
+// cache with the layers, but not their locks, and its sockets and FIFOs lead to no other process.
+// The paths contain no comma, colon or backslash.
+[[nodiscard]] Result<> mount_overlay(const std::vector<std::string>& layers, const Path& target);
+// Creates the entry of an overlay's layer that hides its path in the layers below.
+[[nodiscard]] Result<> create_whiteout(const Path& path);
 // Leaves the mounts below `target` as they are.
 [[nodiscard]] Result<> make_mount_read_only(const Path& target);
 // Both cover a path with something that cannot be read or written.

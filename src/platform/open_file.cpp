@@ -39,6 +39,8 @@ bool can_access_file(const Path& path, bool must_be_executable) {
   return access(path.c_str(), R_OK | (must_be_executable ? X_OK : 0)) == 0;
 }
 
+bool can_write_file(const Path& path) { return access(path.c_str(), W_OK) == 0; }
+
 bool is_open_for_reading(int descriptor) {
   char unused = 0;
   return pread(descriptor, &unused, 0, 0) == 0;

@@ -28,6 +28,7 @@ struct FileMetadata {
 [[nodiscard]] FileMetadata read_file_metadata(const Path& path);
 
 [[nodiscard]] bool can_access_file(const Path& path, bool must_be_executable);
+[[nodiscard]] bool can_write_file(const Path& path);
 // False for an O_PATH descriptor, which needs no permission on the file.
 [[nodiscard]] bool is_open_for_reading(int descriptor);
 [[nodiscard]] bool is_on_read_only_mount(int descriptor);

@@ -40,6 +40,7 @@ Result<FileDescriptor> confine_pool_owner(ReplicaSpec& spec) {
   TOCSIN_RETURN_IF_ERROR(map_own_identity(kNobodyIdentity, outer_identity));
   TOCSIN_ASSIGN_OR_RETURN(writable_proc, open_detached_proc());
   TOCSIN_RETURN_IF_ERROR(enter_replica_root(spec, RootPurpose::PoolOwner));
+  spec.has_runtime_overlays = true;
   for (auto& [path, file] : spec.files) {
     if (!file.descriptor) continue;
     TOCSIN_ASSIGN_OR_RETURN(descriptor, open_regular_file(path));

@@ -47,8 +47,11 @@ Result<> write_copy(const ReplicaFile& file, const Path& path) {
 // A runtime directory shows the file as it is now; a replaced one is covered by a copy.
 Result<> add_file_in_runtime_directory(const Path& target, const ReplicaFile& file) {
   const FileMetadata metadata = read_file_metadata(target);
-  if (metadata.inode == 0 || is_at_path(file, target)) return {};
-  const Path copy = get_staged_path(fmt::format("/.replaced-{}", metadata.inode));
+  FileMetadata expected = read_file_metadata(file.descriptor ? file.descriptor->get() : -1);
+  expected.device = metadata.device;  // An overlay has device numbers of its own.
+  if (metadata.inode == 0 || metadata == expected) return {};
+  const Path copy =
+      get_staged_path(fmt::format("/.replaced-{}-{}", metadata.device, metadata.inode));
   TOCSIN_RETURN_IF_ERROR(write_copy(file, copy));
   return bind_mount_read_only(copy, target);
 }
@@ -92,6 +95,58 @@ Result<> add_devices() {
   return {};
 }
 
+// Fills the overlay layer that removes the service's data from `directory`.
+Result<> add_whiteouts(const ReplicaSpec& spec, const std::string& directory, const Path& layer) {
+  TOCSIN_RETURN_IF_ERROR(create_directory_tree(layer));
+  for (const std::string& path : spec.hidden_paths) {
+    if (path == directory || !is_within_directory(path, directory) ||
+        is_hidden_path(spec, Path(path).parent_path())) {
+      continue;
+    }
+    const Path whiteout = layer / Path(path).lexically_relative(directory);
+    TOCSIN_RETURN_IF_ERROR(create_directory_tree(whiteout.parent_path()));
+    TOCSIN_RETURN_IF_ERROR(create_whiteout(whiteout));
+  }
+  return {};
+}
+
+// Fills the overlay layer that has a mount point for each file of the spec in a hidden path.
+Result<> add_mount_points(const ReplicaSpec& spec, const std::string& directory,
+                          const Path& layer) {
+  TOCSIN_RETURN_IF_ERROR(create_directory_tree(layer));
+  for (const auto& [path, file] : spec.files) {
+    if (!is_within_directory(path, directory) || !is_hidden_path(spec, path)) continue;
+    const Path mount_point = layer / Path(path).lexically_relative(directory);
+    TOCSIN_RETURN_IF_ERROR(create_directory_tree(mount_point.parent_path()));
+    TOCSIN_RETURN_IF_ERROR(write_file(mount_point, ""));
+  }
+  return {};
+}
+
+Result<> add_runtime_directories(const ReplicaSpec& spec) {
+  std::vector<std::string> added_directories;
+  for (const std::string& directory : spec.runtime_directories) {
+    // Its package may have been removed, or its owner may have replaced it by a symlink.
+    std::error_code error;
+    if (is_within_any_directory(directory, added_directories) || !enter_directory(directory) ||
+        std::filesystem::current_path(error) != directory) {
+      continue;
+    }
+    added_directories.push_back(directory);
+    const Path target = get_staged_path(directory);
+    TOCSIN_RETURN_IF_ERROR(create_directory_tree(target));
+    if (spec.has_runtime_overlays) {
+      TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(".", target));
+      continue;
+    }
+    const Path layers = get_staged_path(fmt::format("/.layers-{}", added_directories.size()));
+    TOCSIN_RETURN_IF_ERROR(add_mount_points(spec, directory, layers / "files"));
+    TOCSIN_RETURN_IF_ERROR(add_whiteouts(spec, directory, layers / "whiteouts"));
+    TOCSIN_RETURN_IF_ERROR(mount_overlay({layers / "files", layers / "whiteouts", "."}, target));
+  }
+  return {};
+}
+
 Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
   TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path("/proc")));
   TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(spec.working_directory)));
@@ -104,14 +159,7 @@ Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
       TOCSIN_RETURN_IF_ERROR(bind_mount(get_staged_path(directory), get_staged_path(directory)));
     }
   }
-  for (const std::string& directory : spec.runtime_directories) {
-    // Its package may have been removed, or its owner may have replaced it by a symlink.
-    std::error_code error;
-    if (!enter_directory(directory) || std::filesystem::current_path(error) != directory) continue;
-    TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(directory)));
-    TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(".", get_staged_path(directory)));
-  }
-  return {};
+  return add_runtime_directories(spec);
 }
 
 }  // namespace
@@ -119,6 +167,11 @@ Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
 bool is_within_directory(std::string_view path, std::string_view directory) {
   return path.starts_with(directory) &&
          (path.size() == directory.size() || directory == "/" || path[directory.size()] == '/');
+}
+
+bool is_hidden_path(const ReplicaSpec& spec, Path path) {
+  while (path.has_relative_path() && !spec.hidden_paths.contains(path)) path = path.parent_path();
+  return path.has_relative_path();
 }
 
 std::vector<std::string> get_scratch_roots(const ReplicaSpec& spec) {

@@ -16,6 +16,9 @@ template <typename Container>
                      [&](const auto& directory) { return is_within_directory(path, directory); });
 }
 
+// True if the canonical `path` is in spec.hidden_paths or lies below one of them.
+[[nodiscard]] bool is_hidden_path(const ReplicaSpec& spec, Path path);
+
 // Returns the scratch directories that do not lie inside another one.
 [[nodiscard]] std::vector<std::string> get_scratch_roots(const ReplicaSpec& spec);
 

@@ -53,6 +53,10 @@ struct ReplicaSpec {
   std::set<std::string> scratch_directories;
   // Directories of installed packages that are shared read-only, like an interpreter's library.
   std::set<std::string> runtime_directories;
+  // Files and directories in them that are the service's data. Only `files` shows through these.
+  std::set<std::string> hidden_paths;
+  // True in a confined pool owner, whose runtime directories are overlays already. Not encoded.
+  bool has_runtime_overlays = false;
   // Files that the live service read while starting and that replicas lack; for error messages.
   std::set<std::string> unlisted_files;
   // If not empty, the reason why the spec is incomplete. No pool is created from it.

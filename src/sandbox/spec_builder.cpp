@@ -40,6 +40,46 @@ std::vector<std::string> list_package_directories(const ReplicaSpec& spec) {
   return directories;
 }
 
+// Returns the directory directly below a package directory that holds the canonical `path`.
+std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& path) {
+  const Path parent = path.parent_path();
+  for (const std::string& root : list_package_directories(spec)) {
+    if (parent == root) break;
+    if (is_within_directory(parent.native(), root))
+      return root / *parent.lexically_relative(root).begin();
+  }
+  return std::nullopt;
+}
+
+// A package's files have the permissions of its directory. An entry is data if, unlike `directory`,
+// it is not world-readable or the caller, who has the service's user, can write it.
+std::set<std::string> find_data_paths(const Path& directory) {
+  const auto is_public = [](const Path& path) {
+    return (read_file_metadata(path).mode & S_IROTH) != 0;
+  };
+  const bool is_package_public = is_public(directory);
+  const bool is_package_writable = can_write_file(directory);
+  std::set<std::string> paths;
+  std::error_code error;
+  for (filesystem::recursive_directory_iterator
+           entry(directory, filesystem::directory_options::skip_permission_denied, error),
+       end;
+       entry != end; entry.increment(error)) {
+    if (entry->is_symlink(error)) continue;
+    if ((is_package_public && !is_public(*entry)) ||
+        (!is_package_writable && can_write_file(*entry))) {
+      paths.insert(entry->path());
+      entry.disable_recursion_pending();
+    }
+  }
+  return paths;
+}
+
+bool is_script_or_configuration(const Path& path) {
+  const auto& extensions = kScriptAndConfigurationExtensions;
+  return std::find(extensions.begin(), extensions.end(), path.extension()) != extensions.end();
+}
+
 Result<Path> find_program(const std::string& name, const ReplicaSpec& spec) {
   std::vector<std::string> directories = {"/usr/local/bin", "/usr/bin", "/bin"};
   for (const std::string& variable : spec.environment) {
@@ -219,20 +259,24 @@ Result<> ReplicaSpecBuilder::add_interpreter(std::string_view first_line) {
 
 bool ReplicaSpecBuilder::add_runtime_directory(const Path& path) {
   std::error_code error;
-  const Path parent =
-      filesystem::weakly_canonical(spec_.working_directory / path, error).parent_path();
-  const std::vector<std::string> roots = list_package_directories(spec_);
-  const auto root = std::find_if(roots.begin(), roots.end(), [&](const std::string& entry) {
-    return is_within_directory(parent.native(), entry);
-  });
-  if (root == roots.end() || parent == *root) return false;
-  const Path directory = *root / *parent.lexically_relative(*root).begin();
+  const Path canonical_path = filesystem::weakly_canonical(spec_.working_directory / path, error);
+  const std::optional<Path> directory = find_runtime_directory(spec_, canonical_path);
+  if (!directory) return false;
   for (const std::string& private_path : private_paths_) {
-    if (is_within_directory(private_path, directory.native())) return false;
+    if (is_within_directory(private_path, directory->native())) return false;
   }
   add_symlinks(path);
-  spec_.runtime_directories.insert(directory);
-  return true;
+  if (spec_.runtime_directories.insert(*directory).second)
+    spec_.hidden_paths.merge(find_data_paths(*directory));
+  return !is_hidden_path(spec_, canonical_path) ||
+         (is_script_or_configuration(path) && add_file(path, FileRole::Support));
+}
+
+void ReplicaSpecBuilder::add_written_file(const Path& path) {
+  add_scratch_directory(path.parent_path());
+  std::error_code error;
+  const Path canonical_path = filesystem::weakly_canonical(spec_.working_directory / path, error);
+  if (find_runtime_directory(spec_, canonical_path)) spec_.hidden_paths.insert(canonical_path);
 }
 
 void ReplicaSpecBuilder::add_scratch_directory(const Path& path) {
@@ -275,9 +319,8 @@ Result<> ReplicaSpecBuilder::add_argument_path(const Path& path) {
   if (is_kernel_path(absolute_path)) return {};
   if (const auto file = open_regular_file(absolute_path);
       file && !is_within_any_directory(read_descriptor_path(file->get()), private_paths_)) {
-    const auto& extensions = kScriptAndConfigurationExtensions;
     if (is_elf_file(file->get()) || read_open_file(file->get(), 0, 2) == "#!" ||
-        std::find(extensions.begin(), extensions.end(), path.extension()) != extensions.end()) {
+        is_script_or_configuration(path)) {
       return add_file_with_dependencies(absolute_path);
     }
   }

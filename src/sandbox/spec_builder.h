@@ -24,8 +24,11 @@ class ReplicaSpecBuilder {
   // Adds an ELF file with its loader and libraries, a script with its interpreter, and any other
   // file as configuration.
   [[nodiscard]] Result<> add_file_with_dependencies(const Path& path);
-  // Adds the directory of the installed package that holds `path`. Returns false if there is none.
+  // Adds the directory of the installed package that holds `path`, without the service's data in
+  // it. Returns false if there is no such directory, or if `path` is such data.
   bool add_runtime_directory(const Path& path);
+  // Makes the file's directory scratch space, or hides the file if that directory is shared.
+  void add_written_file(const Path& path);
   void add_scratch_directory(const Path& path);
   void add_unlisted_file(const Path& path);
 

@@ -44,8 +44,9 @@ Result<> validate_paths(const ReplicaSpec& spec) {
   for (const auto& [path, target] : spec.symlinks) {
     TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, true));
   }
-  for (const auto* directories : {&spec.scratch_directories, &spec.runtime_directories}) {
-    for (const std::string& path : *directories) {
+  for (const auto* paths :
+       {&spec.scratch_directories, &spec.runtime_directories, &spec.hidden_paths}) {
+    for (const std::string& path : *paths) {
       TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, false));
     }
   }
@@ -124,6 +125,7 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
     encode_pair(path, target, message.add_symlinks());
   encode_strings(spec.scratch_directories, message.mutable_scratch_directories());
   encode_strings(spec.runtime_directories, message.mutable_runtime_directories());
+  encode_strings(spec.hidden_paths, message.mutable_hidden_paths());
   encode_strings(spec.unlisted_files, message.mutable_unlisted_files());
   message.set_setup_error(spec.setup_error);
   *message.mutable_settings() = encode_replica_settings(spec.settings);
@@ -147,6 +149,7 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
   decode_strings(message.environment(), spec.environment);
   decode_strings(message.scratch_directories(), spec.scratch_directories);
   decode_strings(message.runtime_directories(), spec.runtime_directories);
+  decode_strings(message.hidden_paths(), spec.hidden_paths);
   decode_strings(message.unlisted_files(), spec.unlisted_files);
   for (const auto& link : message.symlinks()) spec.symlinks[link.source()] = link.destination();
   auto descriptor = descriptors.begin();

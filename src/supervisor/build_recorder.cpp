@@ -139,7 +139,7 @@ void BuildRecorder::record_startup_syscall(int task_id, const Registers& registe
   } else if (const auto call = read_successful_open(task_id, registers)) {
     if (is_kernel_path(call->path)) return;
     if (call->is_write) {
-      builder_.add_scratch_directory(call->path.parent_path());
+      builder_.add_written_file(call->path);
     } else if (auto file = reopen_descriptor(task_id, call->descriptor)) {
       record_read_file(call->path, std::move(*file));
     }
