@@ -241,6 +241,7 @@ Result<Record> open_record(const DrillPlan& plan, const ServiceIdentity& identit
 
 FleetHistory run_drill(const DrillPlan& plan) {
   raise_descriptor_limit();
+  raise_own_priority();
   if (!plan.is_multi_machine()) require_success(enter_private_network());
   const FleetDirectory directory(plan.options.directory);
   EventLoop loop;

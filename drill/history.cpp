@@ -18,6 +18,7 @@ void apply_bug_event(FleetHistory& history, HostHistory& host, const std::string
 void apply_trigger(FleetHistory& history, HostHistory& host, const Json& event) {
   SentTrigger trigger{get_event_time(event), event.at("bug_index")};
   if (event.contains("source")) trigger.source = event.at("source").get<std::size_t>();
+  trigger.delay_ms = event.value("delay_ms", 0.0);
   host.triggers.push_back(trigger);
   if (event.at("causes_crash").get<bool>()) {
     UnixTime& first_time = history.first_trigger_times.at(trigger.bug_index);

@@ -25,6 +25,7 @@ struct SentTrigger {
   UnixTime time{};
   std::size_t bug_index = 0;
   std::optional<std::size_t> source;  // The infected host, for a worm probe.
+  double delay_ms = 0;                // After its planned time.
 };
 
 struct ServiceOutage {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
@@ -23,6 +24,14 @@ Result<> enter_private_network() {
   }
   TOCSIN_RETURN_IF_ERROR(isolate_mount_propagation());
   return enable_loopback_interface();
+}
+
+void raise_own_priority() {
+  // sched(7): SCHED_RESET_ON_FORK resets a negative nice value to 0 in children.
+  const sched_param parameters{};
+  if (sched_getscheduler(0) != SCHED_OTHER || getpriority(PRIO_PROCESS, 0) != 0) return;
+  if (sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters) == 0)
+    setpriority(PRIO_PROCESS, 0, PRIO_MIN);
 }
 
 Result<> sync_file_system(const Path& directory) {

@@ -14,6 +14,10 @@ namespace tocsin::drill {
 // loopback interface. Without privileges it enters a user namespace too, and keeps its user ID.
 [[nodiscard]] Result<> enter_private_network();
 
+// Gives this process, but not its children, the highest nice priority if it is privileged. With an
+// equal share among 1,000 busy hosts it would send its traffic late.
+void raise_own_priority();
+
 // Makes everything on the file system of `directory` durable.
 [[nodiscard]] Result<> sync_file_system(const Path& directory);
 

@@ -157,6 +157,8 @@ Json describe_details(const FleetHistory& history) {
   for (const Json& event : history.get_events("alert_read")) details["alert"] = event.at("alert");
   for (const HostHistory& host : history.hosts) {
     keep_maxima(details["max_per_host"], host.status.value("counters", Json::object()));
+    for (const SentTrigger& trigger : host.triggers)
+      keep_maximum(details["resources"]["max_trigger_delay_ms"], trigger.delay_ms);
   }
   for (const Json& event : history.get_events("resources_measured")) {
     keep_maxima(details["resources"], event.at("resources"));

@@ -30,9 +30,12 @@ void WormDriver::schedule_triggers() {
     const UnixTime time = context_.release_time + planned.time;
     if (!context_.plan.is_local(planned.target) || time < resume_time_) continue;
     const Trigger trigger = generate_numbered_variant(options.seed, index, planned.bug_index);
-    context_.loop.schedule_at(time, [this, planned, trigger] {
+    context_.loop.schedule_at(time, [this, planned, trigger, time] {
       send_trigger(planned.target, trigger,
-                   {{"bug_index", planned.bug_index}, {"causes_crash", true}}, std::nullopt);
+                   {{"bug_index", planned.bug_index},
+                    {"causes_crash", true},
+                    {"delay_ms", to_milliseconds(get_unix_time() - time)}},
+                   std::nullopt);
     });
   }
 }

@@ -84,6 +84,14 @@ TEST_F(DrillReport, corrects_clock_offsets_and_states_their_error) {
   EXPECT_EQ(report.at("clock_error_ms"), 2);
 }
 
+TEST_F(DrillReport, states_the_longest_delay_of_a_trigger) {
+  for (const int delay_ms : {700, 30}) {
+    add_event(1, 2s, "trigger_sent",
+              {{"bug_index", 0}, {"causes_crash", true}, {"delay_ms", delay_ms}});
+  }
+  EXPECT_EQ(build_merged_report().at("resources").at("max_trigger_delay_ms"), 700);
+}
+
 TEST_F(DrillReport, excuses_a_lost_request_only_during_a_crash_of_that_host) {
   add_benign_failure(0, 1001ms, 1003ms);
   EXPECT_EQ(build_merged_report().at("passed"), true);
