@@ -67,7 +67,8 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
   SyncState& sync = peer.link.sync[log];
   // The link authenticates the origin of a verified record.
   if (log == LogKind::Verified) record.origin_id = context_.get_host_id(peer.index);
-  sync.last_received_key = std::hash<AlertId>{}(record.alert_id);
+  sync.received_alert_key = std::hash<AlertId>{}(record.alert_id);
+  sync.received_claim_key = compute_claim_key(record.claim);
   if (!record.encoded_alert.empty()) {
     remove_offer(sync, record.sequence);
     record.alert_bytes = record.encoded_alert.size();

@@ -37,11 +37,19 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
   batch.records[0].encoded_alert = encoded_alert;
   const Bytes message = encode_message(std::move(batch));
   const std::uint64_t alert_key = std::hash<AlertId>{}(record.alert_id);
+  const std::uint64_t claim_key = compute_claim_key(record.claim);
 
   for (const auto& peer : context_.peers) {
     if (!peer->is_flooding()) continue;
     SyncState& sync = peer->link.sync[log];
-    if (sync.last_received_key == alert_key ||
+    const bool has_alert = sync.received_alert_key == alert_key;
+    // A peer that has proved the claim needs another variant only to relay it. Repair tells it the
+    // new head after the flood.
+    if (log == LogKind::Verified && sync.received_claim_key == claim_key &&
+        (has_alert || record.signature.empty())) {
+      continue;
+    }
+    if (has_alert ||
         (peer->is_remote && encoded_alert.size() > context_.settings.max_wan_push_bytes) ||
         context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
       send_offers(*peer, log);

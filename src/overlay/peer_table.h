@@ -23,7 +23,9 @@ struct SyncState {
   std::uint64_t cursor = 0;  // Every record of the peer up to here is handled or in `offers`.
   bool is_reply_pending = false;
   std::vector<Offer> offers;
-  std::uint64_t last_received_key = 0;  // Of an alert that need not be sent back.
+  // Of the newest record from the peer, which need not be sent back.
+  std::uint64_t received_alert_key = 0;
+  std::uint64_t received_claim_key = 0;
 
   std::uint64_t announced_head = 0;  // The newest local sequence that the peer knows of.
   std::unique_ptr<SyncRequest> unanswered_request;

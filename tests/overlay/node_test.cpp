@@ -125,14 +125,26 @@ TEST_F(NodeTest, forwards_after_the_proof_and_opens_after_the_filter) {
   ASSERT_TRUE(push_record(1, make_record(1)));
   EXPECT_TRUE(sent_batches_.empty());
   finish_check(CheckVerdict::Verified);
-  EXPECT_EQ(sent_batches_.size(), kHostCount - 1);
+  EXPECT_EQ(sent_batches_.size(), kHostCount - 2);
   advance_time(5s);
+  EXPECT_EQ(sent_batches_.size(), kHostCount - 1);
   EXPECT_EQ(lease_deadline_, TimePoint{});
   EXPECT_EQ(get_status().lease_state, LeaseState::CatchingUp);
   node_->handle_filter_enforced(claim_, time_);
   advance_time(1s);
   EXPECT_GT(lease_deadline_, time_);
   EXPECT_LT(lease_deadline_, time_ + 3s);
+}
+
+TEST_F(NodeTest, peers_that_proved_the_claim_get_only_a_later_offer) {
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  ASSERT_TRUE(push_record(2, make_record(2)));
+  ASSERT_TRUE(push_record(3, make_record(3, Build::Vulnerable, 1)));
+  finish_check(CheckVerdict::Verified);
+  EXPECT_EQ(std::exchange(sent_batches_, {}).size(), kHostCount - 3);
+  advance_time(2s);
+  ASSERT_EQ(sent_batches_.size(), 2);
+  EXPECT_EQ(sent_batches_[0].records.at(0).encoded_alert, "");
 }
 
 TEST_F(NodeTest, answers_to_pings_from_before_a_pause_do_not_open_the_lease) {
