@@ -340,13 +340,16 @@ CheckScheduler::Budget CheckScheduler::select_budget(const QueuedAlert& entry,
     return Budget::Repeated;
   }
   const bool was_refuted = account.other_build_refutation_count.get_count(get_time()) > 0;
-  // Catch-up is not rate-limited, except for likely forgers.
-  if (!context_.is_lease_open &&
-      (entry.source == AlertSource::ChosenPeer ||
-       (entry.source == AlertSource::OtherPeer && !(was_refuted && has_seen_forgery())))) {
+  const bool is_same_build = context_.runs_claimed_build(entry.record.claim);
+  // Catch-up is not rate-limited, except for likely forgeries. Chosen peers also hold a true alert
+  // for this build, so a wider sample does not add a check for each of its forgers.
+  const bool is_likely_forgery =
+      has_seen_forgery() && (was_refuted || (is_same_build && !is_corroborated(entry)));
+  if (!context_.is_lease_open && (entry.source == AlertSource::ChosenPeer ||
+                                  (entry.source == AlertSource::OtherPeer && !is_likely_forgery))) {
     return Budget::Unlimited;
   }
-  if (context_.runs_claimed_build(entry.record.claim)) {
+  if (is_same_build) {
     return entry.source == AlertSource::OtherPeer ? Budget::OtherPeers : Budget::Unlimited;
   }
   if (entry.source == AlertSource::ChosenPeer) return Budget::PerPeer;
