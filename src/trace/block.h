@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory_resource>
+#include <string>
 #include <vector>
 
 #include "common/bytes.h"
@@ -83,9 +85,9 @@ struct Block {
     bool operator==(const Constant&) const = default;
   };
 
-  Bytes code;
-  std::vector<MicroOperation> operations;
-  std::vector<Constant> constants;  // 8 bytes each, from kConstantsOffset.
+  std::pmr::string code;
+  std::pmr::vector<Constant> constants;  // 8 bytes each, from kConstantsOffset.
+  std::pmr::vector<MicroOperation> operations;
   BlockExit exit = BlockExit::Jump;
   FrameOffset next_address = 0;
   std::uint16_t instruction_count = 0;

@@ -78,20 +78,29 @@ ByteView read_code(AddressSpace& memory, std::uint64_t address, CodeBuffer& buff
   return {reinterpret_cast<const char*>(buffer.bytes.data()), size};
 }
 
+namespace {
+
+[[gnu::noinline]] const Block& read_block(TraceState& state, BlockCache& cache, Task& task,
+                                          const CodeRegion& region, std::uint64_t address) {
+  CodeBuffer buffer;
+  ByteView code = read_code(task.get_memory(), address, buffer);
+  code = code.substr(0, check_code_origin(state, task, code, buffer));
+  if (region.block_index == nullptr) return cache.find_or_compile(code);
+  const Block& block = cache.add_block(code);
+  region.block_index->add_block(address - region.start, block);
+  return block;
+}
+
+}  // namespace
+
 LoadedBlock load_block(TraceState& state, BlockCache& cache, Task& task, std::uint64_t address) {
   const CodeRegion region = find_code_region(state.trace, cache, *task.process, address);
   const std::uint64_t offset = address - region.start;
   LoadedBlock loaded{nullptr, region.get_location(address), region.is_runtime_library};
   if (region.is_vdso) loaded.vdso_function = find_vdso_function(offset);
 
-  const Block*& block =
-      region.block_index != nullptr ? (*region.block_index)[offset] : loaded.block;
-  if (block == nullptr) {
-    CodeBuffer buffer;
-    const ByteView code = read_code(task.get_memory(), address, buffer);
-    block = &cache.find_or_compile(code.substr(0, check_code_origin(state, task, code, buffer)));
-  }
-  loaded.block = block;
+  if (region.block_index != nullptr) loaded.block = region.block_index->find_block(offset);
+  if (loaded.block == nullptr) loaded.block = &read_block(state, cache, task, region, address);
   return loaded;
 }
 

@@ -8,20 +8,25 @@
 namespace tocsin {
 namespace {
 
-// Applies to the service's code and to the runtime libraries separately.
-constexpr std::size_t kMaxVisitedBlockCount = 3000;
+constexpr std::size_t kMaxServiceBlockCount = 3000;
+// Most blocks that a library function can reach never run.
+constexpr std::size_t kMaxLibraryBlockCount = 1000;
 
 class CodePreloader {
  public:
   CodePreloader(BlockCache& cache, int task_id) : cache_(cache), modules_(task_id) {
     task_.get_memory().select_task(task_id);
+    for (const MemoryMapping& mapping : modules_.get_mappings()) {
+      is_library_by_mapping_.push_back(modules_.is_runtime_library(mapping.start));
+    }
   }
 
   void preload_blocks() {
     for (const MemoryMapping& mapping : modules_.get_mappings()) {
       if (!mapping.is_executable || modules_.is_runtime_library(mapping.start)) continue;
-      for (const auto& entry : cache_.get_block_index(mapping))
-        add_address(mapping.start + entry.first);
+      for (const std::uint64_t offset : cache_.get_block_index(mapping).list_offsets()) {
+        add_address(mapping.start + offset);
+      }
     }
     for (; !pending_.empty(); pending_.pop()) visit_block(pending_.front());
   }
@@ -31,9 +36,12 @@ class CodePreloader {
   bool add_address(std::uint64_t address) {
     const MemoryMapping* mapping = modules_.find_mapping(address);
     if (mapping == nullptr || !mapping->is_executable) return false;
-    auto& visited = modules_.is_runtime_library(address) ? library_addresses_ : service_addresses_;
-    if (visited.size() < kMaxVisitedBlockCount && visited.insert(address).second)
+    const bool is_library = is_library_by_mapping_[mapping - modules_.get_mappings().data()];
+    auto& visited = is_library ? library_addresses_ : service_addresses_;
+    if (visited.size() < (is_library ? kMaxLibraryBlockCount : kMaxServiceBlockCount) &&
+        visited.insert(address).second) {
       pending_.push(address);
+    }
     return true;
   }
 
@@ -51,6 +59,7 @@ class CodePreloader {
 
   BlockCache& cache_;
   const ModuleMap modules_;
+  std::vector<bool> is_library_by_mapping_;
   const TraceOptions options_{};
   TraceState state_{options_};
   Task task_{.process = std::make_shared<Process>(Process{AddressSpace(state_.memory_counters)})};

@@ -5,7 +5,7 @@
 namespace tocsin {
 
 // Compiles code of the task's process that has not run yet: the neighbours of the service's own
-// cached blocks, and the start of the library functions that they call. It visits at most 6,000
+// cached blocks, and the start of the library functions that they call. It visits at most 4,000
 // blocks, nearest first.
 void preload_code(BlockCache& cache, int task_id);
 

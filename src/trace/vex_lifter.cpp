@@ -7,6 +7,12 @@
 
 #include "trace/block.h"
 
+// libVEX type-checks its own output twice for each block, which is a third of the time to lift it.
+// The linker's --wrap option redirects those calls here.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" void __wrap_sanityCheckIRSB(const IRSB* /*block*/, const HChar* /*caller*/,
+                                       Bool /*requires_flatness*/, IRType /*word_type*/) {}
+
 namespace tocsin {
 namespace {
 
