@@ -1,10 +1,11 @@
 add_subdirectory(scenario)
+add_subdirectory(trickle)
 
 tocsin_add_library(drill
   DEPENDS tocsin_config tocsin_control tocsin_hostile tocsin_scenario nftables)
 tocsin_add_executable(tocsin-drill SOURCES main.cpp DEPENDS tocsin_drill)
 tocsin_add_executable(tocsin-hostile SOURCES hostile_main.cpp
-  DEPENDS tocsin_drill tocsin_overlay_network)
+  DEPENDS tocsin_drill tocsin_overlay_network tocsin_trickle)
 
 add_library(tocsin-disk-faults MODULE disk_fault_preload.c)
 set_target_properties(tocsin-disk-faults PROPERTIES PREFIX ""

@@ -4,10 +4,12 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <csignal>
 #include <iostream>
+#include <optional>
 
 #include "agent/overlay_network.h"
 #include "drill/require.h"
 #include "drill/traffic.h"
+#include "drill/trickle/socket_trickler.h"
 #include "platform/clock.h"
 #include "sim/hostile/hostile_node.h"
 #include "toys/freight/messages.h"
@@ -62,6 +64,8 @@ void run_hostile_peer(const HostileOptions& options) {
   const HostIdentity identity =
       require_success(load_config(options.config_path).and_then(load_host_identity));
   asio::io_context io_context(1);
+  std::optional<SocketTrickler> trickler;
+  if (behaviour == hostile::Behaviour::Trickle) trickler.emplace(io_context);
   OverlayNetwork network(io_context, identity);
   hostile::HostileNode node(
       make_membership(*identity.roster), identity.index,
@@ -82,9 +86,11 @@ void run_hostile_peer(const HostileOptions& options) {
   node.start(get_current_time());
 
   asio::posix::stream_descriptor standard_input(io_context, STDIN_FILENO);
-  standard_input.async_wait(
-      asio::posix::stream_descriptor::wait_read,
-      [&](std::error_code /*error*/) { node.activate(behaviour, get_current_time()); });
+  standard_input.async_wait(asio::posix::stream_descriptor::wait_read,
+                            [&](std::error_code /*error*/) {
+                              if (trickler) trickler->start_trickling();
+                              node.activate(behaviour, get_current_time());
+                            });
   io_context.run();
 }
 

@@ -18,10 +18,12 @@ enum class EventType : std::uint8_t {
   Connect,
   Accept,
   Data,
+  Fragment,  // One byte of a trickled frame. Its last byte is a Data event.
   Close,
   // Within a host.
   DialTimeout,
   Timer,
+  TrickleTimer,  // The next byte for `peer` is due. The last one has the message as its payload.
   Task,
   AgentRun,  // The agent's thread can handle its pending events.
   // Within a Machine.

@@ -120,6 +120,7 @@ class Outbreak {
       fleet_.get_world().set_batching(is_batched);
       Duration step = is_batched ? kBatchInterval : kStep;
       if (remaining > 0ns) step = std::min(step, remaining);
+      if (remaining >= 0ns && remaining <= options_.scenario.detection_delay / 2) sample_idle_wan();
       send_attacks(fleet_.get_time() + step - release_time_);
       send_benign_requests(step);
       fleet_.run_for(step);
@@ -144,6 +145,7 @@ class Outbreak {
     report["measurement"] = "simulation";
     if (second_bug_ms) report["second_bug_last_host_ms"] = *second_bug_ms;
     if (!times_ms.empty()) report["median_host_ms"] = times_ms[times_ms.size() / 2];
+    if (idle_wan_mbit_) report["idle_wan_mbit"] = *idle_wan_mbit_;
     report["duration_ms"] = to_milliseconds(fleet_.get_time() - release_time_);
     report["muted_honest_count"] = fleet_.count_muted_honest_hosts();
     for (const auto& [key, total] : sum_totals()) report[key] = total - initial_totals_[key];
@@ -175,6 +177,17 @@ class Outbreak {
               (options_.scenario.second_bug_delay && host.get_protection_time(1) == kNever));
     };
     return std::none_of(fleet_.get_hosts().begin(), fleet_.get_hosts().end(), is_unprotected);
+  }
+
+  void sample_idle_wan() {
+    const std::uint64_t byte_count = fleet_.get_world().get_uplink(0).wan_byte_count;
+    if (idle_start_time_ == kNever) {
+      idle_start_time_ = fleet_.get_time();
+      idle_start_byte_count_ = byte_count;
+    } else if (!has_scan_traffic()) {
+      idle_wan_mbit_ = 0.008 * static_cast<double>(byte_count - idle_start_byte_count_) /
+                       to_milliseconds(fleet_.get_time() - idle_start_time_);
+    }
   }
 
   void send_attacks(Duration end_offset) {
@@ -287,6 +300,9 @@ class Outbreak {
   std::vector<bool> is_infected_ = std::vector<bool>(layout_.hosts.size());
   std::vector<double> infection_times_ms_;
   std::map<std::string, std::uint64_t> initial_totals_;
+  TimePoint idle_start_time_ = kNever;
+  std::uint64_t idle_start_byte_count_ = 0;
+  std::optional<double> idle_wan_mbit_;
   scenario::Summary summary_;
 };
 

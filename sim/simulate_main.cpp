@@ -50,6 +50,8 @@ void add_cost_options(CLI::App& parser, CostModel& costs) {
   add_duration_option(parser, "--fsync-time", costs.fsync, "Waiting time to save a filter");
   add_duration_option(parser, "--message-cost", costs.message,
                       "CPU time to send or receive a message");
+  add_duration_option(parser, "--handshake-cost", costs.handshake,
+                      "CPU time of a handshake, for each side");
   add_duration_option(parser, "--replica-cost", costs.replica_start,
                       "CPU time to replace a replica after each replay");
   add_duration_option(parser, "--installation-cost", costs.installation,
@@ -126,6 +128,8 @@ int run_command(int argument_count, char** arguments) {
   add_machine_options(parser, options.world.machines);
   add_overlay_options(parser, options.world.overlay);
   add_run_options(parser, options);
+  parser.set_config("--options-file", "", "TOML file of options; the command line overrides it");
+  parser.allow_config_extras(CLI::config_extras_mode::error);
   CLI11_PARSE(parser, argument_count, arguments);
 
   const Result<nlohmann::json> report = simulate_outbreak(options);

@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "sim/hostile/behaviour.h"
+#include "transport/transport.h"
+
 namespace tocsin::sim {
 namespace {
 
@@ -10,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr Duration kSignCost = 60us;
 constexpr Duration kVerifyCost = 140us;
 constexpr int kHandshakeFlightCount = 5;
+// The Hello and the answer to the peer's Hello, which are not trickled.
+constexpr std::size_t kAdmissionMessageCount = 2;
 
 Bytes compute_signature(HostIndex signer, ByteView statement) {
   Bytes signature;
@@ -36,16 +41,21 @@ SimulatedNetwork::Notification SimulatedNetwork::handle_event(const Event& event
 
   const auto found = connections_.find(event.peer);
   if (!peer || found == connections_.end() || found->second.identifier != event.identifier) {
-    if (event.type != EventType::Close && event.type != EventType::DialTimeout) {
+    if (event.type != EventType::Close && event.type != EventType::DialTimeout &&
+        event.type != EventType::TrickleTimer) {
       Connection unknown{event.identifier};
       send_segment(event.peer, unknown, EventType::Close);
     }
     return {};
   }
   Connection& connection = found->second;
-  if (event.type == EventType::Data) {
-    charge_transfer(event.peer, world_.get_settings().costs.message);
-    return {.peer = *peer, .has_message = true};
+  if (event.type == EventType::Data || event.type == EventType::Fragment) {
+    return receive_data(event, *peer, connection);
+  }
+  if (event.type == EventType::TrickleTimer) {
+    send_segment(event.peer, connection,
+                 event.payload.empty() ? EventType::Fragment : EventType::Data, event.payload);
+    return {};
   }
   if (event.type == EventType::Accept) {
     charge_transfer(event.peer, world_.get_settings().costs.handshake, kHandshakeFlightCount);
@@ -75,6 +85,19 @@ SimulatedNetwork::Notification SimulatedNetwork::accept_connection(const Event& 
   connection = {event.identifier, true, false, dial_time, current_time_};
   send_segment(event.peer, connection, EventType::Accept);
   return {.peer = peer, .is_disconnected = was_established, .is_connected = true};
+}
+
+SimulatedNetwork::Notification SimulatedNetwork::receive_data(const Event& event, HostIndex peer,
+                                                              Connection& connection) {
+  charge_transfer(event.peer, world_.get_settings().costs.message);
+  if (event.type == EventType::Data) {
+    connection.frame_start_time = kNever;
+    return {.peer = peer, .has_message = true};
+  }
+  connection.frame_start_time = std::min(connection.frame_start_time, current_time_);
+  if (current_time_ - connection.frame_start_time < TransportLimits().frame_timeout) return {};
+  close_link(event.peer);
+  return {.peer = peer, .is_disconnected = true};
 }
 
 void SimulatedNetwork::set_membership(std::shared_ptr<const overlay::Membership> membership) {
@@ -124,6 +147,10 @@ void SimulatedNetwork::connect_peer(HostIndex peer) {
 void SimulatedNetwork::send_message(HostIndex peer, ByteView message) {
   const auto found = connections_.find(to_world_index(peer));
   if (found == connections_.end() || !found->second.is_established) return;
+  auto& [destination, connection] = *found;
+  if (++connection.sent_message_count > kAdmissionMessageCount && is_trickling_) {
+    return trickle_message(destination, connection, message);
+  }
   send_segment(found->first, found->second, EventType::Data, message);
 }
 
@@ -142,6 +169,17 @@ void SimulatedNetwork::set_timer(TimePoint deadline) {
   if (deadline >= timer_event_time_) return;
   timer_event_time_ = std::max(deadline, current_time_);
   world_.post_event(self_, {timer_event_time_, EventType::Timer, self_});
+}
+
+void SimulatedNetwork::trickle_message(HostIndex destination, Connection& connection,
+                                       ByteView message) {
+  TimePoint& time = connection.trickle_end_time;
+  time = std::max(time, current_time_);
+  for (std::size_t byte_count = message.size() + kFramingBytes; byte_count > 0; --byte_count) {
+    time += hostile::kTrickleByteInterval;
+    world_.post_event(self_, {time, EventType::TrickleTimer, self_, destination,
+                              connection.identifier, byte_count == 1 ? Bytes(message) : Bytes()});
+  }
 }
 
 void SimulatedNetwork::send_segment(HostIndex destination, Connection& connection, EventType type,

@@ -35,6 +35,8 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   [[nodiscard]] std::vector<HostIndex> list_connected_peers() const;
   // The kernel closes a killed process's sockets. After a power loss, peers are told nothing.
   void close_all_links(bool notifies_peers);
+  // Sends frames one byte at a time, as drill::SocketTrickler does.
+  void start_trickling() { is_trickling_ = true; }
 
   void connect_peer(HostIndex peer) override;
   void disconnect_peer(HostIndex peer) override { close_link(to_world_index(peer)); }
@@ -51,10 +53,16 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
     bool is_outbound = false;
     TimePoint dial_time;
     TimePoint establish_time;
+    std::size_t sent_message_count = 0;
     TimePoint last_arrival_time;  // Of what this host sent, which keeps it in order.
+    TimePoint trickle_end_time;
+    TimePoint frame_start_time = kNever;  // Of an incomplete inbound frame.
   };
 
   [[nodiscard]] Notification accept_connection(const Event& event, HostIndex peer);
+  [[nodiscard]] Notification receive_data(const Event& event, HostIndex peer,
+                                          Connection& connection);
+  void trickle_message(HostIndex destination, Connection& connection, ByteView message);
   void send_segment(HostIndex destination, Connection& connection, EventType type,
                     ByteView payload = {});
   void close_link(HostIndex destination);
@@ -71,6 +79,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   std::shared_ptr<const overlay::Membership> membership_;
   std::unordered_map<HostIndex, Connection> connections_;  // By world index.
   std::uint32_t dial_count_ = 0;
+  bool is_trickling_ = false;
   TimePoint current_time_;
   TimePoint agent_idle_time_;
   Duration agent_cpu_time_{};

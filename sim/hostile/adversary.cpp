@@ -12,8 +12,6 @@ using overlay::Record;
 using overlay::RecordBatch;
 
 constexpr Duration kAttackInterval = 250ms;
-constexpr Duration kTrickleByteInterval = 50ms;
-constexpr std::size_t kMaxDelayedMessageCount = 64;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
 // Starts the last message of every forgery. A random suffix makes each one unique.
 constexpr std::string_view kForgeryMarker = "inert-forgery-";
@@ -72,17 +70,11 @@ void Adversary::disconnect_peer(HostIndex peer) {
 
 void Adversary::send_message(HostIndex peer, ByteView encoding) {
   if (!behaviour_) return network_.send_message(peer, encoding);
+  if (behaviour_ == Behaviour::Silent) return;
   overlay::Message message = overlay::decode_message(encoding).value();
-  if (behaviour_ == Behaviour::Silent || std::holds_alternative<RecordBatch>(message)) return;
-  rewrite_message(peer, message);
-  Bytes rewritten = overlay::encode_message(message);
-  if (behaviour_ != Behaviour::Trickle) return network_.send_message(peer, rewritten);
-
-  auto& queue = victims_[peer].delayed_messages;
-  if (queue.size() == kMaxDelayedMessageCount) return;
-  const TimePoint start_time = queue.empty() ? current_time_ : queue.back().first;
-  const Duration duration = kTrickleByteInterval * static_cast<std::int64_t>(rewritten.size());
-  queue.emplace_back(start_time + duration, std::move(rewritten));
+  if (std::holds_alternative<RecordBatch>(message)) return;
+  if (!rewrite_message(peer, message)) return network_.send_message(peer, encoding);
+  network_.send_message(peer, overlay::encode_message(message));
 }
 
 void Adversary::set_timer(TimePoint deadline) {
@@ -92,8 +84,9 @@ void Adversary::set_timer(TimePoint deadline) {
 
 void Adversary::observe_records(const RecordBatch& batch) {
   for (const Record& record : batch.records) {
-    if (record.claim.build_id != inputs_->target.build_id || !decode_alert(record.encoded_alert) ||
-        record.encoded_alert.find(kForgeryMarker) != Bytes::npos) {
+    if (record.claim.build_id != inputs_->target.build_id ||
+        record.encoded_alert.find(kForgeryMarker) != Bytes::npos ||
+        !decode_alert(record.encoded_alert)) {
       continue;
     }
     const bool is_new_bug = !observed_record_ || observed_record_->claim != record.claim;
@@ -111,29 +104,29 @@ void Adversary::answer_sync_request(HostIndex peer, const overlay::SyncRequest& 
   if (auto record = make_attack_record()) send_record(peer, std::move(*record), true);
 }
 
-void Adversary::rewrite_message(HostIndex peer, overlay::Message& message) {
-  if (auto* pong = std::get_if<overlay::Pong>(&message)) pong->heads = {victims_[peer].head, 0};
+bool Adversary::rewrite_message(HostIndex peer, overlay::Message& message) {
+  if (auto* pong = std::get_if<overlay::Pong>(&message)) {
+    pong->heads = {victims_[peer], 0};
+    return true;
+  }
   auto* hello = std::get_if<overlay::Hello>(&message);
   auto* state = hello != nullptr ? &hello->link_state : std::get_if<overlay::LinkState>(&message);
-  if (state != nullptr && behaviour_ == Behaviour::Lie) {
-    state->suspects_partition = !state->suspects_partition;
-  }
+  if (state == nullptr || behaviour_ != Behaviour::Lie) return false;
+  state->suspects_partition = !state->suspects_partition;
+  return true;
 }
 
 void Adversary::run_attack(overlay::Node& node) {
   const std::optional<Record> record = make_attack_record();
-  const bool is_connected = node.get_status(current_time_).lease_state == overlay::LeaseState::Open;
-  for (auto& [peer, victim] : victims_) {
+  Bytes false_state;
+  if (behaviour_ == Behaviour::Lie) {
+    const bool is_open = node.get_status(current_time_).lease_state == overlay::LeaseState::Open;
+    false_state = overlay::encode_message(overlay::LinkState{overlay::Interest::Flood, is_open});
+  }
+  for (const auto& [peer, head] : victims_) {
     if (record) send_record(peer, *record);
     if (behaviour_ == Behaviour::Garble) send_garbled_record(peer);
-    if (behaviour_ == Behaviour::Lie) {
-      network_.send_message(peer, overlay::encode_message(
-                                      overlay::LinkState{overlay::Interest::Flood, is_connected}));
-    }
-    for (auto& queue = victim.delayed_messages;
-         !queue.empty() && queue.front().first <= current_time_; queue.pop_front()) {
-      network_.send_message(peer, queue.front().second);
-    }
+    if (behaviour_ == Behaviour::Lie) network_.send_message(peer, false_state);
   }
   if (behaviour_ == Behaviour::Reconnect) reconnect_to_victim(node);
 }
@@ -161,7 +154,7 @@ void Adversary::send_garbled_record(HostIndex peer) {
 void Adversary::send_record(HostIndex peer, Record record, bool is_sync_reply) {
   const auto victim = victims_.find(peer);
   if (victim == victims_.end() || network_.get_queued_bytes(peer) > kMaxQueuedBytes) return;
-  const std::uint64_t head = record.sequence = ++victim->second.head;
+  const std::uint64_t head = record.sequence = ++victim->second;
   network_.send_message(
       peer, overlay::encode_message(RecordBatch{
                 LogKind::Verified, head - 1, head, head, is_sync_reply, {std::move(record)}}));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -42,14 +41,10 @@ class Adversary : public overlay::NetworkEnvironment {
   void set_timer(TimePoint deadline) override;
 
  private:
-  struct Victim {
-    std::uint64_t head = 0;  // Of the log that this peer is told about.
-    std::list<std::pair<TimePoint, Bytes>> delayed_messages;
-  };
-
   void observe_records(const overlay::RecordBatch& batch);
   void answer_sync_request(overlay::HostIndex peer, const overlay::SyncRequest& request);
-  void rewrite_message(overlay::HostIndex peer, overlay::Message& message);
+  // Returns whether the message may have changed.
+  bool rewrite_message(overlay::HostIndex peer, overlay::Message& message);
   void run_attack(overlay::Node& node);
   void reconnect_to_victim(overlay::Node& node);
   void send_garbled_record(overlay::HostIndex peer);
@@ -62,7 +57,8 @@ class Adversary : public overlay::NetworkEnvironment {
   overlay::RandomGenerator random_;
   overlay::NetworkEnvironment& network_;
   std::optional<Behaviour> behaviour_;
-  std::map<overlay::HostIndex, Victim> victims_;
+  // For each connected peer, the head of the log that it is told about.
+  std::map<overlay::HostIndex, std::uint64_t> victims_;
   std::optional<overlay::Record> observed_record_;  // The newest alert that no adversary made.
   BugId first_bug_id_;
   overlay::TokenBucket<2, 1000> race_budget_;  // Attacks made at once, to overtake a new alert.

@@ -7,6 +7,7 @@
 
 #include "alert/alert.h"
 #include "common/result.h"
+#include "common/time.h"
 #include "overlay/types.h"
 
 namespace tocsin::hostile {
@@ -20,10 +21,12 @@ enum class Behaviour : std::uint8_t {
   ForgeHanging,   // Streams alerts that make the replica run until its timeout.
   ForgeRelayed,   // Streams signed forgeries that claim another build, for honest hosts to relay.
   FloodVariants,  // Streams valid variants, once it has seen an honest alert.
-  Trickle,        // Sends its frames one byte at a time.
+  Trickle,        // Answers heartbeats, while its network sends frames one byte at a time.
   Reconnect,      // Forges, and reconnects after each forgery to reset its budget.
   Lie,            // Offers alerts that it never delivers, and reports false lease states.
 };
+
+inline constexpr Duration kTrickleByteInterval = std::chrono::milliseconds(50);
 
 [[nodiscard]] std::string_view to_string(Behaviour behaviour);
 // Parses a comma-separated list of names, or "mixed" for every behaviour.

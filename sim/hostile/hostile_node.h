@@ -13,8 +13,7 @@ namespace tocsin::hostile {
 // It runs the production Node and follows the protocol until activate(), but has no verifier and
 // never forwards a true alert. The event functions have the contracts of overlay::Node.
 //
-// Messages are whole at this level, so Behaviour::Trickle delays each one in proportion to its
-// size. A process that controls its sockets may split the bytes as well.
+// Messages are whole at this level, so the caller splits them for Behaviour::Trickle.
 class HostileNode {
  public:
   HostileNode(std::shared_ptr<const overlay::Membership> membership, overlay::HostIndex self,

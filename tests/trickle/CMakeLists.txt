@@ -1,0 +1,1 @@
+tocsin_add_tests(trickle DEPENDS tocsin_transport tocsin_trickle)
