@@ -37,7 +37,8 @@ bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t re
 
 Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Record& record) {
   const bool is_relayed = log == LogKind::Relayed;
-  if (!is_relayed && checks_.is_suspended(record.origin_id)) return false;
+  const AlertSource source = is_relayed ? AlertSource::Relay : classify_peer(peer, record.claim);
+  if (!is_relayed && checks_.is_suspended(record.origin_id, source)) return false;
   const bool is_relayable = !record.signature.empty() && should_relay(record);
   const std::uint64_t record_key = is_relayed || is_relayable ? compute_record_key(record) : 0;
   if (is_relayed && !needs_alert(log, record, record_key)) {
@@ -51,9 +52,8 @@ Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Reco
   }
   if (needs_relay) relay_.submit_record(record, record_key);
   if (is_relayed) submitted_statements_[record_key ^ record.origin_id] = true;
-  const bool is_accepted = checks_.submit_alert(
-      record, std::move(alert), is_relayed ? AlertSource::Relay : classify_peer(peer, record.claim),
-      is_relayable && relay_.has_record(record_key));
+  const bool is_accepted = checks_.submit_alert(record, std::move(alert), source,
+                                                is_relayable && relay_.has_record(record_key));
   // A relayed alert that does not fit is dropped: its origin is over its quota.
   return is_accepted || is_relayed;
 }

@@ -25,6 +25,7 @@ constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxAttemptCount = 16;
 constexpr Duration kDeferralDelay = 500ms;
+constexpr Duration kBudgetJitter = 2s;
 
 }  // namespace
 
@@ -146,9 +147,10 @@ void CheckScheduler::handle_build_change(std::string_view service) {
   schedule_run();
 }
 
-bool CheckScheduler::is_suspended(HostId peer_id) const {
-  return queue_.count_alerts(peer_id, AlertSource::OtherPeer) >= kMaxRateLimitedAlertCount &&
-         count_wasted_checks(context_.get_account(peer_id)) > 0;
+bool CheckScheduler::is_suspended(HostId peer_id, AlertSource source) const {
+  return queue_.count_alerts(peer_id, source) >= kMaxRateLimitedAlertCount &&
+         ((source == AlertSource::OtherPeer && context_.is_lease_open) ||
+          count_wasted_checks(context_.get_account(peer_id)) > 0);
 }
 
 bool CheckScheduler::has_runnable_alerts() const {
@@ -407,11 +409,15 @@ void CheckScheduler::record_inconclusive_check(QueuedAlert& entry, Duration dura
 
 void CheckScheduler::record_false_claim(const QueuedAlert& entry) {
   context_.penalise_host(entry.record.origin_id);
-  // The bursts are for a fleet without forgers.
+  // The bursts are for a fleet without forgers. Jitter keeps hosts that were attacked together from
+  // checking together.
   if (false_claim_count_.add_event(get_time()) == 0) {
-    repeated_budget_.take_all_tokens(get_time());
-    other_peers_budget_.take_all_tokens(get_time());
-    other_builds_budget_.take_all_tokens(get_time());
+    const auto draw_time = [&] {
+      return get_time() - kBudgetJitter / 2 + context_.random.draw_duration(kBudgetJitter);
+    };
+    repeated_budget_.take_all_tokens(draw_time());
+    other_peers_budget_.take_all_tokens(draw_time());
+    other_builds_budget_.take_all_tokens(draw_time());
   }
   forgery_count_.add_event(get_time());
 }

@@ -53,8 +53,9 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool has_direct_alerts(HostId origin_id) const {
     return queue_.count_alerts(origin_id, AlertSource::ChosenPeer) > 0;
   }
-  // True if a peer has wasted a check and its share of the queue is full.
-  [[nodiscard]] bool is_suspended(HostId peer_id) const;
+  // True if a peer's checks are rate-limited whatever it claims, and its share of the queue is
+  // full.
+  [[nodiscard]] bool is_suspended(HostId peer_id, AlertSource source) const;
   // True if a check is running or could start within a second.
   [[nodiscard]] bool has_runnable_alerts() const;
   [[nodiscard]] bool has_unenforced_proof() const { return !unenforced_proofs_.empty(); }

@@ -13,7 +13,7 @@ constexpr Duration kMinRepairDelay = 700ms;
 constexpr Duration kRepairJitter = 1s;
 constexpr Duration kFullLinkRetryDelay = 50ms;
 constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
-constexpr std::size_t kMaxAnnouncedRecordCount = 16;
+constexpr std::size_t kMaxWanAnnouncedRecordCount = 16;
 constexpr std::size_t kMaxInitialOfferCount = 4;
 constexpr std::array kLogKinds{LogKind::Verified, LogKind::Relayed};
 
@@ -139,7 +139,8 @@ void LogSender::send_offers(Peer& peer, LogKind log) {
   const std::uint64_t head = context_.logs[log].get_head();
   const std::uint64_t after_sequence = std::exchange(peer.link.sync[log].announced_head, head);
   if (after_sequence == head) return;
-  if (head - after_sequence <= kMaxAnnouncedRecordCount) {
+  if (head - after_sequence <=
+      (peer.is_remote ? kMaxWanAnnouncedRecordCount : kMaxBatchRecordCount)) {
     context_.send_message(peer, context_.logs[log].list_offers({log, after_sequence}));
   } else {
     // The peer probably holds most of them, which a sync request finds out more cheaply.
