@@ -67,7 +67,7 @@ From reading only:
 - seccomp compares 64 bits where `prctl` and `kill` read 32. Injected code can use that to make its own
   check inconclusive, as it can by hanging.
 - A service that restarts into another build while its agent is paused is served with the old build's
-  filters until the lease ends.
+  filters until the lease ends. Fixed later: [live-monitoring.md](live-monitoring.md#a-build-change-without-the-agent).
 - A commit that a killed agent had not synced counts as saved after a restart, even if the sync at
   start-up fails.
 - Above the hard limit on descriptors in flight, a spawned supervisor exits and its service restarts.

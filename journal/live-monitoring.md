@@ -45,3 +45,16 @@ start, one restart and two replicas from 1,242 `ptrace` calls to 464.
   ready, so the build identity depended on timing. Libraries that glibc loads for itself no longer count.
 - A syscall that began before readiness and ended after it was taken for a configuration reload, and
   repeated the ready event. A reload now needs a `SIGHUP` and changed content.
+
+## A build change without the agent
+
+A service that restarted into another build while its agent was paused was served with the old build's
+filters until the lease ended, and for longer under `gate open` or on an exempt network. A filter could
+then block a request that the new build handles safely (P6), and a rollback was served without its filter.
+
+| Option | Judgement |
+|---|---|
+| The supervisor holds a new build until the agent acknowledges it | The guard still judges with the old filters, and a reload cannot be held. |
+| The guard asks the agent before each block | It costs a round trip, and does nothing for a rollback. |
+| The supervisor closes a pipe or socket that the guard watches | The guard can read client input first in the same `epoll_wait` batch. |
+| A flag in a sealed `memfd`, read with the lease (chosen) | One load for each read, with no ordering problem. The agent's channel to the guard had to learn to carry descriptors. |

@@ -134,7 +134,7 @@ void ProtectedService::serve_build(const RunningService& service, TimePoint swit
     on_build_changed_();
   }
   stop_reason_.clear();
-  context_.guard.set_backend(config_.name, service.backend);
+  context_.guard.set_backend(config_.name, service.backend, service.build_flag);
   context_.events.write_event("service_started", {{"service", config_.name},
                                                   {"build_id", service.build_id.to_hex()},
                                                   {"pid", service.process_id}});

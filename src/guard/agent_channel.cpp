@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "platform/descriptor_transfer.h"
 #include "platform/message_framing.h"
 
 namespace tocsin {
@@ -20,17 +21,37 @@ void AgentChannel::send_report(const guard_wire::Report& report) {
 
 void AgentChannel::transfer_messages() {
   socket_.flush();
-  std::array<char, 65536> buffer;
-  input_ += socket_.receive(buffer);
+  const bool has_input_ended = !receive_input();
   const Result<> result = deliver_commands();
   if (!result) fmt::print(stderr, "tocsin-guard: {}\n", result.error().message);
-  if (!result || socket_.has_input_ended()) {
-    socket_.close();
-    input_.clear();
-    handlers_.on_close();
-  } else if (socket_.is_readable()) {
-    continuation_timer_.start();
+  if (result && !has_input_ended) return;
+  continuation_timer_.cancel();
+  socket_.close();
+  input_.clear();
+  descriptors_.clear();
+  handlers_.on_close();
+}
+
+// Returns false at the end of the input.
+bool AgentChannel::receive_input() {
+  std::array<char, 65536> buffer;
+  for (std::size_t total_bytes = 0; total_bytes < buffer.size();) {
+    const SocketResult<std::size_t> length = receive_some_with_descriptors(
+        socket_.get_descriptor(), buffer, descriptors_, /*may_block=*/false);
+    if (!length) return length.error() == SocketError::WouldBlock;
+    if (*length == 0) return false;
+    input_.append(buffer.data(), *length);
+    total_bytes += *length;
   }
+  continuation_timer_.start();
+  return true;
+}
+
+FileDescriptor AgentChannel::take_descriptor() {
+  if (descriptors_.empty()) return {};
+  FileDescriptor descriptor = std::move(descriptors_.front());
+  descriptors_.erase(descriptors_.begin());
+  return descriptor;
 }
 
 Result<> AgentChannel::deliver_commands() {

@@ -5,6 +5,7 @@
 #include "common/time.h"
 #include "guard/guard_reports.h"
 #include "guard/guard_settings.h"
+#include "platform/shared_flag.h"
 
 namespace tocsin {
 
@@ -17,9 +18,11 @@ struct Gate {
   bool has_filters = false;  // The current agent has supplied the saved filters.
   TimePoint lease_deadline;
   TimePoint override_deadline;
+  // The supervisor clears it when the service leaves the build that the filters belong to.
+  std::shared_ptr<const SharedFlag> build_flag;
 
   [[nodiscard]] GateState get_state(GatePolicy policy, TimePoint current_time) const {
-    if (!has_filters) return GateState::Starting;
+    if (!has_filters || (build_flag && !build_flag->is_set())) return GateState::Starting;
     if (current_time < lease_deadline) return GateState::Open;
     if (current_time < override_deadline) return GateState::Overridden;
     return policy == GatePolicy::Screen ? GateState::Screening : GateState::Holding;

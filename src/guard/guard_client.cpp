@@ -91,10 +91,12 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
   }
 
   // For a command that can open a gate. Only the latest of its kind matters.
-  void send_gate_command(const Command& command) {
-    gate_commands_[{command.service(), command.action_case()}] = command;
-    if (link_->needs_liveness_check()) return send_request(command, adapt_handler({}));
-    link_->send_command(command);
+  void send_gate_command(const Command& command,
+                         const std::shared_ptr<const FileDescriptor>& descriptor = nullptr) {
+    gate_commands_[{command.service(), command.action_case()}] = {command, descriptor};
+    if (!descriptor && link_->needs_liveness_check())
+      return send_request(command, adapt_handler({}));
+    link_->send_command(command, descriptor);
   }
 
  private:
@@ -103,6 +105,11 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
   struct Request {
     Command command;
     ResponseHandler handler;  // Empty if the request restores acknowledged state.
+  };
+
+  struct GateCommand {
+    Command command;
+    std::shared_ptr<const FileDescriptor> descriptor;
   };
 
   void restore_state() {
@@ -116,7 +123,8 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
     for (Request& request : unanswered_requests) {
       send_request(std::move(request.command), std::move(request.handler));
     }
-    for (const auto& [key, command] : gate_commands_) link_->send_command(command);
+    for (const auto& [key, entry] : gate_commands_)
+      link_->send_command(entry.command, entry.descriptor);
   }
 
   // Another process can have taken a port meanwhile. A newer configuration may avoid that port.
@@ -233,7 +241,7 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
   // What a new guard receives. Each key starts with the service's name.
   std::optional<Command> configuration_;
   std::set<std::pair<std::string, BugId>> filters_;
-  std::map<std::pair<std::string, Command::ActionCase>, Command> gate_commands_;
+  std::map<std::pair<std::string, Command::ActionCase>, GateCommand> gate_commands_;
 };
 
 GuardClient::GuardClient(asio::io_context& io_context, GuardClientOptions options,
@@ -251,10 +259,12 @@ void GuardClient::configure(const std::vector<GuardServiceSettings>& services,
   implementation_->send_request(std::move(command), adapt_handler(std::move(handler)));
 }
 
-void GuardClient::set_backend(const std::string& service, const std::optional<Endpoint>& backend) {
+void GuardClient::set_backend(const std::string& service, const std::optional<Endpoint>& backend,
+                              const std::shared_ptr<const SharedFlag>& build_flag) {
   Command command = make_command(service);
   *command.mutable_backend() = encode_message(backend.value_or(Endpoint()));
-  implementation_->send_gate_command(command);
+  command.set_carries_build_flag(build_flag != nullptr);
+  implementation_->send_gate_command(command, build_flag ? build_flag->get_descriptor() : nullptr);
 }
 
 void GuardClient::set_lease_deadline(TimePoint deadline) {

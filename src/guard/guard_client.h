@@ -11,6 +11,7 @@
 #include "guard/observed_session.h"
 #include "guard/screening_verdict.h"
 #include "platform/files.h"
+#include "platform/shared_flag.h"
 
 namespace asio {
 class io_context;  // NOLINT(readability-identifier-naming): Asio's name.
@@ -67,8 +68,10 @@ class GuardClient {
   void configure(const std::vector<GuardServiceSettings>& services, CompletionHandler handler);
 
   // Nothing is forwarded to a service before its first back end is set, so add its filters first.
-  // With std::nullopt (the service is down) new clients wait.
-  void set_backend(const std::string& service, const std::optional<Endpoint>& backend);
+  // With std::nullopt (the service is down) new clients wait. Once build_flag is cleared, all input
+  // waits for the next back end.
+  void set_backend(const std::string& service, const std::optional<Endpoint>& backend,
+                   const std::shared_ptr<const SharedFlag>& build_flag = nullptr);
 
   // For all services. A deadline in the past closes the gates.
   void set_lease_deadline(TimePoint deadline);

@@ -43,9 +43,10 @@ void GuardLink::restart(const Error& reason) {
   handlers_.on_close(reason);
 }
 
-void GuardLink::send_command(const guard_wire::Command& command) {
+void GuardLink::send_command(const guard_wire::Command& command,
+                             std::shared_ptr<const FileDescriptor> descriptor) {
   if (!is_open()) return;
-  channel_->send_message(command.SerializeAsString());
+  channel_->send_message(command.SerializeAsString(), std::move(descriptor));
   if (command.needs_response() && outstanding_response_count_++ == 0) {
     silent_interval_count_ = 0;
     check_liveness();

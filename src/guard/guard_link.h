@@ -30,7 +30,8 @@ class GuardLink : public std::enable_shared_from_this<GuardLink> {
   void restart(const Error& reason);
 
   // Does nothing while the channel is closed.
-  void send_command(const guard_wire::Command& command);
+  void send_command(const guard_wire::Command& command,
+                    std::shared_ptr<const FileDescriptor> descriptor = nullptr);
 
   [[nodiscard]] bool is_open() const { return channel_ != nullptr; }
   // The guard has been silent for so long that the next command should ask for a response.

@@ -11,11 +11,14 @@ using guard_wire::Response;
 
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
-Result<> set_backend(ServiceContext& service, const Endpoint& endpoint) {
+Result<> set_backend(ServiceContext& service, const Endpoint& endpoint, FileDescriptor flag_file) {
   std::optional<SocketAddress> backend;
   if (!endpoint.address.empty()) {
     TOCSIN_ASSIGN_OR_RETURN(address, to_socket_address(endpoint));
+    TOCSIN_ASSIGN_OR_RETURN(
+        flag, flag_file.is_valid() ? SharedFlag::open_trusted(std::move(flag_file)) : nullptr);
     backend = address;
+    service.gate.build_flag = std::move(flag);
     service.gate.has_filters = true;
   }
   if (std::exchange(service.backend, backend) != backend) ++service.backend_generation;
@@ -35,8 +38,6 @@ Result<> install_filter(ServiceContext& service, const guard_wire::FilterEntry& 
 Result<> execute_service_command(ServiceContext& service, const Command& command,
                                  Response& response) {
   switch (command.action_case()) {
-    case Command::kBackend:
-      return set_backend(service, decode_message(command.backend()));
     case Command::kInstallFilter:
       return install_filter(service, command.install_filter());
     case Command::kRemoveFilter:
@@ -135,8 +136,12 @@ Result<> GuardServer::execute_command(const Command& command, Response& response
     });
     return {};
   }
+  FileDescriptor flag_file =
+      command.carries_build_flag() ? agent_.take_descriptor() : FileDescriptor();
   ServiceContext* service = services_.find_service(command.service());
   if (service == nullptr) return make_error("service \"{}\" is not configured", command.service());
+  if (command.has_backend())
+    return set_backend(*service, decode_message(command.backend()), std::move(flag_file));
   return execute_service_command(*service, command, response);
 }
 

@@ -4,7 +4,9 @@
 #include <asio/io_context.hpp>
 #include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
-#include <asio/write.hpp>
+#include <deque>
+
+#include "platform/descriptor_transfer.h"
 
 namespace tocsin {
 
@@ -25,9 +27,10 @@ class MessageChannel::Connection : public std::enable_shared_from_this<Connectio
         });
   }
 
-  void send_message(ByteView payload) {
+  void send_message(ByteView payload, std::shared_ptr<const FileDescriptor> descriptor) {
     if (!socket_.is_open() || is_send_disabled_) return;
     append_framed_message(queued_output_, payload);
+    if (descriptor) unsent_descriptors_.push_back(std::move(descriptor));
     if (get_queued_bytes() > kMaxQueuedBytes) {
       is_send_disabled_ = true;
       asio::post(socket_.get_executor(), [self = shared_from_this()] {
@@ -35,12 +38,12 @@ class MessageChannel::Connection : public std::enable_shared_from_this<Connectio
             {fmt::format("unsent data exceeds max_queued_bytes={}", kMaxQueuedBytes)});
       });
     } else if (active_output_.empty()) {
-      start_write();
+      write_output();
     }
   }
 
   [[nodiscard]] std::size_t get_queued_bytes() const {
-    return queued_output_.size() + active_output_.size();
+    return queued_output_.size() + active_output_.size() - sent_offset_;
   }
 
   void close() {
@@ -64,16 +67,40 @@ class MessageChannel::Connection : public std::enable_shared_from_this<Connectio
     }
   }
 
-  void start_write() {
-    active_output_.swap(queued_output_);
-    asio::async_write(socket_, asio::buffer(active_output_),
-                      [self = shared_from_this()](std::error_code error, std::size_t /*length*/) {
-                        Bytes().swap(self->active_output_);
-                        // After a write error the reader reports the close, once it has delivered
-                        // all input.
-                        if (error) self->is_send_disabled_ = true;
-                        if (!error && !self->queued_output_.empty()) self->start_write();
-                      });
+  // Writes at once, so that a message that fits into the socket needs no completion handler.
+  void write_output() {
+    while (get_queued_bytes() > 0) {
+      if (active_output_.empty()) active_output_.swap(queued_output_);
+      const SocketResult<std::size_t> length = send_next_bytes();
+      if (!length && length.error() == SocketError::WouldBlock) return wait_until_writable();
+      if (!length) {
+        // The reader reports the close, once it has delivered all input.
+        is_send_disabled_ = true;
+        return shut_down_output(socket_.native_handle());
+      }
+      sent_offset_ += *length;
+      if (sent_offset_ < active_output_.size()) continue;
+      Bytes().swap(active_output_);
+      sent_offset_ = 0;
+    }
+  }
+
+  // Each descriptor goes with the next unsent byte, and so before the end of its message.
+  SocketResult<std::size_t> send_next_bytes() {
+    const ByteView unsent = ByteView(active_output_).substr(sent_offset_);
+    if (unsent_descriptors_.empty()) return send_some(socket_.native_handle(), unsent);
+    const std::array descriptors{unsent_descriptors_.front()->get()};
+    const SocketResult<std::size_t> length =
+        send_some_with_descriptors(socket_.native_handle(), unsent.substr(0, 1), descriptors);
+    if (length) unsent_descriptors_.pop_front();
+    return length;
+  }
+
+  void wait_until_writable() {
+    socket_.async_wait(asio::socket_base::wait_write,
+                       [self = shared_from_this()](std::error_code /*error*/) {
+                         if (self->socket_.is_open()) self->write_output();
+                       });
   }
 
   void report_close(const Error& reason) {
@@ -88,7 +115,9 @@ class MessageChannel::Connection : public std::enable_shared_from_this<Connectio
   std::array<char, 16384> read_buffer_{};
   Bytes input_;
   Bytes active_output_;
+  std::size_t sent_offset_ = 0;  // Into active_output_.
   Bytes queued_output_;
+  std::deque<std::shared_ptr<const FileDescriptor>> unsent_descriptors_;
   bool is_send_disabled_ = false;
 };
 
@@ -101,7 +130,10 @@ MessageChannel::MessageChannel(asio::io_context& io_context, FileDescriptor sock
 
 MessageChannel::~MessageChannel() { connection_->close(); }
 
-void MessageChannel::send_message(ByteView payload) { connection_->send_message(payload); }
+void MessageChannel::send_message(ByteView payload,
+                                  std::shared_ptr<const FileDescriptor> descriptor) {
+  connection_->send_message(payload, std::move(descriptor));
+}
 
 std::size_t MessageChannel::get_queued_bytes() const { return connection_->get_queued_bytes(); }
 

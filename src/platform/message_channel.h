@@ -32,7 +32,8 @@ class MessageChannel {
   MessageChannel& operator=(const MessageChannel&) = delete;
   ~MessageChannel();
 
-  void send_message(ByteView payload);
+  // Descriptors arrive in order, each before the last byte of its message.
+  void send_message(ByteView payload, std::shared_ptr<const FileDescriptor> descriptor = nullptr);
   [[nodiscard]] std::size_t get_queued_bytes() const;
 
  private:

@@ -2,21 +2,15 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include <array>
-#include <cassert>
-#include <cstring>
-
+#include "platform/descriptor_transfer.h"
 #include "platform/procfs.h"
 
 namespace tocsin {
 namespace {
-
-using ControlBuffer = std::array<char, CMSG_SPACE(kMaxDescriptorsPerMessage * sizeof(int))>;
 
 FileMetadata convert_status(const struct stat& status) {
   return {status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
@@ -92,18 +86,7 @@ Result<Bytes> read_open_file(int descriptor, std::uint64_t offset, std::size_t m
 }
 
 Result<> send_with_descriptors(int socket, ByteView payload, std::span<const int> descriptors) {
-  assert(!payload.empty() && descriptors.size() <= kMaxDescriptorsPerMessage);
-  iovec data{const_cast<char*>(payload.data()), payload.size()};
-  msghdr message{.msg_iov = &data, .msg_iovlen = 1};
-  alignas(cmsghdr) ControlBuffer control{};
-  if (!descriptors.empty()) {
-    message.msg_control = control.data();
-    message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
-    cmsghdr* header = CMSG_FIRSTHDR(&message);
-    *header = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
-  }
-  if (sendmsg(socket, &message, MSG_NOSIGNAL | MSG_DONTWAIT) != std::ssize(payload)) {
+  if (send_some_with_descriptors(socket, payload, descriptors) != payload.size()) {
     return make_system_error("cannot send payload_bytes={} with descriptor_count={}",
                              payload.size(), descriptors.size());
   }
@@ -112,27 +95,15 @@ Result<> send_with_descriptors(int socket, ByteView payload, std::span<const int
 
 Result<DescriptorMessage> receive_with_descriptors(int socket, std::size_t max_payload_bytes) {
   DescriptorMessage received{Bytes(max_payload_bytes, '\0'), {}};
-  iovec data{received.payload.data(), max_payload_bytes};
-  alignas(cmsghdr) ControlBuffer control{};
-  msghdr message{.msg_iov = &data,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  const ssize_t length = TEMP_FAILURE_RETRY(recvmsg(socket, &message, MSG_CMSG_CLOEXEC));
-  if (length < 0) return make_system_error("cannot receive on socket={}", socket);
-  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); header && header->cmsg_type == SCM_RIGHTS) {
-    for (std::size_t offset = 0; CMSG_LEN(offset) < header->cmsg_len; offset += sizeof(int)) {
-      int descriptor = -1;
-      std::memcpy(&descriptor, CMSG_DATA(header) + offset, sizeof(int));
-      received.descriptors.emplace_back(descriptor);
-    }
-  }
-  if (length == 0) return make_error("the other process closed the connection");
-  if ((message.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
+  const SocketResult<std::size_t> length = receive_some_with_descriptors(
+      socket, received.payload, received.descriptors, /*may_block=*/true);
+  if (!length && errno == EMSGSIZE) {
     return make_error("a message exceeds max_payload_bytes={} or the limit on open descriptors",
                       max_payload_bytes);
   }
-  received.payload.resize(length);
+  if (!length) return make_system_error("cannot receive on socket={}", socket);
+  if (*length == 0) return make_error("the other process closed the connection");
+  received.payload.resize(*length);
   return received;
 }
 

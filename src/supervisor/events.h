@@ -6,6 +6,7 @@
 #include "common/digest.h"
 #include "common/endpoint.h"
 #include "common/time.h"
+#include "platform/shared_flag.h"
 #include "sandbox/replay_outcome.h"
 #include "sandbox/replica_spec.h"
 
@@ -17,6 +18,8 @@ struct RunningService {
   ReplicaSpec replica_spec;
   Endpoint backend;  // Where the guard connects.
   int process_id = 0;
+  // Cleared once the service may run another build; see BuildFlag. May be null.
+  std::shared_ptr<const SharedFlag> build_flag;
 };
 
 // A task of the live service faulted or aborted. It is reported before the signal is delivered, so

@@ -63,6 +63,8 @@ struct EventEncoder {
     *ready.mutable_spec() = encode_replica_spec(service.replica_spec, descriptors);
     ready.set_backend_address(service.backend.address);
     ready.set_backend_port(service.backend.port);
+    ready.set_carries_build_flag(service.build_flag != nullptr);
+    if (service.build_flag) descriptors.push_back(service.build_flag->get_descriptor()->get());
   }
 
   void operator()(const ServiceCrash& crash) {
@@ -95,10 +97,16 @@ struct EventEncoder {
 Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
                                   std::vector<FileDescriptor> descriptors) {
   TOCSIN_ASSIGN_OR_RETURN(build_id, BuildId::from_bytes(ready.build_id()));
+  std::shared_ptr<const SharedFlag> build_flag;
+  if (ready.carries_build_flag() && !descriptors.empty()) {
+    TOCSIN_ASSIGN_OR_RETURN(flag, SharedFlag::open(std::move(descriptors.back())));
+    build_flag = std::move(flag);
+    descriptors.pop_back();
+  }
   TOCSIN_ASSIGN_OR_RETURN(spec, decode_replica_spec(ready.spec(), std::move(descriptors)));
   TOCSIN_ASSIGN_OR_RETURN(
       backend, parse_endpoint(fmt::format("{}:{}", ready.backend_address(), ready.backend_port())));
-  return RunningService{build_id, std::move(spec), backend, process_id};
+  return RunningService{build_id, std::move(spec), backend, process_id, build_flag};
 }
 
 Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash) {

@@ -6,6 +6,7 @@
 #include "platform/clock.h"
 #include "platform/random.h"
 #include "platform/service_socket.h"
+#include "supervisor/build_flag.h"
 #include "supervisor/service_run.h"
 
 namespace tocsin {
@@ -151,11 +152,18 @@ class Supervisor {
     if (is_isolated_) launch.isolation.emplace(settings.private_paths);
 
     BuildRecorder recorder = make_recorder(std::move(spec));
+    if (!recorder.is_complete()) build_flag_.clear();
     TOCSIN_ASSIGN_OR_RETURN(launched, launch_service(launch, policy_));
     run_.emplace(std::move(launched), is_isolated_, PrivatePort(settings.protocol, endpoint),
                  std::move(recorder), hasher_,
-                 [this](ServiceEvent event) { link_.report_event(std::move(event)); });
+                 [this](ServiceEvent event) { report_event(std::move(event)); });
     return {};
+  }
+
+  void report_event(ServiceEvent event) {
+    if (auto* service = std::get_if<RunningService>(&event))
+      service->build_flag = build_flag_.set_build(service->build_id);
+    link_.report_event(std::move(event));
   }
 
   AgentLink link_;
@@ -168,6 +176,7 @@ class Supervisor {
   bool is_isolated_ = true;  // A service with a user of its own is kept apart by file permissions.
   FileDescriptor port_reservation_;
   BuildHasher hasher_;
+  BuildFlag build_flag_;
   std::optional<BuildRecorder> previous_recorder_;
   std::optional<SupervisorSettings> recorded_settings_;
 

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "platform/child_process.h"
+#include "platform/descriptor_transfer.h"
 #include "platform/local_socket.h"
+#include "platform/open_file.h"
 #include "tests/support/result_matchers.h"
 #include "tests/support/wait_until.h"
 
@@ -31,6 +33,25 @@ TEST_F(MessageChannelTest, preserves_messages_echoed_by_a_child_process) {
   for (const Bytes& message : expected) channel_.send_message(message);
   ASSERT_TRUE(wait_until(io_context_, [&] { return received_.size() == expected.size(); }));
   EXPECT_EQ(received_, expected);
+}
+
+TEST_F(MessageChannelTest, sends_descriptors_in_order_while_the_socket_is_full) {
+  channel_.send_message(Bytes(1'000'000, 'x'));
+  for (const char* content : {"first", "second"})
+    channel_.send_message(
+        "", std::make_shared<FileDescriptor>(require_value(create_memory_file(content))));
+  Bytes buffer(65536, '\0');
+  std::vector<FileDescriptor> descriptors;
+  std::size_t received_bytes = 0;
+  ASSERT_TRUE(wait_until(io_context_, [&] {
+    received_bytes += receive_some_with_descriptors(sockets_.second.get(), buffer, descriptors,
+                                                    /*may_block=*/false)
+                          .value_or(0);
+    return received_bytes == 1'000'000 + 3 * kMessageHeaderBytes;
+  }));
+  ASSERT_EQ(descriptors.size(), 2);
+  EXPECT_EQ(require_value(read_open_file(descriptors[0].get())), "first");
+  EXPECT_EQ(require_value(read_open_file(descriptors[1].get())), "second");
 }
 
 TEST_F(MessageChannelTest, closes_on_an_oversized_header_after_earlier_messages) {

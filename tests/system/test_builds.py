@@ -1,13 +1,17 @@
 """Filters follow the build that is running."""
 
+import os
 import shutil
+import signal
+import socket
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
 import pytest
 
 from tests.system import freight
-from tests.system.cluster import TOY_DIRECTORY
+from tests.system.cluster import TOY_DIRECTORY, is_process_running, wait_until
 from tests.system.freight import FREIGHT
 from toys import client
 
@@ -51,6 +55,44 @@ def test_new_build_retires_the_filter_and_rollback_restores_it(
     switch_build(host, program_path, "freightd")
     assert host.query("filter", "list") == filters
     freight.assert_protected(host)
+
+
+def restart_service_of_paused_agent(host):
+    """Pause the agent alone, kill its service, and wait until the supervisor has replaced it."""
+    service = host.get_service_status()
+    address, port = service["backend"].split(":")
+    os.kill(host.process.pid, signal.SIGSTOP)
+    os.waitid(os.P_PID, host.process.pid, os.WSTOPPED)
+    os.kill(service["pid"], signal.SIGKILL)
+    wait_until(lambda: not is_process_running(service["pid"]))
+
+    def is_listening():
+        with socket.socket() as probe:
+            return probe.connect_ex((address, int(port))) == 0
+
+    wait_until(is_listening)
+
+
+def test_old_filter_does_not_block_after_a_build_change_while_the_agent_is_paused(
+    create_cluster, program_path
+):
+    (host,) = cluster = create_cluster(1, FREIGHT, command=[program_path, "{port}"])
+    freight.protect_cluster(cluster)
+    host.run("gate", "open", "--for", "10m")  # The end of the lease must not hide the old filter.
+    install_build(program_path, "freightd-large")
+    restart_service_of_paused_agent(host)
+    with ThreadPoolExecutor() as executor:
+        replies = executor.submit(client.run_session, FREIGHT, host.port, FREIGHT.build_trigger())
+        wait([replies], timeout=0.3)  # The old filter would end the session within this time.
+        os.kill(host.process.pid, signal.SIGCONT)
+        assert b"".join(replies.result()) != b""
+
+
+def test_unchanged_build_is_served_after_a_restart_while_the_agent_is_paused(create_cluster):
+    (host,) = create_cluster(1, FREIGHT)
+    host.run("gate", "open", "--for", "10m")
+    restart_service_of_paused_agent(host)
+    freight.assert_serves_benign_sessions(host)
 
 
 def test_rebuilt_vulnerable_service_gets_a_new_filter(create_cluster, program_path):

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "common/digest.h"
+#include "platform/shared_flag.h"
+
+namespace tocsin {
+
+// Tells the guard when its filters may no longer belong to the running build, even if the agent is
+// paused or dead. Each reported build comes with a SharedFlag, which the agent passes on.
+// Invariant: at most the flag of the latest report is set.
+class BuildFlag {
+ public:
+  BuildFlag() = default;
+  BuildFlag(const BuildFlag&) = delete;
+  BuildFlag& operator=(const BuildFlag&) = delete;
+  // The next supervisor may start another build on the same port.
+  ~BuildFlag() { clear(); }
+
+  void clear() {
+    if (flag_) std::exchange(flag_, nullptr)->clear();
+  }
+
+  // Keeps the flag if build_id is unchanged. Returns null if no flag can be created.
+  [[nodiscard]] std::shared_ptr<const SharedFlag> set_build(const BuildId& build_id) {
+    if (std::exchange(build_id_, build_id) != build_id) clear();
+    if (!flag_) flag_ = SharedFlag::create().value_or(nullptr);
+    return flag_;
+  }
+
+ private:
+  BuildId build_id_;
+  std::shared_ptr<SharedFlag> flag_;
+};
+
+}  // namespace tocsin
