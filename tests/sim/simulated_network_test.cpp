@@ -44,7 +44,7 @@ class TrickledLink : public testing::Test {
 
 TEST_F(TrickledLink, message_arrives_with_its_last_byte) {
   networks_[0].send_message(1, "x");
-  run_for(hostile::kTrickleByteInterval * kFramingBytes);
+  run_for(hostile::kTrickleByteInterval * kFramingBytes + NetworkSettings().lan_round_trip);
   EXPECT_EQ(fragment_count_, kFramingBytes);
   EXPECT_TRUE(messages_.empty());
   run_for(hostile::kTrickleByteInterval);
