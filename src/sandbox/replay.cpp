@@ -4,6 +4,7 @@
 
 #include "platform/clock.h"
 #include "platform/cpu_affinity.h"
+#include "platform/ptrace_step.h"
 #include "sandbox/input_feeder.h"
 #include "sandbox/violation_monitor.h"
 
@@ -15,7 +16,7 @@ constexpr Duration kLimitCheckInterval = std::chrono::milliseconds(4);
 // Long enough for a stepped syscall that does not block to finish.
 constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
 
-class Replay {
+class Replay final : public InputSource {
  public:
   Replay(Sandbox& sandbox, const Session& session, const ReplayOptions& options)
       : sandbox_(sandbox),
@@ -51,6 +52,17 @@ class Replay {
     return std::move(*outcome_);
   }
 
+  InputStep advance_input(const BlockingCall& call) override {
+    feeder_.transfer_data();
+    // Another task may have sent a signal before it blocked, so signals are read last.
+    const bool is_idle =
+        is_service_idle(std::nullopt, call) && !has_deliverable_signal(call.task_id);
+    last_sleep_time_.reset();
+    if (!is_idle) return InputStep::NotDue;
+    start_next_step();
+    return outcome_ ? InputStep::ReplayEnded : InputStep::Sent;
+  }
+
  private:
   [[nodiscard]] bool is_handler_due() const {
     return handler_ != options_.stop_handler &&
@@ -60,7 +72,7 @@ class Replay {
   void attach_handler() {
     pinning_.emplace(tasks_.get_task_ids());
     handler_ = options_.stop_handler;
-    handler_->attach_tasks();
+    handler_->attach_tasks(*this);
   }
 
   // Stops the tasks of an idle service as those of a fresh replica are stopped.
@@ -119,7 +131,13 @@ class Replay {
       if (!outcome_) outcome_ = check_limits();
     } else if (is_handler_due()) {
       switch_to_handler();
-    } else if (feeder_.start_next_step()) {
+    } else {
+      start_next_step();
+    }
+  }
+
+  void start_next_step() {
+    if (feeder_.start_next_step()) {
       idle_policy_.restart_waits();
       last_activity_time_ = get_current_time();
       outcome_ = check_limits();
@@ -152,15 +170,21 @@ class Replay {
     }
   }
 
-  bool is_service_idle(std::optional<TimePoint> previous_sleep_time) {
+  bool is_service_idle(std::optional<TimePoint> previous_sleep_time,
+                       const BlockingCall& call = {}) {
     // The order matters: input that arrives after the scan would wake a task that looked blocked.
     const auto delivery = feeder_.read_delivery_state();
     if (!delivery) return false;
     const TimePoint scan_time = get_current_time();
-    const auto waits = sandbox_.scan_tasks();
+    auto waits = sandbox_.scan_tasks(call.task_id);
+    if (!waits || (call.descriptor >= 0 && wait_until_readable(call.descriptor, {}))) return false;
+    if (call.wait) waits->push_back(*call.wait);
+    const bool is_any_task_resumed = call.descriptor < 0 || tasks_.get_tasks().size() > 1;
     // A task that is blocked in write continues once its reply has been read.
-    if (!waits || feeder_.transfer_data() || feeder_.read_delivery_state() != delivery)
+    if (feeder_.transfer_data() ||
+        (is_any_task_resumed && feeder_.read_delivery_state() != delivery)) {
       return false;
+    }
     if (std::exchange(unread_bytes_, delivery->unread_bytes) != delivery->unread_bytes) {
       idle_policy_.restart_waits();
     }

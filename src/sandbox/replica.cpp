@@ -22,6 +22,8 @@ const ReplicaSpec& Replica::get_spec() const { return sandbox_->get_context().sp
 
 std::vector<int> Replica::get_task_ids() const { return sandbox_->get_tasks().get_task_ids(); }
 
+bool Replica::has_signal_descriptor() const { return sandbox_->has_signal_descriptor(); }
+
 int Replica::get_process_id(int task_id) const {
   const auto& tasks = sandbox_->get_tasks().get_tasks();
   const auto task = tasks.find(task_id);

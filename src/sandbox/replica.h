@@ -6,6 +6,7 @@
 
 #include "common/session.h"
 #include "platform/ptrace.h"
+#include "sandbox/blocked_tasks.h"
 #include "sandbox/replay_outcome.h"
 #include "sandbox/replica_spec.h"
 
@@ -22,13 +23,32 @@ enum class StopAction : std::uint8_t {
   Finish,
 };
 
+// A system call that a stopped task is about to make, and that would block until `descriptor`,
+// which is the tracer's duplicate, is readable.
+struct BlockingCall {
+  int task_id = 0;
+  int descriptor = -1;
+  std::optional<TimedWait> wait;
+};
+
+enum class InputStep : std::uint8_t { NotDue, Sent, ReplayEnded };
+
+// The replay, as a StopHandler sees it.
+class InputSource {
+ public:
+  virtual ~InputSource() = default;
+  // Counts the call's task as blocked. If the service is idle then, sends the next part of the
+  // input, or ends the replay if none is left.
+  [[nodiscard]] virtual InputStep advance_input(const BlockingCall& call) = 0;
+};
+
 // Lets a tracer take part in a replay. The replay still feeds the input, waits for events, keeps
 // the task list and enforces the limits; the handler must not call waitpid.
 class StopHandler {
  public:
   virtual ~StopHandler() = default;
   // Called once, while every task is frozen, before the first event.
-  virtual void attach_tasks() {}
+  virtual void attach_tasks(InputSource& /*input*/) {}
   // Receives every event of the service's tasks, starting with one Interrupted event for each
   // frozen task. A new task's first stop is reported after its parent's NewTask event. For a
   // termination, every action but Finish is equivalent.
@@ -64,6 +84,8 @@ class Replica {
   [[nodiscard]] std::vector<int> get_task_ids() const;
   // Returns the thread group of a live task, or 0.
   [[nodiscard]] int get_process_id(int task_id) const;
+  // Whether any task has called signalfd.
+  [[nodiscard]] bool has_signal_descriptor() const;
 
  private:
   friend class ReplicaPool;

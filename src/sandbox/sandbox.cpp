@@ -122,13 +122,15 @@ Duration Sandbox::get_advance_timeout() const {
   return replica_.start_time + context_.spec.settings.limits.startup_timeout - current_time;
 }
 
-std::optional<std::vector<TimedWait>> Sandbox::scan_tasks() const {
+std::optional<std::vector<TimedWait>> Sandbox::scan_tasks(int excluded_task_id) const {
   std::vector<int> task_ids = tasks_.get_task_ids();
+  std::erase(task_ids, excluded_task_id);
   std::vector<int> process_ids = tasks_.get_process_ids();
   if (!context_.spec.settings.backend_stubs.empty()) {
     task_ids.push_back(tasks_.get_init_process_id());
     process_ids.push_back(tasks_.get_init_process_id());
   }
+  if (task_ids.empty()) return std::vector<TimedWait>();
   return scan_blocked_tasks(task_ids, process_ids);
 }
 
@@ -150,7 +152,9 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
   if (state_ == State::Freezing) interrupt_task(event.task_id);  // Any stop cancels an interrupt.
 }
 
-void Sandbox::skip_host_file_lock(int task_id, const Registers& registers) const {
+void Sandbox::observe_syscall(int task_id, const Registers& registers) {
+  replica_.has_signal_descriptor |=
+      registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
   if (registers.orig_rax != SYS_flock && registers.orig_rax != SYS_fcntl) return;
   const FileDescriptor file = duplicate_process_descriptor(
       tasks_.get_tasks().at(task_id).process_id, static_cast<int>(registers.rdi));
@@ -160,7 +164,7 @@ void Sandbox::skip_host_file_lock(int task_id, const Registers& registers) const
 void Sandbox::observe_startup_syscall(int task_id) {
   const auto registers = read_registers(task_id);
   if (!registers) return;
-  skip_host_file_lock(task_id, *registers);
+  observe_syscall(task_id, *registers);
   replica_.port->handle_syscall(task_id, tasks_.get_tasks().at(task_id).process_id, *registers);
   if (replica_.port->is_listening()) replica_.listen_time = get_current_time();
 }

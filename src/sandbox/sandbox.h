@@ -65,11 +65,12 @@ class Sandbox {
   }
   [[nodiscard]] const std::vector<TimedWait>& get_initial_waits() const { return replica_.waits; }
   [[nodiscard]] std::set<int> take_frozen_tasks() { return std::exchange(replica_.frozen_ids, {}); }
+  [[nodiscard]] bool has_signal_descriptor() const { return replica_.has_signal_descriptor; }
   // scan_blocked_tasks for the service and its back-end stubs.
-  [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks() const;
-  // At a Seccomp stop: a lock call on a read-only file succeeds without locking, because the live
-  // service may use the same inode.
-  void skip_host_file_lock(int task_id, const Registers& registers) const;
+  [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(int excluded_task_id = 0) const;
+  // Call at each Seccomp stop. A lock call on a read-only file succeeds without locking, because
+  // the live service may use the same inode.
+  void observe_syscall(int task_id, const Registers& registers);
 
  private:
   struct CurrentReplica {
@@ -80,6 +81,7 @@ class Sandbox {
     TaskEvent last_termination;
     std::vector<TimedWait> waits;
     std::set<int> frozen_ids;
+    bool has_signal_descriptor = false;
   };
 
   void handle_startup_event(const TaskEvent& event);

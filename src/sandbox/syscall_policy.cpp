@@ -24,7 +24,7 @@ constexpr std::initializer_list<int> kIdentitySyscalls = {
 
 // The replay observes these, and readiness follows from bind and listen.
 constexpr std::initializer_list<int> kObservedSyscalls = {SYS_execve, SYS_execveat, SYS_bind,
-                                                          SYS_listen};
+                                                          SYS_listen, SYS_signalfd, SYS_signalfd4};
 
 void allow_files(SeccompPolicy& policy) {
   policy.add_rules(kAllowSyscall, {SYS_read, SYS_write, SYS_readv, SYS_pread64, SYS_pwrite64,
@@ -86,10 +86,9 @@ void allow_processes(SeccompPolicy& policy) {
   policy.add_rules(kAllowSyscall, {SYS_fork, SYS_vfork, SYS_exit, SYS_exit_group, SYS_wait4,
                                    SYS_waitid, SYS_set_tid_address, SYS_set_robust_list, SYS_rseq,
                                    SYS_arch_prctl, SYS_seccomp});
-  policy.add_rules(kAllowSyscall,
-                   {SYS_tkill, SYS_tgkill, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn,
-                    SYS_rt_sigpending, SYS_rt_sigsuspend, SYS_rt_sigtimedwait, SYS_rt_sigqueueinfo,
-                    SYS_sigaltstack, SYS_signalfd, SYS_signalfd4});
+  policy.add_rules(kAllowSyscall, {SYS_tkill, SYS_tgkill, SYS_rt_sigaction, SYS_rt_sigprocmask,
+                                   SYS_rt_sigreturn, SYS_rt_sigpending, SYS_rt_sigsuspend,
+                                   SYS_rt_sigtimedwait, SYS_rt_sigqueueinfo, SYS_sigaltstack});
   policy.add_rules(kAllowSyscall, {SYS_getpid, SYS_gettid, SYS_getppid, SYS_getpgrp, SYS_getpgid,
                                    SYS_getsid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid,
                                    SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget});
@@ -101,7 +100,7 @@ void allow_processes(SeccompPolicy& policy) {
                                    SYS_uname, SYS_getrandom});
 }
 
-// See Sandbox::skip_host_file_lock. F_SETLEASE, which delays other processes' open, stays unlisted.
+// See Sandbox::observe_syscall. F_SETLEASE, which delays other processes' open, stays unlisted.
 void observe_file_locks(SeccompPolicy& policy) {
   policy.add_rule(kTraceSyscall, SYS_flock);
   for (const std::uint64_t command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {

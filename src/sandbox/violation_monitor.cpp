@@ -27,7 +27,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& ev
 std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   auto registers = read_registers(task_id);
   if (!registers) return std::nullopt;
-  sandbox_.skip_host_file_lock(task_id, *registers);
+  sandbox_.observe_syscall(task_id, *registers);
   has_service_sent_kill_ |= registers->orig_rax == SYS_kill;
   StackUnwinder& unwinder = sandbox_.get_context().unwinder;
   if (auto site = find_hardening_site(unwinder, task_id, *registers)) {

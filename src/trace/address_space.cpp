@@ -85,6 +85,32 @@ std::uint64_t AddressSpace::load_word(std::uint64_t address) {
   return load(address, word.at(0), 8) ? word.at(0).load_bits(8) : 0;
 }
 
+Bytes AddressSpace::load_bytes(std::uint64_t address, std::size_t size) {
+  Bytes bytes;
+  visit_page_parts(address, size, [&](std::uint64_t start, std::size_t length) {
+    const Page* page = find_page(start);
+    if (page == nullptr) return false;
+    bytes.append(reinterpret_cast<const char*>(&page->bytes[start % kPageSize]), length);
+    return true;
+  });
+  return bytes;
+}
+
+bool AddressSpace::is_privately_writable(std::uint64_t address, std::size_t size) {
+  return visit_page_parts(address, size, [this](std::uint64_t start, std::size_t) {
+    const PageStatus status = get_page_status(start);
+    return status.is_writable && !status.is_shared;
+  });
+}
+
+void AddressSpace::store_bytes(std::uint64_t address, Bytes bytes) {
+  visit_page_parts(address, bytes.size(), [&](std::uint64_t start, std::size_t length) {
+    return store(
+        start, {reinterpret_cast<std::uint8_t*>(&bytes[start - address]), concrete_shadows.data()},
+        length);
+  });
+}
+
 bool AddressSpace::store(std::uint64_t address, ShadowedPointer source, std::size_t size) {
   Page* page = find_page(address);
   if (page == nullptr || !page->status.is_writable) return false;
@@ -170,7 +196,7 @@ bool AddressSpace::may_have_shadows(std::uint64_t address, std::uint64_t size) c
 void AddressSpace::note_native_write(std::uint64_t address, std::uint64_t size) {
   recent_pages_.fill(nullptr);
   for (Page* page : list_pages(address, size)) {
-    page->generation = 0;
+    if (!page->is_dirty) page->generation = 0;
     if (page->shadows.empty()) continue;
     const std::uint64_t begin = std::max(address, page->address);
     const std::size_t offset = begin % kPageSize;

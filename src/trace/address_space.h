@@ -7,11 +7,10 @@
 #include <vector>
 
 #include "sandbox/module_map.h"
+#include "sandbox/pages.h"
 #include "trace/value.h"
 
 namespace tocsin {
-
-inline constexpr std::uint64_t kPageSize = 4096;
 
 // Totals over all address spaces of one trace.
 struct MemoryCounters {
@@ -57,9 +56,15 @@ class AddressSpace {
   // Returns 0 if the word is not readable.
   std::uint64_t load_word(std::uint64_t address);
 
+  // Returns the values of the readable prefix of the range.
+  [[nodiscard]] Bytes load_bytes(std::uint64_t address, std::size_t size);
+  [[nodiscard]] bool is_privately_writable(std::uint64_t address, std::size_t size);
+  // Stores concrete bytes. The range must be writable.
+  void store_bytes(std::uint64_t address, Bytes bytes);
+
   // Changes only the shadow, for a byte that the kernel or a native instruction has written.
   void set_shadow(std::uint64_t address, Shadow shadow);
-  // Makes the range concrete and stale.
+  // Makes the range concrete, and stale unless the tracer has stored it on the tracee's behalf.
   void note_native_write(std::uint64_t address, std::uint64_t size);
   void mark_nondeterministic(std::uint64_t address, std::uint64_t size);
   // False if the range is certainly concrete. Reads nothing from the tracee.

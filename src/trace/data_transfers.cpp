@@ -5,13 +5,11 @@
 #include <algorithm>
 #include <climits>
 
-#include "platform/descriptor_target.h"
-#include "platform/service_socket.h"
-
 namespace tocsin {
 
-DataTransfers::DataTransfers(TraceState& state, const Replica& replica, const Session& session)
-    : state_(state), replica_(replica) {
+DataTransfers::DataTransfers(TraceState& state, const Replica& replica,
+                             DescriptorTable& descriptors, const Session& session)
+    : state_(state), replica_(replica), descriptors_(descriptors) {
   if (const ReplicaSpec& spec = replica.get_spec(); spec.protocol == Protocol::Tcp) {
     unread_preamble_bytes_ = spec.settings.connection_preamble.size();
   }
@@ -19,22 +17,6 @@ DataTransfers::DataTransfers(TraceState& state, const Replica& replica, const Se
   datagram_count_ = state.options.untraced_message_count;
   if (datagram_count_ > 0) input_offset_ = message_ends_.at(datagram_count_ - 1);
   state.trace.untraced_input_bytes = input_offset_;
-}
-
-DataTransfers::Descriptor DataTransfers::classify_descriptor(const Task& task,
-                                                             std::uint64_t descriptor) const {
-  const FileDescriptor duplicate =
-      duplicate_process_descriptor(replica_.get_process_id(task.id), static_cast<int>(descriptor));
-  if (duplicate.get() < 0) return {Peer::Unknown};
-  const ReplicaSpec& spec = replica_.get_spec();
-  if (const auto endpoint = get_bound_endpoint(duplicate.get())) {
-    const bool is_client =
-        endpoint->port == spec.port && get_socket_protocol(duplicate.get()) == spec.protocol;
-    return {is_client ? Peer::Client : Peer::Other};
-  }
-  const DescriptorTarget target = inspect_descriptor(duplicate.get());
-  return {target.is_random_device ? Peer::RandomDevice : Peer::Other,
-          target.is_socket ? kAnyInode : target.inode};
 }
 
 void DataTransfers::add_segment(Transfer& transfer, Segment buffer, std::uint64_t total_length) {
@@ -90,7 +72,7 @@ std::vector<DataTransfers::Transfer> DataTransfers::list_transfers(AddressSpace&
 
 void DataTransfers::complete_transfer(Task& task, const SystemCall& call, std::uint64_t result) {
   const SystemCallSignature& signature = get_system_call_signature(call.number);
-  const auto [peer, inode] = classify_descriptor(task, call.arguments[0]);
+  const auto& [peer, inode, duplicate] = descriptors_.get_entry(task.id, call.arguments[0]);
   if (signature.is_receive && peer == Peer::Unknown) {
     return state_.end_trace(
         TraceEnd::Unsupported,

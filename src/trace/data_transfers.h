@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "trace/descriptor_table.h"
 #include "trace/system_call_table.h"
 #include "trace/trace_state.h"
 
@@ -13,24 +14,22 @@ namespace tocsin {
 // shadows, so they are pinned when the service reads from a descriptor that could return them.
 class DataTransfers {
  public:
-  DataTransfers(TraceState& state, const Replica& replica, const Session& session);
+  DataTransfers(TraceState& state, const Replica& replica, DescriptorTable& descriptors,
+                const Session& session);
 
   // Call after a successful system call whose signature has a TransferLayout.
   void complete_transfer(Task& task, const SystemCall& call, std::uint64_t result);
   // For the arguments of an exec, which can come back through any descriptor.
   void note_exported_bytes(const std::vector<Value>& bytes) { export_bytes(kAnyInode, bytes); }
-  [[nodiscard]] bool is_client_socket(const Task& task, std::uint64_t descriptor) const {
-    return classify_descriptor(task, descriptor).peer == Peer::Client;
-  }
   [[nodiscard]] bool has_unread_input() const { return input_offset_ < input_.size(); }
+  // An upper bound on what the next read from the client returns.
+  [[nodiscard]] std::size_t get_max_read_bytes() const {
+    return replica_.get_spec().settings.connection_preamble.size() + input_.size() - input_offset_;
+  }
 
  private:
-  enum class Peer : std::uint8_t { Client, RandomDevice, Other, Unknown };
-  static constexpr std::uint64_t kAnyInode = 0;
-  struct Descriptor {
-    Peer peer = Peer::Unknown;
-    std::uint64_t inode = kAnyInode;  // Set for a file or a pipe.
-  };
+  using Peer = DescriptorTable::Peer;
+  static constexpr std::uint64_t kAnyInode = DescriptorTable::kAnyInode;
   struct Segment {
     std::uint64_t address = 0;
     std::uint64_t size = 0;
@@ -41,7 +40,6 @@ class DataTransfers {
     std::uint64_t length = 0;
   };
 
-  [[nodiscard]] Descriptor classify_descriptor(const Task& task, std::uint64_t descriptor) const;
   std::vector<Transfer> list_transfers(AddressSpace& memory, const SystemCall& call,
                                        std::uint64_t result);
   Transfer read_vector(AddressSpace& memory, std::uint64_t address, std::uint64_t count,
@@ -55,6 +53,7 @@ class DataTransfers {
 
   TraceState& state_;
   const Replica& replica_;
+  DescriptorTable& descriptors_;
   Bytes input_;                            // The concatenated session.
   std::vector<std::size_t> message_ends_;  // Offsets into input_.
   std::size_t unread_preamble_bytes_ = 0;

@@ -27,13 +27,12 @@ bool is_allocator_key_request(const Task& task, const SystemCall& call) {
 }
 
 void update_mappings(Process& process, const SystemCall& call, std::uint64_t result) {
-  const auto round_up = [](std::uint64_t size) { return (size + kPageSize - 1) & -kPageSize; };
   const auto discard_range = [&process](std::uint64_t start, std::uint64_t length) {
     process.memory.note_native_write(start, length);
     process.invalidate_mappings(start, length);
   };
   const std::uint64_t address = call.arguments[0];
-  const std::uint64_t size = round_up(call.arguments[1]);
+  const std::uint64_t size = round_up_to_page(call.arguments[1]);
   const bool is_executable = (call.arguments[2] & PROT_EXEC) != 0;
   switch (call.number) {
     case SYS_mmap:
@@ -49,7 +48,7 @@ void update_mappings(Process& process, const SystemCall& call, std::uint64_t res
       if (call.arguments[2] == MADV_DONTNEED) process.memory.note_native_write(address, size);
       return;
     case SYS_mremap: {
-      const std::uint64_t new_size = round_up(call.arguments[2]);
+      const std::uint64_t new_size = round_up_to_page(call.arguments[2]);
       process.memory.move_pages(address, result, std::min(size, new_size));
       process.invalidate_mappings(address, size);
       return process.invalidate_mappings(result, new_size);
@@ -84,7 +83,24 @@ SystemCall SystemCalls::prepare_call(Task& task) {
   }
   if (call.number == SYS_execve) record_exec(task, call.arguments[0], call.arguments[1]);
   if (call.number == SYS_execveat) record_exec(task, call.arguments[1], call.arguments[2]);
+  descriptors_.remove_closed_entries(call);
   return call;
+}
+
+ProxyOutcome SystemCalls::proxy_call(Task& task, const SystemCall& call, InputSource& input) {
+  while (const auto blocking_call = proxy_.find_blocking_call(task, call)) {
+    const InputStep step = input.advance_input(*blocking_call);
+    if (step == InputStep::ReplayEnded) return ProxyOutcome::ReplayEnded;
+    if (step == InputStep::NotDue) return ProxyOutcome::NeedsTracee;
+  }
+  const std::optional<std::int64_t> result = proxy_.run_call(state_, task, call);
+  if (!result) return ProxyOutcome::NeedsTracee;
+  const std::uint64_t next_address =
+      task.registers.get_word(kRipOffset) + kSyscallInstruction.size();
+  task.registers.set_word(kRipOffset, next_address);
+  task.registers.set_word(kRcxOffset, next_address);
+  complete_call(task, call, *result);
+  return ProxyOutcome::Completed;
 }
 
 void SystemCalls::complete_call(Task& task, const SystemCall& call, std::int64_t result) {
@@ -93,6 +109,7 @@ void SystemCalls::complete_call(Task& task, const SystemCall& call, std::int64_t
                       {static_cast<std::uint64_t>(result),
                        is_time ? kNondeterministicSymbol : kConcreteSymbol, 64});
   task.registers.set_word(kR11Offset, task.registers.get_flags());
+  descriptors_.remove_closed_entries(call);
   if (result < 0) return;
 
   const SystemCallSignature& signature = get_system_call_signature(call.number);
@@ -112,7 +129,8 @@ void SystemCalls::complete_call(Task& task, const SystemCall& call, std::int64_t
 
 void SystemCalls::reject_unobservable_input(const Task& task, const SystemCall& call) {
   if (call.number == SYS_io_uring_enter || call.number == SYS_io_submit ||
-      (call.number == SYS_splice && transfers_.is_client_socket(task, call.arguments[0]))) {
+      (call.number == SYS_splice &&
+       descriptors_.get_entry(task.id, call.arguments[0]).peer == DescriptorTable::Peer::Client)) {
     state_.end_trace(TraceEnd::Unsupported,
                      fmt::format("syscall_number={} (io_uring, AIO or splice) can move client "
                                  "bytes without a read",

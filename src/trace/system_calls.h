@@ -2,22 +2,33 @@
 
 #include <cstdint>
 
+#include "trace/call_proxy.h"
 #include "trace/data_transfers.h"
 #include "trace/system_call_table.h"
 #include "trace/trace_state.h"
 
 namespace tocsin {
 
-// Models the data flow of the system calls that the tracee runs natively.
+enum class ProxyOutcome : std::uint8_t { Completed, NeedsTracee, ReplayEnded };
+
+// Models the data flow of system calls.
 class SystemCalls {
  public:
   SystemCalls(TraceState& state, const Replica& replica, const Session& session)
-      : state_(state), transfers_(state, replica, session) {}
+      : state_(state),
+        descriptors_(replica),
+        transfers_(state, replica, descriptors_, session),
+        proxy_(replica, descriptors_, transfers_) {}
 
   // Pins the arguments of the call in the task's registers, and records it if it is an exec.
   SystemCall prepare_call(Task& task);
   // Updates the shadows and mappings that the call has changed.
   void complete_call(Task& task, const SystemCall& call, std::int64_t result);
+  // Completes a prepared call without resuming the task, if CallProxy can. A call that would block
+  // first makes the replay send more input.
+  [[nodiscard]] ProxyOutcome proxy_call(Task& task, const SystemCall& call, InputSource& input);
+  // Call when a task ends or replaces its program.
+  void release_descriptors() { descriptors_.clear(); }
   [[nodiscard]] bool has_unread_input() const { return transfers_.has_unread_input(); }
 
  private:
@@ -26,7 +37,9 @@ class SystemCalls {
   void reject_unobservable_input(const Task& task, const SystemCall& call);
 
   TraceState& state_;
+  DescriptorTable descriptors_;
   DataTransfers transfers_;
+  CallProxy proxy_;
   std::size_t exec_byte_count_ = 0;
 };
 

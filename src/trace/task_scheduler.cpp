@@ -8,6 +8,9 @@
 namespace tocsin {
 namespace {
 
+// After this many calls in a row the tracee runs one, so that signals and other tasks get a turn.
+constexpr std::size_t kMaxProxiedCallCount = 64;
+
 bool is_fault_signal(int number) {
   return number == SIGSEGV || number == SIGBUS || number == SIGILL || number == SIGFPE ||
          number == SIGTRAP || number == SIGABRT || number == SIGSYS;
@@ -25,7 +28,8 @@ TaskScheduler::TaskScheduler(TraceState& state, TraceCaches& caches, const Repli
   state_.point.call_stack = &empty_call_stack_;
 }
 
-void TaskScheduler::attach_tasks() {
+void TaskScheduler::attach_tasks(InputSource& input) {
+  input_ = &input;
   std::map<int, std::shared_ptr<Process>> processes;
   for (const int task_id : replica_.get_task_ids()) {
     std::shared_ptr<Process>& process = processes[replica_.get_process_id(task_id)];
@@ -46,6 +50,7 @@ StopAction TaskScheduler::handle_event(const TaskEvent& event) {
     has_replaced_program_ |= event.kind == TaskEventKind::Exec;
     state_.point.call_stack = &empty_call_stack_;
     entry->second.task.get_memory().refresh_pages();  // The kernel has cleared the thread ID.
+    system_calls_.release_descriptors();
     tasks_.erase(entry);
     return StopAction::Default;
   }
@@ -207,46 +212,55 @@ void TaskScheduler::enter_signal_handler(ScheduledTask& scheduled) {
 }
 
 void TaskScheduler::run_interpreter(ScheduledTask& scheduled) {
-  if (state_.has_ended()) return;
-  InterpreterStop stop = interpreter_.run_task(scheduled.task);
-  while (stop == InterpreterStop::SystemCall && scheduled.spawn_signals &&
-         scheduled.spawn_signals->emulate_call(scheduled.task)) {
-    stop = interpreter_.run_task(scheduled.task);
-  }
-  switch (stop) {
-    case InterpreterStop::SystemCall:
-      return start_step(scheduled, Activity::SystemCall);
-    case InterpreterStop::NativeInstruction:
-      return start_step(scheduled, Activity::NativeInstruction);
-    case InterpreterStop::TimeSliceExpired:
-      return start_step(scheduled, Activity::Yielding);
-    case InterpreterStop::TraceEnded:
+  for (std::size_t proxied_count = 0; !state_.has_ended();) {
+    const InterpreterStop stop = interpreter_.run_task(scheduled.task);
+    if (stop != InterpreterStop::SystemCall) {
+      return start_step(scheduled, stop == InterpreterStop::NativeInstruction
+                                       ? Activity::NativeInstruction
+                                       : Activity::Yielding);
+    }
+    if (scheduled.spawn_signals && scheduled.spawn_signals->emulate_call(scheduled.task)) continue;
+    if (start_system_call(scheduled, proxied_count++ < kMaxProxiedCallCount) !=
+        ProxyOutcome::Completed)
       return;
   }
 }
 
+ProxyOutcome TaskScheduler::start_system_call(ScheduledTask& scheduled, bool may_proxy) {
+  ++state_.trace.statistics.system_call_count;
+  scheduled.call = system_calls_.prepare_call(scheduled.task);
+  if (state_.trace.violation) violating_task_id_ = scheduled.task.id;
+  enforce_step_limit();
+  const ProxyOutcome outcome =
+      may_proxy && !state_.has_ended()
+          ? system_calls_.proxy_call(scheduled.task, scheduled.call, *input_)
+          : ProxyOutcome::NeedsTracee;
+  if (outcome == ProxyOutcome::NeedsTracee) start_step(scheduled, Activity::SystemCall);
+  return outcome;
+}
+
+void TaskScheduler::enforce_step_limit() {
+  const TraceStatistics& statistics = state_.trace.statistics;
+  state_.enforce_limit("native_step_count",
+                       statistics.native_step_count + statistics.system_call_count,
+                       state_.options.max_native_step_count);
+}
+
 void TaskScheduler::start_step(ScheduledTask& scheduled, Activity activity) {
-  if (state_.has_ended()) return;
+  if (state_.has_ended() && !violating_task_id_) return;
   Task& task = scheduled.task;
-  TraceStatistics& statistics = state_.trace.statistics;
   scheduled.activity = activity;
   scheduled.point = state_.point;
-  if (activity == Activity::SystemCall) {
-    ++statistics.system_call_count;
-    scheduled.call = system_calls_.prepare_call(task);
-    if (state_.trace.violation) violating_task_id_ = task.id;
-  } else if (activity == Activity::NativeInstruction) {
-    ++statistics.native_step_count;
+  if (activity == Activity::NativeInstruction) {
+    ++state_.trace.statistics.native_step_count;
+    enforce_step_limit();
     scheduled.effects = prepare_native_instruction(state_, task);
     if (scheduled.effects.vector_state != NativeEffects::VectorState::Unused) {
       write_vector_registers(task.id, task.registers.export_vectors());
     }
-  } else {
+  } else if (activity == Activity::Yielding) {
     interrupt_task(task.id);
   }
-  state_.enforce_limit("native_step_count",
-                       statistics.native_step_count + statistics.system_call_count,
-                       state_.options.max_native_step_count);
   // A task that has been killed has no registers.
   if (!task.get_memory().flush_writes() && read_registers(task.id)) {
     state_.end_trace(TraceEnd::Unsupported,

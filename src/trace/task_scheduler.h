@@ -33,7 +33,7 @@ class TaskScheduler final : public StopHandler {
   TaskScheduler(TraceState& state, TraceCaches& caches, const Replica& replica,
                 const Session& session);
 
-  void attach_tasks() override;
+  void attach_tasks(InputSource& input) override;
   [[nodiscard]] StopAction handle_event(const TaskEvent& event) override;
   // Call after the replay. Ends the trace if a program that is not interpreted may have read input.
   void check_input_coverage();
@@ -71,11 +71,14 @@ class TaskScheduler final : public StopHandler {
   void complete_system_call(ScheduledTask& scheduled);
   void enter_signal_handler(ScheduledTask& scheduled);
   void run_interpreter(ScheduledTask& scheduled);
+  ProxyOutcome start_system_call(ScheduledTask& scheduled, bool may_proxy);
+  void enforce_step_limit();
   void start_step(ScheduledTask& scheduled, Activity activity);
 
   TraceState& state_;
   TraceCaches& caches_;
   const Replica& replica_;
+  InputSource* input_ = nullptr;
   Interpreter interpreter_;
   SystemCalls system_calls_;
   std::map<int, ScheduledTask> tasks_;

@@ -9,8 +9,8 @@ namespace {
 
 TEST(BlockCompiler, stops_before_an_instruction_that_is_incomplete_or_not_modelled) {
   const Bytes increment = "\x48\xff\xc0";
-  EXPECT_EQ(compile_block(increment + "\x48\xff").code, increment);
-  EXPECT_EQ(compile_block(increment + "\x0f\xa2").code, increment);  // cpuid
+  EXPECT_EQ(ByteView(compile_block(increment + "\x48\xff").code), increment);
+  EXPECT_EQ(ByteView(compile_block(increment + "\x0f\xa2").code), increment);  // cpuid
   EXPECT_EQ(compile_block("\x0f\xa2").instruction_count, 0);
   EXPECT_EQ(compile_block("").instruction_count, 0);
 }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "sandbox/replica.h"
+#include "trace/system_call_table.h"
+
+namespace tocsin {
+
+// Caches what the descriptors of a replica refer to. A duplicate keeps its file open, so an entry
+// must not outlive the service's descriptor.
+class DescriptorTable {
+ public:
+  // Client stands for any socket on the service's port, the listener included.
+  enum class Peer : std::uint8_t { Client, RandomDevice, Other, Unknown };
+  static constexpr std::uint64_t kAnyInode = 0;
+  struct Entry {
+    Peer peer = Peer::Unknown;
+    std::uint64_t inode = kAnyInode;  // Set for a file or a pipe.
+    FileDescriptor duplicate;
+  };
+
+  explicit DescriptorTable(const Replica& replica) : replica_(replica) {}
+
+  // The result is valid until the next call.
+  [[nodiscard]] const Entry& get_entry(int task_id, std::uint64_t descriptor);
+  // Call before and after each system call that the tracee runs.
+  void remove_closed_entries(const SystemCall& call);
+  // Call when a task ends or replaces its program.
+  void clear() { entries_.clear(); }
+
+ private:
+  const Replica& replica_;
+  std::map<std::pair<int, int>, Entry> entries_;  // By descriptor and process ID.
+  Entry unknown_entry_;
+};
+
+}  // namespace tocsin
