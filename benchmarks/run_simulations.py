@@ -1,16 +1,16 @@
 """Run the simulator's experiments over several seeds, and print Markdown tables."""
 
 import argparse
-import json
-import subprocess
+import os
+import statistics
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.drill_scenarios import Report
-from benchmarks.run_drills import DEFAULT_TOCSIN, format_median_and_maximum, print_row
+from benchmarks.run_drills import DEFAULT_TOCSIN, print_row
+from benchmarks.simulation import run_simulation
 
 WAN = "--wan-round-trip 80ms --loss 0.05"
 HOSTILE = "--hostile 0.3"
@@ -18,17 +18,20 @@ OUTBREAK = f"{WAN} {HOSTILE}"
 SMALL_FLEET = "--hosts 1000 --sites 8"
 LARGE_FLEET = "--hosts 40000 --sites 60"
 # The forgers start at the first trigger, so none is muted yet when the true alert arrives.
-FORGING = "--behaviours forge --detection-delay 0s --check-cost 2ms --check-padding 48ms"
+FORGING = "--behaviours forge --detection-delay 0s --check-padding 50ms"
 FETCH_ALL = "--max-wan-push-bytes 0"
 PUSH_ALL = "--max-wan-push-bytes 2000000"
+LARGE_FLEET_MEMORY_GIB = 7.5
 COLUMNS = {
     "Last host (ms)": "last_host_ms",
     "Second bug (ms)": "second_bug_last_host_ms",
     "Valid checks": "max_sandbox_checks",
     "All checks": "check_count",
+    "Infected": "infected_count",
     "Infected after detection": "infected_after_detection_count",
     "Gate closures": "gate_closure_count",
-    "Largest site's WAN (MB)": "wan_megabytes",
+    "Largest site's WAN (bytes)": "largest_site_wan_bytes",
+    "The same before the trigger (Mbit/s)": "idle_wan_mbit",
     "Wall time (s)": "wall_seconds",
 }
 
@@ -37,7 +40,7 @@ COLUMNS = {
 class Experiment:
     common_options: str
     cases: list[str]
-    runs_in_parallel: bool = True  # A large fleet uses every core and several GiB by itself.
+    max_seed_count: int = sys.maxsize
 
 
 EXPERIMENTS = {
@@ -45,7 +48,6 @@ EXPERIMENTS = {
         f"{SMALL_FLEET} {OUTBREAK}",
         [
             "",
-            FORGING,
             "--behaviours forge-hanging --detection-delay 0s",
             "--variants 2000 --variant-period 20ms --duration 3s",
             "--variants 2000 --second-bug 50ms",
@@ -54,8 +56,13 @@ EXPERIMENTS = {
             "--patched 0.95 --variants 2000 --variant-period 20ms --duration 3s",
         ],
     ),
-    "scale": Experiment(
-        LARGE_FLEET, [WAN, OUTBREAK, f"{OUTBREAK} --variants 2000"], runs_in_parallel=False
+    "forging": Experiment(f"{SMALL_FLEET} {OUTBREAK}", [FORGING]),
+    "scale": Experiment(f"{LARGE_FLEET} {OUTBREAK}", ["", "--variants 2000"]),
+    "quiet-scale": Experiment(f"{LARGE_FLEET} {WAN}", [""], max_seed_count=3),
+    "idle": Experiment(
+        "--hosts 7000 --sites 10 --equal-sites --max-exact-hosts 7000 --wan-round-trip 80ms "
+        "--infected 0 --detection-delay 18s",
+        [""],
     ),
     "detection": Experiment(
         f"{SMALL_FLEET} {WAN} --natural-detection --duration 90s --timeout 90s",
@@ -64,6 +71,7 @@ EXPERIMENTS = {
             for share in (0.001, 0.01, 0.1, 0.5, 1)
             for flooding in ("", "--no-flood")
         ],
+        max_seed_count=5,
     ),
     "soak": Experiment(
         f"{SMALL_FLEET} --hostile 0.3 --infected 0 --wan-round-trip 80ms --loss 0.15 "
@@ -74,7 +82,7 @@ EXPERIMENTS = {
         f"{SMALL_FLEET} {WAN}",
         [
             f"{condition} {design}"
-            for condition in ("", "--check-padding 48ms", HOSTILE, f"{HOSTILE} {FORGING}")
+            for condition in ("", "--check-padding 50ms", HOSTILE, f"{HOSTILE} {FORGING}")
             for design in ("", "--forward-first")
         ],
     ),
@@ -89,47 +97,73 @@ EXPERIMENTS = {
 }
 
 
-def run_simulation(tocsin: Path, options: str) -> Report:
-    start_time = time.monotonic()
-    command = [str(tocsin), "simulate", "--json", *options.split()]
-    output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
-    report = dict(json.loads(output)) if output else {"passed": False, "largest_site_wan_bytes": 0}
-    report["wall_seconds"] = time.monotonic() - start_time
-    report["wan_megabytes"] = report["largest_site_wan_bytes"] / 1e6
-    return report
+def submit_experiment(
+    arguments: argparse.Namespace, experiment: Experiment, executor: Executor, thread_count: int
+) -> dict[str, list[Future[Report]]]:
+    options = f"{experiment.common_options} {arguments.options} --threads {thread_count}"
+    return {
+        case: [
+            executor.submit(run_simulation, arguments.tocsin, f"{options} {case} --seed {seed}")
+            for seed in range(1, min(arguments.seeds, experiment.max_seed_count) + 1)
+        ]
+        for case in experiment.cases
+    }
 
 
-def run_experiment(arguments: argparse.Namespace, name: str) -> None:
-    experiment = EXPERIMENTS[name]
-    print(f"\n{name}: `{experiment.common_options}`\n")
+def format_cell(reports: list[Report], key: str) -> str:
+    values = [report[key] for report in reports if report.get(key) is not None]
+    figures = [statistics.median(values), max(values)] if values else []
+    return " / ".join(f"{figure:,.0f}" if figure >= 10 else f"{figure:.2g}" for figure in figures)
+
+
+def print_experiment(name: str, runs: dict[str, list[Future[Report]]]) -> None:
+    print(f"\n{name}: `{EXPERIMENTS[name].common_options}`\n")
     print_row(["Options", "Passed", *COLUMNS])
     print_row(["---"] * (2 + len(COLUMNS)))
-    options = experiment.common_options + (" --threads 1" if experiment.runs_in_parallel else "")
-    with ThreadPoolExecutor(arguments.jobs if experiment.runs_in_parallel else 1) as executor:
-        runs = {
-            case: [
-                executor.submit(run_simulation, arguments.tocsin, f"{options} {case} --seed {seed}")
-                for seed in range(1, arguments.seeds + 1)
-            ]
-            for case in experiment.cases
-        }
-        for case, futures in runs.items():
-            reports = [future.result() for future in futures]
-            passed_count = sum(report["passed"] for report in reports)
-            figures = [format_median_and_maximum(reports, key) for key in COLUMNS.values()]
-            print_row([case.strip() or "none", f"{passed_count} of {len(reports)}", *figures])
+    for case, futures in runs.items():
+        reports = [future.result() for future in futures]
+        passed_count = sum(report["passed"] for report in reports)
+        figures = [format_cell(reports, key) for key in COLUMNS.values()]
+        print_row([case.strip() or "none", f"{passed_count} of {len(reports)}", *figures])
+
+
+def run_experiments(arguments: argparse.Namespace) -> None:
+    """Submit every run at once. Small fleets use the cores that large ones leave idle."""
+    large_job_count = max(1, int(arguments.memory_gib / LARGE_FLEET_MEMORY_GIB))
+    large_thread_count = min(arguments.jobs, 2 * arguments.jobs // large_job_count + 1)
+    with (
+        ThreadPoolExecutor(large_job_count) as large_executor,
+        ThreadPoolExecutor(arguments.jobs) as small_executor,
+    ):
+        runs = {}
+        for name in arguments.experiments:
+            experiment = EXPERIMENTS[name]
+            is_large = LARGE_FLEET in experiment.common_options
+            executor = large_executor if is_large else small_executor
+            thread_count = large_thread_count if is_large else 1
+            runs[name] = submit_experiment(arguments, experiment, executor, thread_count)
+        for name in arguments.experiments:
+            print_experiment(name, runs[name])
 
 
 def main() -> int:
     parser = argparse.ArgumentParser("python3 -m benchmarks.run_simulations", description=__doc__)
     parser.add_argument("--experiments", nargs="+", choices=EXPERIMENTS, default=list(EXPERIMENTS))
     parser.add_argument("--seeds", type=int, default=20, help="run seeds 1 to SEEDS")
-    parser.add_argument("--jobs", type=int, default=8, help="simulations of small fleets at once")
+    parser.add_argument("--options", default="", help="further options for every simulation")
+    parser.add_argument(
+        "--jobs", type=int, default=len(os.sched_getaffinity(0)), help="cores to use"
+    )
+    parser.add_argument(
+        "--memory-gib",
+        type=float,
+        default=os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30 / 4,
+        help="memory for concurrent 40,000-host runs (default: a quarter of the machine's)",
+    )
     parser.add_argument("--tocsin", type=Path, default=DEFAULT_TOCSIN)
     arguments = parser.parse_args()
     print("Simulation. Cells are median / maximum.")
-    for name in arguments.experiments:
-        run_experiment(arguments, name)
+    run_experiments(arguments)
     return 0
 
 
