@@ -1,7 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "common/bytes.h"
@@ -41,31 +41,19 @@ struct Event {
   Bytes payload;
 };
 
-// Orders events by time, and by insertion for equal times.
+// Orders events by time, and by insertion for equal times. Only the next millisecond's events are
+// in a heap, which therefore fits in the cache. Later ones wait in unsorted buckets.
 class EventQueue {
  public:
   [[nodiscard]] TimePoint get_next_time() const { return heap_.empty() ? kNever : heap_[0].time; }
 
-  void push_event(Event event) {
-    if (free_slots_.empty()) {
-      free_slots_.push_back(static_cast<std::uint32_t>(slots_.size()));
-      slots_.emplace_back();
-    }
-    heap_.push_back({event.time, next_sequence_++, free_slots_.back()});
-    slots_[free_slots_.back()] = std::move(event);
-    free_slots_.pop_back();
-    std::push_heap(heap_.begin(), heap_.end());
-  }
-
+  void push_event(Event event);
   // Requires a queue that is not empty.
-  Event pop_event() {
-    std::pop_heap(heap_.begin(), heap_.end());
-    free_slots_.push_back(heap_.back().slot);
-    heap_.pop_back();
-    return std::move(slots_[free_slots_.back()]);
-  }
+  Event pop_event();
 
  private:
+  using BucketDuration = std::chrono::milliseconds;
+
   struct Key {
     TimePoint time;
     std::uint32_t sequence;
@@ -76,7 +64,11 @@ class EventQueue {
     }
   };
 
-  std::vector<Key> heap_;
+  void push_to_heap(Event event);
+
+  std::map<BucketDuration, std::vector<Event>> buckets_;  // All after heap_bucket_time_.
+  BucketDuration heap_bucket_time_{};
+  std::vector<Key> heap_;  // Empty only if buckets_ is.
   std::vector<Event> slots_;
   std::vector<std::uint32_t> free_slots_;
   std::uint32_t next_sequence_ = 0;

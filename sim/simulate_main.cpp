@@ -151,4 +151,7 @@ int run_command(int argument_count, char** arguments) {
 }  // namespace
 }  // namespace tocsin::sim
 
+// Options of jemalloc: use huge pages, and never return memory, which would interrupt every thread.
+const char* malloc_conf = "thp:always,dirty_decay_ms:-1,oversize_threshold:0";
+
 int main(int argc, char** argv) { return tocsin::sim::run_command(argc, argv); }

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <unordered_map>
 #include <vector>
 
 #include "overlay/environment.h"
+#include "sim/flat_map.h"
 #include "sim/world.h"
 
 namespace tocsin::sim {
@@ -77,7 +77,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   World& world_;
   HostIndex self_;
   std::shared_ptr<const overlay::Membership> membership_;
-  std::unordered_map<HostIndex, Connection> connections_;  // By world index.
+  FlatMap<HostIndex, Connection> connections_;  // By world index.
   std::uint32_t dial_count_ = 0;
   bool is_trickling_ = false;
   TimePoint current_time_;
