@@ -81,6 +81,7 @@ BuildRecorder::BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_
                              const std::set<std::string>& late_libraries)
     : builder_(std::move(spec), std::move(private_paths)) {
   keep_first_error(builder_.add_configured_paths());
+  builder_.add_scratch_directory(builder_.get_spec().working_directory);
   for (const std::string& path : late_libraries) {
     if (auto file = open_regular_file(path)) add_library(path, std::move(*file), false);
   }

@@ -104,7 +104,7 @@ void ServiceRun::forward_signal(int signal_number) const {
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
-  if (syscall_stop_count_ >= kMaxSyscallStopCount) return false;
+  if (!has_executed_ || syscall_stop_count_ >= kMaxSyscallStopCount) return false;
   if (is_ready_) return get_current_time() < reload_end_time_;
   return !recorder_.is_complete() || port_.is_listening();
 }
@@ -121,6 +121,7 @@ void ServiceRun::handle_event(const TaskEvent& event) {
   if (event.kind == TaskEventKind::Signal) {
     handle_signal(event);
   } else if (event.kind == TaskEventKind::Exec) {
+    has_executed_ = true;
     if (event.value != event.task_id) task_ids_.erase(event.value);
     if (!is_ready_) recorder_.record_executable(event.task_id);
   } else if (event.kind == TaskEventKind::Interrupted) {

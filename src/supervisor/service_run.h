@@ -70,6 +70,7 @@ class ServiceRun {
   BuildHasher& hasher_;
   EventSink report_event_;
 
+  bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.
   bool is_ready_ = false;
   bool has_pending_events_ = false;
   std::size_t syscall_stop_count_ = 0;
