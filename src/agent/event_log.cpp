@@ -16,19 +16,23 @@ void EventLog::write_event(std::string_view name, nlohmann::json fields) {
   has_failed_write_ = !result;
 }
 
-// Opens the file for each event, so that an external log rotation needs no signal.
+// Checks the path for each event, so that an external log rotation needs no signal.
 Result<> EventLog::append_line(const std::string& line) {
   std::error_code error;
-  std::uintmax_t file_bytes = std::filesystem::file_size(path_, error);
-  if (error) file_bytes = 0;
-  if (file_bytes >= kMaxFileBytes) {
+  FileMetadata metadata = read_file_metadata(path_);
+  if (metadata.size_bytes >= kMaxFileBytes) {
     std::filesystem::rename(path_, path_.native() + ".1", error);
     if (error) return make_error("rotation failed: {}", error.message());
-    file_bytes = 0;
+    metadata = {};
   }
-  TOCSIN_ASSIGN_OR_RETURN(file, open_for_append(path_, 0600));
-  Result<> result = write_all(file.get(), line);
-  if (!result) std::filesystem::resize_file(path_, file_bytes, error);  // Removes a partial line.
+  if (!file_.is_valid() || !metadata.is_same_file(opened_metadata_)) {
+    TOCSIN_ASSIGN_OR_RETURN(file, open_for_append(path_, 0600));
+    file_ = std::move(file);
+    opened_metadata_ = read_file_metadata(file_.get());
+  }
+  Result<> result = write_all(file_.get(), line);
+  // Removes a partial line.
+  if (!result) std::filesystem::resize_file(path_, metadata.size_bytes, error);
   return result;
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "platform/files.h"
+#include "platform/open_file.h"
 
 namespace tocsin {
 
@@ -26,6 +26,8 @@ class EventLog {
 
   Path path_;
   std::string host_name_;
+  FileDescriptor file_;
+  FileMetadata opened_metadata_;
   bool has_failed_write_ = false;
 };
 

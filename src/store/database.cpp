@@ -9,6 +9,9 @@
 namespace tocsin {
 namespace {
 
+constexpr const char* kBegin = "BEGIN IMMEDIATE";
+constexpr const char* kCommit = "COMMIT";
+
 // SQLite returns a null pointer for an empty value.
 ByteView make_view(const void* data, int size) {
   return data == nullptr ? ByteView("") : ByteView(static_cast<const char*>(data), size);
@@ -98,16 +101,21 @@ Result<> Database::execute_script(const char* sql) {
   return check_result_code(sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr));
 }
 
-Result<> Database::execute_statement(const char* sql,
-                                     std::initializer_list<SqlParameter> parameters,
-                                     const RowVisitor& visitor) {
+Result<sqlite3_stmt*> Database::prepare_statement(const char* sql) {
   auto& cached_statement = statements_[sql];
-  sqlite3_stmt* statement = cached_statement.get();
-  if (statement == nullptr) {
+  if (!cached_statement) {
+    sqlite3_stmt* statement = nullptr;
     TOCSIN_RETURN_IF_ERROR(check_result_code(sqlite3_prepare_v3(
         connection_.get(), sql, -1, SQLITE_PREPARE_PERSISTENT, &statement, nullptr)));
     cached_statement.reset(statement);
   }
+  return cached_statement.get();
+}
+
+Result<> Database::execute_statement(const char* sql,
+                                     std::initializer_list<SqlParameter> parameters,
+                                     const RowVisitor& visitor) {
+  TOCSIN_ASSIGN_OR_RETURN(statement, prepare_statement(sql));
   const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_reset)> reset_guard(statement,
                                                                             sqlite3_reset);
   int index = 0;
@@ -131,10 +139,15 @@ Result<std::int64_t> Database::query_integer(const char* sql) {
   return value;
 }
 
+Result<> Database::prepare_transaction(std::initializer_list<const char*> statements) {
+  for (const char* sql : {kBegin, kCommit}) TOCSIN_RETURN_IF_ERROR(prepare_statement(sql));
+  for (const char* sql : statements) TOCSIN_RETURN_IF_ERROR(prepare_statement(sql));
+  return {};
+}
+
 Result<> Database::run_transaction(const std::function<Result<>()>& body) {
-  Result<> result = execute_statement("BEGIN IMMEDIATE").and_then(body).and_then([this] {
-    return execute_statement("COMMIT");
-  });
+  Result<> result = execute_statement(kBegin).and_then(body).and_then(
+      [this] { return execute_statement(kCommit); });
   // After some errors SQLite has already rolled back.
   if (sqlite3_get_autocommit(connection_.get()) == 0) {
     sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);

@@ -62,6 +62,8 @@ class Database {
                                            const RowVisitor& visitor = {});
   // Returns the first column of the last row, or 0 if there is no row or it is NULL.
   [[nodiscard]] Result<std::int64_t> query_integer(const char* sql);
+  // Compiles the statements of a later transaction in advance.
+  [[nodiscard]] Result<> prepare_transaction(std::initializer_list<const char*> statements);
   // Runs `body` in a write transaction, and rolls back if `body` or the commit fails.
   [[nodiscard]] Result<> run_transaction(const std::function<Result<>()>& body);
 
@@ -79,6 +81,7 @@ class Database {
   };
 
   Database() = default;
+  Result<sqlite3_stmt*> prepare_statement(const char* sql);
   Result<> check_result_code(int result_code);
 
   std::string path_;

@@ -44,20 +44,24 @@ constexpr const char* kFindDamage = R"sql(
   LIMIT 1
 )sql";
 
+constexpr const char* kInsertAlert =
+    "INSERT INTO alerts VALUES (?1, ?2, ?3, ?4, ?5, ?6,"
+    " row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7), ?7)"
+    " ON CONFLICT (alert_id, service, build_id, bug_id) DO NOTHING";
+constexpr const char* kReplaceFilter =
+    "REPLACE INTO filters VALUES (?1, ?2, ?3, ?4, row_checksum(?1, ?2, ?3, ?4, ?5), ?5)";
+
 Result<> write_record(Database& database, const StoredAlert& alert) {
   const AlertLogEntry& entry = alert.entry;
   return database.execute_statement(
-      "INSERT INTO alerts VALUES (?1, ?2, ?3, ?4, ?5, ?6,"
-      " row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7), ?7)"
-      " ON CONFLICT (alert_id, service, build_id, bug_id) DO NOTHING",
-      {static_cast<std::int64_t>(entry.sequence), entry.alert_id.as_bytes(),
-       SqlText{entry.key.service}, entry.key.build_id.as_bytes(), entry.key.bug_id.as_bytes(),
-       entry.first_seen_unix_ms, alert.encoded_alert});
+      kInsertAlert, {static_cast<std::int64_t>(entry.sequence), entry.alert_id.as_bytes(),
+                     SqlText{entry.key.service}, entry.key.build_id.as_bytes(),
+                     entry.key.bug_id.as_bytes(), entry.first_seen_unix_ms, alert.encoded_alert});
 }
 
 Result<> write_record(Database& database, const StoredFilter& filter) {
   return database.execute_statement(
-      "REPLACE INTO filters VALUES (?1, ?2, ?3, ?4, row_checksum(?1, ?2, ?3, ?4, ?5), ?5)",
+      kReplaceFilter,
       {SqlText{filter.key.service}, filter.key.build_id.as_bytes(), filter.key.bug_id.as_bytes(),
        filter.alert_id.as_bytes(), filter.encoded_filter});
 }
@@ -119,6 +123,10 @@ Result<std::optional<std::string>> find_damage(Database& database) {
     return escape_bytes(result.error().message);
   }
   return forward_error(result);
+}
+
+Result<> prepare_proof_writes(Database& database) {
+  return database.prepare_transaction({kInsertAlert, kReplaceFilter});
 }
 
 Result<> apply_write(Database& database, const StoreWrite& write) {

@@ -16,6 +16,9 @@ namespace tocsin {
 // the check could not run (for example, an I/O error), which is not evidence of damage.
 [[nodiscard]] Result<std::optional<std::string>> find_damage(Database& database);
 
+// Takes the compilation of its statements out of the first commit of an alert and its filter.
+[[nodiscard]] Result<> prepare_proof_writes(Database& database);
+
 // Requires an open transaction.
 [[nodiscard]] Result<> apply_write(Database& database, const StoreWrite& write);
 

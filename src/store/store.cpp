@@ -67,6 +67,7 @@ Result<> Store::open_connections(const Path& path, WalIndexLocation wal_index_lo
   TOCSIN_RETURN_IF_ERROR(open_verified_writer(path, wal_index_location));
   TOCSIN_RETURN_IF_ERROR(writer_->execute_script(kWriterSettings));
   TOCSIN_RETURN_IF_ERROR(ensure_schema(*writer_));
+  TOCSIN_RETURN_IF_ERROR(prepare_proof_writes(*writer_));
   TOCSIN_ASSIGN_OR_RETURN(database, Database::open(path, wal_index_location));
   TOCSIN_RETURN_IF_ERROR(database->execute_script(kReaderSettings));
   reader_ = std::make_unique<StoreReader>(std::move(database));
