@@ -71,7 +71,7 @@ Result<> Agent::start(CompletionHandler handler) {
   // Until a service reports its build, its filters are those of the build last proved vulnerable.
   for (const ServiceConfig& service : config_.services) {
     if (const auto entry = latest_builds.find(service.name); entry != latest_builds.end()) {
-      TOCSIN_RETURN_IF_ERROR(get_catalog(service.name).load_build(entry->second));
+      TOCSIN_RETURN_IF_ERROR(get_catalog(service.name).load_build(entry->second, entries));
     }
   }
   events_.write_event("agent_started", {{"version", TOCSIN_VERSION}});

@@ -6,22 +6,22 @@
 
 namespace tocsin {
 
-void AlertArchive::remember_alert(const AlertId& alert_id, Bytes encoded_alert) {
+void AlertArchive::remember_alert(EncodedAlert alert) {
   if (remembered_alerts_.size() == kMaxRememberedAlertCount) remembered_alerts_.pop_front();
-  remembered_alerts_.emplace_back(alert_id, std::move(encoded_alert));
+  remembered_alerts_.push_back(std::move(alert));
 }
 
-void AlertArchive::save_proof(const FilterKey& key, const AlertId& alert_id, Bytes encoded_alert,
+void AlertArchive::save_proof(const FilterKey& key, EncodedAlert alert,
                               std::optional<Bytes> encoded_filter,
                               const AsyncStore::CommitHandler& handler) {
   const auto proof = unsaved_proofs_.emplace(unsaved_proofs_.end());
   proof->entry = {.sequence = store_.allocate_sequence(),
-                  .alert_id = alert_id,
+                  .alert_id = alert.id,
                   .key = key,
                   .first_seen_unix_ms = get_unix_time_ms()};
-  StoreTransaction transaction{StoredAlert{proof->entry, std::move(encoded_alert)}};
+  StoreTransaction transaction{StoredAlert{proof->entry, std::move(alert.encoding)}};
   if (encoded_filter) {
-    proof->filter = StoredFilter{key, alert_id, std::move(*encoded_filter)};
+    proof->filter = StoredFilter{key, alert.id, std::move(*encoded_filter)};
     transaction.emplace_back(*proof->filter);
   }
   const Result<> submission = store_.submit_transaction(
@@ -33,8 +33,8 @@ void AlertArchive::save_proof(const FilterKey& key, const AlertId& alert_id, Byt
 }
 
 std::optional<Bytes> AlertArchive::find_encoded_alert(const AlertId& alert_id) {
-  for (const auto& [remembered_id, encoded_alert] : remembered_alerts_) {
-    if (remembered_id == alert_id) return encoded_alert;
+  for (const EncodedAlert& alert : remembered_alerts_) {
+    if (alert.id == alert_id) return alert.encoding;
   }
   auto record = store_.find_alert(alert_id);
   if (!record) spdlog::error("cannot read alert={}: {}", alert_id.to_hex(), record.error().message);

@@ -11,6 +11,15 @@
 
 namespace tocsin {
 
+// An alert's canonical encoding with its ID, so that each is computed once.
+struct EncodedAlert {
+  explicit EncodedAlert(const Alert& alert)
+      : encoding(encode_alert(alert)), id(compute_alert_id(encoding)) {}
+
+  Bytes encoding;
+  AlertId id;
+};
+
 // The alerts that this host has proved and their filters, whether or not the store has saved them
 // yet. A read error is logged and the record counts as absent. Not thread-safe.
 class AlertArchive {
@@ -21,12 +30,12 @@ class AlertArchive {
   explicit AlertArchive(AsyncStore& store) : store_(store) {}
 
   // Makes a proved alert readable at once, for peers that fetch it while its filter is derived.
-  void remember_alert(const AlertId& alert_id, Bytes encoded_alert);
+  void remember_alert(EncodedAlert alert);
 
   // Commits the alert, and the filter if there is one, in one transaction. `handler` is called as
   // by AsyncStore::submit_transaction, or at once if the store refuses the transaction.
-  void save_proof(const FilterKey& key, const AlertId& alert_id, Bytes encoded_alert,
-                  std::optional<Bytes> encoded_filter, const AsyncStore::CommitHandler& handler);
+  void save_proof(const FilterKey& key, EncodedAlert alert, std::optional<Bytes> encoded_filter,
+                  const AsyncStore::CommitHandler& handler);
 
   [[nodiscard]] std::optional<Bytes> find_encoded_alert(const AlertId& alert_id);
   [[nodiscard]] Result<Alert> load_alert(const AlertId& alert_id);
@@ -46,7 +55,7 @@ class AlertArchive {
   };
 
   AsyncStore& store_;
-  std::deque<std::pair<AlertId, Bytes>> remembered_alerts_;
+  std::deque<EncodedAlert> remembered_alerts_;
   std::list<UnsavedProof> unsaved_proofs_;
 };
 

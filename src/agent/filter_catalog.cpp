@@ -26,14 +26,21 @@ FilterCatalog::FilterCatalog(const HostContext& context, std::string service)
 
 Result<> FilterCatalog::load_build(const BuildId& build_id) {
   if (build_id == build_id_) return {};
+  TOCSIN_ASSIGN_OR_RETURN(entries, context_.archive.list_entries());
+  return load_build(build_id, entries);
+}
+
+Result<> FilterCatalog::load_build(const BuildId& build_id,
+                                   const std::vector<AlertLogEntry>& entries) {
   TOCSIN_RETURN_IF_ERROR(load_disablements());
   const auto previous_records = std::move(records_);
   const auto previous_demoted_filters = std::move(demoted_filters_);
   unload_build();
   build_id_ = build_id;
   context_.guard.clear_safe_paths(service_);
+  load_first_seen_times(entries);
 
-  Result<> result = list_checked_alerts().and_then([&](const std::vector<AlertId>& checked_ids) {
+  Result<> result = list_checked_alerts(entries).and_then([&](const auto& checked_ids) {
     return context_.archive.visit_filters(service_, [&](const StoredFilter& stored, bool is_saved) {
       if (stored.key.build_id == build_id ||
           !std::binary_search(checked_ids.begin(), checked_ids.end(), stored.alert_id)) {
@@ -79,15 +86,20 @@ Result<> FilterCatalog::load_disablements() {
   return {};
 }
 
-// Returns the sorted IDs of the alerts that were verified or refuted on the loaded build.
-Result<std::vector<AlertId>> FilterCatalog::list_checked_alerts() {
-  TOCSIN_ASSIGN_OR_RETURN(alert_ids,
-                          context_.store.get_reader().list_non_reproducing_alerts(build_id_));
-  TOCSIN_ASSIGN_OR_RETURN(entries, context_.archive.list_entries());
+void FilterCatalog::load_first_seen_times(const std::vector<AlertLogEntry>& entries) {
   for (const AlertLogEntry& entry : entries) {
-    if (entry.key.build_id == build_id_) alert_ids.push_back(entry.alert_id);
     if (entry.key.service == service_)
       first_seen_unix_ms_.try_emplace(entry.key.bug_id, entry.first_seen_unix_ms);
+  }
+}
+
+// Returns the sorted IDs of the alerts that were verified or refuted on the loaded build.
+Result<std::vector<AlertId>> FilterCatalog::list_checked_alerts(
+    const std::vector<AlertLogEntry>& entries) const {
+  TOCSIN_ASSIGN_OR_RETURN(alert_ids,
+                          context_.store.get_reader().list_non_reproducing_alerts(build_id_));
+  for (const AlertLogEntry& entry : entries) {
+    if (entry.key.build_id == build_id_) alert_ids.push_back(entry.alert_id);
   }
   std::sort(alert_ids.begin(), alert_ids.end());
   return alert_ids;
@@ -104,7 +116,8 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   const Bug bug = filter ? Bug{filter->type, filter->site} : Bug{.site = "unknown"};
   if (filter && stored.key.build_id == build_id_) {
     const bool needs_sync = is_saved && !context_.store.is_synced();
-    records_[bug_id] = {stored.alert_id, bug, is_saved && !needs_sync, /*is_enforced=*/true};
+    records_[bug_id] = {stored.alert_id, bug, take_first_seen_time(bug_id), is_saved && !needs_sync,
+                        /*is_enforced=*/true};
     if (needs_sync) mark_saved_after_sync(stored.key);
     add_recent_filter(bug_id, std::move(*filter));
     if (is_enabled) context_.guard.add_filter(service_, bug_id, stored.encoded_filter);
@@ -130,20 +143,20 @@ void FilterCatalog::report_unsaved_filter(const FilterKey& key, const Error& err
   write_filter_event("filter_unsaved", key.bug_id, {{"error", error.message}});
 }
 
-void FilterCatalog::install_filter(const Alert& alert, Filter filter) {
+void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
   const FilterKey key = make_key(compute_bug_id(filter.type, filter.site));
   const auto report_enforced = [this, key] {
     context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id},
                                          get_current_time());
   };
-  Bytes encoded_alert = encode_alert(alert);
-  const AlertId alert_id = compute_alert_id(encoded_alert);
-  const auto [entry, is_new] =
-      records_.try_emplace(key.bug_id, FilterRecord{alert_id, {filter.type, filter.site}});
+  const AlertId alert_id = alert.id;
+  const auto [entry, is_new] = records_.try_emplace(
+      key.bug_id,
+      FilterRecord{alert_id, {filter.type, filter.site}, take_first_seen_time(key.bug_id)});
   if (!is_new) {
     // The log entry records that this stored alert needs no further check on this build.
     if (demoted_filters_.contains(alert_id)) {
-      context_.archive.save_proof(key, alert_id, std::move(encoded_alert), std::nullopt,
+      context_.archive.save_proof(key, std::move(alert), std::nullopt,
                                   [](const Result<>& /*commit*/) {});
     }
     if (entry->second.is_enforced) report_enforced();
@@ -161,7 +174,7 @@ void FilterCatalog::install_filter(const Alert& alert, Filter filter) {
   };
   write_filter_event("filter_derived", key.bug_id, {{"alert_id", alert_id.to_hex()}});
   Bytes encoded_filter = encode_filter(filter);
-  context_.archive.save_proof(key, alert_id, std::move(encoded_alert), encoded_filter,
+  context_.archive.save_proof(key, std::move(alert), encoded_filter,
                               [this, key](const Result<>& commit) {
                                 if (commit) return mark_progress(key, &FilterRecord::is_saved);
                                 report_unsaved_filter(key, commit.error());
@@ -296,7 +309,15 @@ const DisabledFilter* FilterCatalog::find_disablement(const BugId& bug_id) const
 }
 
 std::int64_t FilterCatalog::record_first_seen_time(const BugId& bug_id) {
+  if (const auto entry = records_.find(bug_id); entry != records_.end())
+    return entry->second.first_seen_unix_ms;
   return first_seen_unix_ms_.try_emplace(bug_id, get_unix_time_ms()).first->second;
+}
+
+std::int64_t FilterCatalog::take_first_seen_time(const BugId& bug_id) {
+  const std::int64_t first_seen_unix_ms = record_first_seen_time(bug_id);
+  first_seen_unix_ms_.erase(bug_id);
+  return first_seen_unix_ms;
 }
 
 FilterCounts FilterCatalog::get_counts() const {

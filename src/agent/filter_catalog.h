@@ -14,6 +14,7 @@ namespace tocsin {
 struct FilterRecord {
   AlertId alert_id;  // The alert that the filter was derived from.
   Bug bug;
+  std::int64_t first_seen_unix_ms = 0;
   bool is_saved = false;     // Durable in the store.
   bool is_enforced = false;  // Acknowledged by the guard, or sent before the guard could serve.
 };
@@ -43,12 +44,15 @@ class FilterCatalog {
   // Switches to the filters of `build_id`. Those of other builds become demoted filters, unless
   // their alerts were already checked on this build. After an error the service must not be served.
   [[nodiscard]] Result<> load_build(const BuildId& build_id);
+  // For a caller that already has the result of AlertArchive::list_entries.
+  [[nodiscard]] Result<> load_build(const BuildId& build_id,
+                                    const std::vector<AlertLogEntry>& entries);
   // Call it when the guard has dropped the service, and with it the filters.
   void unload_build();
 
   // Saves a proof, and enforces its filter unless the bug already has one. Then calls
   // overlay::Node::handle_filter_enforced.
-  void install_filter(const Alert& alert, Filter filter);
+  void install_filter(EncodedAlert alert, Filter filter);
 
   // Ends the screening for a demoted filter. `proven_bug` is what its alert proves on the loaded
   // build; its filter must already be installed.
@@ -85,7 +89,10 @@ class FilterCatalog {
 
  private:
   Result<> load_disablements();
-  Result<std::vector<AlertId>> list_checked_alerts();
+  void load_first_seen_times(const std::vector<AlertLogEntry>& entries);
+  std::int64_t take_first_seen_time(const BugId& bug_id);
+  [[nodiscard]] Result<std::vector<AlertId>> list_checked_alerts(
+      const std::vector<AlertLogEntry>& entries) const;
   void load_filter(const StoredFilter& stored, bool is_saved);
   void mark_saved_after_sync(const FilterKey& key);
   void report_unsaved_filter(const FilterKey& key, const Error& error);
@@ -103,7 +110,7 @@ class FilterCatalog {
   std::map<BugId, FilterRecord> records_;
   std::map<AlertId, DemotedFilter> demoted_filters_;
   std::map<BugId, DisabledFilter> disablements_;
-  std::map<BugId, std::int64_t> first_seen_unix_ms_;
+  std::map<BugId, std::int64_t> first_seen_unix_ms_;  // Of the bugs that have no record.
   bool has_loaded_disablements_ = false;
   asio::system_timer expiry_timer_;
 };

@@ -20,8 +20,10 @@ std::vector<ListedFilter> list_filters(const Agent& agent) {
     }
     for (const auto& [alert_id, demoted] : catalog.get_demoted_filters()) {
       if (catalog.get_records().contains(demoted.key.bug_id)) continue;
-      filters.push_back(
-          {&catalog, demoted.key, {alert_id, demoted.bug, /*is_saved=*/true}, /*is_demoted=*/true});
+      filters.push_back({&catalog,
+                         demoted.key,
+                         {.alert_id = alert_id, .bug = demoted.bug, .is_saved = true},
+                         /*is_demoted=*/true});
     }
   }
   return filters;

@@ -14,7 +14,6 @@ namespace tocsin {
 namespace {
 
 constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
-constexpr Duration kBuildSwitchPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 constexpr Duration kReverificationRetryDelay = std::chrono::seconds(1);
 // A session that starts this soon after a filter is sent may have preceded it in the guard.
@@ -84,11 +83,7 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
   settings.private_paths = list_private_paths(host_config);
   SupervisorClient::Handlers handlers{
-      .on_ready =
-          [this](RunningService service) {
-            service.build_id = compute_policy_build_id(service.build_id, config_.call_policy);
-            serve_build(service, get_current_time() + kMaxBuildSwitchDelay);
-          },
+      .on_ready = [this](RunningService service) { handle_ready(std::move(service)); },
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },
       .on_exec =
           [this](const ServiceExec& exec) {
@@ -110,24 +105,29 @@ void ProtectedService::update_config(ServiceConfig config) {
   if (is_changed && pool_) {
     abandon_checks();
     start_pool();
+    serve_deferred_build();  // Any investigation has ended with its detector.
   }
 }
 
-void ProtectedService::serve_build(const RunningService& service, TimePoint switch_deadline) {
-  build_switch_timer_.reset();
-  const bool is_new_build = !pool_ || last_start_->build_id != service.build_id;
+void ProtectedService::handle_ready(RunningService service) {
+  service.build_id = compute_policy_build_id(service.build_id, config_.call_policy);
+  deferred_start_.reset();
   // A crash can restart the service into a newly installed build. Its analysis needs the old one.
-  if (is_new_build && detector_ && detector_->is_investigating() &&
-      get_current_time() < switch_deadline) {
+  if (detector_ && detector_->is_investigating() && last_start_->build_id != service.build_id) {
     context_.guard.set_backend(config_.name, std::nullopt);
-    return defer_build(service, switch_deadline, kBuildSwitchPollInterval);
+    return defer_build(std::move(service), kMaxBuildSwitchDelay);
   }
+  serve_build(service);
+}
+
+void ProtectedService::serve_build(const RunningService& service) {
+  const bool is_new_build = !pool_ || last_start_->build_id != service.build_id;
   last_start_ = service;
   if (is_new_build) {
     abandon_checks();
     if (const Result<> result = catalog_.load_build(service.build_id); !result) {
       handle_stopped("cannot load the saved filters: " + result.error().message);
-      return defer_build(service, switch_deadline, kLoadRetryDelay);
+      return defer_build(service, kLoadRetryDelay);
     }
     bypass_description_.clear();
     start_pool();
@@ -140,18 +140,21 @@ void ProtectedService::serve_build(const RunningService& service, TimePoint swit
                                                   {"pid", service.process_id}});
 }
 
-void ProtectedService::defer_build(const RunningService& service, TimePoint switch_deadline,
-                                   Duration delay) {
-  build_switch_timer_ = std::make_shared<asio::steady_timer>(context_.io_context, delay);
-  build_switch_timer_->async_wait(
-      [this, service, switch_deadline,
-       timer = std::weak_ptr(build_switch_timer_)](std::error_code /*error*/) {
-        if (!timer.expired()) serve_build(service, switch_deadline);
+void ProtectedService::defer_build(RunningService service, Duration delay) {
+  deferred_start_ = std::make_shared<DeferredStart>(
+      DeferredStart{std::move(service), asio::steady_timer(context_.io_context, delay)});
+  deferred_start_->timer.async_wait(
+      [this, start = std::weak_ptr(deferred_start_)](std::error_code /*error*/) {
+        if (!start.expired()) serve_deferred_build();
       });
 }
 
+void ProtectedService::serve_deferred_build() {
+  if (const auto start = std::exchange(deferred_start_, nullptr)) serve_build(start->service);
+}
+
 void ProtectedService::handle_stopped(const std::string& reason) {
-  build_switch_timer_.reset();
+  deferred_start_.reset();
   context_.guard.set_backend(config_.name, std::nullopt);
   if (reason == stop_reason_) return;
   stop_reason_ = reason;
@@ -177,7 +180,8 @@ void ProtectedService::start_pool() {
             context_.guard.get_recent_sessions(config_.name, std::move(handler));
           },
       .on_detection = [this](Detection detection) { handle_detection(std::move(detection)); },
-      .on_known_bug_reached = std::bind_front(&ProtectedService::handle_known_bug_reached, this)};
+      .on_known_bug_reached = std::bind_front(&ProtectedService::handle_known_bug_reached, this),
+      .on_investigation_finished = [this] { serve_deferred_build(); }};
   detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.guard.protocol,
                                          config_.detector, std::move(handlers));
   last_filter_time_ = get_current_time();
@@ -189,9 +193,10 @@ void ProtectedService::abandon_checks() {
   detector_.reset();
   pool_.reset();
   for (PendingCheck& check : std::exchange(pending_checks_, {})) {
-    if (const std::optional<Bug>& bug = check.proven_bug) {
-      install_filter(check.alert,
-                     make_exact_match_filter(bug->type, bug->site, check.alert.messages));
+    if (std::optional<Proof>& proof = check.proof) {
+      install_filter(
+          std::move(proof->alert),
+          make_exact_match_filter(proof->bug.type, proof->bug.site, check.alert.messages));
     } else {
       post_inconclusive_result(context_.io_context, std::move(check.handler));
     }
@@ -201,15 +206,26 @@ void ProtectedService::abandon_checks() {
 void ProtectedService::check_alert(const Alert& alert, ClaimMatching matching,
                                    VerdictHandler handler,
                                    std::optional<std::size_t> attempt_index) {
-  if (!pool_) return post_inconclusive_result(context_.io_context, std::move(handler));
-  const auto check = pending_checks_.insert(pending_checks_.end(),
-                                            {alert, std::move(handler), get_current_time()});
+  start_check({alert, std::move(handler)}, matching, attempt_index);
+}
+
+void ProtectedService::submit_alert(const Alert& alert, ClaimMatching matching,
+                                    VerdictHandler handler) {
+  start_check({alert, std::move(handler), /*should_publish=*/true}, matching, std::nullopt);
+}
+
+void ProtectedService::start_check(PendingCheck pending_check, ClaimMatching matching,
+                                   std::optional<std::size_t> attempt_index) {
+  if (!pool_)
+    return post_inconclusive_result(context_.io_context, std::move(pending_check.handler));
+  const auto check = pending_checks_.insert(pending_checks_.end(), std::move(pending_check));
+  check->start_time = get_current_time();
   pool_->check_alert(
-      alert, matching,
+      check->alert, matching,
       {.on_verdict = [this, check](const CheckResult& result) { handle_verdict(check, result); },
        .on_filter =
            [this, check](Filter filter) {
-             install_filter(check->alert, std::move(filter));
+             install_filter(std::move(check->proof->alert), std::move(filter));
              pending_checks_.erase(check);
            }},
       attempt_index);
@@ -220,35 +236,27 @@ void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
   ++check_counts_.at(static_cast<std::size_t>(result.verdict));
   const VerdictHandler handler = std::move(check->handler);
   if (result.verdict == Verdict::Verified) {
-    check->proven_bug = result.bug;
-    record_proof("alert_verified", check->alert, result.bug,
-                 {{"check_ms", to_milliseconds(get_current_time() - check->start_time)}});
+    const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug));
+    write_proof_event("alert_verified", proof,
+                      {{"check_ms", to_milliseconds(get_current_time() - check->start_time)}});
+    if (check->should_publish) publish_alert(proof);
   } else {
     pending_checks_.erase(check);
   }
   handler(result);
 }
 
-void ProtectedService::submit_alert(const Alert& alert, ClaimMatching matching,
-                                    VerdictHandler handler) {
-  // A proof comes only from the pool, so `this` is alive when it is used.
-  check_alert(alert, matching,
-              [this, alert, handler = std::move(handler)](const CheckResult& result) {
-                if (result.verdict == Verdict::Verified) publish_alert(alert, result.bug);
-                handler(result);
-              });
-}
-
 void ProtectedService::handle_detection(Detection detection) {
   Finding& finding = detection.finding;
   const bool has_reached_service =
       detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe;
-  record_proof("alert_raised", finding.alert, finding.bug,
-               {{"detector", to_string(detection.source)},
-                {"client", to_string(detection.client)},
-                {"reached_service", has_reached_service}});
-  publish_alert(finding.alert, finding.bug);
-  install_filter(finding.alert, std::move(finding.filter));
+  Proof proof = record_proof(finding.alert, finding.bug);
+  write_proof_event("alert_raised", proof,
+                    {{"detector", to_string(detection.source)},
+                     {"client", to_string(detection.client)},
+                     {"reached_service", has_reached_service}});
+  publish_alert(proof);
+  install_filter(std::move(proof.alert), std::move(finding.filter));
 }
 
 void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {
@@ -275,34 +283,34 @@ void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSe
                                                   {"client", to_string(session.client)}});
 }
 
-void ProtectedService::record_proof(std::string_view event_name, const Alert& alert, const Bug& bug,
-                                    nlohmann::json fields) {
-  Bytes encoded_alert = encode_alert(alert);
-  const AlertId alert_id = compute_alert_id(encoded_alert);
-  context_.archive.remember_alert(alert_id, std::move(encoded_alert));
-  const BugId bug_id = compute_bug_id(bug.type, bug.site);
-  fields.update({{"service", config_.name},
-                 {"alert_id", alert_id.to_hex()},
-                 {"filter_id", bug_id.to_hex()},
-                 {"first_seen_unix_ms", catalog_.record_first_seen_time(bug_id)},
-                 {"type", to_string(bug.type)},
-                 {"site", bug.site}});
-  context_.events.write_event(event_name, std::move(fields));
+ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const Bug& bug) {
+  Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.site)};
+  context_.archive.remember_alert(proof.alert);
+  return proof;
 }
 
-void ProtectedService::publish_alert(const Alert& alert, const Bug& bug) {
-  context_.node.publish_alert(
-      {config_.name, last_start_->build_id, compute_bug_id(bug.type, bug.site)},
-      encode_alert(alert), get_current_time());
+void ProtectedService::write_proof_event(std::string_view name, const Proof& proof,
+                                         nlohmann::json fields) {
+  fields["service"] = config_.name;
+  fields["alert_id"] = proof.alert.id.to_hex();
+  fields["filter_id"] = proof.bug_id.to_hex();
+  fields["first_seen_unix_ms"] = catalog_.record_first_seen_time(proof.bug_id);
+  fields["type"] = to_string(proof.bug.type);
+  fields["site"] = proof.bug.site;
+  context_.events.write_event(name, std::move(fields));
 }
 
-void ProtectedService::install_filter(const Alert& alert, Filter filter) {
+void ProtectedService::publish_alert(const Proof& proof) {
+  context_.node.publish_alert({config_.name, last_start_->build_id, proof.bug_id},
+                              proof.alert.encoding, get_current_time());
+}
+
+void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
   const Bug bug{filter.type, filter.site};
+  const AlertId alert_id = alert.id;
   last_filter_time_ = get_current_time();
-  catalog_.install_filter(alert, std::move(filter));
-  if (!catalog_.get_demoted_filters().empty()) {
-    catalog_.resolve_demoted_filter(compute_alert_id(encode_alert(alert)), bug);
-  }
+  catalog_.install_filter(std::move(alert), std::move(filter));
+  catalog_.resolve_demoted_filter(alert_id, bug);
 }
 
 void ProtectedService::schedule_reverification(Duration delay) {

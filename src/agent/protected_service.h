@@ -68,15 +68,32 @@ class ProtectedService {
   }
 
  private:
+  struct Proof {
+    EncodedAlert alert;
+    Bug bug;
+    BugId bug_id;
+  };
+
   struct PendingCheck {
     Alert alert;
     VerdictHandler handler;
+    bool should_publish = false;
     TimePoint start_time;
-    std::optional<Bug> proven_bug;  // Set while the filter is derived.
+    std::optional<Proof> proof;  // Set while the filter is derived.
   };
 
-  void serve_build(const RunningService& service, TimePoint switch_deadline);
-  void defer_build(const RunningService& service, TimePoint switch_deadline, Duration delay);
+  // A start of the service that is not served yet.
+  struct DeferredStart {
+    RunningService service;
+    asio::steady_timer timer;
+  };
+
+  void handle_ready(RunningService service);
+  void serve_build(const RunningService& service);
+  void defer_build(RunningService service, Duration delay);
+  void serve_deferred_build();
+  void start_check(PendingCheck pending_check, ClaimMatching matching,
+                   std::optional<std::size_t> attempt_index);
   void handle_stopped(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_detection(Detection detection);
@@ -84,10 +101,10 @@ class ProtectedService {
   void handle_verdict(std::list<PendingCheck>::iterator check, const CheckResult& result);
   void record_config();
   void start_pool();
-  void install_filter(const Alert& alert, Filter filter);
-  void publish_alert(const Alert& alert, const Bug& bug);
-  void record_proof(std::string_view event_name, const Alert& alert, const Bug& bug,
-                    nlohmann::json fields);
+  void install_filter(EncodedAlert alert, Filter filter);
+  Proof record_proof(const Alert& alert, const Bug& bug);
+  void publish_alert(const Proof& proof);
+  void write_proof_event(std::string_view name, const Proof& proof, nlohmann::json fields);
   void schedule_reverification(Duration delay);
   void reverify_next_alert();
 
@@ -104,7 +121,7 @@ class ProtectedService {
   std::string bypass_description_;
   AlertId last_reverified_id_;
   asio::steady_timer reverification_timer_;
-  std::shared_ptr<asio::steady_timer> build_switch_timer_;  // Resetting it cancels the switch.
+  std::shared_ptr<DeferredStart> deferred_start_;  // Resetting it cancels its timer.
   std::unique_ptr<SupervisorClient> supervisor_;
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;

@@ -4,7 +4,7 @@
 #include <asio/post.hpp>
 #include <deque>
 #include <map>
-#include <set>
+#include <unordered_set>
 
 #include "guard/guard_link.h"
 #include "guard/guard_wire.h"
@@ -115,10 +115,12 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
   void restore_state() {
     std::deque<Request> unanswered_requests = std::exchange(requests_, {});
     if (configuration_) send_request(*configuration_, nullptr);
-    for (const auto& [service, bug_id] : filters_) {
-      send_request(
-          make_filter_command(service, bug_id.as_bytes(), handlers_.load_filter(service, bug_id)),
-          nullptr);
+    for (const auto& [service, bug_ids] : filters_) {
+      for (const BugId& bug_id : bug_ids) {
+        send_request(
+            make_filter_command(service, bug_id.as_bytes(), handlers_.load_filter(service, bug_id)),
+            nullptr);
+      }
     }
     for (Request& request : unanswered_requests) {
       send_request(std::move(request.command), std::move(request.handler));
@@ -165,9 +167,9 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
 
   void record_update(const Command& command) {
     if (command.has_install_filter()) {
-      filters_.emplace(command.service(), BugId::from_bytes(command.install_filter().id()).value());
+      filters_[command.service()].insert(BugId::from_bytes(command.install_filter().id()).value());
     } else if (command.has_remove_filter()) {
-      filters_.erase({command.service(), BugId::from_bytes(command.remove_filter()).value()});
+      filters_[command.service()].erase(BugId::from_bytes(command.remove_filter()).value());
     } else if (command.has_configure()) {
       configuration_ = command;
       forget_removed_services();
@@ -180,7 +182,7 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
       return !name.empty() && std::none_of(services.begin(), services.end(),
                                            [&](const auto& item) { return item.name() == name; });
     };
-    std::erase_if(filters_, [&](const auto& key) { return is_removed(key.first); });
+    std::erase_if(filters_, [&](const auto& entry) { return is_removed(entry.first); });
     // Gate commands are recorded when sent, so they can belong to a pending configuration.
     if (find_pending_configuration() == nullptr) {
       std::erase_if(gate_commands_,
@@ -240,7 +242,7 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
 
   // What a new guard receives. Each key starts with the service's name.
   std::optional<Command> configuration_;
-  std::set<std::pair<std::string, BugId>> filters_;
+  std::map<std::string, std::unordered_set<BugId>> filters_;
   std::map<std::pair<std::string, Command::ActionCase>, GateCommand> gate_commands_;
 };
 
