@@ -11,7 +11,13 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 
-from benchmarks.guard.targets import CoreAssignment, Target, TargetFactory, pin_command
+from benchmarks.guard.targets import (
+    CoreAssignment,
+    Target,
+    TargetFactory,
+    pin_command,
+    read_busy_seconds,
+)
 from tests.system.cluster import BINARY_DIRECTORY
 
 FILTER_COUNT = 100
@@ -66,9 +72,12 @@ def start_targets(suite: str, factory: TargetFactory, filter_counts: list[int]) 
         return
     if suite != "udp":
         yield factory.start_haproxy()
+    if suite == "tcp":
+        yield factory.start_haproxy("tcp-smart-accept", "tcp-smart-connect")
     if suite == "bulk":
         yield factory.start_haproxy(buffer_kib=256)
-        yield factory.start_haproxy(splice=True)
+        yield factory.start_haproxy("splice-response", buffer_kib=256)
+        yield factory.start_haproxy("splice-request", "splice-response", buffer_kib=256)
     yield factory.start_agent(0)
     yield factory.start_agent(FILTER_COUNT)
 
@@ -82,17 +91,28 @@ def open_idle_connections(stack: ExitStack, port: int, count: int) -> None:
             raise RuntimeError(f"port={port} sent an unexpected reply")
 
 
-def measure_once(
+def run_load(
     target: Target, workload: Workload, cores: CoreAssignment, seconds: float, seed: int
 ) -> Measurement:
     options = f"--port {target.port} --seconds {seconds} --seed {seed} {workload.load_options}"
     command = pin_command(cores.load, BINARY_DIRECTORY / "guard-load", *options.split())
+    return dict(json.loads(subprocess.check_output(command)))
+
+
+def measure_once(
+    target: Target,
+    workload: Workload,
+    cores: CoreAssignment,
+    arguments: argparse.Namespace,
+    round_index: int,
+) -> Measurement:
     with ExitStack() as stack:
         open_idle_connections(stack, target.port, workload.idle_connection_count)
+        run_load(target, workload, cores, arguments.warm_up_seconds, seed=2 * round_index)
         old_counters = target.read_guard_counters()
-        old_cpu_seconds = target.read_cpu_seconds()
-        load = json.loads(subprocess.check_output(command))
-        cpu_seconds = target.read_cpu_seconds() - old_cpu_seconds
+        old_busy_seconds = read_busy_seconds(cores.proxy[0])
+        load = run_load(target, workload, cores, arguments.seconds, seed=2 * round_index + 1)
+        cpu_seconds = read_busy_seconds(cores.proxy[0]) - old_busy_seconds
         memory_mib = target.read_proxy_memory_mib()
     counts = {key: value - old_counters[key] for key, value in target.read_guard_counters().items()}
     return {
@@ -100,7 +120,7 @@ def measure_once(
         "Reply MB/s": load["reply_bytes"] / load["seconds"] / 1e6,
         "p50 us": load["p50_us"],
         "p99 us": load["p99_us"],
-        "CPU us/request": 1e6 * cpu_seconds / load["request_count"],
+        "CPU us/request": 1e6 * cpu_seconds / load["request_count"] if target.proxy_pid else 0,
         "PSS MiB": memory_mib,
         "Screened %": 100 * counts.get("screened_frame_count", 0) / counts.get("frame_count", 1),
         "Lost": load["lost_count"],
@@ -130,11 +150,11 @@ def run_suite(suite: str, cores: CoreAssignment, arguments: argparse.Namespace) 
         targets = list(start_targets(suite, factory, arguments.filter_counts))
         for workload in SUITE_WORKLOADS[suite]:
             results: dict[str, list[Measurement]] = {target.name: [] for target in targets}
-            # Targets alternate, and each round has new data. Round 0 is the warm-up.
-            for seed in range(1 + arguments.rounds):
+            # Targets alternate, and each round has new data. Round 0 is discarded.
+            for index in range(1 + arguments.rounds):
                 for target in targets:
-                    measurement = measure_once(target, workload, cores, arguments.seconds, seed)
-                    results[target.name] += [measurement] if seed > 0 else []
+                    measurement = measure_once(target, workload, cores, arguments, index)
+                    results[target.name] += [measurement] if index > 0 else []
             print_table(workload.title, results)
 
 
@@ -143,6 +163,13 @@ def main() -> None:
     parser.add_argument("--suites", nargs="+", choices=SUITE_WORKLOADS, default=SUITE_WORKLOADS)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--seconds", type=float, default=2, help="the length of one measurement")
+    parser.add_argument(
+        "--warm-up-seconds",
+        type=float,
+        default=0.5,
+        help="load before each measurement; with 0, shadow replay spends the budget that it saved"
+        " while idle during the measurement",
+    )
     parser.add_argument("--filter-counts", nargs="+", type=int, default=[1, 100, 1000, 10_000])
     parser.add_argument(
         "--cores",

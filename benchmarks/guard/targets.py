@@ -4,6 +4,7 @@ import os
 import socket
 import struct
 import subprocess
+import time
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,13 +27,14 @@ HAPROXY_CONFIGURATION = """
 global
     nbthread 1
     tune.bufsize {buffer_bytes}
+    tune.pipesize 524288
 listen echod
     mode tcp
     bind 127.0.0.1:{port}
     timeout connect 10s
     timeout client 1h
     timeout server 1h
-    {splice_option}
+    {options}
     server echod 127.0.0.1:{backend_port}
 """
 
@@ -63,6 +65,12 @@ def read_process_file(pid: int, name: str) -> str:
         return ""
 
 
+def read_busy_seconds(core: int) -> float:
+    """Return a clock that stops while the core is idle, so it also counts exited processes."""
+    fields = Path("/proc/stat").read_text().partition(f"cpu{core} ")[2].split()
+    return time.monotonic() - (int(fields[3]) + int(fields[4])) / os.sysconf("SC_CLK_TCK")
+
+
 def send_trigger(protocol: str, port: int, bug_index: int) -> None:
     payload = b"B" + struct.pack(">H", bug_index) + b"A" * RETURN_ADDRESS_OFFSET
     payload += struct.pack("<Q", UNMAPPED_ADDRESS)
@@ -86,14 +94,6 @@ class Target:
             return []
         pids = [self.proxy_pid, *list_descendant_pids(self.proxy_pid)]
         return [pid for pid in pids if pid != self.service_pid]
-
-    def read_cpu_seconds(self) -> float:
-        """Return user and system time, that of exited children included."""
-        tick_count = 0
-        for pid in self.list_proxy_pids():
-            fields = read_process_file(pid, "stat").rpartition(")")[2].split()
-            tick_count += sum(map(int, fields[11:15]))
-        return tick_count / os.sysconf("SC_CLK_TCK")
 
     def read_proxy_memory_mib(self) -> float:
         """Return the PSS of the process that holds the connections."""
@@ -130,7 +130,7 @@ class TargetFactory:
         self.start_server(pin_command(self.cores.service, ECHOD, self.protocol, port), port)
         return Target("bare service", port)
 
-    def start_haproxy(self, buffer_kib: int = 16, splice: bool = False) -> Target:
+    def start_haproxy(self, *options: str, buffer_kib: int = 16) -> Target:
         port = self.ports.reserve_ports()
         path = self.directory / f"haproxy-{port}.cfg"
         path.write_text(
@@ -138,12 +138,12 @@ class TargetFactory:
                 port=port,
                 backend_port=self.start_bare_service().port,
                 buffer_bytes=buffer_kib * 1024,
-                splice_option="option splice-request\noption splice-response" if splice else "",
+                options="\n".join(f"option {option}" for option in options),
             )
         )
         command = pin_command(self.cores.proxy, "/usr/sbin/haproxy", "-f", path)
         pid = self.start_server(command, port)
-        return Target(f"HAProxy, {buffer_kib} KiB buffers" + (", splice" * splice), port, pid)
+        return Target(", ".join([f"HAProxy, {buffer_kib} KiB buffers", *options]), port, pid)
 
     def start_agent(self, filter_count: int, **settings: object) -> Target:
         """All of Tocsin shares the proxy's core. Each filter comes from its own trigger."""
