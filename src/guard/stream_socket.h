@@ -20,6 +20,7 @@ class StreamSocket {
   void close();
   // Closes with a TCP reset, so that the peer does not take a truncated stream for a complete one.
   void abort();
+  void set_dispatch_group(std::uint8_t group) { watch_.set_dispatch_group(group); }
 
   // Reads at most once. The result is empty if nothing is available or the input has ended.
   [[nodiscard]] ByteView receive(std::span<char> buffer);

@@ -31,6 +31,9 @@ constexpr std::size_t kMinSpliceBytes = std::size_t{32} << 10;
 constexpr std::size_t kReadBudgetBytes = std::size_t{64} << 20;
 constexpr std::size_t kMinReadBytes = std::size_t{16} << 10;
 
+// Threads migrate, so the peers' CPUs are read again after this many replies.
+constexpr int kCpuSampleReplyCount = 16;
+
 }  // namespace
 
 TcpConnection::TcpConnection(ServiceContext& service, const SocketAddress& peer)
@@ -124,6 +127,7 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
       return WaitReason::Backend;
     }
     phase_ = Phase::Relaying;
+    set_dispatch_groups(0, 0);
     if (sends_proxy_header(service_.settings)) {
       const SocketAddress server =
           proxied_server_.value_or(get_local_address(client_.get_descriptor()));
@@ -155,6 +159,10 @@ void TcpConnection::relay_output() {
   client_.flush();
   if (!client_.is_flushed() || !backend_.is_readable()) return;
   if (const std::size_t length = transfer_output(); length > 0) {
+    if (++reply_count_ % kCpuSampleReplyCount == 0) {
+      set_dispatch_groups(get_incoming_cpu(client_.get_descriptor()),
+                          get_incoming_cpu(backend_.get_descriptor()));
+    }
     is_output_bulk_ = length >= kMinSpliceBytes;
     inspector_.get_session().is_answered = true;
     service_.counters.output_bytes += length;
@@ -163,6 +171,13 @@ void TcpConnection::relay_output() {
   } else if (should_reconnect()) {
     schedule_reconnect();
   }
+}
+
+// Waking a thread on an idle CPU is a third of the cost of a short send. An event on one socket
+// leads to a send on the other, so events are grouped by its receiver, which then wakes only once.
+void TcpConnection::set_dispatch_groups(int client_cpu, int service_cpu) {
+  client_.set_dispatch_group(static_cast<std::uint8_t>(2 * service_cpu));
+  backend_.set_dispatch_group(static_cast<std::uint8_t>(2 * client_cpu + 1));
 }
 
 std::size_t TcpConnection::transfer_output() {

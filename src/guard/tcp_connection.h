@@ -34,6 +34,7 @@ class TcpConnection final : public ClientSession {
   void schedule_reconnect();
   [[nodiscard]] bool should_reconnect();
   void relay_output();
+  void set_dispatch_groups(int client_cpu, int service_cpu);
   // Returns the number of bytes read from the service.
   [[nodiscard]] std::size_t transfer_output();
   [[nodiscard]] WaitReason relay_input();
@@ -58,6 +59,7 @@ class TcpConnection final : public ClientSession {
   Duration reconnect_delay_{};
   Phase phase_;
   std::uint8_t unused_connection_count_ = 0;  // That the service accepted and closed.
+  std::uint8_t reply_count_ = 0;              // Wraps around.
   bool has_exchanged_data_ = false;
   bool is_output_bulk_ = false;
   bool has_moved_data_ = false;  // Since idle_timer_ was last updated.

@@ -88,11 +88,7 @@ void UdpFlow::relay_replies() {
     const SocketResult<std::size_t> length = receive_some(backend_.get_descriptor(), buffer);
     if (!length) return;
     inspector_.get_session().is_answered = true;
-    if (send_datagram(group_.listener_descriptor, {buffer.data(), *length}, addresses_)) {
-      service_.counters.output_bytes += *length;
-    } else {
-      ++service_.counters.dropped_datagram_count;
-    }
+    group_.send_reply({{buffer.data(), *length}, addresses_});
   }
 }
 

@@ -3,14 +3,15 @@
 #include <functional>
 
 #include "guard/client_session.h"
+#include "platform/datagram_batch.h"
 
 namespace tocsin {
 
 // What the flows of one UDP listener share.
 struct UdpFlowGroup {
-  int listener_descriptor = -1;
   std::size_t held_bytes = 0;
   std::function<void(const DatagramAddresses&)> destroy_flow;
+  std::function<void(const Datagram&)> send_reply;
 };
 
 // The datagrams of one client address and port. Each flow has its own socket to the service, so

@@ -21,35 +21,46 @@ class UdpListener final : public Listener {
   explicit UdpListener(ServiceContext& service)
       : service_(service),
         watch_(service.resources.loop, [this](EventLoop::Readiness) { receive_datagrams(); }),
-        group_{.destroy_flow = [this](const auto& addresses) { destroy_flow(addresses); }} {}
+        reply_timer_(service.resources.loop, [this] { flush_replies(); }),
+        group_{.destroy_flow = [this](const auto& addresses) { destroy_flow(addresses); },
+               .send_reply = [this](const Datagram& reply) { enqueue_reply(reply); }} {}
+  ~UdpListener() override { flush_replies(); }
 
   Result<> open_socket(FileDescriptor socket) override {
     close_socket();
-    group_.listener_descriptor = socket.get();
     return watch_.open(std::move(socket), EventLoop::Trigger::WhileReadable);
   }
 
   void close_socket() override {
+    flush_replies();
     flows_by_address_.clear();
     flows_.clear();
     watch_.close();
   }
 
  private:
-  static constexpr int kMaxDatagramsPerEvent = 64;
-
   void receive_datagrams() {
-    const std::span<char> buffer = service_.resources.transfer_buffer;
-    for (int count = 0; count < kMaxDatagramsPerEvent; ++count) {
-      DatagramAddresses addresses;
-      const auto length = receive_datagram(watch_.get_descriptor(), buffer, addresses);
-      if (!length) return;
+    flush_replies();
+    for (const auto& [data, addresses] : receiver_.receive_datagrams(watch_.get_descriptor())) {
       if (service_.is_client_allowed(unmap_address(addresses.peer.address()))) {
-        find_or_create_flow(addresses).add_datagram({buffer.data(), *length});
+        find_or_create_flow(addresses).add_datagram(data);
       } else {
         ++service_.counters.denied_count;
       }
     }
+  }
+
+  // A reply waits at most until the end of the loop's iteration.
+  void enqueue_reply(const Datagram& reply) {
+    sender_.add_datagram(reply);
+    if (sender_.is_full()) return flush_replies();
+    reply_timer_.start_if_idle();
+  }
+
+  void flush_replies() {
+    const auto [sent_bytes, dropped_count] = sender_.send_datagrams(watch_.get_descriptor());
+    service_.counters.output_bytes += sent_bytes;
+    service_.counters.dropped_datagram_count += dropped_count;
   }
 
   UdpFlow& find_or_create_flow(const DatagramAddresses& addresses) {
@@ -71,6 +82,9 @@ class UdpListener final : public Listener {
 
   ServiceContext& service_;
   EventLoop::Watch watch_;
+  DatagramReceiver receiver_;
+  DatagramSender sender_;
+  EventLoop::Timer reply_timer_;
   UdpFlowGroup group_;
   std::list<UdpFlow> flows_;  // The flow whose client has been silent longest is first.
   std::map<DatagramAddresses, std::list<UdpFlow>::iterator, AddressOrder> flows_by_address_;

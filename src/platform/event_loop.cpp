@@ -61,10 +61,26 @@ int EventLoop::compute_timeout_ms() const {
   return static_cast<int>(std::clamp<std::int64_t>(remaining.count(), 0, INT32_MAX));
 }
 
+void EventLoop::group_events() {
+  const auto get_group = [](const epoll_event& event) {
+    return static_cast<const Watch*>(event.data.ptr)->dispatch_group_;
+  };
+  std::array<std::uint16_t, UINT8_MAX + 1> group_ranks{};
+  std::uint16_t group_count = 0;
+  for (const epoll_event& event : undispatched_events_) {
+    if (group_ranks[get_group(event)] == 0) group_ranks[get_group(event)] = ++group_count;
+  }
+  std::stable_sort(undispatched_events_.begin(), undispatched_events_.end(),
+                   [&](const epoll_event& left, const epoll_event& right) {
+                     return group_ranks[get_group(left)] < group_ranks[get_group(right)];
+                   });
+}
+
 void EventLoop::dispatch_events() {
   ready_count_ = std::max(0, epoll_wait(epoll_.get(), events_.data(),
                                         static_cast<int>(events_.size()), compute_timeout_ms()));
   undispatched_events_ = std::span(events_).first(ready_count_);
+  if (ready_count_ > 2) group_events();
   while (!undispatched_events_.empty()) {
     const epoll_event event = undispatched_events_.front();
     undispatched_events_ = undispatched_events_.subspan(1);

@@ -45,6 +45,9 @@ class EventLoop {
     void close();
     // Suspends or resumes a WhileReadable watch.
     void set_enabled(bool is_enabled);
+    // Within one iteration the handlers of a group run consecutively, oldest event first, and
+    // groups are in the order of their oldest events. A watch starts in group 0.
+    void set_dispatch_group(std::uint8_t group) { dispatch_group_ = group; }
 
     [[nodiscard]] bool is_open() const { return descriptor_.is_valid(); }
     [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
@@ -54,6 +57,7 @@ class EventLoop {
     EventLoop& loop_;
     std::function<void(Readiness)> handler_;
     FileDescriptor descriptor_;
+    std::uint8_t dispatch_group_ = 0;
   };
 
   // Calls its handler once per start, at most about a millisecond late on an idle loop.
@@ -90,6 +94,7 @@ class EventLoop {
 
  private:
   [[nodiscard]] int compute_timeout_ms() const;
+  void group_events();
   void dispatch_events();
   void dispatch_timers();
 

@@ -5,19 +5,12 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include <array>
-#include <cstring>
-
 namespace tocsin {
 namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kKeepaliveIdleSeconds = 300;
 constexpr int kUdpReceiveBufferBytes = 4 << 20;  // The kernel caps it at net.core.rmem_max.
-
-struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> bytes{};
-};
 
 bool set_option(int descriptor, int level, int name, int value = 1) {
   return setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
@@ -57,12 +50,15 @@ SocketResult<std::size_t> to_transfer_result(ssize_t length) {
   return static_cast<std::size_t>(length);
 }
 
-bool set_listener_options(int descriptor, Protocol protocol, bool is_ipv6) {
+bool set_listener_options(int descriptor, Protocol protocol, const asio::ip::address& address) {
+  const bool is_ipv6 = address.is_v6();
   if (is_ipv6 && !set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0)) return false;
   if (protocol == Protocol::Udp) {
-    return set_option(descriptor, SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes) &&
-           (is_ipv6 ? set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO)
-                    : set_option(descriptor, IPPROTO_IP, IP_PKTINFO));
+    if (!set_option(descriptor, SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes)) return false;
+    // Only a wildcard socket has to learn the source address of each reply.
+    if (!unmap_address(address).is_unspecified()) return true;
+    return is_ipv6 ? set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO)
+                   : set_option(descriptor, IPPROTO_IP, IP_PKTINFO);
   }
   return set_option(descriptor, SOL_SOCKET, SO_REUSEADDR) &&
          set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE) &&
@@ -76,37 +72,6 @@ bool bind_transparently(int descriptor, const asio::ip::address& source) {
                          : set_option(descriptor, IPPROTO_IP, IP_TRANSPARENT)) &&
          set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT) &&
          bind(descriptor, address.data(), address.size()) == 0;
-}
-
-asio::ip::address decode_packet_information(const cmsghdr& control) {
-  if (control.cmsg_level == IPPROTO_IP) {
-    in_pktinfo information{};
-    std::memcpy(&information, CMSG_DATA(&control), sizeof(information));
-    return asio::ip::address_v4(ntohl(information.ipi_spec_dst.s_addr));
-  }
-  asio::ip::address_v6::bytes_type bytes;
-  std::memcpy(bytes.data(), CMSG_DATA(&control) + offsetof(in6_pktinfo, ipi6_addr), bytes.size());
-  return asio::ip::address_v6(bytes);
-}
-
-template <typename Information>
-std::size_t encode_control(ControlBuffer& buffer, int level, int type,
-                           const Information& information) {
-  const cmsghdr header{
-      .cmsg_len = CMSG_LEN(sizeof(information)), .cmsg_level = level, .cmsg_type = type};
-  std::memcpy(buffer.bytes.data(), &header, sizeof(header));
-  std::memcpy(buffer.bytes.data() + CMSG_LEN(0), &information, sizeof(information));
-  return CMSG_SPACE(sizeof(information));
-}
-
-std::size_t encode_packet_information(ControlBuffer& buffer, const asio::ip::address& source) {
-  if (source.is_v4()) {
-    return encode_control(buffer, IPPROTO_IP, IP_PKTINFO,
-                          in_pktinfo{.ipi_spec_dst = {htonl(source.to_v4().to_uint())}});
-  }
-  in6_pktinfo information{};
-  std::memcpy(&information.ipi6_addr, source.to_v6().to_bytes().data(), sizeof(in6_addr));
-  return encode_control(buffer, IPPROTO_IPV6, IPV6_PKTINFO, information);
 }
 
 }  // namespace
@@ -136,8 +101,7 @@ SocketAddress unmap_address(const SocketAddress& address) {
 Result<FileDescriptor> open_listener(Protocol protocol, const SocketAddress& address) {
   FileDescriptor listener = open_socket(protocol, address);
   // The kernel caps the backlog at net.core.somaxconn.
-  if (!listener.is_valid() ||
-      !set_listener_options(listener.get(), protocol, address.address().is_v6()) ||
+  if (!listener.is_valid() || !set_listener_options(listener.get(), protocol, address.address()) ||
       bind(listener.get(), address.data(), address.size()) != 0 ||
       (protocol == Protocol::Tcp && listen(listener.get(), UINT16_MAX) != 0)) {
     return make_socket_error("listen on", protocol, address);
@@ -184,6 +148,13 @@ SocketAddress get_local_address(int descriptor) {
   return unmap_address(address);
 }
 
+int get_incoming_cpu(int descriptor) {
+  int cpu = -1;
+  socklen_t length = sizeof(cpu);
+  getsockopt(descriptor, SOL_SOCKET, SO_INCOMING_CPU, &cpu, &length);
+  return cpu;
+}
+
 SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer) {
   return to_transfer_result(recv(descriptor, buffer.data(), buffer.size(), MSG_DONTWAIT));
 }
@@ -198,36 +169,6 @@ void shut_down_output(int descriptor) { shutdown(descriptor, SHUT_WR); }
 void enable_reset_on_close(int descriptor) {
   const linger value{.l_onoff = 1, .l_linger = 0};
   setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &value, sizeof(value));
-}
-
-SocketResult<std::size_t> receive_datagram(int listener, std::span<char> buffer,
-                                           DatagramAddresses& addresses) {
-  iovec vector{buffer.data(), buffer.size()};
-  ControlBuffer control;
-  msghdr message{.msg_name = addresses.peer.data(),
-                 .msg_namelen = static_cast<socklen_t>(addresses.peer.capacity()),
-                 .msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = &control,
-                 .msg_controllen = sizeof(control)};
-  auto length = to_transfer_result(recvmsg(listener, &message, 0));
-  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); length && header != nullptr) {
-    addresses.local = decode_packet_information(*header);
-  }
-  return length;
-}
-
-SocketResult<std::size_t> send_datagram(int listener, ByteView data,
-                                        const DatagramAddresses& addresses) {
-  iovec vector{const_cast<char*>(data.data()), data.size()};
-  ControlBuffer control;
-  const msghdr message{.msg_name = const_cast<sockaddr*>(addresses.peer.data()),
-                       .msg_namelen = static_cast<socklen_t>(addresses.peer.size()),
-                       .msg_iov = &vector,
-                       .msg_iovlen = 1,
-                       .msg_control = &control,
-                       .msg_controllen = encode_packet_information(control, addresses.local)};
-  return to_transfer_result(sendmsg(listener, &message, 0));
 }
 
 }  // namespace tocsin

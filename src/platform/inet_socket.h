@@ -54,6 +54,9 @@ using SocketResult = tl::expected<T, SocketError>;
 
 [[nodiscard]] SocketAddress get_local_address(int descriptor);
 
+// The CPU that processed the socket's last packet, or -1. On loopback the sender ran on that CPU.
+[[nodiscard]] int get_incoming_cpu(int descriptor);
+
 // A length of 0 is the end of a TCP stream, or an empty datagram.
 [[nodiscard]] SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer);
 [[nodiscard]] SocketResult<std::size_t> send_some(int descriptor, ByteView data);
@@ -61,18 +64,5 @@ using SocketResult = tl::expected<T, SocketError>;
 void shut_down_output(int descriptor);
 // Makes closing the descriptor send a TCP reset.
 void enable_reset_on_close(int descriptor);
-
-struct DatagramAddresses {
-  SocketAddress peer;
-  asio::ip::address local;  // The address to which the peer sent, and from which replies come.
-
-  bool operator==(const DatagramAddresses&) const = default;
-};
-
-// Transfers on a UDP socket from open_listener. On an IPv6 socket IPv4 addresses stay mapped.
-[[nodiscard]] SocketResult<std::size_t> receive_datagram(int listener, std::span<char> buffer,
-                                                         DatagramAddresses& addresses);
-[[nodiscard]] SocketResult<std::size_t> send_datagram(int listener, ByteView data,
-                                                      const DatagramAddresses& addresses);
 
 }  // namespace tocsin

@@ -1,5 +1,6 @@
 #include "platform/proxy_confinement.h"
 
+#include <fcntl.h>
 #include <seccomp.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -12,10 +13,10 @@ namespace {
 
 constexpr std::array kAllowedCalls = {
     // Sockets and the event loop.
-    SCMP_SYS(recvfrom), SCMP_SYS(sendto), SCMP_SYS(recvmsg), SCMP_SYS(sendmsg), SCMP_SYS(accept4),
+    SCMP_SYS(recvfrom), SCMP_SYS(sendto), SCMP_SYS(recvmsg), SCMP_SYS(sendmmsg), SCMP_SYS(accept4),
     SCMP_SYS(connect), SCMP_SYS(bind), SCMP_SYS(listen), SCMP_SYS(shutdown), SCMP_SYS(close),
     SCMP_SYS(setsockopt), SCMP_SYS(getsockname), SCMP_SYS(epoll_create1), SCMP_SYS(epoll_ctl),
-    SCMP_SYS(epoll_wait), SCMP_SYS(epoll_pwait),
+    SCMP_SYS(epoll_wait), SCMP_SYS(epoll_pwait), SCMP_SYS(recvmmsg),
     // Memory.
     SCMP_SYS(brk), SCMP_SYS(mmap), SCMP_SYS(munmap), SCMP_SYS(mremap), SCMP_SYS(madvise),
     // The language runtime and diagnostics.
@@ -45,6 +46,9 @@ Result<> confine_proxy_process() {
                  {{0, SCMP_CMP_EQ, family}, {1, SCMP_CMP_MASKED_EQ, kSocketTypeMask, type}});
     }
   }
+  allow_call(SCMP_SYS(getsockopt),
+             {{1, SCMP_CMP_EQ, SOL_SOCKET}, {2, SCMP_CMP_EQ, SO_INCOMING_CPU}});
+  allow_call(SCMP_SYS(fcntl), {{1, SCMP_CMP_EQ, F_SETPIPE_SZ}});
   allow_call(SCMP_SYS(tgkill), {{0, SCMP_CMP_EQ, static_cast<scmp_datum_t>(getpid())}});  // abort
   allow_call(SCMP_SYS(prlimit64), {{0, SCMP_CMP_EQ, 0}});
   if (status == 0) status = seccomp_load(filter.get());

@@ -10,6 +10,9 @@
 namespace tocsin {
 namespace {
 
+// A pipe holds one fragment of a packet per page of its capacity, and 16 by default.
+constexpr int kPipeCapacityBytes = 512 << 10;
+
 std::size_t splice_some(int source, int destination, std::size_t max_bytes) {
   return std::max<ssize_t>(
       0, splice(source, nullptr, destination, nullptr, max_bytes, SPLICE_F_NONBLOCK));
@@ -24,6 +27,7 @@ SplicePipe::SplicePipe() {
   }
   read_end_.reset(descriptors[0]);
   write_end_.reset(descriptors[1]);
+  fcntl(read_end_.get(), F_SETPIPE_SZ, kPipeCapacityBytes);  // A failure only shortens transfers.
   std::signal(SIGPIPE, SIG_IGN);
 }
 

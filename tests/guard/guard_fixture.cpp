@@ -7,6 +7,7 @@
 #include <array>
 
 #include "filter/filter.h"
+#include "platform/datagram_batch.h"
 
 namespace tocsin {
 namespace {
@@ -172,16 +173,15 @@ TestConnection GuardFixture::open_connection(const std::string& source_address) 
 }
 
 Bytes GuardFixture::echo_datagram(SocketAddress* peer) {
-  Bytes datagram(65536, '\0');
-  DatagramAddresses addresses;
-  SocketResult<std::size_t> length;
-  run_until([&] {
-    return (length = receive_datagram(service_socket_.get(), datagram, addresses)).has_value();
-  });
-  datagram.resize(*length);
-  EXPECT_TRUE(send_datagram(service_socket_.get(), datagram, addresses));
-  if (peer != nullptr) *peer = addresses.peer;
-  return datagram;
+  DatagramReceiver receiver(1);
+  std::span<const Datagram> datagrams;
+  run_until(
+      [&] { return !(datagrams = receiver.receive_datagrams(service_socket_.get())).empty(); });
+  DatagramSender sender;
+  sender.add_datagram(datagrams[0]);
+  EXPECT_EQ(sender.send_datagrams(service_socket_.get()).dropped_count, 0U);
+  if (peer != nullptr) *peer = datagrams[0].addresses.peer;
+  return Bytes(datagrams[0].data);
 }
 
 ScreeningCall GuardFixture::take_screening_call() {

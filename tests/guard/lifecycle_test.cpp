@@ -157,7 +157,7 @@ TEST(ProxyConfinementTest, permits_ip_sockets_but_no_files_unix_sockets_or_signa
     const int pid = getpid();
     return confine_proxy_process() && socket(AF_INET, SOCK_STREAM, 0) >= 0 &&
            socket(AF_UNIX, SOCK_STREAM, 0) < 0 && open("/dev/null", O_RDONLY) < 0 &&
-           kill(pid, 0) < 0;
+           kill(pid, 0) < 0 && fcntl(STDERR_FILENO, F_SETOWN, pid) < 0;
   };
   EXPECT_EXIT(std::_Exit(check_confinement() ? 0 : 1), testing::ExitedWithCode(0), "");
 }

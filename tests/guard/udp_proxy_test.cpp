@@ -30,6 +30,25 @@ TEST_F(UdpProxyTest, relays_empty_and_maximal_datagrams_to_the_right_client) {
   EXPECT_EQ(get_status().open_session_count, 2U);
 }
 
+TEST_F(UdpProxyTest, relays_a_burst_of_several_clients_in_order) {
+  constexpr int kClientCount = 10;
+  constexpr int kDatagramCount = 100;
+  start_guard();
+  std::vector<TestSocket> clients;
+  while (clients.size() < kClientCount) clients.push_back(connect_client());
+  for (int index = 0; index < kDatagramCount; ++index) {
+    clients[index % kClientCount].send_bytes(std::to_string(index));
+  }
+  for (int index = 0; index < kDatagramCount; ++index) {
+    EXPECT_EQ(echo_datagram(), std::to_string(index));
+  }
+  for (int index = 0; index < kDatagramCount; ++index) {
+    EXPECT_EQ(clients[index % kClientCount].receive_datagram(), std::to_string(index));
+  }
+  const GuardCounters counters = get_status().counters;
+  EXPECT_EQ(counters.output_bytes, counters.input_bytes);
+}
+
 TEST_F(UdpProxyTest, drops_only_the_triggers_among_held_datagrams) {
   start_guard();
   close_gate();
