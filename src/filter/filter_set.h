@@ -44,6 +44,7 @@ class FilterSet {
   // Replaces the filter with the same filter_id, if there is one.
   void add_filter(const FilterId& filter_id, Filter filter);
   void remove_filter(const FilterId& filter_id);
+  void remove_all_filters();
 
   // Learns from the output of derive_safe_path. Accepts untrusted bytes; on an error the set is
   // unchanged. Call it before the screened session's next frame is judged.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace tocsin {
 namespace {
@@ -17,7 +18,7 @@ std::uint64_t make_root_key(std::uint64_t message_count, std::uint64_t total_len
 template <typename Children>
 auto find_child_position(Children& children, std::uint8_t value) {
   return std::partition_point(children.begin(), children.end(),
-                              [&](const auto& child) { return child.first < value; });
+                              [&](const auto& child) { return child.byte_value < value; });
 }
 
 bool has_message_lengths(const SessionView& session, const SpecificFilter& filter) {
@@ -31,29 +32,29 @@ bool has_message_lengths(const SessionView& session, const SpecificFilter& filte
 
 }  // namespace
 
-SpecificIndex::Node& SpecificIndex::get_child(Node& node, const SpecificFilter& filter) {
-  std::unique_ptr<Node>* child = &node.wildcard;
-  if (filter.get_byte_values(node.offset).size() == 1) {
-    const auto value = static_cast<std::uint8_t>(filter.example[node.offset]);
-    auto position = find_child_position(node.children, value);
-    if (position == node.children.end() || position->first != value) {
-      position = node.children.emplace(position, value, nullptr);
-    }
-    child = &position->second;
-  }
-  if (!*child) *child = std::make_unique<Node>(Node{.depth = node.depth + 1});
-  return **child;
+void SpecificIndex::Node::push_entry(Entry& entry) {
+  entry.second.next = std::exchange(first_entry, &entry);
+  ++entry_count;
 }
 
-// Splits at the offset that minimises the number of entries that the worst lookup visits.
-void SpecificIndex::split_leaf(Node& leaf) {
-  std::size_t best_visit_count = leaf.entries.size();
-  const std::size_t length = leaf.entries.front()->second.example.size();
+SpecificIndex::Node& SpecificIndex::get_child(Branch& branch, const SpecificFilter& filter) {
+  if (filter.get_byte_values(branch.offset).size() != 1) return branch.wildcard;
+  const auto value = static_cast<std::uint8_t>(filter.example[branch.offset]);
+  const auto position = find_child_position(branch.children, value);
+  if (position != branch.children.end() && position->byte_value == value) return *position;
+  return *branch.children.insert(position, Node{.byte_value = value});
+}
+
+// Minimises the number of entries that the worst lookup visits, if any offset reduces it.
+std::optional<std::uint32_t> SpecificIndex::choose_split_offset(const Node& leaf) {
+  std::optional<std::uint32_t> best_offset;
+  std::size_t best_visit_count = leaf.entry_count;
+  const std::size_t length = leaf.first_entry->second.example.size();
   for (std::uint32_t offset = 0; offset < std::min(length, kMaxSplitOffset); ++offset) {
     std::array<std::uint32_t, kByteValueCount> counts{};
     std::uint32_t max_count = 0;
     std::size_t wildcard_count = 0;
-    for (const Entry* entry : leaf.entries) {
+    for (const Entry* entry = leaf.first_entry; entry != nullptr; entry = entry->second.next) {
       if (entry->second.get_byte_values(offset).size() == 1) {
         const auto value = static_cast<std::uint8_t>(entry->second.example[offset]);
         max_count = std::max(max_count, ++counts[value]);
@@ -63,28 +64,37 @@ void SpecificIndex::split_leaf(Node& leaf) {
     }
     if (max_count + wildcard_count < best_visit_count) {
       best_visit_count = max_count + wildcard_count;
-      leaf.offset = offset;
+      best_offset = offset;
     }
   }
-  if (best_visit_count == leaf.entries.size()) return;
-  for (const Entry* entry : std::exchange(leaf.entries, {})) {
-    get_child(leaf, entry->second).entries.push_back(entry);
+  return best_offset;
+}
+
+void SpecificIndex::split_leaf(Node& leaf) {
+  const std::optional<std::uint32_t> offset = choose_split_offset(leaf);
+  if (!offset) return;
+  leaf.branch = std::make_unique<Branch>(Branch{.offset = *offset});
+  for (; leaf.entry_count > 0; --leaf.entry_count) {
+    Entry& entry = *leaf.first_entry;
+    leaf.first_entry = entry.second.next;
+    get_child(*leaf.branch, entry.second).push_entry(entry);
   }
 }
 
-SpecificIndex::Node& SpecificIndex::get_leaf(const SpecificFilter& filter) {
+std::pair<SpecificIndex::Node&, std::size_t> SpecificIndex::get_leaf(const SpecificFilter& filter) {
   Node* node = &roots_[make_root_key(filter.message_lengths.size(), filter.example.size())];
-  while (!node->children.empty()) node = &get_child(*node, filter);
-  return *node;
+  std::size_t depth = 0;
+  for (; node->branch; ++depth) node = &get_child(*node->branch, filter);
+  return {*node, depth};
 }
 
 void SpecificIndex::add_filter(const FilterId& filter_id, SpecificFilter filter) {
-  const Entry& entry = *filters_.emplace(filter_id, std::move(filter)).first;
-  Node& leaf = get_leaf(entry.second);
-  leaf.entries.push_back(&entry);
+  Entry& entry = *filters_.emplace(filter_id, LinkedFilter{std::move(filter)}).first;
+  const auto [leaf, depth] = get_leaf(entry.second);
+  leaf.push_entry(entry);
   // A leaf that cannot be split is tried again only when it has doubled.
-  if (leaf.entries.size() >= kMinSplitEntryCount && std::has_single_bit(leaf.entries.size()) &&
-      leaf.depth < kMaxTreeDepth) {
+  if (leaf.entry_count >= kMinSplitEntryCount && std::has_single_bit(leaf.entry_count) &&
+      depth < kMaxTreeDepth) {
     split_leaf(leaf);
   }
 }
@@ -92,25 +102,30 @@ void SpecificIndex::add_filter(const FilterId& filter_id, SpecificFilter filter)
 void SpecificIndex::remove_filter(const FilterId& filter_id) {
   const auto entry = filters_.find(filter_id);
   if (entry == filters_.end()) return;
-  std::erase(get_leaf(entry->second).entries, &*entry);
+  Node& leaf = get_leaf(entry->second).first;
+  Entry** link = &leaf.first_entry;
+  while (*link != &*entry) link = &(*link)->second.next;
+  *link = entry->second.next;
+  --leaf.entry_count;
   filters_.erase(entry);
   if (filters_.empty()) roots_.clear();
 }
 
 const SpecificIndex::Entry* SpecificIndex::find_entry(const Node& node,
                                                       const SessionView& session) {
-  for (const Entry* entry : node.entries) {
+  for (const Entry* entry = node.first_entry; entry != nullptr; entry = entry->second.next) {
     if (entry->second.matches_bytes(session.bytes) && has_message_lengths(session, entry->second)) {
       return entry;
     }
   }
-  if (node.children.empty()) return nullptr;
-  const auto value = static_cast<std::uint8_t>(session.bytes[node.offset]);
-  const auto child = find_child_position(node.children, value);
-  if (child != node.children.end() && child->first == value) {
-    if (const Entry* entry = find_entry(*child->second, session)) return entry;
+  if (!node.branch) return nullptr;
+  const auto& [offset, children, wildcard] = *node.branch;
+  const auto value = static_cast<std::uint8_t>(session.bytes[offset]);
+  const auto child = find_child_position(children, value);
+  if (child != children.end() && child->byte_value == value) {
+    if (const Entry* entry = find_entry(*child, session)) return entry;
   }
-  return node.wildcard ? find_entry(*node.wildcard, session) : nullptr;
+  return find_entry(wildcard, session);
 }
 
 std::optional<FilterId> SpecificIndex::find_match(const SessionView& session) const {

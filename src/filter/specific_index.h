@@ -22,24 +22,41 @@ class SpecificIndex {
   [[nodiscard]] std::optional<FilterId> find_match(const SessionView& session) const;
 
  private:
-  using Entry = std::pair<const FilterId, SpecificFilter>;
+  struct LinkedFilter;
+  struct Branch;
+  using Entry = std::pair<const FilterId, LinkedFilter>;
 
-  // A filter whose byte at `offset` has one value is below that value's child, any other below
-  // `wildcard`. A node without children is a leaf, and only leaves have entries.
-  struct Node {
-    std::vector<const Entry*> entries;
-    std::vector<std::pair<std::uint8_t, std::unique_ptr<Node>>> children;  // Sorted by value.
-    std::unique_ptr<Node> wildcard;
-    std::uint32_t offset = 0;
-    std::uint32_t depth = 0;
+  struct LinkedFilter : SpecificFilter {
+    Entry* next = nullptr;  // In the same leaf.
   };
 
-  static Node& get_child(Node& node, const SpecificFilter& filter);
+  // A node without a branch is a leaf, and only leaves have entries. Most filters have a leaf to
+  // themselves, so a leaf needs no allocation.
+  struct Node {
+    void push_entry(Entry& entry);
+
+    std::unique_ptr<Branch> branch;
+    Entry* first_entry = nullptr;
+    std::uint32_t entry_count = 0;
+    std::uint8_t byte_value = 0;  // At the offset of the parent branch.
+  };
+
+  // A filter whose byte at `offset` has one value is below that value's child, any other below
+  // `wildcard`.
+  struct Branch {
+    std::uint32_t offset = 0;
+    std::vector<Node> children;  // Sorted by byte_value.
+    Node wildcard;
+  };
+
+  static Node& get_child(Branch& branch, const SpecificFilter& filter);
+  static std::optional<std::uint32_t> choose_split_offset(const Node& leaf);
   static void split_leaf(Node& leaf);
   static const Entry* find_entry(const Node& node, const SessionView& session);
-  Node& get_leaf(const SpecificFilter& filter);
+  // Also returns the leaf's depth.
+  std::pair<Node&, std::size_t> get_leaf(const SpecificFilter& filter);
 
-  std::map<FilterId, SpecificFilter> filters_;
+  std::map<FilterId, LinkedFilter> filters_;
   std::unordered_map<std::uint64_t, Node> roots_;
 };
 

@@ -31,7 +31,6 @@ Result<> install_filter(ServiceContext& service, const guard_wire::FilterEntry& 
   TOCSIN_ASSIGN_OR_RETURN(filter_id, FilterId::from_bytes(entry.id()));
   TOCSIN_ASSIGN_OR_RETURN(filter, decode_filter(entry.encoding()));
   service.filters.add_filter(filter_id, std::move(filter));
-  service.filter_ids.insert(filter_id);
   return {};
 }
 
@@ -108,9 +107,7 @@ void GuardServer::handle_command(const Command& command) {
     lease_deadline_ = {};
     services_.visit_services([](ServiceContext& service) {
       service.gate = {};
-      for (const FilterId& filter_id : std::exchange(service.filter_ids, {})) {
-        service.filters.remove_filter(filter_id);
-      }
+      service.filters.remove_all_filters();
       service.filters.clear_safe_paths();
     });
   }

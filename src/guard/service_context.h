@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <random>
-#include <set>
 #include <span>
 
 #include "guard/agent_channel.h"
@@ -52,7 +51,6 @@ class ServiceContext : public InspectionContext {
   const GuardResources& resources;
   ScreeningDispatcher screening;
   BlockStatistics blocks;
-  std::set<FilterId> filter_ids;  // Every filter that the current agent has installed.
   std::map<std::uint64_t, EventLoop::Timer*> waiting_sessions;
   std::size_t open_session_count = 0;
   std::uint64_t backend_generation = 0;  // Changes whenever the service may have restarted.
