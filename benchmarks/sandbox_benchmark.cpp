@@ -48,7 +48,7 @@ Result<Duration> run_replica(Sandbox& sandbox, const BenchmarkOptions& options) 
     return make_error("the replay ended with \"{}\" and reply_bytes={}", to_string(outcome.end),
                       outcome.replies.back().size());
   }
-  sandbox.stop_replica();
+  sandbox.release_replica();
   TOCSIN_RETURN_IF_ERROR(wait_for_state(sandbox, Sandbox::State::Vacant));
   return replay_time;
 }

@@ -3,14 +3,35 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <vector>
+
+#include "platform/files.h"
 
 namespace tocsin {
 
 bool is_blocking_descriptor(int descriptor) {
   return (fcntl(descriptor, F_GETFL) & O_NONBLOCK) == 0;
+}
+
+std::optional<std::uint64_t> read_append_offset(int descriptor) {
+  if ((fcntl(descriptor, F_GETFL) & (O_APPEND | O_ACCMODE)) != (O_APPEND | O_WRONLY))
+    return std::nullopt;
+  return lseek(descriptor, 0, SEEK_CUR);
+}
+
+bool has_one_shot_entry(int epoll_descriptor) {
+  constexpr ByteView kLabel = " events:";
+  const Result<Bytes> text = read_file(fmt::format("/proc/self/fdinfo/{}", epoll_descriptor));
+  if (!text) return true;
+  for (std::size_t offset = 0; (offset = text->find(kLabel, offset)) != Bytes::npos;) {
+    offset += kLabel.size();
+    if ((std::strtoul(text->c_str() + offset, nullptr, 16) & EPOLLONESHOT) != 0) return true;
+  }
+  return false;
 }
 
 std::optional<Bytes> receive_once(int socket, std::size_t max_bytes) {

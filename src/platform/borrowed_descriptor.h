@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "common/bytes.h"
@@ -9,6 +10,10 @@
 namespace tocsin {
 
 [[nodiscard]] bool is_blocking_descriptor(int descriptor);
+// Returns the file offset, or std::nullopt unless the descriptor can only append.
+[[nodiscard]] std::optional<std::uint64_t> read_append_offset(int descriptor);
+// Whether an epoll instance has an entry with EPOLLONESHOT. True if that cannot be read.
+[[nodiscard]] bool has_one_shot_entry(int epoll_descriptor);
 
 // Makes one recv call. Returns std::nullopt if it fails, and no bytes at the end of the stream.
 [[nodiscard]] std::optional<Bytes> receive_once(int socket, std::size_t max_bytes);

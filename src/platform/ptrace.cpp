@@ -15,7 +15,6 @@ namespace tocsin {
 namespace {
 
 constexpr std::uint64_t kPageBytes = 4096;
-constexpr std::uint64_t kSyscallInstructionBytes = 2;
 
 // Kernel-internal results that a tracer sees on an interrupted syscall (linux/errno.h).
 constexpr std::int64_t kRestartSys = -512;
@@ -141,7 +140,7 @@ void rewind_interrupted_syscall(int task_id) {
   auto registers = read_registers(task_id);
   if (!registers || !is_syscall_interrupted(*registers)) return;
   registers->rax = std::exchange(registers->orig_rax, ~0ULL);
-  registers->rip -= kSyscallInstructionBytes;
+  registers->rip -= kSyscallInstruction.size();
   write_registers(task_id, *registers);
 }
 

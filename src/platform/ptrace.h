@@ -17,6 +17,8 @@ namespace tocsin {
 
 using Registers = user_regs_struct;
 
+inline constexpr ByteView kSyscallInstruction = "\x0f\x05";
+
 enum class TaskEventKind : std::uint8_t {
   Exited,        // `value` is the exit status.
   Killed,        // `value` is the fatal signal.

@@ -13,6 +13,7 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kMaxExtendedStateBytes = 16384;
 constexpr std::size_t kHalfRegisterSize = kVectorRegisterSize / 2;
 
 // A tracee's extended state in the standard XSAVE format, which the kernel accepts only whole.
@@ -46,7 +47,7 @@ class ExtendedState {
  private:
   int task_id_;
   long register_set_ = NT_X86_XSTATE;
-  std::array<std::uint8_t, 16384> bytes_{};
+  std::array<std::uint8_t, kMaxExtendedStateBytes> bytes_{};
   iovec extent_{bytes_.data(), bytes_.size()};
 };
 
@@ -89,6 +90,19 @@ void write_vector_registers(int task_id, const VectorRegisters& vectors) {
     std::memcpy(saved_half, &vectors[offset], kHalfRegisterSize);
   });
   state.write_state();
+}
+
+Bytes read_extended_state(int task_id) {
+  Bytes state(kMaxExtendedStateBytes, '\0');
+  iovec extent{state.data(), state.size()};
+  state.resize(ptrace(PTRACE_GETREGSET, task_id, long{NT_X86_XSTATE}, &extent) == 0 ? extent.iov_len
+                                                                                    : 0);
+  return state;
+}
+
+bool write_extended_state(int task_id, Bytes state) {
+  iovec extent{state.data(), state.size()};
+  return ptrace(PTRACE_SETREGSET, task_id, long{NT_X86_XSTATE}, &extent) == 0;
 }
 
 bool read_task_range(int task_id, TaskMemoryRange range) {

@@ -111,6 +111,14 @@ Result<> connect_to_ipv4(int socket, const Endpoint& endpoint) {
   return {};
 }
 
+Result<> disconnect_socket(int socket) {
+  const sockaddr no_address{.sa_family = AF_UNSPEC};
+  if (connect(socket, &no_address, sizeof(no_address)) != 0) {
+    return make_system_error("cannot disconnect a client socket");
+  }
+  return {};
+}
+
 std::optional<std::size_t> send_available(int socket, ByteView data) {
   const ssize_t length = send(socket, data.data(), data.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
   if (length >= 0) return length;

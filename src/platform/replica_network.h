@@ -23,6 +23,8 @@ namespace tocsin {
 [[nodiscard]] Result<FileDescriptor> create_replay_client(Protocol protocol);
 // Starts to connect; a TCP socket accepts no data until the handshake is complete.
 [[nodiscard]] Result<> connect_to_ipv4(int socket, const Endpoint& endpoint);
+// Resets a TCP connection. The socket can then connect again.
+[[nodiscard]] Result<> disconnect_socket(int socket);
 
 // Returns the number of bytes accepted, or std::nullopt if the connection has ended.
 std::optional<std::size_t> send_available(int socket, ByteView data);

@@ -31,7 +31,12 @@ class Replay final : public InputSource {
   Result<ReplayOutcome> run_to_end() {
     const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
     if (frozen_ids.empty()) return make_error("the replica has already been used");
-    if (is_handler_due()) attach_handler();
+    Checkpoint* const checkpoint = sandbox_.get_checkpoint();
+    if (is_handler_due()) {
+      attach_handler();
+    } else if (checkpoint != nullptr) {
+      return make_error("a replica with use=TracingOnly cannot run natively");
+    }
     TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
       if (options_.use_low_priority) lower_task_priority(task_id);
@@ -45,6 +50,11 @@ class Replay final : public InputSource {
     }
     if (outcome_->end == ReplayEnd::Timeout || outcome_->end == ReplayEnd::LimitExceeded) {
       tasks_.kill_service();
+    }
+    // A datagram, unlike a connection, cannot be withdrawn from the service's socket.
+    if (checkpoint != nullptr && sandbox_.get_context().spec.protocol == Protocol::Udp &&
+        (outcome_->end != ReplayEnd::Completed || unread_bytes_ > 0)) {
+      checkpoint->invalidate();
     }
     outcome_->replies = feeder_.take_replies();
     outcome_->sent_message_count = feeder_.get_sent_message_count();

@@ -12,7 +12,7 @@ std::string_view to_string(ReplayEnd end) {
   return kNames.at(static_cast<std::size_t>(end));
 }
 
-void Replica::Releaser::operator()(Sandbox* sandbox) const { sandbox->stop_replica(); }
+void Replica::Releaser::operator()(Sandbox* sandbox) const { sandbox->release_replica(); }
 
 Result<ReplayOutcome> Replica::replay(const Session& session, const ReplayOptions& options) {
   return replay_session(*sandbox_, session, options);
@@ -21,6 +21,8 @@ Result<ReplayOutcome> Replica::replay(const Session& session, const ReplayOption
 const ReplicaSpec& Replica::get_spec() const { return sandbox_->get_context().spec; }
 
 std::vector<int> Replica::get_task_ids() const { return sandbox_->get_tasks().get_task_ids(); }
+
+Checkpoint* Replica::get_checkpoint() const { return sandbox_->get_checkpoint(); }
 
 bool Replica::has_signal_descriptor() const { return sandbox_->has_signal_descriptor(); }
 

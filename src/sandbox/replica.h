@@ -7,6 +7,7 @@
 #include "common/session.h"
 #include "platform/ptrace.h"
 #include "sandbox/blocked_tasks.h"
+#include "sandbox/checkpoint.h"
 #include "sandbox/replay_outcome.h"
 #include "sandbox/replica_spec.h"
 
@@ -55,6 +56,13 @@ class StopHandler {
   [[nodiscard]] virtual StopAction handle_event(const TaskEvent& event) = 0;
 };
 
+enum class ReplicaUse : std::uint8_t {
+  Any,  // The replica has never seen input, and is used once.
+  // The service runs under a StopHandler from its first instruction on. The replica may have been
+  // restored to its checkpoint after an earlier such use.
+  TracingOnly,
+};
+
 struct ReplayOptions {
   bool half_close = true;  // TCP: send FIN once the last message is consumed, and wait again.
   bool use_low_priority = false;      // Runs the service at nice 19.
@@ -71,8 +79,8 @@ struct ReplayOptions {
 // One confined copy of the service that has started, listens and has seen no input. Every task is
 // in a ptrace-stop just before the `syscall` instruction in which it was blocked. Address
 // randomisation is off, so all replicas of one spec have the same layout.
-// A replica is used once and must not outlive its pool. Destruction only kills its processes;
-// ReplicaPool::replenish does the rest of the teardown.
+// A replica handles one session and must not outlive its pool. Destruction only stops its tasks;
+// the pool restores or kills them later.
 class Replica {
  public:
   // Opens one connection or UDP flow and sends each message once the previous one is consumed and
@@ -84,6 +92,8 @@ class Replica {
   [[nodiscard]] std::vector<int> get_task_ids() const;
   // Returns the thread group of a live task, or 0.
   [[nodiscard]] int get_process_id(int task_id) const;
+  // Null unless the use is TracingOnly and the service is one process.
+  [[nodiscard]] Checkpoint* get_checkpoint() const;
   // Whether any task has called signalfd.
   [[nodiscard]] bool has_signal_descriptor() const;
 

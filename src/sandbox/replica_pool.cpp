@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <functional>
 #include <list>
 
 #include "sandbox/owner_confinement.h"
@@ -25,15 +26,21 @@ class SandboxPool final : public ReplicaPool {
                  {}},
         warm_count_(warm_count) {}
 
-  Result<Replica> acquire() override {
-    pollfd no_descriptor{-1, 0, 0};
-    while (find_sandbox(State::Warm) == nullptr) {
-      TOCSIN_RETURN_IF_ERROR(advance_sandboxes(1));
-      if (find_sandbox(State::Warm) == nullptr) wait_for_activity(no_descriptor);
+  Result<Replica> acquire(ReplicaUse use) override {
+    if (use == ReplicaUse::TracingOnly && count_restorable_sandboxes() > 0) recycle_replicas();
+    Sandbox* sandbox = use == ReplicaUse::TracingOnly ? find_sandbox(State::Restored) : nullptr;
+    if (sandbox == nullptr) {
+      TOCSIN_RETURN_IF_ERROR(wait_for_warm_sandbox());
+      sandbox = find_sandbox(State::Warm);
     }
-    Sandbox& sandbox = *find_sandbox(State::Warm);
-    sandbox.mark_in_use();
-    return make_replica(sandbox);
+    sandbox->mark_in_use(use);
+    return make_replica(*sandbox);
+  }
+
+  void recycle_replicas() override {
+    sandboxes_.remove_if([](const auto& sandbox) {
+      return sandbox->get_state() == State::Used && !sandbox->advance_state();
+    });
   }
 
   Result<> replenish(int interrupt_descriptor) override {
@@ -47,13 +54,29 @@ class SandboxPool final : public ReplicaPool {
     return {};
   }
 
-  [[nodiscard]] std::size_t get_warm_count() const override { return count_sandboxes(State::Warm); }
+  [[nodiscard]] std::size_t get_warm_count() const override {
+    return count_sandboxes(State::Warm) + count_sandboxes(State::Restored) +
+           count_restorable_sandboxes();
+  }
   [[nodiscard]] const ReplicaSpec& get_spec() const override { return context_.spec; }
 
  private:
   [[nodiscard]] std::size_t count_sandboxes(State state) const {
     return std::count_if(sandboxes_.begin(), sandboxes_.end(),
                          [&](const auto& sandbox) { return sandbox->get_state() == state; });
+  }
+
+  [[nodiscard]] std::size_t count_restorable_sandboxes() const {
+    return std::count_if(sandboxes_.begin(), sandboxes_.end(), std::mem_fn(&Sandbox::can_restore));
+  }
+
+  Result<> wait_for_warm_sandbox() {
+    pollfd no_descriptor{-1, 0, 0};
+    while (find_sandbox(State::Warm) == nullptr) {
+      TOCSIN_RETURN_IF_ERROR(advance_sandboxes(get_warm_count() + 1));
+      if (find_sandbox(State::Warm) == nullptr) wait_for_activity(no_descriptor);
+    }
+    return {};
   }
 
   [[nodiscard]] Sandbox* find_sandbox(State state) const {
@@ -72,8 +95,7 @@ class SandboxPool final : public ReplicaPool {
       sandbox = advanced ? std::next(sandbox) : sandboxes_.erase(sandbox);
       if (!advanced && !is_reused) return advanced;
     }
-    while (count_sandboxes(State::Warm) + count_sandboxes(State::Starting) +
-               count_sandboxes(State::Freezing) <
+    while (get_warm_count() + count_sandboxes(State::Starting) + count_sandboxes(State::Freezing) <
            target_count) {
       if (find_sandbox(State::Vacant) == nullptr) {
         // A stopping sandbox becomes vacant sooner than a new one.

@@ -30,7 +30,11 @@ class ReplicaPool {
 
   // Returns a warm replica, or starts one and waits for it. An error names the reason and quotes
   // the service's output.
-  [[nodiscard]] virtual Result<Replica> acquire() = 0;
+  [[nodiscard]] virtual Result<Replica> acquire(ReplicaUse use) = 0;
+  [[nodiscard]] Result<Replica> acquire() { return acquire(ReplicaUse::Any); }
+
+  // Restores the used replicas that can be, and kills the others. Starts none.
+  virtual void recycle_replicas() = 0;
 
   // Tears down used replicas and starts new ones until warm_count are warm. Returns early, within
   // about a millisecond, once interrupt_descriptor is readable; the next call continues the work.
@@ -38,6 +42,7 @@ class ReplicaPool {
   [[nodiscard]] virtual Result<> replenish(int interrupt_descriptor) = 0;
   [[nodiscard]] Result<> replenish() { return replenish(-1); }
 
+  // Includes the replica that is or can be restored.
   [[nodiscard]] virtual std::size_t get_warm_count() const = 0;
   [[nodiscard]] virtual const ReplicaSpec& get_spec() const = 0;
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "platform/clock.h"
+#include "platform/cpu_affinity.h"
 #include "platform/local_socket.h"
 #include "platform/open_file.h"
 #include "platform/replica_network.h"
@@ -70,25 +71,56 @@ Result<> Sandbox::start_replica() {
   return requested || wait_until_readable(channel_.get(), {}) ? Result<>() : requested;
 }
 
-void Sandbox::stop_replica() {
-  tasks_.kill_service();
-  state_ = State::Stopping;
+void Sandbox::mark_in_use(ReplicaUse use) {
+  state_ = State::InUse;
+  if (use != ReplicaUse::TracingOnly || replica_.checkpoint) return;
+  if (const std::vector<int> process_ids = tasks_.get_process_ids(); process_ids.size() == 1) {
+    replica_.checkpoint = Checkpoint::create(process_ids.front(), tasks_.get_task_ids());
+  }
+}
+
+void Sandbox::release_replica() {
+  state_ = State::Used;
   is_reused_ = true;
+  if (replica_.checkpoint && replica_.checkpoint->can_restore()) return;
+  replica_.checkpoint.reset();
+  std::ranges::for_each(tasks_.get_task_ids(), interrupt_task);
 }
 
 Result<> Sandbox::advance_state() {
-  if (state_ == State::Stopping) {
-    while (const auto event = tasks_.poll_event(context_.event_generation)) {
-      if (!event->is_termination()) tasks_.kill_service();
-    }
-    if (!tasks_.is_init_alive()) return make_error("the sandbox's init process has ended");
-    if (tasks_.get_tasks().empty()) {
-      replica_ = {};
-      state_ = State::Vacant;
-    }
-  }
-  if (state_ != State::Starting && state_ != State::Freezing) return {};
+  if (can_restore()) return restore_replica();
+  if (state_ == State::Used || state_ == State::Stopping) return advance_teardown();
+  if (state_ == State::Starting || state_ == State::Freezing) return advance_startup();
+  return {};
+}
 
+Result<> Sandbox::restore_replica() {
+  const std::vector<int> task_ids = tasks_.get_task_ids();
+  const CpuPinning pinning(task_ids);
+  if (!replica_.checkpoint->restore_process(tasks_.get_init_process_id())) {
+    return make_error("cannot restore the replica to its checkpoint");
+  }
+  replica_.frozen_ids = {task_ids.begin(), task_ids.end()};
+  state_ = State::Restored;
+  if (context_.spec.protocol == Protocol::Udp) return {};
+  TOCSIN_RETURN_IF_ERROR(disconnect_socket(replica_.descriptors.client.get()));
+  return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
+}
+
+Result<> Sandbox::advance_teardown() {
+  if (std::exchange(state_, State::Stopping) == State::Used) tasks_.kill_service();
+  while (const auto event = tasks_.poll_event(context_.event_generation)) {
+    if (!event->is_termination()) tasks_.kill_service();
+  }
+  if (!tasks_.is_init_alive()) return make_error("the sandbox's init process has ended");
+  if (tasks_.get_tasks().empty()) {
+    replica_ = {};
+    state_ = State::Vacant;
+  }
+  return {};
+}
+
+Result<> Sandbox::advance_startup() {
   while (const auto event = tasks_.poll_event(context_.event_generation))
     handle_startup_event(*event);
   TOCSIN_RETURN_IF_ERROR(check_startup());

@@ -7,6 +7,7 @@
 #include "platform/process_control.h"
 #include "sandbox/blocked_tasks.h"
 #include "sandbox/private_port.h"
+#include "sandbox/replica.h"
 #include "sandbox/sandbox_init.h"
 #include "sandbox/stack_unwinder.h"
 #include "sandbox/task_table.h"
@@ -32,7 +33,16 @@ struct SandboxContext {
 // serialised by kernel-wide locks.
 class Sandbox {
  public:
-  enum class State : std::uint8_t { Vacant, Starting, Freezing, Warm, InUse, Stopping };
+  enum class State : std::uint8_t {
+    Vacant,
+    Starting,
+    Freezing,
+    Warm,
+    InUse,
+    Used,
+    Stopping,
+    Restored
+  };
 
   // `context` must outlive the sandbox.
   [[nodiscard]] static Result<std::unique_ptr<Sandbox>> create(SandboxContext& context);
@@ -43,21 +53,23 @@ class Sandbox {
 
   // Vacant to Starting.
   [[nodiscard]] Result<> start_replica();
-  // Without blocking, moves from Stopping to Vacant, or from Starting through Freezing to Warm.
-  // After an error the sandbox must be destroyed.
+  // Moves from Used to Restored, from Used through Stopping to Vacant, or from Starting through
+  // Freezing to Warm. Only restoring blocks. After an error the sandbox must be destroyed.
   [[nodiscard]] Result<> advance_state();
   // The longest time that may pass before the next advance_state if no task event occurs.
   [[nodiscard]] Duration get_advance_timeout() const;
-  // Warm to InUse.
-  void mark_in_use() { state_ = State::InUse; }
-  // InUse to Stopping.
-  void stop_replica();
+  // Warm or Restored to InUse.
+  void mark_in_use(ReplicaUse use);
+  // InUse to Used. The service stops running, and advance_state does the rest.
+  void release_replica();
+  [[nodiscard]] bool can_restore() const { return state_ == State::Used && replica_.checkpoint; }
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_reused() const { return is_reused_; }
 
   // For the replay of a replica that is InUse.
   [[nodiscard]] SandboxContext& get_context() const { return context_; }
+  [[nodiscard]] Checkpoint* get_checkpoint() const { return replica_.checkpoint.get(); }
   [[nodiscard]] TaskTable& get_tasks() { return tasks_; }
   [[nodiscard]] const ReplayDescriptors& get_descriptors() const { return replica_.descriptors; }
   [[nodiscard]] const Endpoint& get_server_endpoint() const {
@@ -82,8 +94,12 @@ class Sandbox {
     std::vector<TimedWait> waits;
     std::set<int> frozen_ids;
     bool has_signal_descriptor = false;
+    std::unique_ptr<Checkpoint> checkpoint;
   };
 
+  [[nodiscard]] Result<> restore_replica();
+  [[nodiscard]] Result<> advance_teardown();
+  [[nodiscard]] Result<> advance_startup();
   void handle_startup_event(const TaskEvent& event);
   void observe_startup_syscall(int task_id);
   [[nodiscard]] Result<> check_startup();

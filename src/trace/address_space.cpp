@@ -52,10 +52,13 @@ AddressSpace::Page* AddressSpace::fetch_page(std::uint64_t address) {
 }
 
 bool AddressSpace::read_page(Page& page) {
-  std::array<std::uint8_t, kPageSize> previous_bytes;
+  PageBytes previous_bytes;
   if (!page.shadows.empty()) previous_bytes = page.bytes;
   ++counters_.page_read_count;
-  if (!read_task_range(task_id_, {page.address, page.bytes})) return false;
+  const bool is_read = checkpoint_ != nullptr && checkpoint_->is_valid()
+                           ? checkpoint_->read_page(page.address, page.bytes)
+                           : read_task_range(task_id_, {page.address, page.bytes});
+  if (!is_read) return false;
   // The stack grows without a system call.
   if (get_modules().find_mapping(page.address) == nullptr) modules_.reset();
   const MemoryMapping* mapping = get_modules().find_mapping(page.address);
@@ -159,6 +162,9 @@ bool AddressSpace::flush_writes() {
     }
   }
   dirty_pages_.clear();
+  if (checkpoint_ != nullptr) {
+    for (const auto& [address, bytes] : ranges) checkpoint_->save_range(address, bytes.size());
+  }
   return write_task_ranges(task_id_, ranges);
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "sandbox/checkpoint.h"
 #include "sandbox/module_map.h"
 #include "sandbox/pages.h"
 #include "trace/value.h"
@@ -28,7 +29,11 @@ struct MemoryCounters {
 // - A failed access has no effect.
 class AddressSpace {
  public:
-  explicit AddressSpace(MemoryCounters& counters) : counters_(counters) {}
+  // Pages are read through `checkpoint`, if there is one, and saved in it before they are written.
+  explicit AddressSpace(MemoryCounters& counters, Checkpoint* checkpoint = nullptr)
+      : counters_(counters),
+        checkpoint_(checkpoint),
+        modules_(checkpoint != nullptr ? checkpoint->get_modules() : nullptr) {}
 
   // Returns the address space of a forked child. Requires that writes are flushed.
   [[nodiscard]] AddressSpace fork_pages() const;
@@ -91,7 +96,7 @@ class AddressSpace {
     std::vector<Shadow> shadows;   // Empty while every byte is concrete.
     bool is_dirty = false;
     std::array<std::uint64_t, kPageSize / 64> dirty_bits{};
-    std::array<std::uint8_t, kPageSize> bytes{};
+    PageBytes bytes{};
   };
 
   [[gnu::always_inline]] Page* find_page(std::uint64_t address) {
@@ -110,6 +115,7 @@ class AddressSpace {
   static inline std::array<Shadow, kPageSize> concrete_shadows{};  // Never written.
 
   MemoryCounters& counters_;
+  Checkpoint* checkpoint_;
   int task_id_ = 0;
   std::uint64_t generation_ = 1;
   std::shared_ptr<const ModuleMap> modules_;  // Null after the mappings have changed.

@@ -24,7 +24,6 @@ static_assert(kRegisterFileSize <= kConstantsOffset);
 
 inline constexpr std::size_t kMaxInstructionBytes = 15;
 inline constexpr std::size_t kMaxBlockBytes = 256;
-inline constexpr ByteView kSyscallInstruction = "\x0f\x05";
 
 enum class Opcode : std::uint8_t {
   // `count` is a size in bytes.

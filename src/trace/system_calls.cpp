@@ -83,6 +83,7 @@ SystemCall SystemCalls::prepare_call(Task& task) {
   }
   if (call.number == SYS_execve) record_exec(task, call.arguments[0], call.arguments[1]);
   if (call.number == SYS_execveat) record_exec(task, call.arguments[1], call.arguments[2]);
+  undo_log_.prepare_call(task.id, call);
   descriptors_.remove_closed_entries(call);
   return call;
 }
@@ -110,6 +111,7 @@ void SystemCalls::complete_call(Task& task, const SystemCall& call, std::int64_t
                        is_time ? kNondeterministicSymbol : kConcreteSymbol, 64});
   task.registers.set_word(kR11Offset, task.registers.get_flags());
   descriptors_.remove_closed_entries(call);
+  undo_log_.complete_call(task.id, call, result);
   if (result < 0) return;
 
   const SystemCallSignature& signature = get_system_call_signature(call.number);

@@ -6,6 +6,7 @@
 #include "trace/data_transfers.h"
 #include "trace/system_call_table.h"
 #include "trace/trace_state.h"
+#include "trace/undo_log.h"
 
 namespace tocsin {
 
@@ -18,7 +19,8 @@ class SystemCalls {
       : state_(state),
         descriptors_(replica),
         transfers_(state, replica, descriptors_, session),
-        proxy_(replica, descriptors_, transfers_) {}
+        proxy_(replica, descriptors_, transfers_),
+        undo_log_(replica, descriptors_) {}
 
   // Pins the arguments of the call in the task's registers, and records it if it is an exec.
   SystemCall prepare_call(Task& task);
@@ -29,6 +31,7 @@ class SystemCalls {
   [[nodiscard]] ProxyOutcome proxy_call(Task& task, const SystemCall& call, InputSource& input);
   // Call when a task ends or replaces its program.
   void release_descriptors() { descriptors_.clear(); }
+  [[nodiscard]] UndoLog& get_undo_log() { return undo_log_; }
   [[nodiscard]] bool has_unread_input() const { return transfers_.has_unread_input(); }
 
  private:
@@ -40,6 +43,7 @@ class SystemCalls {
   DescriptorTable descriptors_;
   DataTransfers transfers_;
   CallProxy proxy_;
+  UndoLog undo_log_;
   std::size_t exec_byte_count_ = 0;
 };
 

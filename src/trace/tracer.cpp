@@ -62,6 +62,9 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   blocks.trim_blocks(kMaxRetainedBlockCount);
   if (!outcome) return forward_error(outcome);
 
+  if (outcome->end == ReplayEnd::Completed || outcome->end == ReplayEnd::FinishedByHandler) {
+    scheduler.finish_undo_log();
+  }
   adopt_replay_end(state, *outcome);
   scheduler.check_input_coverage();
   adopt_exec_sites(state.trace, *outcome);

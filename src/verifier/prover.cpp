@@ -130,10 +130,11 @@ class Prover {
     });
   }
 
+  // Like a native challenge, it runs in a replica that has never seen input.
   Result<bool> run_traced_challenge(const Challenge& challenge) {
     TOCSIN_ASSIGN_OR_RETURN(
         trace, replayer_.trace_session(split_input(challenge.input, observation_.session),
-                                       observation_.window));
+                                       observation_.window, ReplicaUse::Any));
     return trace.violation && Bug{trace.violation->type, trace.violation->site} == suspect_.bug &&
            has_expected_sink(get_values(trace.violation->sink_bytes), challenge);
   }

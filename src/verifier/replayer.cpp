@@ -95,11 +95,13 @@ Result<ReplayOutcome> Replayer::replay_session(const Session& session) {
   return outcome;
 }
 
-Result<Trace> Replayer::trace_session(const Session& session, const TraceWindow& window) {
-  TOCSIN_ASSIGN_OR_RETURN(replica, replicas_.acquire());
+Result<Trace> Replayer::trace_session(const Session& session, const TraceWindow& window,
+                                      ReplicaUse use) {
   const ReplayBudget& budget = kReplayBudgets.at(settings_.budget_level);
   const Bytes input = concatenate_messages(session);
   const WindowedSession windowed = apply_window(session, replicas_.get_spec().protocol, window);
+  TOCSIN_ASSIGN_OR_RETURN(
+      replica, replicas_.acquire(windowed.untraced_message_count == 0 ? use : ReplicaUse::Any));
   TraceOptions options;
   options.untraced_message_count = windowed.untraced_message_count;
   options.max_instruction_count = budget.max_traced_instruction_count;
@@ -128,7 +130,7 @@ Result<Trace> Replayer::trace_session(const Session& session, const TraceWindow&
 Result<> Replayer::warm_up() {
   // Creating a sandbox forks the worker, which would make the tracer's pages fault again.
   TOCSIN_RETURN_IF_ERROR(replicas_.replenish());
-  TOCSIN_ASSIGN_OR_RETURN(replica, replicas_.acquire());
+  TOCSIN_ASSIGN_OR_RETURN(replica, replicas_.acquire(ReplicaUse::TracingOnly));
   if (const Result<> result = tracer_.warm_up(replica); !result) {
     statistics_.tracing_error = result.error().message;
   }

@@ -61,7 +61,8 @@ class Replayer {
                                                     const TraceWindow& first_window = {});
 
   [[nodiscard]] Result<ReplayOutcome> replay_session(const Session& session);
-  [[nodiscard]] Result<Trace> trace_session(const Session& session, const TraceWindow& window = {});
+  [[nodiscard]] Result<Trace> trace_session(const Session& session, const TraceWindow& window = {},
+                                            ReplicaUse use = ReplicaUse::TracingOnly);
 
   // Fills the tracer's code cache. Fails only if no replica starts.
   [[nodiscard]] Result<> warm_up();

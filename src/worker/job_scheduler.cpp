@@ -105,7 +105,6 @@ void JobScheduler::assign_job(std::size_t worker_index) {
   worker.job = queue_.start_job(worker_index == 0);
   if (!worker.job) return;
   worker_protocol::Job& request = worker.job->request;
-  request.set_is_host_saturated(worker.job->kind <= JobKind::Analysis && is_cpu_saturated());
   request.clear_new_known_bugs();
   for (; worker.known_bug_count < known_bugs_.size(); ++worker.known_bug_count) {
     *request.add_new_known_bugs() = encode_bug(known_bugs_[worker.known_bug_count]);

@@ -30,12 +30,11 @@ void send_report(const worker_protocol::Report& report) {
   std::ignore = send_message(kChannelDescriptor, report.SerializeAsString());
 }
 
-// Replacing the replicas of a check costs as much CPU as the check. That work waits while an alert
-// is saved and flooded, while the host has no free core, and for as long as the warm replicas
-// suffice for another check.
+// Replacing a replica costs more CPU than a check. That work waits while an alert is saved and
+// flooded, and for as long as the warm replicas suffice for another check.
 Duration get_replenish_delay(const worker_protocol::Job& last_job, std::size_t warm_count,
                              TimePoint flood_end_time) {
-  if (last_job.is_host_saturated() || (last_job.has_check() && warm_count >= kReplicasPerCheck)) {
+  if ((last_job.has_check() || last_job.has_analysis()) && warm_count >= kReplicasPerCheck) {
     return kReplenishDelay;
   }
   return std::clamp(flood_end_time - get_current_time(), Duration::zero(),
@@ -52,6 +51,9 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
   runner.prepare_worker(setup.is_primary());
   worker_protocol::Job job;
   while (true) {
+    if (get_current_time() >= flood_end_time || replicas.get_warm_count() == 0) {
+      replicas.recycle_replicas();
+    }
     const Duration delay = get_replenish_delay(job, replicas.get_warm_count(), flood_end_time);
     if (!wait_until_readable(kChannelDescriptor, delay)) {
       // The next job starts a replica itself, and reports the error if it persists.

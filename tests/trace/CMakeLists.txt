@@ -16,3 +16,8 @@ add_trace_fixture(trace_fixture_unoptimised -O0 -fno-pie -no-pie)
 add_trace_fixture(trace_fixture_static -O3 -static)
 add_trace_fixture(trace_fixture_avx2 -O3 -march=x86-64-v3)
 add_trace_fixture(trace_fixture_hardened -O2 -fstack-protector-strong -D_FORTIFY_SOURCE=2)
+
+add_executable(stateful_fixture stateful_service.c)
+target_compile_definitions(stateful_fixture PRIVATE _GNU_SOURCE)
+target_link_options(stateful_fixture PRIVATE -pthread)
+add_dependencies(trace_tests stateful_fixture)

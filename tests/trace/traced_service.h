@@ -11,7 +11,7 @@
 
 namespace tocsin {
 
-// Traces and natively replays sessions on fresh replicas of one command.
+// Traces and natively replays sessions on replicas of one command.
 class TracedService {
  public:
   explicit TracedService(const std::vector<std::string>& command, Protocol protocol = Protocol::Tcp,
@@ -21,12 +21,16 @@ class TracedService {
         require_value(make_replica_spec(command, protocol, settings)), {.warm_count = 1}));
   }
 
-  Replica acquire_replica() {
+  Replica acquire_replica(ReplicaUse use = ReplicaUse::Any) {
     require_value(pool_->replenish());
-    return require_value(pool_->acquire());
+    return require_value(pool_->acquire(use));
   }
   Trace trace_session(const Session& session, const TraceOptions& options = {}) {
-    Replica replica = acquire_replica();
+    Replica replica = acquire_replica(options.untraced_message_count == 0 ? ReplicaUse::TracingOnly
+                                                                          : ReplicaUse::Any);
+    return trace_session(replica, session, options);
+  }
+  Trace trace_session(Replica& replica, const Session& session, const TraceOptions& options = {}) {
     return require_value(tracer_.trace_session(replica, session, options));
   }
   ReplayOutcome replay_natively(const Session& session) {

@@ -1,0 +1,121 @@
+// A restored replica must be indistinguishable from one that has seen no input.
+
+#include <gmock/gmock.h>
+#include <sys/rseq.h>
+
+#include "platform/open_file.h"
+#include "platform/ptrace_step.h"
+#include "tests/trace/traced_service.h"
+
+namespace tocsin {
+namespace {
+
+using testing::ElementsAre;
+using ProcessState = std::map<std::string, Bytes>;
+
+void add_memory(ProcessState& state, const std::vector<int>& task_ids) {
+  for (const MemoryMapping& mapping : read_memory_mappings(task_ids.front())) {
+    Bytes& content = state[fmt::format("{:x}-{:x} {}", mapping.start, mapping.end, mapping.path)];
+    if (!mapping.is_writable) continue;
+    content = read_task_memory(task_ids.front(), mapping.start, mapping.end - mapping.start);
+    // The kernel writes the number of the current CPU to each thread's rseq area.
+    for (const int task_id : task_ids) {
+      const std::uint64_t offset = read_registers(task_id)->fs_base + __rseq_offset - mapping.start;
+      if (offset < content.size()) content.replace(offset, sizeof(rseq), sizeof(rseq), '\0');
+    }
+  }
+}
+
+ProcessState read_next_replica_state(TracedService& service) {
+  constexpr std::size_t kLegacyStateBytes = 416;  // x87, MXCSR and the SSE registers.
+  Replica replica = service.acquire_replica(ReplicaUse::TracingOnly);
+  const std::vector<int> task_ids = replica.get_task_ids();
+  ProcessState state{{"task_id", std::to_string(task_ids.front())}};
+  add_memory(state, task_ids);
+  for (const int task_id : task_ids) {
+    const auto registers =
+        std::bit_cast<std::array<char, sizeof(Registers)>>(*read_registers(task_id));
+    state["registers"].append(registers.begin(), registers.end());
+    state["vectors"] += read_extended_state(task_id).substr(0, kLegacyStateBytes);
+    state["pending signals"] += read_status_field(task_id, "SigPnd");
+  }
+  const Path directory = fmt::format("/proc/{}", task_ids.front());
+  for (const Path& link : std::filesystem::directory_iterator(directory / "fd")) {
+    state["descriptor " + link.filename().string()] =
+        std::to_string(read_file_metadata(link).size_bytes) +
+        require_value(read_file(directory / "fdinfo" / link.filename()));
+  }
+  service.trace_session(replica, {});  // The pool keeps only a replica that was traced.
+  return state;
+}
+
+void expect_equal_states(ProcessState actual, const ProcessState& expected) {
+  EXPECT_EQ(actual.size(), expected.size());
+  for (const auto& [name, content] : expected) EXPECT_TRUE(actual[name] == content) << name;
+}
+
+TracedService start_stateful_fixture(const std::string& mode) {
+  return TracedService({FIXTURE_DIRECTORY "/stateful_fixture", "{port}", mode},
+                       mode == "udp" ? Protocol::Udp : Protocol::Tcp);
+}
+
+TEST(Checkpoint, restores_memory_registers_mappings_and_descriptors) {
+  for (const char* mode : {"tcp", "udp"}) {
+    TracedService service = start_stateful_fixture(mode);
+    const ProcessState initial_state = read_next_replica_state(service);
+    for (const char* command : {"count", "allocate", "divide", "round", "log", "open", "thread"}) {
+      SCOPED_TRACE(fmt::format("mode={} command={}", mode, command));
+      EXPECT_THAT(service.trace_session({command, command}).replies, ElementsAre("1", "2"));
+      expect_equal_states(read_next_replica_state(service), initial_state);
+    }
+  }
+}
+
+TEST(Checkpoint, restores_after_a_trace_that_ends_inside_a_request) {
+  TracedService service = start_stateful_fixture("tcp");
+  const ProcessState initial_state = read_next_replica_state(service);
+  EXPECT_EQ(
+      service.trace_session({"allocate", "hang", "count"}, {.max_instruction_count = 300'000}).end,
+      TraceEnd::LimitExceeded);
+  expect_equal_states(read_next_replica_state(service), initial_state);
+  EXPECT_THAT(service.trace_session({"allocate"}).replies, ElementsAre("1"));
+}
+
+TEST(Checkpoint, discards_the_replica_after_an_irreversible_effect) {
+  TracedService service = start_stateful_fixture("tcp");
+  for (const char* command :
+       {"ignore", "pipe", "close", "create", "share", "grow", "umask", "fork", "raise"}) {
+    const Bytes task_id = read_next_replica_state(service).at("task_id");
+    EXPECT_THAT(service.trace_session({command}).replies, ElementsAre("1")) << command;
+    EXPECT_NE(read_next_replica_state(service).at("task_id"), task_id) << command;
+  }
+}
+
+TEST(Checkpoint, discards_a_replica_whose_listener_is_one_shot) {
+  TracedService service = start_stateful_fixture("one_shot");
+  EXPECT_THAT(service.trace_session({"count"}).replies, ElementsAre("1"));
+  EXPECT_THAT(service.trace_session({"count"}).replies, ElementsAre("1"));
+}
+
+TEST(Checkpoint, never_runs_a_restored_replica_natively) {
+  TracedService service = start_stateful_fixture("tcp");
+  service.trace_session({"count"});
+  const Bytes task_id = read_next_replica_state(service).at("task_id");
+  EXPECT_NE(std::to_string(service.acquire_replica().get_task_ids().front()), task_id);
+  EXPECT_FALSE(service.acquire_replica(ReplicaUse::TracingOnly).replay({"count"}));
+}
+
+TEST(Checkpoint, removes_the_keys_of_an_earlier_redis_session) {
+  TracedService service({"/usr/bin/redis-server", "--port", "{port}", "--save", ""});
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_THAT(service.trace_session({"INCR crates\r\n"}).replies, ElementsAre(":1\r\n"));
+  }
+}
+
+TEST(CallProxy, leaves_an_epoll_instance_with_a_signalfd_to_the_tracee) {
+  EXPECT_THAT(start_stateful_fixture("signalfd").trace_session({"raise"}).replies,
+              ElementsAre("1signal"));
+}
+
+}  // namespace
+}  // namespace tocsin
