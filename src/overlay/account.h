@@ -22,6 +22,8 @@ class RecentCount {
     return count_++;
   }
 
+  bool operator==(const RecentCount&) const = default;
+
  private:
   TimePoint last_time_ = kDistantPast;
   std::uint32_t count_ = 0;
@@ -48,6 +50,17 @@ struct Account {
   TimePoint next_check_time = kDistantPast;
   RecentCount other_build_refutation_count;
   RecentCount relay_count;
+
+  bool operator==(const Account&) const = default;
+
+  // True if a new account would behave in the same way, as after a brief, well-behaved link.
+  [[nodiscard]] bool is_blank(TimePoint current_time) const {
+    Account copy = *this;
+    copy.message_budget.reset_if_full(current_time);
+    copy.sent_sync_budget.reset_if_full(current_time);
+    copy.answered_sync_budget.reset_if_full(current_time);
+    return copy == Account{last_use_time};
+  }
 };
 
 }  // namespace tocsin::overlay

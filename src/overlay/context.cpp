@@ -32,7 +32,8 @@ void Context::expire_accounts() {
   constexpr Duration kRetention = 20min;
   for (const auto& peer : peers) peer->account->last_use_time = current_time;
   std::erase_if(accounts, [&](const auto& account) {
-    return current_time - account.second.last_use_time > kRetention;
+    const Duration unused_time = current_time - account.second.last_use_time;
+    return unused_time > kRetention || (unused_time > 0s && account.second.is_blank(current_time));
   });
 }
 

@@ -72,6 +72,7 @@ void FleetQuery::run() {
     peer.is_queried = !has_failed && !await_time(pending.second.deadline);
     return !peer.is_queried;
   });
+  context_.expire_accounts();  // Or one query would leave an account for every host.
   const bool is_expired = await_time(deadline_);
   while (!is_expired && next_result_index_ < results_.size() &&
          pending_hosts_.size() < kMaxPendingHostCount) {

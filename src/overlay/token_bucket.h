@@ -35,6 +35,13 @@ class TokenBucket {
     return true;
   }
 
+  // Returns a full bucket to its initial state, which behaves in the same way.
+  void reset_if_full(TimePoint current_time) {
+    if (full_time_ <= current_time) *this = {};
+  }
+
+  bool operator==(const TokenBucket&) const = default;
+
  private:
   static constexpr Duration kRefillInterval = std::chrono::milliseconds(RefillMilliseconds);
 
