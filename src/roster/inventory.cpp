@@ -1,5 +1,7 @@
 #include "roster/inventory.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cctype>
 #include <map>
@@ -25,8 +27,7 @@ std::string normalise_word(std::string_view text) {
   return word;
 }
 
-// Returns no columns if `row` is not the header. A documented title takes precedence over a
-// synonym.
+// A documented title takes precedence over a synonym.
 Result<ColumnIndexes> parse_header(const CsvRow& row) {
   static const std::map<std::string_view, std::vector<std::string_view>> titles_by_column = {
       {"name", {"name", "hostname", "host"}},
@@ -50,9 +51,13 @@ Result<ColumnIndexes> parse_header(const CsvRow& row) {
       }
     }
   }
-  const bool is_header = columns.contains("name") && columns.contains("site") &&
-                         columns.contains("address") && columns.contains("public_key");
-  return is_header ? columns : ColumnIndexes();
+  return columns;
+}
+
+std::vector<std::string_view> list_missing_columns(const ColumnIndexes& columns) {
+  std::vector<std::string_view> names = {"name", "site", "address", "public_key"};
+  std::erase_if(names, [&](std::string_view name) { return columns.contains(name); });
+  return names;
 }
 
 class InventoryRow {
@@ -80,7 +85,9 @@ class InventoryRow {
 
   [[nodiscard]] Result<Endpoint> parse_address() const {
     const std::string address = get_cell("address");
-    const std::string port = get_cell("port");
+    std::string port = get_cell("port");
+    // A data frame writes a column of integers this way if it has an empty cell.
+    if (port.size() > 2 && port.ends_with(".0")) port.resize(port.size() - 2);
     if (auto endpoint = parse_endpoint(address);
         endpoint && (port.empty() || port == std::to_string(endpoint->port))) {
       return endpoint;
@@ -129,18 +136,23 @@ Result<> add_host(const InventoryRow& row, Inventory& inventory) {
 Result<Inventory> parse_inventory(std::string_view text) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  // Of the row that most resembles a header.
+  std::vector<std::string_view> missing_columns = list_missing_columns({});
   for (const char delimiter : {',', ';', '\t'}) {
     Inventory inventory;
     Result<ColumnIndexes> columns;
     const Result<> result = visit_csv_rows(text, delimiter, [&](const CsvRow& row) -> Result<> {
-      if (!columns->empty()) {
+      if (missing_columns.empty()) {
         return add_host(InventoryRow(row, *columns), inventory);
       }
       columns = parse_header(row);
       TOCSIN_RETURN_IF_ERROR(columns);
+      if (auto names = list_missing_columns(*columns); names.size() < missing_columns.size()) {
+        missing_columns = std::move(names);
+      }
       return {};
     });
-    if (columns && columns->empty()) {
+    if (columns && !missing_columns.empty()) {
       continue;  // With this delimiter no row is the header.
     }
     TOCSIN_RETURN_IF_ERROR(result);
@@ -148,8 +160,10 @@ Result<Inventory> parse_inventory(std::string_view text) {
     return inventory;
   }
   return make_error(
-      "no header row with the columns name, site, address and public_key; expected CSV in UTF-8, "
-      "separated by commas, semicolons or tabs");
+      "no header row with the columns name, site, address and public_key (missing: {}); expected "
+      "CSV in UTF-8, "
+      "separated by commas, semicolons or tabs",
+      fmt::join(missing_columns, ", "));
 }
 
 std::string format_inventory(const std::vector<RosterHost>& hosts) {

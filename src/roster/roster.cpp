@@ -19,6 +19,10 @@ constexpr ByteView kMagic = "TOCSIN ROSTER\n";
 constexpr std::uint16_t kFormatVersion = 1;
 constexpr std::uint8_t kIntermittentFlag = 1;
 constexpr std::uint8_t kInstalledFlag = 2;
+// The header, the version, the counts of sites and hosts, and the signature.
+constexpr std::size_t kFixedBytes = kMagic.size() + sizeof(kFormatVersion) + kPublicKeyBytes +
+                                    sizeof(std::uint64_t) + sizeof(std::uint16_t) +
+                                    sizeof(std::uint32_t) + kSignatureBytes;
 
 struct HostRecord {
   ByteView public_key;
@@ -241,8 +245,12 @@ Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
   TOCSIN_RETURN_IF_ERROR(check_count("host_count", hosts.size(), kMaxRosterHostCount));
   std::unordered_map<std::string, const RosterHost*> hosts_by_field;
   std::unordered_set<std::string_view> site_names;
+  std::size_t byte_count = kFixedBytes;
   for (const RosterHost& host : hosts) {
-    site_names.insert(host.site);
+    Bytes records;
+    if (site_names.insert(host.site).second) append_string(records, host.site);
+    append_host_record(records, host, 0);
+    byte_count += records.size();
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("name", host.name));
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("site", host.site));
     TOCSIN_RETURN_IF_ERROR(parse_endpoint(to_string(host.address)));
@@ -253,6 +261,7 @@ Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
       }
     }
   }
+  TOCSIN_RETURN_IF_ERROR(check_count("byte_count", byte_count, kMaxRosterBytes));
   return check_count("site_count", site_names.size(), kMaxRosterSiteCount);
 }
 
@@ -281,7 +290,6 @@ Result<Bytes> sign_roster(std::uint64_t version, const std::vector<RosterHost>& 
   append_big_endian<std::uint32_t>(encoding, hosts.size());
   encoding += site_records + host_records;
   encoding += operator_key.sign_message(make_signed_message(encoding));
-  TOCSIN_RETURN_IF_ERROR(check_count("byte_count", encoding.size(), kMaxRosterBytes));
   return encoding;
 }
 

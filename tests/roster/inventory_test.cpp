@@ -55,8 +55,14 @@ TEST(Inventory, names_row_column_and_value_in_errors) {
            {std::string(20000, ','), "row 3: more than max_cell_count"}}) {
     EXPECT_TRUE(has_error(parse_with_keys(header + row), expected_error));
   }
-  EXPECT_TRUE(has_error(parse_inventory("name,site,address\n"), "no header row"));
+  EXPECT_TRUE(has_error(parse_inventory("name,site,address\n"), "(missing: public_key)"));
   EXPECT_TRUE(has_error(parse_inventory("name,site,site,address,key\n"), "\"site\" twice"));
+}
+
+TEST(Inventory, accepts_a_port_with_a_zero_fraction) {
+  const std::string prefix = "name,site,address,key,port\na,s,10.0.0.1,{0},";
+  EXPECT_EQ(require_value(parse_with_keys(prefix + "7.0")).hosts.at(0).address.port, 7);
+  EXPECT_TRUE(has_error(parse_with_keys(prefix + "7.5"), "port=\"7.5\""));
 }
 
 TEST(Inventory, writes_formulas_as_text) {

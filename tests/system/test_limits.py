@@ -1,5 +1,6 @@
 """Documented limits, at and past their values, through the command line under resource caps."""
 
+import ipaddress
 import itertools
 import json
 import subprocess
@@ -11,6 +12,7 @@ from tests.system.alerts import encode_alert
 from tests.system.cluster import TOCSIN
 
 MEBIBYTE = 1 << 20
+LOOPBACK_ADDRESS = ipaddress.IPv4Address("127.0.0.1")
 
 
 def run_capped(*arguments, expected_error=None, max_data_bytes=1024 * MEBIBYTE):
@@ -44,13 +46,18 @@ def test_configuration_key_nesting(tmp_path, dot_count, expected_error):
 
 
 @pytest.mark.parametrize(
-    "site_count, name_bytes, expected_error",
-    [(10_000, 253, None), (10_001, 8, "site_count=10001"), (1, 254, "1..253 bytes")],
+    "host_count, site_count, name_bytes, expected_error",
+    [
+        (10_000, 10_000, 253, None),
+        (10_001, 10_001, 8, "site_count=10001"),
+        (1, 1, 254, "1..253 bytes"),
+        (112_000, 1, 253, "byte_count="),
+    ],
 )
-def test_roster_size(tmp_path, site_count, name_bytes, expected_error):
+def test_roster_size(tmp_path, host_count, site_count, name_bytes, expected_error):
     rows = (
-        f"{index:0{name_bytes}},site-{index},127.0.0.1:{index},{index:064x}\n"
-        for index in range(1, site_count + 1)
+        f"{index:0{name_bytes}},site-{index % site_count},{LOOPBACK_ADDRESS + index},{index:064x}\n"
+        for index in range(1, host_count + 1)
     )
     inventory_path, roster_path, key_path = (tmp_path / name for name in ("csv", "json", "key"))
     inventory_path.write_text("name,site,address,public_key\n" + "".join(rows))
