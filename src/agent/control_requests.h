@@ -2,6 +2,7 @@
 
 #include "agent/agent.h"
 #include "agent/control_server.h"
+#include "agent/self_report.pb.h"
 
 // The requests of the control socket. Each handler either returns an error or leads to exactly one
 // call of send_reply. Binary values are hexadecimal strings, and an "id" may be a unique prefix.
@@ -53,5 +54,10 @@ ControlHandler handle_service_restart_request;
 
 // This host's answer to a peer's fleet status query.
 [[nodiscard]] Bytes encode_self_report(const Agent& agent);
+// Returns the reply to "fleet_status". An empty service_name selects every service. No I/O.
+[[nodiscard]] Json summarize_fleet(const Roster& roster,
+                                   const std::vector<overlay::HostReport>& answers,
+                                   const fleet_wire::SelfReport& own_report,
+                                   const std::string& service_name);
 
 }  // namespace tocsin

@@ -59,6 +59,33 @@ std::set<std::string> classify_host(const overlay::HostReport& answer,
   return states;
 }
 
+fleet_wire::SelfReport make_self_report(const Agent& agent) {
+  const TimePoint current_time = get_current_time();
+  const overlay::LeaseState lease_state =
+      agent.get_context().node.get_status(current_time).lease_state;
+  fleet_wire::SelfReport report;
+  report.set_is_catching_up(lease_state == overlay::LeaseState::CatchingUp);
+  for (const auto& [name, service] : agent.get_services()) {
+    const GuardServiceSettings& settings = service->get_config().guard;
+    const FilterCounts filters = service->get_catalog().get_counts();
+    fleet_wire::ServiceReport& entry = *report.add_services();
+    entry.set_name(name);
+    if (const auto& start = service->get_last_start())
+      entry.set_build_id_prefix(load_big_endian<std::uint32_t>(start->build_id.as_bytes()));
+    entry.set_can_verify(service->can_verify());
+    entry.set_is_observing(settings.mode == GuardMode::Observe);
+    entry.set_is_gate_closed(lease_state != overlay::LeaseState::Open && !entry.is_observing() &&
+                             settings.gate_policy == GatePolicy::Hold &&
+                             service->get_gate_override() <= current_time);
+    entry.set_saved_filter_count(filters.saved_count -
+                                 std::min(filters.saved_count, filters.disabled_count));
+    entry.set_unsaved_filter_count(filters.unsaved_count);
+  }
+  return report;
+}
+
+}  // namespace
+
 Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport>& answers,
                      const fleet_wire::SelfReport& own_report, const std::string& service_name) {
   Json empty_counts{{"host_count", 0}};
@@ -87,33 +114,6 @@ Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport
           {"sites", std::move(sites)},
           {"hosts", std::move(hosts)}};
 }
-
-fleet_wire::SelfReport make_self_report(const Agent& agent) {
-  const TimePoint current_time = get_current_time();
-  const overlay::LeaseState lease_state =
-      agent.get_context().node.get_status(current_time).lease_state;
-  fleet_wire::SelfReport report;
-  report.set_is_catching_up(lease_state == overlay::LeaseState::CatchingUp);
-  for (const auto& [name, service] : agent.get_services()) {
-    const GuardServiceSettings& settings = service->get_config().guard;
-    const FilterCounts filters = service->get_catalog().get_counts();
-    fleet_wire::ServiceReport& entry = *report.add_services();
-    entry.set_name(name);
-    if (const auto& start = service->get_last_start())
-      entry.set_build_id_prefix(load_big_endian<std::uint32_t>(start->build_id.as_bytes()));
-    entry.set_can_verify(service->can_verify());
-    entry.set_is_observing(settings.mode == GuardMode::Observe);
-    entry.set_is_gate_closed(lease_state != overlay::LeaseState::Open && !entry.is_observing() &&
-                             settings.gate_policy == GatePolicy::Hold &&
-                             service->get_gate_override() <= current_time);
-    entry.set_saved_filter_count(filters.saved_count -
-                                 std::min(filters.saved_count, filters.disabled_count));
-    entry.set_unsaved_filter_count(filters.unsaved_count);
-  }
-  return report;
-}
-
-}  // namespace
 
 Bytes encode_self_report(const Agent& agent) { return make_self_report(agent).SerializeAsString(); }
 

@@ -1,7 +1,8 @@
 file(GLOB target_sources CONFIGURE_DEPENDS *_targets.cpp)
 tocsin_add_library(fuzz_targets SOURCES fuzz_target.cpp mutator.cpp ${target_sources}
-  DEPENDS protobuf::libprotobuf tocsin_config tocsin_pcap tocsin_report tocsin_sim tocsin_supervisor
-    tocsin_transport tocsin_worker_protocol GTest::gmock)
+  DEPENDS protobuf::libprotobuf tocsin_agent tocsin_analysis tocsin_pcap tocsin_report tocsin_sim
+    GTest::gmock)
+add_dependencies(tocsin_fuzz_targets tocsin-guard tocsin-supervisor tocsin-worker freightd)
 tocsin_add_tests(fuzz DEPENDS tocsin_fuzz_targets)
 
 # Every build compiles the entry points. Only that of scripts/fuzz can link libFuzzer.

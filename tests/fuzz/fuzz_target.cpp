@@ -1,7 +1,9 @@
 #include "tests/fuzz/fuzz_target.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <asio/ip/address_v4.hpp>
 #include <cctype>
 #include <stdexcept>
 
@@ -14,8 +16,8 @@ constexpr ByteView kPartSeparator = "<|>";
 
 std::vector<Target> list_targets() {
   std::vector<Target> targets;
-  for (const auto& group :
-       {list_client_targets(), list_file_targets(), list_peer_targets(), list_process_targets()}) {
+  for (const auto& group : {list_agent_targets(), list_client_targets(), list_file_targets(),
+                            list_helper_targets(), list_peer_targets(), list_process_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;
@@ -34,6 +36,8 @@ std::vector<Bytes> split_parts(ByteView input) {
 Bytes join_parts(const std::vector<Bytes>& parts) {
   return fmt::to_string(fmt::join(parts, kPartSeparator));
 }
+
+std::string get_private_loopback_address() { return asio::ip::address_v4(0x7f400000 | getpid()).to_string(); }
 
 void check_invariant(bool is_satisfied, const char* description) {
   if (!is_satisfied) throw std::logic_error(fmt::format("violated invariant: {}", description));

@@ -16,8 +16,10 @@ struct Target {
 };
 
 [[nodiscard]] std::vector<Target> list_targets();
+[[nodiscard]] std::vector<Target> list_agent_targets();
 [[nodiscard]] std::vector<Target> list_client_targets();
 [[nodiscard]] std::vector<Target> list_file_targets();
+[[nodiscard]] std::vector<Target> list_helper_targets();
 [[nodiscard]] std::vector<Target> list_peer_targets();
 [[nodiscard]] std::vector<Target> list_process_targets();
 
@@ -25,6 +27,9 @@ struct Target {
 // split_parts returns at least one part. Each has its own allocation, so that ASan sees overreads.
 [[nodiscard]] std::vector<Bytes> split_parts(ByteView input);
 [[nodiscard]] Bytes join_parts(const std::vector<Bytes>& parts);
+
+// Returns an address that no other test process uses.
+[[nodiscard]] std::string get_private_loopback_address();
 
 // Throws std::logic_error unless `is_satisfied`.
 void check_invariant(bool is_satisfied, const char* description);
