@@ -40,6 +40,8 @@ void JobRunner::prepare_worker(bool is_primary) {
 }
 
 void JobRunner::run_job(const worker_protocol::Job& job) {
+  if (job.budget_level() >= kReplayBudgets.size())
+    return send_error({fmt::format("budget_level={} is unknown", job.budget_level())});
   replayer_.begin_job(
       {job.budget_level(), job.use_tracing(), job.use_low_priority(), job.has_check()});
   if (const Result<> status = dispatch_job(job); !status) send_error(status.error());
