@@ -1,0 +1,81 @@
+// Usage: resource-service PORT
+// Serves one request, "NAME COUNT": it uses COUNT units of the named resource, or as many as it
+// gets, and replies with that number.
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { MEBIBYTE = 1 << 20, PAGE_BYTES = 4096 };
+
+static int client;
+static char request[64];
+static char text[MEBIBYTE + 1];
+static volatile char pages[100000][PAGE_BYTES];
+static volatile unsigned long checksum;
+
+static int allocate_memory(void) {
+  return mmap(NULL, MEBIBYTE, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | MAP_POPULATE | MAP_PRIVATE,
+              -1, 0) != MAP_FAILED;
+}
+
+static int create_file(long index, size_t length) {
+  char path[32];
+  snprintf(path, sizeof(path), "/tmp/%ld", index);
+  const int file = creat(path, 0600);
+  return write(file, text, length) == (ssize_t)length && close(file) == 0;
+}
+
+static int create_task(void) {
+  const pid_t child = fork();
+  while (child == 0) pause();
+  return child > 0;
+}
+
+static int execute_program(const char* argument) {
+  const pid_t child = vfork();
+  if (child == 0) _exit(execl("/marker", "marker", argument, (char*)NULL));
+  return waitpid(child, NULL, 0) == child;
+}
+
+static int hash_bytes(const char* bytes) {
+  for (int index = 0; index < 1000; ++index) checksum = checksum * 33 ^ bytes[index % 8];
+  return 1;
+}
+
+static int use_resource(const char* name, long index) {
+  if (!strcmp(name, "instruction")) return hash_bytes(text);
+  if (!strcmp(name, "expression")) return hash_bytes(request);
+  if (!strcmp(name, "page")) return ++pages[index][0];
+  if (!strcmp(name, "syscall")) return close(dup(client)) == 0;
+  if (!strcmp(name, "memory")) return allocate_memory();
+  if (!strcmp(name, "scratch")) return create_file(index, MEBIBYTE);
+  if (!strcmp(name, "file")) return create_file(index, 0);
+  if (!strcmp(name, "task")) return create_task();
+  if (!strcmp(name, "exec")) return execute_program("token");
+  if (!strcmp(name, "long-exec")) return execute_program(text);
+  return !strcmp(name, "reply") && write(client, text, MEBIBYTE) == MEBIBYTE;
+}
+
+int main(int argument_count, char** arguments) {
+  const struct sockaddr_in address = {.sin_family = AF_INET,
+                                      .sin_port = htons(atoi(arguments[argument_count - 1])),
+                                      .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  memset(text, 'x', MEBIBYTE);
+  if (bind(listener, &address, sizeof(address)) != 0 || listen(listener, 1) != 0) return 1;
+  client = accept(listener, NULL, NULL);
+  char name[32];
+  long count = 0;
+  if (read(client, request, sizeof(request) - 1) < 0 ||
+      sscanf(request, "%31s %ld", name, &count) != 2)
+    return 1;
+  long index = 0;
+  while (index < count && use_resource(name, index)) ++index;
+  dprintf(client, "%ld", index);
+  return pause();
+}
