@@ -37,7 +37,9 @@ Bytes join_parts(const std::vector<Bytes>& parts) {
   return fmt::to_string(fmt::join(parts, kPartSeparator));
 }
 
-std::string get_private_loopback_address() { return asio::ip::address_v4(0x7f400000 | getpid()).to_string(); }
+std::string get_private_loopback_address() {
+  return asio::ip::address_v4(0x7f400000 | getpid()).to_string();
+}
 
 void check_invariant(bool is_satisfied, const char* description) {
   if (!is_satisfied) throw std::logic_error(fmt::format("violated invariant: {}", description));
