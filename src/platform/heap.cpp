@@ -7,8 +7,8 @@
 
 namespace tocsin {
 
-void retain_free_heap(std::size_t byte_count) {
-  const int threshold = static_cast<int>(2 * byte_count);
+void retain_free_heap(std::size_t byte_count, std::size_t max_free_bytes) {
+  const int threshold = static_cast<int>(max_free_bytes);
   mallopt(M_MMAP_THRESHOLD, threshold);
   mallopt(M_TRIM_THRESHOLD, threshold);
   const auto block = std::make_unique_for_overwrite<char[]>(byte_count);

@@ -17,6 +17,25 @@ const MemoryMapping* ModuleMap::find_mapping(std::uint64_t address) const {
   return mapping != mappings_.end() && mapping->start <= address ? &*mapping : nullptr;
 }
 
+void ModuleMap::remove_range(std::uint64_t start, std::uint64_t end) {
+  for (const std::uint64_t address : {start, end}) {
+    const MemoryMapping* mapping = find_mapping(address);
+    if (mapping == nullptr || mapping->start == address) continue;
+    const auto head = mappings_.insert(mappings_.begin() + (mapping - mappings_.data()), *mapping);
+    head[1].file_offset += address - head->start;
+    head[1].start = head->end = address;
+  }
+  std::erase_if(mappings_, [=](const MemoryMapping& entry) {
+    return entry.start >= start && entry.end <= end;
+  });
+}
+
+void ModuleMap::set_anonymous_range(std::uint64_t start, std::uint64_t end, bool is_writable) {
+  remove_range(start, end);
+  mappings_.insert(std::ranges::upper_bound(mappings_, start, {}, &MemoryMapping::start),
+                   {.start = start, .end = end, .is_writable = is_writable});
+}
+
 const MemoryMapping* ModuleMap::find_module(std::uint64_t address) const {
   const MemoryMapping* mapping = find_mapping(address);
   if (mapping == nullptr || !(mapping->path.starts_with('/') || mapping->path == "[vdso]")) {

@@ -27,6 +27,11 @@ class ModuleMap {
   // True inside libc, the dynamic loader, libstdc++, libgcc and the vDSO.
   [[nodiscard]] bool is_runtime_library(std::uint64_t address) const;
 
+  // Follows a change by a system call: [start, end) is now unmapped, or is private anonymous
+  // memory.
+  void remove_range(std::uint64_t start, std::uint64_t end);
+  void set_anonymous_range(std::uint64_t start, std::uint64_t end, bool is_writable);
+
  private:
   std::vector<MemoryMapping> mappings_;
 };

@@ -8,6 +8,7 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kMaxFlushedGapBytes = 512;
 constexpr std::uint64_t kLastGeneration = ~std::uint64_t{0};
 
 }  // namespace
@@ -34,9 +35,9 @@ void AddressSpace::refresh_pages() {
   has_current_shared_page_ = false;
 }
 
-const ModuleMap& AddressSpace::get_modules() {
+const std::shared_ptr<const ModuleMap>& AddressSpace::share_modules() {
   if (!modules_) modules_ = std::make_shared<ModuleMap>(task_id_);
-  return *modules_;
+  return modules_;
 }
 
 AddressSpace::Page* AddressSpace::fetch_page(std::uint64_t address) {
@@ -141,11 +142,15 @@ void AddressSpace::store_within_page(Page& page, std::size_t offset, ShadowedPoi
   }
 }
 
-bool AddressSpace::flush_writes() {
+bool AddressSpace::flush_writes(bool has_other_tasks) {
   std::vector<TaskMemoryRange> ranges;
-  const auto add_range = [&ranges](Page& page, std::size_t offset, std::size_t size) {
-    if (!ranges.empty() && std::to_address(ranges.back().bytes.end()) == &page.bytes[offset]) {
-      ranges.back().bytes = {ranges.back().bytes.data(), ranges.back().bytes.size() + size};
+  const auto add_range = [&](Page& page, std::size_t offset, std::size_t size) {
+    const std::size_t max_gap = has_other_tasks || page.status.is_shared ? 0 : kMaxFlushedGapBytes;
+    const std::uint64_t previous_offset =
+        ranges.empty() ? kPageSize : ranges.back().address - page.address;
+    if (previous_offset < kPageSize &&
+        offset <= previous_offset + ranges.back().bytes.size() + max_gap) {
+      ranges.back().bytes = {ranges.back().bytes.data(), offset + size - previous_offset};
     } else {
       ranges.push_back({page.address + offset, {&page.bytes[offset], size}});
     }
@@ -211,8 +216,18 @@ void AddressSpace::note_native_write(std::uint64_t address, std::uint64_t size) 
   }
 }
 
-void AddressSpace::invalidate_mappings(std::uint64_t address, std::uint64_t size) {
-  modules_.reset();
+void AddressSpace::invalidate_mappings(std::uint64_t address, std::uint64_t size,
+                                       MappingChange change) {
+  if (size == 0) return;
+  auto modules = modules_ && change != MappingChange::Unknown
+                     ? std::make_shared<ModuleMap>(*modules_)
+                     : nullptr;
+  if (modules && change == MappingChange::Unmapped) {
+    modules->remove_range(address, address + size);
+  } else if (modules) {
+    modules->set_anonymous_range(address, address + size, change == MappingChange::WritableData);
+  }
+  modules_ = std::move(modules);
   recent_pages_.fill(nullptr);
   for (Page* page : list_pages(address, size)) page->generation = 0;
 }

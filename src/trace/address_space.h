@@ -20,9 +20,13 @@ struct MemoryCounters {
   std::uint64_t last_page_version = 0;
 };
 
+// What a range has become. Unknown makes the tracer read the mappings from /proc again.
+enum class MappingChange : std::uint8_t { Unknown, Unmapped, WritableData, UnwritableData };
+
 // A write-back cache of one tracee's memory, with a shadow for each byte.
 // Invariants:
-// - flush_writes transfers exactly the bytes that were stored, so it cannot undo what the kernel
+// - With other tasks, flush_writes transfers exactly the bytes that were stored, so it cannot undo
+// what the kernel
 //   wrote to the same page for another thread.
 // - A stale page is read again on first use. A byte that has changed becomes concrete. Writes must
 //   be flushed before any call that makes pages stale.
@@ -42,7 +46,8 @@ class AddressSpace {
   void select_task(int task_id);
   // Makes every writable page stale.
   void refresh_pages();
-  [[nodiscard]] bool flush_writes();
+  // Without other tasks, it also transfers short gaps between stores, which saves page lookups.
+  [[nodiscard]] bool flush_writes(bool has_other_tasks);
 
   // These fail where the tracee's own access would fault or would grow its stack.
   [[gnu::always_inline]] bool load(std::uint64_t address, ShadowedPointer destination,
@@ -76,7 +81,7 @@ class AddressSpace {
   [[nodiscard]] bool may_have_shadows(std::uint64_t address, std::uint64_t size) const;
 
   // Call after the mappings of a range have changed.
-  void invalidate_mappings(std::uint64_t address, std::uint64_t size);
+  void invalidate_mappings(std::uint64_t address, std::uint64_t size, MappingChange change);
   void move_pages(std::uint64_t source, std::uint64_t destination, std::uint64_t size);
 
   struct PageStatus {
@@ -86,7 +91,8 @@ class AddressSpace {
     bool is_shared = false;
   };
   PageStatus get_page_status(std::uint64_t address);
-  const ModuleMap& get_modules();
+  const ModuleMap& get_modules() { return *share_modules(); }
+  const std::shared_ptr<const ModuleMap>& share_modules();
 
  private:
   struct Page {

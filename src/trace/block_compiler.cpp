@@ -68,7 +68,6 @@ class BlockCompiler {
       if (!compile_instruction({mark, next_mark}, next_mark == statements_.end())) break;
       mark = next_mark;
     }
-    block_.operations.shrink_to_fit();
     return std::move(block_);
   }
 

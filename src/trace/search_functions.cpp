@@ -145,7 +145,9 @@ class NaiveSearch {
 }  // namespace
 
 std::vector<SearchEntryPoint> SearchImports::list_entry_points(const Task& task) {
-  const ModuleMap modules = task.get_memory().get_modules();
+  // A load can replace the mappings.
+  const std::shared_ptr<const ModuleMap> owner = task.get_memory().share_modules();
+  const ModuleMap& modules = *owner;
   std::vector<SearchEntryPoint> entry_points;
   for (const MemoryMapping& mapping : modules.get_mappings()) {
     if (!mapping.is_executable || modules.is_runtime_library(mapping.start)) continue;

@@ -26,24 +26,55 @@ bool is_allocator_key_request(const Task& task, const SystemCall& call) {
          call.arguments[2] == GRND_NONBLOCK && task.call_stack.is_called_from_runtime_library();
 }
 
+void discard_range(Process& process, std::uint64_t start, std::uint64_t size,
+                   MappingChange change) {
+  process.memory.note_native_write(start, size);
+  process.invalidate_mappings(start, size, change);
+}
+
+MappingChange describe_change(bool is_private_data, std::uint64_t protection) {
+  if (!is_private_data || (protection & ~std::uint64_t{PROT_READ | PROT_WRITE}) != 0) {
+    return MappingChange::Unknown;
+  }
+  return (protection & PROT_WRITE) != 0 ? MappingChange::WritableData
+                                        : MappingChange::UnwritableData;
+}
+
+bool is_private_data(AddressSpace& memory, std::uint64_t address, std::uint64_t size) {
+  const MemoryMapping* mapping = memory.get_modules().find_mapping(address);
+  return mapping != nullptr && address + size <= mapping->end && mapping->path.empty() &&
+         !mapping->is_shared;
+}
+
+void move_heap_end(Process& process, std::uint64_t end) {
+  const std::uint64_t old_end = std::exchange(process.heap_end, end);
+  if (old_end == 0) return;
+  discard_range(process, std::min(end, old_end), std::max(end, old_end) - std::min(end, old_end),
+                end > old_end ? MappingChange::WritableData : MappingChange::Unmapped);
+}
+
 void update_mappings(Process& process, const SystemCall& call, std::uint64_t result) {
-  const auto discard_range = [&process](std::uint64_t start, std::uint64_t length) {
-    process.memory.note_native_write(start, length);
-    process.invalidate_mappings(start, length);
-  };
   const std::uint64_t address = call.arguments[0];
   const std::uint64_t size = round_up_to_page(call.arguments[1]);
   const bool is_executable = (call.arguments[2] & PROT_EXEC) != 0;
   switch (call.number) {
     case SYS_mmap:
       process.has_created_code |= is_executable;
-      return discard_range(result, size);
+      return discard_range(
+          process, result, size,
+          describe_change((call.arguments[3] & (MAP_TYPE | MAP_ANONYMOUS | MAP_HUGETLB)) ==
+                              (MAP_PRIVATE | MAP_ANONYMOUS),
+                          call.arguments[2]));
+    case SYS_brk:
+      return move_heap_end(process, round_up_to_page(result));
     case SYS_munmap:
-      return discard_range(address, size);
+      return discard_range(process, address, size, MappingChange::Unmapped);
     case SYS_mprotect:
     case SYS_pkey_mprotect:
       process.has_created_code |= is_executable;
-      return process.invalidate_mappings(address, size);
+      return process.invalidate_mappings(
+          address, size,
+          describe_change(is_private_data(process.memory, address, size), call.arguments[2]));
     case SYS_madvise:
       if (call.arguments[2] == MADV_DONTNEED) process.memory.note_native_write(address, size);
       return;

@@ -41,13 +41,15 @@ struct Process {
   std::vector<CodeRegion> code_regions;  // Those that have run.
   bool has_created_code = false;         // Memory has been made executable during the trace.
   std::vector<SearchEntryPoint> search_entry_points;
+  std::uint64_t heap_end = 0;  // The program break, rounded up; 0 before the first brk call.
 
   [[nodiscard]] Process fork_process() const {
-    return {memory.fork_pages(), code_regions, has_created_code, search_entry_points};
+    return {memory.fork_pages(), code_regions, has_created_code, search_entry_points, heap_end};
   }
   // Call after the mappings of a range have changed.
-  void invalidate_mappings(std::uint64_t address, std::uint64_t size) {
-    memory.invalidate_mappings(address, size);
+  void invalidate_mappings(std::uint64_t address, std::uint64_t size,
+                           MappingChange change = MappingChange::Unknown) {
+    memory.invalidate_mappings(address, size, change);
     std::erase_if(code_regions, [=](const CodeRegion& region) {
       return region.start < address + size && address < region.end;
     });

@@ -292,7 +292,7 @@ void TaskScheduler::start_step(ScheduledTask& scheduled, Activity activity) {
     system_calls_.get_undo_log().save_outputs(scheduled.call);
   }
   // A task that has been killed has no registers.
-  if (!task.get_memory().flush_writes() && read_registers(task.id)) {
+  if (!task.get_memory().flush_writes(tasks_.size() > 1) && read_registers(task.id)) {
     state_.end_trace(TraceEnd::Unsupported,
                      "the service stores to memory that ptrace cannot write");
   }

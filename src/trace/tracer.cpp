@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxRetainedBlockCount = 16'000;  // About 1 KiB each.
 constexpr std::size_t kTypicalTraceBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxFreeHeapBytes = std::size_t{16} << 20;
 
 // The replay's sites replace the tracer's, so that they equal those of a native run.
 void adopt_exec_sites(Trace& trace, const ReplayOutcome& outcome) {
@@ -68,7 +69,9 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   adopt_replay_end(state, *outcome);
   scheduler.check_input_coverage();
   adopt_exec_sites(state.trace, *outcome);
-  state.copies.finish_copies();
+  if (options.needs_partial_trace || state.trace.end != TraceEnd::LimitExceeded) {
+    state.copies.finish_copies();
+  }
   state.trace.replies = std::move(outcome->replies);
   state.trace.statistics.page_read_count = state.memory_counters.page_read_count;
   state.trace.statistics.lifted_instruction_count =
@@ -88,8 +91,13 @@ Result<> Tracer::warm_up(Replica& replica) {
   if (const std::vector<int> task_ids = replica.get_task_ids(); !task_ids.empty()) {
     preload_code(caches_->blocks, task_ids.front());
   }
-  retain_free_heap(kTypicalTraceBytes);
+  reset_trace_heap();
   return {};
+}
+
+void reset_trace_heap() {
+  release_free_heap();
+  retain_free_heap(kTypicalTraceBytes, kMaxFreeHeapBytes);
 }
 
 }  // namespace tocsin

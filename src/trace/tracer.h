@@ -26,6 +26,8 @@ struct TraceOptions {
   // continues. If it is empty, every such transfer is a violation.
   std::function<bool(const Trace& trace_so_far, const TracedViolation&)> is_transfer_violation;
 
+  // If it is false, a trace that exceeds a limit has no copies and no corrupting write.
+  bool needs_partial_trace = true;
   // Exceeding any of these ends the trace with TraceEnd::LimitExceeded.
   std::uint64_t max_instruction_count = 50'000'000;
   std::uint64_t max_native_step_count = 100'000;  // System calls included.
@@ -55,5 +57,9 @@ class Tracer {
  private:
   std::unique_ptr<TraceCaches> caches_;
 };
+
+// Traces reuse the heap memory that earlier ones freed. This returns all but what a typical trace
+// needs to the kernel. Call it when no trace is expected soon.
+void reset_trace_heap();
 
 }  // namespace tocsin

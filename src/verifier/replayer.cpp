@@ -109,6 +109,7 @@ Result<Trace> Replayer::trace_session(const Session& session, const TraceWindow&
   options.max_expression_count =
       get_max_expression_count(settings_.is_check && settings_.budget_level == 0, input.size());
   options.work_limit = budget.work_limit;
+  options.needs_partial_trace = settings_.budget_level > 0;
   options.is_exec_violation = [&](const Trace& partial_trace, const TracedExec& call) {
     return find_chosen_program(partial_trace, call, input, call_policy_).has_value();
   };

@@ -58,6 +58,7 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
     if (!wait_until_readable(kChannelDescriptor, delay)) {
       // The next job starts a replica itself, and reports the error if it persists.
       std::ignore = replicas.replenish(kChannelDescriptor);
+      if (!wait_until_readable(kChannelDescriptor, kReplenishDelay - delay)) reset_trace_heap();
     }
     const Result<Bytes> payload = receive_message(kChannelDescriptor);
     if (!payload || !job.ParseFromString(*payload)) return;
