@@ -150,7 +150,8 @@ void ByteAnnotator::add_relation(ExpressionId id, const PathCondition& condition
   if (is_allocator_key_test(relation) || add_terminator_search(id, condition) ||
       separate_relation(id, condition))
     return;
-  if (!is_omitted(relation)) pin_input_bytes(id, get_code_id(condition));
+  if (!is_omitted(relation)) return pin_input_bytes(id, get_code_id(condition));
+  effects_.has_omitted_conditions = true;
 }
 
 void ByteAnnotator::add_number_condition(ExpressionId id, const PathCondition& condition) {
@@ -195,6 +196,7 @@ void ByteAnnotator::add_number_condition(ExpressionId id, const PathCondition& c
 }
 
 void ByteAnnotator::add_condition(const PathCondition& condition) {
+  effects_.has_omitted_conditions |= hash_uses_[condition.expression] != HashUse::None;
   // In a library, these only decide the digits of a formatted number.
   if (hash_uses_[condition.expression] != HashUse::None && condition.location != condition.caller)
     return;

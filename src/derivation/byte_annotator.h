@@ -49,7 +49,8 @@ class ByteAnnotator {
     // The bytes of earlier requests that it used.
     std::set<std::size_t> examined_offsets;
     std::set<std::size_t> copied_offsets;
-    std::set<std::uint64_t> code_ids;  // The code that identifies its kind.
+    std::set<std::uint64_t> code_ids;     // The code that identifies its kind.
+    bool has_omitted_conditions = false;  // As in PathRequest.
   };
   // Call it for each request in order.
   [[nodiscard]] RequestEffects add_request(const RequestSpan& request,

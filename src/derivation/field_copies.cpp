@@ -1,6 +1,7 @@
 #include "derivation/field_copies.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "derivation/code_identity.h"
 
@@ -14,7 +15,8 @@ constexpr std::size_t kMaxInterleavedCopyCount = 16;
 std::uint64_t get_end_address(const PathWrite& write) { return write.begin_address + write.length; }
 
 bool continues_copy(const FieldCopy& copy, const FieldCopy& fragment) {
-  return copy.call_stack_hash == fragment.call_stack_hash && copy.input_end != 0 &&
+  return copy.call_stack_hash == fragment.call_stack_hash &&
+         copy.source_request_index == fragment.source_request_index && copy.input_end != 0 &&
          fragment.input_end != 0 && fragment.input_begin + 1 - copy.input_end <= kMaxGapBytes &&
          fragment.writes[0].begin_address - get_end_address(copy.writes.back()) <= kMaxGapBytes;
 }
@@ -22,8 +24,9 @@ bool continues_copy(const FieldCopy& copy, const FieldCopy& fragment) {
 // Keeps the write that ends last at the back.
 void append_fragment(FieldCopy& copy, const FieldCopy& fragment) {
   PathWrite merged = fragment.writes[0];
-  if (merged.begin_address == get_end_address(copy.writes.back()) + 1 &&
-      fragment.input_begin > copy.input_end + 1) {
+  const auto gap_bytes =
+      static_cast<std::uint32_t>(merged.begin_address - get_end_address(copy.writes.back()));
+  if (gap_bytes == 1 && fragment.input_begin > copy.input_end + 1) {
     copy.escapes.emplace_back(copy.input_end, fragment.input_begin - copy.input_end);
   }
   copy.escapes.insert(copy.escapes.end(), fragment.escapes.begin(), fragment.escapes.end());
@@ -33,8 +36,11 @@ void append_fragment(FieldCopy& copy, const FieldCopy& fragment) {
   if (earlier != copy.writes.end()) {
     merged.length = get_end_address(merged) - earlier->begin_address;
     merged.begin_address = earlier->begin_address;
+    merged.is_expanded |= earlier->is_expanded;
+    merged.max_gap_bytes = std::max(earlier->max_gap_bytes, gap_bytes);
     copy.writes.erase(earlier);
   }
+  merged.is_expanded |= fragment.input_begin < copy.input_end;
   copy.writes.push_back(merged);
   copy.input_end = fragment.input_end;
 }
@@ -76,6 +82,7 @@ FieldCopy find_fragment(const Trace& trace, const InputCopy& copy, std::size_t b
   const std::size_t first_offset = get_source_offset(trace, copy, begin_index);
   std::size_t last_offset = first_offset;
   std::vector<std::pair<std::size_t, std::size_t>> escapes;
+  bool is_expanded = false;
   std::size_t index = begin_index + 1;
   for (; index < copy.expressions.size(); ++index) {
     const std::size_t offset = get_source_offset(trace, copy, index);
@@ -84,13 +91,15 @@ FieldCopy find_fragment(const Trace& trace, const InputCopy& copy, std::size_t b
         trace.expressions.get_node(copy.expressions[index]).operation != Operation::InputByte) {
       escapes.emplace_back(last_offset + 1, offset - last_offset);
     }
-    last_offset = offset;
+    is_expanded |= std::exchange(last_offset, offset) == offset;
   }
   return {copy.call_stack_hash,
           first_offset,
           last_offset + 1,
-          {{get_code_id(copy), copy.destination_address + begin_index,
-            static_cast<std::uint32_t>(index - begin_index)}},
+          {{.writer_id = get_code_id(copy),
+            .begin_address = copy.destination_address + begin_index,
+            .length = static_cast<std::uint32_t>(index - begin_index),
+            .is_expanded = is_expanded}},
           copy.expressions[begin_index],
           std::move(escapes)};
 }
@@ -122,6 +131,7 @@ std::vector<std::vector<FieldCopy>> list_field_copies(const Trace& trace,
           std::max(source_index, find_by_time(copy.first_condition_count));
       if (request_index == requests.size()) break;
       FieldCopy fragment = find_fragment(trace, copy, index, requests[source_index].end);
+      fragment.source_request_index = source_index;
       index += fragment.writes[0].length;
       const bool is_constant = trace.expressions.get_node(fragment.first_byte).input_end == 0;
       if (is_buffering || is_scalar || is_constant) fragment.input_begin = fragment.input_end = 0;

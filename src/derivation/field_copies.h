@@ -18,6 +18,7 @@ struct FieldCopy {
   ExpressionId first_byte{};      // The expression of the first stored byte.
   // (offset, length) of each run of input bytes that it decoded to one byte.
   std::vector<std::pair<std::size_t, std::size_t>> escapes;
+  std::size_t source_request_index = 0;
 };
 
 // Returns the copies that the service made while it handled each request.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "derivation/code_identity.h"
 #include "derivation/condition_splitter.h"
@@ -220,6 +221,23 @@ bool depends_on_end_of_input(const Trace& trace) {
   return std::any_of(trace.reads.begin(), trace.reads.end(), is_end_of_input);
 }
 
+// Returns Filter::request_lengths.
+std::vector<std::uint32_t> list_request_lengths(const Trace& trace, const Session& session) {
+  const std::size_t trigger_condition_count =
+      trace.corrupting_write ? trace.corrupting_write->condition_count : trace.conditions.size();
+  std::vector<std::uint32_t> lengths;
+  std::size_t setup_end = 0;
+  for (const RequestSpan& request : find_requests(trace, session)) {
+    if (request.condition_end >= trigger_condition_count) break;
+    lengths.push_back(request.end - std::exchange(setup_end, request.end));
+  }
+  lengths.push_back(count_session_bytes(session) - setup_end);
+  if (lengths.size() > kMaxFilterRequestCount ||
+      std::ranges::equal(lengths, session, {}, {}, &Bytes::size))
+    lengths.clear();
+  return lengths;
+}
+
 }  // namespace
 
 Filter derive_filter(const Trace& trace, const Session& session, ViolationType type,
@@ -238,6 +256,7 @@ Filter derive_filter(const Trace& trace, const Session& session, ViolationType t
         [&](const PathCondition& condition) { builder.pin_expression(condition.expression); });
     add_violation_condition(trace, builder);
     filter.specific = std::move(builder).build_filter();
+    filter.request_lengths = list_request_lengths(trace, session);
   }
   return filter;
 }

@@ -71,6 +71,7 @@ std::optional<PathRequest> describe_request(ByteAnnotator& annotator,
                       .is_complete = span.is_complete,
                       .is_pipelined = span.is_pipelined,
                       .is_split = span.is_split,
+                      .has_omitted_conditions = effects.has_omitted_conditions,
                       .is_ended_by_close = span.is_ended_by_close};
   std::size_t element_count = 0;
   for (auto index = static_cast<std::uint32_t>(spans.size()); index-- > 0;) {

@@ -1,1 +1,1 @@
-tocsin_add_library(filter DEPENDS tocsin_common)
+tocsin_add_library(filter DEPENDS tocsin_platform)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "platform/random.h"
+
 namespace tocsin {
 namespace {
 
@@ -103,6 +105,18 @@ Feature AffineHull::evaluate_equation(const Equation& equation, std::span<const 
     sum = (sum + multiply_modulo(features[index] % kModulus, coefficient)) % kModulus;
   }
   return sum;
+}
+
+Feature extend_keyed_hash(Feature hash, ByteView bytes) {
+  static const Feature key = generate_random_uint64() % kModulus;
+  constexpr std::size_t kCoefficientBytes = 7;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kCoefficientBytes) {
+    Feature coefficient = 0;
+    for (const char byte : bytes.substr(offset, kCoefficientBytes))
+      coefficient = coefficient << 8 | static_cast<std::uint8_t>(byte);
+    hash = (multiply_modulo(hash, key) + coefficient) % kModulus;
+  }
+  return (multiply_modulo(hash, key) + bytes.size()) % kModulus;
 }
 
 OrderRelations::OrderRelations(std::span<const std::size_t> feature_indices) {

@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "common/bytes.h"
+
 // Generalisations of a set of feature vectors. A feature is a length, a count or a number that is
 // measured on a request. All vectors that are added to one object have the same size.
 
@@ -112,6 +114,10 @@ class AffineHull {
   std::vector<Equation> equations_;
   std::size_t confirmation_count_ = 0;
 };
+
+// Appends `bytes` to the sequence that `hash` stands for; start with 1. It evaluates a polynomial
+// modulo AffineHull::kModulus at a random point, so a client cannot construct a collision.
+[[nodiscard]] Feature extend_keyed_hash(Feature hash, ByteView bytes);
 
 // The pairs of features for which "first <= second" holds in every added vector.
 class OrderRelations {

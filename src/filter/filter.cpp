@@ -116,6 +116,8 @@ Bytes encode_filter(const Filter& filter) {
   if (const auto& specific = filter.specific) {
     message.mutable_message_lengths()->Assign(specific->message_lengths.begin(),
                                               specific->message_lengths.end());
+    message.mutable_request_lengths()->Assign(filter.request_lengths.begin(),
+                                              filter.request_lengths.end());
     message.set_is_screening_only(!filter.can_block);
     message.set_example(specific->example);
     for (const ByteRun& run : specific->runs) {
@@ -152,6 +154,10 @@ Result<Filter> decode_filter(ByteView encoding) {
   if (!message.message_lengths().empty()) {
     TOCSIN_ASSIGN_OR_RETURN(specific, decode_specific_filter(message));
     filter.specific = std::move(specific);
+    TOCSIN_RETURN_IF_ERROR(
+        check_count("request_count", message.request_lengths_size(), kMaxFilterRequestCount));
+    filter.request_lengths.assign(message.request_lengths().begin(),
+                                  message.request_lengths().end());
     filter.can_block = !message.is_screening_only();
   }
   return filter;

@@ -13,6 +13,7 @@ namespace tocsin {
 
 inline constexpr std::size_t kMaxEncodedFilterBytes = std::size_t{3} << 19;
 inline constexpr std::size_t kMaxFilterTextBytes = 512;
+inline constexpr std::size_t kMaxFilterRequestCount = 4096;
 
 // The write that overflowed in the alert's trace. Addresses are those of a replica.
 struct Sink {
@@ -38,6 +39,9 @@ struct Filter {
   // False if the traced path also depends on time, randomness or the end of the input. Then
   // `specific` only describes the alert, and a match is screened.
   bool can_block = true;
+  // The alert's requests, up to the one that makes the corrupting write or commits the violation.
+  // Empty if they are the messages of `specific`.
+  std::vector<std::uint32_t> request_lengths;
 };
 
 // The fallback for a binary that cannot be traced: blocks exactly `session`.

@@ -26,6 +26,7 @@ std::size_t get_first_tail_index(const SessionView& session) {
 struct FilterSet::Contents {
   std::map<FilterId, std::optional<Sink>> sinks;  // One entry per filter.
   SpecificIndex specific_index;
+  StatefulExploits stateful_exploits;
   SafeRequestModel model;
   std::uint64_t safe_path_count = 0;
 };
@@ -45,6 +46,7 @@ void FilterSet::add_filter(const FilterId& filter_id, Filter filter) {
   const auto previous = contents_->sinks.find(filter_id);
   if (previous == contents_->sinks.end() || previous->second != filter.sink) clear_safe_paths();
   remove_filter(filter_id);
+  if (contents_->stateful_exploits.add_filter(filter)) clear_safe_paths();
   contents_->sinks[filter_id] = filter.sink;
   if (filter.specific && filter.can_block)
     contents_->specific_index.add_filter(filter_id, std::move(*filter.specific));
@@ -69,13 +71,19 @@ Result<> FilterSet::add_safe_path(ByteView encoded_safe_path) {
   for (const auto& [filter_id, sink] : contents_->sinks) {
     if (sink) sinks.insert(*sink);
   }
-  contents_->model.add_path(path, std::vector(sinks.begin(), sinks.end()));
+  contents_->model.add_path(path, std::vector(sinks.begin(), sinks.end()),
+                            contents_->stateful_exploits);
   ++contents_->safe_path_count;
   return {};
 }
 
 void FilterSet::clear_safe_paths() {
   if (std::exchange(contents_->safe_path_count, 0) > 0) contents_->model.clear();
+}
+
+void FilterSet::clear() {
+  clear_safe_paths();
+  *contents_ = {.model = std::move(contents_->model)};
 }
 
 std::size_t FilterSet::size() const { return contents_->sinks.size(); }

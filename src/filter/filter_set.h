@@ -51,6 +51,8 @@ class FilterSet {
   [[nodiscard]] Result<> add_safe_path(ByteView encoded_safe_path);
   // Call it when the running build changes.
   void clear_safe_paths();
+  // Removes all filters and safe paths. Existing matchers stay valid.
+  void clear();
 
   [[nodiscard]] std::size_t size() const;
   [[nodiscard]] bool empty() const { return size() == 0; }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "filter/feature_space.h"
+#include "filter/keyword.h"
 #include "filter/loop_pattern.h"
 #include "filter/safe_path.h"
 #include "filter/session_history.h"
@@ -16,6 +17,7 @@ namespace tocsin {
 struct RequestExample {
   const SafePath& path;
   const PathRequest& request;
+  const StatefulExploits& exploits;
   std::span<const SinkUse> sink_uses;
   std::span<const RecordedRequest> earlier_requests;  // By request index.
   Feature previous_number = 0;  // SessionHistory::last_number before the request.
@@ -23,6 +25,13 @@ struct RequestExample {
 
 // Equal for examples whose traces differ only in loop counts and in the values of numbers.
 [[nodiscard]] std::uint64_t hash_request_shape(const RequestExample& example);
+
+// Removes and returns the first `length` bytes of `input`.
+inline ByteView take_bytes(ByteView& input, std::size_t length) {
+  const ByteView taken = input.substr(0, length);
+  input.remove_prefix(length);
+  return taken;
+}
 
 enum class ParseStatus : std::uint8_t { Mismatch, Prefix, Complete };
 
@@ -66,6 +75,10 @@ class RequestTemplate {
   [[nodiscard]] bool may_be_truncated(const ParsedRequest& parsed) const {
     return last_loop_feature_ != 0 && !hull_.predict_feature(parsed.features, last_loop_feature_);
   }
+  // Like may_be_truncated, and one number is a length. The loop may then cover further requests.
+  [[nodiscard]] bool may_hide_requests(const ParsedRequest& parsed) const {
+    return has_length_field_ && may_be_truncated(parsed);
+  }
   // Replaces the last two steps after ParseStatus::Prefix.
   [[nodiscard]] bool check_prefix_bounds(ParsedRequest& parsed) const;
 
@@ -78,6 +91,8 @@ class RequestTemplate {
   [[nodiscard]] std::size_t count_allocated_bytes() const;
 
  private:
+  static constexpr std::size_t kFeaturesPerSink = 2;
+
   struct Element {
     ElementType type = ElementType::Byte;
     // A binary number's width. For a loop, the number of following bytes that also are tokens.
@@ -110,6 +125,7 @@ class RequestTemplate {
   AffineHull hull_;
   std::size_t margin_count_ = 0;
   std::size_t last_loop_feature_ = 0;  // 0 unless the request has a number and ends with a loop.
+  bool has_length_field_ = false;      // Only if last_loop_feature_ is set.
   OrderRelations order_relations_;     // Only if uses_sink().
   MaximalVectors maximal_vectors_;     // Only if uses_sink().
   std::vector<std::uint64_t> example_hashes_;  // Of the newest feature vectors.

@@ -29,6 +29,7 @@ void encode_request(const PathRequest& request, proto::PathRequest& message) {
   message.set_is_split(request.is_split);
   message.set_has_omitted_dependencies(request.has_omitted_dependencies);
   message.set_is_ended_by_close(request.is_ended_by_close);
+  message.set_has_omitted_conditions(request.has_omitted_conditions);
   for (const PathPattern& pattern : request.patterns) {
     proto::PathPattern& encoded = *message.add_patterns();
     encoded.set_request_index(pattern.request_index);
@@ -43,6 +44,8 @@ void encode_request(const PathRequest& request, proto::PathRequest& message) {
     encoded.set_begin_address(write.begin_address);
     encoded.set_length(write.length);
     encoded.set_is_field_copy(write.is_field_copy);
+    encoded.set_is_verbatim(!write.is_expanded);
+    encoded.set_max_gap_bytes(write.max_gap_bytes);
   }
 }
 
@@ -129,11 +132,13 @@ Result<> decode_request(const proto::PathRequest& message, SafePath& path) {
                            message.is_pipelined(),
                            message.is_split(),
                            message.has_omitted_dependencies(),
+                           message.has_omitted_conditions(),
                            message.is_ended_by_close()});
   path.input += message.input();
   for (const proto::PathWrite& write : message.writes()) {
-    path.requests.back().writes.push_back(
-        {write.writer_id(), write.begin_address(), write.length(), write.is_field_copy()});
+    path.requests.back().writes.push_back({write.writer_id(), write.begin_address(), write.length(),
+                                           write.is_field_copy(), !write.is_verbatim(),
+                                           write.max_gap_bytes()});
   }
   std::size_t element_count = 0;
   for (const proto::PathPattern& pattern : message.patterns()) {

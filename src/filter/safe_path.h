@@ -38,6 +38,10 @@ enum class ElementType : std::uint8_t {
   DecimalNumber,
 };
 
+[[nodiscard]] inline bool is_binary_number(ElementType type) {
+  return type == ElementType::BigEndianNumber || type == ElementType::LittleEndianNumber;
+}
+
 // Requires a number type, and digits only if it is DecimalNumber.
 [[nodiscard]] std::uint64_t parse_number(ElementType type, ByteView bytes);
 
@@ -58,6 +62,10 @@ struct PathElement {
   std::vector<std::uint64_t> margins;
 };
 
+[[nodiscard]] inline bool is_literal(const PathElement& element) {
+  return element.type == ElementType::Byte && is_literal(element.tokens[0][0]);
+}
+
 // The elements of one request; their lengths add up to the request's length. A dependency that was
 // not examined, and whose fields were all copied, has no elements: only their total size matters.
 struct PathPattern {
@@ -74,7 +82,9 @@ struct PathWrite {
   std::uint64_t writer_id = 0;
   std::uint64_t begin_address = 0;
   std::uint32_t length = 0;
-  bool is_field_copy = false;  // The bytes come from several input offsets.
+  bool is_field_copy = false;       // The bytes come from several input offsets.
+  bool is_expanded = false;         // Some input bytes yield several stored bytes.
+  std::uint32_t max_gap_bytes = 0;  // The longest run of other bytes inside the range.
 };
 
 struct PathRequest {
@@ -91,6 +101,8 @@ struct PathRequest {
   bool is_pipelined = false;              // ...also if that byte is in the same message.
   bool is_split = false;                  // It arrived in several messages.
   bool has_omitted_dependencies = false;  // It copied from too many requests.
+  // The path depends on a hash, a sum or a comparison of two requests that the elements omit.
+  bool has_omitted_conditions = false;
   bool is_ended_by_close =
       false;  // It is incomplete, and the service handled it at the end of file.
 };

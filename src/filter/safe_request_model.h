@@ -7,6 +7,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "filter/copy_sum.h"
+#include "filter/keyword.h"
 #include "filter/prefix_index.h"
 #include "filter/request_template.h"
 
@@ -45,8 +47,9 @@ enum class RequestMatch : std::uint8_t {
 // Invariant: at most kMaxTemplateCount templates in about kMaxModelBytes; the least used go first.
 class SafeRequestModel {
  public:
-  // `sinks` must not gain an element between two calls, unless clear() is called.
-  void add_path(const SafePath& path, std::span<const Sink> sinks);
+  // `sinks` and `exploits` must not gain an element between two calls, unless clear() is called.
+  void add_path(const SafePath& path, std::span<const Sink> sinks,
+                const StatefulExploits& exploits);
   void clear();
 
   [[nodiscard]] RequestMatch match_request(const RequestInput& input,
@@ -73,27 +76,63 @@ class SafeRequestModel {
     bool is_pipelined = false;
     bool is_split = false;
     bool is_unsplit = false;
+    // Only a reply shows that the request is complete, so its last bytes may start the next one.
+    bool is_end_assumed = false;
+    // Set if the template stands for the request with any sequence of copied dependencies.
+    std::optional<CopySum> copy_sum;
+    bool resembles_setup = false;  // It has the keyword of a stateful exploit's setup.
+    // It has the keyword of such an exploit's trigger but writes to no sink, which may be due to a
+    // toggle, a counter or a key. After setup requests it passes only in one of traced_contexts.
+    bool resembles_trigger = false;
+    bool has_omitted_conditions = false;
+    std::set<std::uint64_t> traced_contexts;
     std::size_t allocated_bytes = 0;
-    // Matching tries higher priorities first: 2 for a write to a sink, 1 if it reaches the target,
-    // otherwise 0.
-    std::uint64_t priority = 0;
     mutable std::uint64_t use_count = 0;
+    std::uint64_t priority = 0;  // Matching tries higher ones first.
+
+    [[nodiscard]] bool uses_sink() const { return copy_sum || request_template.uses_sink(); }
   };
 
-  enum class EntryMatch : std::uint8_t { Mismatch, OutOfBounds, SafeSoFar, Safe };
+  struct EntryKey {
+    std::uint64_t shape_hash = 0;
+    std::vector<RequestKind> dependency_kinds;
+    bool is_end_assumed = false;
+    bool has_copy_sum = false;
+  };
 
-  [[nodiscard]] RequestKind get_kind(std::uint64_t kind_hash);
-  Entry& find_entry(const RequestExample& example, std::uint64_t shape_hash,
-                    const std::vector<RequestKind>& dependency_kinds);
-  Entry& add_example(const RequestExample& example, std::uint64_t shape_hash,
-                     const SessionHistory& history);
+  enum class EntryMatch : std::uint8_t { Mismatch, OutOfBounds, SafeSoFar, SafeToAssumedEnd, Safe };
+
+  [[nodiscard]] static bool is_oldest_of_kind(std::span<const RequestKind> kinds,
+                                              std::size_t index);
+
+  [[nodiscard]] RequestKind get_kind(const RequestExample& example);
+  // `traced` is the whole example, of which `example` may omit the dependencies and sink uses.
+  Entry& find_entry(const RequestExample& example, const RequestExample& traced,
+                    const EntryKey& key);
+  void start_recording_kind(RequestKind kind);
+  [[nodiscard]] std::vector<RequestKind> add_dependency_kinds(const RequestExample& example);
+  [[nodiscard]] bool is_end_assumed(const RequestExample& example, std::uint64_t shape_hash,
+                                    const SessionHistory& history) const;
+  // Returns whether the entry then finds the end of the request. Leaves the result in parsed_.
+  bool add_example(Entry& entry, const RequestExample& example, const SessionHistory& history);
+  const Entry& add_to_template(const RequestExample& example, const SessionHistory& history);
+  // Returns the entry if it then accepts the example, and otherwise null.
+  const Entry* add_to_copy_sum(const RequestExample& example, const SessionHistory& history);
   FieldTotals add_request(const RequestExample& example, SessionHistory& history);
-  void add_requests(const SafePath& path, std::span<const Sink> sinks);
+  void add_requests(const SafePath& path, std::span<const Sink> sinks,
+                    const StatefulExploits& exploits);
 
   void evict_entries();
 
+  // These three require that parsed_ holds the complete request.
+  [[nodiscard]] std::uint64_t compute_context(const Entry& entry, ByteView input,
+                                              const SessionHistory& history) const;
+  [[nodiscard]] bool check_request(const Entry& entry, const RequestInput& input,
+                                   const SessionHistory& history, SinkExtents& extents) const;
   [[nodiscard]] bool parse_dependencies(const Entry& entry, const RetainedBytes& session,
                                         const SessionHistory& history) const;
+  void advance_history(const Entry& entry, ByteView request, FieldTotals totals,
+                       SessionHistory& history) const;
   [[nodiscard]] EntryMatch match_entry(const Entry& entry, const RequestInput& input,
                                        SessionHistory& history) const;
 
@@ -102,6 +141,7 @@ class SafeRequestModel {
   PrefixIndex prefix_index_;  // Over entries_.
   std::unordered_map<std::uint64_t, RequestKind> kinds_;
   std::unordered_map<std::uint64_t, std::shared_ptr<HistoryCondition>> history_conditions_;
+  std::unordered_map<RequestKind, std::uint64_t> keyword_hashes_;
   RequestKindSet used_kinds_{1U << kSessionStartKind};
   RequestKindSet dependency_kinds_;
   std::vector<std::uint64_t> slot_writer_ids_;

@@ -4,6 +4,7 @@
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -61,6 +62,8 @@ class SessionHistory {
   // The last request's last number that was not applied. It may be the length of the next request.
   std::uint64_t last_number = 0;
   SinkExtents sink_extents{};
+  // Of the requests with the keyword of a stateful exploit's setup, if there are any.
+  std::optional<std::uint64_t> setup_hash;
   bool allows_pipelining = true;  // The last request is known to end even if more bytes follow.
 
  private:
@@ -75,7 +78,8 @@ class SessionHistory {
 // It assumes that the session's state is a set of variables, that each kind of request sets some of
 // them to constants, and that the path requires certain values. Then a history is allowed if each
 // of its kinds is followed by all the kinds that followed it in one traced history, because those
-// restored whatever it changed. Toggles and counters do not meet the assumption.
+// restored whatever it changed. Toggles and counters do not meet the assumption; see
+// SessionHistory::setup_hash for those that an alert uses.
 class HistoryCondition {
  public:
   void add_history(const SessionHistory& history);

@@ -10,11 +10,30 @@ constexpr std::uint64_t kMaxFieldGapBytes = 32;
 // Consecutive requests may fill consecutive structures of an array.
 constexpr std::uint64_t kMaxAppendGapBytes = 4096;
 
+WriteLayout measure_layout(std::vector<PathWrite> writes) {
+  std::ranges::sort(writes, {}, &PathWrite::begin_address);
+  WriteLayout layout;
+  std::uint64_t begin = writes.front().begin_address;  // Of the last writes that overlap.
+  std::uint64_t end = begin;
+  for (const PathWrite& write : writes) {
+    layout.is_expanded |= write.is_expanded;
+    layout.max_gap_bytes = std::max<std::uint64_t>(layout.max_gap_bytes, write.max_gap_bytes);
+    if (write.begin_address >= end && end > begin) {
+      layout.max_gap_bytes = std::max(layout.max_gap_bytes, write.begin_address - end);
+      layout.min_followed_bytes = std::min(layout.min_followed_bytes, end - begin);
+      begin = write.begin_address;
+    }
+    end = std::max(end, write.begin_address + write.length);
+  }
+  return layout;
+}
+
 }  // namespace
 
 std::optional<SinkTracker::AddressRange> SinkTracker::find_written_range(
     const Sink& sink, const PathRequest& request) {
   std::optional<AddressRange> range;
+  std::vector<PathWrite> sink_writes;
   for (const PathWrite& write : request.writes) {
     const AddressRange written{write.begin_address, write.begin_address + write.length};
     // Other functions reuse stack addresses.
@@ -27,7 +46,9 @@ std::optional<SinkTracker::AddressRange> SinkTracker::find_written_range(
     if (write.writer_id != sink.writer_id && !is_in_buffer && !is_next_field) continue;
     range = AddressRange{std::min(range.value_or(written).begin, written.begin),
                          std::max(range.value_or(written).end, written.end)};
+    sink_writes.push_back(write);
   }
+  if (range) range->layout = measure_layout(std::move(sink_writes));
   return range;
 }
 
@@ -44,7 +65,8 @@ std::optional<std::vector<SinkUse>> SinkTracker::find_uses(const PathRequest& re
     if (slot == slot_writer_ids_.size()) slot_writer_ids_.push_back(sink.writer_id);
 
     const AddressRange previous = previous_ranges[slot];
-    SinkUse& use = uses.emplace_back(SinkUse{.slot = slot, .end_address = written->end});
+    SinkUse& use = uses.emplace_back(
+        SinkUse{.slot = slot, .end_address = written->end, .layout = written->layout});
     use.is_append = previous.end != 0 && written->begin - previous.end <= kMaxAppendGapBytes;
     filled_ranges_[slot] = {use.is_append ? previous.begin : written->begin, written->end};
     use.previous_extent = use.is_append ? previous.end - previous.begin : 0;

@@ -12,6 +12,13 @@
 
 namespace tocsin {
 
+// How the input-derived bytes of one request are arranged in a buffer.
+struct WriteLayout {
+  bool is_expanded = false;  // These two are as in PathWrite, over all writes.
+  std::uint64_t max_gap_bytes = 0;
+  std::uint64_t min_followed_bytes = UINT64_MAX;  // The shortest write that is not the last.
+};
+
 // What one traced request wrote to one vulnerable buffer.
 struct SinkUse {
   std::size_t slot = 0;    // Index into SinkExtents.
@@ -22,6 +29,7 @@ struct SinkUse {
   std::uint32_t previous_extent = 0;  // 0 unless is_append.
   std::uint32_t extent = 0;
   std::uint64_t end_address = 0;
+  WriteLayout layout;
 };
 
 // Follows the writes to vulnerable buffers through the requests of one safe path.
@@ -39,6 +47,7 @@ class SinkTracker {
   struct AddressRange {
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
+    WriteLayout layout;
   };
 
   [[nodiscard]] static std::optional<AddressRange> find_written_range(const Sink& sink,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "filter/filter_set.h"
+#include "platform/child_process.h"
 #include "tests/support/result_matchers.h"
 #include "verifier/verifier.h"
 
@@ -90,5 +91,10 @@ class FilteredService {
   Replayer replayer_;
   std::vector<Bug> bugs_;
 };
+
+// Starts overflow_service.c.
+inline FilteredService start_fixture(const std::string& optimisation = "O2") {
+  return FilteredService({get_sibling_path("fixtures/overflow-service-" + optimisation), "{port}"});
+}
 
 }  // namespace tocsin

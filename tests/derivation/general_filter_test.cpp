@@ -5,7 +5,6 @@
 
 #include "platform/child_process.h"
 #include "tests/derivation/filtered_service.h"
-#include "toys/freight/messages.h"
 
 namespace tocsin {
 namespace {
@@ -153,10 +152,6 @@ std::vector<Scenario> list_scenarios() {
   };
 }
 
-FilteredService start_fixture(const std::string& optimisation = "O2") {
-  return FilteredService({get_sibling_path("fixtures/overflow-service-" + optimisation), "{port}"});
-}
-
 class GeneralFilter : public testing::TestWithParam<std::tuple<Scenario, std::string>> {};
 
 TEST_P(GeneralFilter, passes_most_benign_sessions_and_no_variant_after_training) {
@@ -187,42 +182,6 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, GeneralFilter,
                          [](const auto& info) {
                            return std::get<0>(info.param).name + "_" + std::get<1>(info.param);
                          });
-
-// Each harmless session differs from the exploit in one respect that a template must not lose.
-TEST(Training, rejected_requests_do_not_admit_the_exploit) {
-  const auto make_label = [](char tag, const Bytes& value) {
-    return freight::encode_request('L', freight::encode_field(tag, value));
-  };
-  FilteredService service({get_sibling_path("toys/freightd"), "{port}"});
-  service.install_filter(freight::build_label_trigger());
-  for (std::size_t length = 150; length <= 180; ++length) {
-    const Bytes exploit = make_label('H', Bytes(length, '4'));
-    Bytes invalid_digit = exploit;
-    invalid_digit[length * length % 97 + 30] = 'x';
-    const Bytes overlong_field = freight::encode_frame(exploit.substr(4, length - length % 7));
-    for (const Bytes& request :
-         {invalid_digit, overlong_field, exploit.substr(0, length - length % 5),
-          make_label('H', Bytes(length | 1, '4')), make_label('C', exploit)}) {
-      ASSERT_FALSE(service.send_session({request}).is_blocked);
-      ASSERT_FALSE(service.send_session({request.substr(0, 20), request.substr(20)}).is_blocked);
-    }
-  }
-  for (std::size_t length = 156; length <= 180; length += 2) {
-    EXPECT_TRUE(service.send_session({make_label('H', Bytes(length, '4'))}).is_blocked) << length;
-  }
-}
-
-TEST(Training, unknown_header_names_do_not_admit_the_vulnerable_one) {
-  const auto make_block = [](const std::string& name, std::size_t length) {
-    return Session{"DECLARE\nReference: a\n" + name + ": " + Bytes(length, 'B') + "\nValue: 1\n\n"};
-  };
-  FilteredService service({get_sibling_path("toys/customsd"), "{port}"});
-  service.install_filter(make_block("Reference", 70));
-  for (const char* name : {"Zeference", "Aeference", "Referenge", "Raference"}) {
-    ASSERT_FALSE(service.send_session(make_block(name, 64)).is_blocked);
-  }
-  EXPECT_TRUE(service.send_session(make_block("Reference", 64)).is_blocked);
-}
 
 TEST(Pipelining, redis_batches_pass_after_a_few_screenings) {
   const auto encode_command = [](std::initializer_list<std::string> words) {

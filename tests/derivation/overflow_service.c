@@ -1,5 +1,6 @@
 // A line-oriented test fixture with one planted stack overflow per command, each reached in another
 // way. It is built with the stack protector, so plain filler is a complete trigger.
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -16,7 +17,9 @@ struct Session {
   char stored[MAX_LINE_BYTES];
   char items[MAX_ITEM_COUNT][MAX_LINE_BYTES];
   size_t item_count;
+  uint32_t key_hash;
   bool is_raw_mode;
+  size_t failure_count;
 };
 
 TOY_OWN_FRAME static size_t use_buffer(const char* buffer) { return buffer != NULL; }
@@ -105,6 +108,26 @@ static size_t copy_in_raw_mode(struct Session* session, char* text) {
   return session->is_raw_mode ? copy_text(text) + 1 : 0;
 }
 
+static size_t toggle_mode(struct Session* session, char* text) {
+  session->is_raw_mode = !session->is_raw_mode;
+  return use_buffer(text);
+}
+
+static size_t copy_on_third_failure(struct Session* session, char* text) {
+  return ++session->failure_count == 3 ? copy_text(text) + 1 : 0;
+}
+
+static size_t copy_if_key_is_known(struct Session* session, char* text) {
+  const char* key = strsep(&text, " ");
+  const uint32_t hash = toy_compute_checksum(key, strlen(key));
+  return text != NULL && hash == session->key_hash ? copy_text(text) + 1 : 0;
+}
+
+static size_t register_key(struct Session* session, char* key) {
+  session->key_hash = toy_compute_checksum(key, strlen(key));
+  return 1;
+}
+
 static size_t copy_named_field(struct Session* session, char* text) {
   size_t result = session->item_count;
   for (char* value = strsep(&text, ";"); value != NULL; value = strsep(&text, ";")) {
@@ -118,10 +141,22 @@ static const struct {
   const char* name;
   size_t (*handle_argument)(struct Session* session, char* text);
 } commands[] = {
-    {"STORE", store_text},     {"PRINT", print_stored_text}, {"JOIN", join_words},
-    {"PUT", put_at_offset},    {"ITEM", add_item},           {"COMMIT", commit_items},
-    {"BASE64", decode_base64}, {"MARKUP", escape_markup},    {"SUM", copy_if_checksum_matches},
-    {"MODE", set_mode},        {"DATA", copy_in_raw_mode},   {"FIELDS", copy_named_field},
+    {"STORE", store_text},
+    {"PRINT", print_stored_text},
+    {"JOIN", join_words},
+    {"PUT", put_at_offset},
+    {"ITEM", add_item},
+    {"COMMIT", commit_items},
+    {"BASE64", decode_base64},
+    {"MARKUP", escape_markup},
+    {"SUM", copy_if_checksum_matches},
+    {"MODE", set_mode},
+    {"DATA", copy_in_raw_mode},
+    {"FIELDS", copy_named_field},
+    {"TOGGLE", toggle_mode},
+    {"FAIL", copy_on_third_failure},
+    {"REGISTER", register_key},
+    {"LOOKUP", copy_if_key_is_known},
 };
 
 static void execute_line(struct Session* session, char* line) {

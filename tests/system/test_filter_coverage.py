@@ -24,3 +24,11 @@ def test_one_alert_stops_every_variant_and_no_benign_request(create_cluster, nam
     max_screened_share = MAX_SCREENED_SHARES.get(name, DEFAULT_MAX_SCREENED_SHARE)
     assert report.second_half.screened_share < max_screened_share
     assert report.check_count == 1
+
+
+@pytest.mark.parametrize("name, framing", CASES)
+def test_screens_under_a_quarter_after_750_requests(create_cluster, name, framing):
+    cluster = create_cluster(2, TOYS[name], framing=framing)
+    report = measure_coverage(cluster, TOYS[name], variant_count=100, request_count=1500)
+    assert report.reaching_batch_count == 0
+    assert report.second_half.screened_share < 0.25

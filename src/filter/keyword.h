@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "filter/filter.h"
+#include "filter/safe_path.h"
+
+namespace tocsin {
+
+// What selects a request's operation: its first word of literal letters, or its first opcode.
+class Keyword {
+ public:
+  explicit Keyword(std::span<const PathElement> elements);
+
+  // Whether a request that starts with `head` may have this keyword. True if it is empty.
+  [[nodiscard]] bool occurs_in(ByteView head) const;
+  [[nodiscard]] std::uint64_t compute_hash() const;
+
+ private:
+  std::size_t offset_ = 0;
+  Token letters_;
+};
+
+// The requests of the alerts that need session state: those that set the state up, and those that
+// then reach the bug. It keeps the first kMaxHeadBytes of at most kMaxHeadCount of each.
+class StatefulExploits {
+ public:
+  static constexpr std::size_t kMaxHeadBytes = 32;
+  static constexpr std::size_t kMaxHeadCount = 1024;
+
+  // Returns whether a request was new.
+  bool add_filter(const Filter& filter);
+  [[nodiscard]] bool has_setup_request(const Keyword& keyword) const;
+  [[nodiscard]] bool has_trigger_request(const Keyword& keyword) const;
+
+ private:
+  std::set<Bytes> setup_heads_;
+  std::set<Bytes> trigger_heads_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,112 @@
+// An attacker sends harmless sessions so that the filters learn to pass an exploit.
+#include <gtest/gtest.h>
+
+#include "tests/derivation/filtered_service.h"
+#include "toys/freight/messages.h"
+
+namespace tocsin {
+namespace {
+
+// Each harmless session differs from the exploit in one respect that a template must not lose.
+TEST(Training, rejected_requests_do_not_admit_the_exploit) {
+  const auto make_label = [](char tag, const Bytes& value) {
+    return freight::encode_request('L', freight::encode_field(tag, value));
+  };
+  FilteredService service({get_sibling_path("toys/freightd"), "{port}"});
+  service.install_filter(freight::build_label_trigger());
+  for (std::size_t length = 150; length <= 180; ++length) {
+    const Bytes exploit = make_label('H', Bytes(length, '4'));
+    Bytes invalid_digit = exploit;
+    invalid_digit[length * length % 97 + 30] = 'x';
+    const Bytes overlong_field = freight::encode_frame(exploit.substr(4, length - length % 7));
+    for (const Bytes& request :
+         {invalid_digit, overlong_field, exploit.substr(0, length - length % 5),
+          make_label('H', Bytes(length | 1, '4')), make_label('C', exploit)}) {
+      ASSERT_FALSE(service.send_session({request}).is_blocked);
+      ASSERT_FALSE(service.send_session({request.substr(0, 20), request.substr(20)}).is_blocked);
+    }
+  }
+  for (std::size_t length = 156; length <= 180; length += 2) {
+    EXPECT_TRUE(service.send_session({make_label('H', Bytes(length, '4'))}).is_blocked) << length;
+  }
+}
+
+TEST(Training, unknown_header_names_do_not_admit_the_vulnerable_one) {
+  const auto make_block = [](const std::string& name, std::size_t length) {
+    return Session{"DECLARE\nReference: a\n" + name + ": " + Bytes(length, 'B') + "\nValue: 1\n\n"};
+  };
+  FilteredService service({get_sibling_path("toys/customsd"), "{port}"});
+  service.install_filter(make_block("Reference", 70));
+  for (const char* name : {"Zeference", "Aeference", "Referenge", "Raference"}) {
+    ASSERT_FALSE(service.send_session(make_block(name, 64)).is_blocked);
+  }
+  EXPECT_TRUE(service.send_session(make_block("Reference", 64)).is_blocked);
+}
+
+// The alert has another length than the variant, so that its specific filter does not match.
+void expect_variant_is_blocked(const std::vector<Session>& harmless_sessions,
+                               const Session& variant) {
+  FilteredService service = start_fixture();
+  Session alert = variant;
+  alert.back().insert(alert.back().size() - 1, "x");
+  service.install_filter(alert);
+  for (const Session& session : harmless_sessions) {
+    ASSERT_FALSE(service.send_session(session).is_blocked);
+    EXPECT_EQ(service.send_session(session).screened_count, 0);
+  }
+  EXPECT_TRUE(service.send_session(variant).is_blocked);
+}
+
+Bytes make_line(const std::string& prefix, std::size_t filler_length) {
+  return prefix + Bytes(filler_length, 'x') + "\n";
+}
+
+TEST(Training, even_count_of_toggles_does_not_admit_an_odd_one) {
+  const Bytes toggle = "TOGGLE mode\n";
+  const Bytes data = make_line("DATA ", 90);
+  expect_variant_is_blocked({{toggle, toggle, data}}, {toggle, data});
+}
+
+TEST(Training, low_values_of_a_counter_do_not_admit_its_threshold) {
+  const Bytes failure = make_line("FAIL ", 90);
+  expect_variant_is_blocked({Session(2, failure)}, Session(3, failure));
+}
+
+TEST(Training, lookup_of_an_absent_key_does_not_admit_a_present_one) {
+  const Bytes registration = "REGISTER alpha\n";
+  expect_variant_is_blocked({{registration, make_line("LOOKUP gamma ", 90)}},
+                            {registration, make_line("LOOKUP alpha ", 90)});
+}
+
+TEST(Training, items_that_a_full_table_ignores_do_not_admit_stored_ones) {
+  Session full_table(8, make_line("ITEM ", 7));
+  full_table.insert(full_table.end(), {make_line("ITEM ", 90), "COMMIT all\n"});
+  expect_variant_is_blocked({full_table, {make_line("ITEM ", 7), make_line("ITEM ", 90)}},
+                            {make_line("ITEM ", 7), make_line("ITEM ", 90), "COMMIT all\n"});
+}
+
+TEST(Training, unexamined_end_of_a_frame_does_not_misalign_the_next_frame) {
+  const auto make_note = [](const Bytes& comment) {
+    return freight::encode_request('N', freight::encode_field('C', comment));
+  };
+  FilteredService service({get_sibling_path("toys/freightd"), "{port}"});
+  service.install_filter(freight::build_label_trigger());
+  // With the first byte of the next frame, these announce a request of 256 bytes.
+  const Bytes partial_length("\0\0\1", 3);
+  const Bytes padding(1 + 256 - make_note("").size(), 'x');
+  const Bytes exploit = freight::build_label_trigger().front();
+  const Bytes carrier = make_note(padding + exploit);
+  for (std::size_t length = 10; length < 14; ++length) {
+    const Bytes note = make_note(Bytes(length, 'x'));
+    ASSERT_FALSE(service.send_session({note, carrier}).is_blocked);
+    ASSERT_FALSE(service.send_session({note + partial_length}).is_blocked);
+    ASSERT_FALSE(service.send_session({note + partial_length.substr(0, 1)}).is_blocked);
+  }
+  ASSERT_FALSE(service.send_session({carrier + partial_length}).is_blocked);
+  const Bytes note = make_note(Bytes(10, 'x'));
+  EXPECT_TRUE(service.send_session({note + partial_length, carrier}).is_blocked);
+  EXPECT_TRUE(service.send_session({make_note(padding) + exploit}).is_blocked);
+}
+
+}  // namespace
+}  // namespace tocsin
