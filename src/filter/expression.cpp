@@ -179,9 +179,29 @@ ExpressionId ExpressionPool::add_node(ExpressionNode node) {
         node.input_end == 0 ? operand.input_begin : std::min(node.input_begin, operand.input_begin);
     node.input_end = std::max(node.input_end, operand.input_end);
   }
-  if (nodes_.size() * 2 >= slots_.size()) {
+  if (is_input && !has_hashed_input_) {
+    if (input_ids_.empty()) first_input_offset_ = node.input_begin;
+    if (node.input_begin - first_input_offset_ == input_ids_.size()) {
+      input_ids_.push_back(nodes_.size());
+      nodes_.push_back(node);
+    }
+  }
+  if (is_indexed_input(node)) return input_ids_[node.input_begin - first_input_offset_];
+  has_hashed_input_ |= is_input;
+  return add_hashed_node(node);
+}
+
+bool ExpressionPool::is_indexed_input(const ExpressionNode& node) const {
+  return node.operation == Operation::InputByte &&
+         node.immediate - first_input_offset_ < input_ids_.size();
+}
+
+ExpressionId ExpressionPool::add_hashed_node(const ExpressionNode& node) {
+  if ((nodes_.size() - input_ids_.size()) * 2 >= slots_.size()) {
     slots_.assign(std::max(kInitialSlotCount, slots_.size() * 4), 0);
-    for (ExpressionId id = 0; id < nodes_.size(); ++id) slots_[find_slot(nodes_[id])] = id + 1;
+    for (ExpressionId id = 0; id < nodes_.size(); ++id) {
+      if (!is_indexed_input(nodes_[id])) slots_[find_slot(nodes_[id])] = id + 1;
+    }
   }
   ExpressionId& slot = slots_[find_slot(node)];
   if (slot == 0) {

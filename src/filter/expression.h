@@ -139,10 +139,17 @@ class ExpressionPool {
 
  private:
   [[nodiscard]] std::size_t find_slot(const ExpressionNode& node) const;
+  [[nodiscard]] bool is_indexed_input(const ExpressionNode& node) const;
+  ExpressionId add_hashed_node(const ExpressionNode& node);
 
   std::vector<ExpressionNode> nodes_;
   std::vector<LookupTable> tables_;
   std::vector<ExpressionId> slots_;  // Open addressing: identifier + 1, or 0 if free.
+  // A tracer adds consecutive input bytes, which are indexed by offset and not hashed. The first
+  // one that is out of order ends the index.
+  std::vector<ExpressionId> input_ids_;
+  std::uint32_t first_input_offset_ = 0;
+  bool has_hashed_input_ = false;
 };
 
 // Folds any operation except InputByte and Lookup without a pool. Operand values must fit their

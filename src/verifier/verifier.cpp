@@ -95,16 +95,21 @@ Result<Judgement> judge_session(Replayer& replayer, const Session& session,
   if (bug) return Judgement{.result = make_verified_result(*bug)};
   Judgement judgement{.result = make_refuted_result(observation),
                       .has_ended_early = observation.count_consumed_messages() < session.size()};
-  if (observation.is_traced_from_start())
+  if (observation.is_traced_from_start()) {
     judgement.safe_path = derive_safe_path(*observation.trace, session, get_exec_signature);
+    judgement.is_traced_whole = observation.trace->end == TraceEnd::Completed;
+  }
   return judgement;
 }
 
 std::optional<Bytes> learn_from_shortened_session(Replayer& replayer, Session session) {
   constexpr std::ptrdiff_t kHeadMessageCount = 2;
   constexpr std::ptrdiff_t kTailMessageCount = 6;
-  if (std::ssize(session) <= 2 * (kHeadMessageCount + kTailMessageCount)) return std::nullopt;
-  session.erase(session.begin() + kHeadMessageCount, session.end() - kTailMessageCount);
+  constexpr std::size_t kMaxShortenedBytes = 160 << 10;
+  if (std::ssize(session) > kHeadMessageCount + kTailMessageCount)
+    session.erase(session.begin() + kHeadMessageCount, session.end() - kTailMessageCount);
+  while (count_session_bytes(session) > kMaxShortenedBytes) session.erase(session.begin());
+  if (session.size() < 2) return std::nullopt;
   const Result<Trace> trace = replayer.trace_session(session);
   if (!trace || trace->end != TraceEnd::Completed) return std::nullopt;
   return derive_safe_path(*trace, session, get_exec_signature);

@@ -27,6 +27,7 @@ struct Judgement {
   // The replica crashed or closed the connection before the last message, which is unexamined.
   bool has_ended_early = false;
   std::optional<Bytes> safe_path;
+  bool is_traced_whole = false;  // One trace covers all of a harmless session.
 };
 
 // Decides whether a session commits any violation. Besides a challenge, it accepts a trace that
@@ -37,7 +38,7 @@ struct Judgement {
                                               std::size_t history_bytes = 0);
 
 // The trace of a long session reaches its limit before the last request. This traces the first and
-// the last few messages instead. Returns std::nullopt for a short session.
+// the last few messages instead. Returns std::nullopt if even the last two are too long.
 [[nodiscard]] std::optional<Bytes> learn_from_shortened_session(Replayer& replayer,
                                                                 Session session);
 
