@@ -1,5 +1,6 @@
 #include "filter/filter_set.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -11,6 +12,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::uint64_t kMaxAttemptCount = 4;
+constexpr std::size_t kSummaryTailFrameCount = 6;
 
 std::size_t get_frame_begin(const SessionView& session, std::size_t frame_index) {
   return frame_index == 0 ? 0 : session.frames[frame_index - 1].end_offset;
@@ -185,6 +187,36 @@ bool SessionMatcher::match_new_frames(const SafeRequestModel& model, const Sessi
     }
   }
   return frame_count_ == session.total_frame_count;
+}
+
+std::vector<bool> SessionMatcher::select_summary_frames(const FilterSet& filters,
+                                                        const SessionView& session) {
+  SessionMatcher matcher;
+  // A group of frames ends where a request and a frame end together. It is kept or dropped whole.
+  std::vector<std::size_t> group_indices(session.frames.size(), session.frames.size());
+  std::map<RequestKind, std::size_t> last_group_by_kind;
+  for (std::size_t index = 0, group_index = 0; index < session.frames.size(); ++index) {
+    if (!matcher.match_frame(filters.contents_->model, session, index)) break;
+    if (matcher.history_.end_offset < matcher.byte_count_) continue;
+    last_group_by_kind[matcher.history_.get_kinds().front()] = group_index;
+    std::ranges::fill(std::span(group_indices).subspan(group_index, index + 1 - group_index),
+                      group_index);
+    group_index = index + 1;
+  }
+  std::set<std::size_t> kept_groups{session.frames.size()};
+  for (const auto& [kind, group_index] : last_group_by_kind) kept_groups.insert(group_index);
+  for (const RecordedRequest& request : matcher.history_.get_recorded_requests()) {
+    const auto frame =
+        std::ranges::upper_bound(session.frames, request.offset, {}, &FrameBoundary::end_offset);
+    kept_groups.insert(group_indices[frame - session.frames.begin()]);
+  }
+  const auto tail =
+      std::span(group_indices).last(std::min(group_indices.size(), kSummaryTailFrameCount));
+  kept_groups.insert(tail.begin(), tail.end());
+  std::vector<bool> is_kept(group_indices.size());
+  for (std::size_t index = 0; index < is_kept.size(); ++index)
+    is_kept[index] = kept_groups.contains(group_indices[index]);
+  return is_kept;
 }
 
 FilterVerdict SessionMatcher::judge_frame(const FilterSet& filters, const SessionView& session) {

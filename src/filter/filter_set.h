@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "common/digest.h"
 #include "filter/filter.h"
@@ -92,6 +93,11 @@ struct SessionView {
 class SessionMatcher {
  public:
   [[nodiscard]] FilterVerdict judge_frame(const FilterSet& filters, const SessionView& session);
+
+  // Selects the frames that have the same SessionHistory as the whole session, approximately: the
+  // last request of each kind, the recorded and the unmatched requests, and the last few frames.
+  [[nodiscard]] static std::vector<bool> select_summary_frames(const FilterSet& filters,
+                                                               const SessionView& session);
 
  private:
   std::size_t find_next_frame(const SafeRequestModel& model, const SessionView& session);

@@ -7,6 +7,9 @@ namespace {
 
 // The capacity of held_frames_ that an idle session keeps, so that requests need no allocation.
 constexpr std::size_t kMaxIdleFrameCapacity = 64;
+constexpr std::size_t kMinSummarisedFrameCount = 16;
+// A summary is tried if it has this many times fewer bytes than the whole session.
+constexpr std::size_t kMinSummaryReduction = 2;
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(2);
 
@@ -107,12 +110,14 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
       return verdict.action;
     }
     has_unscreened_history_ = true;
+    if (has_tried_summary_) ++context_.counters.screened_frame_count;
   }
   session_->is_answered = false;
   context_.log.enforce_limits(
       session_, {context_.settings.max_session_bytes, context_.settings.max_session_frame_count});
   has_unscreened_history_ |= session_->record.is_truncated();
   ++context_.counters.frame_count;
+  has_tried_summary_ = false;
   context_.counters.input_bytes += bytes.size();
   return FilterAction::Pass;
 }
@@ -150,7 +155,8 @@ std::optional<ObservedSession> SessionInspector::start_screening(TimePoint curre
   const Frame first_frame = held_frames_.front();
   append_to_log(ByteView(held_bytes_).substr(0, first_frame.size), first_frame.kind);
   SessionMatcher matcher = matcher_;
-  const FilterAction action = judge_last_frame(matcher, get_admission(current_time)).action;
+  const Admission admission = get_admission(current_time);
+  const FilterAction action = judge_last_frame(matcher, admission).action;
   session_->record.remove_last_frame();
   if (action != FilterAction::Screen) {
     state_ = State::Idle;
@@ -171,12 +177,37 @@ std::optional<ObservedSession> SessionInspector::start_screening(TimePoint curre
   }
   session.last_input_time = current_time;
   if (batch_frame_count_ > 0) session.history_bytes = session_->record.get_view().bytes.size();
+  is_summary_outstanding_ = admission == Admission::Serve && batch_frame_count_ > 0 &&
+                            !has_tried_summary_ && summarise_history(session);
+  has_tried_summary_ |= is_summary_outstanding_;
   state_ = State::AwaitsVerdict;
   return session;
 }
 
+bool SessionInspector::summarise_history(ObservedSession& session) const {
+  if (session_->record.get_view().frames.size() < kMinSummarisedFrameCount) return false;
+  std::vector<bool> is_kept =
+      SessionMatcher::select_summary_frames(context_.filters, session_->record.get_view());
+  is_kept.resize(session.messages.size(), true);
+  Session messages;
+  std::vector<bool> follows_reply;
+  for (std::size_t index = 0; index < is_kept.size(); ++index) {
+    if (!is_kept[index]) continue;
+    messages.push_back(session.messages[index]);
+    follows_reply.push_back(session.follows_reply[index]);
+  }
+  if (kMinSummaryReduction * count_session_bytes(messages) > count_session_bytes(session.messages))
+    return false;
+  session.messages = std::move(messages);
+  session.follows_reply = std::move(follows_reply);
+  session.is_truncated = true;
+  session.history_bytes = 0;
+  return true;
+}
+
 void SessionInspector::apply_verdict(const ScreeningVerdict& verdict) {
   state_ = State::Idle;
+  if (std::exchange(is_summary_outstanding_, false)) return;
   if (verdict.outcome == ScreeningOutcome::Inconclusive) {
     // The cause is usually an overloaded host, on which a smaller batch may finish in time.
     if (batch_frame_count_ > 1) max_batch_frame_count_ = batch_frame_count_ / 2;
@@ -224,6 +255,7 @@ void SessionInspector::shorten_history() {
 }
 
 void SessionInspector::reject_first_frame() {
+  has_tried_summary_ = false;
   if (is_datagram()) {
     held_bytes_.erase(0, held_frames_.front().size);
     held_frames_.erase(held_frames_.begin());

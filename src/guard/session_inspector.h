@@ -32,6 +32,8 @@ struct InspectionContext {
 // - A TCP session forwards nothing after a blocked frame. A UDP flow loses only that datagram.
 // - Held frames are screened as one batch. After a proof the batch is halved until the responsible
 //   frame is found, so the frames before it are still served.
+// - A long history is first replayed as a summary, only so that the filters learn from its trace.
+//   That verdict neither passes nor blocks a frame.
 // - Input that passes at once is copied only into the session log.
 class SessionInspector {
  public:
@@ -99,6 +101,8 @@ class SessionInspector {
   void append_to_log(ByteView bytes, FrameKind kind);
   FilterVerdict judge_last_frame(SessionMatcher& matcher, Admission admission) const;
   void observe_last_frame(ByteView bytes, Admission admission);
+  // Removes most of the history from `session`, or returns false if too little can be removed.
+  [[nodiscard]] bool summarise_history(ObservedSession& session) const;
   void approve_history();
   void handle_proof(const BugId& bug_id);
   void shorten_history();
@@ -118,6 +122,8 @@ class SessionInspector {
   State state_ = State::Idle;
   // No screening has passed the log as it is now.
   bool has_unscreened_history_ = false;
+  bool is_summary_outstanding_ = false;
+  bool has_tried_summary_ = false;  // For the first held frame.
 };
 
 }  // namespace tocsin
