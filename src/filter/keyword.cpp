@@ -46,11 +46,12 @@ bool StatefulExploits::add_filter(const Filter& filter) {
   const auto& lengths =
       filter.request_lengths.empty() ? filter.specific->message_lengths : filter.request_lengths;
   ByteView input = filter.specific->example;
+  std::set<Bytes>& trigger_heads = filter.sink ? trigger_heads_ : sinkless_trigger_heads_;
   bool is_new = false;
   for (std::size_t index = 0; lengths.size() > 1 && index < lengths.size(); ++index) {
     const ByteView request = input.substr(0, lengths[index]);
     input.remove_prefix(request.size());
-    std::set<Bytes>& heads = index + 1 < lengths.size() ? setup_heads_ : trigger_heads_;
+    std::set<Bytes>& heads = index + 1 < lengths.size() ? setup_heads_ : trigger_heads;
     if (heads.size() < kMaxHeadCount)
       is_new |= heads.emplace(request.substr(0, kMaxHeadBytes)).second;
   }
@@ -61,8 +62,10 @@ bool StatefulExploits::has_setup_request(const Keyword& keyword) const {
   return std::ranges::any_of(setup_heads_, std::bind_front(&Keyword::occurs_in, &keyword));
 }
 
-bool StatefulExploits::has_trigger_request(const Keyword& keyword) const {
-  return std::ranges::any_of(trigger_heads_, std::bind_front(&Keyword::occurs_in, &keyword));
+bool StatefulExploits::has_trigger_request(const Keyword& keyword, bool has_dependencies) const {
+  const auto has_keyword = std::bind_front(&Keyword::occurs_in, &keyword);
+  return std::ranges::any_of(trigger_heads_, has_keyword) ||
+         (!has_dependencies && std::ranges::any_of(sinkless_trigger_heads_, has_keyword));
 }
 
 }  // namespace tocsin

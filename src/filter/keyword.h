@@ -34,11 +34,14 @@ class StatefulExploits {
   // Returns whether a request was new.
   bool add_filter(const Filter& filter);
   [[nodiscard]] bool has_setup_request(const Keyword& keyword) const;
-  [[nodiscard]] bool has_trigger_request(const Keyword& keyword) const;
+  // An exploit without a sink does not count for a request with dependencies: all benign uses of
+  // its operation look like that, and the dependencies describe their state.
+  [[nodiscard]] bool has_trigger_request(const Keyword& keyword, bool has_dependencies) const;
 
  private:
   std::set<Bytes> setup_heads_;
   std::set<Bytes> trigger_heads_;
+  std::set<Bytes> sinkless_trigger_heads_;
 };
 
 }  // namespace tocsin

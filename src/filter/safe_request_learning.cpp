@@ -98,7 +98,8 @@ SafeRequestModel::Entry& SafeRequestModel::find_entry(const RequestExample& exam
   entry.is_end_assumed = key.is_end_assumed;
   if (key.has_copy_sum) entry.copy_sum.emplace();
   entry.resembles_setup = example.exploits.has_setup_request(keyword);
-  entry.resembles_trigger = !entry.uses_sink() && example.exploits.has_trigger_request(keyword);
+  entry.resembles_trigger = !entry.uses_sink() && example.exploits.has_trigger_request(
+                                                      keyword, !key.dependency_kinds.empty());
   entry.priority = compute_priority(traced.sink_uses, key.is_end_assumed);
   keyword_hashes_[entry.kind] = keyword.compute_hash();
   prefix_index_.add_pattern(entry.request_template.list_prefix_values());
