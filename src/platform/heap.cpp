@@ -8,11 +8,12 @@
 namespace tocsin {
 
 void retain_free_heap(std::size_t byte_count, std::size_t max_free_bytes) {
-  const int threshold = static_cast<int>(max_free_bytes);
-  mallopt(M_MMAP_THRESHOLD, threshold);
-  mallopt(M_TRIM_THRESHOLD, threshold);
-  const auto block = std::make_unique_for_overwrite<char[]>(byte_count);
-  explicit_bzero(block.get(), byte_count);
+  // Freeing the block trims the heap to M_TOP_PAD.
+  mallopt(M_MMAP_THRESHOLD, static_cast<int>(2 * byte_count));
+  mallopt(M_TOP_PAD, static_cast<int>(byte_count));
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(byte_count));
+  explicit_bzero(std::make_unique_for_overwrite<char[]>(byte_count).get(), byte_count);
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(max_free_bytes));
 }
 
 void release_free_heap() { malloc_trim(0); }

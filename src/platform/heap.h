@@ -4,8 +4,8 @@
 
 namespace tocsin {
 
-// Makes at least byte_count bytes of free heap memory resident, and keeps the allocator from
-// returning less than max_free_bytes to the kernel, so that later allocations cause no page faults.
+// Leaves byte_count resident bytes free at the top of the heap. From then on the allocator keeps up
+// to max_free_bytes there, so that later allocations cause no page faults.
 void retain_free_heap(std::size_t byte_count, std::size_t max_free_bytes);
 
 // Returns free heap memory to the kernel.

@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxRetainedBlockCount = 16'000;  // About 1 KiB each.
 constexpr std::size_t kTypicalTraceBytes = std::size_t{1} << 20;
-constexpr std::size_t kMaxFreeHeapBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxFreeHeapBytes = std::size_t{8} << 20;
 
 // The replay's sites replace the tracer's, so that they equal those of a native run.
 void adopt_exec_sites(Trace& trace, const ReplayOutcome& outcome) {
@@ -95,9 +95,6 @@ Result<> Tracer::warm_up(Replica& replica) {
   return {};
 }
 
-void reset_trace_heap() {
-  release_free_heap();
-  retain_free_heap(kTypicalTraceBytes, kMaxFreeHeapBytes);
-}
+void reset_trace_heap() { retain_free_heap(kTypicalTraceBytes, kMaxFreeHeapBytes); }
 
 }  // namespace tocsin

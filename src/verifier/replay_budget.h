@@ -23,8 +23,8 @@ inline constexpr std::array<ReplayBudget, 3> kReplayBudgets = {{
     {10'000'000, 20'000, Duration::max(), Duration::max()},
 }};
 
-// An expression node costs about a microsecond and 80 bytes. A peer chooses the input of a check,
-// so its first attempt gets no more nodes than a real alert of that size needs.
+// An expression node costs about 0.2 microseconds and up to 230 bytes. A peer chooses the input of
+// a check, so its first attempt gets no more nodes than a real alert of that size needs.
 [[nodiscard]] constexpr std::size_t get_max_expression_count(bool is_first_check_attempt,
                                                              std::size_t input_bytes) {
   return is_first_check_attempt ? std::min<std::size_t>(6'000 + 40 * input_bytes, 80'000)

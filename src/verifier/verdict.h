@@ -19,7 +19,7 @@ struct Bug {
   ViolationType type = ViolationType::ExecutionControl;
   std::string site;  // Printable ASCII, such as "server+0x1234".
 
-  bool operator==(const Bug&) const = default;
+  auto operator<=>(const Bug&) const = default;
 };
 
 struct CheckResult {

@@ -265,12 +265,19 @@ void JobScheduler::deliver_report(const Job& job, WorkerReport report) {
 
 void JobScheduler::add_known_bug(const Bug& bug) {
   // A site that a worker would reject must not make every later job fail.
-  if (!decode_bug(encode_bug(bug))) return;
-  if (known_bug_index_.emplace(bug.type, bug.site).second) known_bugs_.push_back(bug);
+  if (!decode_bug(encode_bug(bug)) || is_known_bug(bug)) return;
+  sorted_bug_indices_.insert(find_bug_position(bug), known_bugs_.size());
+  known_bugs_.push_back(bug);
+}
+
+std::vector<std::uint32_t>::const_iterator JobScheduler::find_bug_position(const Bug& bug) const {
+  return std::ranges::partition_point(
+      sorted_bug_indices_, [&](std::uint32_t index) { return known_bugs_[index] < bug; });
 }
 
 bool JobScheduler::is_known_bug(const Bug& bug) const {
-  return known_bug_index_.contains({bug.type, bug.site});
+  const auto position = find_bug_position(bug);
+  return position != sorted_bug_indices_.end() && known_bugs_[*position] == bug;
 }
 
 WorkerPoolStatus JobScheduler::get_status() const {

@@ -2,7 +2,6 @@
 
 #include <asio/steady_timer.hpp>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "worker/job_queue.h"
@@ -34,6 +33,7 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
     std::size_t known_bug_count = 0;
   };
 
+  [[nodiscard]] std::vector<std::uint32_t>::const_iterator find_bug_position(const Bug& bug) const;
   void enqueue_job(Job job);
   void assign_job(std::size_t worker_index);
   void spawn_worker(std::size_t worker_index);
@@ -57,7 +57,7 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
   TimePoint next_spawn_time_;
   Duration spawn_backoff_{};
   std::vector<Bug> known_bugs_;
-  std::set<std::pair<ViolationType, std::string>> known_bug_index_;
+  std::vector<std::uint32_t> sorted_bug_indices_;  // Into known_bugs_.
   WorkerPoolStatus status_;
 };
 
