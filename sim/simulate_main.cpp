@@ -120,6 +120,7 @@ void add_run_options(CLI::App& parser, OutbreakOptions& options) {
 int run_command(int argument_count, char** arguments) {
   CLI::App parser("Simulate an outbreak, with the production overlay code on every host",
                   "tocsin simulate");
+  parser.option_defaults()->take_last();
   OutbreakOptions options;
   scenario::add_scenario_options(parser, options.scenario);
   add_network_options(parser, options.world.network);
