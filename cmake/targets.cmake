@@ -54,6 +54,13 @@ function(tocsin_add_library name)
   target_link_libraries(tocsin_${name} PUBLIC tocsin_options ${argument_DEPENDS})
 endfunction()
 
+# For code that runs once but stays in every agent's memory.
+function(tocsin_optimize_for_size target)
+  if(NOT TOCSIN_SANITIZE)
+    target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-Os>)
+  endif()
+endfunction()
+
 # tocsin_add_executable(NAME SOURCES file... [DEPENDS target...])
 # Declares the executable bin/NAME.
 function(tocsin_add_executable name)

@@ -75,6 +75,7 @@ Result<> Agent::start(CompletionHandler handler) {
     }
   }
   events_.write_event("agent_started", {{"version", TOCSIN_VERSION}});
+  spdlog::info("started with stored_alert_count={}", entries.size());
   node_.start({}, stored_alerts, get_current_time());
   return {};
 }

@@ -48,6 +48,7 @@ Result<> FilterCatalog::load_build(const BuildId& build_id,
       }
     });
   });
+  if (result) result = send_loaded_filters();
   if (!result) {
     build_id_ = {};
     context_.guard.set_backend(service_, std::nullopt);
@@ -107,7 +108,6 @@ Result<std::vector<AlertId>> FilterCatalog::list_checked_alerts(
 
 void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   const BugId& bug_id = stored.key.bug_id;
-  const bool is_enabled = !disablements_.contains(bug_id);
   Result<Filter> filter = decode_filter(stored.encoded_filter);
   if (!filter) {
     spdlog::warn("stored filter={} is invalid and will be derived again: {}", bug_id.to_hex(),
@@ -120,14 +120,25 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
                         /*is_enforced=*/true};
     if (needs_sync) mark_saved_after_sync(stored.key);
     add_recent_filter(bug_id, std::move(*filter));
-    if (is_enabled) context_.guard.add_filter(service_, bug_id, stored.encoded_filter);
     return;
   }
   demoted_filters_[stored.alert_id] = {stored.key, bug};
-  if (is_enabled) {
-    context_.guard.add_filter(service_, get_demoted_filter_id(stored.alert_id),
-                              encode_demoted_filter(bug));
+}
+
+// A pass of its own keeps the short-lived requests apart from the records on the heap.
+Result<> FilterCatalog::send_loaded_filters() {
+  for (const auto& [alert_id, demoted] : demoted_filters_) {
+    if (disablements_.contains(demoted.key.bug_id)) continue;
+    context_.guard.add_filter(service_, get_demoted_filter_id(alert_id),
+                              encode_demoted_filter(demoted.bug));
   }
+  return context_.archive.visit_filters(
+      service_, [&](const StoredFilter& stored, bool /*is_saved*/) {
+        const BugId& bug_id = stored.key.bug_id;
+        if (stored.key.build_id == build_id_ && records_.contains(bug_id) &&
+            !disablements_.contains(bug_id))
+          context_.guard.add_filter(service_, bug_id, stored.encoded_filter);
+      });
 }
 
 void FilterCatalog::mark_saved_after_sync(const FilterKey& key) {

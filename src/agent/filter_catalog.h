@@ -94,6 +94,7 @@ class FilterCatalog {
   [[nodiscard]] Result<std::vector<AlertId>> list_checked_alerts(
       const std::vector<AlertLogEntry>& entries) const;
   void load_filter(const StoredFilter& stored, bool is_saved);
+  Result<> send_loaded_filters();
   void mark_saved_after_sync(const FilterKey& key);
   void report_unsaved_filter(const FilterKey& key, const Error& error);
   void add_recent_filter(const BugId& bug_id, Filter filter);

@@ -35,6 +35,7 @@ void schedule_heap_release(asio::steady_timer& timer) {
 
 Result<> run_agent(const Config& config) {
   raise_descriptor_limit();
+  configure_compact_heap();
   // A closed log pipe or a file size limit must fail the write, not end the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

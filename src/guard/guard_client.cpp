@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <deque>
 #include <map>
+#include <memory_resource>
 #include <unordered_set>
 
 #include "guard/guard_link.h"
@@ -122,9 +123,10 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
             nullptr);
       }
     }
-    for (Request& request : unanswered_requests) {
-      send_request(std::move(request.command), std::move(request.handler));
-    }
+    for (const Request& request : unanswered_requests) link_->send_command(request.command);
+    // They stay in place: at start-up, moving thousands of them would fragment the heap.
+    std::move(requests_.rbegin(), requests_.rend(), std::front_inserter(unanswered_requests));
+    requests_ = std::move(unanswered_requests);
     for (const auto& [key, entry] : gate_commands_)
       link_->send_command(entry.command, entry.descriptor);
   }
@@ -240,9 +242,12 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
   Error close_reason_;
   std::deque<Request> requests_;  // Unanswered, oldest first.
 
+  // Among the freed requests, each small node would keep a page of the heap resident.
+  std::pmr::unsynchronized_pool_resource filter_memory_;
+
   // What a new guard receives. Each key starts with the service's name.
   std::optional<Command> configuration_;
-  std::map<std::string, std::unordered_set<BugId>> filters_;
+  std::pmr::map<std::string, std::pmr::unordered_set<BugId>> filters_{&filter_memory_};
   std::map<std::pair<std::string, Command::ActionCase>, GateCommand> gate_commands_;
 };
 

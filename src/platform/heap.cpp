@@ -16,6 +16,13 @@ void retain_free_heap(std::size_t byte_count, std::size_t max_free_bytes) {
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(max_free_bytes));
 }
 
+void configure_compact_heap() {
+  mallopt(M_ARENA_MAX, 1);
+  // Setting either threshold stops glibc from raising both after a large block is freed.
+  mallopt(M_MMAP_THRESHOLD, 512 << 10);
+  mallopt(M_TRIM_THRESHOLD, 2 << 20);
+}
+
 void release_free_heap() { malloc_trim(0); }
 
 }  // namespace tocsin
