@@ -9,6 +9,7 @@
 #include "config/local_fleet.h"
 #include "guard/proxy_protocol.h"
 #include "platform/clock.h"
+#include "platform/system_load.h"
 
 namespace tocsin {
 namespace {
@@ -34,6 +35,15 @@ BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySetting
   Bytes input(build_id.as_bytes());
   for (const std::string& program : programs) input += program + '\0';
   return {compute_sha256(input).bytes};
+}
+
+// Without a free core, blocking further exploits would delay alerts and benign requests.
+std::chrono::milliseconds compute_exploit_backoff(Duration screening_duration) {
+  constexpr int kBackoffFactor = 16;
+  constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
+  if (!is_cpu_saturated()) return {};
+  return std::chrono::ceil<std::chrono::milliseconds>(
+      std::min(kBackoffFactor * screening_duration, kMaxBackoff));
 }
 
 }  // namespace
@@ -355,7 +365,8 @@ void ProtectedService::screen_session(ObservedSession session,
         if (result.check.verdict == Verdict::Refuted) return send_verdict({ScreeningOutcome::Pass});
         const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.site);
         const bool is_disabled = catalog_.find_disablement(bug_id) != nullptr;
-        send_verdict({is_disabled ? ScreeningOutcome::Pass : ScreeningOutcome::Block, bug_id});
+        send_verdict({is_disabled ? ScreeningOutcome::Pass : ScreeningOutcome::Block, bug_id,
+                      compute_exploit_backoff(result.duration)});
       });
 }
 

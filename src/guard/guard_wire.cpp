@@ -102,12 +102,14 @@ guard_wire::ScreeningVerdict encode_message(const ScreeningVerdict& verdict) {
   guard_wire::ScreeningVerdict message;
   message.set_outcome(static_cast<std::uint32_t>(verdict.outcome));
   message.set_bug_id(Bytes(verdict.bug_id.as_bytes()));
+  message.set_backoff_ms(verdict.backoff.count());
   return message;
 }
 
 ScreeningVerdict decode_message(const guard_wire::ScreeningVerdict& message) {
   if (message.outcome() > static_cast<std::uint32_t>(ScreeningOutcome::EndedEarly)) return {};
-  return {static_cast<ScreeningOutcome>(message.outcome()), decode_bug_id(message.bug_id())};
+  return {static_cast<ScreeningOutcome>(message.outcome()), decode_bug_id(message.bug_id()),
+          std::chrono::milliseconds(message.backoff_ms())};
 }
 
 guard_wire::ObservedSession encode_message(const ObservedSession& session) {

@@ -12,6 +12,7 @@ ScreeningDispatcher::ScreeningDispatcher(EventLoop& loop, AgentChannel& agent,
     : agent_(agent),
       context_(context),
       dispatch_timer_(loop, [this] { dispatch_requests(); }),
+      backoff_timer_(loop, [this] { dispatch_requests(); }),
       last_screening_id_(get_current_time().time_since_epoch().count()) {}
 
 std::uint64_t ScreeningDispatcher::enqueue_request(Request request) {
@@ -51,6 +52,7 @@ void ScreeningDispatcher::apply_verdict(std::uint64_t screening_id,
   if (screening_id == suspect_screening_id_) suspect_screening_id_.reset();
   if (verdict.outcome == ScreeningOutcome::Block) {
     mark_attacker(request.client, request.frame_bytes);
+    if (verdict.backoff > Duration::zero()) backoff_timer_.start_if_idle(verdict.backoff);
   } else if (verdict.outcome == ScreeningOutcome::Inconclusive) {
     ++context_.counters.inconclusive_count;
   }
@@ -77,9 +79,10 @@ bool ScreeningDispatcher::has_free_slot() const {
 
 void ScreeningDispatcher::dispatch_requests() {
   while (has_free_slot()) {
+    const bool defers_suspects = suspect_screening_id_ || backoff_timer_.is_pending();
     const TimePoint current_time = get_current_time();
     const std::optional<std::uint64_t> screening_id = queue_.dequeue_entry(
-        suspect_screening_id_ ? Suspicion::SameAddress : Suspicion::SameSize, current_time);
+        defers_suspects ? Suspicion::SameAddress : Suspicion::SameSize, current_time);
     if (!screening_id) return;
     Request request = std::move(queued_requests_.extract(*screening_id).mapped());
     if (const std::optional<ObservedSession> session = request.get_session()) {

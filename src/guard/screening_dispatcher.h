@@ -59,6 +59,8 @@ class ScreeningDispatcher {
   AgentChannel& agent_;
   InspectionContext& context_;
   EventLoop::Timer dispatch_timer_;
+  EventLoop::Timer
+      backoff_timer_;  // While it is pending, no request with Suspicion::SameSize is sent.
   ScreeningQueue queue_;
   std::map<std::uint64_t, Request> queued_requests_;
   std::map<std::uint64_t, Request> outstanding_requests_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "common/digest.h"
@@ -17,6 +18,8 @@ enum class ScreeningOutcome : std::uint8_t {
 struct ScreeningVerdict {
   ScreeningOutcome outcome = ScreeningOutcome::Inconclusive;
   BugId bug_id;  // For Block: the proven bug.
+  // For Block on a host that is short of CPU: how long the next probable exploit waits.
+  std::chrono::milliseconds backoff{};
 };
 
 }  // namespace tocsin

@@ -82,8 +82,8 @@ class FilteredService {
  private:
   static ReplicaSettings make_settings() {
     ReplicaSettings settings;
-    settings.limits.startup_timeout = settings.limits.replay_timeout =
-        settings.limits.replay_cpu_limit = std::chrono::seconds(120);
+    settings.limits.startup_timeout = settings.limits.replay_timeout = std::chrono::seconds(120);
+    settings.limits.replay_cpu_limit = std::chrono::seconds(10);
     return settings;
   }
 

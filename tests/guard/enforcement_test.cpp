@@ -145,6 +145,18 @@ TEST_F(EnforcementTest, screens_a_request_at_once_during_a_flood_of_exploits_fro
   EXPECT_EQ(screening_calls_.back().session.messages, Session{"a\n"});
 }
 
+TEST_F(EnforcementTest, screens_only_other_requests_during_the_backoff_after_an_exploit) {
+  start_manual_screening();
+  std::array connections{open_connection(), open_connection(), open_connection()};
+  connections[0].client.send_bytes("a long TRIGGER\n");
+  take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId, std::chrono::hours(1)});
+  run_until([&] { return get_status().counters.blocked_count == 1; });
+  connections[1].client.send_bytes("a long TRIGGER\n");
+  run_until([&] { return get_status().screening_session_count == 1; });
+  connections[2].client.send_bytes("a\n");
+  EXPECT_EQ(take_screening_call().session.messages, Session{"a\n"});
+}
+
 TEST_F(EnforcementTest, screens_again_without_a_history_that_ends_the_replay_early) {
   start_manual_screening();
   auto [client, service] = open_connection();
