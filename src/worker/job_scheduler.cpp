@@ -265,7 +265,6 @@ void JobScheduler::deliver_report(const Job& job, WorkerReport report) {
 
 void JobScheduler::add_known_bug(const Bug& bug) {
   // A site that a worker would reject must not make every later job fail.
-<<<<<<< HEAD
   if (!decode_bug(encode_bug(bug)) || is_known_bug(bug)) return;
   sorted_bug_indices_.insert(find_bug_position(bug), known_bugs_.size());
   known_bugs_.push_back(bug);
@@ -274,10 +273,6 @@ void JobScheduler::add_known_bug(const Bug& bug) {
 std::vector<std::uint32_t>::const_iterator JobScheduler::find_bug_position(const Bug& bug) const {
   return std::ranges::partition_point(
       sorted_bug_indices_, [&](std::uint32_t index) { return known_bugs_[index] < bug; });
-=======
-  if (!decode_bug(encode_bug(bug))) return;
-  if (!is_known_bug(bug)) known_bug_index_.emplace(bug.type, known_bugs_.emplace_back(bug).site);
->>>>>>> 8bb20c6 (Keep start-up's requests from fragmenting the agent's heap)
 }
 
 bool JobScheduler::is_known_bug(const Bug& bug) const {

@@ -1,13 +1,7 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
-#include <deque>
 #include <memory>
-<<<<<<< HEAD
-=======
-#include <memory_resource>
-#include <set>
->>>>>>> 8bb20c6 (Keep start-up's requests from fragmenting the agent's heap)
 #include <vector>
 
 #include "worker/job_queue.h"
@@ -62,15 +56,8 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
   TimePoint wake_time_ = TimePoint::max();
   TimePoint next_spawn_time_;
   Duration spawn_backoff_{};
-<<<<<<< HEAD
   std::vector<Bug> known_bugs_;
   std::vector<std::uint32_t> sorted_bug_indices_;  // Into known_bugs_.
-=======
-  std::deque<Bug> known_bugs_;  // Elements never move, because the index refers to them.
-  // In a pool, because separate nodes would be scattered over the heap and keep it resident.
-  std::pmr::monotonic_buffer_resource known_bug_memory_;
-  std::pmr::set<std::pair<ViolationType, std::string_view>> known_bug_index_{&known_bug_memory_};
->>>>>>> 8bb20c6 (Keep start-up's requests from fragmenting the agent's heap)
   WorkerPoolStatus status_;
 };
 
