@@ -57,19 +57,22 @@ The two sandbox failures expect the site of a branch to a non-canonical address.
 that faults at the target, but was not checked on 6.1 with a real processor. The supervisor failure is
 the image's missing `/etc/passwd`. The newest required interface is `mount_setattr` (5.12).
 
+## Points that were closed later
+
+| Point | Change |
+|---|---|
+| Unix sockets and data inside an interpreter library directory were reachable from replicas. | See [library-directories.md](library-directories.md). |
+| A service that restarted into another build while its agent was paused was served with the old build's filters. | The supervisor clears a flag that the guard reads. |
+| A commit that a killed agent had not synced counted as saved after a restart. | It counts once the store has been synced. |
+| A PROXY version 1 header for a mixed IPv4 and IPv6 pair had a dotted mapped address. | It has hexadecimal groups. |
+
 ## Open points
 
 From reading only:
 
 - A service that runs as root can write root's files, and so take over the host. The manual says so.
-- Injected code can race the lock check with `dup2` and hold an advisory lock until its replay ends.
-- Data and Unix sockets inside an interpreter library directory are reachable from replicas.
+- Injected code can race the lock check with `dup2` and hold an advisory lock until its replay ends;
+  [library-directories.md](library-directories.md) lists the remedies that were rejected.
 - seccomp compares 64 bits where `prctl` and `kill` read 32. Injected code can use that to make its own
   check inconclusive, as it can by hanging.
-- A service that restarts into another build while its agent is paused is served with the old build's
-  filters until the lease ends. Fixed later: [live-monitoring.md](live-monitoring.md#a-build-change-without-the-agent).
-- A commit that a killed agent had not synced counts as saved after a restart, even if the sync at
-  start-up fails.
 - Above the hard limit on descriptors in flight, a spawned supervisor exits and its service restarts.
-- A PROXY version 1 header for a mixed IPv4 and IPv6 pair has a dotted mapped address; the
-  specification asks for hexadecimal groups.
