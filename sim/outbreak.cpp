@@ -15,6 +15,9 @@ using overlay::Counters;
 using scenario::Role;
 
 constexpr Duration kStartInterval = kBatchInterval;
+// Batches align the overlay's timers, which would delay the last host. This outlasts the short
+// ones.
+constexpr Duration kExactLeadTime = 400ms;
 constexpr Duration kStartTimeout = 5min;
 constexpr Duration kSettlingDuration = 1500ms;  // For cohort links.
 // Probes, triggers and benign requests take effect at the start of the step that they fall in.
@@ -115,8 +118,9 @@ class Outbreak {
     while (!is_finished()) {
       // No step spans the first trigger, so the clock starts exactly at it.
       const Duration remaining = trigger_time_ - fleet_.get_time();
-      const bool is_batched = is_large_fleet() && !options_.world.machines.is_shared() &&
-                              (remaining >= kBatchInterval || are_all_hosts_protected());
+      const bool is_batched =
+          is_large_fleet() && !options_.world.machines.is_shared() &&
+          (remaining >= kExactLeadTime + kBatchInterval || are_all_hosts_protected());
       fleet_.get_world().set_batching(is_batched);
       Duration step = is_batched ? kBatchInterval : kStep;
       if (remaining > 0ns) step = std::min(step, remaining);
