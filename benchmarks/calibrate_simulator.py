@@ -58,6 +58,10 @@ def scale_costs(factor: float) -> dict[str, str]:
     return {name: f"{int(cost.removesuffix('us')) * factor:.0f}us" for name, cost in costs.items()}
 
 
+def format_costs(factor: float) -> str:
+    return " ".join(f"--{name} {cost}" for name, cost in scale_costs(factor).items())
+
+
 def save_costs(factor: float) -> None:
     text = COSTS_PATH.read_text()
     for name, cost in scale_costs(factor).items():
@@ -68,8 +72,7 @@ def save_costs(factor: float) -> None:
 def simulate_scenarios(
     arguments: argparse.Namespace, scenarios: list[str], factor: float
 ) -> ReportsByOptions:
-    costs = " ".join(f"--{name} {cost}" for name, cost in scale_costs(factor).items())
-    options = f"{costs} {arguments.conditions}"
+    options = f"{format_costs(factor)} {arguments.conditions}"
     with ThreadPoolExecutor(arguments.jobs) as executor:
         runs = {
             scenario: [

@@ -21,7 +21,7 @@ LARGE_FLEET = "--hosts 40000 --sites 60"
 FORGING = "--behaviours forge --detection-delay 0s --check-padding 50ms"
 FETCH_ALL = "--max-wan-push-bytes 0"
 PUSH_ALL = "--max-wan-push-bytes 2000000"
-LARGE_FLEET_MEMORY_GIB = 7.5
+LARGE_FLEET_MEMORY_GIB = 8
 COLUMNS = {
     "Last host (ms)": "last_host_ms",
     "Second bug (ms)": "second_bug_last_host_ms",

@@ -39,7 +39,7 @@ struct NetworkSettings {
   std::uint64_t wan_megabits_per_second = 10'000;  // Of each site's uplink.
   TcpTimers tcp;
   // Sends WAN traffic through the PacketNetwork, which can limit packet rates and ignores
-  // wan_megabits_per_second. Off because it needs five times the events and a single thread. Turn
+  // wan_megabits_per_second. Off because it needs an event per packet and a single thread. Turn
   // it on to study scan traffic (journal/simulator.md).
   bool simulates_wan_packets = false;
 };
