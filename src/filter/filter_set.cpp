@@ -196,7 +196,12 @@ std::vector<bool> SessionMatcher::select_summary_frames(const FilterSet& filters
   std::vector<std::size_t> group_indices(session.frames.size(), session.frames.size());
   std::map<RequestKind, std::size_t> last_group_by_kind;
   for (std::size_t index = 0, group_index = 0; index < session.frames.size(); ++index) {
-    if (!matcher.match_frame(filters.contents_->model, session, index)) break;
+    if (!matcher.match_frame(filters.contents_->model, session, index)) {
+      // The group is kept. The next frame probably starts a request.
+      matcher.history_.end_offset = matcher.byte_count_ = session.frames[index].end_offset;
+      group_index = index + 1;
+      continue;
+    }
     if (matcher.history_.end_offset < matcher.byte_count_) continue;
     last_group_by_kind[matcher.history_.get_kinds().front()] = group_index;
     std::ranges::fill(std::span(group_indices).subspan(group_index, index + 1 - group_index),

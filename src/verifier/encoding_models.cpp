@@ -85,6 +85,14 @@ EncodedByte locate_next_byte(ByteView input, Encoding encoding, std::size_t byte
           2};
 }
 
+bool can_encode_first_byte(ByteView pair, Encoding encoding,
+                           const std::bitset<UINT8_MAX + 1>& values) {
+  std::size_t cursor = 0;
+  const EncodedByte encoded = locate_next_byte(pair, encoding, 0, cursor);
+  const auto value = decode_value(pair, encoded);
+  return value ? values[*value] : cursor > pair.size();
+}
+
 bool are_equal_ignoring_case(unsigned char left, unsigned char right) {
   return std::tolower(left) == std::tolower(right);
 }
@@ -231,7 +239,11 @@ std::vector<EncodingMatch> find_encoded_address(ByteView input, ByteView address
 std::set<std::uint64_t> select_encoded_addresses(ByteView input,
                                                  const std::set<std::uint64_t>& addresses) {
   std::bitset<UINT16_MAX + 1> low_words;
-  for (const std::uint64_t address : addresses) low_words.set(address & UINT16_MAX);
+  std::bitset<UINT8_MAX + 1> low_bytes;
+  for (const std::uint64_t address : addresses) {
+    low_words.set(address & UINT16_MAX);
+    low_bytes.set(address & UINT8_MAX);
+  }
   std::set<std::uint64_t> selected;
   const auto match_at_offset = [&](Encoding encoding, std::size_t cursor) {
     std::uint64_t address = 0;
@@ -245,7 +257,14 @@ std::set<std::uint64_t> select_encoded_addresses(ByteView input,
     }
   };
   for (const Encoding encoding : kByteEncodings) {
-    for (std::size_t offset = 0; offset < input.size(); ++offset) match_at_offset(encoding, offset);
+    // By the first two characters. Most pairs cannot start a match, and this is the hot loop.
+    std::vector<std::optional<bool>> can_start_match(UINT16_MAX + 1);
+    for (std::size_t offset = 0; offset + 1 < input.size(); ++offset) {
+      const ByteView pair = input.substr(offset, 2);
+      std::optional<bool>& can_start = can_start_match[load_big_endian<std::uint16_t>(pair)];
+      if (!can_start.has_value()) can_start = can_encode_first_byte(pair, encoding, low_bytes);
+      if (*can_start) match_at_offset(encoding, offset);
+    }
   }
   return selected;
 }

@@ -105,11 +105,13 @@ Result<Judgement> judge_session(Replayer& replayer, const Session& session,
 std::optional<Bytes> learn_from_shortened_session(Replayer& replayer, Session session) {
   constexpr std::ptrdiff_t kHeadMessageCount = 2;
   constexpr std::ptrdiff_t kTailMessageCount = 6;
+  constexpr std::size_t kPreferredShortenedBytes = 24 << 10;
   constexpr std::size_t kMaxShortenedBytes = 160 << 10;
   if (std::ssize(session) > kHeadMessageCount + kTailMessageCount)
     session.erase(session.begin() + kHeadMessageCount, session.end() - kTailMessageCount);
-  while (count_session_bytes(session) > kMaxShortenedBytes) session.erase(session.begin());
-  if (session.size() < 2) return std::nullopt;
+  while (session.size() > 2 && count_session_bytes(session) > kPreferredShortenedBytes)
+    session.erase(session.begin());
+  if (session.size() < 2 || count_session_bytes(session) > kMaxShortenedBytes) return std::nullopt;
   const Result<Trace> trace = replayer.trace_session(session);
   if (!trace || trace->end != TraceEnd::Completed) return std::nullopt;
   return derive_safe_path(*trace, session, get_exec_signature);

@@ -86,6 +86,14 @@ TEST_F(LongSession, proves_hijack_whose_target_is_in_judged_history) {
       has_verdict(fixture_.screen_session(session, history_bytes).check, Verdict::Verified));
 }
 
+TEST(TraceWindow, session_of_a_few_large_messages_yields_a_safe_path) {
+  PoolFixture fixture({.service = "toy",
+                       .replica_spec = require_value(make_replica_spec(
+                           {get_sibling_path("toys/echod"), "tcp", "{port}"}, Protocol::Tcp))});
+  const Session session(3, freight::encode_frame(Bytes(60'000, 'E')));
+  EXPECT_THAT(fixture.screen_session(session, 2 * session.front().size()).safe_paths, SizeIs(1));
+}
+
 TEST(TraceWindow, starts_in_middle_of_datagram_flow) {
   PoolFixture fixture(make_pool_options("toys/telemetryd", "", Protocol::Udp));
   Session session(40, Bytes(500, 'x'));
