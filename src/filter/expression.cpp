@@ -4,6 +4,7 @@
 #include <cassert>
 #include <limits>
 #include <queue>
+#include <utility>
 
 #include "filter/hash.h"
 
@@ -169,9 +170,9 @@ std::size_t ExpressionPool::find_slot(const ExpressionNode& node) const {
 
 ExpressionId ExpressionPool::add_node(ExpressionNode node) {
   assert(is_well_formed(node));
-  const bool is_input = node.operation == Operation::InputByte;
-  node.input_begin = is_input ? static_cast<std::uint32_t>(node.immediate) : 0;
-  node.input_end = is_input ? node.input_begin + 1 : 0;
+  if (node.operation == Operation::InputByte) return add_input_node(node);
+  node.input_begin = node.input_end = 0;
+  if (node.operation == Operation::Constant) return add_hashed_node(node);
   for (const ExpressionId operand_id : node.get_operands()) {
     const ExpressionNode& operand = nodes_[operand_id];
     if (operand.input_end == 0) continue;
@@ -179,34 +180,49 @@ ExpressionId ExpressionPool::add_node(ExpressionNode node) {
         node.input_end == 0 ? operand.input_begin : std::min(node.input_begin, operand.input_begin);
     node.input_end = std::max(node.input_end, operand.input_end);
   }
-  if (is_input && !has_hashed_input_) {
-    if (input_ids_.empty()) first_input_offset_ = node.input_begin;
-    if (node.input_begin - first_input_offset_ == input_ids_.size()) {
-      input_ids_.push_back(nodes_.size());
-      nodes_.push_back(node);
+  for (ExpressionId& user : first_users_[std::ranges::max(node.get_operands())]) {
+    if (user == 0) {
+      user = static_cast<ExpressionId>(nodes_.size());
+      return append_node(node);
     }
+    if (nodes_[user] == node) return user;
   }
-  if (is_indexed_input(node)) return input_ids_[node.input_begin - first_input_offset_];
-  has_hashed_input_ |= is_input;
   return add_hashed_node(node);
 }
 
-bool ExpressionPool::is_indexed_input(const ExpressionNode& node) const {
-  return node.operation == Operation::InputByte &&
-         node.immediate - first_input_offset_ < input_ids_.size();
+void ExpressionPool::reserve(std::size_t node_count) {
+  nodes_.reserve(node_count);
+  first_users_.reserve(node_count);
+}
+
+ExpressionId ExpressionPool::append_node(const ExpressionNode& node) {
+  nodes_.push_back(node);
+  first_users_.emplace_back();
+  return static_cast<ExpressionId>(nodes_.size() - 1);
+}
+
+ExpressionId ExpressionPool::add_input_node(ExpressionNode node) {
+  node.input_begin = static_cast<std::uint32_t>(node.immediate);
+  node.input_end = node.input_begin + 1;
+  if (input_ids_.empty()) first_input_offset_ = node.input_begin;
+  const std::uint64_t index = node.immediate - first_input_offset_;
+  if (index == input_ids_.size() && !has_hashed_input_) input_ids_.push_back(append_node(node));
+  if (index < input_ids_.size()) return input_ids_[index];
+  has_hashed_input_ = true;
+  return add_hashed_node(node);
 }
 
 ExpressionId ExpressionPool::add_hashed_node(const ExpressionNode& node) {
-  if ((nodes_.size() - input_ids_.size()) * 2 >= slots_.size()) {
-    slots_.assign(std::max(kInitialSlotCount, slots_.size() * 4), 0);
-    for (ExpressionId id = 0; id < nodes_.size(); ++id) {
-      if (!is_indexed_input(nodes_[id])) slots_[find_slot(nodes_[id])] = id + 1;
+  if (hashed_node_count_ * 2 >= slots_.size()) {
+    const std::size_t slot_count = std::max(kInitialSlotCount, slots_.size() * 4);
+    for (const ExpressionId slot : std::exchange(slots_, std::vector<ExpressionId>(slot_count))) {
+      if (slot != 0) slots_[find_slot(nodes_[slot - 1])] = slot;
     }
   }
   ExpressionId& slot = slots_[find_slot(node)];
   if (slot == 0) {
-    nodes_.push_back(node);
-    slot = static_cast<ExpressionId>(nodes_.size());
+    slot = append_node(node) + 1;
+    ++hashed_node_count_;
   }
   return slot - 1;
 }

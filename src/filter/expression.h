@@ -116,6 +116,8 @@ class ExpressionPool {
   // Whether the operands and the table of `node` exist, and its widths fit its operation.
   [[nodiscard]] bool is_well_formed(const ExpressionNode& node) const;
 
+  void reserve(std::size_t node_count);
+
   // Copies the subgraphs of `roots` from another pool, and returns their identifiers in this one.
   std::vector<ExpressionId> import_expressions(const ExpressionPool& source,
                                                std::span<const ExpressionId> roots);
@@ -139,12 +141,17 @@ class ExpressionPool {
 
  private:
   [[nodiscard]] std::size_t find_slot(const ExpressionNode& node) const;
-  [[nodiscard]] bool is_indexed_input(const ExpressionNode& node) const;
+  ExpressionId append_node(const ExpressionNode& node);
+  ExpressionId add_input_node(ExpressionNode node);
   ExpressionId add_hashed_node(const ExpressionNode& node);
 
   std::vector<ExpressionNode> nodes_;
   std::vector<LookupTable> tables_;
   std::vector<ExpressionId> slots_;  // Open addressing: identifier + 1, or 0 if free.
+  std::size_t hashed_node_count_ = 0;
+  // For each node, the first nodes whose newest operand it is, or 0. That operand is usually recent
+  // and has few users, so most nodes are found here without a cache miss, and are not hashed.
+  std::vector<std::array<ExpressionId, 3>> first_users_;
   // A tracer adds consecutive input bytes, which are indexed by offset and not hashed. The first
   // one that is out of order ends the index.
   std::vector<ExpressionId> input_ids_;

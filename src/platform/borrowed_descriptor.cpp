@@ -17,6 +17,12 @@ bool is_blocking_descriptor(int descriptor) {
   return (fcntl(descriptor, F_GETFL) & O_NONBLOCK) == 0;
 }
 
+bool is_lingering_socket(int socket) {
+  linger option{};
+  socklen_t size = sizeof(option);
+  return getsockopt(socket, SOL_SOCKET, SO_LINGER, &option, &size) == 0 && option.l_onoff != 0;
+}
+
 std::optional<std::uint64_t> read_append_offset(int descriptor) {
   if ((fcntl(descriptor, F_GETFL) & (O_APPEND | O_ACCMODE)) != (O_APPEND | O_WRONLY))
     return std::nullopt;

@@ -10,6 +10,8 @@
 namespace tocsin {
 
 [[nodiscard]] bool is_blocking_descriptor(int descriptor);
+// Whether SO_LINGER can make the last close of the socket block.
+[[nodiscard]] bool is_lingering_socket(int socket);
 // Returns the file offset, or std::nullopt unless the descriptor can only append.
 [[nodiscard]] std::optional<std::uint64_t> read_append_offset(int descriptor);
 // Whether an epoll instance has an entry with EPOLLONESHOT. True if that cannot be read.

@@ -7,7 +7,6 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kTypicalBlockBytes = 640;
 constexpr std::size_t kMaxInjectedCodeBytes = 64;
 
 std::uint32_t intern_module_name(Trace& trace, const std::string& name) {
@@ -102,10 +101,6 @@ LoadedBlock load_block(TraceState& state, BlockCache& cache, Task& task, std::ui
 
   if (region.block_index != nullptr) loaded.block = region.block_index->find_block(offset);
   if (loaded.block == nullptr) loaded.block = &read_block(state, cache, task, region, address);
-  // The block's constants and operations follow it.
-  for (std::size_t line_offset = 0; line_offset < kTypicalBlockBytes; line_offset += 64) {
-    __builtin_prefetch(reinterpret_cast<const char*>(loaded.block) + line_offset);
-  }
   return loaded;
 }
 

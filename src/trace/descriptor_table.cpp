@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "platform/borrowed_descriptor.h"
 #include "platform/descriptor_target.h"
 #include "platform/service_socket.h"
 
@@ -15,6 +16,7 @@ DescriptorTable::Entry make_entry(FileDescriptor duplicate, const ReplicaSpec& s
   if (const auto endpoint = get_bound_endpoint(duplicate.get())) {
     const bool is_client =
         endpoint->port == spec.port && get_socket_protocol(duplicate.get()) == spec.protocol;
+    if (is_lingering_socket(duplicate.get())) duplicate.reset();
     return {.peer = is_client ? Peer::Client : Peer::Other, .duplicate = std::move(duplicate)};
   }
   const DescriptorTarget target = inspect_descriptor(duplicate.get());
@@ -34,7 +36,7 @@ const DescriptorTable::Entry& DescriptorTable::get_entry(int task_id, std::uint6
 }
 
 void DescriptorTable::remove_closed_entries(const SystemCall& call) {
-  if (call.number == SYS_close) {
+  if (call.number == SYS_close || is_linger_change(call)) {
     std::erase_if(entries_, [&](const auto& entry) {
       return entry.first.first == static_cast<int>(call.arguments[0]);
     });

@@ -19,7 +19,8 @@ class DescriptorTable {
   struct Entry {
     Peer peer = Peer::Unknown;
     std::uint64_t inode = kAnyInode;  // Set for a file or a pipe.
-    FileDescriptor duplicate;
+    FileDescriptor
+        duplicate;  // Invalid for a lingering socket, whose close could block the tracer.
   };
 
   explicit DescriptorTable(const Replica& replica) : replica_(replica) {}

@@ -178,6 +178,11 @@ class SignatureTable {
 
 }  // namespace
 
+bool is_linger_change(const SystemCall& call) {
+  return call.number == SYS_setsockopt && static_cast<int>(call.arguments[1]) == SOL_SOCKET &&
+         static_cast<int>(call.arguments[2]) == SO_LINGER;
+}
+
 const SystemCallSignature& get_system_call_signature(std::uint64_t number) {
   static const SignatureTable table;
   return table.get_signature(number);

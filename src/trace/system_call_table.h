@@ -47,6 +47,8 @@ struct SystemCall {
   std::array<std::uint64_t, 6> arguments{};
 };
 
+[[nodiscard]] bool is_linger_change(const SystemCall& call);
+
 // An unlisted call has six arguments and no buffers. Bytes that it changes still become concrete,
 // when their page is read again.
 [[nodiscard]] const SystemCallSignature& get_system_call_signature(std::uint64_t number);

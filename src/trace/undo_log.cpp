@@ -119,7 +119,7 @@ bool UndoLog::record_call(int task_id, const SystemCall& call) {
     case SYS_pread64:
     case SYS_lseek:
     case SYS_sendmsg:
-      return is_opened(arguments[0]);
+      return is_opened(arguments[0]) && !is_linger_change(call);
     case SYS_fcntl:
       return is_opened(arguments[0]) &&
              is_one_of(arguments[1], {F_GETFL, F_SETFL, F_GETFD, F_SETFD});
@@ -197,6 +197,8 @@ void UndoLog::complete_call(int task_id, const SystemCall& call, std::int64_t re
   if (call.number == SYS_accept || call.number == SYS_accept4) {
     opened_descriptors_.insert(static_cast<int>(result));
     has_accepted_connection_ = true;
+    // The connection may have inherited SO_LINGER, and then its close could block.
+    if (!descriptors_.get_entry(task_id, result).duplicate.is_valid()) checkpoint_->invalidate();
   } else if (call.number == SYS_openat) {
     opened_descriptors_.insert(static_cast<int>(result));
     // Reading a FIFO removes its data.

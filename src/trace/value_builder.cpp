@@ -5,6 +5,7 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kTypicalNodeCount = 8192;
 constexpr Value kFalse = make_concrete(0, 1);
 constexpr Value kTrue = make_concrete(1, 1);
 
@@ -25,6 +26,8 @@ std::optional<Value> simplify_with_itself(Operation operation, Value value) {
 
 ValueBuilder::ValueBuilder(ExpressionPool& pool) : pool_(pool) {
   assert(pool.size() == 0);
+  pool.reserve(kTypicalNodeCount);
+  facts_.reserve(kTypicalNodeCount);
   // These constants occupy the identifiers of the two reserved symbols.
   intern(kFalse);
   intern(kTrue);

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <sys/rseq.h>
 
+#include <numeric>
+#include <random>
+
 #include "platform/open_file.h"
 #include "platform/ptrace_step.h"
 #include "tests/trace/traced_service.h"
@@ -12,6 +15,9 @@ namespace {
 
 using testing::ElementsAre;
 using ProcessState = std::map<std::string, Bytes>;
+
+constexpr std::array kReversibleCommands = {"count", "allocate", "divide", "round",
+                                            "log",   "open",     "thread"};
 
 void add_memory(ProcessState& state, const std::vector<int>& task_ids) {
   for (const MemoryMapping& mapping : read_memory_mappings(task_ids.front())) {
@@ -63,12 +69,31 @@ TEST(Checkpoint, restores_memory_registers_mappings_and_descriptors) {
   for (const char* mode : {"tcp", "udp"}) {
     TracedService service = start_stateful_fixture(mode);
     const ProcessState initial_state = read_next_replica_state(service);
-    for (const char* command : {"count", "allocate", "divide", "round", "log", "open", "thread"}) {
+    for (const char* command : kReversibleCommands) {
       SCOPED_TRACE(fmt::format("mode={} command={}", mode, command));
       EXPECT_THAT(service.trace_session({command, command}).replies, ElementsAre("1", "2"));
       expect_equal_states(read_next_replica_state(service), initial_state);
     }
   }
+}
+
+TEST(Checkpoint, gives_the_same_trace_after_random_sessions) {
+  TracedService service = start_stateful_fixture("tcp");
+  const Session session(kReversibleCommands.begin(), kReversibleCommands.end());
+  const Trace expected = service.trace_session(session);
+  const ProcessState initial_state = read_next_replica_state(service);
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    std::mt19937 generator(seed);
+    Session commands(1 + generator() % 5);
+    for (Bytes& command : commands) command = session[generator() % session.size()];
+    service.trace_session(commands, {.half_close = generator() % 2 == 0});
+  }
+  const Trace actual = service.trace_session(session);
+  expect_equal_states(read_next_replica_state(service), initial_state);
+  EXPECT_EQ(actual.replies, expected.replies);
+  EXPECT_EQ(actual.conditions.size(), expected.conditions.size());
+  const Bytes input = std::accumulate(session.begin(), session.end(), Bytes());
+  EXPECT_EQ(evaluate_trace(actual, input), evaluate_trace(expected, input));
 }
 
 TEST(Checkpoint, restores_after_a_trace_that_ends_inside_a_request) {
@@ -84,7 +109,7 @@ TEST(Checkpoint, restores_after_a_trace_that_ends_inside_a_request) {
 TEST(Checkpoint, discards_the_replica_after_an_irreversible_effect) {
   TracedService service = start_stateful_fixture("tcp");
   for (const char* command :
-       {"ignore", "pipe", "close", "create", "share", "grow", "umask", "fork", "raise"}) {
+       {"ignore", "pipe", "close", "create", "share", "grow", "umask", "fork", "raise", "linger"}) {
     const Bytes task_id = read_next_replica_state(service).at("task_id");
     EXPECT_THAT(service.trace_session({command}).replies, ElementsAre("1")) << command;
     EXPECT_NE(read_next_replica_state(service).at("task_id"), task_id) << command;

@@ -82,6 +82,9 @@ static void answer_request(int client) {
     close(client);
     return;
   }
+  const struct linger option = {1, 60};
+  if (strcmp(command, "linger") == 0)
+    setsockopt(client, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
   run_reversible_command(command);
   run_irreversible_command(command);
   const char reply = ++request_count;
