@@ -37,9 +37,8 @@ def enlarge_roster(cluster: Cluster, host_count: int) -> None:
     report_duration("roster sign", lambda: run_tocsin(*sign))
 
 
-def store_alerts(cluster: Cluster, alert_count: int) -> None:
-    """Raise the alerts on a separate host, and give every host of `cluster` a copy of its store."""
-    with contextlib.closing(Cluster(cluster.directory / "source", 1)) as source:
+def create_store(directory: Path, alert_count: int) -> None:
+    with contextlib.closing(Cluster(directory, 1)) as source:
         (host,) = source.hosts
         add_echo_service(host)
         source.start()
@@ -49,9 +48,15 @@ def store_alerts(cluster: Cluster, alert_count: int) -> None:
                 host.wait_for_filter_count(bug_index + 1)
         host.wait_for_filter_count(alert_count)
         host.stop(signal.SIGTERM)
+
+
+def store_alerts(cluster: Cluster, source_directory: Path, alert_count: int) -> None:
+    """Raise the alerts on a separate host, and give every host of `cluster` a copy of its store."""
+    if not source_directory.exists():
+        create_store(source_directory, alert_count)
     for peer in cluster:
         peer.data_directory.mkdir(exist_ok=True)
-        for path in host.data_directory.glob("store.db*"):
+        for path in source_directory.glob("host-0/data/store.db*"):
             shutil.copy(path, peer.data_directory)
 
 
@@ -126,12 +131,15 @@ def main() -> None:
     parser.add_argument("--roster-hosts", type=int, default=40_000)
     parser.add_argument("--live-hosts", type=int, default=48)
     parser.add_argument("--alerts", type=int, default=10_000)
+    parser.add_argument(
+        "--alert-source", type=Path, help="directory that keeps the raised alerts for later runs"
+    )
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = stack.enter_context(contextlib.closing(Cluster(directory, arguments.live_hosts)))
         enlarge_roster(cluster, arguments.roster_hosts)
-        store_alerts(cluster, arguments.alerts)
+        store_alerts(cluster, arguments.alert_source or directory / "source", arguments.alerts)
         for host in cluster:
             add_echo_service(host)
         cluster.start()
