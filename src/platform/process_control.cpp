@@ -118,6 +118,16 @@ void close_other_descriptors(std::vector<int> kept_descriptors) {
   close_range(first, ~0U, 0);
 }
 
+std::vector<int> list_inheritable_descriptors() {
+  std::vector<int> descriptors;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const int descriptor = std::stoi(entry.path().filename());
+    if (fcntl(descriptor, F_GETFD) == 0) descriptors.push_back(descriptor);
+  }
+  return descriptors;
+}
+
 Result<> redirect_standard_streams(int output_descriptor) {
   const FileDescriptor null_device(open("/dev/null", O_RDONLY | O_CLOEXEC));
   if (dup2(null_device.get(), STDIN_FILENO) < 0 || dup2(output_descriptor, STDOUT_FILENO) < 0 ||

@@ -62,6 +62,8 @@ void set_resource_limit(int process_id, int resource, std::uint64_t soft_limit,
 
 // Closes every descriptor above 2 that is not listed.
 void close_other_descriptors(std::vector<int> kept_descriptors);
+// Lists the descriptors that do not close on exec. Requires /proc.
+[[nodiscard]] std::vector<int> list_inheritable_descriptors();
 // Connects stdin to /dev/null, and stdout and stderr to output_descriptor.
 [[nodiscard]] Result<> redirect_standard_streams(int output_descriptor);
 
@@ -75,6 +77,8 @@ struct ProgramInvocation {
   std::string program;
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
+
+  bool operator==(const ProgramInvocation&) const = default;
 };
 
 // Both start the program with default signal actions and no signal blocked.

@@ -3,6 +3,7 @@
 #include <linux/capability.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <set>
 
 #include "platform/child_process.h"
@@ -70,18 +71,19 @@ Result<> LiveIsolation::apply_isolation() const {
   return drop_bounding_capabilities({CAP_SYS_ADMIN, CAP_SYS_PTRACE, CAP_SYS_RESOURCE});
 }
 
-Result<> LiveIsolation::maintain_isolation() const {
+Result<> LiveIsolation::maintain_isolation(int socket) const {
   const FileDescriptor mount_table = open_mount_table();
-  pollfd change{mount_table.get(), POLLPRI, 0};
+  std::array<pollfd, 2> entries{{{mount_table.get(), POLLPRI, 0}, {socket, POLLIN, 0}}};
   constexpr Duration kMinInterval = std::chrono::milliseconds(8);
   constexpr Duration kMaxInterval = std::chrono::seconds(2);
   Duration interval = kMaxInterval;
   while (true) {
     // A path can disappear between the check and the mount; a second failure is real.
     if (!cover_paths()) TOCSIN_RETURN_IF_ERROR(cover_paths());
+    if (entries[1].revents != 0) return {};
     // Creating a path that was missing does not change the mount table, but usually follows a
     // removal, which does.
-    const bool has_changed = poll_descriptors({&change, 1}, interval);
+    const bool has_changed = poll_descriptors(entries, interval);
     interval = has_changed ? kMinInterval : std::min(2 * interval, kMaxInterval);
   }
 }

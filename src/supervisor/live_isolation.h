@@ -20,8 +20,10 @@ class LiveIsolation {
   [[nodiscard]] Result<> apply_isolation() const;
 
   // The kernel removes a mount when a process outside replaces the file beneath it, as editors do.
-  // This covers such a file again, and returns only on failure.
-  [[nodiscard]] Result<> maintain_isolation() const;
+  // This covers such a file again. It returns, with every path covered, once `socket` is readable.
+  [[nodiscard]] Result<> maintain_isolation(int socket) const;
+
+  bool operator==(const LiveIsolation&) const = default;
 
  private:
   [[nodiscard]] Result<> cover_paths() const;

@@ -16,20 +16,28 @@ namespace {
 
 constexpr int kLaunchFailureStatus = 127;
 
+// Forks at once and for each byte on `socket`. Succeeds in each child, and never in the caller.
+Result<> run_init_process(const LiveIsolation& isolation, int socket) {
+  detach_from_terminal();  // kill(0, ...) reaches a process group across PID namespaces.
+  TOCSIN_RETURN_IF_ERROR(isolation.apply_isolation());
+  reap_children_automatically();
+  std::vector<int> kept_descriptors = list_inheritable_descriptors();
+  kept_descriptors.push_back(socket);
+  close_other_descriptors(std::move(kept_descriptors));
+  while (true) {
+    TOCSIN_ASSIGN_OR_RETURN(service_id, fork_into_namespaces(NamespaceSet::None));
+    if (service_id == 0) return {};
+    TOCSIN_RETURN_IF_ERROR(isolation.maintain_isolation(socket));
+    TOCSIN_RETURN_IF_ERROR(receive_exactly(socket, 1));
+    kill_all_children();
+  }
+}
+
 // Returns only on failure.
 Result<> run_child(const ServiceLaunch& launch, const SeccompProgram& policy, int socket) {
   // The parent writes once this process is traced; end of stream means that the parent has died.
   TOCSIN_RETURN_IF_ERROR(receive_exactly(socket, 1));
-  if (launch.isolation) {
-    detach_from_terminal();  // kill(0, ...) reaches a process group across PID namespaces.
-    TOCSIN_RETURN_IF_ERROR(launch.isolation->apply_isolation());
-    reap_children_automatically();
-    TOCSIN_ASSIGN_OR_RETURN(service_id, fork_into_namespaces(NamespaceSet::None));
-    if (service_id != 0) {
-      close_other_descriptors({socket});
-      return launch.isolation->maintain_isolation();
-    }
-  }
+  if (launch.isolation) TOCSIN_RETURN_IF_ERROR(run_init_process(*launch.isolation, socket));
   TOCSIN_RETURN_IF_ERROR(enter_directory(launch.working_directory));
   TOCSIN_RETURN_IF_ERROR(policy.install());
   return tl::make_unexpected(exec_program(launch.invocation));
@@ -72,6 +80,17 @@ Result<LaunchedService> launch_service(const ServiceLaunch& launch, const Seccom
   signal_process(*child_id, SIGKILL);
   wait_for_all_children();
   return forward_error(released);
+}
+
+IdleInitProcess::~IdleInitProcess() {
+  if (launched_.process_id == 0) return;
+  signal_process(launched_.process_id, SIGKILL);
+  wait_for_all_children();
+}
+
+Result<LaunchedService> IdleInitProcess::relaunch_service() {
+  TOCSIN_RETURN_IF_ERROR(send_all(launched_.error_socket.get(), "+"));
+  return std::exchange(launched_, {});
 }
 
 }  // namespace tocsin

@@ -17,6 +17,8 @@ struct ServiceLaunch {
   ProgramInvocation invocation;
   std::string working_directory;
   std::optional<LiveIsolation> isolation;
+
+  bool operator==(const ServiceLaunch&) const = default;
 };
 
 struct LaunchedService {
@@ -30,5 +32,23 @@ struct LaunchedService {
 // No process of an earlier launch may exist.
 [[nodiscard]] Result<LaunchedService> launch_service(const ServiceLaunch& launch,
                                                      const SeccompProgram& policy);
+
+// The init process of an isolated service that has ended. It can start the service again in the
+// same namespaces, which needs no mount operation. Each of those takes a machine-wide lock.
+class IdleInitProcess {
+ public:
+  explicit IdleInitProcess(LaunchedService launched) : launched_(std::move(launched)) {}
+  IdleInitProcess(const IdleInitProcess&) = delete;
+  IdleInitProcess& operator=(const IdleInitProcess&) = delete;
+  // Unless the service was relaunched, kills and reaps every process of the namespaces.
+  ~IdleInitProcess();
+
+  // Repeats the original launch, after every other process of the namespaces has ended. Call it at
+  // most once.
+  [[nodiscard]] Result<LaunchedService> relaunch_service();
+
+ private:
+  LaunchedService launched_;
+};
 
 }  // namespace tocsin

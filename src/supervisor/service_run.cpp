@@ -45,16 +45,28 @@ ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort p
       recorder_(std::move(recorder)),
       hasher_(hasher),
       report_event_(std::move(report_event)) {
-  if (!is_isolated) task_ids_.insert(main_process_id_);
+  if (is_isolated) {
+    early_events_.emplace();
+  } else {
+    task_ids_.insert(main_process_id_);
+  }
   startup_deadline_ = get_current_time() + recorder_.get_spec().settings.limits.startup_timeout;
 }
 
 ServiceRun::~ServiceRun() {
-  signal_process(init_process_id_, SIGKILL);
   for (const int task_id : task_ids_) signal_process(task_id, SIGKILL);
+  if (is_init_released_) return;
+  signal_process(init_process_id_, SIGKILL);
   while (const auto event = wait_for_task_event(0)) {
     if (!event->is_termination()) signal_process(event->task_id, SIGKILL);
   }
+}
+
+std::unique_ptr<IdleInitProcess> ServiceRun::release_init_process() {
+  if (init_process_id_ == 0) return nullptr;
+  is_init_released_ = true;
+  return std::make_unique<IdleInitProcess>(
+      LaunchedService{init_process_id_, std::move(error_socket_)});
 }
 
 void ServiceRun::process_events() {
@@ -113,10 +125,20 @@ void ServiceRun::handle_event(const TaskEvent& event) {
   if (event.is_termination()) return handle_termination(event);
   // A new task's events can precede its parent's, so it may already have been reaped.
   if (event.is_task_creation() && is_unreaped_task(event.value)) task_ids_.insert(event.value);
-  if (event.task_id == init_process_id_) {
-    if (event.is_task_creation()) main_process_id_ = event.value;
-    return resume_task(event.task_id);  // This discards any signal that the service sent to it.
-  }
+  if (event.task_id == init_process_id_) return handle_init_event(event);
+  if (!early_events_) return handle_service_event(event);
+  (*early_events_)[event.task_id] = event;
+}
+
+void ServiceRun::handle_init_event(const TaskEvent& event) {
+  resume_task(event.task_id);  // This discards any signal that the service sent to it.
+  if (!event.is_task_creation()) return;
+  main_process_id_ = event.value;
+  const auto early_event = std::exchange(early_events_, std::nullopt)->extract(event.value);
+  if (early_event) handle_service_event(early_event.mapped());
+}
+
+void ServiceRun::handle_service_event(const TaskEvent& event) {
   task_ids_.insert(event.task_id);
   if (event.kind == TaskEventKind::Signal) {
     handle_signal(event);
@@ -139,6 +161,7 @@ void ServiceRun::handle_event(const TaskEvent& event) {
 void ServiceRun::handle_termination(const TaskEvent& event) {
   const bool is_init = event.task_id == init_process_id_;
   if (is_init) init_process_id_ = 0;
+  if (early_events_) early_events_->erase(event.task_id);
   if (task_ids_.erase(event.task_id) == 0 && !is_init) return;
   const bool has_faulted = fault_times_by_process_.erase(event.task_id) != 0;
   const int exit_status = get_exit_status(event);

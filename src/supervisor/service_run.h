@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -43,12 +44,17 @@ class ServiceRun {
   void apply_settings(const ReplicaSettings& settings);
   // Signals the processes whose parent is not part of the service.
   void forward_signal(int signal_number) const;
+  // Keeps the namespaces of an ended run for a restart. The result then reaps the remaining
+  // processes. Null without isolation.
+  [[nodiscard]] std::unique_ptr<IdleInitProcess> release_init_process();
 
   [[nodiscard]] const std::optional<ServiceEnd>& get_end() const { return end_; }
   [[nodiscard]] const BuildRecorder& get_recorder() const { return recorder_; }
 
  private:
   void handle_event(const TaskEvent& event);
+  void handle_init_event(const TaskEvent& event);
+  void handle_service_event(const TaskEvent& event);
   void handle_termination(const TaskEvent& event);
   void handle_signal(const TaskEvent& event);
   void handle_seccomp_stop(int task_id, const Registers& registers);
@@ -65,6 +71,9 @@ class ServiceRun {
   int main_process_id_;
   bool is_isolated_;
   std::set<int> task_ids_;
+  // Until the init process reports its fork, a stopped task may belong to the previous run.
+  std::optional<std::map<int, TaskEvent>> early_events_;
+  bool is_init_released_ = false;
   PrivatePort port_;
   BuildRecorder recorder_;
   BuildHasher& hasher_;

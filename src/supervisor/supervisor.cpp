@@ -45,7 +45,11 @@ class Supervisor {
       poll_descriptors(entries, std::min(link_.get_poll_timeout(), get_service_timeout()));
       if (entries[1].revents != 0) handle_signal(signals_.take_signal().value_or(SIGCHLD));
       if (run_) run_->process_events();
-      if (run_ && run_->get_end()) handle_end(*run_->get_end());
+      if (run_ && run_->get_end()) {
+        const ServiceEnd end = *run_->get_end();
+        if (end.was_ready && end.has_crashed) idle_init_ = run_->release_init_process();
+        handle_end(end);
+      }
       if (auto request = link_.exchange_messages((entries[0].revents & ~POLLOUT) != 0)) {
         std::visit([&](auto& body) { handle_request(body); }, *request);
       }
@@ -132,6 +136,7 @@ class Supervisor {
 
   Result<> start_service() {
     launch_time_ = get_current_time();
+    std::unique_ptr<IdleInitProcess> idle_init = std::move(idle_init_);
     const SupervisorSettings& settings = *settings_;
     TOCSIN_ASSIGN_OR_RETURN(endpoint, choose_private_endpoint());
     TOCSIN_ASSIGN_OR_RETURN(spec, exec_command_.empty()
@@ -153,7 +158,10 @@ class Supervisor {
 
     BuildRecorder recorder = make_recorder(std::move(spec));
     if (!recorder.is_complete()) build_flag_.clear();
-    TOCSIN_ASSIGN_OR_RETURN(launched, launch_service(launch, policy_));
+    if (std::exchange(previous_launch_, launch) != launch || !recorder.is_complete())
+      idle_init.reset();
+    TOCSIN_ASSIGN_OR_RETURN(
+        launched, idle_init ? idle_init->relaunch_service() : launch_service(launch, policy_));
     run_.emplace(std::move(launched), is_isolated_, PrivatePort(settings.protocol, endpoint),
                  std::move(recorder), hasher_,
                  [this](ServiceEvent event) { report_event(std::move(event)); });
@@ -179,6 +187,8 @@ class Supervisor {
   BuildFlag build_flag_;
   std::optional<BuildRecorder> previous_recorder_;
   std::optional<SupervisorSettings> recorded_settings_;
+  ServiceLaunch previous_launch_;
+  std::unique_ptr<IdleInitProcess> idle_init_;  // Only between a crash and the next launch.
 
   std::optional<ServiceRun> run_;
   TimePoint launch_time_;

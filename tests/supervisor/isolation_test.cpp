@@ -50,6 +50,27 @@ TEST_F(LiveIsolationTest, service_cannot_reach_the_files_socket_or_processes_of_
   EXPECT_EQ(read_file(store_), "filters");
 }
 
+TEST_F(LiveIsolationTest, restart_after_a_crash_keeps_the_namespaces_and_no_old_process) {
+  settings_.command = make_fixture_settings("single").command;
+  settings_.command.insert(settings_.command.begin(),
+                           {"/bin/sh", "-c", R"(sleep 600 & exec "$0" "$@")"});
+  SupervisedService service(settings_);
+  const int process_id = service.wait_for_start().process_id;
+  const int init_process_id = read_status_number(process_id, "PPid");
+  const int child_id =
+      std::stoi(require_value(read_file(fmt::format("/proc/{0}/task/{0}/children", process_id))));
+
+  service.run_command("fill 64");
+  service.wait_for_event(service.stop_reasons);
+  std::size_t start_index = 1;
+  while (service.wait_for_start(start_index).process_id == process_id) ++start_index;
+  EXPECT_EQ(read_status_number(service.wait_for_start(start_index).process_id, "PPid"),
+            init_process_id);
+  EXPECT_FALSE(std::filesystem::exists(fmt::format("/proc/{}", child_id)));
+  EXPECT_EQ(service.run_command("read " + key_), "failed");
+  EXPECT_EQ(service.run_command("unmount " + key_), "failed");
+}
+
 TEST_F(LiveIsolationTest, service_inherits_no_descriptor_of_the_supervisor) {
   SupervisedService service(settings_);
   const Path descriptors = fmt::format("/proc/{}/fd", service.wait_for_start().process_id);
