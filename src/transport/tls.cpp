@@ -7,6 +7,8 @@
 #include <array>
 #include <utility>
 
+#include "transport/tls_algorithms.h"
+
 namespace tocsin {
 namespace {
 
@@ -46,7 +48,8 @@ std::string take_openssl_error() {
 
 Result<TlsContext> TlsContext::create(const PrivateKey& host_key) {
   TlsContext result;
-  result.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  result.context_.reset(SSL_CTX_new_ex(get_tls_library_context(), nullptr, TLS_method()),
+                        SSL_CTX_free);
   SSL_CTX* context = result.context_.get();
   const Certificate certificate = create_certificate(host_key.get_openssl_key());
   const bool is_configured = context != nullptr && certificate &&
