@@ -9,8 +9,16 @@ namespace {
 constexpr std::array<std::size_t, 5> kFlightBytes{1, 1, kHandshakeFlightBytes,
                                                   kHandshakeFlightBytes, kHandshakeFlightBytes};
 constexpr std::size_t kWindowBytes = kInitialWindowSegmentCount * kSegmentBytes;
-constexpr Duration kTimerJitter = std::chrono::milliseconds(4);
+constexpr Duration kTimerTick = std::chrono::milliseconds(4);
 constexpr int kMaxOrphanTimeoutCount = 8;  // Linux's tcp_orphan_retries.
+
+// Linux's timer wheel at 250 Hz: a timer fires on a tick, or on every eighth if it is over 252 ms.
+// The offset stands for the drift between the ticks and the scan traffic.
+TimePoint align_to_tick(TimePoint start_time, Duration timeout) {
+  const Duration granularity = timeout > 63 * kTimerTick ? 8 * kTimerTick : kTimerTick;
+  const Duration time = ((start_time + timeout).time_since_epoch() / granularity + 1) * granularity;
+  return TimePoint(time + Duration(overlay::mix_bits(time.count()) % (kTimerTick.count() / 4)));
+}
 
 }  // namespace
 
@@ -63,6 +71,13 @@ void PacketNetwork::handle_event(const Event& event) {
       if (sender.get_stream().acknowledgement_time != event.time) return;
       return send_acknowledgement(sender.get_reverse());
   }
+}
+
+bool PacketNetwork::is_awaiting_acknowledgement(std::uint64_t identifier, HostIndex sender) const {
+  const auto found = connections_.find(identifier);
+  if (found == connections_.end()) return true;
+  const Stream& stream = found->second.streams[found->second.hosts[0] == sender ? 0 : 1];
+  return stream.acknowledged_offset < stream.written_offset;
 }
 
 void PacketNetwork::schedule_step(const Sender& sender, TimePoint time, Step step) {
@@ -146,7 +161,9 @@ void PacketNetwork::receive_data(const Sender& sender, const Step& packet) {
     return send_acknowledgement(sender.get_reverse(), has_gap);
   }
   stream.received_offset = packet.end_offset;
-  if (stream.acknowledgement_time == kNever) {
+  if (model_.get_settings().shares_kernel) {
+    send_acknowledgement(sender.get_reverse());
+  } else if (stream.acknowledgement_time == kNever) {
     stream.acknowledgement_time = sender.time + model_.get_settings().tcp.acknowledgement_delay;
     schedule_step(sender, stream.acknowledgement_time, {StepType::DelayedAcknowledgement});
   } else if (packet.end_offset - packet.start_offset == kSegmentBytes) {
@@ -195,9 +212,10 @@ void PacketNetwork::restart_timer(const Sender& sender) {
   const Duration first_timeout = stream.acknowledged_offset == 0
                                      ? kSynTimeout
                                      : settings.tcp.min_timeout + settings.wan_round_trip;
-  // Without jitter, every retransmission could meet the same phase of the scan traffic.
-  stream.retransmission_time = sender.time + random_.draw_duration(kTimerJitter) +
-                               settings.tcp.compute_timeout(first_timeout, stream.timeout_count);
+  const Duration timeout = settings.tcp.compute_timeout(first_timeout, stream.timeout_count);
+  stream.retransmission_time = settings.shares_kernel
+                                   ? align_to_tick(sender.time, timeout)
+                                   : sender.time + timeout + random_.draw_duration(kTimerTick);
   schedule_step(sender, stream.retransmission_time, {StepType::Timeout});
 }
 

@@ -139,6 +139,7 @@ void SimulatedNetwork::connect_peer(HostIndex peer) {
   } else {
     event.time =
         world_.get_network().transmit_handshake(world_.get_uplink(self_), path, current_time_);
+    connections_[destination].last_arrival_time = event.time;
     if (event.time < timeout_time) world_.post_event(self_, std::move(event));
   }
   world_.post_event(self_, {timeout_time, EventType::DialTimeout, self_, destination, identifier});
@@ -152,6 +153,15 @@ void SimulatedNetwork::send_message(HostIndex peer, ByteView message) {
     return trickle_message(destination, connection, message);
   }
   send_segment(found->first, found->second, EventType::Data, message);
+}
+
+bool SimulatedNetwork::is_awaiting_acknowledgement(HostIndex peer) {
+  const auto found = connections_.find(to_world_index(peer));
+  if (found == connections_.end()) return false;
+  const auto& [destination, connection] = *found;
+  return uses_packet_network(world_.get_path(self_, destination))
+             ? world_.get_packet_network().is_awaiting_acknowledgement(connection.identifier, self_)
+             : connection.last_arrival_time > current_time_;
 }
 
 Bytes SimulatedNetwork::sign_statement(ByteView statement) {

@@ -1,6 +1,8 @@
 #include "overlay/lease.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 #include "overlay/log_receiver.h"
 
@@ -10,7 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // Allows for one TCP retransmission, on top of the round trips.
-constexpr Duration kRetransmissionAllowance = 290ms;
+constexpr Duration kRetransmissionAllowance = 230ms;
+constexpr Duration kMinReplyTimeout = 400ms;
 constexpr Duration kMaxReplyTimeout = 700ms;
 constexpr Duration kEvaluationDelay = 20ms;  // Coalesces the pongs of one round.
 
@@ -22,7 +25,10 @@ constexpr Duration kDialGracePeriod = 400ms;
 constexpr Duration kRevocationDelay = 600ms;
 constexpr Duration kWanFloodPingInterval = 15s;
 constexpr Duration kIdlePingInterval = 5min;
-constexpr std::size_t kSamplingSuspicionCount = 2;
+constexpr int kLeadPerReport = 4;
+constexpr int kMaxReportCount = 8;
+constexpr int kMaxIgnoredFailureCount = 3;
+constexpr int kLeadWithoutNeighbours = 4;
 
 }  // namespace
 
@@ -34,6 +40,7 @@ Lease::Lease(Context& context, LinkManager& links, DialPacer& pacer, Topology& t
       topology_(topology),
       checks_(checks),
       sample_(context, topology, pacer, checks),
+      probes_(context, links, topology),
       reply_timeout_(kMaxReplyTimeout) {}
 
 void Lease::handle_evidence_change() {
@@ -43,14 +50,15 @@ void Lease::handle_evidence_change() {
 void Lease::handle_peer_suspicion() {
   if (!context_.is_lease_open) return;
   revoke_if_corroborated();
-  if (stage_ == Stage::Sampling || quorum_deadline_ >= deadline_) return;
-  const auto is_suspecting = [](const Peer& peer) {
-    return peer.is_needed() && peer.link.remote_state.suspects_partition;
-  };
-  if (context_.peers.count_peers(is_suspecting) >= kSamplingSuspicionCount &&
-      suspicion_round_budget_.try_take_tokens(get_time())) {
-    start_sampling();
-  }
+  if (stage_ == Stage::Sampling) return;
+  if (get_time() - std::exchange(last_report_time_, get_time()) > kRoundInterval) report_count_ = 0;
+  report_count_ = std::min(report_count_ + 1, kMaxReportCount);
+  if (required_lead_ == 1 && !suspicion_round_budget_.try_take_tokens(get_time())) return;
+  required_lead_ = std::max(required_lead_, kLeadPerReport * report_count_);
+  if (stage_ == Stage::Renewed && quorum_deadline_ >= deadline_) return;
+  if (stage_ == Stage::Renewed) start_probes();
+  probes_.accelerate_pings(required_lead_);
+  schedule_run();
 }
 
 void Lease::revoke_if_corroborated() {
@@ -61,8 +69,10 @@ void Lease::revoke_if_corroborated() {
 }
 
 void Lease::handle_membership_change() {
-  // A routine round refers to peers by their old indexes.
-  if (context_.is_lease_open && stage_ != Stage::Renewed) start_sampling();
+  // A round refers to peers by their old indexes.
+  if (context_.is_lease_open && std::exchange(stage_, Stage::Renewed) != Stage::Renewed) {
+    start_sampling();
+  }
   schedule_run();
 }
 
@@ -70,8 +80,9 @@ void Lease::close_lease() {
   if (deadline_ > get_time()) set_deadline(get_time());
   context_.is_lease_open = false;
   close_time_ = next_round_time_ = next_refresh_time_ = get_time();
+  pacer_.handle_lease_closed();
   if (!pacer_.is_wan_congested()) refresh_count_ = 0;
-  caught_up_time_ = review_time_ = kNever;
+  caught_up_time_ = timeout_time_ = kNever;
   set_suspicion(true);
   links_.schedule_run();
   schedule_run();
@@ -101,12 +112,12 @@ void Lease::run() {
   if (!context_.is_lease_open) {
     run_closed();
   } else {
-    if (await_time(review_time_)) {
-      review_time_ = kNever;
+    if (stage_ != Stage::Renewed) run_round();
+    // Pings that were pending at the renewal may turn out to be unanswered.
+    if (stage_ == Stage::Renewed && await_time(timeout_time_)) {
+      timeout_time_ = kNever;
       revoke_if_corroborated();
     }
-    if (stage_ == Stage::Routine) evaluate_routine_round();
-    if (stage_ == Stage::Sampling) evaluate_sampling();
   }
   schedule_run(context_.is_lease_open ? std::min(next_round_time_, deadline_) : next_round_time_);
 }
@@ -150,8 +161,8 @@ void Lease::refresh_evidence() {
     return peer.is_ready() && peer.link.ping_time == kNever && sample_.is_caught_up(peer);
   };
   if (get_time() < next_refresh_time_ || !sample_.has_quorum(could_count)) return;
-  const Duration backoff = compute_backoff(
-      500ms, refresh_count_++, pacer_.is_overloaded() || pacer_.is_wan_congested() ? 8s : 1s);
+  const Duration backoff =
+      compute_backoff(500ms, refresh_count_++, pacer_.get_max_refresh_interval());
   next_refresh_time_ = get_time() + backoff / 2 + context_.random.draw_duration(backoff);
   ping_needed_peers(std::max(close_time_, get_time() - kMaxOpeningEvidenceAge / 2));
 }
@@ -186,21 +197,26 @@ void Lease::start_round() {
     }
     return;
   }
-  next_round_time_ = kNever;
   sample_.adapt_sample_size();
-  start_routine_round();
-  const bool is_small_fleet = topology_.get_sample_candidates().get_population() <= kBaseSampleSize;
-  if (is_small_fleet || stage_ != Stage::Routine || context_.suspects_partition ||
-      is_partition_corroborated()) {
+  start_probes();
+  ping_neighbours();
+  if (required_lead_ > 1) probes_.accelerate_pings(required_lead_);
+  if (sample_.is_whole_fleet() || context_.suspects_partition || is_partition_corroborated()) {
     start_sampling();
   }
 }
 
-// Enters Stage::Routine, unless there is no peer to probe.
-void Lease::start_routine_round() {
-  stage_ = Stage::Renewed;
-  stage_start_time_ = get_time();
-  reply_timeout_ = kMaxReplyTimeout;
+void Lease::start_probes() {
+  stage_ = Stage::Routine;
+  probes_.start_round();
+  next_round_time_ = get_time() + kRoundInterval;
+  timeout_time_ = kNever;
+  reply_timeout_ = std::clamp(
+      kRetransmissionAllowance + 2 * std::min(probes_.get_round_trip(), kMaxReplyTimeout),
+      kMinReplyTimeout, kMaxReplyTimeout);
+}
+
+void Lease::ping_neighbours() {
   pinged_neighbours_.clear();
   std::size_t neighbour_position = round_count_++;
   for (const auto& peer : context_.peers) {
@@ -216,87 +232,66 @@ void Lease::start_routine_round() {
       links_.send_ping(*peer);
     }
   }
-  const auto sample = topology_.get_sample();
-  const bool needs_remote =
-      std::any_of(sample.begin(), sample.end(), [](const Peer* peer) { return peer->is_remote; });
-  for (std::size_t count = 0; count < sample.size(); ++count) {
-    Peer& peer = *sample[++probe_position_ % sample.size()];
-    if (!peer.is_ready() || peer.link.evidence_time == kDistantPast ||
-        peer.get_stall_duration(get_time()) > 0ns || peer.is_remote != needs_remote) {
-      continue;
-    }
-    links_.send_ping(peer);
-    probed_peer_ = peer.index;
-    reply_timeout_ =
-        std::min(kRetransmissionAllowance + 2 * peer.link.min_round_trip, kMaxReplyTimeout);
-    stage_ = Stage::Routine;
-    return;
-  }
-}
-
-void Lease::evaluate_routine_round() {
-  const auto has_answered = [&](HostIndex index) {
-    const Peer* peer = context_.peers.find_peer(index);
-    return peer != nullptr && peer->link.evidence_time >= stage_start_time_;
-  };
-  const std::size_t answer_count =
-      std::count_if(pinged_neighbours_.begin(), pinged_neighbours_.end(), has_answered);
-  if (has_answered(probed_peer_) && 3 * answer_count >= 2 * pinged_neighbours_.size() &&
-      !is_partition_corroborated()) {
-    renew_lease(stage_start_time_);
-  } else if (await_time(stage_start_time_ + reply_timeout_)) {
-    start_sampling();
-  }
 }
 
 void Lease::start_sampling() {
   ++context_.counters.sample_round_count;
+  if (stage_ == Stage::Renewed) start_probes();
   stage_ = Stage::Sampling;
-  stage_start_time_ = get_time();
-  next_round_time_ = kNever;
-  review_time_ = get_time() + reply_timeout_;
-  ping_needed_peers(kNever);
+  probes_.accelerate_pings(topology_.get_sample().size());
   schedule_run();
 }
 
-void Lease::evaluate_sampling() {
-  // A ping that was already unanswered when the stage began is evidence too, with its own date.
-  TimePoint evidence_time = stage_start_time_;
-  const auto has_answered = [&](const Peer& peer) {
-    if (peer.link.ping_time != kNever ||
-        peer.link.evidence_time < stage_start_time_ - kMaxReplyTimeout) {
-      return false;
-    }
-    evidence_time = std::min(evidence_time, peer.link.evidence_time);
-    return true;
-  };
-  if (sample_.has_quorum(has_answered)) {
-    renew_with_quorum(evidence_time);
+// Answers are evaluated first, so that a host which runs late sends no needless ping.
+void Lease::run_round() {
+  if (try_renewal()) return;
+  if (const TimePoint ping_time = probes_.send_due_pings(); ping_time != kNever) {
+    schedule_run(ping_time);
     return;
   }
-  std::size_t answer_count = 0;
-  bool lacks_remote_answer = false;
-  bool has_remote_answer = false;
-  for (const Peer* peer : topology_.get_sample()) {
-    const bool is_answered = has_answered(*peer);
-    answer_count += is_answered ? 1 : 0;
-    (is_answered ? has_remote_answer : lacks_remote_answer) |= peer->is_remote;
-  }
-  const std::size_t sample_size = topology_.get_sample().size();
-  const bool is_timed_out =
-      await_time(stage_start_time_ + reply_timeout_) || await_time(deadline_ - kPollInterval);
-  const bool has_half = 2 * answer_count >= sample_size;
-  const bool needs_quorum = topology_.get_sample_candidates().get_population() <= kBaseSampleSize ||
-                            (lacks_remote_answer && !has_remote_answer) ||
-                            !sample_.has_confident_quarter(has_answered);
-  if (!needs_quorum && (has_half || is_timed_out)) {
-    set_suspicion(!has_half);
+  timeout_time_ = std::min({timeout_time_, get_time() + reply_timeout_, deadline_ - kPollInterval});
+  if (!await_time(timeout_time_)) return;
+  if (stage_ == Stage::Routine) start_sampling();
+  if (try_renewal()) return;
+  set_suspicion(true);
+  revoke_if_corroborated();
+}
+
+bool Lease::try_renewal() {
+  const TimePoint evidence_time = probes_.get_start_time();
+  const auto has_answered = [&](const Peer& peer) { return probes_.has_answered(peer); };
+  if (stage_ == Stage::Routine && has_routine_evidence()) {
     renew_lease(evidence_time);
-  } else if (is_timed_out) {
-    set_suspicion(true);
-    sample_.widen_sample(close_time_);
-    schedule_run(kPollInterval);
+  } else if (sample_.has_quorum(has_answered)) {
+    renew_with_quorum(evidence_time);
+  } else if (!sample_.is_whole_fleet() && sample_.has_confident_quarter(has_answered) &&
+             sample_.has_remote_evidence(has_answered)) {
+    const bool has_half = 2 * sample_.count_peers(has_answered) >= topology_.get_sample().size();
+    // Sampling must find every unreachable peer, which would otherwise count as confident.
+    const bool is_complete = timeout_time_ != kNever;
+    if ((has_half && is_complete) || get_time() >= timeout_time_) {
+      set_suspicion(!has_half);
+      renew_lease(evidence_time);
+    }
   }
+  return stage_ == Stage::Renewed;
+}
+
+bool Lease::has_routine_evidence() const {
+  const std::size_t answer_count =
+      std::count_if(pinged_neighbours_.begin(), pinged_neighbours_.end(), [&](HostIndex index) {
+        const Peer* peer = context_.peers.find_peer(index);
+        return peer != nullptr && probes_.has_answered(*peer);
+      });
+  if (is_partition_corroborated()) return false;
+  if (required_lead_ > 1 || 3 * answer_count < 2 * pinged_neighbours_.size()) {
+    return probes_.has_lead(std::max(required_lead_, kLeadWithoutNeighbours));
+  }
+  // The site is on this host's side of any partition. The larger it is, the fewer of its hosts need
+  // to notice one, and the less of its uplink each may use.
+  const std::size_t site_size = context_.membership->get_site_size(context_.self);
+  const auto size_class = static_cast<int>(std::bit_width(site_size / kBaseSampleSize));
+  return probes_.has_lead(1, std::min(size_class, kMaxIgnoredFailureCount));
 }
 
 bool Lease::is_partition_corroborated() const {
@@ -312,6 +307,7 @@ void Lease::renew_with_quorum(TimePoint evidence_time) {
 
 void Lease::renew_lease(TimePoint evidence_time) {
   stage_ = Stage::Renewed;
+  required_lead_ = 1;
   next_round_time_ = evidence_time + kRoundInterval;
   set_deadline(evidence_time + kLeaseDuration);
 }
@@ -322,8 +318,9 @@ void Lease::set_deadline(TimePoint deadline) {
 }
 
 void Lease::set_suspicion(bool suspects_partition) {
-  if (context_.suspects_partition != suspects_partition) links_.schedule_run();
-  context_.suspects_partition = suspects_partition;
+  if (std::exchange(context_.suspects_partition, suspects_partition) == suspects_partition) return;
+  context_.suspicion_time = get_time();
+  links_.schedule_run();
 }
 
 }  // namespace tocsin::overlay

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "overlay/peer_sample.h"
+#include "overlay/probe_sequence.h"
 
 namespace tocsin::overlay {
 
@@ -8,12 +9,14 @@ namespace tocsin::overlay {
 //
 // A closed lease opens when a quorum is caught up. Pinging a quorum every round would exceed the
 // idle WAN budget, so an open lease is renewed by the cheapest evidence that suffices:
-// 1. Routine: two thirds of 8 site neighbours and one remote peer answer. Liars in a cut-off
-//    site cannot supply the remote answer.
-// 2. If they are late, or two peers suspect a partition, the sample is pinged. If under half of it
-//    answers, the host tells its peers that it suspects one too. Answers from a quarter of the
-//    sample that do not suspect one, and from a remote peer, renew the lease. The peers' samples
-//    thus add up to a large one, without any new connection.
+// 1. Routine: two thirds of 8 site neighbours answer, and answers lead by one in the ProbeSequence,
+//    which normally takes one remote ping. Without the neighbours they must lead by four. Liars in
+//    a cut-off site cannot supply a remote answer.
+// 2. Without that lead the sequence reaches the whole sample, and it does so at once if two peers
+//    suspect a partition. If under half of the sample answers, the host tells its peers that it
+//    suspects one too. Answers from a quarter of the sample that do not suspect one, and from a
+//    remote peer, renew the lease. The peers' samples thus add up to a large one, without any new
+//    connection.
 // 3. Otherwise only a quorum renews the lease, and what remains of it is cut to 600 ms.
 class Lease : public Component {
  public:
@@ -22,6 +25,7 @@ class Lease : public Component {
 
   // Reports a pong, a lost link or catch-up progress.
   void handle_evidence_change();
+  // Reports that a peer has begun to suspect a partition.
   void handle_peer_suspicion();
   void handle_membership_change();
   // Closes the lease until catch-up has been repeated with new evidence.
@@ -40,10 +44,12 @@ class Lease : public Component {
 
   void revoke_if_corroborated();
   void start_round();
-  void start_routine_round();
-  void evaluate_routine_round();
+  void start_probes();
+  void ping_neighbours();
   void start_sampling();
-  void evaluate_sampling();
+  void run_round();
+  [[nodiscard]] bool try_renewal();
+  [[nodiscard]] bool has_routine_evidence() const;
   void renew_with_quorum(TimePoint evidence_time);
   void renew_lease(TimePoint evidence_time);
   void set_deadline(TimePoint deadline);
@@ -56,6 +62,7 @@ class Lease : public Component {
   Topology& topology_;
   const CheckScheduler& checks_;
   PeerSample sample_;
+  ProbeSequence probes_;
 
   TimePoint deadline_;
   TimePoint quorum_deadline_ = kDistantPast;  // The part of the lease that a quorum justifies.
@@ -67,13 +74,12 @@ class Lease : public Component {
   TimePoint caught_up_time_ = kNever;  // While closed: since when a quorum is caught up.
 
   Stage stage_ = Stage::Renewed;
-
-  TimePoint review_time_ = kNever;  // When the pings of a sampling stage are overdue.
-  TimePoint stage_start_time_;
+  int required_lead_ = 1;  // For the next renewal.
+  int report_count_ = 0;   // Recent reports of suspicion.
+  TimePoint last_report_time_ = kDistantPast;
+  TimePoint timeout_time_ = kNever;  // When the last ping of the round is overdue.
   Duration reply_timeout_;
   std::vector<HostIndex> pinged_neighbours_;
-  HostIndex probed_peer_ = 0;
-  std::size_t probe_position_ = 0;
   std::size_t round_count_ = 0;
   TokenBucket<3, 20'000> suspicion_round_budget_;
 };

@@ -7,12 +7,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Long enough that CPU overload does not turn into a storm of handshakes.
 constexpr Duration kLinkTimeout = 10s;
+// For a peer whose kernel acknowledges what its agent does not answer.
+constexpr Duration kSilentPeerTimeout = 1min;
 constexpr Duration kShortLinkDuration = 3s;
 // After a partition TCP may back off for many seconds, so a closed host replaces stalled links.
 constexpr Duration kProbeStallDuration = 1800ms;
-constexpr std::int64_t kConnectionTokenCount = 64;
+constexpr Duration kMinHintedDialDuration = 250ms;
+constexpr Duration kSuspicionReportDuration = 500ms;
 
 void reset_link(Peer& peer) {
   peer.phase = LinkPhase::Down;
@@ -30,6 +32,7 @@ void LinkManager::handle_connected(Peer& peer) {
     peer.attempt_time = get_time();
   }
   peer.phase = LinkPhase::Connected;
+  peer.is_redial_deferred = false;
   peer.link = {.nonce = 1, .ping_time = get_time()};
   auto& budget = peer.account->message_budget;
   if (budget.try_take_tokens(get_time(), kConnectionTokenCount)) {
@@ -74,17 +77,29 @@ void LinkManager::handle_ping(Peer& peer, std::uint32_t nonce) {
 
 void LinkManager::handle_pong(Peer& peer, std::uint32_t nonce) {
   Link& link = peer.link;
-  if (nonce != link.nonce || link.ping_time == kNever) return;
+  if (nonce != link.nonce || link.ping_time == kNever || link.is_ping_deferred) return;
   link.evidence_time = std::exchange(link.ping_time, kNever);
   link.min_round_trip = std::min(link.min_round_trip, get_time() - link.evidence_time);
   peer.has_failed = false;
   if (get_time() - link.evidence_time >= kSlowReplyDuration) pacer_.handle_slow_pong(peer);
+  update_link_state(peer);
 }
 
 void LinkManager::send_ping(Peer& peer) {
   if (!peer.is_ready() || peer.link.ping_time != kNever) return;
+  transmit_ping(peer);
+}
+
+void LinkManager::transmit_ping(Peer& peer) {
   peer.link.ping_time = get_time();
-  context_.send_message(peer, Ping{++peer.link.nonce});
+  peer.link.is_ping_deferred = !await_send_slot(peer);
+  if (!peer.link.is_ping_deferred) context_.send_message(peer, Ping{++peer.link.nonce});
+}
+
+bool LinkManager::await_send_slot(const Peer& peer) {
+  if (!peer.is_remote) return true;
+  return await_time(wan_send_budget_.get_available_time()) &&
+         wan_send_budget_.try_take_tokens(get_time());
 }
 
 void LinkManager::broadcast_hello() {
@@ -103,6 +118,8 @@ void LinkManager::run() {
   for (const auto& peer : context_.peers) {
     if (peer->phase != LinkPhase::Down) {
       maintain_link(*peer);
+    } else if (peer->is_needed() && peer->is_redial_deferred) {
+      if (await_send_slot(*peer)) dial_peer(*peer);
     } else if (peer->is_needed() && !peer->has_failed) {
       // While the WAN is failing, new remote peers are left to probe dials.
       if (!is_wan_failing) is_wan_failing = pacer_.are_most_remote_peers_unresponsive();
@@ -118,9 +135,12 @@ void LinkManager::run() {
 
 void LinkManager::dial_new_peer(Peer& peer) {
   if (!peer.is_queried) {
-    if (peer.is_remote && !await_time(pacer_.get_next_wan_dial_time())) return;
-    if (!await_time(first_dial_budget_.get_available_time())) return;
+    if (peer.is_remote && pacer_.has_met_congestion() &&
+        !await_time(last_first_dial_time_ + pacer_.get_wan_probe_interval()))
+      return;
+    if (!await_time(first_dial_budget_.get_available_time()) || !await_send_slot(peer)) return;
     first_dial_budget_.take_tokens(get_time());
+    last_first_dial_time_ = get_time();
   }
   dial_peer(peer);
 }
@@ -128,35 +148,76 @@ void LinkManager::dial_new_peer(Peer& peer) {
 void LinkManager::maintain_link(Peer& peer) {
   const bool is_unused = !peer.is_needed() && peer.phase != LinkPhase::Connected &&
                          peer.link.remote_state.interest == Interest::None;
-  const bool has_timed_out =
-      peer.get_stall_duration(get_time()) >= kLinkTimeout && !pacer_.is_overloaded();
-  if (has_timed_out && peer.phase == LinkPhase::Connected) {
-    reject_peer(peer);
-  } else if (is_unused || has_timed_out) {
-    close_link(peer);
-  } else if (peer.phase != LinkPhase::Dialing && get_link_state(peer) != peer.link.sent_state) {
-    peer.link.sent_state = get_link_state(peer);
-    context_.send_message(peer, peer.link.sent_state);
+  const bool has_timed_out = is_path_stalled(peer, kLinkTimeout) ||
+                             peer.get_stall_duration(get_time()) >= kSilentPeerTimeout;
+  if (is_unused || has_timed_out) {
+    discard_link(peer);
+  } else if (peer.link.is_ping_deferred) {
+    transmit_ping(peer);
+  } else if (peer.phase != LinkPhase::Dialing) {
+    update_link_state(peer);
   }
+}
+
+// A suspicion that crossed the WAN after a heal would make the whole other side probe. So a link
+// that may be cut gets no update, and remote peers are told only of a new suspicion.
+void LinkManager::update_link_state(Peer& peer) {
+  LinkState state = get_link_state(peer);
+  if (peer.is_remote) {
+    if (peer.link.ping_time != kNever) return;
+    state.suspects_partition &= peer.link.sent_state.suspects_partition ||
+                                get_time() - context_.suspicion_time < kSuspicionReportDuration;
+  }
+  if (state == peer.link.sent_state || !await_send_slot(peer)) return;
+  peer.link.sent_state = state;
+  context_.send_message(peer, state);
+}
+
+void LinkManager::handle_redial_hint(const Peer& peer) {
+  if (peer.is_remote || context_.is_lease_open || pacer_.is_wan_congested() ||
+      !try_send_redial_hints()) {
+    return;
+  }
+  last_wan_probe_time_ = kDistantPast;
+  send_probe_dial();
+  // A false hint can use up this budget, after which the probe has to succeed first.
+  if (hinted_burst_budget_.try_take_tokens(get_time()))
+    start_dial_burst(Scope::Fleet, kMinHintedDialDuration);
+}
+
+bool LinkManager::try_send_redial_hints() {
+  if (!hint_budget_.try_take_tokens(get_time())) return false;
+  for (const auto& peer : context_.peers) {
+    if (!peer->is_remote && peer->is_flooding() && !peer->is_confident())
+      context_.send_message(*peer, RedialHint{});
+  }
+  return true;
 }
 
 void LinkManager::send_probe_dial() {
   last_probe_dial_time_ = get_time();
-  const auto get_rank = [](const Peer& peer) {
-    return std::tuple(peer.attempt_time == kDistantPast, peer.phase == LinkPhase::Dialing,
-                      peer.attempt_time);
+  const bool prefers_remote = last_wan_probe_time_ == kDistantPast;
+  const auto get_rank = [&](const Peer& peer) {
+    return std::tuple(prefers_remote && !peer.is_remote, peer.attempt_time == kDistantPast,
+                      peer.phase == LinkPhase::Dialing, peer.attempt_time);
   };
+  const bool allows_remote = get_time() >= last_wan_probe_time_ + pacer_.get_wan_probe_interval();
   Peer* selected = nullptr;
   for (const auto& peer : context_.peers) {
-    if (can_redial(*peer, kProbeStallDuration) &&
-        (selected == nullptr || get_rank(*peer) < get_rank(*selected))) {
+    if ((allows_remote || !peer->is_remote) &&
+        (selected == nullptr || get_rank(*peer) < get_rank(*selected)) &&
+        can_redial(*peer, kProbeStallDuration)) {
       selected = peer.get();
     }
   }
   if (selected == nullptr) return;
+  if (selected->is_remote) last_wan_probe_time_ = get_time();
+  const bool was_tried = selected->attempt_time != kDistantPast;
   dial_peer(*selected);
-  // A peer that accepts connections and then stalls or closes them proves nothing.
-  selected->is_probe_dial = selected->account->short_link_count.get_count(get_time()) == 0;
+  // A new peer may always have been reachable. One that accepts connections and then stalls or
+  // closes them proves nothing either.
+  selected->is_probe_dial =
+      was_tried && selected->account->short_link_count.get_count(get_time()) == 0;
 }
 
 void LinkManager::redial_failed_peers(const Peer& probed_peer) {
@@ -164,43 +225,59 @@ void LinkManager::redial_failed_peers(const Peer& probed_peer) {
   const bool is_allowed = probed_peer.is_remote ? pacer_.try_start_wan_burst(probed_peer)
                                                 : site_burst_budget_.try_take_tokens(get_time());
   if (!is_allowed) return;
+  if (probed_peer.is_remote) {
+    try_send_redial_hints();
+  } else {
+    // The WAN may have returned together with the site.
+    last_probe_dial_time_ = last_wan_probe_time_ = kDistantPast;
+  }
+  // A dial that began after the probe did may just be slow.
+  start_dial_burst(probed_peer.is_remote ? Scope::Fleet : Scope::Site,
+                   std::min(get_time() - probed_peer.attempt_time + 1ms, kSlowReplyDuration));
+}
+
+void LinkManager::start_dial_burst(Scope scope, Duration min_dial_duration) {
   pacer_.handle_dial_burst();
-  // A stall that began after the probe did may just be slow.
-  const Duration min_stall_duration =
-      std::min(get_time() - probed_peer.attempt_time + 1ms, kSlowReplyDuration);
   for (const auto& peer : context_.peers) {
-    const bool is_in_scope = probed_peer.is_remote || !peer->is_remote;
-    if (is_in_scope && peer->attempt_time != kDistantPast &&
-        can_redial(*peer, min_stall_duration)) {
-      dial_peer(*peer);
+    const bool is_dialing = peer->phase == LinkPhase::Dialing;
+    if ((scope == Scope::Fleet || !peer->is_remote) &&
+        can_redial(*peer, is_dialing ? min_dial_duration : kSlowReplyDuration)) {
+      discard_link(*peer);
+      peer->is_redial_deferred = true;
     }
   }
+  schedule_run();
 }
 
 bool LinkManager::can_redial(Peer& peer, Duration min_stall_duration) {
-  if (peer.interest == Interest::None ||
-      (peer.is_remote && get_time() < pacer_.get_next_wan_dial_time())) {
-    return false;
-  }
+  if (peer.interest == Interest::None) return false;
   if (peer.phase == LinkPhase::Down) {
-    return peer.account->redial_time <= get_time();
+    return peer.account->redial_time <= get_time() && !context_.is_muted(peer);
   }
   return !context_.is_lease_open && !pacer_.is_overloaded() &&
-         peer.get_stall_duration(get_time()) >= min_stall_duration;
+         is_path_stalled(peer, min_stall_duration);
+}
+
+bool LinkManager::is_path_stalled(const Peer& peer, Duration min_stall_duration) {
+  return peer.get_stall_duration(get_time()) >= min_stall_duration &&
+         !(peer.is_remote && pacer_.is_wan_congested()) &&
+         context_.network.is_awaiting_acknowledgement(peer.index);
+}
+
+void LinkManager::discard_link(Peer& peer) {
+  if (peer.phase == LinkPhase::Connected) reject_peer(peer);
+  if (peer.phase == LinkPhase::Down) return;
+  context_.network.disconnect_peer(peer.index);
+  reset_link(peer);
 }
 
 void LinkManager::dial_peer(Peer& peer) {
-  if (peer.phase == LinkPhase::Connected) reject_peer(peer);
-  if (peer.phase != LinkPhase::Down) close_link(peer);
+  discard_link(peer);
+  peer.is_redial_deferred = false;
   peer.phase = LinkPhase::Dialing;
   peer.attempt_time = get_time();
   ++context_.counters.dial_count;
   context_.network.connect_peer(peer.index);
-}
-
-void LinkManager::close_link(Peer& peer) {
-  context_.network.disconnect_peer(peer.index);
-  reset_link(peer);
 }
 
 void LinkManager::send_hello(Peer& peer, std::uint32_t nonce) {

@@ -8,14 +8,23 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Repair waits until the flood is over, and is spread out to avoid a burst on the WAN.
-constexpr Duration kMinRepairDelay = 700ms;
-constexpr Duration kRepairJitter = 1s;
+// Repair waits until the flood is over. It has many more WAN links than the flood, so each of them
+// has its own random time.
+constexpr Duration kMinRepairDelay = 500ms;
+constexpr Duration kRepairJitter = 1800ms;
 constexpr Duration kFullLinkRetryDelay = 50ms;
 constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
 constexpr std::size_t kMaxWanAnnouncedRecordCount = 16;
 constexpr std::size_t kMaxInitialOfferCount = 4;
 constexpr std::array kLogKinds{LogKind::Verified, LogKind::Relayed};
+
+// A peer that has proved the claim of a verified record needs another variant only to relay it.
+bool has_equivalent_record(const Peer& peer, const Record& record, std::uint64_t claim_key) {
+  const SyncState& sync = peer.link.sync.verified;
+  return sync.received_claim_key == claim_key &&
+         (record.signature.empty() ||
+          sync.received_alert_key == std::hash<AlertId>{}(record.alert_id));
+}
 
 }  // namespace
 
@@ -43,12 +52,7 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
     if (!peer->is_flooding()) continue;
     SyncState& sync = peer->link.sync[log];
     const bool has_alert = sync.received_alert_key == alert_key;
-    // A peer that has proved the claim needs another variant only to relay it. Repair tells it the
-    // new head after the flood.
-    if (log == LogKind::Verified && sync.received_claim_key == claim_key &&
-        (has_alert || record.signature.empty())) {
-      continue;
-    }
+    if (log == LogKind::Verified && has_equivalent_record(*peer, record, claim_key)) continue;
     if (has_alert ||
         (peer->is_remote && encoded_alert.size() > context_.settings.max_wan_push_bytes) ||
         context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
@@ -83,6 +87,13 @@ void LogSender::handle_link_ready(Peer& peer) {
   }
 }
 
+void LogSender::handle_ping(Peer& peer) {
+  const std::uint64_t head = context_.logs.verified.get_head();
+  if (head - peer.link.sync.verified.announced_head <= kMaxInitialOfferCount) {
+    send_offers(peer, LogKind::Verified);
+  }
+}
+
 void LogSender::announce_heads(Peer& peer) {
   for (const LogKind log : kLogKinds) {
     const std::uint64_t head = context_.logs[log].get_head();
@@ -110,29 +121,49 @@ Result<> LogSender::handle_fetch_request(Peer& peer, const FetchRequest& request
 }
 
 void LogSender::run() {
-  if (await_time(repair_time_)) send_repair_offers();
+  if (await_time(repair_time_)) schedule_repair_offers();
   for (const auto& peer : context_.peers) {
+    if (await_time(peer->link.repair_time)) send_repair_offers(*peer);
     for (const LogKind log : kLogKinds) answer_requests(*peer, log);
   }
 }
 
 void LogSender::schedule_repair() {
   if (repair_time_ != kNever) return;
-  repair_time_ = get_time() + kMinRepairDelay + context_.random.draw_duration(kRepairJitter);
+  repair_time_ = get_time() + kMinRepairDelay;
   schedule_run(repair_time_);
 }
 
-void LogSender::send_repair_offers() {
+void LogSender::schedule_repair_offers() {
+  const auto draw_time = [&] { return get_time() + context_.random.draw_duration(kRepairJitter); };
+  const TimePoint site_time = draw_time();
   repair_time_ = kNever;
   for (const auto& peer : context_.peers) {
     const bool is_bridge =
         std::any_of(bridged_services_.begin(), bridged_services_.end(),
                     [&](const ServiceKeys& keys) { return peer->runs_other_build(keys); });
-    const bool needs_repair = peer->link.remote_state.interest >= Interest::Repair;
-    if (needs_repair || is_bridge) send_offers(*peer, LogKind::Verified);
-    if (needs_repair) send_offers(*peer, LogKind::Relayed);
+    if (peer->link.repair_time == kNever &&
+        (is_bridge || peer->link.remote_state.interest >= Interest::Repair) &&
+        std::any_of(kLogKinds.begin(), kLogKinds.end(), [&](LogKind log) {
+          return peer->link.sync[log].announced_head != context_.logs[log].get_head();
+        })) {
+      peer->link.repair_time = peer->is_remote ? draw_time() : site_time;
+    }
   }
   bridged_services_.clear();
+}
+
+void LogSender::send_repair_offers(Peer& peer) {
+  peer.link.repair_time = kNever;
+  AlertLog& log = context_.logs.verified;
+  const Record* newest = log.find_record(log.get_head());
+  // Most repair links are mutual, so this halves the WAN traffic. The next pong announces the
+  // record.
+  const bool is_redundant = peer.is_remote && newest != nullptr &&
+                            peer.link.sync.verified.announced_head + 1 == log.get_head() &&
+                            has_equivalent_record(peer, *newest, compute_claim_key(newest->claim));
+  if (!is_redundant) send_offers(peer, LogKind::Verified);
+  if (peer.link.remote_state.interest >= Interest::Repair) send_offers(peer, LogKind::Relayed);
 }
 
 void LogSender::send_offers(Peer& peer, LogKind log) {

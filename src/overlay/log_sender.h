@@ -20,6 +20,8 @@ class LogSender : public Component {
   void include_other_builds(const ServiceKeys& service);
   // Must precede the pong that answers the first Hello.
   void handle_link_ready(Peer& peer);
+  // Must precede the pong. Offers in the same packet save the peer a sync request.
+  void handle_ping(Peer& peer);
   // Tells a peer whose interest rose the current heads.
   void announce_heads(Peer& peer);
 
@@ -29,7 +31,8 @@ class LogSender : public Component {
  private:
   void run() override;
   void schedule_repair();
-  void send_repair_offers();
+  void schedule_repair_offers();
+  void send_repair_offers(Peer& peer);
   void send_offers(Peer& peer, LogKind log);
   void answer_requests(Peer& peer, LogKind log);
   [[nodiscard]] RecordBatch load_requested_records(const Peer& peer, LogKind log,

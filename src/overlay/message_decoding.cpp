@@ -150,6 +150,8 @@ Result<Message> decode_message(ByteView encoding) {
       return read_roster_chunk(input.roster_chunk());
     case wire::Message::kReportRequest:
       return ReportRequest{};
+    case wire::Message::kRedialHint:
+      return RedialHint{};
     case wire::Message::kReport:
       TOCSIN_RETURN_IF_ERROR(check_limit("report_bytes", input.report().size(), kMaxReportBytes));
       return Report{input.report()};

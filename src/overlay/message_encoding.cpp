@@ -104,6 +104,8 @@ struct MessageWriter {
   void operator()(const ReportRequest& /*request*/) const { message.set_report_request(true); }
 
   void operator()(const Report& report) const { message.set_report(report.content); }
+
+  void operator()(const RedialHint& /*hint*/) const { message.set_redial_hint(true); }
 };
 
 }  // namespace

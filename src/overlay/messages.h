@@ -127,10 +127,15 @@ struct Report {
   bool operator==(const Report&) const = default;
 };
 
+// Tells closed neighbours that a host of the site has reached another site again.
+struct RedialHint {
+  bool operator==(const RedialHint&) const = default;
+};
+
 // std::monostate is a message type from a later release, which receivers ignore.
 using Message = std::variant<std::monostate, Hello, LinkState, Ping, Pong, RecordBatch, SyncRequest,
                              FetchRequest, CohortRequest, CohortReply, RosterRequest, RosterChunk,
-                             ReportRequest, Report>;
+                             ReportRequest, Report, RedialHint>;
 
 [[nodiscard]] Bytes encode_message(const Message& message);
 // Validates untrusted bytes, with memory use proportional to their size. It does not decode the

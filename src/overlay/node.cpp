@@ -57,18 +57,25 @@ class Node::Components {
     if (peer == nullptr || peer->phase < LinkPhase::Connected) return {};
     ++context.counters.received_message_count;
     auto& budget = peer->account->message_budget;
-    Result<> result;
-    if (budget.try_take_tokens(context.current_time, count_tokens(encoding.size()))) {
-      result = dispatch_message(*peer, encoding);
-      if (result) return result;
-      ++context.counters.malformed_message_count;
-      context.penalise_host(context.get_host_id(index));
-    } else {
+    if (!budget.try_take_tokens(context.current_time, count_tokens(encoding.size()))) {
       ++context.counters.rate_limited_message_count;
+      reject_peer(*peer);
+      return {};
     }
-    links.reject_peer(*peer);
-    handle_link_loss(*peer);
+    Result<> result = dispatch_message(*peer, encoding);
+    if (result) return result;
+    ++context.counters.malformed_message_count;
+    // The link stays open, because the peer could answer its closure with a handshake.
+    budget.take_tokens(context.current_time, kConnectionTokenCount);
+    if (!peer->is_ready()) reject_peer(*peer);
+    if (context.is_muted(*peer)) return {};
+    context.penalise_host(context.get_host_id(index));
     return result;
+  }
+
+  void reject_peer(Peer& peer) {
+    links.reject_peer(peer);
+    handle_link_loss(peer);
   }
 
   void handle_link_loss(const Peer& peer) {
@@ -153,6 +160,7 @@ class Node::Components {
     } else if (const auto* state = std::get_if<LinkState>(&message)) {
       handle_link_state(peer, *state);
     } else if (const auto* ping = std::get_if<Ping>(&message)) {
+      sender.handle_ping(peer);
       links.handle_ping(peer, ping->nonce);
     } else if (const auto* pong = std::get_if<Pong>(&message)) {
       links.handle_pong(peer, pong->nonce);
@@ -178,6 +186,8 @@ class Node::Components {
       roster.handle_chunk(peer, *chunk);
     } else if (std::holds_alternative<ReportRequest>(message)) {
       query.handle_request(peer);
+    } else if (std::holds_alternative<RedialHint>(message)) {
+      links.handle_redial_hint(peer);
     } else if (auto* report = std::get_if<Report>(&message)) {
       query.handle_report(peer, std::move(report->content));
     }
@@ -194,9 +204,10 @@ class Node::Components {
   }
 
   void handle_link_state(Peer& peer, const LinkState& state) {
+    const bool was_suspecting = peer.link.remote_state.suspects_partition;
     links.handle_link_state(peer, state);
     if (state.interest >= Interest::Repair) sender.announce_heads(peer);
-    if (state.suspects_partition) lease.handle_peer_suspicion();
+    if (state.suspects_partition && !was_suspecting) lease.handle_peer_suspicion();
   }
 
   TimePoint timer_deadline_ = kNever;

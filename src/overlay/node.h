@@ -42,8 +42,8 @@ class Node {
 
   void handle_connected(HostIndex peer, TimePoint current_time);
   void handle_disconnected(HostIndex peer, TimePoint current_time);
-  // An error describes a malformed message, for the log. The sender has already been penalised
-  // and disconnected, so errors are rate-limited.
+  // An error describes a malformed message, for the log. The sender is then muted, and causes
+  // no further error until that ends.
   Result<> handle_message(HostIndex peer, ByteView message, TimePoint current_time);
   void handle_timer(TimePoint current_time);
 

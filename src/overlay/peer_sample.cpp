@@ -8,10 +8,7 @@ namespace tocsin::overlay {
 namespace {
 
 constexpr int kQuorumLead = 16;
-
-bool is_confident(const Peer& peer) {
-  return peer.is_ready() && !peer.link.remote_state.suspects_partition;
-}
+constexpr Duration kFleetStartTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -20,9 +17,7 @@ bool PeerSample::has_quorum(const PeerPredicate& has_evidence) const {
   const std::size_t max_size = topology_.get_sample_candidates().get_max_size();
   if (max_size == 0) return true;
   const std::size_t self_count = context_.membership->get_member(context_.self).is_counted ? 1 : 0;
-  const auto sample = topology_.get_sample();
-  const std::size_t peer_count = std::count_if(
-      sample.begin(), sample.end(), [&](const Peer* peer) { return has_evidence(*peer); });
+  const std::size_t peer_count = count_peers(has_evidence);
   // The second condition ensures an honest peer when 30% of the hosts are hostile.
   return 2 * (peer_count + self_count) >= max_size + self_count &&
          10 * peer_count > 3 * (max_size + self_count);
@@ -32,16 +27,39 @@ bool PeerSample::has_confident_quarter(const PeerPredicate& has_evidence) const 
   const auto sample = topology_.get_base_sample();
   const std::size_t confident_count =
       std::count_if(sample.begin(), sample.end(),
-                    [&](const Peer* peer) { return is_confident(*peer) && has_evidence(*peer); });
+                    [&](const Peer* peer) { return peer->is_confident() && has_evidence(*peer); });
   return 4 * confident_count >= sample.size();
 }
 
-bool PeerSample::are_neighbours_open() const {
+bool PeerSample::has_remote_evidence(const PeerPredicate& has_evidence) const {
+  return count_peers(&Peer::is_remote) == 0 ||
+         count_peers([&](const Peer& peer) { return peer.is_remote && has_evidence(peer); }) > 0;
+}
+
+std::size_t PeerSample::count_peers(const PeerPredicate& predicate) const {
+  const auto sample = topology_.get_sample();
+  return std::count_if(sample.begin(), sample.end(),
+                       [&](const Peer* peer) { return predicate(*peer); });
+}
+
+// Each peer can prolong this only once, and only while most reachable peers are closed too.
+bool PeerSample::detect_fleet_start() {
+  const auto sample = topology_.get_base_sample();
+  const std::size_t ready_count =
+      std::count_if(sample.begin(), sample.end(), std::mem_fn(&Peer::is_ready));
+  if (ready_count > max_ready_count_) {
+    max_ready_count_ = ready_count;
+    growth_time_ = get_time();
+  }
+  return get_time() - growth_time_ < kFleetStartTimeout && are_most_responsive_peers_closed();
+}
+
+bool PeerSample::are_most_responsive_peers_closed() const {
   int lead = 0;
-  for (const auto& peer : context_.peers) {
-    if (peer->interest != Interest::Flood) continue;
-    lead +=
-        is_confident(*peer) && !peer->is_unresponsive(get_time(), kUnresponsiveTimeout) ? 1 : -1;
+  for (const Peer* peer : topology_.get_sample()) {
+    if (peer->is_ready() && !peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
+      lead += peer->is_confident() ? -1 : 1;
+    }
   }
   return lead > 0;
 }
@@ -52,6 +70,7 @@ bool PeerSample::is_caught_up(const Peer& peer) const {
 }
 
 void PeerSample::widen_sample(TimePoint close_time) {
+  if (detect_fleet_start()) return;
   const auto sample = topology_.get_sample();
   std::size_t responsive_count = 0;
   std::size_t unresponsive_count = 0;
@@ -59,6 +78,7 @@ void PeerSample::widen_sample(TimePoint close_time) {
   for (const Peer* peer : sample) {
     if (peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
       // A redial that is in progress decides nothing yet.
+      if (peer->is_redial_deferred) continue;
       if (peer->phase == LinkPhase::Down ||
           (get_time() - peer->attempt_time >= kUnresponsiveTimeout && !pacer_.is_overloaded())) {
         ++unresponsive_count;
@@ -74,13 +94,17 @@ void PeerSample::widen_sample(TimePoint close_time) {
   const std::size_t failed_count = unresponsive_count + stalled_count;
   if (sample.size() >= kQuorumLead + 2 * failed_count) return;
 
-  if (pacer_.is_wan_congested() && !are_neighbours_open()) return;
+  if (pacer_.is_wan_congested() && !pacer_.are_neighbours_open()) return;
   const Membership& membership = *context_.membership;
   if (2 * membership.get_site_size(context_.self) <= membership.get_counted_host_count() &&
       pacer_.are_most_remote_peers_unresponsive()) {
     return;
   }
-  if (3 * responsive_count >= 2 * unresponsive_count || are_neighbours_open()) {
+  // Closed peers have found no quorum either, so it then takes a clear majority.
+  const bool is_promising = are_most_responsive_peers_closed()
+                                ? 4 * responsive_count >= 5 * unresponsive_count
+                                : 3 * responsive_count >= 2 * unresponsive_count;
+  if (is_promising || pacer_.are_neighbours_open()) {
     topology_.set_sample_size(std::max(sample.size(), kQuorumLead + 4 * failed_count));
   }
 }

@@ -27,6 +27,12 @@ class PeerSample {
   [[nodiscard]] bool is_caught_up(const Peer& peer) const;
   // True if a quarter of the base sample has evidence and does not suspect a partition.
   [[nodiscard]] bool has_confident_quarter(const PeerPredicate& has_evidence) const;
+  // True if a remote peer has evidence, or the sample has no remote peer.
+  [[nodiscard]] bool has_remote_evidence(const PeerPredicate& has_evidence) const;
+  [[nodiscard]] std::size_t count_peers(const PeerPredicate& predicate) const;
+  [[nodiscard]] bool is_whole_fleet() const {
+    return topology_.get_sample_candidates().get_population() <= kBaseSampleSize;
+  }
 
   // Makes up for peers that are unresponsive, or that have stalled catch-up since `close_time`, but
   // only if that is likely to produce a quorum.
@@ -37,13 +43,17 @@ class PeerSample {
  private:
   // The length of the shortest prefix with the lead of a quorum, or zero.
   [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
-  [[nodiscard]] bool are_neighbours_open() const;
+  // True while sampled peers are still starting, so that waiting replaces further handshakes.
+  [[nodiscard]] bool detect_fleet_start();
+  [[nodiscard]] bool are_most_responsive_peers_closed() const;
   [[nodiscard]] TimePoint get_time() const { return context_.current_time; }
 
   const Context& context_;
   Topology& topology_;
   const DialPacer& pacer_;
   const CheckScheduler& checks_;
+  std::size_t max_ready_count_ = 0;       // In the base sample.
+  TimePoint growth_time_ = kDistantPast;  // When max_ready_count_ last rose.
 };
 
 }  // namespace tocsin::overlay

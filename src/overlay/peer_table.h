@@ -37,9 +37,10 @@ struct Link {
   LinkState remote_state;
   LinkState sent_state;
   std::uint32_t nonce = 0;
+  bool is_ping_deferred = false;           // The ping waits for its turn on the WAN.
   TimePoint ping_time = kNever;            // When the unanswered ping, if any, was sent.
   TimePoint evidence_time = kDistantPast;  // When the newest answered ping was sent.
-  TimePoint slow_pong_time = kDistantPast;
+  TimePoint repair_time = kNever;  // When the peer is offered the records that it was not sent.
   Duration min_round_trip = Duration::max();
   std::uint64_t roster_version = 0;
   std::vector<ServiceKeys> services;
@@ -58,11 +59,16 @@ struct Peer {
   bool is_queried = false;                // A fleet query needs the link.
   bool has_failed = false;                // An attempt or link failed after the last answered ping.
   bool is_probe_dial = false;             // Success suggests that a partition has healed.
+  bool is_redial_deferred = false;        // The dial waits for its turn on the WAN.
   Account* account = nullptr;             // Cached by the Context.
   TimePoint attempt_time = kDistantPast;  // Start of the newest attempt or inbound connection.
+  TimePoint slow_reply_time = kDistantPast;  // Of the newest late pong or handshake.
   Link link;
 
   [[nodiscard]] bool is_ready() const { return phase == LinkPhase::Ready; }
+  [[nodiscard]] bool is_confident() const {
+    return is_ready() && !link.remote_state.suspects_partition;
+  }
   [[nodiscard]] bool is_needed() const { return interest != Interest::None || is_queried; }
   [[nodiscard]] bool is_flooding() const {
     return is_ready() &&

@@ -1,7 +1,9 @@
 #include "platform/peer_socket.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace tocsin {
@@ -12,8 +14,17 @@ constexpr int kTcpRtoMaxMs = 44;
 constexpr int kTcpRtoMinUs = 45;
 constexpr int kTcpDelayedAckMaxUs = 46;
 
-void set_option(int descriptor, int level, int option, int value) {
-  setsockopt(descriptor, level, option, &value, sizeof(value));
+constexpr int kStalledRetransmissionCount = 2;
+
+bool set_option(int descriptor, int level, int option, int value) {
+  return setsockopt(descriptor, level, option, &value, sizeof(value)) == 0;
+}
+
+tcp_info read_tcp_info(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 }  // namespace
@@ -23,9 +34,11 @@ void tune_peer_socket(int descriptor) {
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
 
   // An alert is often one segment, whose loss only a timeout detects. By default that takes at
-  // least 200 ms and doubles each time. See journal/transport.md.
-  set_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
-  set_option(descriptor, IPPROTO_TCP, kTcpRtoMinUs, 20'000);
+  // least 200 ms and doubles each time. Short timeouts must still double, or retransmissions fill a
+  // congested link. See journal/transport.md.
+  if (!set_option(descriptor, IPPROTO_TCP, kTcpRtoMinUs, 20'000)) {
+    set_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  }
   set_option(descriptor, IPPROTO_TCP, kTcpRtoMaxMs, 1'000);
   set_option(descriptor, IPPROTO_TCP, kTcpDelayedAckMaxUs, 20'000);
 
@@ -41,6 +54,19 @@ void tune_peer_socket(int descriptor) {
 
 void defer_source_port_selection(int descriptor) {
   set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+}
+
+void reset_on_close_if_stalled(int descriptor) {
+  if (read_tcp_info(descriptor).tcpi_retransmits < kStalledRetransmissionCount) return;
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+}
+
+bool has_unacknowledged_segments(int descriptor) {
+  // SIOCOUTQ also counts data that could not be sent, as when the route is gone.
+  int byte_count = 0;
+  return read_tcp_info(descriptor).tcpi_state == TCP_SYN_SENT ||
+         ioctl(descriptor, SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
 }
 
 }  // namespace tocsin

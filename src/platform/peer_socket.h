@@ -9,4 +9,11 @@ void tune_peer_socket(int descriptor);
 // Lets bind choose only the source address, so that connect can share ports between destinations.
 void defer_source_port_selection(int descriptor);
 
+// If TCP is retransmitting without success, makes close() discard the data and send a reset. The
+// kernel would otherwise keep retransmitting for the closed socket.
+void reset_on_close_if_stalled(int descriptor);
+
+// True if the TCP socket has sent a SYN or data that is not acknowledged yet.
+[[nodiscard]] bool has_unacknowledged_segments(int descriptor);
+
 }  // namespace tocsin

@@ -243,6 +243,10 @@ std::size_t Link::get_queued_bytes() const {
   return plaintext_queue_.size() + ciphertext_queue_.size() - ciphertext_offset_;
 }
 
+bool Link::is_awaiting_acknowledgement() {
+  return has_unacknowledged_segments(socket_.native_handle());
+}
+
 void Link::update_buffered_bytes() {
   context_->total_buffered_bytes -= buffered_bytes_;
   buffered_bytes_ = is_open_ ? get_queued_bytes() + decoder_.get_buffered_bytes() : 0;
@@ -294,6 +298,9 @@ void Link::fail_link(LinkFailureType type, std::string reason) {
 // The buffers stay until destruction, because a frame handler may be reading them.
 void Link::release_resources() {
   is_open_ = false;
+  if (tls_ && socket_.is_open()) {
+    reset_on_close_if_stalled(socket_.native_handle());
+  }
   std::error_code ignored_error;
   socket_.close(ignored_error);
   clear_deadline();

@@ -15,8 +15,9 @@ namespace {
 constexpr const char* kProviderName = "tocsin-links";
 // The first name of each algorithm in the default provider. ECDSA is never negotiated, but libssl
 // disables Ed25519 certificates without it.
-constexpr std::array<std::string_view, 9> kAlgorithmNames{
-    "AES-128-GCM", "SHA2-256", "HMAC", "TLS13-KDF", "X25519", "ED25519", "ECDSA", "CTR-DRBG", "SEED-SRC"};
+constexpr std::array<std::string_view, 9> kAlgorithmNames{"AES-128-GCM", "SHA2-256", "HMAC",
+                                                          "TLS13-KDF",   "X25519",   "ED25519",
+                                                          "ECDSA",       "CTR-DRBG", "SEED-SRC"};
 
 bool is_needed(int operation, const OSSL_ALGORITHM& algorithm) {
   const std::string_view names = algorithm.algorithm_names;

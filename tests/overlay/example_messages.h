@@ -22,6 +22,7 @@ inline std::vector<Message> list_example_messages() {
           RosterRequest{0},
           RosterChunk{2, 10, 14, "data"},
           ReportRequest{},
+          RedialHint{},
           Report{},
           Report{"\xff"}};
 }

@@ -85,6 +85,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
     }
   }
   std::size_t get_queued_bytes(HostIndex /*peer*/) override { return queued_bytes_; }
+  bool is_awaiting_acknowledgement(HostIndex /*peer*/) override { return false; }
   Bytes sign_statement(ByteView /*statement*/) override { return "0"; }
   bool verify_statement(HostIndex signer, ByteView /*statement*/, ByteView signature) override {
     return signature == std::to_string(signer);
@@ -174,7 +175,7 @@ TEST_F(NodeTest, garbled_copy_and_false_claim_do_not_suppress_the_true_alert) {
   Record garbled = make_record(1);
   garbled.encoded_alert.back() ^= 1;
   EXPECT_FALSE(push_record(1, garbled));
-  EXPECT_THAT(disconnected_peers_, ElementsAre(1));
+  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
   ASSERT_TRUE(push_record(2, make_record(1, Build::Vulnerable, 99)));
   finish_check(CheckVerdict::Verified);
   EXPECT_EQ(sent_batches_.at(0).records.at(0).claim, claim_);
