@@ -18,6 +18,7 @@ constexpr Duration kSiteCongestionDuration = 20ms;
 constexpr Duration kMinCongestionDuration = 500ms;
 constexpr Duration kMaxCongestionDuration = 1min;
 constexpr Duration kMinBurstInterval = 500ms;
+constexpr std::size_t kSmallBurstDialCount = 4;
 constexpr Duration kFailedBurstInterval = 3s;
 
 }  // namespace
@@ -63,7 +64,9 @@ bool DialPacer::try_start_wan_burst(const Peer& probed_peer) {
     return false;
   }
   const Duration interval = current_time - std::exchange(last_wan_burst_time_, current_time);
-  if (interval > kFailedBurstInterval + 2 * get_wan_probe_interval()) return true;
+  if (interval > kFailedBurstInterval + 2 * get_wan_probe_interval() ||
+      count_remote_peers().unresponsive_count <= kSmallBurstDialCount)
+    return true;
   // The WAN works, yet the last burst did not open the lease.
   last_wan_burst_time_ = kDistantPast;
   start_congestion_period();
@@ -71,17 +74,21 @@ bool DialPacer::try_start_wan_burst(const Peer& probed_peer) {
 }
 
 bool DialPacer::are_most_remote_peers_unresponsive() const {
-  std::size_t responsive_count = 0;
-  std::size_t unresponsive_count = 0;
+  const auto [responsive_count, unresponsive_count] = count_remote_peers();
+  return unresponsive_count > 4 + 3 * responsive_count;
+}
+
+DialPacer::PeerCounts DialPacer::count_remote_peers() const {
+  PeerCounts counts;
   for (const auto& peer : context_.peers) {
     if (!peer->is_remote || !peer->is_needed()) continue;
     if (peer->is_unresponsive(context_.current_time, kSlowReplyDuration / 2)) {
-      ++unresponsive_count;
+      ++counts.unresponsive_count;
     } else if (peer->is_ready()) {
-      ++responsive_count;
+      ++counts.responsive_count;
     }
   }
-  return unresponsive_count > 4 + 3 * responsive_count;
+  return counts;
 }
 
 bool DialPacer::are_neighbours_open() const {

@@ -46,6 +46,12 @@ class DialPacer {
   [[nodiscard]] TimePoint get_last_burst_time() const { return last_burst_time_; }
 
  private:
+  struct PeerCounts {
+    std::size_t responsive_count = 0;
+    std::size_t unresponsive_count = 0;
+  };
+
+  [[nodiscard]] PeerCounts count_remote_peers() const;
   // Each period of congestion is about twice as long as the last, until the lease opens.
   void start_congestion_period();
   [[nodiscard]] std::size_t count_slow_peers(bool is_remote) const;

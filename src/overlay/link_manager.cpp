@@ -13,7 +13,7 @@ constexpr Duration kSilentPeerTimeout = 1min;
 constexpr Duration kShortLinkDuration = 3s;
 // After a partition TCP may back off for many seconds, so a closed host replaces stalled links.
 constexpr Duration kProbeStallDuration = 1800ms;
-constexpr Duration kMinHintedDialDuration = 250ms;
+constexpr Duration kStalledDialDuration = 250ms;
 constexpr Duration kSuspicionReportDuration = 500ms;
 
 void reset_link(Peer& peer) {
@@ -181,8 +181,7 @@ void LinkManager::handle_redial_hint(const Peer& peer) {
   last_wan_probe_time_ = kDistantPast;
   send_probe_dial();
   // A false hint can use up this budget, after which the probe has to succeed first.
-  if (hinted_burst_budget_.try_take_tokens(get_time()))
-    start_dial_burst(Scope::Fleet, kMinHintedDialDuration);
+  if (hinted_burst_budget_.try_take_tokens(get_time())) start_dial_burst(Scope::Fleet);
 }
 
 bool LinkManager::try_send_redial_hints() {
@@ -231,17 +230,15 @@ void LinkManager::redial_failed_peers(const Peer& probed_peer) {
     // The WAN may have returned together with the site.
     last_probe_dial_time_ = last_wan_probe_time_ = kDistantPast;
   }
-  // A dial that began after the probe did may just be slow.
-  start_dial_burst(probed_peer.is_remote ? Scope::Fleet : Scope::Site,
-                   std::min(get_time() - probed_peer.attempt_time + 1ms, kSlowReplyDuration));
+  start_dial_burst(probed_peer.is_remote ? Scope::Fleet : Scope::Site);
 }
 
-void LinkManager::start_dial_burst(Scope scope, Duration min_dial_duration) {
+void LinkManager::start_dial_burst(Scope scope) {
   pacer_.handle_dial_burst();
   for (const auto& peer : context_.peers) {
     const bool is_dialing = peer->phase == LinkPhase::Dialing;
     if ((scope == Scope::Fleet || !peer->is_remote) &&
-        can_redial(*peer, is_dialing ? min_dial_duration : kSlowReplyDuration)) {
+        can_redial(*peer, is_dialing ? kStalledDialDuration : kSlowReplyDuration)) {
       discard_link(*peer);
       peer->is_redial_deferred = true;
     }
@@ -254,8 +251,7 @@ bool LinkManager::can_redial(Peer& peer, Duration min_stall_duration) {
   if (peer.phase == LinkPhase::Down) {
     return peer.account->redial_time <= get_time() && !context_.is_muted(peer);
   }
-  return !context_.is_lease_open && !pacer_.is_overloaded() &&
-         is_path_stalled(peer, min_stall_duration);
+  return !context_.is_lease_open && is_path_stalled(peer, min_stall_duration);
 }
 
 bool LinkManager::is_path_stalled(const Peer& peer, Duration min_stall_duration) {

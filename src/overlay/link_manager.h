@@ -48,7 +48,7 @@ class LinkManager : public Component {
   void send_probe_dial();
   void redial_failed_peers(const Peer& probed_peer);
   // Redials the peers that have failed, or whose link or dial is stalled.
-  void start_dial_burst(Scope scope, Duration min_dial_duration);
+  void start_dial_burst(Scope scope);
   void dial_peer(Peer& peer);
   void discard_link(Peer& peer);
   void transmit_ping(Peer& peer);
