@@ -7,25 +7,55 @@
 
 namespace tocsin::overlay {
 
-Record* AlertLog::find_record(std::uint64_t sequence) {
-  const std::size_t index = find_index_after(sequence);
-  return index > 0 && records_[index - 1].sequence == sequence ? &records_[index - 1] : nullptr;
+Record AlertLog::Entry::to_offer() const {
+  return {.sequence = sequence,
+          .alert_id = alert_id,
+          .claim = {build->service, build->build_id, bug_id},
+          .is_contested = is_contested,
+          .origin_id = origin_id,
+          .alert_bytes = alert_bytes};
 }
 
-Record& AlertLog::append_record(Record record, std::uint64_t key) {
+Record AlertLog::Entry::to_record() const {
+  Record record = to_offer();
+  if (payload) {
+    record.signature = payload->signature;
+    record.encoded_alert = payload->encoded_alert;
+  }
+  return record;
+}
+
+std::optional<Record> AlertLog::find_record(std::uint64_t sequence) const {
+  const std::optional<std::size_t> index = find_index(sequence);
+  return index ? std::optional(entries_[*index].to_record()) : std::nullopt;
+}
+
+void AlertLog::append_record(const Record& record, std::uint64_t key) {
   assert(!contains_key(key));
   key_set_.insert(key);
   keys_.push_back(key);
-  record.sequence = ++head_;
-  return records_.emplace_back(std::move(record));
+  const ServiceBuild build{record.claim.service, record.claim.build_id};
+  const bool has_previous_build = !entries_.empty() && *entries_.back().build == build;
+  entries_.push_back(
+      {++head_, record.alert_id, record.claim.bug_id,
+       has_previous_build ? entries_.back().build : std::make_shared<ServiceBuild>(build),
+       record.origin_id, record.alert_bytes, record.is_contested});
+  if (record.signature.empty() && record.encoded_alert.empty()) return;
+  entries_.back().payload =
+      std::make_unique<Entry::Payload>(Entry::Payload{record.signature, record.encoded_alert});
+}
+
+void AlertLog::set_signature(std::uint64_t sequence, Bytes signature) {
+  std::unique_ptr<Entry::Payload>& payload = entries_[find_index(sequence).value()].payload;
+  if (!payload) payload = std::make_unique<Entry::Payload>();
+  payload->signature = std::move(signature);
 }
 
 void AlertLog::remove_record(std::uint64_t sequence) {
-  assert(find_record(sequence) != nullptr);
-  const auto index = static_cast<std::ptrdiff_t>(find_index_after(sequence)) - 1;
+  const auto index = static_cast<std::ptrdiff_t>(find_index(sequence).value());
   key_set_.erase(keys_[index]);
   keys_.erase(keys_.begin() + index);
-  records_.erase(records_.begin() + index);
+  entries_.erase(entries_.begin() + index);
 }
 
 void AlertLog::summarise_log(SyncRequest& request) const {
@@ -44,27 +74,25 @@ RecordBatch AlertLog::list_offers(const SyncRequest& request) const {
   for (std::size_t index = find_index_after(request.after_sequence); index < keys_.size();
        ++index) {
     if (is_in_equal_bucket(keys_[index])) continue;
-    const Record& record = records_[index];
     if (batch.records.size() == kMaxBatchRecordCount) {
-      batch.through_sequence = record.sequence - 1;
+      batch.through_sequence = entries_[index].sequence - 1;
       break;
     }
-    batch.records.push_back({record.sequence,
-                             record.alert_id,
-                             record.claim,
-                             record.is_contested,
-                             record.origin_id,
-                             {},
-                             {},
-                             record.alert_bytes});
+    batch.records.push_back(entries_[index].to_offer());
   }
   return batch;
 }
 
 std::size_t AlertLog::find_index_after(std::uint64_t sequence) const {
-  return std::partition_point(records_.begin(), records_.end(),
-                              [&](const Record& record) { return record.sequence <= sequence; }) -
-         records_.begin();
+  return std::partition_point(entries_.begin(), entries_.end(),
+                              [&](const Entry& entry) { return entry.sequence <= sequence; }) -
+         entries_.begin();
+}
+
+std::optional<std::size_t> AlertLog::find_index(std::uint64_t sequence) const {
+  const std::size_t index = find_index_after(sequence);
+  if (index == 0 || entries_[index - 1].sequence != sequence) return std::nullopt;
+  return index - 1;
 }
 
 std::vector<std::uint64_t> AlertLog::compute_digests(std::uint64_t salt,

@@ -73,7 +73,8 @@ void AlertRouter::relay_covered_record(const Record& record) {
 
 void AlertRouter::handle_build_change() {
   submitted_statements_ = {};
-  for (const Record& record : context_.logs.relayed.get_records()) {
+  for (const AlertLog::Entry& entry : context_.logs.relayed.get_entries()) {
+    const Record record = entry.to_record();
     submitted_statements_[compute_record_key(record) ^ record.origin_id] = checks_.submit_alert(
         record, decode_alert(record.encoded_alert).value(), AlertSource::Relay, true);
   }
@@ -104,7 +105,7 @@ bool AlertRouter::append_verified_record(Record record, std::uint64_t claim_key)
   record.origin_id = context_.get_host_id(context_.self);
   // Hosts prove a bug with different variants, so logs are reconciled by claim.
   AlertLog& log = context_.logs.verified;
-  log.append_record(std::move(record), log.contains_key(claim_key) ? record_key : claim_key);
+  log.append_record(record, log.contains_key(claim_key) ? record_key : claim_key);
   return true;
 }
 

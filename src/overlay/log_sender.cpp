@@ -30,7 +30,7 @@ bool has_equivalent_record(const Peer& peer, const Record& record, std::uint64_t
 
 void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
   const std::uint64_t head = context_.logs[log].get_head();
-  Record& record = *context_.logs[log].find_record(head);
+  Record record = context_.logs[log].find_record(head).value();
   if (record.signature.empty()) {
     // A fleet with one build never relays, so only the origin of an alert pays for a signature.
     const std::uint64_t build_key = compute_build_key(record.claim.service, record.claim.build_id);
@@ -39,7 +39,7 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
     };
     if (!bridged_services_.empty() || context_.settings.forwards_before_verifying ||
         context_.peers.count_peers(may_relay) > 0) {
-      sign_record(record);
+      sign_record(log, record);
     }
   }
   RecordBatch batch{log, head - 1, head, head, false, {record}};
@@ -156,10 +156,10 @@ void LogSender::schedule_repair_offers() {
 void LogSender::send_repair_offers(Peer& peer) {
   peer.link.repair_time = kNever;
   AlertLog& log = context_.logs.verified;
-  const Record* newest = log.find_record(log.get_head());
+  const std::optional<Record> newest = log.find_record(log.get_head());
   // Most repair links are mutual, so this halves the WAN traffic. The next pong announces the
   // record.
-  const bool is_redundant = peer.is_remote && newest != nullptr &&
+  const bool is_redundant = peer.is_remote && newest &&
                             peer.link.sync.verified.announced_head + 1 == log.get_head() &&
                             has_equivalent_record(peer, *newest, compute_claim_key(newest->claim));
   if (!is_redundant) send_offers(peer, LogKind::Verified);
@@ -213,19 +213,19 @@ RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
   for (; sequence != sequences.end() && byte_count < kSendWatermarkBytes &&
          batch.records.size() + batch.missing_sequences.size() < kMaxBatchRecordCount;
        ++sequence) {
-    Record* record = context_.logs[log].find_record(*sequence);
+    std::optional<Record> record = context_.logs[log].find_record(*sequence);
     std::optional<Bytes> encoded_alert;
-    if (record != nullptr) {
+    if (record) {
       encoded_alert = log == LogKind::Verified ? context_.host.load_alert(record->alert_id)
                                                : record->encoded_alert;
     }
-    if (record == nullptr || !encoded_alert) {
+    if (!record || !encoded_alert) {
       batch.missing_sequences.push_back(*sequence);
       continue;
     }
     const std::uint64_t build_key =
         compute_build_key(record->claim.service, record->claim.build_id);
-    if (!peer.runs_build(build_key)) sign_record(*record);
+    if (!peer.runs_build(build_key)) sign_record(log, *record);
     byte_count += encoded_alert->size();
     batch.records.emplace_back(*record).encoded_alert = std::move(*encoded_alert);
   }
@@ -233,9 +233,10 @@ RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
   return batch;
 }
 
-void LogSender::sign_record(Record& record) {
+void LogSender::sign_record(LogKind log, Record& record) {
   if (record.signature.empty()) {
     record.signature = context_.network.sign_statement(encode_statement(record));
+    context_.logs[log].set_signature(record.sequence, record.signature);
   }
 }
 

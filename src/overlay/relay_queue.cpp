@@ -16,21 +16,26 @@ constexpr Duration kBatchInterval = 150ms;
 constexpr std::size_t kLargeFleetHostCount = 2000;
 constexpr std::int64_t kLargeFleetTokenCount = 125;
 
+struct Usage {
+  HostId origin_id = 0;
+  std::size_t alert_bytes = 0;
+};
+
 // If `items` exceed kMaxBytes, returns the oldest item of the origin that uses the most.
 template <typename Items, typename Projection>
-auto find_excess_item(Items& items, const Projection& get_record) {
+auto find_excess_item(Items& items, const Projection& get_usage) {
   const auto count_bytes = [&](const auto& item) {
-    return std::max(get_record(item).encoded_alert.size(), kMinRecordBytes);
+    return std::max(get_usage(item).alert_bytes, kMinRecordBytes);
   };
   std::size_t total_bytes = 0;
   for (const auto& item : items) total_bytes += count_bytes(item);
   if (total_bytes <= kMaxBytes) return items.end();
 
   std::map<HostId, std::size_t> bytes_by_origin;
-  for (const auto& item : items) bytes_by_origin[get_record(item).origin_id] += count_bytes(item);
+  for (const auto& item : items) bytes_by_origin[get_usage(item).origin_id] += count_bytes(item);
   return std::max_element(items.begin(), items.end(), [&](const auto& first, const auto& second) {
-    return bytes_by_origin[get_record(first).origin_id] <
-           bytes_by_origin[get_record(second).origin_id];
+    return bytes_by_origin[get_usage(first).origin_id] <
+           bytes_by_origin[get_usage(second).origin_id];
   });
 }
 
@@ -65,9 +70,11 @@ void RelayQueue::submit_record(const Record& record, std::uint64_t record_key) {
     static_cast<void>(variant_budget_.try_take_tokens(get_time()));
   }
 
-  const auto get_record = [](const Entry& entry) -> const Record& { return entry.record; };
-  for (auto excess = find_excess_item(entries_, get_record); excess != entries_.end();
-       excess = find_excess_item(entries_, get_record)) {
+  const auto get_usage = [](const Entry& entry) {
+    return Usage{entry.record.origin_id, entry.record.encoded_alert.size()};
+  };
+  for (auto excess = find_excess_item(entries_, get_usage); excess != entries_.end();
+       excess = find_excess_item(entries_, get_usage)) {
     entries_.erase(excess);
     ++context_.counters.dropped_alert_count;
   }
@@ -82,8 +89,8 @@ void RelayQueue::run() {
         [](const Entry& first, const Entry& second) { return first.rank < second.rank; });
     if (!take_token(best->rank)) break;
     relayed_keys_[best->record_key] = true;
-    const Record& record =
-        context_.logs.relayed.append_record(std::move(best->record), best->record_key);
+    const Record& record = best->record;
+    context_.logs.relayed.append_record(record, best->record_key);
     ++context_.counters.relayed_alert_count;
     if (best->rank != kVariantRank && push_budget_.try_take_tokens(get_time())) {
       sender_.push_newest_record(LogKind::Relayed, record.encoded_alert);
@@ -121,9 +128,12 @@ bool RelayQueue::take_token(std::uint32_t rank) {
 }
 
 void RelayQueue::trim_log() {
-  const auto& records = context_.logs.relayed.get_records();
-  for (auto excess = find_excess_item(records, std::identity()); excess != records.end();
-       excess = find_excess_item(records, std::identity())) {
+  const auto& records = context_.logs.relayed.get_entries();
+  const auto get_usage = [](const AlertLog::Entry& entry) {
+    return Usage{entry.origin_id, entry.payload->encoded_alert.size()};
+  };
+  for (auto excess = find_excess_item(records, get_usage); excess != records.end();
+       excess = find_excess_item(records, get_usage)) {
     context_.logs.relayed.remove_record(excess->sequence);
   }
 }

@@ -35,10 +35,23 @@ TEST(AlertLog, removal_keeps_the_head_and_the_other_sequences) {
   AlertLog log;
   for (const std::uint64_t key : {10, 20, 30}) log.append_record({.origin_id = key}, key);
   log.remove_record(2);
-  EXPECT_EQ(log.find_record(2), nullptr);
+  EXPECT_EQ(log.find_record(2), std::nullopt);
   EXPECT_FALSE(log.contains_key(20));
   EXPECT_EQ(log.find_record(3)->origin_id, 30);
   EXPECT_EQ(log.get_head(), 3);
+}
+
+TEST(AlertLog, returns_every_field_of_a_record_and_a_later_signature) {
+  AlertLog log;
+  Record bare{1, {{1}}, {"first", {{2}}, {{3}}}, true, 4, "", "", 5};
+  const Record complete{2, {{6}}, {"second", {{2}}, {{7}}}, false, 8, "signature", "alert", 9};
+  log.append_record(bare, 10);
+  log.append_record(complete, 20);
+  EXPECT_EQ(log.find_record(1), bare);
+  EXPECT_EQ(log.find_record(2), complete);
+  bare.signature = "later";
+  log.set_signature(1, bare.signature);
+  EXPECT_EQ(log.find_record(1), bare);
 }
 
 }  // namespace
