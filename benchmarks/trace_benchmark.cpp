@@ -75,7 +75,7 @@ bool has_input_argument(const Trace&, const TracedExec& exec) {
 
 Result<> measure_session(ReplicaPool& pool, Tracer& tracer, const Session& session) {
   TOCSIN_RETURN_IF_ERROR(pool.replenish());
-  TOCSIN_ASSIGN_OR_RETURN(traced_replica, pool.acquire());
+  TOCSIN_ASSIGN_OR_RETURN(traced_replica, pool.acquire(ReplicaUse::TracingOnly));
   TOCSIN_ASSIGN_OR_RETURN(native_replica, pool.acquire());
   nlohmann::ordered_json report;
   const ResourceMeter trace_meter;

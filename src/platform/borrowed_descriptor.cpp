@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdlib>
+#include <sstream>
 #include <vector>
 
 #include "platform/files.h"
@@ -29,15 +29,16 @@ std::optional<std::uint64_t> read_append_offset(int descriptor) {
   return lseek(descriptor, 0, SEEK_CUR);
 }
 
-bool has_one_shot_entry(int epoll_descriptor) {
-  constexpr ByteView kLabel = " events:";
-  const Result<Bytes> text = read_file(fmt::format("/proc/self/fdinfo/{}", epoll_descriptor));
-  if (!text) return true;
-  for (std::size_t offset = 0; (offset = text->find(kLabel, offset)) != Bytes::npos;) {
-    offset += kLabel.size();
-    if ((std::strtoul(text->c_str() + offset, nullptr, 16) & EPOLLONESHOT) != 0) return true;
+Result<std::vector<EpollEntry>> list_epoll_entries(int epoll_descriptor) {
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(fmt::format("/proc/self/fdinfo/{}", epoll_descriptor)));
+  std::vector<EpollEntry> entries;
+  std::istringstream words(text);
+  for (std::string label; words >> label;) {
+    if (label != "tfd:") continue;
+    EpollEntry& entry = entries.emplace_back();
+    words >> std::dec >> entry.descriptor >> label >> std::hex >> entry.events;
   }
-  return false;
+  return entries;
 }
 
 std::optional<Bytes> receive_once(int socket, std::size_t max_bytes) {

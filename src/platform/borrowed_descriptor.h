@@ -3,8 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "common/bytes.h"
+#include "common/result.h"
 
 // Calls on a duplicate of another process's descriptor. None blocks or raises a signal.
 namespace tocsin {
@@ -14,8 +16,12 @@ namespace tocsin {
 [[nodiscard]] bool is_lingering_socket(int socket);
 // Returns the file offset, or std::nullopt unless the descriptor can only append.
 [[nodiscard]] std::optional<std::uint64_t> read_append_offset(int descriptor);
-// Whether an epoll instance has an entry with EPOLLONESHOT. True if that cannot be read.
-[[nodiscard]] bool has_one_shot_entry(int epoll_descriptor);
+
+struct EpollEntry {
+  int descriptor = -1;  // In the process that added the entry.
+  std::uint32_t events = 0;
+};
+[[nodiscard]] Result<std::vector<EpollEntry>> list_epoll_entries(int epoll_descriptor);
 
 // Makes one recv call. Returns std::nullopt if it fails, and no bytes at the end of the stream.
 [[nodiscard]] std::optional<Bytes> receive_once(int socket, std::size_t max_bytes);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <ctime>
 
@@ -47,6 +48,7 @@ MemoryMapping parse_mapping(std::string_view line) {
   const std::string_view permissions = take_field(line);
   mapping.is_writable = permissions.find('w') != std::string_view::npos;
   mapping.is_executable = permissions.find('x') != std::string_view::npos;
+  mapping.is_inaccessible = permissions.starts_with("---");
   mapping.is_shared = permissions.ends_with('s');
   mapping.file_offset = parse_number(take_field(line), 16);
   take_field(line);  // The device.
@@ -65,6 +67,18 @@ std::vector<MemoryMapping> read_memory_mappings(int task_id) {
     mappings.push_back(parse_mapping(take_field(text, '\n')));
   }
   return mappings;
+}
+
+bool has_populated_page(int task_id, std::uint64_t address, std::uint64_t size) {
+  constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
+  const std::uint64_t page_bytes = sysconf(_SC_PAGESIZE);
+  const FileDescriptor file(
+      open(fmt::format("/proc/{}/pagemap", task_id).c_str(), O_RDONLY | O_CLOEXEC));
+  std::vector<std::uint64_t> entries(size / page_bytes, kPresentOrSwapped);
+  std::ignore = pread(file.get(), entries.data(), entries.size() * sizeof(std::uint64_t),
+                      static_cast<off_t>(address / page_bytes * sizeof(std::uint64_t)));
+  return std::ranges::any_of(entries,
+                             [](std::uint64_t entry) { return (entry & kPresentOrSwapped) != 0; });
 }
 
 char read_task_state(int task_id) {

@@ -21,10 +21,18 @@ struct MemoryMapping {
   bool is_executable = false;
   bool is_shared = false;
   std::string path;  // Empty, "[stack]" and the like, or a path without the " (deleted)" suffix.
+  bool is_inaccessible = false;
+
+  [[nodiscard]] bool is_reservation() const {
+    return is_inaccessible && !is_shared && path.empty();
+  }
 };
 
 // The mappings are sorted by address.
 [[nodiscard]] std::vector<MemoryMapping> read_memory_mappings(int task_id);
+
+// False only if no page of the page-aligned range is resident or swapped out.
+[[nodiscard]] bool has_populated_page(int task_id, std::uint64_t address, std::uint64_t size);
 
 struct BlockedSyscall {
   std::int64_t number = 0;

@@ -19,6 +19,11 @@ using Registers = user_regs_struct;
 
 inline constexpr ByteView kSyscallInstruction = "\x0f\x05";
 
+struct SystemCall {
+  std::uint64_t number = 0;
+  std::array<std::uint64_t, 6> arguments{};
+};
+
 enum class TaskEventKind : std::uint8_t {
   Exited,        // `value` is the exit status.
   Killed,        // `value` is the fatal signal.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <tuple>
 
 #include "platform/ptrace_step.h"
 
@@ -25,11 +26,10 @@ int wait_for_stop(int process_group_id) {
 }
 
 // registers.rip is at a `syscall` instruction. Returns false unless the call succeeds.
-bool inject_call(int process_group_id, int task_id, Registers registers, const UndoCall& call) {
+bool inject_call(int process_group_id, int task_id, Registers registers, const SystemCall& call) {
   registers.rax = call.number;
-  registers.rdi = call.first_argument;
-  registers.rsi = call.second_argument;
-  registers.rdx = call.third_argument;
+  std::tie(registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9) =
+      std::tuple_cat(call.arguments);
   write_registers(task_id, registers);
   // An interrupt, or the trap of an interrupted step, may be pending and stop the task first.
   for (int step_count = 0; step_count < 3; ++step_count) {
@@ -37,7 +37,7 @@ bool inject_call(int process_group_id, int task_id, Registers registers, const U
     if (wait_for_stop(process_group_id) != task_id) return false;
     const Registers result = read_registers(task_id).value_or(registers);
     if (result.rip != registers.rip) {
-      return call.number == SYS_brk ? result.rax == call.first_argument
+      return call.number == SYS_brk ? result.rax == call.arguments[0]
                                     : static_cast<std::int64_t>(result.rax) >= 0;
     }
   }
@@ -82,8 +82,9 @@ Checkpoint::SavedPage* Checkpoint::save_page(std::uint64_t address, std::size_t 
 
 bool Checkpoint::read_page(std::uint64_t address, PageBytes& bytes) {
   const MemoryMapping* mapping = modules_->find_mapping(address);
-  const SavedPage* page =
-      mapping != nullptr && !mapping->is_shared ? save_page(address, kMaxCachedPageCount) : nullptr;
+  const SavedPage* page = mapping != nullptr && !mapping->is_shared && !mapping->is_reservation()
+                              ? save_page(address, kMaxCachedPageCount)
+                              : nullptr;
   if (page == nullptr || page->modified_end > 0)
     return read_task_range(process_id_, {address, bytes});
   bytes = page->bytes;
@@ -95,6 +96,7 @@ void Checkpoint::save_range(std::uint64_t address, std::uint64_t size) {
     const MemoryMapping* mapping = modules_->find_mapping(start);
     // The undo plan removes the mappings that the session made, but a stack cannot shrink.
     if (mapping == nullptr) return !is_below_stack(*modules_, start);
+    if (mapping->is_reservation()) return true;
     if (mapping->is_shared || !mapping->is_writable) return false;
     const std::size_t offset = start % kPageSize;
     SavedPage* page = save_page(start - offset, kMaxSavedPageCount);
@@ -133,7 +135,7 @@ bool Checkpoint::restore_memory() {
 
 bool Checkpoint::restore_process(int process_group_id) {
   const UndoPlan plan = *std::exchange(undo_plan_, std::nullopt);
-  const auto run_call = [&](int task_id, const UndoCall& call) {
+  const auto run_call = [&](int task_id, const SystemCall& call) {
     return inject_call(process_group_id, task_id, registers_by_task_.at(task_id), call);
   };
   std::ranges::for_each(plan.running_task_ids, interrupt_task);
@@ -143,7 +145,7 @@ bool Checkpoint::restore_process(int process_group_id) {
   for (const int task_id : plan.running_task_ids) {
     if (!run_call(task_id, {SYS_getpid})) return false;  // This leaves no stop pending.
   }
-  for (const UndoCall& call : plan.calls) {
+  for (const SystemCall& call : plan.calls) {
     if (!run_call(process_id_, call)) return false;
   }
   for (const auto& [task_id, registers] : registers_by_task_) write_registers(task_id, registers);

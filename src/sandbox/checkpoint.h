@@ -12,14 +12,6 @@
 
 namespace tocsin {
 
-// A system call that reverses an effect of a session, such as the close of a connection.
-struct UndoCall {
-  std::uint64_t number = 0;
-  std::uint64_t first_argument = 0;
-  std::uint64_t second_argument = 0;
-  std::uint64_t third_argument = 0;
-};
-
 // The state of a frozen replica before its first input. A tracer, which sees every instruction,
 // reports each change before making it, so that the replica can return to that state.
 // Invariants while it is valid:
@@ -29,7 +21,7 @@ struct UndoCall {
 class Checkpoint {
  public:
   struct UndoPlan {
-    std::vector<UndoCall> calls;
+    std::vector<SystemCall> calls;   // They reverse the effects on the kernel.
     std::set<int> running_task_ids;  // Each is in a single step. The other tasks are stopped.
   };
 

@@ -1,5 +1,6 @@
 #include "sandbox/replica.h"
 
+#include "platform/service_socket.h"
 #include "sandbox/replay.h"
 #include "sandbox/sandbox.h"
 
@@ -21,6 +22,10 @@ Result<ReplayOutcome> Replica::replay(const Session& session, const ReplayOption
 const ReplicaSpec& Replica::get_spec() const { return sandbox_->get_context().spec; }
 
 std::vector<int> Replica::get_task_ids() const { return sandbox_->get_tasks().get_task_ids(); }
+
+std::uint16_t Replica::get_client_port() const {
+  return get_bound_endpoint(sandbox_->get_descriptors().client.get()).value_or(Endpoint()).port;
+}
 
 Checkpoint* Replica::get_checkpoint() const { return sandbox_->get_checkpoint(); }
 

@@ -92,6 +92,7 @@ class Replica {
   [[nodiscard]] std::vector<int> get_task_ids() const;
   // Returns the thread group of a live task, or 0.
   [[nodiscard]] int get_process_id(int task_id) const;
+  [[nodiscard]] std::uint16_t get_client_port() const;
   // Null unless the use is TracingOnly and the service is one process.
   [[nodiscard]] Checkpoint* get_checkpoint() const;
   // Whether any task has called signalfd.

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "platform/ptrace.h"
+
 // Which registers and memory each x86-64 Linux system call reads and writes.
 
 namespace tocsin {
@@ -40,11 +42,6 @@ struct SystemCallSignature {
   // the program expects the kernel's writes for other threads.
   bool has_unlisted_effects = true;
   std::uint8_t flags_index = 0;  // The argument with the MSG_ flags of a receive; 0 if none.
-};
-
-struct SystemCall {
-  std::uint64_t number = 0;
-  std::array<std::uint64_t, 6> arguments{};
 };
 
 [[nodiscard]] bool is_linger_change(const SystemCall& call);

@@ -114,7 +114,7 @@ SystemCall SystemCalls::prepare_call(Task& task) {
   }
   if (call.number == SYS_execve) record_exec(task, call.arguments[0], call.arguments[1]);
   if (call.number == SYS_execveat) record_exec(task, call.arguments[1], call.arguments[2]);
-  undo_log_.prepare_call(task.id, call);
+  undo_log_.prepare_call(task, call);
   descriptors_.remove_closed_entries(call);
   return call;
 }

@@ -15,6 +15,7 @@
 
 #include "platform/borrowed_descriptor.h"
 #include "platform/open_file.h"
+#include "platform/service_socket.h"
 
 namespace tocsin {
 namespace {
@@ -30,6 +31,8 @@ struct OutputBuffer {
 
 // The sockets of a reversible call are IPv4 or IPv6 sockets.
 constexpr std::size_t kMaxAddressBytes = 28;
+
+constexpr std::uint64_t kMaxCommittedBytes = std::uint64_t{64} << 20;
 
 // Covers every call that record_call accepts.
 constexpr auto kOutputBuffers = std::to_array<OutputBuffer>({
@@ -55,6 +58,7 @@ constexpr auto kOutputBuffers = std::to_array<OutputBuffer>({
     {SYS_clock_gettime, 1, sizeof(timespec)},
     {SYS_getrusage, 1, sizeof(rusage)},
     {SYS_getrandom, 0, 1, 1},
+    {SYS_madvise, 0, 1, 1},
     {SYS_fstat, 1, sizeof(struct stat)},
     {SYS_newfstatat, 2, sizeof(struct stat)},
 });
@@ -66,19 +70,17 @@ bool is_one_of(std::uint64_t value, std::initializer_list<std::uint64_t> values)
 }  // namespace
 
 UndoLog::UndoLog(const Replica& replica, DescriptorTable& descriptors)
-    : checkpoint_(replica.get_checkpoint()),
-      descriptors_(descriptors),
-      protocol_(replica.get_spec().protocol) {}
+    : checkpoint_(replica.get_checkpoint()), descriptors_(descriptors), replica_(replica) {}
 
-void UndoLog::prepare_call(int task_id, const SystemCall& call) {
+void UndoLog::prepare_call(const Task& task, const SystemCall& call) {
   if (!is_active()) return;
-  if (!record_call(task_id, call)) checkpoint_->invalidate();
+  if (!record_call(task, call)) checkpoint_->invalidate();
   if (is_one_of(call.number, {SYS_openat, SYS_close, SYS_mmap, SYS_munmap})) {
-    unsettled_task_ids_.insert(task_id);
+    unsettled_task_ids_.insert(task.id);
   }
 }
 
-bool UndoLog::record_call(int task_id, const SystemCall& call) {
+bool UndoLog::record_call(const Task& task, const SystemCall& call) {
   const auto& arguments = call.arguments;
   switch (call.number) {
     case SYS_getpid:
@@ -99,10 +101,10 @@ bool UndoLog::record_call(int task_id, const SystemCall& call) {
                        {FUTEX_WAIT, FUTEX_WAKE, FUTEX_WAIT_BITSET, FUTEX_WAKE_BITSET});
     case SYS_epoll_wait:
     case SYS_epoll_pwait:
-      return record_epoll_wait(task_id, call);
+      return record_epoll_wait(task.id, call);
     case SYS_accept:
     case SYS_accept4:
-      return descriptors_.get_entry(task_id, arguments[0]).peer == DescriptorTable::Peer::Client;
+      return descriptors_.get_entry(task.id, arguments[0]).peer == DescriptorTable::Peer::Client;
     case SYS_openat:
       return (arguments[2] & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY;
     case SYS_read:
@@ -110,7 +112,7 @@ bool UndoLog::record_call(int task_id, const SystemCall& call) {
     case SYS_write:
     case SYS_writev:
     case SYS_sendto:
-      return is_opened(arguments[0]) || record_transfer(task_id, call);
+      return is_opened(arguments[0]) || record_transfer(task, call);
     case SYS_close:
     case SYS_shutdown:
     case SYS_setsockopt:
@@ -130,7 +132,12 @@ bool UndoLog::record_call(int task_id, const SystemCall& call) {
     case SYS_brk:
       return arguments[0] == 0 || record_break(arguments[0]);
     case SYS_mmap:
-      return (arguments[3] & ~std::uint64_t{MAP_NORESERVE}) == (MAP_PRIVATE | MAP_ANONYMOUS);
+      return (arguments[3] & ~std::uint64_t{MAP_NORESERVE | MAP_FIXED}) ==
+                 (MAP_PRIVATE | MAP_ANONYMOUS) &&
+             ((arguments[3] & MAP_FIXED) == 0 ||
+              is_unused_reservation(task.id, arguments[0], arguments[1]));
+    case SYS_madvise:
+      return arguments[2] == MADV_DONTNEED && can_discard_range(arguments[0], arguments[1]);
     case SYS_munmap: {
       const auto mapping = mapping_sizes_by_address_.find(arguments[0]);
       return mapping != mapping_sizes_by_address_.end() && mapping->second == arguments[1];
@@ -141,12 +148,13 @@ bool UndoLog::record_call(int task_id, const SystemCall& call) {
 }
 
 // The descriptor is older than the session.
-bool UndoLog::record_transfer(int task_id, const SystemCall& call) {
-  const DescriptorTable::Entry& entry = descriptors_.get_entry(task_id, call.arguments[0]);
+bool UndoLog::record_transfer(const Task& task, const SystemCall& call) {
+  const bool is_receive = get_system_call_signature(call.number).is_receive;
+  const DescriptorTable::Entry& entry = descriptors_.get_entry(task.id, call.arguments[0]);
   if (entry.peer == DescriptorTable::Peer::Client) {
-    return call.number != SYS_sendto || (call.arguments[3] & MSG_MORE) == 0;
+    return is_receive || is_sent_to_client(task, call);
   }
-  if (call.number == SYS_read || call.number == SYS_recvfrom) {
+  if (is_receive) {
     return entry.peer == DescriptorTable::Peer::RandomDevice;
   }
   if (!log_descriptors_.insert(static_cast<int>(call.arguments[0])).second) return true;
@@ -154,15 +162,52 @@ bool UndoLog::record_transfer(int task_id, const SystemCall& call) {
   if (!S_ISREG(file.mode)) return file.is_same_file(read_file_metadata(Path("/dev/null")));
   const std::optional<std::uint64_t> offset = read_append_offset(entry.duplicate.get());
   if (!offset) return false;
-  log_calls_.insert(log_calls_.begin(), {{SYS_ftruncate, call.arguments[0], file.size_bytes},
-                                         {SYS_lseek, call.arguments[0], *offset, SEEK_SET}});
+  // Descriptors can share a file, so the earliest size is restored last.
+  undo_calls_.insert(undo_calls_.begin(), {{SYS_ftruncate, {call.arguments[0], file.size_bytes}},
+                                           {SYS_lseek, {call.arguments[0], *offset, SEEK_SET}}});
   return true;
 }
 
-// Receiving the event of a one-shot entry disables that entry.
+// Receiving an event disables a one-shot entry, and consumes the edge of an edge-triggered one. The
+// next session renews only the edges of the service's port.
 bool UndoLog::record_epoll_wait(int task_id, const SystemCall& call) {
-  return !checkpoint_->mark_inspected(static_cast<int>(call.arguments[0])) ||
-         !has_one_shot_entry(descriptors_.get_entry(task_id, call.arguments[0]).duplicate.get());
+  if (!checkpoint_->mark_inspected(static_cast<int>(call.arguments[0]))) return true;
+  const auto entries =
+      list_epoll_entries(descriptors_.get_entry(task_id, call.arguments[0]).duplicate.get());
+  return entries && std::ranges::all_of(*entries, [&](const EpollEntry& entry) {
+           return (entry.events & EPOLLONESHOT) == 0 &&
+                  ((entry.events & EPOLLET) == 0 ||
+                   descriptors_.get_entry(task_id, entry.descriptor).peer ==
+                       DescriptorTable::Peer::Client);
+         });
+}
+
+bool UndoLog::is_sent_to_client(const Task& task, const SystemCall& call) const {
+  if (call.number != SYS_sendto || (call.arguments[3] & MSG_MORE) != 0) return false;
+  const auto destination = decode_socket_address(task.get_memory().load_bytes(
+      call.arguments[4], std::min(call.arguments[5], kMaxAddressBytes)));
+  return destination && destination->port == replica_.get_client_port();
+}
+
+// An allocator may commit a part of the address space that it reserved before the session.
+bool UndoLog::is_unused_reservation(int task_id, std::uint64_t address, std::uint64_t size) const {
+  const MemoryMapping* mapping = checkpoint_->get_modules()->find_mapping(address);
+  return mapping != nullptr && mapping->is_reservation() &&
+         size <= std::min(mapping->end - address, kMaxCommittedBytes) &&
+         !has_populated_page(task_id, address, round_up_to_page(size));
+}
+
+// The checkpoint saves writable pages, and the session's own pages need no saving.
+bool UndoLog::can_discard_range(std::uint64_t address, std::uint64_t size) const {
+  const auto can_discard_page = [this](std::uint64_t start, std::uint64_t length) {
+    const MemoryMapping* mapping = checkpoint_->get_modules()->find_mapping(start);
+    const auto is_committed_by = [start](const SystemCall& call) {
+      return call.number == SYS_mmap && start - call.arguments[0] < call.arguments[1];
+    };
+    return length == kPageSize && (mapping == nullptr || mapping->is_writable ||
+                                   std::ranges::any_of(undo_calls_, is_committed_by));
+  };
+  return size <= kMaxCommittedBytes && visit_page_parts(address, size, can_discard_page);
 }
 
 bool UndoLog::record_break(std::uint64_t new_break) {
@@ -206,6 +251,9 @@ void UndoLog::complete_call(int task_id, const SystemCall& call, std::int64_t re
             read_file_metadata(descriptors_.get_entry(task_id, result).duplicate.get()).mode)) {
       checkpoint_->invalidate();
     }
+  } else if (call.number == SYS_mmap && (call.arguments[3] & MAP_FIXED) != 0) {
+    undo_calls_.push_back(
+        {SYS_mmap, {call.arguments[0], call.arguments[1], PROT_NONE, call.arguments[3]}});
   } else if (call.number == SYS_mmap) {
     mapping_sizes_by_address_[result] = call.arguments[1];
   } else if (call.number == SYS_munmap) {
@@ -218,15 +266,15 @@ void UndoLog::complete_call(int task_id, const SystemCall& call, std::int64_t re
 void UndoLog::finish_log(std::set<int> running_task_ids) {
   // A connection that was not accepted stays in the listen queue.
   if (!is_active() || !unsettled_task_ids_.empty() ||
-      (protocol_ == Protocol::Tcp && !has_accepted_connection_)) {
+      (replica_.get_spec().protocol == Protocol::Tcp && !has_accepted_connection_)) {
     return;
   }
-  std::vector<UndoCall> calls = log_calls_;
-  if (has_moved_break_) calls.push_back({SYS_brk, *initial_break_});
+  std::vector<SystemCall> calls = undo_calls_;
+  if (has_moved_break_) calls.push_back({SYS_brk, {*initial_break_}});
   for (const auto& [address, size] : mapping_sizes_by_address_)
-    calls.push_back({SYS_munmap, address, size});
+    calls.push_back({SYS_munmap, {address, size}});
   for (const std::uint64_t descriptor : opened_descriptors_)
-    calls.push_back({SYS_close, descriptor});
+    calls.push_back({SYS_close, {descriptor}});
   checkpoint_->set_undo_plan({std::move(calls), std::move(running_task_ids)});
 }
 

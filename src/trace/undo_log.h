@@ -7,6 +7,7 @@
 
 #include "sandbox/checkpoint.h"
 #include "trace/descriptor_table.h"
+#include "trace/task.h"
 
 namespace tocsin {
 
@@ -18,7 +19,7 @@ class UndoLog {
   // Does nothing if the replica has no checkpoint.
   UndoLog(const Replica& replica, DescriptorTable& descriptors);
 
-  void prepare_call(int task_id, const SystemCall& call);
+  void prepare_call(const Task& task, const SystemCall& call);
   void complete_call(int task_id, const SystemCall& call, std::int64_t result);
   // Call before the tracee itself runs a prepared call.
   void save_outputs(const SystemCall& call);
@@ -32,19 +33,23 @@ class UndoLog {
     return opened_descriptors_.contains(static_cast<int>(descriptor));
   }
   // These return false if the call cannot be reversed.
-  [[nodiscard]] bool record_call(int task_id, const SystemCall& call);
-  [[nodiscard]] bool record_transfer(int task_id, const SystemCall& call);
+  [[nodiscard]] bool record_call(const Task& task, const SystemCall& call);
+  [[nodiscard]] bool record_transfer(const Task& task, const SystemCall& call);
   [[nodiscard]] bool record_epoll_wait(int task_id, const SystemCall& call);
   [[nodiscard]] bool record_break(std::uint64_t new_break);
+  [[nodiscard]] bool is_sent_to_client(const Task& task, const SystemCall& call) const;
+  [[nodiscard]] bool is_unused_reservation(int task_id, std::uint64_t address,
+                                           std::uint64_t size) const;
+  [[nodiscard]] bool can_discard_range(std::uint64_t address, std::uint64_t size) const;
 
   Checkpoint* checkpoint_;
   DescriptorTable& descriptors_;
-  Protocol protocol_;
+  const Replica& replica_;
   bool has_accepted_connection_ = false;
   std::set<int> opened_descriptors_;
   std::set<int> unsettled_task_ids_;  // Each is in a call whose result decides what to undo.
   std::set<int> log_descriptors_;
-  std::vector<UndoCall> log_calls_;  // Latest first, because descriptors can share a file.
+  std::vector<SystemCall> undo_calls_;
   std::map<std::uint64_t, std::uint64_t> mapping_sizes_by_address_;
   std::optional<std::uint64_t> initial_break_;
   bool has_moved_break_ = false;

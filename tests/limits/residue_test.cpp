@@ -6,7 +6,7 @@
 namespace tocsin {
 namespace {
 
-TEST(RestoredReplicaTest, DISABLED_shows_no_kernel_state_of_an_earlier_session) {
+TEST(RestoredReplicaTest, shows_no_kernel_state_of_an_earlier_session) {
   const auto pool = require_value(ReplicaPool::create(
       require_value(make_replica_spec({get_sibling_path("fixtures/residue-service"), "{port}"},
                                       Protocol::Udp)),

@@ -16,8 +16,8 @@ namespace {
 using testing::ElementsAre;
 using ProcessState = std::map<std::string, Bytes>;
 
-constexpr std::array kReversibleCommands = {"count", "allocate", "divide", "round",
-                                            "log",   "open",     "thread"};
+constexpr std::array kReversibleCommands = {"count", "allocate", "commit", "divide",
+                                            "round", "log",      "open",   "thread"};
 
 void add_memory(ProcessState& state, const std::vector<int>& task_ids) {
   for (const MemoryMapping& mapping : read_memory_mappings(task_ids.front())) {
@@ -130,11 +130,19 @@ TEST(Checkpoint, never_runs_a_restored_replica_natively) {
   EXPECT_FALSE(service.acquire_replica(ReplicaUse::TracingOnly).replay({"count"}));
 }
 
-TEST(Checkpoint, removes_the_keys_of_an_earlier_redis_session) {
+TEST(Checkpoint, restores_redis) {
   TracedService service({"/usr/bin/redis-server", "--port", "{port}", "--save", ""});
-  for (int count = 0; count < 3; ++count) {
+  std::size_t restored_count = 0;
+  for (int count = 0; count < 20 && restored_count < 2; ++count) {
+    const ProcessState initial_state = read_next_replica_state(service);
     EXPECT_THAT(service.trace_session({"INCR crates\r\n"}).replies, ElementsAre(":1\r\n"));
+    // A timer of Redis or of its allocator may have made a call that cannot be reversed.
+    const ProcessState state = read_next_replica_state(service);
+    if (state.at("task_id") != initial_state.at("task_id")) continue;
+    expect_equal_states(state, initial_state);
+    ++restored_count;
   }
+  EXPECT_EQ(restored_count, 2);
 }
 
 TEST(CallProxy, leaves_an_epoll_instance_with_a_signalfd_to_the_tracee) {

@@ -19,6 +19,8 @@ static volatile char request_count = '0';
 static char* volatile blocks[2];
 static volatile long double quotient = 1;
 static volatile char* shared_page;
+static char* reservation;
+static _Alignas(4096) char private_page[4096] = {1};
 static sem_t thread_request;
 static sem_t thread_reply;
 static int pipe_ends[2];
@@ -42,6 +44,14 @@ static void allocate_memory(void) {
   require(blocks[0][100000]++ == 0 && blocks[1][100000]++ == 0);
 }
 
+static void commit_and_discard_pages(void) {
+  require(mmap(reservation, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1,
+               0) == reservation &&
+          ++*reservation == 1);
+  require(!madvise(reservation, 4096, MADV_DONTNEED) &&
+          !madvise(private_page, 4096, MADV_DONTNEED));
+}
+
 static __attribute__((noinline)) void grow_stack(void) {
   volatile char buffer[1 << 19];
   buffer[0] = request_count;
@@ -50,6 +60,7 @@ static __attribute__((noinline)) void grow_stack(void) {
 
 static void run_reversible_command(const char* command) {
   if (strcmp(command, "allocate") == 0) allocate_memory();
+  if (strcmp(command, "commit") == 0) commit_and_discard_pages();
   if (strcmp(command, "divide") == 0) quotient /= 3;
   if (strcmp(command, "round") == 0) _MM_SET_ROUNDING_MODE(_MM_ROUND_UP);
   if (strcmp(command, "log") == 0) require(write(STDERR_FILENO, "x", 1) == 1);
@@ -128,6 +139,8 @@ int main(int argument_count, char** arguments) {
   require(!sem_init(&thread_request, 0, 0) && !sem_init(&thread_reply, 0, 0) &&
           !pthread_create(&thread, &attributes, serve_thread_requests, NULL) &&
           !pipe2(pipe_ends, O_CLOEXEC));
+  reservation = mmap(NULL, 1 << 16, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  private_page[0] = 2;
   shared_page = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 
   const struct sockaddr_in address = {.sin_family = AF_INET,
