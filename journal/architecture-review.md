@@ -9,6 +9,7 @@ that the manual names.
 | Finding | Change |
 |---|---|
 | On a clean Debian 12 root, set-up removed the systemd links of nginx, Redis, HAProxy, Prometheus and Serf, but left their SysV start links | `scripts/install-dependencies` disables the init scripts that it added |
+| `common` and `platform` formed a link cycle, through `message_channel` and `message_framing` | Both moved to `platform` |
 | The lint gate failed: one type error, two unformatted files | Corrected |
 | `write_task_memory` and `ChildProcess::get_pidfd` had no caller | Removed |
 | Five functions in `src/filter` and `sim` had no caller; five comments in `src` named a toy | Removed; renamed |
@@ -19,7 +20,6 @@ that the manual names.
 | Finding | Remedy |
 |---|---|
 | `detector` and `worker` include each other. The libraries have no cycle: `detector/analysis*` and `minimiser` are a separate one, which runs in the worker. | Move those files to `src/worker` |
-| `common` and `platform` form a link cycle, through `message_channel` and `message_framing` | Give those two files a module above both |
 | `config` depends on eight modules, because it fills their settings types directly | Acceptable for wiring code; the alternative repeats every default |
 | `sandbox`, `supervisor` and `trace` include Linux headers in 26 files, for constants and structure layouts. A search for 21 common calls found none outside `platform`. | A Windows port replaces these three modules as well as `platform` |
 | Five toys' `traffic.py` repeat a block of about eight lines | Share it |

@@ -58,3 +58,23 @@ then block a request that the new build handles safely (P6), and a rollback was 
 | The guard asks the agent before each block | It costs a round trip, and does nothing for a rollback. |
 | The supervisor closes a pipe or socket that the guard watches | The guard can read client input first in the same `epoll_wait` batch. |
 | A flag in a sealed `memfd`, read with the lease (chosen) | One load for each read, with no ordering problem. The agent's channel to the guard had to learn to carry descriptors. |
+
+## Restarting in the same namespaces
+
+In a hostile 1,000-host drill on one machine about 450 services crash together, and each took 1.7 s
+(median) to restart. A restart uses only 4 ms of CPU, so reusing the namespaces was first rejected as a
+gain of under 2 ms. That was the wrong measure. Kernel stacks showed nearly every supervisor asleep on
+`namespace_sem`: a launch makes about 30 mount operations, and on a busy machine each hand-over of that
+lock waits for the next holder to be scheduled. Replicas need the same lock.
+
+The init process now stays after a crash. It kills what is left of the service and forks again.
+
+| Real processes, 32 cores | New namespaces | Same namespaces |
+|---|---|---|
+| One restart: supervisor CPU, three runs of 60 | 3.8 to 4.1 ms | 2.3 to 2.7 ms |
+| 400 crashes at once beside 160 busy loops: median, maximum; one run | 2,735, 3,302 ms | 105, 575 ms |
+| The drill: median, maximum; one run each, with other changes between them | 1,709, 2,472 ms | 291, 1,555 ms |
+
+The service lacks the capabilities to change its mounts or to trace the init process. It can lower that
+process's resource limits, which its successor inherits. A launch that fails, and `tocsin service
+restart`, get new namespaces.
