@@ -9,12 +9,14 @@ Framer::Framer(Framing framing, const LengthPrefix& length_prefix, std::size_t m
       max_frame_bytes_(max_frame_bytes),
       is_datagram_(framing == Framing::Datagram) {}
 
-void Framer::split_input(ByteView input, std::vector<Frame>& frames) {
+std::size_t Framer::split_input(ByteView input, std::vector<Frame>& frames,
+                                std::size_t max_frame_count) {
   if (is_datagram_) {
     frames.push_back({static_cast<std::uint32_t>(input.size()), FrameKind::Request});
-    return;
+    return 0;
   }
   while (scanner_ && !input.empty()) {
+    if (frames.size() >= max_frame_count) return input.size();
     const auto [length, outcome] = scanner_->scan_input(input);
     input.remove_prefix(length);
     partial_bytes_ += length;
@@ -33,6 +35,7 @@ void Framer::split_input(ByteView input, std::vector<Frame>& frames) {
     partial_bytes_ += input.size();
     emit_frames(FrameKind::Chunk, frames);
   }
+  return 0;
 }
 
 void Framer::flush_partial_frame(std::vector<Frame>& frames) {

@@ -34,7 +34,10 @@ class Framer {
   Framer(Framing framing, const LengthPrefix& length_prefix, std::size_t max_frame_bytes);
 
   // Appends the frames that `input` completes. With datagram framing `input` is one datagram.
-  void split_input(ByteView input, std::vector<Frame>& frames);
+  // Stops after a frame once `frames` has max_frame_count elements, and returns the number
+  // of bytes that it has not consumed, with which the next call's input must start.
+  std::size_t split_input(ByteView input, std::vector<Frame>& frames,
+                          std::size_t max_frame_count = SIZE_MAX);
 
   // Appends the incomplete request, if any, as a fragment. Its remainder is then not held.
   void flush_partial_frame(std::vector<Frame>& frames);

@@ -7,6 +7,8 @@ namespace {
 
 // The capacity of held_frames_ that an idle session keeps, so that requests need no allocation.
 constexpr std::size_t kMaxIdleFrameCapacity = 64;
+// A frame can need more memory than its bytes, so held input is split only this far ahead.
+constexpr std::size_t kMaxSplitFrameCount = 1024;
 constexpr std::size_t kMinSummarisedFrameCount = 16;
 // A summary is tried if it has this many times fewer bytes than the whole session.
 constexpr std::size_t kMinSummaryReduction = 2;
@@ -28,8 +30,9 @@ SessionInspector::~SessionInspector() { context_.log.close_session(session_); }
 void SessionInspector::add_input(ByteView input, TimePoint current_time) {
   if (state_ == State::Terminated) return;
   if (held_bytes_.empty()) {
-    framer_.split_input(input, held_frames_);
-    input.remove_prefix(process_frames(input, current_time));
+    unsplit_bytes_ = input.size();
+    split_frames(input);
+    input.remove_prefix(process_input(input, current_time));
     if (!input.empty()) held_bytes_ = input;
   } else {
     hold_input(input);
@@ -38,12 +41,13 @@ void SessionInspector::add_input(ByteView input, TimePoint current_time) {
 }
 
 void SessionInspector::hold_input(ByteView input) {
-  framer_.split_input(input, held_frames_);
   held_bytes_ += input;
+  unsplit_bytes_ += input.size();
+  split_frames(held_bytes_);
 }
 
 void SessionInspector::release_frames(TimePoint current_time) {
-  held_bytes_.erase(0, process_frames(held_bytes_, current_time));
+  held_bytes_.erase(0, process_input(held_bytes_, current_time));
   if (held_bytes_.empty()) held_bytes_.shrink_to_fit();
 }
 
@@ -58,6 +62,21 @@ Admission SessionInspector::get_admission(TimePoint current_time) const {
 bool SessionInspector::must_hold(Admission admission) const {
   return (admission == Admission::Hold && context_.settings.mode == GuardMode::Enforce) ||
          (is_datagram() && !context_.backend);
+}
+
+void SessionInspector::split_frames(ByteView input) {
+  unsplit_bytes_ = framer_.split_input(input.substr(input.size() - unsplit_bytes_), held_frames_,
+                                       kMaxSplitFrameCount);
+}
+
+std::size_t SessionInspector::process_input(ByteView input, TimePoint current_time) {
+  std::size_t length = process_frames(input, current_time);
+  while (unsplit_bytes_ > 0 && state_ != State::Terminated) {
+    split_frames(input);
+    if (state_ != State::Idle) break;
+    length += process_frames(input.substr(length), current_time);
+  }
+  return length;
 }
 
 std::size_t SessionInspector::process_frames(ByteView input, TimePoint current_time) {

@@ -94,6 +94,9 @@ class SessionInspector {
   [[nodiscard]] bool is_datagram() const { return context_.settings.protocol == Protocol::Udp; }
   [[nodiscard]] Admission get_admission(TimePoint current_time) const;
   [[nodiscard]] bool must_hold(Admission admission) const;
+  // `input` starts with held_frames_ and ends with the unsplit bytes. Returns as process_frames.
+  std::size_t process_input(ByteView input, TimePoint current_time);
+  void split_frames(ByteView input);
   // `input` starts with held_frames_. Returns the number of bytes forwarded or dropped.
   std::size_t process_frames(ByteView input, TimePoint current_time);
   // Returns Pass, with the frame in the log; or another action, with the log unchanged.
@@ -113,7 +116,8 @@ class SessionInspector {
   SessionLog::Handle session_;
   Framer framer_;
   SessionMatcher matcher_;
-  Bytes held_bytes_;  // held_frames_, then the incomplete request.
+  Bytes held_bytes_;  // held_frames_, then the incomplete request or the unsplit bytes.
+  std::size_t unsplit_bytes_ = 0;  // That the framer has not seen.
   std::vector<Frame> held_frames_;
   std::size_t approved_frame_count_ = 0;  // Leading held frames that screening has passed.
   std::size_t batch_frame_count_ = 0;     // Held frames in the outstanding screening request.

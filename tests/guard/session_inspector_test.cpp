@@ -90,6 +90,16 @@ RC_GTEST_PROP(SessionInspectorProperty, forwards_exactly_the_frames_before_the_t
   RC_ASSERT(forwarded == expected);
 }
 
+RC_GTEST_PROP(SessionInspectorProperty, finds_the_trigger_among_thousands_of_held_frames, ()) {
+  const Bytes expected(draw_size(0, 3000), '\n');
+  const Bytes stream = expected + "TRIGGER" + Bytes(draw_size(0, 3000), '\n');
+  const std::size_t first_segment_bytes = draw_size(0, stream.size());
+  InspectorModel model(Framing::Line);
+  model.add_segment(stream.substr(0, first_segment_bytes));
+  model.add_segment(stream.substr(first_segment_bytes));
+  RC_ASSERT(concatenate_messages(model.finish_input()) == expected);
+}
+
 RC_GTEST_PROP(SessionInspectorProperty, forwards_every_datagram_but_the_triggers, ()) {
   Session datagrams(draw_size(1, 40));
   InspectorModel model(Framing::Datagram);

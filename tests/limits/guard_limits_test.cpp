@@ -122,7 +122,7 @@ TEST_F(GuardLimitTest, holds_little_for_clients_that_send_tiny_frames_to_a_close
     ASSERT_TRUE(connection.service.receive_bytes(lines.size()) == lines);
 }
 
-TEST_F(GuardLimitTest, DISABLED_holds_little_for_clients_whose_tiny_frames_wait_for_screening) {
+TEST_F(GuardLimitTest, holds_little_for_clients_whose_tiny_frames_wait_for_screening) {
   start_capped_guard(48, Framing::Line);
   add_exact_filter({"TRIGGER\n"});
   is_screening_automatic_ = false;
