@@ -3,6 +3,7 @@
 ## Problem
 
 Every request crosses the guard, so with 100 filters it should cost no more than HAProxy in TCP mode.
+This is the first design; [guard-wake-ups.md](guard-wake-ups.md) continues it and corrects its roofline.
 
 ## Method
 
