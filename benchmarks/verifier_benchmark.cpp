@@ -59,7 +59,7 @@ void run_round(const ToyAlert& toy, Samples& samples) {
   start_pool();
   const auto first_attempt = fixture->wait_for_result<CheckResult>([&](const auto& handler) {
     fixture->pool.check_alert(make_forged_alert(freight::build_hang_request()),
-                              ClaimMatching::Exact, {handler}, 0);
+                              ClaimMatching::Exact, {handler}, CheckAttempt{});
   });
   record_time("hang");
   require_verdict(first_attempt, Verdict::Inconclusive);

@@ -136,13 +136,13 @@ bool SimulatedHost::has_filter(std::optional<std::uint32_t> bug_index) const {
 }
 
 void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/,
-                                const Alert& alert, std::uint32_t attempt_index) {
+                                const Alert& alert, CheckAttempt attempt) {
   const CostModel& costs = world_.get_settings().costs;
   const auto exploit = parse_exploit(alert);
   if (exploit) ++valid_check_count_;
   const Duration cost = is_hanging(alert)
                             ? costs.check + costs.check_timeouts[std::min<std::size_t>(
-                                                attempt_index, costs.check_timeouts.size() - 1)]
+                                                attempt.index, costs.check_timeouts.size() - 1)]
                             : costs.check;
   schedule_replay(cost, costs.check_padding, [this, check_id, alert, exploit] {
     if (exploit && exploit->triggers_build(build_)) {

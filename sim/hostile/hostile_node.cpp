@@ -11,7 +11,7 @@ namespace {
 class EmptyHost : public overlay::HostEnvironment {
  public:
   void start_check(overlay::CheckId /*check_id*/, const AlertId& /*alert_id*/,
-                   const Alert& /*alert*/, std::uint32_t /*attempt_index*/) override {}
+                   const Alert& /*alert*/, CheckAttempt /*attempt*/) override {}
   overlay::Coverage get_coverage(const Alert& /*alert*/) override { return {}; }
   std::optional<Bytes> load_alert(const AlertId& /*alert_id*/) override { return std::nullopt; }
   void set_lease_deadline(TimePoint /*deadline*/) override {}

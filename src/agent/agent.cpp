@@ -249,7 +249,7 @@ ByteView Agent::get_roster_encoding() { return network_.get_identity().roster->g
 Bytes Agent::get_self_report() { return encode_self_report(*this); }
 
 void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
-                        std::uint32_t attempt_index) {
+                        CheckAttempt attempt) {
   const auto report_result = [this, check_id](const CheckResult& result) {
     node_.handle_check_result(check_id, to_overlay_verdict(result.verdict),
                               compute_bug_id(result.bug.type, result.bug.site), get_current_time());
@@ -258,7 +258,7 @@ void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, 
   if (service == nullptr)
     return asio::post(context_.io_context, [report_result] { report_result({}); });
   // A peer with this build may forward an alert that was made on another one.
-  service->check_alert(alert, ClaimMatching::AnyViolation, report_result, attempt_index);
+  service->check_alert(alert, ClaimMatching::AnyViolation, report_result, attempt);
 }
 
 overlay::Coverage Agent::get_coverage(const Alert& alert) {

@@ -214,9 +214,8 @@ void ProtectedService::abandon_checks() {
 }
 
 void ProtectedService::check_alert(const Alert& alert, ClaimMatching matching,
-                                   VerdictHandler handler,
-                                   std::optional<std::size_t> attempt_index) {
-  start_check({alert, std::move(handler)}, matching, attempt_index);
+                                   VerdictHandler handler, std::optional<CheckAttempt> attempt) {
+  start_check({alert, std::move(handler)}, matching, attempt);
 }
 
 void ProtectedService::submit_alert(const Alert& alert, ClaimMatching matching,
@@ -225,7 +224,7 @@ void ProtectedService::submit_alert(const Alert& alert, ClaimMatching matching,
 }
 
 void ProtectedService::start_check(PendingCheck pending_check, ClaimMatching matching,
-                                   std::optional<std::size_t> attempt_index) {
+                                   std::optional<CheckAttempt> attempt) {
   if (!pool_)
     return post_inconclusive_result(context_.io_context, std::move(pending_check.handler));
   const auto check = pending_checks_.insert(pending_checks_.end(), std::move(pending_check));
@@ -238,7 +237,7 @@ void ProtectedService::start_check(PendingCheck pending_check, ClaimMatching mat
              install_filter(std::move(check->proof->alert), std::move(filter));
              pending_checks_.erase(check);
            }},
-      attempt_index);
+      attempt);
 }
 
 void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,

@@ -38,7 +38,7 @@ class ProtectedService {
 
   // Calls `handler` once, from the event loop. A proof leads to a filter.
   void check_alert(const Alert& alert, ClaimMatching matching, VerdictHandler handler,
-                   std::optional<std::size_t> attempt_index = std::nullopt);
+                   std::optional<CheckAttempt> attempt = std::nullopt);
   // Like check_alert, for an alert that did not come from a peer: a proof also floods it.
   void submit_alert(const Alert& alert, ClaimMatching matching, VerdictHandler handler);
 
@@ -93,7 +93,7 @@ class ProtectedService {
   void defer_build(RunningService service, Duration delay);
   void serve_deferred_build();
   void start_check(PendingCheck pending_check, ClaimMatching matching,
-                   std::optional<std::size_t> attempt_index);
+                   std::optional<CheckAttempt> attempt);
   void handle_stopped(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_detection(Detection detection);

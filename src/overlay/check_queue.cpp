@@ -26,7 +26,7 @@ bool CheckQueue::add_alert(QueuedAlert&& entry) {
 
   usage_by_origin[entry.record.origin_id] = {usage.alert_count + 1, usage.byte_count + byte_count};
   byte_count_ += byte_count;
-  ++copy_counts_[entry.record.alert_id];
+  ++copy_counts_[entry.record.alert_id][entry.record.origin_id];
   if (usage.alert_count > 0 && entry.source != AlertSource::Relay) {
     for (QueuedAlert& other : entries_) {
       if (other.record.origin_id == entry.record.origin_id && other.claim_key == entry.claim_key &&
@@ -53,7 +53,9 @@ QueuedAlert CheckQueue::remove_alert(Iterator entry) {
   usage.byte_count -= record.encoded_alert.size();
   byte_count_ -= record.encoded_alert.size();
   if (--usage.alert_count == 0) get_usage(removed.source).erase(record.origin_id);
-  if (--copy_counts_.at(record.alert_id) == 0) copy_counts_.erase(record.alert_id);
+  auto& counts = copy_counts_.at(record.alert_id);
+  if (--counts.at(record.origin_id) == 0) counts.erase(record.origin_id);
+  if (counts.empty()) copy_counts_.erase(record.alert_id);
   return removed;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <unordered_map>
 
 #include "alert/alert.h"
@@ -46,8 +47,9 @@ class CheckQueue {
 
   // Both kinds of peer count as one source.
   [[nodiscard]] std::size_t count_alerts(HostId origin_id, AlertSource source) const;
-  [[nodiscard]] std::size_t count_copies(const AlertId& alert_id) const {
-    return copy_counts_.contains(alert_id) ? copy_counts_.at(alert_id) : 0;
+  [[nodiscard]] std::size_t count_origins(const AlertId& alert_id) const {
+    const auto entry = copy_counts_.find(alert_id);
+    return entry == copy_counts_.end() ? 0 : entry->second.size();
   }
 
   [[nodiscard]] Iterator begin() { return entries_.begin(); }
@@ -69,7 +71,7 @@ class CheckQueue {
   std::list<QueuedAlert> entries_;
   std::size_t byte_count_ = 0;
   PerLog<UsageByOrigin> usage_;  // Only origins that have alerts in the queue.
-  std::unordered_map<AlertId, std::size_t> copy_counts_;
+  std::unordered_map<AlertId, std::map<HostId, std::size_t>> copy_counts_;  // By origin.
 };
 
 }  // namespace tocsin::overlay

@@ -270,11 +270,11 @@ bool CheckScheduler::start_next_check() {
     other_build_check_counts_[best_entry->claim_key].add_event(get_time());
   }
   best_entry->is_running = true;
-  running_checks_.push_back({++last_check_id_, best_entry, get_time()});
+  const CheckAttempt attempt = get_next_attempt(*best_entry);
+  running_checks_.push_back({++last_check_id_, best_entry, get_time(), attempt});
   ++context_.counters.check_count;
-  const AlertId& alert_id = best_entry->record.alert_id;
-  context_.host.start_check(last_check_id_, alert_id, best_entry->alert,
-                            histories_.get_value(alert_id).inconclusive_count);
+  context_.host.start_check(last_check_id_, best_entry->record.alert_id, best_entry->alert,
+                            attempt);
   return true;
 }
 
@@ -308,28 +308,33 @@ TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account
 }
 
 TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account& account) const {
+  const CheckAttempt attempt = get_next_attempt(entry);
+  const bool is_suspect = count_wasted_checks(account) > 0;
   std::int64_t running_count = 0;
+  bool is_retry_running = false;
   TimePoint last_start_time = kDistantPast;
   for (const RunningCheck& check : running_checks_) {
+    // A retry without corroboration yields the CPU, so it must not hold up one that has it.
+    const bool is_yielding = check.attempt.index > 0 && !check.attempt.is_corroborated;
+    if (is_yielding && attempt.index > 0 && attempt.is_corroborated && !is_suspect) continue;
     if (check.entry->record.alert_id == entry.record.alert_id ||
         check.entry->record.origin_id == entry.record.origin_id) {
       return kNever;
     }
     if (check.entry->alert.service != entry.alert.service) continue;
-    ++running_count;
-    // A retry has a worker of its own.
-    if (histories_.get_value(check.entry->record.alert_id).inconclusive_count == 0) {
+    if (check.attempt.index > 0) {
+      is_retry_running = true;
+    } else {
+      ++running_count;
       last_start_time = check.start_time;
     }
   }
-  // Retries and origins that have wasted a check share one slot. The last is for chosen peers.
+  // Retries, which have workers of their own, and suspect origins share one slot. The last is for
+  // chosen peers.
+  running_count += is_retry_running ? 1 : 0;
   auto slot_count = static_cast<std::int64_t>(context_.settings.max_concurrent_check_count);
   if (entry.source != AlertSource::ChosenPeer) --slot_count;
-  if (count_wasted_checks(account) +
-          histories_.get_value(entry.record.alert_id).inconclusive_count >
-      0) {
-    slot_count = 1;
-  }
+  if (is_suspect || attempt.index > 0) slot_count = 1;
   if (running_count > 0 && running_count >= slot_count) return kNever;
   return last_start_time +
          running_count * std::clamp(8 * recent_check_duration_, kMinOverlapDelay, kMaxOverlapDelay);
@@ -365,12 +370,16 @@ CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
           is_same_build ? 0 : 1 + account.other_build_refutation_count.get_count(get_time()),
           histories_.get_value(entry.record.alert_id).inconclusive_count,
           static_cast<std::uint64_t>(entry.source),
-          ~queue_.count_copies(entry.record.alert_id),
+          ~queue_.count_origins(entry.record.alert_id),
           entry.random_rank};
 }
 
+CheckAttempt CheckScheduler::get_next_attempt(const QueuedAlert& entry) const {
+  return {histories_.get_value(entry.record.alert_id).inconclusive_count, is_corroborated(entry)};
+}
+
 bool CheckScheduler::is_corroborated(const QueuedAlert& entry) const {
-  return queue_.count_copies(entry.record.alert_id) > 1;
+  return queue_.count_origins(entry.record.alert_id) > 1;
 }
 
 std::uint32_t CheckScheduler::count_wasted_checks(const Account& account) const {

@@ -71,6 +71,7 @@ class CheckScheduler : public Component {
     CheckId check_id;
     CheckQueue::Iterator entry;
     TimePoint start_time;
+    CheckAttempt attempt;
     bool is_obsolete = false;  // The build changed after it started.
   };
   struct Proof {
@@ -92,6 +93,7 @@ class CheckScheduler : public Component {
   [[nodiscard]] TimePoint get_slot_time(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] Budget select_budget(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] Rank get_rank(const QueuedAlert& entry, const Account& account) const;
+  [[nodiscard]] CheckAttempt get_next_attempt(const QueuedAlert& entry) const;
   [[nodiscard]] bool is_corroborated(const QueuedAlert& entry) const;
   [[nodiscard]] std::uint32_t count_wasted_checks(const Account& account) const;
   void record_refutation(const QueuedAlert& entry);

@@ -5,6 +5,7 @@
 
 #include "alert/alert.h"
 #include "common/bytes.h"
+#include "common/check_attempt.h"
 #include "common/time.h"
 #include "overlay/types.h"
 
@@ -43,11 +44,11 @@ class HostEnvironment {
   virtual ~HostEnvironment() = default;
 
   // Replays the alert in the sandbox. Must end with Node::handle_check_result. At most
-  // Settings::max_concurrent_check_count checks of one service run at once.
-  // The Node retries an inconclusive check with a greater attempt_index. Attempt 0 must have a
+  // Settings::max_concurrent_check_count checks of one service run at once, plus one retry.
+  // The Node retries an inconclusive check with a greater attempt.index. Attempt 0 must have a
   // short time limit, and later ones longer limits, or forgeries that hang would occupy every slot.
   virtual void start_check(CheckId check_id, const AlertId& alert_id, const Alert& alert,
-                           std::uint32_t attempt_index) = 0;
+                           CheckAttempt attempt) = 0;
   // Evaluates the filters derived on the running build, including those that the operator disabled.
   [[nodiscard]] virtual Coverage get_coverage(const Alert& alert) = 0;
   // Returns the encoding of a verified alert, saved or not, or std::nullopt if it is unreadable.

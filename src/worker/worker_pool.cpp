@@ -53,11 +53,14 @@ WorkerPool::WorkerPool(asio::io_context& io_context, WorkerPoolOptions options)
 WorkerPool::~WorkerPool() = default;
 
 void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers,
-                             std::optional<std::size_t> attempt_index) {
-  Job job{.kind = JobKind::Check, .is_retried_by_caller = attempt_index.has_value()};
-  if (attempt_index) {
-    job.request.set_budget_level(std::min(*attempt_index, kReplayBudgets.size() - 1));
-    job.request.set_use_low_priority(*attempt_index > 0 && *attempt_index < kReplayBudgets.size());
+                             std::optional<CheckAttempt> attempt) {
+  Job job{.kind = JobKind::Check, .is_retried_by_caller = attempt.has_value()};
+  if (attempt) {
+    const std::size_t index = attempt->index;
+    job.is_corroborated = attempt->is_corroborated;
+    job.request.set_budget_level(std::min(index, kReplayBudgets.size() - 1));
+    job.request.set_use_low_priority(!job.is_corroborated && index > 0 &&
+                                     index < kReplayBudgets.size());
   }
   worker_protocol::CheckRequest& request = *job.request.mutable_check();
   request.set_alert(encode_alert(alert));

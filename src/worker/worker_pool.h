@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "common/check_attempt.h"
 #include "platform/files.h"
 #include "sandbox/replica_spec.h"
 #include "verifier/call_policy_settings.h"
@@ -81,10 +82,10 @@ class WorkerPool {
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool();
 
-  // A caller that schedules its own retries passes attempt_index, counted from 0. It selects the
+  // A caller that schedules its own retries passes `attempt`. Its index selects the
   // replay budget, and an attempt that exceeds the budget or times out completes as Inconclusive.
   void check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers,
-                   std::optional<std::size_t> attempt_index = std::nullopt);
+                   std::optional<CheckAttempt> attempt = std::nullopt);
 
   // Finds the first candidate that commits a violation other than a known bug.
   void analyse_sessions(const AnalysisRequest& request,

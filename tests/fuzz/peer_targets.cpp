@@ -106,7 +106,7 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
   }
   void set_timer(TimePoint /*deadline*/) override {}
   void start_check(CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
-                   std::uint32_t /*attempt_index*/) override {
+                   CheckAttempt /*attempt*/) override {
     require_value(validate_alert(alert));
     check_ids_.push_back(check_id);
     check_invariant(check_ids_.size() <= Settings{}.max_concurrent_check_count,

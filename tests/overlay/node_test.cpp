@@ -92,9 +92,9 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
   }
   void set_timer(TimePoint deadline) override { timer_deadline_ = deadline; }
   void start_check(CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
-                   std::uint32_t attempt_index) override {
+                   CheckAttempt attempt) override {
     last_check_id_ = check_id;
-    last_attempt_index_ = attempt_index;
+    last_attempt_ = attempt;
     checked_variants_.push_back(sim::parse_exploit(alert).value().variant_index);
   }
   Coverage get_coverage(const Alert& /*alert*/) override { return coverage_; }
@@ -114,7 +114,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
   std::size_t queued_bytes_ = 0;
   Coverage coverage_ = Coverage::None;
   CheckId last_check_id_ = 0;
-  std::uint32_t last_attempt_index_ = 0;
+  CheckAttempt last_attempt_;
   std::vector<std::uint32_t> checked_variants_;
   std::vector<RecordBatch> sent_batches_;
   std::vector<HostIndex> disconnected_peers_;
@@ -232,7 +232,7 @@ TEST_F(NodeTest, slow_checks_overlap_up_to_the_limit) {
 TEST_F(NodeTest, retries_an_inconclusive_check_a_bounded_number_of_times_without_blame) {
   ASSERT_TRUE(push_record(1, make_record(1)));
   for (std::uint32_t attempt = 0; attempt < 3; ++attempt) {
-    EXPECT_EQ(last_attempt_index_, attempt);
+    EXPECT_EQ(last_attempt_.index, attempt);
     finish_check(CheckVerdict::Inconclusive);
     advance_time(60ms * (1 << 2 * attempt));
   }
@@ -243,6 +243,25 @@ TEST_F(NodeTest, retries_an_inconclusive_check_a_bounded_number_of_times_without
   EXPECT_EQ(checked_variants_.size(), 4);
   EXPECT_TRUE(get_status().muted_hosts.empty());
   EXPECT_EQ(get_status().lease_state, LeaseState::Open);
+}
+
+TEST_F(NodeTest, second_sender_overtakes_a_retry_that_yields_the_cpu) {
+  advance_time(100ms);
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(push_record(1, make_record(1)));
+  finish_check(CheckVerdict::Inconclusive);
+  advance_time(100ms);
+  ASSERT_EQ(checked_variants_.size(), 2);
+  EXPECT_FALSE(last_attempt_.is_corroborated);
+  for (const HostIndex peer : {2, 3}) ASSERT_TRUE(push_record(peer, make_record(1)));
+  ASSERT_EQ(checked_variants_.size(), 3);
+  EXPECT_TRUE(last_attempt_.is_corroborated);
+  EXPECT_EQ(last_attempt_.index, 1);
+
+  Record relayed = make_record(2);
+  relayed.origin_id = 5;
+  relayed.signature = "5";
+  ASSERT_TRUE(push_record(4, relayed, LogKind::Relayed));
+  EXPECT_THAT(checked_variants_, ElementsAre(1, 1, 1, 2));
 }
 
 TEST_F(NodeTest, screening_covers_variants_of_its_bug_but_not_a_second_bug) {

@@ -46,5 +46,16 @@ TEST(JobQueue, runs_slow_checks_one_at_a_time_and_not_on_primary_worker) {
   EXPECT_TRUE(queue.start_job(false));
 }
 
+TEST(JobQueue, does_not_defer_corroborated_slow_check) {
+  JobQueue queue(4);
+  queue.set_slow_check_cutoff(TimePoint::min());
+  queue.add_job(make_job(JobKind::Check, 1));
+  Job job = make_job(JobKind::Check, 1);
+  job.is_corroborated = true;
+  queue.add_job(job);
+  EXPECT_TRUE(queue.start_job(false).value().is_corroborated);
+  EXPECT_FALSE(queue.start_job(false));
+}
+
 }  // namespace
 }  // namespace tocsin

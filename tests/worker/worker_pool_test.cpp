@@ -87,9 +87,10 @@ TEST(WorkerPool, keeps_idle_worker_past_job_timeout) {
 
 TEST(WorkerPool, leaves_retries_to_caller_that_passes_attempt_index) {
   PoolFixture fixture(make_pool_options("fixtures/decoding-service"));
-  for (const std::size_t attempt_index : {0, 1}) {
+  for (const std::uint32_t attempt_index : {0, 1}) {
     const auto result = fixture.wait_for_result<CheckResult>([&](const auto& handler) {
-      fixture.pool.check_alert(make_slow_alert(), ClaimMatching::Exact, {handler}, attempt_index);
+      fixture.pool.check_alert(make_slow_alert(), ClaimMatching::Exact, {handler},
+                               CheckAttempt{attempt_index});
     });
     EXPECT_TRUE(
         has_verdict(result, attempt_index == 0 ? Verdict::Inconclusive : Verdict::Verified));
