@@ -15,6 +15,7 @@ struct MachineSettings {
   double max_cost_factor = 1;
 
   [[nodiscard]] bool is_shared() const { return core_count > 0; }
+  [[nodiscard]] bool is_single_machine() const { return is_shared() && machine_count == 1; }
   // Consecutive hosts share a machine, divided as by `tocsin drill --machines`.
   [[nodiscard]] std::size_t count_hosts(std::size_t machine_index, std::size_t host_count) const {
     return (host_count + machine_index) / machine_count;

@@ -15,8 +15,7 @@ constexpr int kMaxTransmissionCount = 16;
 }  // namespace
 
 Duration TcpTimers::compute_timeout(Duration first_timeout, int timeout_count) const {
-  return overlay::compute_backoff(first_timeout, std::max(0, timeout_count - linear_timeout_count),
-                                  max_timeout);
+  return overlay::compute_backoff(first_timeout, timeout_count, max_timeout);
 }
 
 TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::size_t byte_count,

@@ -21,7 +21,6 @@ struct TcpTimers {
   Duration min_timeout = std::chrono::milliseconds(200);
   Duration max_timeout = std::chrono::seconds(120);
   Duration acknowledgement_delay = std::chrono::milliseconds(40);
-  int linear_timeout_count = 0;  // Timeouts before the exponential backoff starts.
 
   // The retransmission timeout that follows `timeout_count` consecutive timeouts.
   [[nodiscard]] Duration compute_timeout(Duration first_timeout, int timeout_count) const;

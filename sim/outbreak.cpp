@@ -29,6 +29,7 @@ WorldSettings make_world_settings(const OutbreakOptions& options) {
   settings.seed = options.scenario.seed;
   settings.overlay.is_flooding_enabled = !options.scenario.is_flooding_disabled;
   settings.network.simulates_wan_packets = options.packet_limit.scan_load > 0;
+  settings.network.shares_kernel = settings.machines.is_single_machine();
   return settings;
 }
 

@@ -17,8 +17,7 @@ constexpr Duration kMinParallelRoundTrip = std::chrono::milliseconds(2);
 
 std::size_t count_shards(const WorldSettings& settings, std::size_t site_count) {
   const bool sites_share_state =
-      settings.network.simulates_wan_packets ||
-      (settings.machines.is_shared() && settings.machines.machine_count == 1);
+      settings.network.simulates_wan_packets || settings.machines.is_single_machine();
   if (sites_share_state || settings.network.wan_round_trip < kMinParallelRoundTrip) return 1;
   return std::min(site_count, kMaxShardCount);
 }
