@@ -120,8 +120,10 @@ bool RelayQueue::take_token(std::uint32_t rank) {
   };
   if (rank == 0) {
     const bool is_large_fleet = context_.membership->get_host_count() > kLargeFleetHostCount;
-    // The burst of later alerts is for one busy honest origin, not for an attack by many.
-    static_cast<void>(repeated_budget_.try_take_tokens(get_time()));
+    // The burst of later alerts is for one busy honest origin, not for an attack by many. Jitter
+    // gives each host's budget a phase of its own.
+    static_cast<void>(
+        repeated_budget_.try_take_tokens(get_time() + context_.random.draw_duration(1s)));
     return take_from(first_use_budget_, is_large_fleet ? kLargeFleetTokenCount : 1);
   }
   return rank == kVariantRank ? take_from(variant_budget_) : take_from(repeated_budget_);
