@@ -37,7 +37,9 @@ bool run_framing(ByteView input) {
   Bytes pending_bytes;
   for (const Bytes& read : std::span(parts).subspan(1)) {
     std::vector<Frame> frames;
-    read.empty() ? framer.flush_partial_frame(frames) : framer.split_input(read, frames);
+    if (read.empty()) framer.flush_partial_frame(frames);
+    for (ByteView rest = read; !rest.empty();)
+      rest.remove_prefix(rest.size() - framer.split_input(rest, frames, frames.size() + 2));
     pending_bytes += read;
     for (const Frame& frame : frames) {
       check_invariant(

@@ -72,7 +72,10 @@ TEST_F(GuardLimitTest, screens_and_serves_a_session_of_40960_frames) {
   start_capped_guard(16, Framing::Line);
   add_exact_filter({"TRIGGER\n"});
   TestConnection connection = open_connection();
-  relay_bytes(connection, make_lines(1, 40'960));
+  const Bytes lines = make_lines(1, 40'959) + "unterminated";
+  connection.client.send_bytes(lines);
+  connection.client.end_output();
+  ASSERT_TRUE(connection.service.receive_until_end() == lines);
   EXPECT_LE(get_recent_sessions().at(0).messages.size(), 3072);
   EXPECT_EQ(get_status().counters.screened_frame_count, 40'960);
 }
