@@ -15,7 +15,6 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from tests.system import freight
 from tests.system.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY, Cluster, Host
 from toys import client, load_toys
 from toys.redis_module import commands
@@ -45,7 +44,7 @@ def start_protected_host(toy: Toy | None) -> Iterator[Host]:
             if toy is None:
                 commands.exchange_messages(origin.port, [commands.TRIGGER])
             else:
-                freight.send_trigger(origin, toy)
+                client.run_session(toy, origin.port, toy.build_trigger())
             receiver.wait_for_filter_count()
             yield receiver
 
@@ -71,7 +70,8 @@ def measure_held_triggers(toy: Toy, host: Host) -> Figures:
         ]
         for connection, variant in zip(others, variants):
             connection.sendall(b"".join(variant.get_messages()))
-        return {"request_ms": time_exchange(benign, toy.build_benign_exchanges(Random(1))[0])}
+        request_ms = time_exchange(benign, toy.build_benign_exchanges(Random(1))[0])
+    return {"request_ms": request_ms}
 
 
 def measure_long_connection(toy: Toy, host: Host) -> Figures:

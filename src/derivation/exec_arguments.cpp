@@ -29,8 +29,9 @@ class ExecProber {
 
   // Returns the values that are ordinary characters at a position of an argument.
   ByteSet find_ordinary_values(std::size_t argument_index, std::size_t position) {
+    // The slash turns an assignment such as "a=b" into a program name.
     if (!get_signature_ || ++probed_position_count_ > kMaxProbedPositionCount ||
-        !keeps_signature(argument_index, position, "a")) {
+        !keeps_signature(argument_index, position, "a/")) {
       return {};
     }
     ByteSet special_values = ByteSet::make_single(0);

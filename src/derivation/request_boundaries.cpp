@@ -30,6 +30,8 @@ class BoundaryFinder {
           trace.expressions.get_node(trace.conditions[index].expression).input_end;
       if (input_end == 0) continue;
       const std::uint64_t code_id = get_code_id(trace.conditions[index]);
+      if (bytes_[input_end - 1].signature[0] == 0)
+        bytes_[input_end - 1].own_condition_index = index;
       add_code(bytes_[input_end - 1].signature, code_id);
       anchor_offset_ = std::min(anchor_offset_, input_end - 1);
       has_looked_back |= input_end < examined_end && code_id != reading_code_id;
@@ -60,9 +62,25 @@ class BoundaryFinder {
            are_similar(bytes_[anchor].signature, bytes_[anchor_offset_].signature);
   }
 
+  // Whether the message after `previous` may be the rest of a request: the service examined none of
+  // it, or began with a new byte of `previous` once it had read the message.
+  [[nodiscard]] bool may_continue_request(const RequestSpan& previous, std::size_t message_length,
+                                          std::size_t read_condition_count) const {
+    const auto is_examined = [](const ByteHistory& byte) { return byte.signature[0] != 0; };
+    const auto is_examined_late = [&](const ByteHistory& byte) {
+      return is_examined(byte) && byte.own_condition_index >= read_condition_count &&
+             byte.own_condition_index < get_first_condition_index(previous.end);
+    };
+    const std::span bytes(bytes_);
+    return std::ranges::none_of(bytes.subspan(previous.end, message_length), is_examined) ||
+           std::ranges::any_of(bytes.subspan(previous.begin, previous.end - previous.begin),
+                               is_examined_late);
+  }
+
  private:
   struct ByteHistory {
     std::size_t first_condition_index = 0;
+    std::size_t own_condition_index = 0;  // The first that belongs to this byte, if any does.
     CodeSignature signature{};
     // The code that reached the previous byte reached this one, with no other work in between.
     bool continues_scan = false;
@@ -101,6 +119,15 @@ std::set<std::size_t> list_answered_offsets(const Trace& trace) {
   return offsets;
 }
 
+// The condition_count of the first read that returned the byte at `offset`. Requires that one did.
+std::size_t find_read_condition_count(const Trace& trace, std::size_t offset) {
+  return std::ranges::find_if(trace.reads,
+                              [&](const InputRead& read) {
+                                return read.input_offset + read.received_length > offset;
+                              })
+      ->condition_count;
+}
+
 }  // namespace
 
 std::vector<RequestSpan> find_requests(const Trace& trace, const Session& session) {
@@ -125,6 +152,9 @@ std::vector<RequestSpan> find_requests(const Trace& trace, const Session& sessio
     if (message_end > read_end || message.empty()) break;
     const std::size_t earlier_request_count = requests.size();
     request.is_split = request.end > request.begin;
+    if (!requests.empty() && !request.is_split && !finder.starts_request(request.end))
+      requests.back().is_end_doubtful = finder.may_continue_request(
+          requests.back(), message.size(), find_read_condition_count(trace, request.end));
     while (++request.end < message_end) {
       if (finder.starts_request(request.end)) finish_request(true);
     }

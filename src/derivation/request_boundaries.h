@@ -18,6 +18,8 @@ struct RequestSpan {
   bool is_pipelined = false;
   bool is_split = false;
   bool is_ended_by_close = false;
+  // Only a reply marks the end, and the next message does not start as requests do.
+  bool is_end_doubtful = false;
 };
 
 [[nodiscard]] inline bool is_end_of_input(const InputRead& read) {

@@ -113,6 +113,9 @@ std::optional<Bytes> derive_safe_path(const Trace& trace, const Session& session
     std::optional<PathRequest> request =
         describe_request(annotator, std::span(spans).first(index + 1), copies[index]);
     if (!request) break;
+    // The data at its end may be the start of a request that the next message continues.
+    if (spans[index].is_end_doubtful && !is_literal(request->patterns.front().elements.back()))
+      break;
     path.requests.push_back(std::move(*request));
   }
   if (path.requests.empty()) return std::nullopt;

@@ -59,13 +59,6 @@ void FilterSet::remove_filter(const FilterId& filter_id) {
   contents_->specific_index.remove_filter(filter_id);
 }
 
-void FilterSet::remove_all_filters() {
-  while (!empty()) {
-    const FilterId filter_id = contents_->sinks.begin()->first;
-    remove_filter(filter_id);
-  }
-}
-
 Result<> FilterSet::add_safe_path(ByteView encoded_safe_path) {
   TOCSIN_ASSIGN_OR_RETURN(path, decode_safe_path(encoded_safe_path));
   if (empty()) return {};
@@ -83,7 +76,7 @@ void FilterSet::clear_safe_paths() {
   if (std::exchange(contents_->safe_path_count, 0) > 0) contents_->model.clear();
 }
 
-void FilterSet::clear() {
+void FilterSet::remove_all_filters() {
   clear_safe_paths();
   *contents_ = {.model = std::move(contents_->model)};
 }

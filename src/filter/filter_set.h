@@ -45,15 +45,13 @@ class FilterSet {
   // Replaces the filter with the same filter_id, if there is one.
   void add_filter(const FilterId& filter_id, Filter filter);
   void remove_filter(const FilterId& filter_id);
-  void remove_all_filters();
+  void remove_all_filters();  // And all safe paths.
 
   // Learns from the output of derive_safe_path. Accepts untrusted bytes; on an error the set is
   // unchanged. Call it before the screened session's next frame is judged.
   [[nodiscard]] Result<> add_safe_path(ByteView encoded_safe_path);
   // Call it when the running build changes.
   void clear_safe_paths();
-  // Removes all filters and safe paths. Existing matchers stay valid.
-  void clear();
 
   [[nodiscard]] std::size_t size() const;
   [[nodiscard]] bool empty() const { return size() == 0; }

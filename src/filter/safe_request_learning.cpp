@@ -126,7 +126,7 @@ bool SafeRequestModel::is_end_assumed(const RequestExample& example, std::uint64
                                       const SessionHistory& history) const {
   const PathElement& last = example.request.patterns.front().elements.back();
   if (example.earlier_requests.size() + 1 < example.path.requests.size() ||
-      !example.request.is_complete || last.tokens.empty() || is_literal(last)) {
+      !example.request.is_complete || is_literal(last)) {
     return false;
   }
   const ByteView bytes = get_bytes(example);
@@ -249,6 +249,11 @@ void SafeRequestModel::add_requests(const SafePath& path, std::span<const Sink> 
   for (PathRequest request : path.requests) {
     const std::optional<std::vector<SinkUse>> sink_uses = sink_tracker.find_uses(request);
     if (!sink_uses || kinds_.size() + 1 == kMaxRequestKindCount) break;
+    // An incomplete request without a literal never passes, so it must not widen a complete one.
+    if (!request.is_complete &&
+        std::ranges::none_of(request.patterns.front().elements,
+                             [](const PathElement& element) { return is_literal(element); }))
+      request.kind_hash = ~request.kind_hash;
     // Services move stored data around, which is harmless unless the destination is a sink.
     if (sink_uses->empty() && !sinks.empty()) {
       std::erase_if(request.patterns, std::not_fn(&PathPattern::is_examined));

@@ -108,7 +108,6 @@ void GuardServer::handle_command(const Command& command) {
     services_.visit_services([](ServiceContext& service) {
       service.gate = {};
       service.filters.remove_all_filters();
-      service.filters.clear_safe_paths();
     });
   }
   guard_wire::Report report;

@@ -108,5 +108,32 @@ TEST(Training, unexamined_end_of_a_frame_does_not_misalign_the_next_frame) {
   EXPECT_TRUE(service.send_session({make_note(padding) + exploit}).is_blocked);
 }
 
+TEST(Training, rest_of_an_ignored_payload_is_not_learned_as_a_request) {
+  const auto make_header = [](char type, std::uint16_t argument, std::uint16_t payload_length) {
+    return freight::encode_address(std::uint64_t{payload_length} << 48 |
+                                   std::uint64_t{argument} << 32 | type);
+  };
+  const Bytes write = make_header(1, 0, 300) + Bytes(300, '\xcc');
+  const Bytes trigger = make_header(2, 290, 0) + make_header(3, 0, 0);
+  FilteredService service({get_sibling_path("toys/sorterd"), "{port}"});
+  service.install_filter({write, trigger});
+  // The service closes the connection at this header, wherever it starts.
+  const Bytes oversized = make_header(1, 0, 10'000);
+  const Bytes filler(write.size() + trigger.size() - oversized.size(), 'x');
+  const Session misaligned{write + make_header(99, 0, 100), Bytes(filler).insert(100, oversized)};
+  ASSERT_FALSE(service.send_session({oversized + filler}).is_blocked);
+  ASSERT_FALSE(service.send_session(misaligned).is_blocked);
+  EXPECT_GT(service.send_session(misaligned).screened_count, 0);
+  EXPECT_TRUE(service.send_session({(write + trigger).replace(100, oversized.size(), oversized)})
+                  .is_blocked);
+}
+
+TEST(Training, shell_assignment_does_not_admit_a_program_name) {
+  FilteredService service({get_sibling_path("toys/spoolerd"), "{port}"});
+  service.install_filter({"PRINT a';toy_marker_AAAAAAAA '\n"});
+  ASSERT_FALSE(service.send_session({"PRINT '; toy_marker=AAAAAAAA #\n"}).is_blocked);
+  EXPECT_TRUE(service.send_session({"PRINT '; toy_marker_AAAAAAAA #\n"}).is_blocked);
+}
+
 }  // namespace
 }  // namespace tocsin
