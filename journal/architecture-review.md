@@ -14,15 +14,15 @@ that the manual names.
 | `write_task_memory` and `ChildProcess::get_pidfd` had no caller | Removed |
 | Five functions in `src/filter` and `sim` had no caller; five comments in `src` named a toy | Removed; renamed |
 | A rule of the promise check had become weaker | Restored; see [promise-check.md](promise-check.md) |
+| `detector` and `worker` included each other | The analysis moved to `worker` |
 
 ## Not fixed
 
 | Finding | Remedy |
 |---|---|
-| `detector` and `worker` include each other. The libraries have no cycle: `detector/analysis*` and `minimiser` are a separate one, which runs in the worker. | Move those files to `src/worker` |
 | `config` depends on eight modules, because it fills their settings types directly | Acceptable for wiring code; the alternative repeats every default |
 | `sandbox`, `supervisor` and `trace` include Linux headers in 26 files, for constants and structure layouts. A search for 21 common calls found none outside `platform`. | A Windows port replaces these three modules as well as `platform` |
-| Five toys' `traffic.py` repeat a block of about eight lines | Share it |
+| Five toys' `traffic.py` repeat a block of about eight lines | None: they are imports and constructor arguments |
 
 ## A test that became weaker
 

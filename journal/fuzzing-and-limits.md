@@ -43,6 +43,7 @@ requests, fleet self-reports, and what the agent sends to a worker or a supervis
 | `tocsin report` was killed after 60 s of CPU on 130,000 events that chain filters through shared alerts. A compromised host can write such a log. | A breadth-first search replaces the repeated passes. |
 | 60 MB of nested brackets ended `roster sign` with `std::bad_alloc`; 4 MB on the control socket took the agent from 19 to 161 MiB. | `parse_json` checks the depth before it allocates. |
 | `roster build` accepted 10,001 sites, which `roster sign` would refuse. | Both check. |
+| A worker aborted on a job with an unknown budget level, or without a session (`worker_job`). | It reports an error. |
 | TSan stopped agents at their second thread: it takes `clone(CLONE_VM)` for a fork. | TSan builds call glibc's alias, which is not intercepted. |
 
 Two failures were wrong invariants in the targets: a screening-only filter does not block its example,
@@ -65,10 +66,56 @@ Caps: 1 GiB of data, and 60 s of CPU for each command. `tests/system/test_limits
 | Roster: 10,000 sites with names of 253 bytes; one more site or byte | Signed; refused |
 | 250,000 hosts | Built in 4.9 s and 362 MiB, signed in 3.4 s |
 | 250,001 and 2,500,000 hosts | Refused within 4.8 s and 523 MiB |
-| A roster of 72 MiB | Built; refused only by `roster sign` |
-| An event log of 64 MiB, one host for each line | Report in 10.8 s and 830 MiB |
+| A roster of 72 MiB | Was refused only by `roster sign`; now `roster build` checks the size |
+| An event log of 64 MiB, one host for each line | Report in 271 MiB; see below |
 | One more byte, and 640 MiB | Refused in 0.2 s |
 | 2,560 silent peer connections; 2,560 control connections | About 256 stay open; the agent serves, within 20 MiB |
 | A control request of 4 MiB and one byte | The connection closes; the agent serves |
 
-Not tried here: the limits of the guard, the sandbox, the tracer, the store and authenticated peer links.
+### Guard, sandbox, tracer, store and peer links
+
+`tests/limits` has these cases. Each fails if resident memory grows beyond its cap or the process uses
+a minute of CPU, and `limits_tests --gtest_output=json` records both. No case used over 8 s of CPU,
+except the 10,240 links (29 s), of which the test keeps 1,500. The figures for links include the test's peers.
+
+| Input | Result | Growth, MiB |
+|---|---|---|
+| Guard: frames of 640 KiB; a session of 40,960 frames | Screened and served | 3 |
+| 2,560 open sessions of 512 KiB | Served | 304 |
+| 20,480 closed sessions | 4 MiB stay in the log | 5 |
+| 1,000 clients for a limit of 100 | All served in turn | 0 |
+| 256 connections with 128 KiB of one-byte frames, at a closed gate; waiting for screening | Served after the hold; four requests outstanding | 5; 24 |
+| 317 MiB of held datagrams; 163,840 in one flow | The excess is dropped and counted | 34; 0 |
+| 81,920 UDP flows | All served | 14 |
+| Replica: 10 GiB, 5,120 tasks, 40,960 exec calls, 160 MiB of arguments | The replay ends and names the limit | Up to 15 |
+| 640 MiB of scratch data, 81,920 files, 100 MiB of replies | Writes fail at the limit; 1 MiB of replies is kept | 3 |
+| 2.5 GiB of seed data; 16,384 listed files | Refused | 2 |
+| Trace: ten times the instructions, native steps, pages, expressions | The trace ends and names the limit | 3, 39, 43, 981 |
+| Store: 640 MiB for a full disk | 63 MiB wait and are saved later; the rest is refused | 65 |
+| 100,000 alerts and filters | Reopened and listed | 2 |
+| Links: 640 MiB of incomplete frames; 640 MiB that nobody reads | The largest users are closed | 126; 99 |
+| A message of 20 MiB; 80 MiB of pings without reading | That link is closed | 18 |
+| 10,240 inbound links | 1,024 stay, the oldest among them | 54 |
+
+| Finding | Change |
+|---|---|
+| A connection of one-byte frames that waited for screening held 450 KiB: 113 MiB for 256. | The guard splits at most 1,024 frames ahead. |
+| A replica kept 3,000 MiB in shared pages outside its resident set, under a limit of 1 GiB. | Documented. Only a control group counts such pages, and an agent need not have one. |
+| An expression cost three times the documented 80 bytes, and a session at the reduced limit twice its 32 KiB. | Documented. |
+| The first version of the cap measured a growth of 0 everywhere: it misparsed a padded field. | It throws on a field that it cannot parse. |
+
+Not tried: the default of 65,536 connections, for which the machine allowed too few descriptors.
+
+### The memory of `tocsin report`
+
+On a log of 64 MiB with 533,489 hosts, three alternating runs took 804 MiB and 4.9 to 6.9 s of CPU
+before, and 271 MiB and 2.2 to 3.4 s after. The pages are identical. Most of the memory was a JSON
+object for each host, although a page shows 500; rows now become JSON when they are shown or printed.
+A log with a new filter and address on every line took 1,241 MiB, and several logs had no bound. The
+index now has a limit, and that log is refused in 319 MiB.
+
+## Files that people write
+
+The inventory was rewritten in 47 ways and `tocsin.toml` in 29, as spreadsheets, editors and people
+would. None was misread. A port of `17400.0`, as data frames write it, is now accepted, and a missing
+column is named. The 22 other rejections already named their cause.

@@ -31,7 +31,7 @@ struct TraceOptions {
   // Exceeding any of these ends the trace with TraceEnd::LimitExceeded.
   std::uint64_t max_instruction_count = 50'000'000;
   std::uint64_t max_native_step_count = 100'000;  // System calls included.
-  std::size_t max_expression_count = 4'000'000;   // Up to 230 bytes each; includes the copy log.
+  std::size_t max_expression_count = 4'000'000;   // Up to 260 bytes each; includes the copy log.
   std::size_t max_page_count = 8192;              // 5 KiB each, or 21 KiB with input bytes.
   std::optional<Duration> timeout;                // Replaces ReplicaLimits::replay_timeout.
   std::optional<Duration> work_limit;             // See ReplayOptions::work_limit.

@@ -115,6 +115,7 @@ void JobRunner::run_analysis(const worker_protocol::AnalysisRequest& request) {
 Result<> JobRunner::run_judgement(const worker_protocol::JudgeRequest& request) {
   Report report;
   const std::vector<Session> segmentations = decode_sessions(request.segmentations());
+  if (segmentations.empty()) return make_error("the job has segmentation_count=0");
   bool is_traced_whole = false;
   for (const Session& session : segmentations) {
     TOCSIN_ASSIGN_OR_RETURN(

@@ -93,7 +93,7 @@ TEST_F(ReplicaLimitTest, ends_a_trace_at_the_native_step_limit) {
 }
 
 TEST_F(ReplicaLimitTest, ends_a_trace_at_the_expression_limit) {
-  const ResourceCap cap(1024);
+  const ResourceCap cap(1200);
   EXPECT_THAT(trace_until_limit("expression 40000"), HasSubstr("max_expression_count"));
 }
 
