@@ -37,11 +37,14 @@ BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySetting
   return {compute_sha256(input).bytes};
 }
 
-// Without a free core, blocking further exploits would delay alerts and benign requests.
-std::chrono::milliseconds compute_exploit_backoff(Duration screening_duration) {
+// Just after a filter arrives, the alert is still flooding and the first benign requests are being
+// screened. Without a free core, blocking further exploits would delay both.
+std::chrono::milliseconds compute_exploit_backoff(Duration screening_duration,
+                                                  TimePoint filter_time) {
   constexpr int kBackoffFactor = 16;
   constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
-  if (!is_cpu_saturated()) return {};
+  constexpr Duration kBackoffPeriod = std::chrono::seconds(5);
+  if (get_current_time() > filter_time + kBackoffPeriod || !is_cpu_saturated()) return {};
   return std::chrono::ceil<std::chrono::milliseconds>(
       std::min(kBackoffFactor * screening_duration, kMaxBackoff));
 }
@@ -365,7 +368,7 @@ void ProtectedService::screen_session(ObservedSession session,
         const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.site);
         const bool is_disabled = catalog_.find_disablement(bug_id) != nullptr;
         send_verdict({is_disabled ? ScreeningOutcome::Pass : ScreeningOutcome::Block, bug_id,
-                      compute_exploit_backoff(result.duration)});
+                      compute_exploit_backoff(result.duration, last_filter_time_)});
       });
 }
 
