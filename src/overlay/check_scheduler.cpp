@@ -25,7 +25,6 @@ constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxAttemptCount = 16;
 constexpr Duration kDeferralDelay = 500ms;
-constexpr Duration kBudgetJitter = 2s;
 
 }  // namespace
 
@@ -88,10 +87,9 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdic
       histories_.get_value(entry.record.alert_id).inconclusive_count == 0) {
     recent_check_duration_ = std::max(recent_check_duration_ / 2, get_time() - check.start_time);
   }
-  // First failures drain the budgets too: one slow alert is retried at once, an attack is not.
   if (verdict != CheckVerdict::Verified && context_.runs_claimed_build(entry.record.claim) &&
       count_wasted_checks(context_.get_account(entry.record.origin_id)) == 0) {
-    static_cast<void>(repeated_budget_.try_take_tokens(get_time()));
+    budgets_.record_first_wasted_check();
     uncorroborated_start_time_ =
         get_time() + std::min(kUncorroboratedDelayFactor * (get_time() - check.start_time),
                               kMaxUncorroboratedDelay);
@@ -186,7 +184,7 @@ void CheckScheduler::remove_resolved_alerts() {
 bool CheckScheduler::is_backlogged(const QueuedAlert& entry) const {
   const HostId origin_id = entry.record.origin_id;
   return queue_.count_alerts(origin_id, entry.source) >= kMaxRateLimitedAlertCount &&
-         select_budget(entry, context_.get_account(origin_id)) != Budget::Unlimited;
+         select_budget(entry, context_.get_account(origin_id)) != CheckBudget::Unlimited;
 }
 
 CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
@@ -259,11 +257,7 @@ bool CheckScheduler::start_next_check() {
   if (best_entry == queue_.end()) return false;
 
   Account& account = context_.get_account(best_entry->record.origin_id);
-  const Budget budget = select_budget(*best_entry, account);
-  if (budget == Budget::PerPeer) account.other_build_check_budget.take_tokens(get_time());
-  if (budget == Budget::OtherPeers) other_peers_budget_.take_tokens(get_time());
-  if (budget == Budget::OtherBuilds) other_builds_budget_.take_tokens(get_time());
-  if (budget == Budget::Repeated) repeated_budget_.take_tokens(get_time());
+  budgets_.take_token(select_budget(*best_entry, account), account);
   static_cast<void>(deferred_budget_.try_take_tokens(get_time()));
   // A forgery uses up a claim's check only if it is on its way to hosts that can refute it.
   if (best_entry->is_relayed_onward) {
@@ -287,24 +281,11 @@ TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account
   }
   if (entry.source != AlertSource::Relay && !entry.was_inconclusive && !is_corroborated(entry))
     time = std::max(time, uncorroborated_start_time_);
-  const Budget budget = select_budget(entry, account);
   // A hostile host can sign a true alert, so a relayed alert is slowed by a mute but not held.
   if (entry.source != AlertSource::Relay) {
     time = std::max({time, account.mute_end_time, account.next_check_time});
   }
-  switch (budget) {
-    case Budget::PerPeer:
-      return std::max(time, account.other_build_check_budget.get_available_time());
-    case Budget::OtherPeers:
-      return std::max(time, other_peers_budget_.get_available_time());
-    case Budget::OtherBuilds:
-      return std::max(time, other_builds_budget_.get_available_time());
-    case Budget::Repeated:
-      return std::max(time, repeated_budget_.get_available_time());
-    case Budget::Unlimited:
-      break;
-  }
-  return time;
+  return std::max(time, budgets_.get_available_time(select_budget(entry, account), account));
 }
 
 TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account& account) const {
@@ -340,11 +321,10 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
          running_count * std::clamp(8 * recent_check_duration_, kMinOverlapDelay, kMaxOverlapDelay);
 }
 
-CheckScheduler::Budget CheckScheduler::select_budget(const QueuedAlert& entry,
-                                                     const Account& account) const {
+CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Account& account) const {
   if (count_wasted_checks(account) > 0 ||
       (entry.repeats_claim && !is_corroborated(entry) && has_seen_forgery())) {
-    return Budget::Repeated;
+    return CheckBudget::Repeated;
   }
   const bool was_refuted = account.other_build_refutation_count.get_count(get_time()) > 0;
   const bool is_same_build = context_.runs_claimed_build(entry.record.claim);
@@ -354,13 +334,14 @@ CheckScheduler::Budget CheckScheduler::select_budget(const QueuedAlert& entry,
       has_seen_forgery() && (was_refuted || (is_same_build && !is_corroborated(entry)));
   if (!context_.is_lease_open && (entry.source == AlertSource::ChosenPeer ||
                                   (entry.source == AlertSource::OtherPeer && !is_likely_forgery))) {
-    return Budget::Unlimited;
+    return CheckBudget::Unlimited;
   }
   if (is_same_build) {
-    return entry.source == AlertSource::OtherPeer ? Budget::OtherPeers : Budget::Unlimited;
+    return entry.source == AlertSource::OtherPeer ? CheckBudget::OtherPeers
+                                                  : CheckBudget::Unlimited;
   }
-  if (entry.source == AlertSource::ChosenPeer) return Budget::PerPeer;
-  return was_refuted ? Budget::Repeated : Budget::OtherBuilds;
+  if (entry.source == AlertSource::ChosenPeer) return CheckBudget::PerPeer;
+  return was_refuted ? CheckBudget::Repeated : CheckBudget::OtherBuilds;
 }
 
 CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
@@ -418,16 +399,7 @@ void CheckScheduler::record_inconclusive_check(QueuedAlert& entry, Duration dura
 
 void CheckScheduler::record_false_claim(const QueuedAlert& entry) {
   context_.penalise_host(entry.record.origin_id);
-  // The bursts are for a fleet without forgers. Jitter keeps hosts that were attacked together from
-  // checking together.
-  if (false_claim_count_.add_event(get_time()) == 0) {
-    const auto draw_time = [&] {
-      return get_time() - kBudgetJitter / 2 + context_.random.draw_duration(kBudgetJitter);
-    };
-    repeated_budget_.take_all_tokens(draw_time());
-    other_peers_budget_.take_all_tokens(draw_time());
-    other_builds_budget_.take_all_tokens(draw_time());
-  }
+  if (false_claim_count_.add_event(get_time()) == 0) budgets_.remove_bursts();
   forgery_count_.add_event(get_time());
 }
 

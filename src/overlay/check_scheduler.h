@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "overlay/bounded_map.h"
+#include "overlay/check_budgets.h"
 #include "overlay/check_queue.h"
 #include "overlay/context.h"
 
@@ -79,7 +80,6 @@ class CheckScheduler : public Component {
     TimePoint time;
   };
   enum class Disposition : std::uint8_t { Check, Defer, Drop };
-  enum class Budget : std::uint8_t { Unlimited, PerPeer, OtherPeers, OtherBuilds, Repeated };
   using Rank = std::array<std::uint64_t, 6>;  // The lowest runs first.
 
   void run() override;
@@ -91,7 +91,7 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool start_next_check();
   [[nodiscard]] TimePoint get_start_time(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] TimePoint get_slot_time(const QueuedAlert& entry, const Account& account) const;
-  [[nodiscard]] Budget select_budget(const QueuedAlert& entry, const Account& account) const;
+  [[nodiscard]] CheckBudget select_budget(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] Rank get_rank(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] CheckAttempt get_next_attempt(const QueuedAlert& entry) const;
   [[nodiscard]] bool is_corroborated(const QueuedAlert& entry) const;
@@ -117,10 +117,7 @@ class CheckScheduler : public Component {
   RecentCount false_claim_count_;
   TimePoint uncorroborated_start_time_ = kDistantPast;
 
-  // These are shared between origins, so the rate of wasted checks does not grow with their number.
-  TokenBucket<2, 2000> other_peers_budget_;
-  TokenBucket<3, 2000> other_builds_budget_;
-  TokenBucket<4, 4000> repeated_budget_;  // For origins with an earlier check that proved nothing.
+  CheckBudgets budgets_{context_};
   TokenBucket<3, 60'000> deferred_budget_;  // Every check drains it.
   TimePoint next_deferred_time_ = kNever;
 };

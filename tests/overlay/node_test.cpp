@@ -221,6 +221,17 @@ TEST_F(NodeTest, after_a_forgery_streams_wait_and_corroborated_alerts_do_not) {
   EXPECT_THAT(checked_variants_, ElementsAre(1, 5, 4));
 }
 
+TEST_F(NodeTest, catch_up_keeps_the_budget_for_single_alerts_of_unchosen_peers) {
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  finish_check(CheckVerdict::Refuted);
+  for (HostIndex peer = 2; peer <= 6; ++peer) {
+    ASSERT_TRUE(deliver_message(peer, Hello{1, {}, {Interest::Flood}, 1}));
+    ASSERT_TRUE(push_record(peer, make_record(std::min(peer, 5U))));
+  }
+  ASSERT_NE(get_status().lease_state, LeaseState::Open);
+  EXPECT_THAT(checked_variants_, ElementsAre(1, 5));
+}
+
 TEST_F(NodeTest, slow_checks_overlap_up_to_the_limit) {
   advance_time(100ms);
   for (HostIndex peer = 1; peer <= 5; ++peer) ASSERT_TRUE(push_record(peer, make_record(peer)));
