@@ -65,9 +65,8 @@ class Replay final : public InputSource {
   InputStep advance_input(const BlockingCall& call) override {
     feeder_.transfer_data();
     // Another task may have sent a signal before it blocked, so signals are read last.
-    const bool is_idle =
-        is_service_idle(std::nullopt, call) && !has_deliverable_signal(call.task_id);
-    last_sleep_time_.reset();
+    const bool is_idle = is_service_idle({}, call) && !has_deliverable_signal(call.task_id);
+    is_sleeping_ = false;
     if (!is_idle) return InputStep::NotDue;
     start_next_step();
     return outcome_ ? InputStep::ReplayEnded : InputStep::Sent;
@@ -124,11 +123,15 @@ class Replay final : public InputSource {
   }
 
   void run_iteration() {
-    const auto previous_sleep_time = std::exchange(last_sleep_time_, std::nullopt);
     pollfd client = feeder_.get_poll_entry();
-    const Duration interval = get_scan_interval(get_current_time() - last_activity_time_);
+    const TimePoint wait_time = get_current_time();
+    const Duration interval = get_scan_interval(wait_time - last_activity_time_);
     sandbox_.get_context().wait_for_activity(
         client, handler_ ? std::max(interval, kMinTracedScanInterval) : interval);
+    // Any time beyond the interval was spent waiting for a CPU.
+    const Duration sleep_time = std::exchange(is_sleeping_, false)
+                                    ? std::min(interval, get_current_time() - wait_time)
+                                    : Duration();
     const bool has_resumed_task = handle_pending_events();
     const bool has_moved_data = (client.revents != 0 || outcome_) && feeder_.transfer_data();
     if (has_resumed_task || has_moved_data) last_activity_time_ = get_current_time();
@@ -137,7 +140,7 @@ class Replay final : public InputSource {
       while (feeder_.transfer_data()) {
       }
       outcome_.emplace();
-    } else if (has_resumed_task || !is_service_idle(previous_sleep_time)) {
+    } else if (has_resumed_task || !is_service_idle(sleep_time)) {
       if (!outcome_) outcome_ = check_limits();
     } else if (is_handler_due()) {
       switch_to_handler();
@@ -180,8 +183,7 @@ class Replay final : public InputSource {
     }
   }
 
-  bool is_service_idle(std::optional<TimePoint> previous_sleep_time,
-                       const BlockingCall& call = {}) {
+  bool is_service_idle(Duration sleep_time, const BlockingCall& call = {}) {
     // The order matters: input that arrives after the scan would wake a task that looked blocked.
     const auto delivery = feeder_.read_delivery_state();
     if (!delivery) return false;
@@ -198,9 +200,9 @@ class Replay final : public InputSource {
     if (std::exchange(unread_bytes_, delivery->unread_bytes) != delivery->unread_bytes) {
       idle_policy_.restart_waits();
     }
-    used_sleep_time_ += scan_time - previous_sleep_time.value_or(scan_time);
-    last_sleep_time_ = scan_time;
-    return idle_policy_.is_idle(*waits, delivery->progress, scan_time);
+    used_sleep_time_ += sleep_time;
+    is_sleeping_ = !idle_policy_.is_idle(*waits, delivery->progress, scan_time);
+    return !is_sleeping_;
   }
 
   std::optional<ReplayOutcome> check_limits() {
@@ -264,7 +266,7 @@ class Replay final : public InputSource {
   std::map<int, Duration> cpu_time_by_process_ = sample_cpu_times();
   Duration used_cpu_time_{};
   Duration used_sleep_time_{};
-  std::optional<TimePoint> last_sleep_time_;  // Set if the last iteration found all tasks blocked.
+  bool is_sleeping_ = false;  // The last iteration found the service waiting for a timeout.
 
   std::uint64_t unread_bytes_ = 0;
 };

@@ -1,8 +1,10 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/socket.h>
+#include <sys/time.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 
 #include "platform/local_socket.h"
@@ -120,6 +122,25 @@ TEST_F(ConfinementTest, work_limit_counts_both_running_and_sleeping) {
   for (const char* command : {"spin", "sleep 60000"}) {
     EXPECT_EQ(pool.replay_session({command}, {.work_limit = 20ms}).detail, "work_limit=20ms");
   }
+}
+
+TEST_F(ConfinementTest, work_limit_excludes_time_in_which_the_worker_cannot_run) {
+  FixturePool pool;
+  require_value(pool.get_pool().replenish());
+  // The handler stands for preemption: it suspends this process for 30 ms after each 500 us.
+  static constexpr itimerval kTimeSlice{.it_value = {.tv_usec = 500}};
+  static std::atomic<int> remaining_count;
+  remaining_count = 30;
+  std::ignore = std::signal(SIGALRM, [](int) {
+    poll(nullptr, 0, 30);
+    if (--remaining_count > 0) setitimer(ITIMER_REAL, &kTimeSlice, nullptr);
+  });
+  setitimer(ITIMER_REAL, &kTimeSlice, nullptr);
+  Session session(10, "echo a");
+  session.emplace_back("sleep 2");
+  const ReplayOutcome outcome = pool.replay_session(session, {.work_limit = 20ms});
+  std::ignore = std::signal(SIGALRM, SIG_IGN);
+  EXPECT_EQ(outcome.end, ReplayEnd::Completed) << outcome.detail;
 }
 
 TEST_F(ConfinementTest, replicas_run_the_original_build_after_the_file_is_replaced) {
