@@ -152,3 +152,10 @@ def test_status_reports_a_service_that_cannot_start(create_cluster):
     host.wait_for_status(lambda status: "status=1" in "".join(status["warnings"]))
     assert not host.get_status()["serving"]
     assert host.run("service", "test", FREIGHT.name, check=False).returncode == 1
+
+
+def test_events_go_to_a_new_file_after_an_external_rotation(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    (host.data_directory / "events.jsonl").rename(host.data_directory / "rotated.jsonl")
+    freight.protect_cluster(cluster)
+    assert len(host.read_events("filter_saved")) == 1
