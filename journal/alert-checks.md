@@ -85,3 +85,13 @@ the number of forged checks, up to 20 on one host at about 7 ms each with the re
 
 Refuting an alert without a run, because it follows the path of an earlier refuted one, was rejected:
 it would beat the drill's forger, but a forger that varies the path avoids it.
+
+## A true alert that exceeded its work limit
+
+In a saturated 1,000-host drill, 11 of 699 hosts found a true five-message alert inconclusive. The work
+limit was meant to exclude time spent waiting for a CPU, but it counted all wall time between two scans
+that found the service blocked, including the scans before and after a message. It now counts only
+waits that the idle policy requires, each capped at the interval that the worker asked for.
+
+Replicas are no longer started on demand on a saturated host: forgeries emptied the pool, and the true
+alert then paid for two starts. [check-cost.md](check-cost.md) has the later work on CPU time.

@@ -23,7 +23,7 @@ inline constexpr std::array<ReplayBudget, 3> kReplayBudgets = {{
     {10'000'000, 20'000, Duration::max(), Duration::max()},
 }};
 
-// An expression node costs about 0.2 microseconds and up to 230 bytes. A peer chooses the input of
+// An expression node costs about 0.2 microseconds and up to 260 bytes. A peer chooses the input of
 // a check, so its first attempt gets no more nodes than a real alert of that size needs.
 [[nodiscard]] constexpr std::size_t get_max_expression_count(bool is_first_check_attempt,
                                                              std::size_t input_bytes) {

@@ -19,7 +19,10 @@ struct Bug {
   ViolationType type = ViolationType::ExecutionControl;
   std::string site;  // Printable ASCII, such as "server+0x1234".
 
-  auto operator<=>(const Bug&) const = default;
+  bool operator==(const Bug&) const = default;
+  bool operator<(const Bug& other) const {
+    return type != other.type ? type < other.type : site.compare(other.site) < 0;
+  }
 };
 
 struct CheckResult {
