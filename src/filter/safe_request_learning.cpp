@@ -48,8 +48,8 @@ std::uint64_t hash_history_class(const RequestExample& example, const Keyword& k
 
 // A write to a sink comes before a similar request that was rejected, a write inside the buffer
 // before one that reaches the target, and a known end before an assumed one.
-std::uint64_t compute_priority(std::span<const SinkUse> sink_uses, bool is_end_assumed) {
-  std::uint64_t sink_rank = sink_uses.empty() ? 0 : 2;
+std::uint8_t compute_priority(std::span<const SinkUse> sink_uses, bool is_end_assumed) {
+  int sink_rank = sink_uses.empty() ? 0 : 2;
   if (std::ranges::any_of(sink_uses, &SinkUse::reaches_target)) sink_rank = 1;
   return 2 * sink_rank + (is_end_assumed ? 0 : 1);
 }

@@ -6,8 +6,9 @@
 namespace tocsin {
 namespace {
 
-constexpr std::uint64_t kMaxUseCount = std::uint64_t{1} << 46;
+constexpr std::uint64_t kMaxUseCount = std::uint64_t{1} << 40;
 constexpr std::uint64_t kMaxEntryIndex = std::uint64_t{1} << 16;
+static_assert(UINT8_MAX <= UINT64_MAX / kMaxUseCount / kMaxEntryIndex);  // For Entry::priority.
 static_assert(kMaxTemplateCount + 4 * kMaxPathRequestCount < kMaxEntryIndex);
 
 }  // namespace
@@ -89,8 +90,11 @@ bool SafeRequestModel::check_request(const Entry& entry, const RequestInput& inp
 void SafeRequestModel::advance_history(const Entry& entry, ByteView request, FieldTotals totals,
                                        SessionHistory& history) const {
   history.add_request(entry.kind, request.size(), totals, dependency_kinds_[entry.kind]);
-  if (entry.resembles_setup)
-    history.setup_hash = extend_keyed_hash(history.setup_hash.value_or(1), request);
+  if (!entry.resembles_setup && !history.setup_hash) return;
+  Bytes kind;
+  append_big_endian(kind, entry.kind);
+  history.setup_hash = extend_keyed_hash(extend_keyed_hash(history.setup_hash.value_or(1), kind),
+                                         entry.resembles_setup ? request : "");
 }
 
 SafeRequestModel::EntryMatch SafeRequestModel::match_entry(const Entry& entry,

@@ -88,7 +88,7 @@ class SafeRequestModel {
     std::set<std::uint64_t> traced_contexts;
     std::size_t allocated_bytes = 0;
     mutable std::uint64_t use_count = 0;
-    std::uint64_t priority = 0;  // Matching tries higher ones first.
+    std::uint8_t priority = 0;  // Matching tries higher ones first.
 
     [[nodiscard]] bool uses_sink() const { return copy_sum || request_template.uses_sink(); }
   };

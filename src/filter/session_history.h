@@ -62,7 +62,8 @@ class SessionHistory {
   // The last request's last number that was not applied. It may be the length of the next request.
   std::uint64_t last_number = 0;
   SinkExtents sink_extents{};
-  // Of the requests with the keyword of a stateful exploit's setup, if there are any.
+  // Of the requests with the keyword of a stateful exploit's setup, if there are any, and of the
+  // kinds of all requests after the first.
   std::optional<std::uint64_t> setup_hash;
   bool allows_pipelining = true;  // The last request is known to end even if more bytes follow.
 

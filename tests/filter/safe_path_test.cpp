@@ -85,6 +85,16 @@ TEST_F(SafePaths, request_is_screened_after_a_harmless_overwrite_of_the_target) 
   EXPECT_FALSE(passes_session({make_request('A', 80), make_request('U', 2)}));
 }
 
+TEST_F(SafePaths, rejected_request_does_not_admit_the_same_structure_with_a_write) {
+  for (const std::size_t length : {10, 20})
+    add_path(make_path(Session(1, make_request('A', length))));
+  SafePath rejected = make_path({make_request('A', 100), make_request('N', 2)});
+  rejected.requests[0].writes.clear();
+  for (int count = 0; count < 10; ++count) add_path(rejected);
+  EXPECT_TRUE(passes_session({make_request('A', 10)}));
+  EXPECT_FALSE(passes_session({make_request('A', 100)}));
+}
+
 TEST_F(SafePaths, request_passes_only_in_a_state_that_a_trace_implies) {
   const Bytes enable = make_request('E', 2);
   const Bytes disable = make_request('D', 2);
