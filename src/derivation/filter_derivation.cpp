@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <cstdlib>
+#include <map>
 #include <utility>
 
 #include "derivation/code_identity.h"
@@ -188,6 +190,28 @@ std::optional<Sink> find_path_sink(const Trace& trace) {
   return sink;
 }
 
+// The call that a fortify check stopped. If it appends only a constant separator, the result is the
+// neighbouring call that has appended the fields in between.
+std::uint64_t find_prevented_writer(const Trace& trace) {
+  constexpr std::int64_t kMaxCallDistance = 256;
+  constexpr std::uint64_t kMaxSeparatorBytes = 32;
+  const std::uint64_t stopped_id = get_code_id(*trace.violation);
+  std::uint64_t writer_id = stopped_id;
+  std::map<std::uint64_t, std::uint64_t> end_addresses;  // Of each writer's latest copy.
+  for (const InputCopy& copy : trace.copies) {
+    const std::uint64_t code_id = get_code_id(copy);
+    if (code_id == stopped_id) return stopped_id;
+    const std::uint64_t gap_bytes =
+        copy.destination_address -
+        std::exchange(end_addresses[code_id], copy.destination_address + copy.destination_length);
+    const bool is_neighbour = copy.caller.module_index == trace.violation->caller.module_index &&
+                              std::abs(std::int64_t{copy.caller.offset} -
+                                       trace.violation->caller.offset) <= kMaxCallDistance;
+    if (is_neighbour && gap_bytes > 0 && gap_bytes <= kMaxSeparatorBytes) writer_id = code_id;
+  }
+  return writer_id;
+}
+
 std::optional<Sink> find_sink(const Trace& trace) {
   if (!trace.corrupting_write) {
     if (trace.violation && trace.violation->type == ViolationType::FunctionArgument)
@@ -195,7 +219,7 @@ std::optional<Sink> find_sink(const Trace& trace) {
     // A fortify check aborts inside the call that would have written.
     const bool is_prevented =
         trace.violation && trace.violation->type == ViolationType::BufferOverflow;
-    return is_prevented ? std::optional(Sink{get_code_id(*trace.violation)}) : std::nullopt;
+    return is_prevented ? std::optional(Sink{find_prevented_writer(trace)}) : std::nullopt;
   }
   const CorruptingWrite& write = *trace.corrupting_write;
   const InputCopy& copy = trace.copies[write.copy_index];

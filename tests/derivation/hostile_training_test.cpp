@@ -128,6 +128,21 @@ TEST(Training, rest_of_an_ignored_payload_is_not_learned_as_a_request) {
                   .is_blocked);
 }
 
+TEST(Training, alert_that_aborts_at_a_constant_separator_still_bounds_the_fields) {
+  const auto make_tour = [](std::size_t stop_count, std::size_t name_length) {
+    Session session(stop_count, make_line("STOPS ", name_length));
+    session.emplace_back("COMMIT\n");
+    return session;
+  };
+  FilteredService service({get_sibling_path("toys/dispatchd"), "{port}"});
+  service.install_filter(make_tour(5, 39));  // The last separator is the first byte too many.
+  for (const std::size_t name_length : {10, 19, 21, 24, 39}) {
+    ASSERT_FALSE(service.send_session(make_tour(4, name_length)).is_blocked);
+  }
+  EXPECT_EQ(service.send_session(make_tour(6, 21)).screened_count, 0);
+  EXPECT_TRUE(service.send_session(make_tour(10, 21)).is_blocked);
+}
+
 TEST(Training, shell_assignment_does_not_admit_a_program_name) {
   FilteredService service({get_sibling_path("toys/spoolerd"), "{port}"});
   service.install_filter({"PRINT a';toy_marker_AAAAAAAA '\n"});
