@@ -11,7 +11,7 @@ far more than the model charged. The slowest machine needed 1.4 to 1.8 times as 
 times in an outbreak. The last host is on that machine, and one pool of 768 cores has no such machine.
 
 The model now has fair sharing on each machine. Each row below removes one part from it. The overlay is
-that of 88e163d, and cells are medians of three seeds.
+that of 88e163d, the model is that of 32b2f00, and cells are medians of three seeds.
 
 | Model | LAN | Outbreak |
 |---|---|---|

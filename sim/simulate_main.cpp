@@ -52,8 +52,10 @@ void add_cost_options(CLI::App& parser, CostModel& costs) {
                       "CPU time to send or receive a message");
   add_duration_option(parser, "--handshake-cost", costs.handshake,
                       "CPU time of a handshake, for each side");
-  add_duration_option(parser, "--replica-cost", costs.replica_start,
-                      "CPU time to replace a replica after each replay");
+  add_duration_option(parser, "--refutation-cost", costs.refutation,
+                      "CPU time added to the check of a forgery that runs to completion");
+  add_duration_option(parser, "--hang-cost", costs.check_timeouts[0],
+                      "CPU time added to the first check of a forgery that hangs");
   add_duration_option(parser, "--installation-cost", costs.installation,
                       "CPU time to enforce and save a filter");
   add_duration_option(parser, "--tunnel-cost", costs.tunnel,

@@ -97,13 +97,13 @@ void SimulatedHost::send_trigger(const Exploit& exploit, std::size_t session_byt
   if (has_filter(exploit.bug_index)) {
     // The screening that stops the variant matters only for the CPU time that it takes from others.
     if (world_.find_shared_machine(index_) != nullptr) {
-      schedule_replay(world_.get_settings().costs.detection, {}, [] {});
+      schedule_task(world_.get_settings().costs.detection, {}, [] {});
     }
     return;
   }
   // Screening proves a bug that has no filter yet, as the crash monitor does.
   is_analysing_ = true;
-  schedule_replay(world_.get_settings().costs.detection, {}, [this, exploit, session_bytes] {
+  schedule_task(world_.get_settings().costs.detection, {}, [this, exploit, session_bytes] {
     is_analysing_ = false;
     if (has_filter(exploit.bug_index)) return;
     const Bytes encoded_alert = encode_alert(make_exploit_alert(exploit, session_bytes));
@@ -140,11 +140,14 @@ void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*aler
   const CostModel& costs = world_.get_settings().costs;
   const auto exploit = parse_exploit(alert);
   if (exploit) ++valid_check_count_;
-  const Duration cost = is_hanging(alert)
-                            ? costs.check + costs.check_timeouts[std::min<std::size_t>(
-                                                attempt.index, costs.check_timeouts.size() - 1)]
-                            : costs.check;
-  schedule_replay(cost, costs.check_padding, [this, check_id, alert, exploit] {
+  Duration cost = costs.check;
+  if (is_hanging(alert)) {
+    cost +=
+        costs.check_timeouts[std::min<std::size_t>(attempt.index, costs.check_timeouts.size() - 1)];
+  } else if (!exploit) {
+    cost += costs.refutation;
+  }
+  schedule_task(cost, costs.check_padding, [this, check_id, alert, exploit] {
     if (exploit && exploit->triggers_build(build_)) {
       derive_filter(*exploit, encode_alert(alert));
       node_->handle_check_result(check_id, CheckVerdict::Verified,
@@ -208,8 +211,6 @@ void SimulatedHost::stop_agent(bool has_power) {
   node_.reset();
   tasks_.clear();
   pending_events_.clear();
-  waiting_replays_.clear();
-  has_replica_ = true;
   lease_deadline_ = {};
   is_analysing_ = false;
   std::erase_if(proofs_, [](const auto& entry) { return entry.second.save_time == kNever; });
@@ -264,27 +265,6 @@ void SimulatedHost::schedule_task(Duration cost, Duration delay, std::function<v
   }
   tasks_[last_task_id_] = std::move(task);
   machine->start_job(cost, std::move(completion));
-}
-
-void SimulatedHost::schedule_replay(Duration cost, Duration delay, std::function<void()> task) {
-  auto start_replay = [this, cost, delay, task = std::move(task)]() mutable {
-    schedule_task(cost, delay, [this, task = std::move(task)] {
-      start_replica();
-      task();
-    });
-  };
-  if (has_replica_) return start_replay();
-  waiting_replays_.emplace_back(std::move(start_replay));
-}
-
-void SimulatedHost::start_replica() {
-  const Duration cost = world_.get_settings().costs.replica_start;
-  if (cost == Duration::zero()) return;
-  has_replica_ = false;
-  schedule_task(cost, {}, [this] {
-    has_replica_ = true;
-    for (const auto& start_replay : std::exchange(waiting_replays_, {})) start_replay();
-  });
 }
 
 std::vector<overlay::ServiceBuild> SimulatedHost::list_services() const {

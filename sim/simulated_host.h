@@ -94,9 +94,6 @@ class SimulatedHost : private overlay::HostEnvironment {
   void derive_filter(const Exploit& exploit, Bytes encoded_alert);
   // Runs `task` after `cost` of CPU time and then `delay`, unless the agent stops first.
   void schedule_task(Duration cost, Duration delay, std::function<void()> task);
-  // The same for work that waits for a started replica, and uses it up.
-  void schedule_replay(Duration cost, Duration delay, std::function<void()> task);
-  void start_replica();
   [[nodiscard]] std::vector<overlay::ServiceBuild> list_services() const;
   [[nodiscard]] overlay::HostId get_host_id() const;
 
@@ -122,8 +119,6 @@ class SimulatedHost : private overlay::HostEnvironment {
   std::uint64_t last_task_id_ = 0;
   std::vector<Event> pending_events_;
   bool is_agent_scheduled_ = false;  // An AgentRun event is outstanding.
-  bool has_replica_ = true;
-  std::vector<std::function<void()>> waiting_replays_;
   std::size_t valid_check_count_ = 0;
 };
 

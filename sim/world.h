@@ -20,7 +20,7 @@ struct CostModel {
   Duration detection = std::chrono::milliseconds(20);  // From a trigger to the origin's proof.
   Duration check = std::chrono::milliseconds(2);
   Duration check_padding{};  // Waiting time added to each check.
-  Duration replica_start{};  // Follows each replay. The next check waits for it.
+  Duration refutation{};     // Added to the check of a forgery that runs to completion.
   Duration installation{};   // To enforce and save a filter.
   Duration derivation = std::chrono::milliseconds(10);
   Duration fsync = std::chrono::milliseconds(2);

@@ -28,7 +28,7 @@ TEST(Outbreak, result_on_shared_machines_does_not_depend_on_the_thread_count) {
   OutbreakOptions options = make_options();
   options.scenario.site_count = 4;
   options.world.machines = {.core_count = 2, .machine_count = 7, .max_cost_factor = 2};
-  options.world.costs.replica_start = 3ms;
+  options.world.costs.installation = 3ms;
   const nlohmann::json report = simulate_outbreak(options).value();
   EXPECT_EQ(report["passed"], true);
   options.world.thread_count = 4;
