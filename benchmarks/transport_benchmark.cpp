@@ -28,8 +28,10 @@ class Mesh {
     for (HostIndex index = 0; index < kHostCount; ++index) {
       const TransportHandlers handlers{
           .on_connected = [this](HostIndex) { ++connection_event_count_; },
-          .on_disconnected = [](HostIndex,
-                                const std::string& reason) { throw std::runtime_error(reason); },
+          .on_disconnected =
+              [this](HostIndex, const std::string& reason) {
+                if (expected_disconnection_count_-- == 0) throw std::runtime_error(reason);
+              },
           .on_message =
               [this](HostIndex, ByteView message) {
                 const Duration send_time(load_big_endian<std::uint64_t>(message));
@@ -45,14 +47,15 @@ class Mesh {
 
   void measure_links() {
     const std::size_t initial_heap_bytes = get_heap_bytes();
-    const double elapsed_ms = measure_milliseconds([&] {
-      visit_links([](Transport& transport, HostIndex peer) { transport.connect_peer(peer); });
-      while (connection_event_count_ < 2 * kLinkCount) {
-        io_context_.run_one();
-      }
-    });
-    fmt::print("per link end: handshake_ms={:.3f} heap_bytes={}\n", elapsed_ms / (2 * kLinkCount),
-               (get_heap_bytes() - initial_heap_bytes) / (2 * kLinkCount));
+    const double handshake_ms = connect_links();
+    const std::size_t heap_bytes = (get_heap_bytes() - initial_heap_bytes) / (2 * kLinkCount);
+    expected_disconnection_count_ = kLinkCount;
+    visit_links(&Transport::disconnect_peer);
+    while (expected_disconnection_count_ > 0) {
+      io_context_.run_one();
+    }
+    fmt::print("per link end: handshake_ms={:.3f} reconnection_ms={:.3f} heap_bytes={}\n",
+               handshake_ms, connect_links(), heap_bytes);
   }
 
   void measure_delivery() {
@@ -72,6 +75,18 @@ class Mesh {
   }
 
  private:
+  // Returns the milliseconds per link end.
+  double connect_links() {
+    connection_event_count_ = 0;
+    const double elapsed_ms = measure_milliseconds([&] {
+      visit_links(&Transport::connect_peer);
+      while (connection_event_count_ < 2 * kLinkCount) {
+        io_context_.run_one();
+      }
+    });
+    return elapsed_ms / (2 * kLinkCount);
+  }
+
   void visit_links(const std::function<void(Transport&, HostIndex)>& visitor) {
     for (HostIndex index = 0; index < kHostCount; ++index) {
       for (HostIndex peer = 0; peer < index; ++peer) {
@@ -83,6 +98,7 @@ class Mesh {
   asio::io_context io_context_{1};
   std::vector<std::unique_ptr<Transport>> transports_;
   std::size_t connection_event_count_ = 0;
+  std::size_t expected_disconnection_count_ = 0;
   std::vector<double> delivery_times_ms_;
 };
 

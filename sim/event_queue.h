@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "overlay/token_bucket.h"
+#include "common/token_bucket.h"
 #include "overlay/types.h"
 
 namespace tocsin::sim {

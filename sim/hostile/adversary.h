@@ -5,10 +5,11 @@
 #include <optional>
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "overlay/hashing.h"
 #include "overlay/messages.h"
 #include "overlay/node.h"
-#include "overlay/token_bucket.h"
+#include "overlay/types.h"
 #include "sim/hostile/behaviour.h"
 
 namespace tocsin::hostile {
@@ -64,7 +65,7 @@ class Adversary : public overlay::NetworkEnvironment {
   std::map<overlay::HostIndex, std::uint64_t> victims_;
   std::optional<overlay::Record> observed_record_;  // The newest alert that no adversary made.
   BugId first_bug_id_;
-  overlay::TokenBucket<2, 1000> race_budget_;  // Attacks made at once, to overtake a new alert.
+  TokenBucket<2, 1000> race_budget_;  // Attacks made at once, to overtake a new alert.
   TimePoint current_time_;
   TimePoint node_deadline_ = overlay::kNever;
   TimePoint attack_time_ = overlay::kNever;

@@ -3,7 +3,8 @@
 #include <chrono>
 #include <cstdint>
 
-#include "overlay/token_bucket.h"
+#include "common/token_bucket.h"
+#include "overlay/types.h"
 
 namespace tocsin::overlay {
 

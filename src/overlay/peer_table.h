@@ -4,9 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "overlay/account.h"
 #include "overlay/messages.h"
-#include "overlay/token_bucket.h"
+#include "overlay/types.h"
 
 namespace tocsin::overlay {
 

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kNeighbourTimeout = 3s;
 // Replacement is gradual, so that a mass failure does not add handshakes to an outbreak's peak.
 constexpr Duration kReplacementInterval = 1400ms;
+constexpr Duration kReplacementJitter = 10s;  // While half of the neighbours are usable.
 constexpr std::size_t kReplacementBatchSize = 2;
 constexpr std::size_t kRepairLinkCount = 8;
 
@@ -71,9 +72,14 @@ void Topology::select_site_neighbours() {
     peer.interest = Interest::Flood;
     if (is_usable(peer)) --missing_count;
   }
-  next_replacement_time_ =
-      missing_count == 0 ? kNever
-                         : std::min(next_replacement_time_, get_time() + kReplacementInterval);
+  if (missing_count == 0) {
+    next_replacement_time_ = kNever;
+  } else if (2 * missing_count > context_.settings.neighbour_count) {
+    next_replacement_time_ = std::min(next_replacement_time_, get_time() + kReplacementInterval);
+  } else if (next_replacement_time_ == kNever) {
+    next_replacement_time_ =
+        get_time() + kReplacementInterval + context_.random.draw_duration(kReplacementJitter);
+  }
 }
 
 void Topology::select_wan_links() {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/digest.h"
+#include "common/time.h"
 
 namespace tocsin::overlay {
 
@@ -12,6 +13,10 @@ namespace tocsin::overlay {
 using HostIndex = std::uint32_t;
 // Identifies one sandbox check between HostEnvironment::start_check and its result.
 using CheckId = std::uint64_t;
+
+// Earlier than every clock reading, and far enough from the limit for arithmetic.
+inline constexpr TimePoint kDistantPast{-std::chrono::hours(24 * 3650)};
+inline constexpr TimePoint kNever = TimePoint::max();
 
 inline constexpr std::size_t kMaxServiceCount = 256;
 

@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 #include <utility>
 
+#include "platform/clock.h"
 #include "platform/peer_socket.h"
 
 namespace tocsin {
@@ -16,7 +17,7 @@ Link::Link(std::shared_ptr<LinkContext> context, tcp::socket socket, TlsRole rol
       peer_(std::move(peer)),
       decoder_(context_->limits.max_message_bytes),
       deadline_timer_(socket_.get_executor()),
-      frame_timer_(socket_.get_executor()) {}
+      input_timer_(socket_.get_executor()) {}
 
 void Link::start_dial(const asio::ip::address& source_address) {
   const auto handle_connect = [self = shared_from_this()](const std::error_code& error) {
@@ -61,10 +62,12 @@ void Link::start_session() {
 }
 
 Result<> Link::create_tls_session() {
-  TOCSIN_ASSIGN_OR_RETURN(
-      session, TlsSession::create(context_->tls_context, role_, [this](const PublicKey& key) {
-        return context_->owner->verify_peer_key(*this, key);
-      }));
+  TOCSIN_ASSIGN_OR_RETURN(session, TlsSession::create(
+                                       context_->tls_context, role_,
+                                       [this](const PublicKey& key) {
+                                         return context_->owner->verify_peer_key(*this, key);
+                                       },
+                                       peer_.key));
   tls_ = std::move(session);
   return {};
 }
@@ -75,11 +78,27 @@ void Link::wait_for_input() {
     return;
   }
   socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](const std::error_code&) {
-    if (self->is_open_) {
+    if (self->is_open_ && !self->try_postpone_handshake()) {
       self->receive_input();
       self->wait_for_input();
     }
   });
+}
+
+bool Link::try_postpone_handshake() {
+  if (!is_handshake_charge_due_) {
+    return false;
+  }
+  const Duration delay =
+      context_->handshake_limiter.get_available_time(peer_.endpoint.address()) - get_current_time();
+  if (delay <= Duration::zero()) {
+    return false;
+  }
+  ++context_->counters.postponed_handshake_count;
+  input_timer_.expires_after(delay);
+  input_timer_.async_wait(
+      [self = shared_from_this()](const std::error_code&) { self->wait_for_input(); });
+  return true;
 }
 
 // Reads once per turn of the event loop, so that a flooding peer cannot starve the others.
@@ -105,6 +124,9 @@ void Link::receive_input() {
   frame_received_bytes_ += byte_count;
   const Result<> result = process_ciphertext({context_->ciphertext_buffer.data(), byte_count});
   if (tls_ && tls_->has_output()) {
+    if (tls_->has_hello_output() && std::exchange(is_handshake_charge_due_, false)) {
+      context_->handshake_limiter.charge_handshake(peer_.endpoint.address(), get_current_time());
+    }
     flush_output();  // A handshake flight or an alert.
   }
   if (!result) {
@@ -134,7 +156,12 @@ Result<> Link::process_ciphertext(ByteView ciphertext) {
                             tls_->decrypt_record(ciphertext, context_->plaintext_buffer));
     if (!was_authenticated && is_authenticated()) {
       ++context_->counters.handshake_count;
+      context_->counters.resumed_handshake_count += tls_->is_resumed() ? 1 : 0;
       peer_.key = tls_->get_peer_key();
+      if (is_inbound()) {
+        context_->handshake_limiter.handle_authentication(peer_.endpoint.address(), *peer_.key,
+                                                          get_current_time());
+      }
       context_->owner->handle_authentication(self);
     }
     TOCSIN_RETURN_IF_ERROR(decoder_.decode_frames(plaintext, handle_frame));
@@ -171,8 +198,8 @@ void Link::check_frame_deadline() {
     return;
   }
   is_frame_timer_running_ = true;
-  frame_timer_.expires_after(std::min(remaining_time, limits.frame_timeout));
-  frame_timer_.async_wait([self = shared_from_this()](const std::error_code&) {
+  input_timer_.expires_after(std::min(remaining_time, limits.frame_timeout));
+  input_timer_.async_wait([self = shared_from_this()](const std::error_code&) {
     self->is_frame_timer_running_ = false;
     self->check_frame_deadline();
   });
@@ -304,7 +331,7 @@ void Link::release_resources() {
   std::error_code ignored_error;
   socket_.close(ignored_error);
   clear_deadline();
-  frame_timer_.cancel();
+  input_timer_.cancel();
   update_buffered_bytes();
 }
 

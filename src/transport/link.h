@@ -8,6 +8,7 @@
 #include <string>
 
 #include "transport/frames.h"
+#include "transport/handshake_limiter.h"
 #include "transport/tls.h"
 #include "transport/transport.h"
 
@@ -41,6 +42,7 @@ struct LinkContext {
   LinkOwner* owner = nullptr;  // Null after the transport's destruction, which closes every link.
   TransportLimits limits;
   TlsContext tls_context;
+  HandshakeLimiter handshake_limiter;
   TransportStatus counters;
   std::size_t total_buffered_bytes = 0;
   std::array<char, 4 * TlsSession::kMaxRecordBytes> ciphertext_buffer;
@@ -95,6 +97,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   Result<> create_tls_session();
   void wait_for_input();
+  // Returns true, and waits, if the peer's address has used up its handshakes.
+  [[nodiscard]] bool try_postpone_handshake();
   void receive_input();
   Result<> process_ciphertext(ByteView ciphertext);
   [[nodiscard]] bool has_incomplete_frame() const;
@@ -112,7 +116,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   asio::steady_timer deadline_timer_;
   const char* timeout_name_ = nullptr;
-  asio::steady_timer frame_timer_;
+  asio::steady_timer input_timer_;  // For a postponed handshake, and later for slow frames.
   std::optional<Clock::time_point> frame_start_time_;
   std::size_t frame_received_bytes_ = 0;  // Ciphertext received since frame_start_time_.
 
@@ -121,6 +125,7 @@ class Link : public std::enable_shared_from_this<Link> {
   std::size_t ciphertext_offset_ = 0;  // Bytes of ciphertext_queue_ that are already written.
   std::size_t buffered_bytes_ = 0;
   bool is_open_ = true;
+  bool is_handshake_charge_due_ = is_inbound();
   bool is_flush_posted_ = false;
   bool is_waiting_to_write_ = false;
   bool is_frame_timer_running_ = false;

@@ -33,6 +33,20 @@ Certificate create_certificate(EVP_PKEY* key) {
   return certificate;
 }
 
+// Returns null on failure, after which the handshake uses signatures.
+SSL_SESSION* create_key_session(SSL* connection, const PreSharedKey& key) {
+  constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
+  SSL_SESSION* session = SSL_SESSION_new();
+  if (session != nullptr &&
+      SSL_SESSION_set1_master_key(session, key.secret.data(), key.secret.size()) == 1 &&
+      SSL_SESSION_set_cipher(session, SSL_CIPHER_find(connection, kAes128GcmSha256.data())) == 1 &&
+      SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1) {
+    return session;
+  }
+  SSL_SESSION_free(session);
+  return nullptr;
+}
+
 std::string take_openssl_error() {
   const auto error_code = ERR_get_error();
   ERR_clear_error();
@@ -66,20 +80,25 @@ Result<TlsContext> TlsContext::create(const PrivateKey& host_key) {
   constexpr long max_certificate_bytes = 2048;
   SSL_CTX_set_max_cert_list(context, max_certificate_bytes);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Replaces chain validation only. OpenSSL still checks the CertificateVerify signature.
   SSL_CTX_set_cert_verify_callback(context, TlsSession::verify_certificate, nullptr);
+  SSL_CTX_set_psk_use_session_callback(context, TlsSession::offer_pre_shared_key);
+  SSL_CTX_set_psk_find_session_callback(context, TlsSession::find_pre_shared_key);
   return result;
 }
 
 void TlsSession::Deleter::operator()(SSL* connection) const { SSL_free(connection); }
 
-Result<std::unique_ptr<TlsSession>> TlsSession::create(const TlsContext& context, TlsRole role,
-                                                       KeyVerifier key_verifier) {
+Result<std::unique_ptr<TlsSession>> TlsSession::create(
+    const TlsContext& context, TlsRole role, KeyVerifier key_verifier,
+    const std::optional<PublicKey>& expected_peer_key) {
   std::unique_ptr<TlsSession> session(new TlsSession());
   session->key_verifier_ = std::move(key_verifier);
+  session->resumption_cache_ = context.resumption_cache_;
   session->connection_.reset(SSL_new(context.context_.get()));
   SSL* connection = session->connection_.get();
   BIO* bio = connection != nullptr ? BIO_new(get_bio_method()) : nullptr;
@@ -92,6 +111,11 @@ Result<std::unique_ptr<TlsSession>> TlsSession::create(const TlsContext& context
   if (role == TlsRole::Server) {
     SSL_set_accept_state(connection);
     return session;
+  }
+  if (const auto* entry = expected_peer_key
+                              ? context.resumption_cache_->find_by_peer(*expected_peer_key)
+                              : nullptr) {
+    session->resumption_entry_ = *entry;
   }
   ERR_clear_error();
   TOCSIN_RETURN_IF_ERROR(session->check_return_value(SSL_connect(connection)));
@@ -108,8 +132,30 @@ Result<ByteView> TlsSession::decrypt_record(ByteView& ciphertext, std::span<char
   ciphertext = std::exchange(input_, {});
   TOCSIN_RETURN_IF_ERROR(check_return_value(return_value));
   has_incomplete_record_ = return_value != 1;
-  is_authenticated_ = is_authenticated_ || return_value == 1;
+  if (!is_authenticated_ && return_value == 1) {
+    TOCSIN_RETURN_IF_ERROR(finish_handshake());
+    is_authenticated_ = true;
+  }
   return ByteView(buffer.data(), byte_count);
+}
+
+bool TlsSession::is_resumed() const { return SSL_session_reused(connection_.get()) == 1; }
+
+Result<> TlsSession::finish_handshake() {
+  const auto entry = std::exchange(resumption_entry_, {});
+  if (is_resumed()) {
+    if (!entry) return make_error("TLS: the session was resumed without a known key");
+    peer_key_ = entry->peer_key;
+    return key_verifier_(peer_key_);  // The roster may have changed.
+  }
+  constexpr std::string_view kLabel = "EXPORTER-tocsin-resumption";
+  std::array<PreSharedKey, 2> keys{};  // For dials by this session's client, and by its server.
+  if (SSL_export_keying_material(connection_.get(), reinterpret_cast<unsigned char*>(keys.data()),
+                                 sizeof(keys), kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1) {
+    const std::size_t own_index = SSL_is_server(connection_.get());
+    resumption_cache_->add_entry({peer_key_, keys[own_index], keys[1 - own_index]});
+  }
+  return {};
 }
 
 Result<> TlsSession::encrypt_bytes(ByteView plaintext) {
@@ -162,10 +208,40 @@ int TlsSession::write_output(BIO* bio, const char* data, std::size_t size,
   return 1;
 }
 
+TlsSession& TlsSession::get_session(const SSL* connection) {
+  return *static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(connection)));
+}
+
+int TlsSession::offer_pre_shared_key(SSL* connection, const EVP_MD* /*digest*/,
+                                     const unsigned char** identity, std::size_t* identity_bytes,
+                                     SSL_SESSION** key) {
+  *key = nullptr;
+  if (const auto& entry = get_session(connection).resumption_entry_) {
+    *identity = entry->outbound.identity.data();
+    *identity_bytes = entry->outbound.identity.size();
+    *key = create_key_session(connection, entry->outbound);
+  }
+  return 1;
+}
+
+// OpenSSL uses the first identity that this function knows, and checks that the dialler has its
+// key.
+int TlsSession::find_pre_shared_key(SSL* connection, const unsigned char* identity,
+                                    std::size_t identity_bytes, SSL_SESSION** key) {
+  TlsSession& session = get_session(connection);
+  const auto* entry =
+      session.resumption_cache_->find_by_inbound_identity({identity, identity_bytes});
+  // A key that is no longer acceptable gets its TLS alert from the handshake with signatures.
+  if (entry != nullptr && !session.key_verifier_(entry->peer_key)) entry = nullptr;
+  session.resumption_entry_ = entry != nullptr ? std::optional(*entry) : std::nullopt;
+  *key = entry != nullptr ? create_key_session(connection, entry->inbound) : nullptr;
+  return 1;
+}
+
 int TlsSession::verify_certificate(X509_STORE_CTX* store_context, void* /*unused*/) {
   const auto* connection = static_cast<SSL*>(
       X509_STORE_CTX_get_ex_data(store_context, SSL_get_ex_data_X509_STORE_CTX_idx()));
-  auto* session = static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(connection)));
+  TlsSession* session = &get_session(connection);
   const auto key =
       PublicKey::from_openssl_key(X509_get0_pubkey(X509_STORE_CTX_get0_cert(store_context)));
   const Result<> verdict = key.and_then(session->key_verifier_);

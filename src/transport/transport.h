@@ -56,6 +56,8 @@ struct TransportHandlers {
 struct TransportStatus {
   std::size_t link_count = 0;
   std::uint64_t handshake_count = 0;
+  std::uint64_t resumed_handshake_count = 0;
+  std::uint64_t postponed_handshake_count = 0;  // Each wait for the source address's budget.
   std::uint64_t protocol_error_count = 0;
   std::uint64_t sent_bytes = 0;  // TCP payload, including TLS overhead.
   std::uint64_t received_bytes = 0;

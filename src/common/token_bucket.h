@@ -6,11 +6,7 @@
 
 #include "common/time.h"
 
-namespace tocsin::overlay {
-
-// Earlier than every clock reading, and far enough from the limit for arithmetic.
-inline constexpr TimePoint kDistantPast{-std::chrono::hours(24 * 3650)};
-inline constexpr TimePoint kNever = TimePoint::max();
+namespace tocsin {
 
 // Holds up to Capacity tokens, starts full, and gains one every RefillMilliseconds.
 template <std::int64_t Capacity, std::int64_t RefillMilliseconds>
@@ -29,6 +25,8 @@ class TokenBucket {
     full_time_ = std::max(full_time_, current_time + Capacity * kRefillInterval);
   }
 
+  void return_token() { full_time_ -= kRefillInterval; }
+
   [[nodiscard]] bool try_take_tokens(TimePoint current_time, std::int64_t token_count = 1) {
     if (get_available_time(token_count) > current_time) return false;
     take_tokens(current_time, token_count);
@@ -45,7 +43,7 @@ class TokenBucket {
  private:
   static constexpr Duration kRefillInterval = std::chrono::milliseconds(RefillMilliseconds);
 
-  TimePoint full_time_ = kDistantPast;
+  TimePoint full_time_;  // The clock's epoch precedes every reading.
 };
 
-}  // namespace tocsin::overlay
+}  // namespace tocsin
