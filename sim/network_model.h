@@ -28,7 +28,7 @@ struct TcpTimers {
 
 // The effect of the transport's socket options on Linux 6.15 and later.
 inline constexpr TcpTimers kTunedTcpTimers{std::chrono::milliseconds(20), std::chrono::seconds(1),
-                                           std::chrono::milliseconds(20)};
+                                           std::chrono::microseconds(150)};
 
 struct NetworkSettings {
   Duration lan_round_trip = std::chrono::microseconds(200);
@@ -42,7 +42,7 @@ struct NetworkSettings {
   // it on to study scan traffic (journal/simulator.md).
   bool simulates_wan_packets = false;
   // Makes the PacketNetwork behave as a drill on one machine: the retransmissions of all hosts
-  // leave together on timer ticks, and no acknowledgement is delayed. Congestion is then much
+  // leave together on timer ticks. Congestion is then much
   // harder to survive (journal/overlay-lease.md). Off because the hosts of a real fleet have their
   // own ticks.
   bool shares_kernel = false;

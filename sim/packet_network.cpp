@@ -73,11 +73,11 @@ void PacketNetwork::handle_event(const Event& event) {
   }
 }
 
-bool PacketNetwork::is_awaiting_acknowledgement(std::uint64_t identifier, HostIndex sender) const {
+bool PacketNetwork::is_delivery_stalled(std::uint64_t identifier, HostIndex sender) const {
   const auto found = connections_.find(identifier);
   if (found == connections_.end()) return true;
   const Stream& stream = found->second.streams[found->second.hosts[0] == sender ? 0 : 1];
-  return stream.acknowledged_offset < stream.written_offset;
+  return stream.acknowledged_offset == 0 || stream.timeout_count > 0;
 }
 
 void PacketNetwork::schedule_step(const Sender& sender, TimePoint time, Step step) {
@@ -161,9 +161,7 @@ void PacketNetwork::receive_data(const Sender& sender, const Step& packet) {
     return send_acknowledgement(sender.get_reverse(), has_gap);
   }
   stream.received_offset = packet.end_offset;
-  if (model_.get_settings().shares_kernel) {
-    send_acknowledgement(sender.get_reverse());
-  } else if (stream.acknowledgement_time == kNever) {
+  if (stream.acknowledgement_time == kNever) {
     stream.acknowledgement_time = sender.time + model_.get_settings().tcp.acknowledgement_delay;
     schedule_step(sender, stream.acknowledgement_time, {StepType::DelayedAcknowledgement});
   } else if (packet.end_offset - packet.start_offset == kSegmentBytes) {

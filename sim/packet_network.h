@@ -38,7 +38,7 @@ class PacketNetwork {
   void send_event(Event event);
   // Handles an event of type Packet.
   void handle_event(const Event& event);
-  [[nodiscard]] bool is_awaiting_acknowledgement(std::uint64_t identifier, HostIndex sender) const;
+  [[nodiscard]] bool is_delivery_stalled(std::uint64_t identifier, HostIndex sender) const;
 
  private:
   struct Message {

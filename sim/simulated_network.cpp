@@ -155,13 +155,14 @@ void SimulatedNetwork::send_message(HostIndex peer, ByteView message) {
   send_segment(found->first, found->second, EventType::Data, message);
 }
 
-bool SimulatedNetwork::is_awaiting_acknowledgement(HostIndex peer) {
+bool SimulatedNetwork::is_delivery_stalled(HostIndex peer) {
   const auto found = connections_.find(to_world_index(peer));
   if (found == connections_.end()) return false;
   const auto& [destination, connection] = *found;
   return uses_packet_network(world_.get_path(self_, destination))
-             ? world_.get_packet_network().is_awaiting_acknowledgement(connection.identifier, self_)
-             : connection.last_arrival_time > current_time_;
+             ? world_.get_packet_network().is_delivery_stalled(connection.identifier, self_)
+             : connection.last_arrival_time >
+                   current_time_ + world_.get_settings().network.wan_round_trip + 20ms;
 }
 
 Bytes SimulatedNetwork::sign_statement(ByteView statement) {

@@ -42,7 +42,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   void disconnect_peer(HostIndex peer) override { close_link(to_world_index(peer)); }
   void send_message(HostIndex peer, ByteView message) override;
   std::size_t get_queued_bytes(HostIndex /*peer*/) override { return 0; }
-  bool is_awaiting_acknowledgement(HostIndex peer) override;
+  bool is_delivery_stalled(HostIndex peer) override;
   Bytes sign_statement(ByteView statement) override;
   bool verify_statement(HostIndex signer, ByteView statement, ByteView signature) override;
   void set_timer(TimePoint deadline) override;

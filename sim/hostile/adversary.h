@@ -34,8 +34,8 @@ class Adversary : public overlay::NetworkEnvironment {
   std::size_t get_queued_bytes(overlay::HostIndex peer) override {
     return network_.get_queued_bytes(peer);
   }
-  bool is_awaiting_acknowledgement(overlay::HostIndex peer) override {
-    return network_.is_awaiting_acknowledgement(peer);
+  bool is_delivery_stalled(overlay::HostIndex peer) override {
+    return network_.is_delivery_stalled(peer);
   }
   Bytes sign_statement(ByteView statement) override { return network_.sign_statement(statement); }
   bool verify_statement(overlay::HostIndex signer, ByteView statement,

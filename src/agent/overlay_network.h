@@ -35,8 +35,8 @@ class OverlayNetwork final : public overlay::NetworkEnvironment {
   std::size_t get_queued_bytes(HostIndex peer) override {
     return transport_->get_queued_bytes(peer);
   }
-  bool is_awaiting_acknowledgement(HostIndex peer) override {
-    return transport_->is_awaiting_acknowledgement(peer);
+  bool is_delivery_stalled(HostIndex peer) override {
+    return transport_->is_delivery_stalled(peer);
   }
   Bytes sign_statement(ByteView statement) override {
     return identity_.key.sign_message(statement);

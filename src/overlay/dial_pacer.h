@@ -9,15 +9,14 @@ inline constexpr Duration kSlowReplyDuration = std::chrono::milliseconds(600);
 
 // Tells a partition, after which dialling quickly shortens the outage, from congestion or CPU
 // overload, which dialling prolongs. A partition lets nothing through and then everything at once.
-// Congestion delivers late answers before the lease ends, and lets handshakes succeed without
-// reopening it. WAN rates are divided by the size of the site, because all its hosts act together
-// on one uplink.
+// Congestion lets things through slowly. WAN rates are divided by the number of hosts in the site
+// that are in the same state, because they act together on one uplink.
 class DialPacer {
  public:
   explicit DialPacer(Context& context) : context_(context) {}
 
   // For a connection that this host dialled at peer.attempt_time.
-  void handle_handshake(Peer& peer);
+  void handle_handshake(const Peer& peer);
   void handle_slow_pong(Peer& peer);
   // Reports that events run late.
   void handle_overload();
@@ -31,13 +30,10 @@ class DialPacer {
   // While this holds, stalled links are not taken for failed ones.
   [[nodiscard]] bool is_overloaded() const { return context_.current_time < overload_end_time_; }
   // While this holds, stalled WAN links are left to TCP, and WAN dials are rare.
-  [[nodiscard]] bool is_wan_congested() const {
-    return context_.current_time < congestion_end_time_;
-  }
+  [[nodiscard]] bool is_wan_congested() const;
   // True if the WAN has been congested since the lease last opened.
   [[nodiscard]] bool has_met_congestion() const { return congestion_period_count_ > 0; }
   [[nodiscard]] bool are_most_remote_peers_unresponsive() const;
-  [[nodiscard]] bool are_neighbours_open() const;
   [[nodiscard]] Duration get_probe_interval() const;
   // The least time between two probe dials to other sites.
   [[nodiscard]] Duration get_wan_probe_interval() const;
@@ -46,22 +42,21 @@ class DialPacer {
   [[nodiscard]] TimePoint get_last_burst_time() const { return last_burst_time_; }
 
  private:
-  struct PeerCounts {
-    std::size_t responsive_count = 0;
-    std::size_t unresponsive_count = 0;
-  };
-
-  [[nodiscard]] PeerCounts count_remote_peers() const;
+  void handle_wan_delay();
   // Each period of congestion is about twice as long as the last, until the lease opens.
   void start_congestion_period();
   [[nodiscard]] std::size_t count_slow_peers(bool is_remote) const;
-  [[nodiscard]] Duration scale_by_site_size(Duration duration) const;
+  // Multiplies by the size of the site or, on a closed host, by the number of its closed hosts.
+  [[nodiscard]] Duration scale_by_host_count(Duration duration) const;
 
   Context& context_;
   TimePoint overload_end_time_ = kDistantPast;
   TimePoint last_burst_time_ = kDistantPast;
-  TimePoint last_wan_burst_time_ = kDistantPast;  // Since the lease was last open.
-  TimePoint congestion_end_time_ = kDistantPast;
+  TimePoint last_wan_burst_time_ = kNever;  // Since the lease was last open.
+  TokenBucket<1, 500> wan_burst_budget_;
+  TokenBucket<3, 3000> wan_delay_budget_;  // Ordinary loss delays a few handshakes and pongs.
+  TimePoint congestion_start_time_;
+  Duration congestion_duration_{};  // For each closed host of the site.
   std::uint32_t congestion_period_count_ = 0;
 };
 

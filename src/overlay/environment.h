@@ -25,9 +25,9 @@ class NetworkEnvironment {
   // Messages arrive in order, or the link closes.
   virtual void send_message(HostIndex peer, ByteView message) = 0;
   [[nodiscard]] virtual std::size_t get_queued_bytes(HostIndex peer) = 0;
-  // True if the peer's kernel has not acknowledged all that was sent on the link or attempt. It is
-  // not authenticated, so it guides only dialling and is no evidence for the lease.
-  [[nodiscard]] virtual bool is_awaiting_acknowledgement(HostIndex peer) = 0;
+  // True if TCP is still connecting, or has timed out since the peer's kernel last acknowledged
+  // data. That is not authenticated, so it is no evidence for the lease.
+  [[nodiscard]] virtual bool is_delivery_stalled(HostIndex peer) = 0;
 
   // `statement` starts with a domain separation prefix.
   [[nodiscard]] virtual Bytes sign_statement(ByteView statement) = 0;

@@ -1,7 +1,6 @@
 #include "overlay/lease.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "overlay/log_receiver.h"
@@ -22,13 +21,22 @@ constexpr Duration kMaxOpeningEvidenceAge = 1700ms;
 // Once a quorum is caught up, other peers and pending dials may delay opening by this much.
 constexpr Duration kCatchUpGracePeriod = 700ms;
 constexpr Duration kDialGracePeriod = 400ms;
-constexpr Duration kRevocationDelay = 600ms;
+constexpr Duration kRevocationDelay = 500ms;
 constexpr Duration kWanFloodPingInterval = 15s;
 constexpr Duration kIdlePingInterval = 5min;
 constexpr int kLeadPerReport = 4;
 constexpr int kMaxReportCount = 8;
-constexpr int kMaxIgnoredFailureCount = 3;
+constexpr int kMaxIgnoredFailureCount = 5;
 constexpr int kLeadWithoutNeighbours = 4;
+
+// While the neighbours answer, the site is on this host's side of any partition. The larger it is,
+// the fewer of its hosts need to notice one, and the less of its uplink each may use. Each ignored
+// failure reduces those hosts by a third, and at least 16 per round remain.
+int count_ignored_failures(std::size_t site_size) {
+  int failure_count = 0;
+  while ((site_size = site_size * 2 / 3) >= kBaseSampleSize) ++failure_count;
+  return std::min(failure_count, kMaxIgnoredFailureCount);
+}
 
 }  // namespace
 
@@ -137,7 +145,7 @@ void Lease::run_closed() {
     if (!has_contact_) caught_up_time_ = kNever;
     refresh_evidence();
     sample_.widen_sample(close_time_);
-    schedule_run(kPollInterval);
+    if (context_.peers.count_peers(std::mem_fn(&Peer::is_ready)) > 0) schedule_run(kPollInterval);
     return;
   }
   caught_up_time_ = std::min(caught_up_time_, get_time());
@@ -287,11 +295,8 @@ bool Lease::has_routine_evidence() const {
   if (required_lead_ > 1 || 3 * answer_count < 2 * pinged_neighbours_.size()) {
     return probes_.has_lead(std::max(required_lead_, kLeadWithoutNeighbours));
   }
-  // The site is on this host's side of any partition. The larger it is, the fewer of its hosts need
-  // to notice one, and the less of its uplink each may use.
-  const std::size_t site_size = context_.membership->get_site_size(context_.self);
-  const auto size_class = static_cast<int>(std::bit_width(site_size / kBaseSampleSize));
-  return probes_.has_lead(1, std::min(size_class, kMaxIgnoredFailureCount));
+  return probes_.has_lead(
+      1, count_ignored_failures(context_.membership->get_site_size(context_.self)));
 }
 
 bool Lease::is_partition_corroborated() const {

@@ -174,7 +174,7 @@ void LinkManager::update_link_state(Peer& peer) {
 }
 
 void LinkManager::handle_redial_hint(const Peer& peer) {
-  if (peer.is_remote || context_.is_lease_open || pacer_.is_wan_congested() ||
+  if (peer.is_remote || context_.is_lease_open || pacer_.has_met_congestion() ||
       !try_send_redial_hints()) {
     return;
   }
@@ -251,13 +251,15 @@ bool LinkManager::can_redial(Peer& peer, Duration min_stall_duration) {
   if (peer.phase == LinkPhase::Down) {
     return peer.account->redial_time <= get_time() && !context_.is_muted(peer);
   }
+  // On a congested WAN short stalls are normal, and TCP ends them more cheaply than a handshake.
+  if (peer.is_remote && pacer_.has_met_congestion()) min_stall_duration = kLinkTimeout / 2;
   return !context_.is_lease_open && is_path_stalled(peer, min_stall_duration);
 }
 
 bool LinkManager::is_path_stalled(const Peer& peer, Duration min_stall_duration) {
   return peer.get_stall_duration(get_time()) >= min_stall_duration &&
          !(peer.is_remote && pacer_.is_wan_congested()) &&
-         context_.network.is_awaiting_acknowledgement(peer.index);
+         context_.network.is_delivery_stalled(peer.index);
 }
 
 void LinkManager::discard_link(Peer& peer) {

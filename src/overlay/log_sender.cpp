@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 // Repair waits until the flood is over. It has many more WAN links than the flood, so each of them
 // has its own random time.
 constexpr Duration kMinRepairDelay = 500ms;
-constexpr Duration kRepairJitter = 1800ms;
+constexpr Duration kWanRepairJitter = 1800ms;
+constexpr Duration kSiteRepairJitter = 1200ms;
 constexpr Duration kFullLinkRetryDelay = 50ms;
 constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
 constexpr std::size_t kMaxWanAnnouncedRecordCount = 16;
@@ -135,9 +136,7 @@ void LogSender::schedule_repair() {
 }
 
 void LogSender::schedule_repair_offers() {
-  const auto draw_time = [&] { return get_time() + context_.random.draw_duration(kRepairJitter); };
-  const TimePoint site_time = draw_time();
-  repair_time_ = kNever;
+  const TimePoint site_time = get_time() + context_.random.draw_duration(kSiteRepairJitter);
   for (const auto& peer : context_.peers) {
     const bool is_bridge =
         std::any_of(bridged_services_.begin(), bridged_services_.end(),
@@ -147,7 +146,9 @@ void LogSender::schedule_repair_offers() {
         std::any_of(kLogKinds.begin(), kLogKinds.end(), [&](LogKind log) {
           return peer->link.sync[log].announced_head != context_.logs[log].get_head();
         })) {
-      peer->link.repair_time = peer->is_remote ? draw_time() : site_time;
+      peer->link.repair_time = peer->is_remote
+                                   ? get_time() + context_.random.draw_duration(kWanRepairJitter)
+                                   : site_time;
     }
   }
   bridged_services_.clear();

@@ -263,8 +263,9 @@ void Node::handle_disconnected(HostIndex peer, TimePoint current_time) {
   Components& node = *components_;
   node.process_event(current_time, [&] {
     Peer& entry = node.context.get_peer(peer);
+    const bool is_repeated_failure = entry.has_failed && entry.phase == LinkPhase::Dialing;
     node.links.handle_disconnected(entry);
-    node.handle_link_loss(entry);
+    if (!is_repeated_failure || entry.is_queried) node.handle_link_loss(entry);
   });
 }
 

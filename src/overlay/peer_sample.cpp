@@ -69,43 +69,47 @@ bool PeerSample::is_caught_up(const Peer& peer) const {
          !checks_.has_direct_alerts(context_.get_host_id(peer.index));
 }
 
-void PeerSample::widen_sample(TimePoint close_time) {
-  if (detect_fleet_start()) return;
-  const auto sample = topology_.get_sample();
-  std::size_t responsive_count = 0;
-  std::size_t unresponsive_count = 0;
-  std::size_t stalled_count = 0;
-  for (const Peer* peer : sample) {
-    if (peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
+PeerSample::Progress PeerSample::measure_progress(TimePoint close_time) const {
+  Progress progress;
+  for (const Peer* peer : topology_.get_sample()) {
+    if (peer->is_redial_deferred || peer->attempt_time == kDistantPast) {
+      ++progress.undialled_count;
+    } else if (peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
       // A redial that is in progress decides nothing yet.
-      if (peer->is_redial_deferred) continue;
       if (peer->phase == LinkPhase::Down ||
           (get_time() - peer->attempt_time >= kUnresponsiveTimeout && !pacer_.is_overloaded())) {
-        ++unresponsive_count;
+        ++progress.unresponsive_count;
       }
     } else if (peer->is_ready()) {
-      ++responsive_count;
+      ++progress.responsive_count;
       const TimePoint start_time = std::max(peer->attempt_time, close_time);
-      if (get_time() - start_time >= kUnresponsiveTimeout && !is_caught_up(*peer)) ++stalled_count;
+      if (get_time() - start_time >= kUnresponsiveTimeout && !is_caught_up(*peer))
+        ++progress.stalled_count;
     }
   }
   // When nearly every peer is behind, the cause is this host's own backlog.
-  if (4 * stalled_count > 3 * responsive_count || pacer_.is_overloaded()) stalled_count = 0;
-  const std::size_t failed_count = unresponsive_count + stalled_count;
-  if (sample.size() >= kQuorumLead + 2 * failed_count) return;
+  if (4 * progress.stalled_count > 3 * progress.responsive_count || pacer_.is_overloaded())
+    progress.stalled_count = 0;
+  return progress;
+}
 
-  if (pacer_.is_wan_congested() && !pacer_.are_neighbours_open()) return;
-  const Membership& membership = *context_.membership;
-  if (2 * membership.get_site_size(context_.self) <= membership.get_counted_host_count() &&
-      pacer_.are_most_remote_peers_unresponsive()) {
-    return;
-  }
+bool PeerSample::is_quorum_likely(const Progress& progress) const {
   // Closed peers have found no quorum either, so it then takes a clear majority.
-  const bool is_promising = are_most_responsive_peers_closed()
-                                ? 4 * responsive_count >= 5 * unresponsive_count
-                                : 3 * responsive_count >= 2 * unresponsive_count;
-  if (is_promising || pacer_.are_neighbours_open()) {
-    topology_.set_sample_size(std::max(sample.size(), kQuorumLead + 4 * failed_count));
+  return are_most_responsive_peers_closed()
+             ? 4 * progress.responsive_count >= 5 * progress.unresponsive_count
+             : 3 * progress.responsive_count >= progress.unresponsive_count;
+}
+
+void PeerSample::widen_sample(TimePoint close_time) {
+  if (detect_fleet_start()) return;
+  const Progress progress = measure_progress(close_time);
+  const std::size_t size = topology_.get_sample().size();
+  const std::size_t failed_count = progress.unresponsive_count + progress.stalled_count;
+  if (size >= kQuorumLead + 2 * failed_count || !is_quorum_likely(progress)) return;
+  if (!pacer_.has_met_congestion()) {
+    topology_.set_sample_size(kQuorumLead + 4 * failed_count);
+  } else if (progress.undialled_count == 0) {
+    topology_.set_sample_size(size + 2);
   }
 }
 

@@ -41,6 +41,15 @@ class PeerSample {
   void adapt_sample_size();
 
  private:
+  struct Progress {
+    std::size_t undialled_count = 0;
+    std::size_t unresponsive_count = 0;
+    std::size_t responsive_count = 0;
+    std::size_t stalled_count = 0;  // Responsive peers that do not finish catch-up.
+  };
+
+  [[nodiscard]] Progress measure_progress(TimePoint close_time) const;
+  [[nodiscard]] bool is_quorum_likely(const Progress& progress) const;
   // The length of the shortest prefix with the lead of a quorum, or zero.
   [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
   // True while sampled peers are still starting, so that waiting replaces further handshakes.

@@ -41,6 +41,7 @@ struct Link {
   bool is_ping_deferred = false;           // The ping waits for its turn on the WAN.
   TimePoint ping_time = kNever;            // When the unanswered ping, if any, was sent.
   TimePoint evidence_time = kDistantPast;  // When the newest answered ping was sent.
+  TimePoint slow_pong_time = kDistantPast;
   TimePoint repair_time = kNever;  // When the peer is offered the records that it was not sent.
   Duration min_round_trip = Duration::max();
   std::uint64_t roster_version = 0;
@@ -63,7 +64,6 @@ struct Peer {
   bool is_redial_deferred = false;        // The dial waits for its turn on the WAN.
   Account* account = nullptr;             // Cached by the Context.
   TimePoint attempt_time = kDistantPast;  // Start of the newest attempt or inbound connection.
-  TimePoint slow_reply_time = kDistantPast;  // Of the newest late pong or handshake.
   Link link;
 
   [[nodiscard]] bool is_ready() const { return phase == LinkPhase::Ready; }

@@ -1,9 +1,7 @@
 #include "platform/peer_socket.h"
 
-#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace tocsin {
@@ -56,17 +54,21 @@ void defer_source_port_selection(int descriptor) {
   set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
 }
 
+void acknowledge_input(int descriptor) {
+  set_option(descriptor, IPPROTO_TCP, TCP_QUICKACK, 1);
+  set_option(descriptor, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
 void reset_on_close_if_stalled(int descriptor) {
   if (read_tcp_info(descriptor).tcpi_retransmits < kStalledRetransmissionCount) return;
   const linger option{.l_onoff = 1, .l_linger = 0};
   setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
-bool has_unacknowledged_segments(int descriptor) {
-  // SIOCOUTQ also counts data that could not be sent, as when the route is gone.
-  int byte_count = 0;
-  return read_tcp_info(descriptor).tcpi_state == TCP_SYN_SENT ||
-         ioctl(descriptor, SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
+bool is_tcp_stalled(int descriptor) {
+  const tcp_info info = read_tcp_info(descriptor);
+  // The backoff also rises while data cannot be sent, as when the route is gone.
+  return info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0 || info.tcpi_backoff > 0;
 }
 
 }  // namespace tocsin

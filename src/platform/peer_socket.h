@@ -9,11 +9,15 @@ void tune_peer_socket(int descriptor);
 // Lets bind choose only the source address, so that connect can share ports between destinations.
 void defer_source_port_selection(int descriptor);
 
+// Sends the pending acknowledgement, and makes the next one wait for a reply or for another call.
+// An idle connection otherwise acknowledges each request in a packet of its own.
+void acknowledge_input(int descriptor);
+
 // If TCP is retransmitting without success, makes close() discard the data and send a reset. The
 // kernel would otherwise keep retransmitting for the closed socket.
 void reset_on_close_if_stalled(int descriptor);
 
-// True if the TCP socket has sent a SYN or data that is not acknowledged yet.
-[[nodiscard]] bool has_unacknowledged_segments(int descriptor);
+// True if the TCP socket is connecting, or has timed out since its last acknowledgement.
+[[nodiscard]] bool is_tcp_stalled(int descriptor);
 
 }  // namespace tocsin

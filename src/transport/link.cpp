@@ -128,6 +128,8 @@ void Link::receive_input() {
       context_->handshake_limiter.charge_handshake(peer_.endpoint.address(), get_current_time());
     }
     flush_output();  // A handshake flight or an alert.
+  } else if (is_open_ && plaintext_queue_.empty()) {
+    acknowledge_input(socket_.native_handle());
   }
   if (!result) {
     fail_link(LinkFailureType::Protocol, result.error().message);
@@ -270,9 +272,7 @@ std::size_t Link::get_queued_bytes() const {
   return plaintext_queue_.size() + ciphertext_queue_.size() - ciphertext_offset_;
 }
 
-bool Link::is_awaiting_acknowledgement() {
-  return has_unacknowledged_segments(socket_.native_handle());
-}
+bool Link::is_delivery_stalled() { return is_tcp_stalled(socket_.native_handle()); }
 
 void Link::update_buffered_bytes() {
   context_->total_buffered_bytes -= buffered_bytes_;

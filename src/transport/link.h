@@ -86,7 +86,7 @@ class Link : public std::enable_shared_from_this<Link> {
   [[nodiscard]] bool is_authenticated() const { return tls_ && tls_->is_authenticated(); }
   [[nodiscard]] bool has_deadline() const { return timeout_name_ != nullptr; }
   [[nodiscard]] std::size_t get_queued_bytes() const;
-  [[nodiscard]] bool is_awaiting_acknowledgement();
+  [[nodiscard]] bool is_delivery_stalled();
   // This link's share of LinkContext::total_buffered_bytes.
   [[nodiscard]] std::size_t get_buffered_bytes() const { return buffered_bytes_; }
   [[nodiscard]] LinkPeer& get_peer() { return peer_; }

@@ -91,13 +91,13 @@ std::size_t RosterTransport::get_queued_bytes(HostIndex index) const {
   return link != nullptr ? link->get_queued_bytes() : 0;
 }
 
-bool RosterTransport::is_awaiting_acknowledgement(HostIndex index) const {
+bool RosterTransport::is_delivery_stalled(HostIndex index) const {
   const auto entry = peers_.find(get_key(index));
   if (entry == peers_.end()) {
     return false;
   }
   const LinkPointer& link = entry->second.dial ? entry->second.dial : entry->second.established;
-  return link && link->is_awaiting_acknowledgement();
+  return link && link->is_delivery_stalled();
 }
 
 void RosterTransport::set_roster(std::shared_ptr<const Roster> roster) {

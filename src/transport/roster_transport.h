@@ -26,7 +26,7 @@ class RosterTransport final : public Transport, private LinkOwner {
   void disconnect_peer(HostIndex index) override;
   bool send_message(HostIndex index, ByteView message) override;
   [[nodiscard]] std::size_t get_queued_bytes(HostIndex index) const override;
-  [[nodiscard]] bool is_awaiting_acknowledgement(HostIndex index) const override;
+  [[nodiscard]] bool is_delivery_stalled(HostIndex index) const override;
   void set_roster(std::shared_ptr<const Roster> roster) override;
   [[nodiscard]] std::vector<HostIndex> list_connected_peers() const override;
   [[nodiscard]] Endpoint get_listen_endpoint() const override;

@@ -14,15 +14,16 @@ namespace {
 
 using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
 
+constexpr std::array<unsigned char, 6> kName{'t', 'o', 'c', 's', 'i', 'n'};
+
 // X.509 requires a name and a validity period. Peers ignore both, so they are constants.
 Certificate create_certificate(EVP_PKEY* key) {
-  static constexpr std::array<unsigned char, 6> common_name = {'t', 'o', 'c', 's', 'i', 'n'};
   Certificate certificate(X509_new(), X509_free);
   X509* fields = certificate.get();
   const bool is_complete =
       fields != nullptr &&
       X509_NAME_add_entry_by_NID(X509_get_subject_name(fields), NID_commonName, MBSTRING_ASC,
-                                 common_name.data(), common_name.size(), -1, 0) == 1 &&
+                                 kName.data(), kName.size(), -1, 0) == 1 &&
       X509_set_issuer_name(fields, X509_get_subject_name(fields)) == 1 &&
       ASN1_TIME_set_string_X509(X509_getm_notBefore(fields), "19700101000000Z") == 1 &&
       ASN1_TIME_set_string_X509(X509_getm_notAfter(fields), "99991231235959Z") == 1 &&
@@ -39,6 +40,7 @@ SSL_SESSION* create_key_session(SSL* connection, const PreSharedKey& key) {
   SSL_SESSION* session = SSL_SESSION_new();
   if (session != nullptr &&
       SSL_SESSION_set1_master_key(session, key.secret.data(), key.secret.size()) == 1 &&
+      SSL_SESSION_set1_id_context(session, kName.data(), kName.size()) == 1 &&
       SSL_SESSION_set_cipher(session, SSL_CIPHER_find(connection, kAes128GcmSha256.data())) == 1 &&
       SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1) {
     return session;
@@ -66,14 +68,16 @@ Result<TlsContext> TlsContext::create(const PrivateKey& host_key) {
                         SSL_CTX_free);
   SSL_CTX* context = result.context_.get();
   const Certificate certificate = create_certificate(host_key.get_openssl_key());
-  const bool is_configured = context != nullptr && certificate &&
-                             SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-                             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-                             SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-                             SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
-                             SSL_CTX_set_num_tickets(context, 0) == 1 &&
-                             SSL_CTX_use_certificate(context, certificate.get()) == 1 &&
-                             SSL_CTX_use_PrivateKey(context, host_key.get_openssl_key()) == 1;
+  const bool is_configured =
+      context != nullptr && certificate &&
+      SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+      SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+      SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
+      SSL_CTX_set_num_tickets(context, 0) == 1 &&
+      SSL_CTX_set_session_id_context(context, kName.data(), kName.size()) == 1 &&
+      SSL_CTX_use_certificate(context, certificate.get()) == 1 &&
+      SSL_CTX_use_PrivateKey(context, host_key.get_openssl_key()) == 1;
   if (!is_configured) {
     return make_error("cannot configure TLS: {}", take_openssl_error());
   }

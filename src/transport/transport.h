@@ -94,8 +94,8 @@ class Transport {
   virtual bool send_message(HostIndex peer, ByteView message) = 0;
   // Bytes that the kernel has not yet accepted.
   [[nodiscard]] virtual std::size_t get_queued_bytes(HostIndex peer) const = 0;
-  // True if TCP has unacknowledged segments on the link or dial, including a SYN.
-  [[nodiscard]] virtual bool is_awaiting_acknowledgement(HostIndex peer) const = 0;
+  // True if TCP is still connecting to the peer, or has timed out since the last acknowledgement.
+  [[nodiscard]] virtual bool is_delivery_stalled(HostIndex peer) const = 0;
 
   // Keeps established links by key, and from now on uses the indexes of `roster`. Closes the links
   // of removed keys and cancels all dials, without on_disconnected.

@@ -85,7 +85,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
     }
   }
   std::size_t get_queued_bytes(HostIndex /*peer*/) override { return queued_bytes_; }
-  bool is_awaiting_acknowledgement(HostIndex /*peer*/) override { return false; }
+  bool is_delivery_stalled(HostIndex /*peer*/) override { return false; }
   Bytes sign_statement(ByteView /*statement*/) override { return "0"; }
   bool verify_statement(HostIndex signer, ByteView /*statement*/, ByteView signature) override {
     return signature == std::to_string(signer);

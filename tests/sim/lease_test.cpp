@@ -98,6 +98,17 @@ TEST_P(Lease, whole_fleet_reopens_after_a_restart) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::check_count), 0);
 }
 
+TEST_P(Lease, fleet_that_starts_gradually_opens_without_a_third_of_its_hosts) {
+  create_fleet(make_sites({150, 90, 60}));
+  std::vector<HostIndex> hosts(300);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  for (const HostIndex host : random_.draw_sample(hosts, 200)) {
+    get_host(host).start_agent();
+    fleet_->run_for(10ms);
+  }
+  EXPECT_TRUE(wait_until_serving(5s));
+}
+
 TEST_P(Lease, fleet_opens_when_its_handshakes_congest_the_wan) {
   settings_.network.wan_megabits_per_second = 4;
   create_fleet(make_sites({120, 120}));

@@ -110,11 +110,10 @@ TEST_F(TransportTest, silent_peer_acknowledges_and_full_peer_does_not) {
   ASSERT_TRUE(node.transport->send_message(1, "unanswered"));
   EXPECT_TRUE(wait_until(io_context, [&] {
     return node.transport->get_status().sent_bytes > sent_bytes &&
-           !node.transport->is_awaiting_acknowledgement(1);
+           !node.transport->is_delivery_stalled(1);
   }));
   ASSERT_TRUE(node.transport->send_message(1, Bytes(limits.max_message_bytes, 'x')));
-  EXPECT_TRUE(
-      wait_until(io_context, [&] { return node.transport->is_awaiting_acknowledgement(1); }));
+  EXPECT_TRUE(wait_until(io_context, [&] { return node.transport->is_delivery_stalled(1); }));
 }
 
 }  // namespace
