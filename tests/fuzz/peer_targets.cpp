@@ -99,7 +99,7 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
     require_value(decode_message(message));
   }
   std::size_t get_queued_bytes(HostIndex /*peer*/) override { return 0; }
-  bool is_awaiting_acknowledgement(HostIndex peer) override { return peer % 2 == 0; }
+  bool is_delivery_stalled(HostIndex peer) override { return peer % 2 == 0; }
   Bytes sign_statement(ByteView /*statement*/) override { return "signature"; }
   bool verify_statement(HostIndex /*signer*/, ByteView /*statement*/,
                         ByteView /*signature*/) override {
