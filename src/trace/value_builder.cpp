@@ -5,7 +5,7 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kTypicalNodeCount = 8192;
+constexpr std::size_t kTypicalNodeCount = 2048;
 constexpr Value kFalse = make_concrete(0, 1);
 constexpr Value kTrue = make_concrete(1, 1);
 
