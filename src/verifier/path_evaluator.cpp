@@ -22,6 +22,7 @@ PathEvaluator::PathEvaluator(const Trace& trace, std::size_t condition_count,
   }
   index_users(pool_.list_subgraph(roots));
   pool_.evaluate_all(input_, values_);
+  change_times_.resize(values_.size());
 }
 
 void PathEvaluator::index_users(std::span<const ExpressionId> nodes) {
@@ -64,14 +65,19 @@ const std::vector<ExpressionId>& PathEvaluator::find_dependents(std::size_t offs
 
 bool PathEvaluator::set_input_byte(std::size_t offset, std::uint8_t value) {
   input_[offset] = static_cast<char>(value);
+  ++update_count_;
   bool do_conditions_hold = true;
   for (const ExpressionId id : find_dependents(offset)) {
     const ExpressionNode& node = pool_.get_node(id);
-    values_[id] =
-        node.operation == Operation::InputByte
-            ? value
-            : pool_.evaluate_node(node, {values_[node.operands[0]], values_[node.operands[1]],
-                                         values_[node.operands[2]]});
+    const auto [first, second, third] = node.operands;
+    std::uint64_t new_value = values_[id];
+    if (node.operation == Operation::InputByte) {
+      new_value = value;
+    } else if (std::max({change_times_[first], change_times_[second], change_times_[third]}) ==
+               update_count_) {
+      new_value = pool_.evaluate_node(node, {values_[first], values_[second], values_[third]});
+    }
+    if (std::exchange(values_[id], new_value) != new_value) change_times_[id] = update_count_;
     if (values_[id] == 0 && is_enforced_[id]) do_conditions_hold = false;
     ++evaluation_count_;
   }

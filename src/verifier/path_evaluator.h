@@ -54,6 +54,8 @@ class PathEvaluator {
   std::vector<std::uint32_t> user_begin_;
   std::vector<ExpressionId> users_;
   std::array<Dependents, 2> recent_dependents_;  // The solver alternates between two bytes.
+  std::uint32_t update_count_ = 0;
+  std::vector<std::uint32_t> change_times_;  // The update_count_ at which each value last changed.
   std::size_t evaluation_count_ = 0;
 };
 
