@@ -51,7 +51,6 @@ void ScreeningDispatcher::apply_verdict(std::uint64_t screening_id,
   const Request& request = node.mapped();
   if (screening_id == suspect_screening_id_) suspect_screening_id_.reset();
   if (verdict.outcome == ScreeningOutcome::Block) {
-    mark_attacker(request.client, request.frame_bytes);
     if (verdict.backoff > Duration::zero()) backoff_timer_.start_if_idle(verdict.backoff);
   } else if (verdict.outcome == ScreeningOutcome::Inconclusive) {
     ++context_.counters.inconclusive_count;

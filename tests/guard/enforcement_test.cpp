@@ -157,6 +157,14 @@ TEST_F(EnforcementTest, screens_only_other_requests_during_the_backoff_after_an_
   EXPECT_EQ(take_screening_call().session.messages, Session{"a\n"});
 }
 
+TEST_F(EnforcementTest, proof_about_a_batch_does_not_delay_frames_like_its_first) {
+  start_manual_screening();
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("a\na long TRIGGER\n");
+  take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId, std::chrono::hours(1)});
+  EXPECT_EQ(take_screening_call().session.messages, Session{"a\n"});
+}
+
 TEST_F(EnforcementTest, screens_again_without_a_history_that_ends_the_replay_early) {
   start_manual_screening();
   auto [client, service] = open_connection();
