@@ -43,6 +43,8 @@ void add_scan_options(CLI::App& parser, PacketLimit& limit) {
 void add_cost_options(CLI::App& parser, CostModel& costs) {
   add_duration_option(parser, "--detection-cost", costs.detection,
                       "CPU time from a trigger to its proof");
+  add_duration_option(parser, "--restart-cost", costs.restart,
+                      "CPU time to restart the service or replace replicas after a trigger");
   add_duration_option(parser, "--check-cost", costs.check, "CPU time of one check");
   add_duration_option(parser, "--check-padding", costs.check_padding,
                       "Waiting time added to each check");

@@ -94,16 +94,16 @@ void SimulatedHost::turn_hostile(hostile::Behaviour behaviour) {
 void SimulatedHost::send_trigger(const Exploit& exploit, std::size_t session_bytes) {
   if (!is_running() || is_analysing_ || !exploit.triggers_build(build_)) return;
   network_.set_time(world_.get_time());
-  if (has_filter(exploit.bug_index)) {
-    // The screening that stops the variant matters only for the CPU time that it takes from others.
-    if (world_.find_shared_machine(index_) != nullptr) {
-      schedule_task(world_.get_settings().costs.detection, {}, [] {});
-    }
-    return;
+  const CostModel& costs = world_.get_settings().costs;
+  const bool is_stopped = has_filter(exploit.bug_index);
+  // Restarts, and a screening that stops the variant, matter only for the CPU time that they take.
+  if (world_.find_shared_machine(index_) != nullptr) {
+    schedule_task(costs.restart + (is_stopped ? costs.detection : Duration()), {}, [] {});
   }
+  if (is_stopped) return;
   // Screening proves a bug that has no filter yet, as the crash monitor does.
   is_analysing_ = true;
-  schedule_task(world_.get_settings().costs.detection, {}, [this, exploit, session_bytes] {
+  schedule_task(costs.detection, {}, [this, exploit, session_bytes] {
     is_analysing_ = false;
     if (has_filter(exploit.bug_index)) return;
     const Bytes encoded_alert = encode_alert(make_exploit_alert(exploit, session_bytes));

@@ -20,6 +20,7 @@ struct CostModel {
   Duration detection = std::chrono::milliseconds(20);  // From a trigger to the origin's proof.
   Duration check = std::chrono::milliseconds(2);
   Duration check_padding{};  // Waiting time added to each check.
+  Duration restart{};        // After each trigger, to restart the service or replace the replicas.
   Duration refutation{};     // Added to the check of a forgery that runs to completion.
   Duration installation{};   // To enforce and save a filter.
   Duration derivation = std::chrono::milliseconds(10);
