@@ -71,6 +71,11 @@ SCENARIOS = [
         ("max_per_host.refuted_check_count > 0",),
         ("max_sandbox_checks <= 3", "resources.host_pss_mib <= 32"),
     ),
+    Scenario(
+        "colluding",
+        "--hostile 0.3 --behaviours mixed,collude --variants 2000",
+        ("max_per_host.inconclusive_check_count > 0",),
+    ),
     Scenario("small-site", "--hostile 0.3 --origin-site-hosts 5 --origin-site-hostile 3"),
     Scenario(
         "second-bug",

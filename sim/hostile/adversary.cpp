@@ -164,7 +164,7 @@ std::optional<Record> Adversary::make_attack_record() {
   if (behaviour_ == Behaviour::Forge || behaviour_ == Behaviour::Reconnect) {
     return make_forgery(inputs_->forged_alerts);
   }
-  if (behaviour_ == Behaviour::ForgeHanging) {
+  if (behaviour_ == Behaviour::ForgeHanging || behaviour_ == Behaviour::Collude) {
     return make_forgery(inputs_->hanging_alerts.empty() ? inputs_->forged_alerts
                                                         : inputs_->hanging_alerts);
   }
@@ -190,8 +190,11 @@ std::optional<Record> Adversary::make_attack_record() {
 }
 
 Record Adversary::make_forgery(const std::vector<Alert>& templates) {
-  Alert alert = templates[random_.draw_index(templates.size())];
-  alert.messages.push_back(fmt::format("{}{:x}", kForgeryMarker, random_.draw_integer()));
+  // Colluders on one machine share its clock.
+  overlay::RandomGenerator shared_random(current_time_.time_since_epoch() / kAttackInterval);
+  overlay::RandomGenerator& random = behaviour_ == Behaviour::Collude ? shared_random : random_;
+  Alert alert = templates[random.draw_index(templates.size())];
+  alert.messages.push_back(fmt::format("{}{:x}", kForgeryMarker, random.draw_integer()));
   Record record = make_record(alert);
   if (inputs_->signs_forgeries)
     record.signature = network_.sign_statement(overlay::encode_statement(record));

@@ -24,12 +24,13 @@ enum class Behaviour : std::uint8_t {
   Trickle,        // Answers heartbeats, while its network sends frames one byte at a time.
   Reconnect,      // Forges, and reconnects after each forgery to reset its budget.
   Lie,            // Offers alerts that it never delivers, and reports false lease states.
+  Collude,        // Streams the same hanging alerts as every other colluder.
 };
 
 inline constexpr Duration kTrickleByteInterval = std::chrono::milliseconds(50);
 
 [[nodiscard]] std::string_view to_string(Behaviour behaviour);
-// Parses a comma-separated list of names, or "mixed" for every behaviour.
+// Parses a comma-separated list of names, or "mixed" for every behaviour but Collude.
 [[nodiscard]] Result<std::vector<Behaviour>> parse_behaviours(std::string_view text);
 
 // The inert inputs that hostile peers share.

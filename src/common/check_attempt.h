@@ -7,7 +7,7 @@ namespace tocsin {
 // One attempt to check an alert from a peer.
 struct CheckAttempt {
   std::uint32_t index = 0;  // The number of inconclusive attempts before it.
-  // A second host sent the alert too. Otherwise a retry is probably a forgery that hangs, and
+  // A retry of an alert that many peers sent. Any other retry is probably a forgery that hangs, and
   // yields the CPU to other work.
   bool is_corroborated = false;
 };

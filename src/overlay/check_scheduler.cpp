@@ -290,14 +290,13 @@ TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account
 
 TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account& account) const {
   const CheckAttempt attempt = get_next_attempt(entry);
-  const bool is_suspect = count_wasted_checks(account) > 0;
   std::int64_t running_count = 0;
   bool is_retry_running = false;
   TimePoint last_start_time = kDistantPast;
   for (const RunningCheck& check : running_checks_) {
     // A retry without corroboration yields the CPU, so it must not hold up one that has it.
     const bool is_yielding = check.attempt.index > 0 && !check.attempt.is_corroborated;
-    if (is_yielding && attempt.index > 0 && attempt.is_corroborated && !is_suspect) continue;
+    if (is_yielding && attempt.is_corroborated) continue;
     if (check.entry->record.alert_id == entry.record.alert_id ||
         check.entry->record.origin_id == entry.record.origin_id) {
       return kNever;
@@ -315,7 +314,7 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
   running_count += is_retry_running ? 1 : 0;
   auto slot_count = static_cast<std::int64_t>(context_.settings.max_concurrent_check_count);
   if (entry.source != AlertSource::ChosenPeer) --slot_count;
-  if (is_suspect || attempt.index > 0) slot_count = 1;
+  if (count_wasted_checks(account) > 0 || attempt.index > 0) slot_count = 1;
   if (running_count > 0 && running_count >= slot_count) return kNever;
   return last_start_time +
          running_count * std::clamp(8 * recent_check_duration_, kMinOverlapDelay, kMaxOverlapDelay);
@@ -355,8 +354,24 @@ CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
           entry.random_rank};
 }
 
+// A retry can cost a hundred first attempts, and hostile hosts collude. So two senders do not
+// corroborate it: that takes a quarter of the chosen peers, all without a wasted check.
 CheckAttempt CheckScheduler::get_next_attempt(const QueuedAlert& entry) const {
-  return {histories_.get_value(entry.record.alert_id).inconclusive_count, is_corroborated(entry)};
+  const std::uint32_t index = histories_.get_value(entry.record.alert_id).inconclusive_count;
+  const auto is_credible_copy = [&](const QueuedAlert& copy) {
+    return copy.source == AlertSource::ChosenPeer && !copy.repeats_claim &&
+           copy.record.alert_id == entry.record.alert_id &&
+           count_wasted_checks(context_.get_account(copy.record.origin_id)) == 0;
+  };
+  if (index == 0 || !is_credible_copy(entry)) return {index};
+  std::unordered_set<HostId> sender_ids;
+  for (const QueuedAlert& copy : queue_) {
+    if (is_credible_copy(copy)) sender_ids.insert(copy.record.origin_id);
+  }
+  const auto is_chosen = [](const Peer& peer) {
+    return peer.is_ready() && peer.interest >= Interest::Repair;
+  };
+  return {index, 4 * sender_ids.size() >= context_.peers.count_peers(is_chosen)};
 }
 
 bool CheckScheduler::is_corroborated(const QueuedAlert& entry) const {

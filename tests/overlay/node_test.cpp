@@ -256,14 +256,16 @@ TEST_F(NodeTest, retries_an_inconclusive_check_a_bounded_number_of_times_without
   EXPECT_EQ(get_status().lease_state, LeaseState::Open);
 }
 
-TEST_F(NodeTest, second_sender_overtakes_a_retry_that_yields_the_cpu) {
+TEST_F(NodeTest, quarter_of_the_peers_overtakes_a_retry_that_yields_the_cpu) {
   advance_time(100ms);
   for (int count = 0; count < 2; ++count) ASSERT_TRUE(push_record(1, make_record(1)));
   finish_check(CheckVerdict::Inconclusive);
   advance_time(100ms);
   ASSERT_EQ(checked_variants_.size(), 2);
   EXPECT_FALSE(last_attempt_.is_corroborated);
-  for (const HostIndex peer : {2, 3}) ASSERT_TRUE(push_record(peer, make_record(1)));
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(push_record(2, make_record(1)));
+  ASSERT_EQ(checked_variants_.size(), 2);
+  for (const HostIndex peer : {3, 6}) ASSERT_TRUE(push_record(peer, make_record(1)));
   ASSERT_EQ(checked_variants_.size(), 3);
   EXPECT_TRUE(last_attempt_.is_corroborated);
   EXPECT_EQ(last_attempt_.index, 1);

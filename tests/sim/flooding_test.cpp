@@ -45,6 +45,14 @@ TEST_P(Flooding, protects_every_host_when_forgeries_hang) {
   EXPECT_TRUE(wait_until_protected());
 }
 
+TEST_P(Flooding, protects_every_host_when_forgers_collude) {
+  start_fleet(make_hosts());
+  turn_hostile("collude");
+  fleet_->run_for(random_.draw_index(300) * 1ms);
+  get_host(0).send_trigger({});
+  EXPECT_TRUE(wait_until_protected());
+}
+
 TEST_P(Flooding, forgeries_travel_one_hop_and_cost_a_bounded_number_of_checks) {
   start_fleet(make_sites({30, 30}));
   turn_hostile("forge,reconnect,forge-hanging");
