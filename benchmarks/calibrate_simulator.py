@@ -17,6 +17,7 @@ from benchmarks.simulation import COSTS_PATH, run_simulation
 
 MAX_FIT_STEP_COUNT = 4
 FIT_TOLERANCE = 0.03
+FIT_DAMPING = 0.7  # Near saturation, times grow faster than costs.
 
 ReportsByOptions = dict[str, list[Report]]
 
@@ -119,7 +120,7 @@ def fit_cost_factor(arguments: argparse.Namespace, drills: ReportsByOptions) -> 
     for _ in range(MAX_FIT_STEP_COUNT):
         if abs(ratio - 1) <= FIT_TOLERANCE:
             break
-        factor /= ratio
+        factor /= ratio**FIT_DAMPING
         ratio = compare_drills(arguments, drills, factor)
     return factor
 
