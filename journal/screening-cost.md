@@ -42,3 +42,32 @@ The default suite at 2,000 requests still needs over 300 screenings, and took fr
 
 With the history traced, the hash table of `ExpressionPool` took 28% of the CPU time for the 2.3 MB
 value. Each traced input byte is one insertion, so a direct index for input bytes is the next step.
+
+## Summaries, and the order of the queue
+
+Real processes, `benchmarks.screening_cost`, 32 shared cores at load averages of 100 to 300. The steps are
+single runs, in order, and the tracer became cheaper in the same period.
+
+| Step | 1,000 requests on one `freight` connection | 2.3 MB value |
+|---|---|---|
+| 88e163d | 47 s | 5.0 s |
+| No second trace after a complete one; the direct index; reads and writes run in the tracer | 15 s | 3.3 s |
+| Learning from a summary before replaying the history; restored replicas | 6.3 s | |
+| A table of character pairs in the search for addresses | 5.0 s | 2.8 s |
+| A summary continues after an unmatched frame | 4.5 s | |
+
+A summary's verdict is ignored, so it admits only what a client could teach by sending the summary itself.
+Tracing fewer old frames was rejected because it weakens the verdict. Resuming the previous screening's
+replica would remove the history's cost entirely, but needs one replica for each waiting connection.
+The large value is traced in two segmentations, at about 80 bytes of fresh memory for each byte.
+Pipelined Redis is not slow while it is learned: it stalls once, for five screenings on cold workers.
+
+After a gate reopened, held triggers took all four screening slots. Frames that resemble an exploit in
+address and size now run one at a time. At first a proof marked the size of its batch's first frame, which
+is often benign: a request behind 50 triggers from its own address then took up to 790 ms. Marking only the
+blocked frame gave 46 to 64 ms, against 278 to 405 ms at 88e163d.
+
+The backoff on a saturated host showed no clear gain by itself: with 100 hosts on 3 cores, the last first
+reply came 0.8 s after the last gate opened without it, and 0.7 to 0.9 s with it. That set-up gives each
+core ten times the triggers and benign sessions of a 1,000-host drill. Learning was not moved to a
+background job: the session's next request would then be screened too.
