@@ -46,5 +46,60 @@ that were never sent and reached 94% loss. Real thin links remain untested.
 ## Ten minutes of hostile peers and loss
 
 With 1,000 hosts, 30% hostile and 15% loss, no gate closed in one run each of mixed, silent, and lying
-with silent peers. The links had spare capacity. On saturated ones real drills do close gates and keep
-them closed (journal/drill.md). That is not fixed.
+with silent peers.
+
+## Congestion collapse
+
+`tocsin drill --hosts 1000 --scan-load 1.25` closed every gate two seconds after the alert, for good.
+TCP counters of the drill's namespace showed the order: 400 retransmissions per second under scan
+traffic alone, 13,000 in the second of the repair offers, then 85,000, then 10,000 dials per second.
+
+I first blamed only the lease, where one late pong caused 48 pings at once. Growing the pings
+gradually passed in the simulator and **still collapsed on real processes**, twice. The simulator lacked
+one fact: all hosts of a drill share one kernel, so their retransmissions leave on the same 4 ms ticks,
+and a saturated policer passes about three packets of each burst. With that (`shares_kernel`) it
+collapsed as the drill did, second by second.
+
+| Change, each on top of the earlier ones | Result |
+|---|---|
+| Pings double until answers lead by one | Real: collapse, 190,000 retransmissions/s after a minute |
+| No linear timeouts with the 20 ms minimum; repair spread over 1.8 s; WAN sends 2 ms apart; a reset for closed stalled sockets | Real: collapse, 85,000/s after 20 s (before: 135,000) |
+| No repair offer to a peer that offered the same claim; large sites ignore 3 unanswered pings; a report needs a lead of 4, not the whole sample | Real: 2 of 2 pass, 33,000 and 41,000 dropped packets (before: 13 million). Simulation: 4 of 8 seeds collapse |
+| Large sites ignore up to 5 | Simulation: 2 of 8 collapse |
+| The pong carries the ping's acknowledgement ([transport.md](transport.md)) | Simulation: 0 of 8. Real: passes |
+
+Without gain in simulation, and not kept: probing only links that are not retransmitting (4 of 8), a
+maximum timeout of 4 s (4 of 8), a minimum of 50 ms (3 of 8). A maximum of 240 ms was worse.
+
+The price is a later closure of a cut-off third: 2.8 to 2.9 s instead of 2.5 to 2.7 s in
+`lease_benchmark`, although the revocation delay fell from 600 to 500 ms. That limits the ignored
+failures to five. With a shared kernel, scan traffic plus 30% of hosts falling silent at once still
+collapsed in simulation after the third row; with separate kernels no gate closed.
+
+### A site that returns during the congestion
+
+In simulation, healing a 184-host site under scan traffic closed all 1,000 gates, for two reasons.
+
+- Its reports of suspicion had waited in TCP, and made 800 hosts of the other side sample at once. They
+  are now sent only on links without a pending ping.
+- Its hosts took slow links for dead ones, and widened their samples to about 170. Growth is now two
+  peers at a time once handshakes are slow.
+
+Lifting the limits when most neighbours had opened made half a site dial at once: 5 of 6 seeds
+collapsed. Scaling every rate by the estimated number of closed hosts has no such step. Treating a
+second successful probe as a sign of congestion left single hosts closed while a fleet started (9 of 30
+seeds), and was removed. The site now opens within 30 s, and 0 to 2 other gates close briefly (6 seeds).
+
+## CPU overload
+
+A successful probe dial made a closed host replace every link whose ping was older than that probe,
+often a few milliseconds. Under overload, handshakes thus used about 8 of 32 cores. A timeout cannot
+tell a slow agent from a cut path, but TCP can, because the peer's kernel still acknowledges. I use that
+only for dialling. As evidence against suspicion it would keep a third of the fleet open behind a proxy
+that terminates TCP.
+
+Two smaller sources of handshakes fell on the peak of an outbreak: closing the link after a malformed
+message, which the sender answered with a new connection, and all hosts replacing muted neighbours at
+the same moment. While a fleet starts, hosts also no longer widen their samples as long as peers keep
+appearing: 1,000 real agents make about 31,000 connections for 22,600 links. These changes were not
+timed separately.

@@ -53,3 +53,28 @@ The first rule gave a frame 10 s plus 1 s for each 16 KiB. The overlay also clos
 10 s, so in one of six runs of the system test a trickled frame produced no error message. The rule is
 now 5 s plus 1 s for each KiB, which is also more tolerant of a congested WAN link. Counting
 ciphertext was a mistake that failed 12 of 12 runs: 50 one-byte records a second are 1,150 bytes.
+
+## Handshakes
+
+A heal of 183 hosts costs about 5,700 handshakes, which was most of the time to reopen on one machine.
+
+| Change | Gain |
+|---|---|
+| A library context with only the nine algorithms that links need | Certificate decoding falls from 18% to 3% of the benchmark's instructions (callgrind), 16% in all. I had expected half: the rest is mostly the curve arithmetic. |
+| Pre-shared keys for reconnections | 0.32 to 0.39 ms per link end instead of 0.67 to 0.69 ms (busy machine). The last gate of the 1,000-host partition drill opened after 672 ms instead of 882 ms (one run each, which also differ by the next section). |
+
+Session tickets were not used, because a ticket contains the peer's certificate, which would be decoded
+again. A key derived from the two roster keys would also speed up first contacts, but is a protocol of
+our own.
+
+## Acknowledgements
+
+An idle ping cost four packets: Linux acknowledged it before the agent could answer. Calling
+`TCP_QUICKACK` on and off after each input that needs no reply keeps the socket in its delayed mode. Idle
+segments of 1,000 real agents fell from 23,700 to 17,600 per second. By the packet sizes, that takes a
+700-host site from 1.0 to 0.8 Mbit/s.
+
+Linear timeouts are now used only where the 20 ms minimum is unavailable. Together they sent seven
+copies of a lost segment in 170 ms ([overlay-lease.md](overlay-lease.md)).
+
+The `epoll_ctl` for each message is 1 to 2% of an agent's CPU during a heal, so it stays.

@@ -186,7 +186,9 @@ bool Lease::has_catch_up_work() const {
   const bool awaits_answers =
       get_time() < std::max(close_time_, pacer_.get_last_burst_time()) + kDialGracePeriod;
   const auto has_work = [&](const Peer& peer) {
-    if (peer.interest == Interest::None || peer.phase == LinkPhase::Down) return false;
+    const bool has_failed =
+        peer.phase == LinkPhase::Down && peer.has_failed && !peer.is_redial_deferred;
+    if (peer.interest == Interest::None || has_failed) return false;
     if (peer.link.evidence_time < close_time_) return awaits_answers;
     if (peer.get_stall_duration(get_time()) >= kUnresponsiveTimeout) return false;
     return !sample_.is_caught_up(peer) ||

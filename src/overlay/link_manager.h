@@ -11,8 +11,8 @@ inline constexpr std::int64_t kConnectionTokenCount = 64;
 //
 // A handshake costs far more than any message, so failed peers have no retry timers of their own.
 // One probe dial goes out per interval, to the peer that was tried longest ago, and only its
-// success makes the host redial all the others. A partition of any size therefore costs a host at
-// most 10 attempts per second, and heals in about two handshakes.
+// success makes the host redial all the others. A closed site shares 100 probe dials per second,
+// and spreads the first success by RedialHint, so a partition heals in about two handshakes.
 //
 // Dials, pings and link states leave for other sites 2 ms apart: the answers to a burst would
 // arrive together, and a congested link drops most of a burst.
