@@ -21,7 +21,7 @@ constexpr Duration kMaxOpeningEvidenceAge = 1700ms;
 // Once a quorum is caught up, other peers and pending dials may delay opening by this much.
 constexpr Duration kCatchUpGracePeriod = 700ms;
 constexpr Duration kDialGracePeriod = 400ms;
-constexpr Duration kRevocationDelay = 500ms;
+constexpr Duration kRevocationDelay = 400ms;
 constexpr Duration kWanFloodPingInterval = 15s;
 constexpr Duration kIdlePingInterval = 5min;
 constexpr int kLeadPerReport = 4;
@@ -49,19 +49,20 @@ Lease::Lease(Context& context, LinkManager& links, DialPacer& pacer, Topology& t
       checks_(checks),
       sample_(context, topology, pacer, checks),
       probes_(context, links, topology),
+      round_phase_(context.random.draw_duration(kRoundInterval)),
       reply_timeout_(kMaxReplyTimeout) {}
 
 void Lease::handle_evidence_change() {
   if (!context_.is_lease_open || stage_ != Stage::Renewed) schedule_run(kEvaluationDelay);
 }
 
-void Lease::handle_peer_suspicion() {
+void Lease::handle_peer_suspicion(const Peer& peer) {
   if (!context_.is_lease_open) return;
   revoke_if_corroborated();
-  if (stage_ == Stage::Sampling) return;
+  if (stage_ == Stage::Sampling || !peer.account->suspicion_budget.try_take_tokens(get_time()))
+    return;
   if (get_time() - std::exchange(last_report_time_, get_time()) > kRoundInterval) report_count_ = 0;
   report_count_ = std::min(report_count_ + 1, kMaxReportCount);
-  if (required_lead_ == 1 && !suspicion_round_budget_.try_take_tokens(get_time())) return;
   required_lead_ = std::max(required_lead_, kLeadPerReport * report_count_);
   if (stage_ == Stage::Renewed && quorum_deadline_ >= deadline_) return;
   if (stage_ == Stage::Renewed) start_probes();
@@ -121,10 +122,10 @@ void Lease::run() {
     run_closed();
   } else {
     if (stage_ != Stage::Renewed) run_round();
-    // Pings that were pending at the renewal may turn out to be unanswered.
-    if (stage_ == Stage::Renewed && await_time(timeout_time_)) {
-      timeout_time_ = kNever;
+    if (context_.suspects_partition ||
+        (report_count_ > 2 && get_time() - last_report_time_ < kRoundInterval)) {
       revoke_if_corroborated();
+      schedule_run(2 * kEvaluationDelay);  // Pings become overdue without any event.
     }
   }
   schedule_run(context_.is_lease_open ? std::min(next_round_time_, deadline_) : next_round_time_);
@@ -157,9 +158,6 @@ void Lease::run_closed() {
   context_.is_lease_open = true;
   pacer_.handle_lease_opened();
   renew_with_quorum(evidence_time);
-  // Hosts that open together must not keep running their rounds together.
-  next_round_time_ =
-      get_time() + context_.random.draw_duration(std::max(next_round_time_ - get_time(), 0ns));
 }
 
 // Pings only if the answers could open the lease, and backs off while they fail to: a whole site
@@ -262,9 +260,7 @@ void Lease::run_round() {
   timeout_time_ = std::min({timeout_time_, get_time() + reply_timeout_, deadline_ - kPollInterval});
   if (!await_time(timeout_time_)) return;
   if (stage_ == Stage::Routine) start_sampling();
-  if (try_renewal()) return;
-  set_suspicion(true);
-  revoke_if_corroborated();
+  if (!try_renewal()) set_suspicion(true);
 }
 
 bool Lease::try_renewal() {
@@ -315,7 +311,8 @@ void Lease::renew_with_quorum(TimePoint evidence_time) {
 void Lease::renew_lease(TimePoint evidence_time) {
   stage_ = Stage::Renewed;
   required_lead_ = 1;
-  next_round_time_ = evidence_time + kRoundInterval;
+  next_round_time_ = evidence_time + kRoundInterval -
+                     (evidence_time.time_since_epoch() + round_phase_) % kRoundInterval;
   set_deadline(evidence_time + kLeaseDuration);
 }
 
@@ -328,6 +325,7 @@ void Lease::set_suspicion(bool suspects_partition) {
   if (std::exchange(context_.suspects_partition, suspects_partition) == suspects_partition) return;
   context_.suspicion_time = get_time();
   links_.schedule_run();
+  for (const auto& peer : context_.peers) peer->account->suspicion_budget = {};
 }
 
 }  // namespace tocsin::overlay

@@ -17,7 +17,7 @@ namespace tocsin::overlay {
 //    suspects one too. Answers from a quarter of the sample that do not suspect one, and from a
 //    remote peer, renew the lease. The peers' samples thus add up to a large one, without any new
 //    connection.
-// 3. Otherwise only a quorum renews the lease, and what remains of it is cut to 600 ms.
+// 3. Otherwise only a quorum renews the lease, and what remains of it is cut to 400 ms.
 class Lease : public Component {
  public:
   Lease(Context& context, LinkManager& links, DialPacer& pacer, Topology& topology,
@@ -26,7 +26,7 @@ class Lease : public Component {
   // Reports a pong, a lost link or catch-up progress.
   void handle_evidence_change();
   // Reports that a peer has begun to suspect a partition.
-  void handle_peer_suspicion();
+  void handle_peer_suspicion(const Peer& peer);
   void handle_membership_change();
   // Closes the lease until catch-up has been repeated with new evidence.
   void close_lease();
@@ -63,6 +63,9 @@ class Lease : public Component {
   const CheckScheduler& checks_;
   PeerSample sample_;
   ProbeSequence probes_;
+  // Hosts that open together must not run their rounds together: between them, nobody would notice
+  // a partition.
+  Duration round_phase_;
 
   TimePoint deadline_;
   TimePoint quorum_deadline_ = kDistantPast;  // The part of the lease that a quorum justifies.
@@ -81,7 +84,6 @@ class Lease : public Component {
   Duration reply_timeout_;
   std::vector<HostIndex> pinged_neighbours_;
   std::size_t round_count_ = 0;
-  TokenBucket<3, 20'000> suspicion_round_budget_;
 };
 
 }  // namespace tocsin::overlay

@@ -207,7 +207,7 @@ class Node::Components {
     const bool was_suspecting = peer.link.remote_state.suspects_partition;
     links.handle_link_state(peer, state);
     if (state.interest >= Interest::Repair) sender.announce_heads(peer);
-    if (state.suspects_partition && !was_suspecting) lease.handle_peer_suspicion();
+    if (state.suspects_partition && !was_suspecting) lease.handle_peer_suspicion(peer);
   }
 
   TimePoint timer_deadline_ = kNever;

@@ -75,6 +75,17 @@ TEST_P(Lease, third_of_the_fleet_in_whole_sites_closes) {
   expect_only_isolated_hosts_close([](HostIndex host) { return host < 100; });
 }
 
+TEST_P(Lease, third_of_the_fleet_closes_in_each_of_several_partitions) {
+  start_fleet(make_sites(std::vector<std::size_t>(6, 75)));
+  const auto is_isolated = [](HostIndex host) { return host < 150; };
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    isolate_hosts(is_isolated, 4s);
+    fleet_->run_for(3s);
+    EXPECT_EQ(count_serving(is_isolated), 0) << "cycle=" << cycle;
+    fleet_->run_for(4s);
+  }
+}
+
 TEST_P(Lease, third_of_every_site_closes) {
   start_fleet(make_sites({150, 90, 60}));
   expect_only_isolated_hosts_close([](HostIndex host) { return host % 3 == 0; });
