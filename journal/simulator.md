@@ -37,13 +37,22 @@ its slowest machines are saturated.
 It still misses that version's collapse with 300 hostile peers on one machine: 2.8 s and no gate
 closure, against 4 to 21 s and up to 1,637 closures.
 
+## Recalibration after checks became cheaper
+
+Workers now replace replicas seconds after a flood, so the replica cost was removed again. With costs read
+from `check-cost-benchmark` and a profile, 1,000 hosts on one machine came out 16% too fast, and with 2,000
+variants 44% (62% with hostile peers). Each trigger also restarts a service or uses up replicas. An
+estimated 8 ms for that gave 9% and 37%. The fit then multiplied every cost by 1.19. Full steps of the fit
+oscillated, because time grows faster than cost on a saturated machine.
+
 ## Packet-rate limits
 
 The analytic TCP model draws each loss at a fixed rate when the message is sent. Under scan traffic the
 rate depends on the overlay's own later packets, so `--scan-load` needs an event for each packet. With
 the overlay of 88e163d it closed 1,000 gates, where the drill closed 1,005. In 12 s the sites exchanged
 69,000 data packets, 161,000 of handshakes, 204,000 acknowledgements and 969,000 retransmissions. Both
-ends of a connection share state, so it runs on one thread and is off otherwise.
+ends of a connection share state, so it runs on one thread and is off otherwise. It then passed a version
+of the lease that failed the drill, until it modelled shared timer ticks ([overlay-lease.md](overlay-lease.md)).
 
 ## Speed at 40,000 hosts
 
