@@ -85,3 +85,21 @@ the log's `memmove` calls are 9 to 14% of its time. Two ideas were not built:
 | Leaves of the specific index as linked lists inside their parent | `filter_benchmark`, 10,000 filters: 5,012 KiB, from 5,810 |
 | No second set of filter identifiers in the guard | 80 bytes per filter, by calculation |
 | Held input is split at most 1,024 frames ahead | 256 waiting clients with one-byte frames: under 48 MiB, from 113 |
+
+## Result
+
+With default detectors, 5 to 7 alternating rounds of 2 s. The gains are smaller than the short comparisons
+suggested, and most ranges overlap. HAProxy has its fastest tuning in each row.
+
+| Requests/s | Before | After | HAProxy |
+|---|---|---|---|
+| Small requests | 42,592 | 46,613 | 44,399 |
+| One connection | 4,719 | 4,452 | 4,546 |
+| Churn | 7,935 | 8,233 | 7,610 |
+| Beside 9,900 idle connections | 40,066 | 48,838 | 46,043 |
+| 1 MiB replies | 2,474 | 2,728 | 2,807 |
+| 60 KB echoes | 23 | 17,691 | 26,171 |
+| UDP, 64 flows | 53,080 | 59,270 | |
+
+The 23 requests/s were a fault in learning, which did not handle sessions of large frames. The 13,045 that
+had been published for this workload could be reproduced only after small echoes had been learned.
