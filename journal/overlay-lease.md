@@ -71,10 +71,21 @@ collapsed as the drill did, second by second.
 Without gain in simulation, and not kept: probing only links that are not retransmitting (4 of 8), a
 maximum timeout of 4 s (4 of 8), a minimum of 50 ms (3 of 8). A maximum of 240 ms was worse.
 
-The price is a later closure of a cut-off third: 2.8 to 2.9 s instead of 2.5 to 2.7 s in
-`lease_benchmark`, although the revocation delay fell from 600 to 500 ms. That limits the ignored
-failures to five. With a shared kernel, scan traffic plus 30% of hosts falling silent at once still
+With a shared kernel, scan traffic plus 30% of hosts falling silent at once still
 collapsed in simulation after the third row; with separate kernels no gate closed.
+
+### The price: a cut-off third closes later
+
+Fewer hosts now notice a partition themselves. The three seeds of `lease_benchmark` still closed within
+2.9 s, but 4 of 12 others took 3.5 to 4.1 s, and half of a series of repeated partitions over 3 s.
+
+| Cause | Fix | Latest closure afterwards |
+|---|---|---|
+| Paced pings became overdue after the last evaluation; rounds kept the phase of the fleet's start | Evaluate every 40 ms under suspicion; a random phase per host | 3.16 s (12 seeds) |
+| One budget for all peers' reports, never refunded | A budget per peer, refunded when the host suspects a partition itself | 2.74 s (36 repeated partitions) |
+| A host with half of its sample on its side restarted its round at each report | Evaluate after three reports too; revoke after 400 ms instead of 600 | 2.62 s; 2.86 s with 5% loss |
+
+That margin is why a site ignores at most five failures.
 
 ### A site that returns during the congestion
 

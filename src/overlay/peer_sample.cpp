@@ -75,9 +75,12 @@ PeerSample::Progress PeerSample::measure_progress(TimePoint close_time) const {
     if (peer->is_redial_deferred || peer->attempt_time == kDistantPast) {
       ++progress.undialled_count;
     } else if (peer->is_unresponsive(get_time(), kUnresponsiveTimeout / 2)) {
-      // A redial that is in progress decides nothing yet.
+      // A dial that is in progress decides nothing yet, unless it is one of the endless probes.
+      const TimePoint start_time = peer->has_failed
+                                       ? std::min(peer->attempt_time, pacer_.get_last_burst_time())
+                                       : peer->attempt_time;
       if (peer->phase == LinkPhase::Down ||
-          (get_time() - peer->attempt_time >= kUnresponsiveTimeout && !pacer_.is_overloaded())) {
+          (get_time() - start_time >= kUnresponsiveTimeout && !pacer_.is_overloaded())) {
         ++progress.unresponsive_count;
       }
     } else if (peer->is_ready()) {
