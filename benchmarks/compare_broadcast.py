@@ -29,8 +29,9 @@ def report_measurement(name: str, measure: Callable[[float], list[float]]) -> No
         initial_ticks = read_cpu_ticks()
         samples = measure(bad_share)
         ticks = [final - initial for initial, final in zip(initial_ticks, read_cpu_ticks())]
-        figures = [samples[0], min(samples), statistics.median(samples), max(samples)]
+        figures = [statistics.median(samples), max(samples)]
         cells = [f"{figure:.0f}" for figure in figures]
+        cells.append(" ".join(f"{sample:.0f}" for sample in samples))
         print_row([name, f"{bad_share:.0%}", *cells, f"{ticks[-1] / sum(ticks):.1%}"])
 
 
@@ -39,10 +40,10 @@ def measure_floor(host_count: int, run_count: int, bad_share: float) -> list[flo
     return [float(line) for line in subprocess.check_output(list(map(str, command))).split()]
 
 
-def measure_tocsin(host_count: int, run_count: int, bad_share: float) -> list[float]:
+def measure_tocsin(host_count: int, seeds: range, bad_share: float) -> list[float]:
     """A run that fails its audit counts as infinitely slow."""
     samples = []
-    for seed in range(1, run_count + 1):
+    for seed in seeds:
         options = f"--hosts {host_count} --hostile {bad_share} --seed {seed} --json"
         result = run_tocsin("drill", *options.split(), check=False)
         report = json.loads(result.stdout or "{}")
@@ -67,16 +68,18 @@ def main() -> None:
     parser = argparse.ArgumentParser("python3 -m benchmarks.compare_broadcast", description=__doc__)
     parser.add_argument("--hosts", type=int, default=1000)
     parser.add_argument("--runs", type=int, default=20)
+    parser.add_argument("--first-seed", type=int, default=1)
     arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
     sizes = (arguments.hosts, arguments.runs)
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
     print(f"Real processes, {arguments.hosts} hosts, {arguments.runs} runs, in milliseconds.\n")
-    print_row(["System", "Bad peers", "First", "Minimum", "Median", "Maximum", "CPU steal"])
+    print_row(["System", "Bad peers", "Median", "Maximum", "Runs", "CPU steal"])
     print_row(["---"] * 7)
     report_measurement("Floor, before", functools.partial(measure_floor, *sizes))
-    report_measurement("Tocsin", functools.partial(measure_tocsin, *sizes))
+    report_measurement("Tocsin", functools.partial(measure_tocsin, arguments.hosts, seeds))
     report_measurement("Floor, after", functools.partial(measure_floor, *sizes))
     report_serf(*sizes)
 
