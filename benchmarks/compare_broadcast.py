@@ -77,7 +77,7 @@ def main() -> None:
 
     print(f"Real processes, {arguments.hosts} hosts, {arguments.runs} runs, in milliseconds.\n")
     print_row(["System", "Bad peers", "Median", "Maximum", "Runs", "CPU steal"])
-    print_row(["---"] * 7)
+    print_row(["---"] * 6)
     report_measurement("Floor, before", functools.partial(measure_floor, *sizes))
     report_measurement("Tocsin", functools.partial(measure_tocsin, arguments.hosts, seeds))
     report_measurement("Floor, after", functools.partial(measure_floor, *sizes))
