@@ -14,6 +14,7 @@ constexpr Duration kShortLinkDuration = 3s;
 // After a partition TCP may back off for many seconds, so a closed host replaces stalled links.
 constexpr Duration kProbeStallDuration = 1800ms;
 constexpr Duration kStalledDialDuration = 250ms;
+constexpr Duration kWanSendInterval = 2ms;
 constexpr Duration kSuspicionReportDuration = 500ms;
 
 void reset_link(Peer& peer) {
@@ -98,8 +99,14 @@ void LinkManager::transmit_ping(Peer& peer) {
 
 bool LinkManager::await_send_slot(const Peer& peer) {
   if (!peer.is_remote) return true;
-  return await_time(wan_send_budget_.get_available_time()) &&
-         wan_send_budget_.try_take_tokens(get_time());
+  // A backlog keeps its schedule, so a late timer does not lower the rate.
+  if (!has_wan_backlog_) next_wan_send_time_ = std::max(next_wan_send_time_, get_time());
+  if (!await_time(next_wan_send_time_)) {
+    has_wan_backlog_ = true;
+    return false;
+  }
+  next_wan_send_time_ += kWanSendInterval;
+  return true;
 }
 
 void LinkManager::broadcast_hello() {
@@ -126,6 +133,7 @@ void LinkManager::run() {
       if (peer->is_queried || !peer->is_remote || !*is_wan_failing) dial_new_peer(*peer);
     }
   }
+  has_wan_backlog_ &= get_due_time() <= next_wan_send_time_;
   context_.peers.remove_unused_peers();
   // An open host probes when the lease round runs this function, so it needs no timer.
   const Duration interval = pacer_.get_probe_interval();

@@ -65,7 +65,8 @@ class LinkManager : public Component {
   TokenBucket<192, 16> first_dial_budget_;
   TokenBucket<1, 500> hint_budget_;
   TokenBucket<2, 30'000> hinted_burst_budget_;
-  TokenBucket<1, 2> wan_send_budget_;
+  TimePoint next_wan_send_time_ = kDistantPast;
+  bool has_wan_backlog_ = false;  // A packet waits for next_wan_send_time_.
   TimePoint last_first_dial_time_ = kDistantPast;
   TimePoint last_wan_probe_time_ = kDistantPast;
   TimePoint last_probe_dial_time_ = kDistantPast;

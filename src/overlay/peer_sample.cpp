@@ -96,7 +96,15 @@ PeerSample::Progress PeerSample::measure_progress(TimePoint close_time) const {
   return progress;
 }
 
-bool PeerSample::is_quorum_likely(const Progress& progress) const {
+bool PeerSample::is_quorum_likely(const Progress& progress, TimePoint close_time) const {
+  // The site is probably cut off, unless many local peers still serve when their leases would have
+  // ended.
+  if (pacer_.are_most_remote_peers_unresponsive() &&
+      2 * context_.membership->get_site_size(context_.self) <=
+          context_.membership->get_counted_host_count()) {
+    return get_time() - close_time >= kLeaseDuration && !are_most_responsive_peers_closed() &&
+           2 * progress.responsive_count >= progress.unresponsive_count;
+  }
   // Closed peers have found no quorum either, so it then takes a clear majority.
   return are_most_responsive_peers_closed()
              ? 4 * progress.responsive_count >= 5 * progress.unresponsive_count
@@ -108,7 +116,7 @@ void PeerSample::widen_sample(TimePoint close_time) {
   const Progress progress = measure_progress(close_time);
   const std::size_t size = topology_.get_sample().size();
   const std::size_t failed_count = progress.unresponsive_count + progress.stalled_count;
-  if (size >= kQuorumLead + 2 * failed_count || !is_quorum_likely(progress)) return;
+  if (size >= kQuorumLead + 2 * failed_count || !is_quorum_likely(progress, close_time)) return;
   if (!pacer_.has_met_congestion()) {
     topology_.set_sample_size(kQuorumLead + 4 * failed_count);
   } else if (progress.undialled_count == 0) {

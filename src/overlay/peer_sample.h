@@ -49,7 +49,7 @@ class PeerSample {
   };
 
   [[nodiscard]] Progress measure_progress(TimePoint close_time) const;
-  [[nodiscard]] bool is_quorum_likely(const Progress& progress) const;
+  [[nodiscard]] bool is_quorum_likely(const Progress& progress, TimePoint close_time) const;
   // The length of the shortest prefix with the lead of a quorum, or zero.
   [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
   // True while sampled peers are still starting, so that waiting replaces further handshakes.
