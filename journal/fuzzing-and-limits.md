@@ -1,7 +1,7 @@
 # Fuzzing and limits
 
 **Problem.** The parsers had only their authors' property tests. All figures are from real processes on
-a shared 32-core machine, at load averages of 11 to 240.
+a shared 32-core machine, at load averages of 11 to 520.
 
 ## Fuzzing
 
@@ -11,29 +11,37 @@ those for TOML, client requests and shell scripts, which have no encoder, are ha
 
 | Target | Seconds | Executions |
 |---|---|---|
-| `alert` | 30 | 1,079,392 |
-| `config` | 60 | 397,016 |
-| `event_log` | 260 | 115,787 |
-| `exec_call` | 230 | 237,788 |
-| `filter` | 30 | 305,617 |
-| `framing` | 230 | 896,068 |
-| `guard_command` | 30 | 245,603 |
-| `guard_report` | 30 | 568,330 |
-| `inventory` | 60 | 40,894 |
-| `link_frames` | 30 | 359,843 |
-| `outbreak` | 30 | 214,835 |
-| `overlay_message` | 30 | 727,499 |
-| `overlay_node` | 230 | 162,475 |
-| `proxy_header` | 30 | 1,140,229 |
-| `roster` | 30 | 138,726 |
-| `safe_path` | 230 | 76,531 |
-| `supervisor_event` | 30 | 562,642 |
-| `unsigned_roster` | 60 | 489,067 |
-| `worker_report` | 30 | 407,273 |
+| `alert` | 220 | 3,161,758 |
+| `code_block` | 370 | 1,582,200 |
+| `config` | 100 | 237,110 |
+| `control_request` | 370 | 637,864 |
+| `descriptor_message` | 370 | 2,961,751 |
+| `event_log` | 370 | 76,841 |
+| `exec_call` | 220 | 242,479 |
+| `filter` | 220 | 1,112,554 |
+| `framing` | 220 | 686,359 |
+| `guard_command` | 220 | 935,512 |
+| `guard_report` | 220 | 1,446,693 |
+| `guard_server` | 370 | 180,291 |
+| `inventory` | 220 | 105,455 |
+| `link_frames` | 220 | 956,248 |
+| `outbreak` | 220 | 517,747 |
+| `overlay_message` | 220 | 1,700,426 |
+| `overlay_node` | 620 | 305,607 |
+| `proxy_header` | 220 | 2,109,662 |
+| `roster` | 220 | 674,769 |
+| `safe_path` | 620 | 146,198 |
+| `self_report` | 370 | 831,544 |
+| `supervisor_event` | 220 | 1,334,714 |
+| `supervisor_request` | 370 | 2,083,045 |
+| `unsigned_roster` | 220 | 721,795 |
+| `worker_job` | 1,040 | 20,501 |
+| `worker_report` | 220 | 706,534 |
 
-Only runs that ended without a failure are counted. They are short, and coverage was still growing
-for `safe_path`, `overlay_node` and `event_log`. No run had a sanitizer report. Not fuzzed: control
-requests, fleet self-reports, and what the agent sends to a worker or a supervisor.
+Only runs that ended without a failure are counted. They are short, and ran at idle priority.
+`control_request` drives a real agent with a toy service, `guard_server` a guard, and `worker_job` real
+replicas, so its sessions also reach the tracer and filter derivation. Not fuzzed: the readers of the
+kernel's own text in `/proc`, and the drill's options and records.
 
 ## Findings
 
@@ -44,6 +52,7 @@ requests, fleet self-reports, and what the agent sends to a worker or a supervis
 | 60 MB of nested brackets ended `roster sign` with `std::bad_alloc`; 4 MB on the control socket took the agent from 19 to 161 MiB. | `parse_json` checks the depth before it allocates. |
 | `roster build` accepted 10,001 sites, which `roster sign` would refuse. | Both check. |
 | A worker aborted on a job with an unknown budget level, or without a session (`worker_job`). | It reports an error. |
+| toml++ reached `__builtin_unreachable` on a non-ASCII key (`config`). | Our build of it returns false there. |
 | TSan stopped agents at their second thread: it takes `clone(CLONE_VM)` for a fork. | TSan builds call glibc's alias, which is not intercepted. |
 
 Two failures were wrong invariants in the targets: a screening-only filter does not block its example,
