@@ -71,7 +71,7 @@ void FaultInjector::advance_fault(FaultState& state) {
   if (state.phase == Phase::Active) {
     state.sends_triggers =
         anchor_times_.contains(Anchor::Protected) && state.lease_expiry_time <= current_time;
-    if (state.next_flap_time <= current_time) set_fault_active(state, !state.is_cut);
+    if (state.next_flap_time <= current_time) toggle_partition(state);
     if (resolve_time(fault.end) <= current_time) end_fault(state);
   }
   if (state.sends_triggers)
@@ -93,6 +93,14 @@ void FaultInjector::start_fault(FaultState& state) {
     return;
   const bool keeps_lease = fault.type.interrupts_service && !kills_hosts(fault.type.kind);
   state.lease_expiry_time = get_unix_time() + (keeps_lease ? kPromisedLeaseLimit : 0s);
+}
+
+void FaultInjector::toggle_partition(FaultState& state) {
+  if (!state.is_cut) {
+    for (const std::size_t host : state.fault->affected_hosts)
+      context_.record.add_host_event(host, "cut_repeated", {{"fault", state.fault->text}});
+  }
+  set_fault_active(state, !state.is_cut);
 }
 
 void FaultInjector::end_fault(FaultState& state) {

@@ -41,6 +41,7 @@ class FaultInjector {
   void update_anchors();
   void advance_fault(FaultState& state);
   void start_fault(FaultState& state);
+  void toggle_partition(FaultState& state);
   void end_fault(FaultState& state);
   void set_fault_active(FaultState& state, bool is_active);
   void set_hosts_paused(const Fault& fault, bool is_paused);

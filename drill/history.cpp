@@ -31,7 +31,11 @@ bool apply_fault_event(HostHistory& host, const std::string& name, const Json& e
   const UnixTime time = get_event_time(event);
   if (name == "fault_started") {
     host.faults.push_back(
-        {event.at("fault"), event.at("interrupts_service"), event.at("delays_filter"), time});
+        {event.at("fault"), event.at("interrupts_service"), event.at("delays_filter"), time, time});
+  } else if (name == "cut_repeated") {
+    for (HostFault& fault : host.faults) {
+      if (event.at("fault") == fault.text) fault.last_cut_time = time;
+    }
   } else if (name == "fault_ended") {
     for (HostFault& fault : host.faults) {
       if (event.at("fault") == fault.text) fault.end_time = std::min(fault.end_time, time);

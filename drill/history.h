@@ -38,6 +38,7 @@ struct HostFault {
   bool interrupts_service = false;
   bool delays_filter = false;
   UnixTime start_time{};
+  UnixTime last_cut_time{};  // Later than start_time only for a flapping partition.
   UnixTime end_time = kNever;
   UnixTime gate_open_time = kNever;  // The agent's first "gate_opened" event after end_time.
   UnixTime recovery_time = kNever;   // The first correct benign reply after end_time.

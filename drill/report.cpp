@@ -17,11 +17,11 @@ bool is_interrupted(const HostHistory& host, UnixTime start_time, UnixTime end_t
   });
 }
 
-// The lease that was running when a fault started can expire just after a short fault has ended.
+// The lease that was running when a cut started can expire just after a short cut has ended.
 bool is_closed_by_fault(const HostHistory& host, UnixTime closure_time) {
   return std::any_of(host.faults.begin(), host.faults.end(), [&](const HostFault& fault) {
     return fault.interrupts_service && fault.start_time <= closure_time &&
-           closure_time <= std::max(fault.recovery_time, fault.start_time + kPromisedLeaseLimit);
+           closure_time <= std::max(fault.recovery_time, fault.last_cut_time + kPromisedLeaseLimit);
   });
 }
 

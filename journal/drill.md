@@ -39,6 +39,24 @@ The review found a fourth change. From 2e04e95 the audit omitted the second bug'
 bug was triggered, which is weaker. That near miss and the full-disk bound are now restored. The
 1,000-host and 10,000-host runs after the baseline used the weaker audit.
 
+### Closures after a flapping partition
+
+With `--hosts 1000 --deadline 3s --fault flapping-partition:site-1:0s:10s`, two gates of the flapped site
+closed 0.4 s after the last heal and counted as connected hosts'. A model that wrote neither the lease
+nor the drill judged the rule wrong, not the lease:
+
+- The fault's end truncates its last cut, so that cut can be shorter than the lease. A host that has
+  detected it keeps 400 ms of its lease and answers the drill's recovery probe in that time. It then
+  closes unless a quorum answers, and TCP may wait up to 1 s to retransmit.
+- Until an answer arrives, the host sees exactly what it would see if the cut went on, and then P4
+  requires it to close. Any lease has this window; a later revocation would only move it.
+- The same cut as a `partition` fault was already excused. The rule missed it only because the record
+  had no event for the later cuts.
+
+The record now has `cut_repeated` for each affected host, and the 3 s count from the start of that
+host's last cut. Counting from the heal, or from the fault's end, would excuse more and was rejected.
+The rule for failed benign requests is unchanged. The 1,000-host run was not repeated for this change.
+
 ## Results at 1,000 hosts
 
 Real processes in 8 sites, on an otherwise idle 32-core AMD EPYC virtual machine, CPU steal under 1%.

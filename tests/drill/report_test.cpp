@@ -119,6 +119,25 @@ TEST_F(DrillReport, excuses_a_fault_only_until_the_host_recovers) {
   EXPECT_EQ(report.at("faults").at(0).at("max_recovery_ms"), 20);
 }
 
+TEST_F(DrillReport, excuses_a_gate_closure_only_within_the_lease_limit_of_that_hosts_last_cut) {
+  const auto count_closures = [this] {
+    return build_merged_report().at("connected_gate_closure_count");
+  };
+  add_event(0, 1s, "worm_released");
+  add_event(1, 2s, "fault_started",
+            {{"fault", "flapping"}, {"interrupts_service", true}, {"delays_filter", true}});
+  add_event(1, 6s, "cut_repeated", {{"fault", "flapping"}});
+  add_event(1, 10s, "cut_repeated", {{"fault", "flapping"}});
+  add_event(1, 12s, "fault_ended", {{"fault", "flapping"}});
+  add_event(1, 12010ms, "host_recovered");
+  add_event(1, 13s, "gate_closed");
+  EXPECT_EQ(count_closures(), 0);
+  add_event(1, 13001ms, "gate_closed");
+  EXPECT_EQ(count_closures(), 1);
+  add_event(0, 12400ms, "gate_closed");
+  EXPECT_EQ(count_closures(), 2);
+}
+
 TEST_F(DrillReport, does_not_count_a_saved_filter_that_fails_the_audit) {
   add_event(1, 4s, "host_audited", {{"error", "a variant harmed the service"}});
   const Json report = build_merged_report();
