@@ -32,11 +32,14 @@ variants each, real replicas) found these bypasses:
 | `spooler` | A shell assignment, whose `=` counted as an ordinary character | The probe inserts a slash |
 | `sorter` | The rest of an ignored payload, learned as a request of arbitrary bytes | Learning stops at a doubtful end |
 | `dispatch` | The alert aborted at `strcat(buffer, ";")`, which writes no input, so no request had a sink | The sink is the neighbouring call |
-| `dispatch` | Unknown; the exploit is one byte too long (seed 3, 100 variants: 1 of 3,364 exploits) | **None** |
+| `dispatch` | A copy sum's history, shared with a template of fewer sources: (generation 1, index 2) and source kinds (1, 2) hashed to one key (seed 3, 100 variants: 1 of 3,364 exploits) | The key includes the length of each list |
+| `dispatch` | A kind of source that a full table ignored, in a template without a copy sum (found by reading the code) | Such a history passes only in a traced context |
 
-The last one did not recur when the same harmless sessions were learned again. An unconfirmed guess: two
-templates of one kind count the fields of a request differently, so a predicted extent is one too small.
-The other eight toys had no bypass among 23,861 exploits in that round.
+The key collision was found by learning stored safe paths again: 1 of 5,128 exploits passed (seed 3, 150
+variants), and none with that fix alone. With both fixes, the share screened of benign requests 50,001 to
+100,000 rose from 0.08% to 0.35% on `freight-manifest`, and did not change on `dispatch`, `sorter` and
+`tracking` (`filter_coverage --stream --variants 100`, real processes, one run each).
+The other eight toys had no bypass among 23,861 exploits in the fourth round.
 
 ## Convergence
 

@@ -39,7 +39,7 @@ std::uint64_t hash_element_lengths(std::uint64_t hash, const PathRequest& reques
 // shares it with all kinds that have its keyword.
 std::uint64_t hash_history_class(const RequestExample& example, const Keyword& keyword) {
   std::uint64_t hash =
-      hash_values(hash_data_values(example.request),
+      hash_values(hash_data_values(example.request), example.sink_uses.size(),
                   example.sink_uses.empty() ? example.request.kind_hash : keyword.compute_hash());
   for (const SinkUse& use : example.sink_uses)
     hash = hash_values(hash, use.slot, use.reaches_target, use.is_append);
@@ -84,7 +84,9 @@ SafeRequestModel::Entry& SafeRequestModel::find_entry(const RequestExample& exam
     }
   }
   const Keyword keyword(example.request.patterns.front().elements);
+  // The counts delimit the lists, so that different keys never hash the same sequence of values.
   std::uint64_t condition_hash = hash_history_class(traced, keyword);
+  condition_hash = hash_values(condition_hash, key.dependency_kinds.size());
   for (const RequestKind kind : key.dependency_kinds)
     condition_hash = hash_values(condition_hash, kind);
   // A sum ignores the kinds that it does not know, so it needs its own evidence for them.
@@ -164,7 +166,7 @@ bool SafeRequestModel::add_example(Entry& entry, const RequestExample& example,
   const bool is_parsed =
       entry.request_template.parse_request(bytes, history, parsed_) == ParseStatus::Complete &&
       parsed_.length == bytes.size();
-  if (is_parsed && entry.resembles_trigger && history.setup_hash) {
+  if (is_parsed && history.setup_hash && needs_traced_context(entry, history)) {
     if (entry.traced_contexts.size() == kMaxContextCount) entry.traced_contexts.clear();
     entry.traced_contexts.insert(compute_context(entry, bytes, history));
   }
@@ -204,18 +206,10 @@ const SafeRequestModel::Entry* SafeRequestModel::add_to_copy_sum(const RequestEx
   entry.copy_sum->add_example(example, entry.kind);
   start_recording_kind(entry.kind);
 
-  // A request with a source's keyword may have been ignored only because a table was full, so such
-  // a history does not show that it adds nothing to the sum.
-  const std::vector<RequestKind> source_kinds = add_dependency_kinds(example);
-  const bool has_ignored_source = std::ranges::any_of(history.get_kinds(), [&](RequestKind kind) {
-    return kind != kSessionStartKind && !entry.copy_sum->has_source_kind(kind) &&
-           std::ranges::any_of(source_kinds, [&](RequestKind source_kind) {
-             return keyword_hashes_[source_kind] == keyword_hashes_[kind];
-           });
-  });
+  const bool is_source_ignored = has_ignored_source(entry, add_dependency_kinds(example), history);
   const bool is_accepted =
-      add_example(entry, own_example, has_ignored_source ? SessionHistory() : history) &&
-      !has_ignored_source && entry.copy_sum->bound_extent(history, entry.kind, parsed_.totals);
+      add_example(entry, own_example, is_source_ignored ? SessionHistory() : history) &&
+      !is_source_ignored && entry.copy_sum->bound_extent(history, entry.kind, parsed_.totals);
   return is_accepted ? &entry : nullptr;
 }
 

@@ -53,6 +53,26 @@ bool SafeRequestModel::parse_dependencies(const Entry& entry, const RetainedByte
   return false;
 }
 
+bool SafeRequestModel::has_ignored_source(const Entry& entry,
+                                          std::span<const RequestKind> source_kinds,
+                                          const SessionHistory& history) const {
+  return std::ranges::any_of(history.get_kinds(), [&](RequestKind kind) {
+    const bool is_counted = entry.copy_sum ? entry.copy_sum->has_source_kind(kind)
+                                           : std::ranges::count(source_kinds, kind) > 0;
+    return kind != kSessionStartKind && !is_counted &&
+           std::ranges::any_of(source_kinds, [&](RequestKind source_kind) {
+             return keyword_hashes_[source_kind] == keyword_hashes_[kind];
+           });
+  });
+}
+
+bool SafeRequestModel::needs_traced_context(const Entry& entry,
+                                            const SessionHistory& history) const {
+  if (!entry.uses_sink()) return entry.resembles_trigger && history.setup_hash;
+  return !entry.dependency_kinds.empty() &&
+         has_ignored_source(entry, entry.dependency_kinds, history);
+}
+
 // The setup requests, and the request's lengths and numbers. Its bytes count too if the template
 // lacks a condition on them, such as the comparison of two keys.
 std::uint64_t SafeRequestModel::compute_context(const Entry& entry, ByteView input,
@@ -74,8 +94,9 @@ bool SafeRequestModel::check_request(const Entry& entry, const RequestInput& inp
        (request_template.may_be_truncated(parsed_) || !request_template.has_keyword()))) {
     return false;
   }
-  if (entry.resembles_trigger && history.setup_hash && !input.is_screened &&
-      !entry.traced_contexts.contains(compute_context(entry, input.bytes, history))) {
+  if (!input.is_screened && needs_traced_context(entry, history) &&
+      (!history.setup_hash ||
+       !entry.traced_contexts.contains(compute_context(entry, input.bytes, history)))) {
     return false;
   }
   if (entry.copy_sum) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <set>
@@ -124,6 +125,13 @@ class SafeRequestModel {
 
   void evict_entries();
 
+  // Whether `history` has a kind with a source's keyword that the entry's write does not count. A
+  // trace may have ignored that kind only because a table was full.
+  [[nodiscard]] bool has_ignored_source(const Entry& entry,
+                                        std::span<const RequestKind> source_kinds,
+                                        const SessionHistory& history) const;
+  [[nodiscard]] bool needs_traced_context(const Entry& entry, const SessionHistory& history) const;
+
   // These three require that parsed_ holds the complete request.
   [[nodiscard]] std::uint64_t compute_context(const Entry& entry, ByteView input,
                                               const SessionHistory& history) const;
@@ -141,7 +149,7 @@ class SafeRequestModel {
   PrefixIndex prefix_index_;  // Over entries_.
   std::unordered_map<std::uint64_t, RequestKind> kinds_;
   std::unordered_map<std::uint64_t, std::shared_ptr<HistoryCondition>> history_conditions_;
-  std::unordered_map<RequestKind, std::uint64_t> keyword_hashes_;
+  std::array<std::uint64_t, kMaxRequestKindCount> keyword_hashes_{};  // By kind.
   RequestKindSet used_kinds_{1U << kSessionStartKind};
   RequestKindSet dependency_kinds_;
   std::vector<std::uint64_t> slot_writer_ids_;

@@ -143,6 +143,37 @@ TEST(Training, alert_that_aborts_at_a_constant_separator_still_bounds_the_fields
   EXPECT_TRUE(service.send_session(make_tour(10, 21)).is_blocked);
 }
 
+// A list of several names and a single name are different kinds of request.
+Bytes make_list(std::size_t name_count, std::size_t name_length) {
+  Bytes prefix = "STOPS ";
+  while (--name_count > 0) prefix += Bytes(name_length, 'x') + ",";
+  return make_line(prefix, name_length);
+}
+
+TEST(Training, history_of_a_copy_sum_is_not_shared_with_a_template_of_fewer_sources) {
+  const Bytes vehicle = "VEHICLE 7\n";
+  const Bytes commit = "COMMIT\n";
+  FilteredService service({get_sibling_path("toys/dispatchd"), "{port}"});
+  service.install_filter({make_list(8, 39), commit});
+  // The sum has generation 1 and index 2, and the last session's template has sources of kinds 1
+  // and 2.
+  ASSERT_FALSE(service.screen_session({vehicle, make_list(5, 9), commit}));
+  ASSERT_FALSE(service.screen_session({vehicle, make_list(1, 39), commit}));
+  ASSERT_FALSE(service.screen_session({make_list(5, 35), vehicle, commit}));
+  EXPECT_TRUE(
+      service.send_session({make_list(1, 39), make_list(5, 35), vehicle, commit}).is_blocked);
+}
+
+TEST(Training, kind_that_a_full_table_ignores_is_not_omitted_from_a_joined_write) {
+  const Bytes commit = "COMMIT\n";
+  FilteredService service({get_sibling_path("toys/dispatchd"), "{port}"});
+  service.install_filter({make_list(8, 39), commit});
+  ASSERT_FALSE(service.screen_session({make_list(24, 4), make_list(1, 39), commit}));
+  ASSERT_FALSE(service.screen_session({make_list(5, 35), commit}));
+  EXPECT_EQ(service.send_session({make_list(5, 35), commit}).screened_count, 0);
+  EXPECT_TRUE(service.send_session({make_list(5, 35), make_list(1, 39), commit}).is_blocked);
+}
+
 TEST(Training, shell_assignment_does_not_admit_a_program_name) {
   FilteredService service({get_sibling_path("toys/spoolerd"), "{port}"});
   service.install_filter({"PRINT a';toy_marker_AAAAAAAA '\n"});
