@@ -109,7 +109,7 @@ except the 10,240 links (29 s), of which the test keeps 1,500. The figures for l
 | Finding | Change |
 |---|---|
 | A connection of one-byte frames that waited for screening held 450 KiB: 113 MiB for 256. | The guard splits at most 1,024 frames ahead. |
-| A replica kept 3,000 MiB in shared pages outside its resident set, under a limit of 1 GiB. | Documented. Only a control group counts such pages, and an agent need not have one. |
+| A replica kept 3,000 MiB in shared pages outside its resident set, under a limit of 1 GiB. | Seccomp stops shared `mmap` and `shmget` calls, and those of a replay count at their full size. Counting start-up mappings too would reject large sparse zones. A control group would be exact, but an agent need not have one. |
 | An expression cost three times the documented 80 bytes, and a session at the reduced limit twice its 32 KiB. | Documented. |
 | The first version of the cap measured a growth of 0 everywhere: it misparsed a padded field. | It throws on a field that it cannot parse. |
 

@@ -1,10 +1,16 @@
 #include "sandbox/call_analysis.h"
 
+#include <fmt/core.h>
+#include <sys/ipc.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <climits>
+
+#include "platform/open_file.h"
 
 namespace tocsin {
 namespace {
@@ -67,6 +73,19 @@ Bytes read_bind_address(int task_id, const Registers& registers) {
   const auto length = static_cast<socklen_t>(registers.rdx);
   return read_task_memory(task_id, registers.rsi,
                           std::min<std::size_t>(length, sizeof(sockaddr_storage)));
+}
+
+std::uint64_t read_shared_allocation_bytes(int task_id, const Registers& registers) {
+  if (registers.orig_rax == SYS_shmget) {
+    const bool may_create =
+        static_cast<key_t>(registers.rdi) == IPC_PRIVATE || (registers.rdx & IPC_CREAT) != 0;
+    return may_create ? registers.rsi : 0;
+  }
+  if (registers.orig_rax != SYS_mmap || (registers.r10 & MAP_SHARED) == 0) return 0;
+  if ((registers.r10 & MAP_ANONYMOUS) != 0) return registers.rsi;
+  // A mapping of /dev/zero is anonymous too. max_scratch_bytes bounds regular files.
+  const Path path = fmt::format("/proc/{}/fd/{}", task_id, static_cast<int>(registers.r8));
+  return S_ISREG(read_file_metadata(path).mode) ? 0 : registers.rsi;
 }
 
 std::string find_call_site(StackUnwinder& unwinder, int task_id, const Registers& registers) {

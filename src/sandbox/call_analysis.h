@@ -16,6 +16,10 @@ namespace tocsin {
 // Returns the address argument of bind.
 [[nodiscard]] Bytes read_bind_address(int task_id, const Registers& registers);
 
+// Returns the size of the shared memory object that mmap or shmget may create, or 0. The pages of
+// such an object stay allocated after they have left every resident set.
+[[nodiscard]] std::uint64_t read_shared_allocation_bytes(int task_id, const Registers& registers);
+
 // Returns the site of the first caller outside the runtime libraries. In a static executable it is
 // a chain of callers, as in "server+0x9a10,0x1234".
 [[nodiscard]] std::string find_call_site(StackUnwinder& unwinder, int task_id,

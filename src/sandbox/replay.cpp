@@ -225,10 +225,7 @@ class Replay final : public InputSource {
     }
     const Duration cpu_limit = options_.cpu_limit.value_or(limits_.replay_cpu_limit);
     const Duration timeout = options_.timeout.value_or(limits_.replay_timeout);
-    if (resident_bytes > limits_.max_memory_bytes) {
-      return {
-          {ReplayEnd::LimitExceeded, fmt::format("max_memory_bytes={}", limits_.max_memory_bytes)}};
-    }
+    if (auto outcome = monitor_.check_memory_limit(resident_bytes)) return outcome;
     if (used_cpu_time_ > cpu_limit) {
       return {
           {ReplayEnd::LimitExceeded, fmt::format("cpu_limit={}ms", to_milliseconds(cpu_limit))}};

@@ -31,7 +31,7 @@ struct ReplicaLimits {
   Duration startup_timeout = std::chrono::seconds(30);
   Duration replay_timeout = std::chrono::seconds(5);          // Wall time of one replay.
   Duration replay_cpu_limit = std::chrono::seconds(1);        // Sum over the replica's processes.
-  std::uint64_t max_memory_bytes = std::uint64_t{1} << 30;    // Sum of resident set sizes.
+  std::uint64_t max_memory_bytes = std::uint64_t{1} << 30;    // Resident and new shared memory.
   std::uint64_t max_scratch_bytes = std::uint64_t{64} << 20;  // In addition to the seed data.
   std::uint32_t max_task_count = 512;
 

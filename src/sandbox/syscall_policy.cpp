@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/netlink.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -23,8 +24,8 @@ constexpr std::initializer_list<int> kIdentitySyscalls = {
     SYS_lchown,    SYS_fchownat, SYS_setsid,   SYS_setpgid};
 
 // The replay observes these, and readiness follows from bind and listen.
-constexpr std::initializer_list<int> kObservedSyscalls = {SYS_execve, SYS_execveat, SYS_bind,
-                                                          SYS_listen, SYS_signalfd, SYS_signalfd4};
+constexpr std::initializer_list<int> kObservedSyscalls = {
+    SYS_execve, SYS_execveat, SYS_bind, SYS_listen, SYS_signalfd, SYS_signalfd4, SYS_shmget};
 
 void allow_files(SeccompPolicy& policy) {
   policy.add_rules(kAllowSyscall, {SYS_read, SYS_write, SYS_readv, SYS_pread64, SYS_pwrite64,
@@ -47,11 +48,11 @@ void allow_files(SeccompPolicy& policy) {
 }
 
 void allow_memory(SeccompPolicy& policy) {
-  policy.add_rules(kAllowSyscall, {SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect,
-                                   SYS_madvise, SYS_msync, SYS_mincore, SYS_mlock, SYS_munlock,
-                                   SYS_mlockall, SYS_munlockall, SYS_membarrier});
-  policy.add_rules(kAllowSyscall, {SYS_shmget, SYS_shmat, SYS_shmdt, SYS_shmctl, SYS_semget,
-                                   SYS_semop, SYS_semtimedop, SYS_semctl});
+  policy.add_rules(kAllowSyscall, {SYS_brk, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise,
+                                   SYS_msync, SYS_mincore, SYS_mlock, SYS_munlock, SYS_mlockall,
+                                   SYS_munlockall, SYS_membarrier});
+  policy.add_rules(kAllowSyscall, {SYS_shmat, SYS_shmdt, SYS_shmctl, SYS_semget, SYS_semop,
+                                   SYS_semtimedop, SYS_semctl});
 }
 
 void allow_waiting(SeccompPolicy& policy) {
@@ -132,6 +133,9 @@ Result<SeccompProgram> compile_replica_policy() {
   policy.add_rules(kReturnSuccess, kIdentitySyscalls);
   policy.add_rules(kTraceSyscall, kObservedSyscalls);
   observe_file_locks(policy);
+  // See read_shared_allocation_bytes. MAP_SHARED_VALIDATE includes the MAP_SHARED bit.
+  policy.add_rule(kTraceSyscall, SYS_mmap, {{3, Condition::AllBitsSet, MAP_SHARED}});
+  policy.add_rule(kAllowSyscall, SYS_mmap, {{3, Condition::AllBitsClear, MAP_SHARED}});
   // glibc reports a failed hardening check with writev on stderr.
   policy.add_rule(kTraceSyscall, SYS_writev, {{0, Condition::Equal, STDERR_FILENO}});
   policy.add_rule(kAllowSyscall, SYS_writev, {{0, Condition::NotEqual, STDERR_FILENO}});
@@ -156,7 +160,7 @@ Result<SeccompProgram> compile_pool_owner_policy() {
   policy.add_rules(kAllowSyscall, kIdentitySyscalls);
   policy.add_rules(kAllowSyscall, kObservedSyscalls);
   policy.add_rules(kAllowSyscall, {SYS_writev, SYS_kill, SYS_prctl, SYS_prlimit64, SYS_clone,
-                                   SYS_fcntl, SYS_flock});
+                                   SYS_fcntl, SYS_flock, SYS_mmap});
   // Building a sandbox.
   policy.add_rules(kAllowSyscall,
                    {SYS_mount, SYS_mount_setattr, SYS_chroot, SYS_personality, SYS_memfd_create});

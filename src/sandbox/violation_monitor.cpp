@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "sandbox/call_analysis.h"
+#include "sandbox/pages.h"
 #include "sandbox/replica_root.h"
 
 namespace tocsin {
@@ -24,11 +25,20 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& ev
   return std::nullopt;
 }
 
+std::optional<ReplayOutcome> ViolationMonitor::check_memory_limit(std::uint64_t other_bytes) const {
+  const std::uint64_t max_bytes = sandbox_.get_context().spec.settings.limits.max_memory_bytes;
+  if (other_bytes <= max_bytes && shared_bytes_ <= max_bytes - other_bytes) return std::nullopt;
+  return ReplayOutcome{ReplayEnd::LimitExceeded, fmt::format("max_memory_bytes={}", max_bytes)};
+}
+
 std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   auto registers = read_registers(task_id);
   if (!registers) return std::nullopt;
   sandbox_.observe_syscall(task_id, *registers);
   has_service_sent_kill_ |= registers->orig_rax == SYS_kill;
+  const std::uint64_t allocation_bytes = read_shared_allocation_bytes(task_id, *registers);
+  if (auto outcome = check_memory_limit(allocation_bytes)) return outcome;
+  shared_bytes_ += round_up_to_page(allocation_bytes);
   StackUnwinder& unwinder = sandbox_.get_context().unwinder;
   if (auto site = find_hardening_site(unwinder, task_id, *registers)) {
     hardening_sites_by_task_[task_id] = std::move(*site);

@@ -20,6 +20,9 @@ class ViolationMonitor {
 
   // Returns the outcome if the event ends the replay. The caller resumes the task otherwise.
   [[nodiscard]] std::optional<ReplayOutcome> observe_event(const TaskEvent& event);
+  // Adds the full size of every shared memory object that the replay has created to other_bytes:
+  // without a control group, the kernel reports neither its populated size nor its release.
+  [[nodiscard]] std::optional<ReplayOutcome> check_memory_limit(std::uint64_t other_bytes) const;
   [[nodiscard]] bool was_killed_from_outside() const { return was_killed_from_outside_; }
   [[nodiscard]] std::vector<ObservedExec> take_exec_calls() { return std::move(exec_calls_); }
 
@@ -31,6 +34,7 @@ class ViolationMonitor {
   Sandbox& sandbox_;
   std::vector<ObservedExec> exec_calls_;
   std::size_t total_exec_bytes_ = 0;
+  std::uint64_t shared_bytes_ = 0;
   bool has_service_sent_kill_ = false;
   bool was_killed_from_outside_ = false;
   // Tasks in which glibc has reported a failed check and is about to abort.

@@ -40,6 +40,23 @@ TEST_F(ReplicaLimitTest, ends_a_replay_that_allocates_10_gib) {
   EXPECT_EQ(replay_request("memory 10240").detail, "max_memory_bytes=1073741824");
 }
 
+TEST_F(ReplicaLimitTest, ends_a_replay_with_3000_mib_of_non_resident_shared_memory) {
+  for (const char* request : {"shared 3000", "dev-zero 3000", "segment 3000"}) {
+    EXPECT_EQ(replay_request(request).detail, "max_memory_bytes=1073741824") << request;
+  }
+  EXPECT_EQ(trace_until_limit("shared 3000"), "max_memory_bytes=1073741824");
+}
+
+// The fixture also maps 2 GiB of shared memory at start-up.
+TEST_F(ReplicaLimitTest, allows_shared_memory_within_the_limit_and_sparse_file_mappings) {
+  for (const char* request : {"shared 8", "dev-zero 8", "segment 8", "sparse-file 8"}) {
+    EXPECT_EQ(replay_request(request).replies.at(0), "8") << request;
+    Replica replica = require_value(pool_->acquire());
+    EXPECT_EQ(require_value(Tracer().trace_session(replica, {request})).end, TraceEnd::Completed)
+        << request;
+  }
+}
+
 TEST_F(ReplicaLimitTest, ends_a_replay_that_creates_5120_tasks) {
   EXPECT_EQ(replay_request("task 5120").detail, "max_task_count=512");
 }

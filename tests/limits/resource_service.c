@@ -7,10 +7,13 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/shm.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 enum { MEBIBYTE = 1 << 20, PAGE_BYTES = 4096 };
+
+static const size_t SPARSE_BYTES = (size_t)2048 * MEBIBYTE;
 
 static int client;
 static char request[64];
@@ -21,6 +24,27 @@ static volatile unsigned long checksum;
 static int allocate_memory(void) {
   return mmap(NULL, MEBIBYTE, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | MAP_POPULATE | MAP_PRIVATE,
               -1, 0) != MAP_FAILED;
+}
+
+static void* map_shared_memory(size_t length, int flags, int file) {
+  return mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_SHARED | flags, file, 0);
+}
+
+// The pages stay allocated, but leave the resident set.
+static int allocate_shared_memory(int flags, int file) {
+  void* mapping = map_shared_memory(MEBIBYTE, flags | MAP_POPULATE, file);
+  if (file >= 0) close(file);
+  return madvise(mapping, MEBIBYTE, MADV_DONTNEED) == 0;
+}
+
+static int allocate_detached_segment(void) {
+  void* mapping = shmat(shmget(IPC_PRIVATE, MEBIBYTE, 0600), NULL, 0);
+  return mapping != MAP_FAILED && shmdt(memset(mapping, 1, MEBIBYTE)) == 0;
+}
+
+static int map_sparse_file(void) {
+  return map_shared_memory(SPARSE_BYTES, 0, open("/tmp/sparse", O_CREAT | O_RDWR, 0600)) !=
+         MAP_FAILED;
 }
 
 static int create_file(long index, size_t length) {
@@ -53,6 +77,10 @@ static int use_resource(const char* name, long index) {
   if (!strcmp(name, "page")) return ++pages[index][0];
   if (!strcmp(name, "syscall")) return close(dup(client)) == 0;
   if (!strcmp(name, "memory")) return allocate_memory();
+  if (!strcmp(name, "shared")) return allocate_shared_memory(MAP_ANONYMOUS, -1);
+  if (!strcmp(name, "dev-zero")) return allocate_shared_memory(0, open("/dev/zero", O_RDWR));
+  if (!strcmp(name, "segment")) return allocate_detached_segment();
+  if (!strcmp(name, "sparse-file")) return map_sparse_file();
   if (!strcmp(name, "scratch")) return create_file(index, MEBIBYTE);
   if (!strcmp(name, "file")) return create_file(index, 0);
   if (!strcmp(name, "task")) return create_task();
@@ -67,6 +95,7 @@ int main(int argument_count, char** arguments) {
                                       .sin_addr = {htonl(INADDR_LOOPBACK)}};
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
   memset(text, 'x', MEBIBYTE);
+  if (map_shared_memory(SPARSE_BYTES, MAP_ANONYMOUS | MAP_NORESERVE, -1) == MAP_FAILED) return 1;
   if (bind(listener, &address, sizeof(address)) != 0 || listen(listener, 1) != 0) return 1;
   client = accept(listener, NULL, NULL);
   char name[32];
