@@ -20,6 +20,7 @@ from toys import client, load_toys
 from toys.traffic import Session, Toy, Variation
 
 VARIANT_BATCH_SIZE = 4
+RETRY_WAIT_SECONDS = 3  # Exceeds the guard's longest delay after an inconclusive screening.
 COLUMNS = [
     "Toy",
     "Variants blocked",
@@ -31,6 +32,8 @@ COLUMNS = [
     "Median request, second half (ms)",
     "Median variant batch (ms)",
     "Alert checks",
+    "Hold timeouts",
+    "Datagrams dropped",
 ]
 
 
@@ -52,6 +55,8 @@ class CoverageReport:
     first_half: BenignReport
     second_half: BenignReport
     check_count: int
+    hold_timeout_count: int
+    dropped_datagram_count: int
 
     def count_failed_requests(self) -> int:
         return self.first_half.failed_count + self.second_half.failed_count
@@ -59,6 +64,22 @@ class CoverageReport:
 
 def get_guard_counters(host: Host) -> dict[str, int]:
     return dict(host.get_service_status()["guard"])
+
+
+def wait_for_final_counters(host: Host, variant_count: int) -> dict[str, int]:
+    """Wait for all verdicts. screening_session_count omits sessions that wait for a retry."""
+    while True:
+        host.wait_for_status(
+            lambda status: status["services"][0]["guard"]["screening_session_count"] == 0
+        )
+        counters = get_guard_counters(host)
+        if counters["blocked_count"] >= variant_count:
+            return counters
+        time.sleep(RETRY_WAIT_SECONDS)
+        later = get_guard_counters(host)
+        is_idle = later["screening_session_count"] == 0
+        if is_idle and later["screening_count"] == counters["screening_count"]:
+            return later
 
 
 def send_benign_traffic(toy: Toy, host: Host, seed: int, min_request_count: int) -> BenignReport:
@@ -135,13 +156,11 @@ def measure_coverage(
     second_half = send_benign_traffic(toy, receiver, -seed, request_count // 2)
     sender.send_variants(variants[:-early_count])
     # UDP variants may still await a verdict, and a forking toy reports an incident late.
-    receiver.wait_for_status(
-        lambda status: status["services"][0]["guard"]["screening_session_count"] == 0
-    )
+    counters = wait_for_final_counters(receiver, variant_count)
     sender.compare_evidence()
     return CoverageReport(
         variant_count=variant_count,
-        blocked_count=get_guard_counters(receiver)["blocked_count"],
+        blocked_count=counters["blocked_count"],
         reaching_batch_count=max(
             sender.reaching_batch_count, len(receiver.read_events("filter_bypassed"))
         ),
@@ -149,6 +168,8 @@ def measure_coverage(
         first_half=first_half,
         second_half=second_half,
         check_count=receiver.get_status()["sandbox_check_count"],
+        hold_timeout_count=counters["hold_timeout_count"],
+        dropped_datagram_count=counters["dropped_datagram_count"],
     )
 
 
@@ -170,6 +191,8 @@ def print_report(name: str, report: CoverageReport) -> None:
             f"{report.second_half.median_request_ms:.3f}",
             f"{report.median_batch_ms:.1f}",
             report.check_count,
+            report.hold_timeout_count,
+            report.dropped_datagram_count,
         ]
     )
 
