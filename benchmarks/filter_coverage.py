@@ -34,6 +34,7 @@ COLUMNS = [
     "Alert checks",
     "Hold timeouts",
     "Datagrams dropped",
+    "Variants ended before the last request",
 ]
 
 
@@ -57,6 +58,7 @@ class CoverageReport:
     check_count: int
     hold_timeout_count: int
     dropped_datagram_count: int
+    incomplete_count: int
 
     def count_failed_requests(self) -> int:
         return self.first_half.failed_count + self.second_half.failed_count
@@ -112,6 +114,7 @@ class VariantSender:
         self.toy = toy
         self.port = host.port
         self.reaching_batch_count = 0
+        self.incomplete_count = 0
         self.batch_times_ms: list[float] = []
         self.evidence = self.read_evidence()
 
@@ -127,12 +130,13 @@ class VariantSender:
             for start in range(0, len(variants), VARIANT_BATCH_SIZE):
                 end = start + VARIANT_BATCH_SIZE
                 start_time = time.monotonic()
-                list(executor.map(self.send_variant, variants[start:end]))
+                self.incomplete_count += sum(executor.map(self.send_variant, variants[start:end]))
                 self.batch_times_ms.append((time.monotonic() - start_time) * 1e3)
                 self.compare_evidence()
 
-    def send_variant(self, variant: Session) -> None:
-        client.run_session(self.toy, self.port, variant)
+    def send_variant(self, variant: Session) -> bool:
+        """Return True if a timeout or reset ended the session before its last request."""
+        return len(client.run_session(self.toy, self.port, variant)) < len(variant.exchanges) - 1
 
 
 def measure_coverage(
@@ -170,6 +174,7 @@ def measure_coverage(
         check_count=receiver.get_status()["sandbox_check_count"],
         hold_timeout_count=counters["hold_timeout_count"],
         dropped_datagram_count=counters["dropped_datagram_count"],
+        incomplete_count=sender.incomplete_count,
     )
 
 
@@ -193,6 +198,7 @@ def print_report(name: str, report: CoverageReport) -> None:
             report.check_count,
             report.hold_timeout_count,
             report.dropped_datagram_count,
+            report.incomplete_count,
         ]
     )
 
