@@ -13,6 +13,7 @@ constexpr Duration kSiteRefreshInterval = 50ms;
 constexpr Duration kSiteCongestionDuration = 100ms;
 constexpr Duration kMinCongestionDuration = 500ms;
 constexpr Duration kMaxCongestionDuration = 2min;
+constexpr Duration kMaxOpeningDelay = 20s;
 
 }  // namespace
 
@@ -91,6 +92,10 @@ Duration DialPacer::get_wan_probe_interval() const {
 Duration DialPacer::get_max_refresh_interval() const {
   if (has_met_congestion()) return 1s + scale_by_host_count(kSiteRefreshInterval);
   return is_overloaded() ? 8s : 1s;
+}
+
+Duration DialPacer::get_max_opening_delay() const {
+  return std::min(scale_by_host_count(kSiteCongestionDuration), kMaxOpeningDelay);
 }
 
 void DialPacer::start_congestion_period() {

@@ -150,7 +150,13 @@ void Lease::run_closed() {
     return;
   }
   caught_up_time_ = std::min(caught_up_time_, get_time());
-  if (checks_.has_unenforced_proof() ||
+  // Under congestion a quorum can consist of the few links of a widened sample that connected. A
+  // lease that opened on those alone would be revoked in its first round.
+  const bool awaits_base_sample = get_time() < caught_up_time_ + pacer_.get_max_opening_delay() &&
+                                  sample_.is_base_sample_sparse([&](const Peer& peer) {
+                                    return peer.link.evidence_time >= oldest_time;
+                                  });
+  if (awaits_base_sample || checks_.has_unenforced_proof() ||
       (get_time() < caught_up_time_ + kCatchUpGracePeriod && has_catch_up_work())) {
     schedule_run(kPollInterval / 3);
     return;
@@ -290,7 +296,7 @@ bool Lease::has_routine_evidence() const {
         return peer != nullptr && probes_.has_answered(*peer);
       });
   if (is_partition_corroborated()) return false;
-  if (required_lead_ > 1 || 3 * answer_count < 2 * pinged_neighbours_.size()) {
+  if (required_lead_ > 1 || 2 * answer_count < pinged_neighbours_.size()) {
     return probes_.has_lead(std::max(required_lead_, kLeadWithoutNeighbours));
   }
   return probes_.has_lead(

@@ -9,7 +9,7 @@ namespace tocsin::overlay {
 //
 // A closed lease opens when a quorum is caught up. Pinging a quorum every round would exceed the
 // idle WAN budget, so an open lease is renewed by the cheapest evidence that suffices:
-// 1. Routine: two thirds of 8 site neighbours answer, and answers lead by one in the ProbeSequence,
+// 1. Routine: half of 8 site neighbours answer, and answers lead by one in the ProbeSequence,
 //    which normally takes one remote ping. Without the neighbours they must lead by four. Liars in
 //    a cut-off site cannot supply a remote answer.
 // 2. Without that lead the sequence reaches the whole sample, and it does so at once if two peers

@@ -24,11 +24,21 @@ bool PeerSample::has_quorum(const PeerPredicate& has_evidence) const {
 }
 
 bool PeerSample::has_confident_quarter(const PeerPredicate& has_evidence) const {
-  const auto sample = topology_.get_base_sample();
   const std::size_t confident_count =
-      std::count_if(sample.begin(), sample.end(),
-                    [&](const Peer* peer) { return peer->is_confident() && has_evidence(*peer); });
-  return 4 * confident_count >= sample.size();
+      count_base_peers([&](const Peer& peer) { return peer.is_confident() && has_evidence(peer); });
+  return 4 * confident_count >= topology_.get_base_sample().size();
+}
+
+bool PeerSample::is_base_sample_sparse(const PeerPredicate& has_evidence) const {
+  if (is_whole_fleet()) return false;
+  // Handshakes that never complete do not reach the DialPacer.
+  const bool suggests_congestion =
+      pacer_.has_met_congestion() || 2 * count_base_peers(has_evidence) < kBaseSampleSize;
+  const auto can_renew = [&](const Peer& peer) {
+    return (peer.is_remote || peer.is_confident()) && has_evidence(peer) &&
+           peer.link.ping_time == kNever;
+  };
+  return suggests_congestion && 8 * count_base_peers(can_renew) < 3 * kBaseSampleSize;
 }
 
 bool PeerSample::has_remote_evidence(const PeerPredicate& has_evidence) const {
@@ -42,11 +52,15 @@ std::size_t PeerSample::count_peers(const PeerPredicate& predicate) const {
                        [&](const Peer* peer) { return predicate(*peer); });
 }
 
+std::size_t PeerSample::count_base_peers(const PeerPredicate& predicate) const {
+  const auto sample = topology_.get_base_sample();
+  return std::count_if(sample.begin(), sample.end(),
+                       [&](const Peer* peer) { return predicate(*peer); });
+}
+
 // Each peer can prolong this only once, and only while most reachable peers are closed too.
 bool PeerSample::detect_fleet_start() {
-  const auto sample = topology_.get_base_sample();
-  const std::size_t ready_count =
-      std::count_if(sample.begin(), sample.end(), std::mem_fn(&Peer::is_ready));
+  const std::size_t ready_count = count_base_peers(&Peer::is_ready);
   if (ready_count > max_ready_count_) {
     max_ready_count_ = ready_count;
     growth_time_ = get_time();

@@ -27,6 +27,9 @@ class PeerSample {
   [[nodiscard]] bool is_caught_up(const Peer& peer) const;
   // True if a quarter of the base sample has evidence and does not suspect a partition.
   [[nodiscard]] bool has_confident_quarter(const PeerPredicate& has_evidence) const;
+  // True if congestion has left too little of the base sample to renew a lease: under three eighths
+  // have evidence and no pending ping, not counting closed hosts of this site.
+  [[nodiscard]] bool is_base_sample_sparse(const PeerPredicate& has_evidence) const;
   // True if a remote peer has evidence, or the sample has no remote peer.
   [[nodiscard]] bool has_remote_evidence(const PeerPredicate& has_evidence) const;
   [[nodiscard]] std::size_t count_peers(const PeerPredicate& predicate) const;
@@ -48,6 +51,7 @@ class PeerSample {
     std::size_t stalled_count = 0;  // Responsive peers that do not finish catch-up.
   };
 
+  [[nodiscard]] std::size_t count_base_peers(const PeerPredicate& predicate) const;
   [[nodiscard]] Progress measure_progress(TimePoint close_time) const;
   [[nodiscard]] bool is_quorum_likely(const Progress& progress, TimePoint close_time) const;
   // The length of the shortest prefix with the lead of a quorum, or zero.

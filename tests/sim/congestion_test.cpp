@@ -23,13 +23,26 @@ TEST_P(Congestion, alert_during_scan_traffic_closes_no_gate) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
 }
 
-TEST_P(Congestion, fleet_recovers_when_a_site_returns_during_scan_traffic) {
+TEST_P(Congestion, site_that_returns_during_scan_traffic_closes_no_other_gate) {
   start_scanned_fleet(false);
   isolate_hosts([](HostIndex host) { return host < 184; }, 4s);
   fleet_->run_for(4s);
   EXPECT_TRUE(wait_until_serving(60s));
-  // The site's handshakes can close a few other gates for a moment.
-  EXPECT_LT(fleet_->sum_counter(&Counters::lease_lapse_count), 184 + 10);
+  fleet_->run_for(5s);
+  // Each host of the site closed once, and no other host closed.
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 184);
+}
+
+using HostileCongestion = Congestion;
+
+// With shares_kernel this fleet can collapse (docs/overlay.md, Boundaries of the promises).
+TEST_P(HostileCongestion, silent_peers_during_scan_traffic_close_no_gate) {
+  start_scanned_fleet(false);
+  turn_hostile("silent", [](HostIndex host) { return host != 990; });
+  get_host(990).send_trigger({});
+  EXPECT_TRUE(wait_until_protected());
+  fleet_->run_for(15s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
 }
 
 TEST_P(Congestion, closed_host_keeps_its_links_to_agents_that_are_only_late) {
@@ -62,8 +75,10 @@ TEST_P(Congestion, large_site_reopens_after_heals_that_were_too_short) {
   EXPECT_TRUE(wait_until_serving(3s));
 }
 
-// These fleets are large, so they run with one seed.
-INSTANTIATE_TEST_SUITE_P(Seed, Congestion, testing::Values(0));
+// These fleets are large, so they run with one seed by default.
+INSTANTIATE_TEST_SUITE_P(Seed, Congestion, list_seeds(1));
+// A collapse starts at a host with many silent peers in its sample, which not every seed has.
+INSTANTIATE_TEST_SUITE_P(Seed, HostileCongestion, list_seeds(3));
 
 }  // namespace
 }  // namespace tocsin::sim
