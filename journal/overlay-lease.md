@@ -114,3 +114,57 @@ message, which the sender answered with a new connection, and all hosts replacin
 the same moment. While a fleet starts, hosts also no longer widen their samples as long as peers keep
 appearing: 1,000 real agents make about 31,000 connections for 22,600 links. These changes were not
 timed separately.
+
+## Scan traffic with a heal or with hostile peers
+
+Simulation of the fleet in `tests/sim/congestion_test.cpp`. A collapse is over 400 closures.
+
+### The returning site
+
+The test first required that no other gate closes. After it failed, 9de1900 allowed nine further
+closures. It now allows none, on any host. In the runs that I traced, those closures were not on other
+sites at all: a returning host opened on a quorum far into its widened sample, had no confident quarter
+in its base sample, and revoked its lease in the first round.
+
+| Change, each on top of the earlier ones | Seeds with a further closure |
+|---|---|
+| After congestion, wait for 12 of the base sample | 1 of 20 |
+| Also when under half of it has answered: handshakes that never finish do not count as slow | 1 of 30 |
+| A peer with a pending ping does not count | 0 of 30 |
+
+The last two rows fix the seeds that had failed, so rarer cases may remain. The site opens 14 to 23 s
+after the heal. With a shared kernel the fleet collapses in 10 of 10 seeds (2 of 2 before). Taking 30%
+of pending dials for congestion, with a margin of 16, left 1 of 6. I did not keep it, because
+powered-off hosts give the same signal.
+
+### Silent peers
+
+"With separate kernels no gate closed" was wrong: 5 of 20 seeds collapsed. With 30% silent, 45% of the
+hosts miss two thirds of their 8 neighbours and need a lead of four, which often takes the whole sample.
+
+| Change, each by itself | Collapses among those 5 seeds |
+|---|---|
+| Half of the neighbours suffice (chosen) | 0, and 0 of 30 seeds; 5,000 to 9,000 dropped packets |
+| Discount silent peers whose kernel acknowledges | 0; 28,000 to 44,000 |
+| The same, estimated from the site only | 0; 16,000 to 32,000 |
+
+A third of every site, of 1,500 hosts with 5% WAN loss, closes after 2.66 to 2.88 s instead of 2.64 to
+2.86 s (6 seeds of 3 partitions).
+
+### What still collapses
+
+One report of suspicion makes about 40 hosts need a lead of four. When only half of the pings are
+answered, several of them suspect a partition too. Liars start that chain at will; with a shared kernel
+an honest host does. [docs/overlay.md](../docs/overlay.md) has the measured boundary.
+
+| Damping, on top of half of the neighbours | Shared kernel, 30% silent: collapses |
+|---|---|
+| None | 7 of 10 |
+| A lead of 2, or of 1, for the first report | 3 of 6 each |
+| Suspect below 37% of the sample instead of half | 1 of 6 |
+| That and a lead of 2 | 1 of 6, and a cut-off third closed after up to 3.04 s instead of 2.82 s |
+
+The same chain closes a cut-off third in time, so I kept none of them. A fix probably has to limit the
+pings that reports cause per site, or count reports from peers that were recently disproved for less.
+With 30% mixed hostile hosts it may not suffice: by my estimate their own messages and the
+acknowledgements are over twice the packet rate of the largest site's link.
