@@ -44,6 +44,17 @@ constexpr const char* kFindDamage = R"sql(
   LIMIT 1
 )sql";
 
+// Damage can change the format version too, and must not then pass for a later release's store.
+const char* select_damage_query(std::int64_t format_version) {
+  constexpr std::int64_t kMaxPlausibleFormatVersion = 255;
+  if (format_version == kFormatVersion) return kFindDamage;
+  if (format_version == 0) return "SELECT 'tables without a format version' FROM sqlite_schema";
+  if (format_version < 0 || format_version > kMaxPlausibleFormatVersion) {
+    return "SELECT 'the format version is out of range'";
+  }
+  return "SELECT integrity_check FROM pragma_integrity_check WHERE integrity_check != 'ok' LIMIT 1";
+}
+
 constexpr const char* kInsertAlert =
     "INSERT INTO alerts VALUES (?1, ?2, ?3, ?4, ?5, ?6,"
     " row_checksum(?1, ?2, ?3, ?4, ?5, ?6, ?7), ?7)"
@@ -103,13 +114,9 @@ Result<std::optional<std::string>> find_damage(Database& database) {
   std::optional<std::string> damage;
   const Result<> result =
       database.query_integer("PRAGMA user_version").and_then([&](std::int64_t format_version) {
-        if (format_version != 0 && format_version != kFormatVersion) {
-          return Result<>();
-        }
         return database.execute_statement(
-            format_version == 0 ? "SELECT 'tables without a format version' FROM sqlite_schema"
-                                : kFindDamage,
-            {}, [&](const SqlRow& row) { damage = escape_bytes(row.get_bytes(0)); });
+            select_damage_query(format_version), {},
+            [&](const SqlRow& row) { damage = escape_bytes(row.get_bytes(0)); });
       });
   if (is_file_writable && database.is_read_only()) {
     return "the file header forbids writing";

@@ -171,6 +171,19 @@ TEST_F(StoreTest, sets_damaged_database_aside) {
   }
 }
 
+TEST_F(StoreTest, sets_aside_database_that_is_overwritten_from_any_header_byte_on) {
+  commit_alerts(3);
+  const Bytes content = close_and_read_database();
+  std::mt19937 random(1);
+  for (std::size_t offset = 0; offset <= 100; ++offset) {
+    SCOPED_TRACE(offset);
+    Bytes damaged_content = content.substr(0, offset);
+    while (damaged_content.size() < content.size()) damaged_content += static_cast<char>(random());
+    reopen_with_database(damaged_content);
+    ASSERT_TRUE(store->get_damage_report());
+  }
+}
+
 TEST_F(StoreTest, opens_intact_or_empty_and_writable_after_any_changed_byte) {
   commit_alerts(3);
   const Bytes content = close_and_read_database();
@@ -178,8 +191,8 @@ TEST_F(StoreTest, opens_intact_or_empty_and_writable_after_any_changed_byte) {
   std::mt19937 random(1);
   for (std::size_t index = 0; index < 400; ++index) {
     const std::size_t offset = index < kHeaderBytes ? index : random() % content.size();
-    if (offset >= 60 && offset < 64) {
-      continue;  // The format version, which has its own test.
+    if (offset == 63) {
+      continue;  // This gives a plausible format version, which has its own test.
     }
     SCOPED_TRACE(offset);
     Bytes damaged_content = content;
