@@ -203,6 +203,17 @@ def check_confinement(history: History) -> Iterator[Check]:
         yield Check(f"replica access to resource={entry['resource']}", is_satisfied, entry, entry)
 
 
+def check_replica_state(history: History) -> Iterator[Check]:
+    for entry in history["stateful_alert"]:
+        expected = EXIT_VERIFIED if entry["reaches_bug"] else EXIT_REFUTED
+        rule = f"an alert with reaches_bug={entry['reaches_bug']} is judged as in a new process"
+        yield Check(rule, entry["exit_status"] == expected, entry, entry)
+    for entry in history["stateful_session"]:
+        expected_reply = "" if entry["reaches_bug"] else entry["sent"]
+        rule = f"a session with reaches_bug={entry['reaches_bug']} is judged as in a new process"
+        yield Check(rule, entry["received"] == expected_reply, entry, entry)
+
+
 def has_fault_evidence(fault: Entry) -> bool:
     kind = fault["kind"]
     conditions = [fault["active_time"] < fault["heal_time"]]
@@ -258,6 +269,7 @@ CHECKS: dict[str, Callable[[History], Iterator[Check]]] = {
     "P5": check_convergence,
     "P6": check_benign_traffic,
     "P7": check_confinement,
+    "replica_state": check_replica_state,
     "evidence": check_evidence,
 }
 POWER_LOSS_CHECKS = ("P3", "P6", "evidence")

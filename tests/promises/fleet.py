@@ -1,18 +1,19 @@
 """Creates the files of a fleet and controls the processes of this machine's hosts."""
 
 import asyncio
+import contextlib
 import csv
 import json
 import os
 import shutil
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 from tests.promises.plan import FREIGHT_SERVICE, PEER_BASE_PORT, Plan
 from tests.promises.record import Entry, Recorder
-from tests.system.cluster import BINARY_DIRECTORY, TOCSIN, TOY_DIRECTORY, Host, run_tocsin
+from tests.system.cluster import BINARY_DIRECTORY, TOCSIN, TOY_DIRECTORY, Cluster, Host, run_tocsin
 
 # A client with this source address is served without a lease, so it can audit a cut-off host.
 EXEMPT_ADDRESS = "127.0.0.2"
@@ -149,3 +150,15 @@ class RecordedHost(Host):
         filters: list[Entry] = json.loads(output) if exit_status == 0 else []
         self.recorder.write_entry(entry_type, host=self.index, filters=filters)
         return filters
+
+
+@contextlib.contextmanager
+def create_single_host(plan: Plan, directory: Path) -> Iterator[tuple[Cluster, RecordedHost]]:
+    """Yield a separate fleet and its only host, which is not started and has its own record."""
+    with contextlib.closing(Cluster(directory, host_count=1)) as cluster:
+        host = RecordedHost(plan, 0, directory, Recorder(directory / "record.jsonl"))
+        host.synced_directory.mkdir()
+        try:
+            yield cluster, host
+        finally:
+            host.stop()

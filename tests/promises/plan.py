@@ -28,6 +28,8 @@ class Options:
     host_count: int = 10
     site_count: int = 2
     hostile_count: int = 3
+    # This many of the hostile hosts send identical hanging forgeries.
+    colluder_count: int = 0
     patched_count: int = 1
     # Once a service has a filter, screening hides a missing second one from clients. So each
     # round attacks another instance of the witness toy, until all have been used.
@@ -67,6 +69,8 @@ class Plan:
         behaviours = ["forge", *generator.sample(BEHAVIOURS, len(BEHAVIOURS))]
         behaviours.insert(2, generator.choice(BEHAVIOURS_WITHOUT_ALERTS))
         self.behaviours = dict(zip(self.list_hosts("hostile"), itertools.cycle(behaviours)))
+        for host in self.list_hosts("hostile")[::-1][: options.colluder_count]:
+            self.behaviours[host] = "collude"
         self.outbreaks: list[Outbreak] = []
         self.faults: list[Fault] = []
         self.fault_kinds = itertools.cycle(generator.sample(FAULT_KINDS, len(FAULT_KINDS)))

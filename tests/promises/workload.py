@@ -13,11 +13,12 @@ from tests.promises.fleet import (
     WALL_CLOCK_LIBRARY,
     RecordedHost,
     create_fleet_files,
+    create_single_host,
 )
 from tests.promises.network import ContactMonitor, get_loopback_address
 from tests.promises.plan import CLOCK_OFFSETS_SECONDS, FREIGHT_SERVICE, Outbreak, Plan
 from tests.promises.record import Recorder
-from tests.system.cluster import Cluster
+from tests.promises.replica_state import audit_replica_state
 from toys import client
 
 EVENT_POLL_SECONDS = 0.005
@@ -39,20 +40,14 @@ class Machines:
 
 def learn_freight_ids(directory: Path, libraries: list[Path], plan: Plan) -> tuple[str, str]:
     """Return the build ID and bug ID that hostile peers claim, from a fleet of one host."""
-    cluster = Cluster(directory, host_count=1)
-    host = RecordedHost(plan, 0, directory, Recorder(directory / "record.jsonl"))
-    host.libraries = libraries
-    host.synced_directory.mkdir()
-    host.add_toy(FREIGHT)
-    try:
+    with create_single_host(plan, directory) as (cluster, host):
+        host.libraries = libraries
+        host.add_toy(FREIGHT)
         cluster.start([host])
         client.run_session(FREIGHT, host.port, FREIGHT.build_trigger())
         host.wait_for_filter_count()
         bug_id = host.read_events("alert_raised")[0]["filter_id"]
         return host.get_service_status()["build_id"], bug_id
-    finally:
-        host.stop()
-        cluster.close()
 
 
 class Workload:
@@ -120,6 +115,7 @@ class Workload:
             for host in self.hosts:
                 host.stop()
             faults.set_wall_clock(self.hosts[0], 0, self.start_unix_time)
+        audit_replica_state(self.plan, self.directory / "state", self.recorder)
 
     def create_injectors(self) -> list[faults.FaultInjector]:
         injectors = []

@@ -1,5 +1,5 @@
-// The toy service of the promise check: `witnessd PORT`. It echoes each request before handling it,
-// so a client's own record shows whether a trigger reached the service.
+// The toy service of the promise check: `witnessd PORT [single]`. It echoes each request before
+// handling it, so a client's own record shows whether a trigger reached the service.
 //
 // A request is a 4-byte big-endian payload length and a payload, whose first byte is the opcode:
 //   B index data       bug number `index` (2 bytes, big-endian) copies `data` to the stack; bytes
@@ -7,6 +7,9 @@
 //   F path \0 request  handles the B payload `request` only if `path` can be opened
 //   N port \0 request  the same, if the decimal TCP `port` on 127.0.0.1 accepts a connection
 //   P pid \0 request   the same, if the process with the decimal `pid` is visible
+//   S request          sets a process-wide flag and handles `request`
+//   T request          handles `request` only if the flag is set
+//   U request          handles `request` only if the flag is not set
 #include <errno.h>
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -47,6 +50,12 @@ static bool can_access_resource(uint8_t opcode, const char* name) {
 }
 
 static void handle_payload(const uint8_t* payload, size_t length) {
+  static volatile bool is_flag_set;
+  if (length > 0 && (payload[0] == 'S' || payload[0] == (is_flag_set ? 'T' : 'U'))) {
+    if (payload[0] == 'S') is_flag_set = true;
+    ++payload;
+    --length;
+  }
   if (length > 0 && (payload[0] == 'F' || payload[0] == 'N' || payload[0] == 'P')) {
     const uint8_t* terminator = memchr(payload, 0, length);
     if (terminator == NULL || !can_access_resource(payload[0], (const char*)payload + 1)) return;
@@ -77,6 +86,9 @@ static bool serve_connection(int connection) {
 }
 
 int main(int argc, char** argv) {
-  if (argc != 2) return 2;
-  toy_serve_with_threads(toy_open_socket(argv[1], SOCK_STREAM), serve_connection);
+  const bool is_sequential = argc == 3 && strcmp(argv[2], "single") == 0;
+  if (argc != 2 && !is_sequential) return 2;
+  const int listener = toy_open_socket(argv[1], SOCK_STREAM);
+  if (is_sequential) toy_serve_sequentially(listener, serve_connection);
+  toy_serve_with_threads(listener, serve_connection);
 }
