@@ -71,7 +71,8 @@ class CostBenchmark {
         bool has_filter = false;
         const auto result = host.wait_for_result<CheckResult>([&](const auto& handler) {
           host.pool.check_alert(make_alert(), ClaimMatching::Exact,
-                                {handler, [&](const Filter&) { has_filter = true; }}, CheckAttempt{});
+                                {handler, [&](const Filter&) { has_filter = true; }},
+                                CheckAttempt{});
         });
         if (result.verdict != expected)
           throw std::runtime_error("wrong verdict: " + result.description);
