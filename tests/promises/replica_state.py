@@ -44,7 +44,7 @@ async def record_steps(host: RecordedHost, recorder: Recorder) -> None:
             path = write_alert(host, SERVICE, message, generator)
             exit_status, _ = await host.run_command("alert", "submit", path)
             recorder.write_entry("stateful_alert", reaches_bug=reaches_bug, exit_status=exit_status)
-            if exit_status == 0 and bug_index == 0:
+            if exit_status == 0 and (kind, opcode, bug_index) == STEPS[0]:
                 host.wait_for_filter_count()
         else:
             replies, _ = await run_session(host.port, witness.build_session([payload], kind))
