@@ -108,3 +108,61 @@ and no promise bounds this delay. The probable cause, not confirmed, is the scre
 this check sends triggers and benign requests from one address, so the guard cannot favour the latter.
 The checker's `connected_session_latency` has a maximum of 22.3 s because it also counts sessions that
 started during a fault and ended over 3 s after it.
+
+## Repetition for version 0.2.0
+
+A model that wrote none of the product ran the check on the programs of commit c1a08d3, once for each
+row. No existing rule, seed or fleet workload changed. P1 to P7, the replica state rules and the evidence
+rules passed in every row, and no connected host closed its gate. The one-machine runs shared a busy
+32-core machine with each other and with the faulty builds.
+
+| Run | Benign requests, variants | Proof to save: median, maximum | Heal to reopening: median, maximum |
+|---|---|---|---|
+| Short form, real processes on 2 cores | 4,524 and 400 | 22 ms, 162 ms | 0.74 s, 1.5 s |
+| Long form, real processes, seed 1 | 116,768 and 4,701 | 17 ms, 177 ms | 0.85 s, 1.4 s |
+| The same, seed 2 | 114,157 and 4,619 | 23 ms, 175 ms | 0.84 s, 1.5 s |
+| The same, `--seed 3 --colluder-count 4` | 129,369 and 4,689 | 21 ms, 443 ms | 0.84 s, 1.4 s |
+| 15 real machines, 120 hosts, 80 ms, 5% loss, seed 2 | 402,083 and 15,465 | 76 ms, 503 ms | 1.6 s, 14.6 s |
+
+Every reopening over 4.1 s overlapped a second fault of that host. Without one, gates reopened within
+2.4 s of a partition's end. Of 124,941 benign sessions that overlapped no fault, 731 took over 3 s. The
+slowest took 7.7 s and started 0.2 s after a heal, so reopening is still not recovery.
+
+Real power loss on 15 machines lost none of 4,435 saved filters, with gaps of 1.2 to 18.5 ms. The build
+without fsync lost 5,261 of 5,454, and 131 variants reached its service.
+
+| Removed (real processes, short form) | Violations |
+|---|---|
+| fsync | P3: 2 saved filters lost, 1 variant reached the service |
+| Verification | P1: 10 forgeries accepted, 7 filters whose alert is harmless; also P6, P7 and replica state |
+| Catch-up | P4: 5 variants reached the service, 393 early replies; also P2 and P5 |
+| Lease | P4: 13 variants reached the service, 48 replies while cut off |
+| Restoring a replica's global variables | Replica state: a true alert refuted, an exploit passed, a harmless session blocked |
+
+### New mechanisms
+
+- **Restored replicas** were not covered: the last build above passes all the P1 to P7 rules. The witness
+  toy had no state, and it starts threads. It now has a flag and a sequential mode. On a separate host
+  without faults or load, a forgery or a screened session sets the flag, and the next verdict must be
+  that of a new process. This covers memory only; `tests/limits/residue_test.cpp` covers kernel state.
+- **Colluding peers** are an option, so that existing seeds keep their workload. They agree through their
+  machine's clock, so they ran only on one machine.
+- **TLS resumption** has no counter in the status. A scratch build that logs it showed 30 resumed
+  handshakes on the honest hosts of a short form, which passed.
+- **Lease probes** fall under the existing P4 rules. No run saturates a link, so none can show the
+  [collapse under congestion](../docs/overlay.md#boundaries-of-the-promises).
+
+Two attempts failed. The first faulty restore only skipped the write and changed no verdict, because the
+tracer reads unmodified pages from the checkpoint's copy; the build now drops that copy too. And the new
+audit waited for exactly one filter after a forgery was accepted, so the build without verification
+raised a timeout instead of listing violations. Its record already showed them. The wait was corrected,
+and that build, the faulty restore and the short form were run again with the same verdicts.
+
+### Review of changed tests
+
+| Commit | Change | Finding |
+|---|---|---|
+| b697ac1 | The drill excuses a closure for 3 s from a flapping partition's last cut, not its first | More lenient, and correct. It covers only the hosts that were cut, and gives each cut the allowance that a single partition already had. P4 requires that closure if the cut continues, which the host cannot yet exclude. |
+| 9de1900 | A new congestion test allowed 9 more closures, and its suite went from 5 seeds to 1 | 7ca62ef restored the assertion but not the seeds. With `TOCSIN_SEED_COUNT=5` all 30 cases pass. |
+| bc08ea5 | A new limit test's memory cap rose from 1,024 to 1,200 MiB | Easier, with no replacement. |
+| 96ef407, d7d3354 | A garbling peer is muted, not disconnected; inconclusive input ends at `hold_timeout` | Both follow intended changes of behaviour. |
