@@ -38,6 +38,31 @@ Once gates close, catch-up lifts the limits on checks, which probably feeds it. 
 to test. The overload is unstable: one run at 67ed0c4 took 10.9 s, and two at 7109d58 took 15.8 and
 19.2 s.
 
+[shared-core-overload.md](shared-core-overload.md) continues this.
+
+## 40,000 real agents
+
+Version 0.1.0 took 105 and 280 ms at 1,000 hosts (LAN and outbreak), and 436 and 1,425 ms at 10,000. The
+runs in performance.md are of 31b4dfe, and those with 40,000 hosts of c1a08d3.
+
+To choose a density I first ran 32 machines with more agents each.
+
+| Agents per core | LAN | Outbreak |
+|---|---|---|
+| 31 (8,000 hosts) | 379 ms | Failed: 5.1 s, 10,386 gate closures |
+| 20 (5,000 hosts) | | 952 ms |
+
+The failed run overran its time, so two 1,000-host runs scheduled behind it started late on some machines
+and were invalid. All 20 seeds were run afterwards.
+
+I took 20 per core to be safe. At 40,000 hosts the LAN run passed and the outbreak failed. That run
+differed in two more ways, so the cause is not isolated: the fleet had 8 times as many hostile origins, and I
+had put the 80 ms round trip on every link instead of only between sites. CPU use was 72 to 93%, with up to 18%
+steal. 1% of the closures came by 0.8 s after the trigger, and 40% between 1.6 and 2.0 s. So sudden a change
+across 253 machines suggests the chain of suspicion in [overlay-lease.md](overlay-lease.md), not each
+machine's own overload. The simulator predicts 4.5 s for those machines; I should have asked it first.
+Three of 256 machines had broken tunnels before the runs and were left out.
+
 ## Memory with 10,000 filters
 
 The agent and its helpers first used 39.3 MiB PSS, 23.6 of it in the agent, which held every filter
