@@ -63,6 +63,8 @@ void Lease::handle_peer_suspicion(const Peer& peer) {
     return;
   if (get_time() - std::exchange(last_report_time_, get_time()) > kRoundInterval) report_count_ = 0;
   report_count_ = std::min(report_count_ + 1, kMaxReportCount);
+  // The reporter's own site checks a single report. Otherwise one liar would load every WAN link.
+  if (report_count_ == 1 && peer.is_remote) return;
   required_lead_ = std::max(required_lead_, kLeadPerReport * report_count_);
   if (stage_ == Stage::Renewed && quorum_deadline_ >= deadline_) return;
   if (stage_ == Stage::Renewed) start_probes();

@@ -33,6 +33,15 @@ TEST_P(Congestion, site_that_returns_during_scan_traffic_closes_no_other_gate) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 184);
 }
 
+TEST_P(Congestion, ten_liars_during_scan_traffic_close_no_gate) {
+  start_scanned_fleet(false);
+  for (HostIndex host = 0; host < 1000; host += 100) {
+    get_host(host).turn_hostile(hostile::Behaviour::Lie);
+  }
+  fleet_->run_for(10s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+}
+
 using HostileCongestion = Congestion;
 
 // With shares_kernel this fleet can collapse (docs/overlay.md, Boundaries of the promises).
