@@ -1,7 +1,5 @@
 #include "overlay/dial_pacer.h"
 
-#include <utility>
-
 namespace tocsin::overlay {
 namespace {
 
@@ -16,13 +14,6 @@ constexpr Duration kSiteCongestionDuration = 100ms;
 constexpr Duration kMinCongestionDuration = 500ms;
 constexpr Duration kMaxCongestionDuration = 2min;
 constexpr Duration kMaxOpeningDelay = 20s;
-// A lease that ends sooner does not end the backoff.
-constexpr Duration kMinStableLeaseDuration = 10s;
-// Limits the backoff that false suspicions of remote peers can cause.
-constexpr std::size_t kMaxFleetHostCount = 750;
-constexpr std::size_t kMinSuspectingPeerCount = 3;
-constexpr Duration kMinRetransmissionDelay = 80ms;
-constexpr std::size_t kMinLatePongCount = 4;
 
 }  // namespace
 
@@ -59,41 +50,11 @@ void DialPacer::handle_overload() {
 void DialPacer::handle_lease_opened() {
   last_wan_burst_time_ = kNever;
   wan_delay_budget_ = {};
-  open_time_ = context_.current_time;
-  previous_period_count_ = std::exchange(congestion_period_count_, 0);
+  congestion_period_count_ = 0;
 }
 
 void DialPacer::handle_lease_closed() {
-  const std::uint32_t period_count = std::exchange(previous_period_count_, 0);
-  had_late_pongs_ = are_remote_pongs_late();
-  if (has_remote_suspicions() && context_.current_time - open_time_ < kMinStableLeaseDuration &&
-      period_count > 0) {
-    congestion_period_count_ = period_count;
-    start_congestion_period();
-  } else if (had_late_pongs_ || count_slow_peers(true) >= kMinSlowPeerCount) {
-    start_congestion_period();
-  }
-}
-
-bool DialPacer::has_remote_suspicions() const {
-  return context_.peers.count_peers([](const Peer& peer) {
-    return peer.is_remote && peer.is_ready() && !peer.is_confident();
-  }) >= kMinSuspectingPeerCount;
-}
-
-// In a partition a pong arrives on time or never.
-bool DialPacer::are_remote_pongs_late() const {
-  std::size_t pong_count = 0;
-  std::size_t late_count = 0;
-  for (const auto& peer : context_.peers) {
-    const Link& link = peer->link;
-    const TimePoint pong_time = link.evidence_time + link.round_trip;
-    if (!peer->is_remote || context_.current_time - pong_time >= kOverloadDuration) continue;
-    ++pong_count;
-    const Duration delay = link.round_trip - link.min_round_trip;
-    if (delay > std::max(link.min_round_trip, kMinRetransmissionDelay)) ++late_count;
-  }
-  return late_count >= kMinLatePongCount && 3 * late_count >= pong_count;
+  if (count_slow_peers(true) >= kMinSlowPeerCount) start_congestion_period();
 }
 
 bool DialPacer::try_start_wan_burst(const Peer& probed_peer) {
@@ -159,12 +120,7 @@ std::size_t DialPacer::count_slow_peers(bool is_remote) const {
 
 // The share of closed hosts in the site is estimated from the responsive neighbours.
 Duration DialPacer::scale_by_host_count(Duration duration) const {
-  const Membership& membership = *context_.membership;
-  std::size_t host_count = membership.get_site_size(context_.self);
-  if (is_fleet_congested()) {
-    host_count = std::max(host_count, std::min(membership.get_host_count(), kMaxFleetHostCount));
-  }
-  duration *= static_cast<std::int64_t>(host_count);
+  duration *= static_cast<std::int64_t>(context_.membership->get_site_size(context_.self));
   if (context_.is_lease_open) return duration;
   std::int64_t closed_count = 0;
   std::int64_t neighbour_count = 0;

@@ -33,10 +33,6 @@ class DialPacer {
   [[nodiscard]] bool is_wan_congested() const;
   // True if the WAN has been congested since the lease last opened.
   [[nodiscard]] bool has_met_congestion() const { return congestion_period_count_ > 0; }
-  // True if, in addition, congestion closed this host or hosts of other sites appear to be closed.
-  [[nodiscard]] bool is_fleet_congested() const {
-    return has_met_congestion() && (had_late_pongs_ || has_remote_suspicions());
-  }
   [[nodiscard]] bool are_most_remote_peers_unresponsive() const;
   [[nodiscard]] Duration get_probe_interval() const;
   // The least time between two probe dials to other sites.
@@ -53,10 +49,7 @@ class DialPacer {
   void start_congestion_period();
   [[nodiscard]] std::size_t count_slow_peers(bool is_remote) const;
   // Multiplies by the size of the site or, on a closed host, by the number of its closed hosts.
-  // While is_fleet_congested(), hosts of other sites count too, because they load the same links.
   [[nodiscard]] Duration scale_by_host_count(Duration duration) const;
-  [[nodiscard]] bool has_remote_suspicions() const;
-  [[nodiscard]] bool are_remote_pongs_late() const;
 
   Context& context_;
   TimePoint overload_end_time_ = kDistantPast;
@@ -67,9 +60,6 @@ class DialPacer {
   TimePoint congestion_start_time_;
   Duration congestion_duration_{};  // For each closed host of the site.
   std::uint32_t congestion_period_count_ = 0;
-  bool had_late_pongs_ = false;  // When the lease last closed.
-  TimePoint open_time_ = kDistantPast;
-  std::uint32_t previous_period_count_ = 0;  // congestion_period_count_ at open_time_.
 };
 
 }  // namespace tocsin::overlay

@@ -63,8 +63,6 @@ void Lease::handle_peer_suspicion(const Peer& peer) {
     return;
   if (get_time() - std::exchange(last_report_time_, get_time()) > kRoundInterval) report_count_ = 0;
   report_count_ = std::min(report_count_ + 1, kMaxReportCount);
-  // The reporter's own site checks a single report. Otherwise one liar would load every WAN link.
-  if (report_count_ == 1 && peer.is_remote) return;
   required_lead_ = std::max(required_lead_, kLeadPerReport * report_count_);
   if (stage_ == Stage::Renewed && quorum_deadline_ >= deadline_) return;
   if (stage_ == Stage::Renewed) start_probes();
@@ -93,9 +91,6 @@ void Lease::close_lease() {
   close_time_ = next_round_time_ = next_refresh_time_ = get_time();
   pacer_.handle_lease_closed();
   if (!pacer_.is_wan_congested()) refresh_count_ = 0;
-  if (pacer_.is_fleet_congested()) {
-    next_refresh_time_ += context_.random.draw_duration(pacer_.get_max_refresh_interval() / 2);
-  }
   caught_up_time_ = timeout_time_ = kNever;
   set_suspicion(true);
   links_.schedule_run();
@@ -178,9 +173,8 @@ void Lease::refresh_evidence() {
     return peer.is_ready() && peer.link.ping_time == kNever && sample_.is_caught_up(peer);
   };
   if (get_time() < next_refresh_time_ || !sample_.has_quorum(could_count)) return;
-  const Duration max_interval = pacer_.get_max_refresh_interval();
-  const Duration backoff = compute_backoff(pacer_.is_fleet_congested() ? max_interval / 2 : 500ms,
-                                           refresh_count_++, max_interval);
+  const Duration backoff =
+      compute_backoff(500ms, refresh_count_++, pacer_.get_max_refresh_interval());
   next_refresh_time_ = get_time() + backoff / 2 + context_.random.draw_duration(backoff);
   ping_needed_peers(std::max(close_time_, get_time() - kMaxOpeningEvidenceAge / 2));
 }
@@ -221,21 +215,9 @@ void Lease::start_round() {
   start_probes();
   ping_neighbours();
   if (required_lead_ > 1) probes_.accelerate_pings(required_lead_);
-  if (sample_.is_whole_fleet() || context_.suspects_partition) {
+  if (sample_.is_whole_fleet() || context_.suspects_partition || is_partition_corroborated()) {
     start_sampling();
-  } else if (is_partition_corroborated()) {
-    start_sampling();
-    if (quorum_deadline_ >= deadline_) ping_smallest_quorum();
   }
-}
-
-// Until a quarter of a closed fleet has opened, each open host needs a quorum in every round. Pings
-// to their whole samples would saturate a thin link before that.
-void Lease::ping_smallest_quorum() {
-  const std::size_t length = sample_.find_leading_prefix(
-      [&](const Peer& peer) { return peer.is_ready() && peer.link.ping_time >= get_time(); });
-  for (Peer* peer : topology_.get_sample().first(length)) links_.send_ping(*peer);
-  if (length > 0) quorum_timeout_time_ = get_time() + kSlowReplyDuration;
 }
 
 void Lease::start_probes() {
@@ -243,7 +225,6 @@ void Lease::start_probes() {
   probes_.start_round();
   next_round_time_ = get_time() + kRoundInterval;
   timeout_time_ = kNever;
-  quorum_timeout_time_ = kDistantPast;
   reply_timeout_ = std::clamp(
       kRetransmissionAllowance + 2 * std::min(probes_.get_round_trip(), kMaxReplyTimeout),
       kMinReplyTimeout, kMaxReplyTimeout);
@@ -277,7 +258,7 @@ void Lease::start_sampling() {
 
 // Answers are evaluated first, so that a host which runs late sends no needless ping.
 void Lease::run_round() {
-  if (try_renewal() || !await_time(quorum_timeout_time_)) return;
+  if (try_renewal()) return;
   if (const TimePoint ping_time = probes_.send_due_pings(); ping_time != kNever) {
     schedule_run(ping_time);
     return;

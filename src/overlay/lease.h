@@ -46,7 +46,6 @@ class Lease : public Component {
   void start_round();
   void start_probes();
   void ping_neighbours();
-  void ping_smallest_quorum();
   void start_sampling();
   void run_round();
   [[nodiscard]] bool try_renewal();
@@ -81,8 +80,7 @@ class Lease : public Component {
   int required_lead_ = 1;  // For the next renewal.
   int report_count_ = 0;   // Recent reports of suspicion.
   TimePoint last_report_time_ = kDistantPast;
-  TimePoint timeout_time_ = kNever;               // When the last ping of the round is overdue.
-  TimePoint quorum_timeout_time_ = kDistantPast;  // Until then, only the smallest quorum is pinged.
+  TimePoint timeout_time_ = kNever;  // When the last ping of the round is overdue.
   Duration reply_timeout_;
   std::vector<HostIndex> pinged_neighbours_;
   std::size_t round_count_ = 0;

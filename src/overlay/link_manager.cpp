@@ -72,12 +72,6 @@ void LinkManager::handle_link_state(Peer& peer, const LinkState& state) {
 }
 
 void LinkManager::handle_ping(Peer& peer, std::uint32_t nonce) {
-  // Under congestion a pending ping often suppresses the report. The pong of a closed host would
-  // then renew the peer's lease.
-  if (!context_.is_lease_open && pacer_.is_fleet_congested() &&
-      !std::exchange(peer.link.sent_state.suspects_partition, true)) {
-    context_.send_message(peer, peer.link.sent_state);
-  }
   context_.send_message(
       peer, Pong{nonce, {context_.logs.verified.get_head(), context_.logs.relayed.get_head()}});
 }
@@ -86,10 +80,9 @@ void LinkManager::handle_pong(Peer& peer, std::uint32_t nonce) {
   Link& link = peer.link;
   if (nonce != link.nonce || link.ping_time == kNever || link.is_ping_deferred) return;
   link.evidence_time = std::exchange(link.ping_time, kNever);
-  link.round_trip = get_time() - link.evidence_time;
-  link.min_round_trip = std::min(link.min_round_trip, link.round_trip);
+  link.min_round_trip = std::min(link.min_round_trip, get_time() - link.evidence_time);
   peer.has_failed = false;
-  if (link.round_trip >= kSlowReplyDuration) pacer_.handle_slow_pong(peer);
+  if (get_time() - link.evidence_time >= kSlowReplyDuration) pacer_.handle_slow_pong(peer);
   update_link_state(peer);
 }
 

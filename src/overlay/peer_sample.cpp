@@ -126,7 +126,7 @@ bool PeerSample::is_quorum_likely(const Progress& progress, TimePoint close_time
 }
 
 void PeerSample::widen_sample(TimePoint close_time) {
-  if (detect_fleet_start() || (pacer_.is_fleet_congested() && pacer_.is_wan_congested())) return;
+  if (detect_fleet_start()) return;
   const Progress progress = measure_progress(close_time);
   const std::size_t size = topology_.get_sample().size();
   const std::size_t failed_count = progress.unresponsive_count + progress.stalled_count;

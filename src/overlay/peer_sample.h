@@ -23,8 +23,6 @@ class PeerSample {
       : context_(context), topology_(topology), pacer_(pacer), checks_(checks) {}
 
   [[nodiscard]] bool has_quorum(const PeerPredicate& has_evidence) const;
-  // The length of the shortest prefix with the lead of a quorum, or zero.
-  [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
   // True if every alert that the peer reports as verified has been handled.
   [[nodiscard]] bool is_caught_up(const Peer& peer) const;
   // True if a quarter of the base sample has evidence and does not suspect a partition.
@@ -56,6 +54,8 @@ class PeerSample {
   [[nodiscard]] std::size_t count_base_peers(const PeerPredicate& predicate) const;
   [[nodiscard]] Progress measure_progress(TimePoint close_time) const;
   [[nodiscard]] bool is_quorum_likely(const Progress& progress, TimePoint close_time) const;
+  // The length of the shortest prefix with the lead of a quorum, or zero.
+  [[nodiscard]] std::size_t find_leading_prefix(const PeerPredicate& has_evidence) const;
   // True while sampled peers are still starting, so that waiting replaces further handshakes.
   [[nodiscard]] bool detect_fleet_start();
   [[nodiscard]] bool are_most_responsive_peers_closed() const;

@@ -43,7 +43,6 @@ struct Link {
   TimePoint evidence_time = kDistantPast;  // When the newest answered ping was sent.
   TimePoint slow_pong_time = kDistantPast;
   TimePoint repair_time = kNever;  // When the peer is offered the records that it was not sent.
-  Duration round_trip{};           // Of the newest answered ping.
   Duration min_round_trip = Duration::max();
   std::uint64_t roster_version = 0;
   std::vector<ServiceKeys> services;

@@ -33,23 +33,6 @@ TEST_P(Congestion, site_that_returns_during_scan_traffic_closes_no_other_gate) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 184);
 }
 
-TEST_P(Congestion, whole_fleet_reopens_after_a_restart_on_thin_links) {
-  start_scanned_fleet(false);
-  fleet_->get_world().get_packet_network().limit_links({.scan_load = 0}, fleet_->get_time());
-  for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
-  fleet_->start_agents(100ms);
-  EXPECT_TRUE(wait_until_serving(90s));
-}
-
-TEST_P(Congestion, ten_liars_during_scan_traffic_close_no_gate) {
-  start_scanned_fleet(false);
-  for (HostIndex host = 0; host < 1000; host += 100) {
-    get_host(host).turn_hostile(hostile::Behaviour::Lie);
-  }
-  fleet_->run_for(10s);
-  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
-}
-
 using HostileCongestion = Congestion;
 
 // With shares_kernel this fleet can collapse (docs/overlay.md, Boundaries of the promises).
