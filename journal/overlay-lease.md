@@ -168,3 +168,42 @@ The same chain closes a cut-off third in time, so I kept none of them. A fix pro
 pings that reports cause per site, or count reports from peers that were recently disproved for less.
 With 30% mixed hostile hosts it may not suffice: by my estimate their own messages and the
 acknowledgements are over twice the packet rate of the largest site's link.
+
+## Recovery from a collapse
+
+Simulation of the same fleet, with separate kernels and one seed unless stated. These are experiments;
+[docs/overlay.md](../docs/overlay.md) describes what the agent does.
+
+A collapsed fleet sent about 6,500 WAN pings, 4,000 link states and 1,200 dials per second, and its
+samples grew to 60. Small sites backed off by their own size, but loaded the largest site's link. And
+until about a quarter of the fleet is open, each open host pings its whole sample in every round, which
+saturated the links with 10% to 25% open.
+
+| Change | Restart on thin links |
+|---|---|
+| None | 912 hosts closed after 64 s (no scan traffic) |
+| Backoff for about 750 hosts, kept across short leases; no sample growth | Open after 84 s (scan traffic) |
+| That, and open hosts ping only the smallest quorum | Open after 43 s (scan traffic) |
+| The same, scaled by the share of remote peers that report suspicion | Open after 101 and 110 s (2 seeds) |
+
+Backing off has a hazard: a closed host that looks confident renews the leases of a cut-off third.
+
+| Variant, with the backoff | Repeated partitions under scan traffic in which a third closed after over 3 s |
+|---|---|
+| A closed host withdraws its suspicion once a quorum has answered | 1 of 18 |
+| Reports that a pending ping suppressed are never sent | 2 of 12 |
+| They are sent with the next pong | 0 of 36; with 5% liars reopening takes 94 s instead of 66 s |
+
+With the last variant, a restart left one host closed after 100 s in 1 of 10 seeds, and the test of the
+returning site had one further closure in 1 of 10.
+
+| Damping of reports | 1% liars | A third closes under scan traffic |
+|---|---|---|
+| None | Collapse | 2.42 to 2.56 s |
+| A lead of 2 for the first report | Collapse in 6 of 6 | 2.46 to 2.62 s |
+| Ignore the first report | No closure in 2 | Over 3 s in 5 of 6 series of 3 partitions |
+| Ignore the first report if it is remote | No closure in 6 | 2.42 to 2.58 s |
+
+5% liars still start a collapse. Ignoring two reports and waiting 600 ms longer when pongs are late
+prevented it in 2 of 2 seeds, but ignoring two reports alone delays a third's closure to 3.26 s on idle
+links. A baseline of disproved reporters is untried.
