@@ -33,10 +33,8 @@ TEST_P(Congestion, site_that_returns_during_scan_traffic_closes_no_other_gate) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 184);
 }
 
-using HostileCongestion = Congestion;
-
 // With shares_kernel this fleet can collapse (docs/overlay.md, Boundaries of the promises).
-TEST_P(HostileCongestion, silent_peers_during_scan_traffic_close_no_gate) {
+TEST_P(Congestion, silent_peers_during_scan_traffic_close_no_gate) {
   start_scanned_fleet(false);
   turn_hostile("silent", [](HostIndex host) { return host != 990; });
   get_host(990).send_trigger({});
@@ -75,10 +73,7 @@ TEST_P(Congestion, large_site_reopens_after_heals_that_were_too_short) {
   EXPECT_TRUE(wait_until_serving(3s));
 }
 
-// These fleets are large, so they run with one seed by default.
-INSTANTIATE_TEST_SUITE_P(Seed, Congestion, list_seeds(1));
-// A collapse starts at a host with many silent peers in its sample, which not every seed has.
-INSTANTIATE_TEST_SUITE_P(Seed, HostileCongestion, list_seeds(3));
+INSTANTIATE_TEST_SUITE_P(Seed, Congestion, list_seeds());
 
 }  // namespace
 }  // namespace tocsin::sim

@@ -14,9 +14,9 @@ using namespace std::chrono_literals;
 using overlay::Counters;
 
 // Each test runs once per seed. TOCSIN_SEED_COUNT raises their number.
-inline auto list_seeds(std::uint64_t default_count = 5) {
+inline auto list_seeds() {
   const char* text = std::getenv("TOCSIN_SEED_COUNT");
-  return testing::Range<std::uint64_t>(0, text == nullptr ? default_count : std::stoull(text));
+  return testing::Range<std::uint64_t>(0, text == nullptr ? 5 : std::stoull(text));
 }
 
 inline std::vector<HostSpec> make_sites(const std::vector<std::size_t>& sizes) {
