@@ -172,7 +172,10 @@ acknowledgements are over twice the packet rate of the largest site's link.
 ## Recovery from a collapse
 
 Simulation of the same fleet, with separate kernels and one seed unless stated. These are experiments;
-[docs/overlay.md](../docs/overlay.md) describes what the agent does.
+[docs/overlay.md](../docs/overlay.md) describes what the agent does. Commit cc51bf3 has the damping and
+b662062 the backoff. Both were withdrawn: each fails a test on one of ten seeds, the constant 750 is tuned
+to this fleet, and neither has run on real processes. Without them, the test of the returning site also
+fails on 1 of the seeds 10 to 59.
 
 A collapsed fleet sent about 6,500 WAN pings, 4,000 link states and 1,200 dials per second, and its
 samples grew to 60. Small sites backed off by their own size, but loaded the largest site's link. And
