@@ -136,6 +136,7 @@ void LogSender::schedule_repair() {
 }
 
 void LogSender::schedule_repair_offers() {
+  repair_time_ = kNever;
   const TimePoint site_time = get_time() + context_.random.draw_duration(kSiteRepairJitter);
   for (const auto& peer : context_.peers) {
     const bool is_bridge =

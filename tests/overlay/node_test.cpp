@@ -148,6 +148,18 @@ TEST_F(NodeTest, peers_that_proved_the_claim_get_only_a_later_offer) {
   EXPECT_EQ(sent_batches_[0].records.at(0).encoded_alert, "");
 }
 
+TEST_F(NodeTest, repair_follows_every_alert) {
+  for (const std::uint32_t bug_index : {0, 1}) {
+    const Record record = make_record(bug_index, Build::Vulnerable, bug_index);
+    ASSERT_TRUE(push_record(1, record));
+    node_->handle_check_result(last_check_id_, CheckVerdict::Verified, record.claim.bug_id, time_);
+    node_->handle_filter_enforced(record.claim, time_);
+    sent_batches_.clear();
+    advance_time(3s);
+    EXPECT_EQ(sent_batches_.size(), 1) << "bug_index=" << bug_index;
+  }
+}
+
 TEST_F(NodeTest, answers_to_pings_from_before_a_pause_do_not_open_the_lease) {
   time_ += 5s;
   for (const auto& [peer, nonce] : std::exchange(nonces_, {}))
