@@ -64,3 +64,10 @@ retry waited 5 s for a free core, a rule meant for forgeries that hang.
 The review's forgers all shared their suffixes, while `collude` is one behaviour in eleven, so the last two
 rows differ in workload. A quarter is below the 30% that may be hostile. A higher threshold would be out of
 reach in a mostly hostile site. Colluders who reach it spend one identity on each such retry.
+
+## The repair timer
+
+9de1900 dropped the reset of the repair timer, and 52b3c87 restored it. All runs in performance.md but one,
+and the congestion experiments in overlay-lease.md from that commit on, had the bug. One run each afterwards:
+scan traffic 211 ms, second bug 1,732 ms, hostile with loss 924 ms. The variants drill took 2,183 ms and closed
+one connected gate, with 5% CPU steal. I did not find out whether the fix or the steal caused that.
