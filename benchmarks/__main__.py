@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from tests.system.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY
+from harness.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY
 
 MODULES = [
     "compare_broadcast",

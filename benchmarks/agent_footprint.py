@@ -16,7 +16,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from benchmarks.guard.targets import ECHOD, read_process_file, send_trigger
-from tests.system.cluster import Cluster, Host, list_descendant_pids, run_tocsin
+from harness.cluster import Cluster, Host, list_descendant_pids, run_tocsin
 
 SITE_COUNT = 60
 TRIGGER_BATCH_SIZE = 20

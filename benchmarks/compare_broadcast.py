@@ -14,7 +14,7 @@ from pathlib import Path
 
 from benchmarks.serf import SerfCluster
 from benchmarks.run_drills import print_row
-from tests.system.cluster import BINARY_DIRECTORY, run_tocsin
+from harness.cluster import BINARY_DIRECTORY, run_tocsin
 
 BAD_SHARES = (0.0, 0.3)
 

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from tests.system.cluster import Cluster, Host, wait_until
+from harness.cluster import Cluster, Host, wait_until
 from toys import client, load_toys
 from toys.traffic import Session, Toy, Variation
 

@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tests.system.cluster import TOY_DIRECTORY, Cluster, Host, wait_until
+from harness.cluster import TOY_DIRECTORY, Cluster, Host, wait_until
 from toys.redis_module import commands
 
 WORKLOADS = {

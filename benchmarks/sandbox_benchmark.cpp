@@ -10,9 +10,9 @@
 #include <csignal>
 
 #include "platform/clock.h"
-#include "sandbox/replay.h"
-#include "sandbox/sandbox.h"
-#include "sandbox/syscall_policy.h"
+#include "sandbox/linux/confinement/sandbox.h"
+#include "sandbox/linux/confinement/syscall_policy.h"
+#include "sandbox/linux/replay/replay.h"
 
 namespace tocsin {
 namespace {

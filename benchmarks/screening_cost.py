@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from tests.system.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY, Cluster, Host
+from harness.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY, Cluster, Host
 from toys import client, load_toys
 from toys.redis_module import commands
 from toys.traffic import Exchange, Toy

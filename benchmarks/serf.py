@@ -18,7 +18,7 @@ from typing import Any
 
 import msgpack
 
-from tests.system.cluster import wait_until
+from harness.cluster import wait_until
 
 SUBNET = ipaddress.IPv4Network("127.77.0.0/16")
 GOSSIP_PORT = 17946

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "benchmarks/measurement.h"
-#include "sandbox/replica_pool.h"
+#include "sandbox/linux/replay/replica_pool.h"
 #include "trace/tracer.h"
 
 namespace tocsin {

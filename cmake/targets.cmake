@@ -35,11 +35,16 @@ endfunction()
 
 # tocsin_add_library(NAME [SOURCES file...] [DEPENDS target...])
 # Declares the static library tocsin_NAME. SOURCES defaults to every .cpp and .proto file in the
-# current directory except *main.cpp.
+# current directory except *main.cpp. Under src/, that includes the subdirectories.
 function(tocsin_add_library name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;DEPENDS")
   if(NOT argument_SOURCES)
-    file(GLOB argument_SOURCES CONFIGURE_DEPENDS *.cpp *.proto)
+    cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent_directory)
+    if(parent_directory STREQUAL "${PROJECT_SOURCE_DIR}/src")
+      file(GLOB_RECURSE argument_SOURCES CONFIGURE_DEPENDS *.cpp *.proto)
+    else()
+      file(GLOB argument_SOURCES CONFIGURE_DEPENDS *.cpp *.proto)
+    endif()
     list(FILTER argument_SOURCES EXCLUDE REGEX "[/_]main\\.cpp$")
   endif()
   add_library(tocsin_${name} STATIC)

@@ -11,7 +11,7 @@
 #include "drill/require.h"
 #include "drill/resource_monitor.h"
 #include "drill/worm_driver.h"
-#include "platform/process_control.h"
+#include "platform/linux/process/process_control.h"
 
 namespace tocsin::drill {
 namespace {

@@ -1,7 +1,7 @@
 #include "drill/disk_faults.h"
 
 #include "drill/require.h"
-#include "platform/namespaces.h"
+#include "platform/linux/confinement/namespaces.h"
 
 namespace tocsin::drill {
 namespace {

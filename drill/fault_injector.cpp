@@ -5,7 +5,7 @@
 #include "drill/disk_faults.h"
 #include "drill/machine.h"
 #include "drill/network_faults.h"
-#include "platform/process_control.h"
+#include "platform/linux/process/process_control.h"
 
 namespace tocsin::drill {
 namespace {

@@ -7,8 +7,8 @@
 #include "config/local_fleet.h"
 #include "drill/fleet_files.h"
 #include "drill/require.h"
-#include "platform/local_socket.h"
-#include "platform/open_file.h"
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/network/local_socket.h"
 
 namespace tocsin::drill {
 namespace {

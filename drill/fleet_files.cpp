@@ -2,7 +2,7 @@
 
 #include "config/local_fleet.h"
 #include "drill/history.h"
-#include "platform/child_process.h"
+#include "platform/linux/process/child_process.h"
 
 namespace tocsin::drill {
 namespace {

@@ -9,8 +9,8 @@
 #include <fstream>
 #include <numeric>
 
-#include "platform/namespaces.h"
-#include "platform/replica_network.h"
+#include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/network/replica_network.h"
 
 namespace tocsin::drill {
 

@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "overlay/membership.h"
+#include "overlay/topology/membership.h"
 #include "sim/network_model.h"
 #include "sim/packet_policer.h"
 

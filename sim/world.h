@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "overlay/membership.h"
 #include "overlay/settings.h"
+#include "overlay/topology/membership.h"
 #include "sim/machine.h"
 #include "sim/packet_network.h"
 #include "sim/thread_pool.h"

@@ -18,7 +18,7 @@ from benchmarks.guard.targets import (
     pin_command,
     read_busy_seconds,
 )
-from tests.system.cluster import BINARY_DIRECTORY
+from harness.cluster import BINARY_DIRECTORY
 
 FILTER_COUNT = 100
 DESCRIPTOR_LIMIT = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

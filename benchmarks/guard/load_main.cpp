@@ -7,7 +7,7 @@
 #include <random>
 #include <thread>
 
-#include "guard/stream_socket.h"
+#include "guard/proxy/stream_socket.h"
 #include "platform/clock.h"
 
 namespace tocsin {

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from tests.system.cluster import (
+from harness.cluster import (
     TOY_DIRECTORY,
     Cluster,
     Host,

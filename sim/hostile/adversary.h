@@ -7,8 +7,8 @@
 
 #include "common/token_bucket.h"
 #include "overlay/hashing.h"
-#include "overlay/messages.h"
 #include "overlay/node.h"
+#include "overlay/protocol/messages.h"
 #include "overlay/types.h"
 #include "sim/hostile/behaviour.h"
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "overlay/environment.h"
-#include "overlay/membership.h"
+#include "overlay/topology/membership.h"
 #include "sim/hostile/behaviour.h"
 
 namespace tocsin::hostile {

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "platform/open_file.h"
+#include "platform/linux/io/open_file.h"
 
 namespace tocsin {
 

@@ -2,7 +2,7 @@
 
 #include "agent/alert_archive.h"
 #include "agent/event_log.h"
-#include "guard/guard_client.h"
+#include "guard/control/guard_client.h"
 #include "overlay/node.h"
 #include "store/async_store.h"
 

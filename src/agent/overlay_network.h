@@ -6,7 +6,7 @@
 
 #include "config/host_identity.h"
 #include "overlay/environment.h"
-#include "overlay/membership.h"
+#include "overlay/topology/membership.h"
 #include "transport/transport.h"
 
 namespace tocsin {

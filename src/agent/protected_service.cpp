@@ -7,7 +7,7 @@
 #include <set>
 
 #include "config/local_fleet.h"
-#include "guard/proxy_protocol.h"
+#include "guard/proxy/proxy_protocol.h"
 #include "platform/clock.h"
 #include "platform/system_load.h"
 

@@ -9,7 +9,7 @@
 #include "agent/agent.h"
 #include "agent/control_requests.h"
 #include "platform/heap.h"
-#include "platform/local_socket.h"
+#include "platform/linux/network/local_socket.h"
 
 namespace tocsin {
 namespace {

@@ -1,9 +1,9 @@
 #include "cli/candidate_build.h"
 
 #include "agent/control_requests.h"
-#include "platform/open_file.h"
-#include "platform/process_control.h"
-#include "sandbox/spec_builder.h"
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/process/process_control.h"
+#include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
 namespace {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "guard/observed_session.h"
+#include "guard/inspection/observed_session.h"
 
 namespace tocsin {
 

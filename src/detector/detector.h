@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "detector/detector_settings.h"
-#include "guard/observed_session.h"
+#include "guard/inspection/observed_session.h"
 #include "worker/worker_pool.h"
 
 namespace tocsin {

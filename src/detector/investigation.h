@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "detector/candidates.h"
-#include "guard/observed_session.h"
+#include "guard/inspection/observed_session.h"
 #include "worker/job_results.h"
 
 namespace tocsin {

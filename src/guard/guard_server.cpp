@@ -1,6 +1,6 @@
 #include "guard/guard_server.h"
 
-#include "guard/guard_wire.h"
+#include "guard/control/guard_wire.h"
 #include "platform/clock.h"
 
 namespace tocsin {

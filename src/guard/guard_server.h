@@ -1,8 +1,8 @@
 #pragma once
 
-#include "guard/agent_channel.h"
+#include "guard/control/agent_channel.h"
 #include "guard/service_table.h"
-#include "platform/event_loop.h"
+#include "platform/linux/io/event_loop.h"
 
 namespace tocsin {
 

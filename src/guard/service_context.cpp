@@ -1,6 +1,6 @@
 #include "guard/service_context.h"
 
-#include "guard/guard_wire.h"
+#include "guard/control/guard_wire.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 

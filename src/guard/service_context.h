@@ -5,12 +5,12 @@
 #include <random>
 #include <span>
 
-#include "guard/agent_channel.h"
-#include "guard/block_statistics.h"
-#include "guard/screening_dispatcher.h"
-#include "guard/session_inspector.h"
-#include "platform/event_loop.h"
-#include "platform/splice_pipe.h"
+#include "guard/control/agent_channel.h"
+#include "guard/inspection/block_statistics.h"
+#include "guard/inspection/session_inspector.h"
+#include "guard/screening/screening_dispatcher.h"
+#include "platform/linux/io/event_loop.h"
+#include "platform/linux/network/splice_pipe.h"
 
 namespace tocsin {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "guard/listener.h"
+#include "guard/proxy/listener.h"
 #include "guard/service_context.h"
 
 namespace tocsin {

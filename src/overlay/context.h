@@ -5,13 +5,13 @@
 #include <unordered_map>
 #include <vector>
 
-#include "overlay/account.h"
-#include "overlay/alert_log.h"
+#include "overlay/checks/account.h"
 #include "overlay/environment.h"
+#include "overlay/flood/alert_log.h"
 #include "overlay/hashing.h"
-#include "overlay/peer_table.h"
 #include "overlay/settings.h"
 #include "overlay/status.h"
+#include "overlay/topology/peer_table.h"
 
 namespace tocsin::overlay {
 

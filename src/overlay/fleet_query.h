@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "overlay/link_manager.h"
+#include "overlay/topology/link_manager.h"
 
 namespace tocsin::overlay {
 

@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "overlay/fleet_query.h"
-#include "overlay/lease.h"
-#include "overlay/log_receiver.h"
-#include "overlay/roster_exchange.h"
+#include "overlay/flood/log_receiver.h"
+#include "overlay/lease/lease.h"
+#include "overlay/topology/roster_exchange.h"
 
 namespace tocsin::overlay {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "common/result.h"
 #include "overlay/environment.h"
-#include "overlay/membership.h"
 #include "overlay/settings.h"
 #include "overlay/status.h"
+#include "overlay/topology/membership.h"
 #include "overlay/types.h"
 
 namespace tocsin::overlay {

@@ -6,7 +6,7 @@
 #include <asio/post.hpp>
 #include <deque>
 
-#include "platform/descriptor_transfer.h"
+#include "platform/linux/io/descriptor_transfer.h"
 
 namespace tocsin {
 

@@ -4,7 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include "platform/socket_option.h"
+#include "platform/linux/network/socket_option.h"
 
 namespace tocsin {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "platform/ptrace.h"
+#include "platform/linux/process/ptrace.h"
 
 namespace tocsin {
 

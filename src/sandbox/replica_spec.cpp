@@ -1,6 +1,6 @@
 #include "sandbox/replica_spec.h"
 
-#include "sandbox/spec_builder.h"
+#include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
 

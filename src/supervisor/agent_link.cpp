@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "platform/clock.h"
-#include "platform/local_socket.h"
-#include "platform/namespaces.h"
-#include "platform/process_control.h"
-#include "platform/service_socket.h"
+#include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/process_control.h"
 
 namespace tocsin {
 namespace {

@@ -1,8 +1,8 @@
 #include "supervisor/authentication.h"
 
-#include "platform/namespaces.h"
-#include "platform/procfs.h"
-#include "platform/service_socket.h"
+#include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/procfs.h"
 
 namespace tocsin {
 

@@ -3,7 +3,7 @@
 #include <cctype>
 #include <set>
 
-#include "sandbox/spec_builder.h"
+#include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "common/digest.h"
-#include "platform/open_file.h"
+#include "platform/linux/io/open_file.h"
 #include "sandbox/replica_spec.h"
 
 namespace tocsin {

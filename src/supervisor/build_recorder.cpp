@@ -7,10 +7,10 @@
 
 #include <climits>
 
-#include "platform/open_file.h"
-#include "platform/procfs.h"
-#include "sandbox/elf_file.h"
-#include "sandbox/replica_root.h"
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/process/procfs.h"
+#include "sandbox/linux/binary/elf_file.h"
+#include "sandbox/linux/confinement/replica_root.h"
 
 namespace tocsin {
 namespace {

@@ -3,8 +3,8 @@
 #include <set>
 #include <string>
 
-#include "platform/ptrace.h"
-#include "sandbox/spec_builder.h"
+#include "platform/linux/process/ptrace.h"
+#include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
 

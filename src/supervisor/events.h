@@ -6,7 +6,7 @@
 #include "common/digest.h"
 #include "common/endpoint.h"
 #include "common/time.h"
-#include "platform/shared_flag.h"
+#include "platform/linux/process/shared_flag.h"
 #include "sandbox/replay_outcome.h"
 #include "sandbox/replica_spec.h"
 

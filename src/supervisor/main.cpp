@@ -3,8 +3,8 @@
 
 #include <sys/stat.h>
 
-#include "platform/child_process.h"
-#include "platform/process_control.h"
+#include "platform/linux/process/child_process.h"
+#include "platform/linux/process/process_control.h"
 #include "supervisor/supervisor.h"
 
 namespace tocsin {

@@ -1,7 +1,7 @@
 #include "supervisor/protocol.h"
 
-#include "sandbox/descriptor_message.h"
-#include "sandbox/spec_encoding.h"
+#include "sandbox/linux/confinement/descriptor_message.h"
+#include "sandbox/linux/spec/spec_encoding.h"
 #include "supervisor/protocol.pb.h"
 
 namespace tocsin {

@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "platform/open_file.h"
+#include "platform/linux/io/open_file.h"
 #include "supervisor/events.h"
 #include "supervisor/settings.h"
 

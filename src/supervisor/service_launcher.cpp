@@ -7,9 +7,9 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "platform/local_socket.h"
-#include "platform/namespaces.h"
-#include "platform/ptrace.h"
+#include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/process/ptrace.h"
 
 namespace tocsin {
 namespace {

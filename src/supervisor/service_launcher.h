@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "platform/process_control.h"
-#include "platform/seccomp.h"
+#include "platform/linux/confinement/seccomp.h"
+#include "platform/linux/process/process_control.h"
 #include "supervisor/live_isolation.h"
 
 namespace tocsin {

@@ -6,10 +6,10 @@
 #include <csignal>
 
 #include "platform/clock.h"
-#include "platform/replica_network.h"
-#include "platform/service_socket.h"
-#include "sandbox/blocked_tasks.h"
-#include "sandbox/call_analysis.h"
+#include "platform/linux/network/replica_network.h"
+#include "platform/linux/network/service_socket.h"
+#include "sandbox/linux/replay/blocked_tasks.h"
+#include "sandbox/linux/replay/call_analysis.h"
 
 namespace tocsin {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <set>
 
-#include "sandbox/fault_analysis.h"
-#include "sandbox/private_port.h"
+#include "sandbox/linux/replay/fault_analysis.h"
+#include "sandbox/linux/spec/private_port.h"
 #include "supervisor/build_identity.h"
 #include "supervisor/build_recorder.h"
 #include "supervisor/protocol.h"

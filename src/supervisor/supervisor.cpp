@@ -4,8 +4,8 @@
 #include <csignal>
 
 #include "platform/clock.h"
+#include "platform/linux/network/service_socket.h"
 #include "platform/random.h"
-#include "platform/service_socket.h"
 #include "supervisor/build_flag.h"
 #include "supervisor/service_run.h"
 

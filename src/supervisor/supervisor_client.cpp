@@ -6,13 +6,13 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
 
-#include "platform/child_process.h"
 #include "platform/clock.h"
-#include "platform/local_socket.h"
-#include "platform/namespaces.h"
-#include "platform/process_control.h"
-#include "platform/replica_network.h"
-#include "sandbox/replica_root.h"
+#include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/network/replica_network.h"
+#include "platform/linux/process/child_process.h"
+#include "platform/linux/process/process_control.h"
+#include "sandbox/linux/confinement/replica_root.h"
 #include "supervisor/authentication.h"
 #include "supervisor/protocol.h"
 

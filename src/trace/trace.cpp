@@ -1,6 +1,6 @@
 #include "trace/trace.h"
 
-#include "sandbox/module_map.h"
+#include "sandbox/linux/binary/module_map.h"
 
 namespace tocsin {
 

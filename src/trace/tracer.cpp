@@ -1,8 +1,8 @@
 #include "trace/tracer.h"
 
 #include "platform/heap.h"
-#include "trace/code_preloader.h"
-#include "trace/task_scheduler.h"
+#include "trace/execution/task_scheduler.h"
+#include "trace/translation/code_preloader.h"
 
 namespace tocsin {
 namespace {

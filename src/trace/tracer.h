@@ -9,7 +9,7 @@
 #include "common/result.h"
 #include "common/session.h"
 #include "common/time.h"
-#include "sandbox/replica.h"
+#include "sandbox/linux/replay/replica.h"
 #include "trace/trace.h"
 
 namespace tocsin {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "sandbox/replica_pool.h"
+#include "sandbox/linux/replay/replica_pool.h"
 #include "trace/tracer.h"
 #include "verifier/call_policy.h"
 #include "verifier/replay_budget.h"

@@ -2,7 +2,7 @@
 
 #include <asio/io_context.hpp>
 
-#include "platform/local_socket.h"
+#include "platform/linux/network/local_socket.h"
 #include "worker/protocol.h"
 
 namespace tocsin {

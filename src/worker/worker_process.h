@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "platform/child_process.h"
+#include "platform/linux/process/child_process.h"
 #include "platform/message_channel.h"
 #include "worker/worker_pool.h"
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <random>
 
-#include "platform/child_process.h"
+#include "platform/linux/process/child_process.h"
 #include "tests/derivation/filtered_service.h"
 
 namespace tocsin {

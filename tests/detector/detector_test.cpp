@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "guard/session_log.h"
+#include "guard/inspection/session_log.h"
 #include "tests/verifier/pool_fixture.h"
 
 namespace tocsin {

@@ -1,8 +1,8 @@
 // Parsers of bytes that a service's clients choose.
 
-#include "guard/framer.h"
-#include "guard/proxy_protocol.h"
-#include "guard/session_record.h"
+#include "guard/framing/framer.h"
+#include "guard/inspection/session_record.h"
+#include "guard/proxy/proxy_protocol.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "verifier/call_policy.h"
 

@@ -1,15 +1,15 @@
 // What the guard, the supervisor and the worker receive.
 
+#include "guard/control/guard_wire.h"
 #include "guard/guard_server.h"
-#include "guard/guard_wire.h"
-#include "platform/local_socket.h"
+#include "platform/linux/network/local_socket.h"
 #include "platform/message_framing.h"
-#include "sandbox/descriptor_message.h"
+#include "sandbox/linux/confinement/descriptor_message.h"
 #include "supervisor/protocol.h"
 #include "tests/filter/examples.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/verifier/pool_fixture.h"
-#include "trace/block_compiler.h"
+#include "trace/translation/block_compiler.h"
 #include "worker/job_runner.h"
 #include "worker/protocol.h"
 

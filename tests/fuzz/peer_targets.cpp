@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "overlay/messages.h"
 #include "overlay/node.h"
+#include "overlay/protocol/messages.h"
 #include "sim/service_model.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/overlay/example_messages.h"

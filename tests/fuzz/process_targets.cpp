@@ -2,9 +2,9 @@
 
 #include "alert/alert.h"
 #include "filter/filter_set.h"
-#include "guard/guard_wire.h"
-#include "platform/inet_socket.h"
-#include "sandbox/spec_encoding.h"
+#include "guard/control/guard_wire.h"
+#include "platform/linux/network/inet_socket.h"
+#include "sandbox/linux/spec/spec_encoding.h"
 #include "supervisor/protocol.h"
 #include "supervisor/protocol.pb.h"
 #include "tests/filter/examples.h"

@@ -2,8 +2,8 @@
 #include <sched.h>
 #include <unistd.h>
 
-#include "guard/proxy_protocol.h"
-#include "platform/child_process.h"
+#include "guard/proxy/proxy_protocol.h"
+#include "platform/linux/process/child_process.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {

@@ -1,5 +1,5 @@
-#include "guard/block_statistics.h"
-#include "guard/screening_dispatcher.h"
+#include "guard/inspection/block_statistics.h"
+#include "guard/screening/screening_dispatcher.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {

@@ -1,4 +1,4 @@
-#include "guard/framer.h"
+#include "guard/framing/framer.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

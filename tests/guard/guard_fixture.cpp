@@ -7,7 +7,7 @@
 #include <array>
 
 #include "filter/filter.h"
-#include "platform/datagram_batch.h"
+#include "platform/linux/network/datagram_batch.h"
 
 namespace tocsin {
 namespace {

@@ -6,8 +6,8 @@
 #include <deque>
 #include <memory>
 
-#include "guard/guard_client.h"
-#include "platform/inet_socket.h"
+#include "guard/control/guard_client.h"
+#include "platform/linux/network/inet_socket.h"
 #include "tests/support/result_matchers.h"
 #include "tests/support/wait_until.h"
 

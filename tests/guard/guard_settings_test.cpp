@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "guard/guard_wire.h"
+#include "guard/control/guard_wire.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "guard/session_inspector.h"
+#include "guard/inspection/session_inspector.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {

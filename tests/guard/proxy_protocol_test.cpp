@@ -1,4 +1,4 @@
-#include "guard/proxy_protocol.h"
+#include "guard/proxy/proxy_protocol.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

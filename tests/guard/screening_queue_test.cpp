@@ -1,4 +1,4 @@
-#include "guard/screening_queue.h"
+#include "guard/screening/screening_queue.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "guard/session_inspector.h"
+#include "guard/inspection/session_inspector.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

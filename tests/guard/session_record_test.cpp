@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "guard/session_log.h"
+#include "guard/inspection/session_log.h"
 #include "tests/guard/generators.h"
 
 namespace tocsin {

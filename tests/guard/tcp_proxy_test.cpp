@@ -3,7 +3,7 @@
 #include <csignal>
 #include <random>
 
-#include "platform/child_process.h"
+#include "platform/linux/process/child_process.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {

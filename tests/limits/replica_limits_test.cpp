@@ -1,7 +1,7 @@
 // The limits of docs/sandbox.md and docs/tracing.md, at their defaults, under ten times the demand.
 
-#include "platform/child_process.h"
-#include "sandbox/replica_pool.h"
+#include "platform/linux/process/child_process.h"
+#include "sandbox/linux/replay/replica_pool.h"
 #include "tests/limits/resource_cap.h"
 #include "trace/tracer.h"
 

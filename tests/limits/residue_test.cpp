@@ -1,5 +1,5 @@
-#include "platform/child_process.h"
-#include "sandbox/replica_pool.h"
+#include "platform/linux/process/child_process.h"
+#include "sandbox/linux/replay/replica_pool.h"
 #include "tests/support/result_matchers.h"
 #include "trace/tracer.h"
 

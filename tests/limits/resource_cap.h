@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "platform/files.h"
-#include "platform/procfs.h"
+#include "platform/linux/process/procfs.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {

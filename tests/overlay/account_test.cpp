@@ -1,4 +1,4 @@
-#include "overlay/account.h"
+#include "overlay/checks/account.h"
 
 #include <gtest/gtest.h>
 

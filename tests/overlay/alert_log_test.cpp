@@ -1,4 +1,4 @@
-#include "overlay/alert_log.h"
+#include "overlay/flood/alert_log.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "overlay/messages.h"
+#include "overlay/protocol/messages.h"
 
 namespace tocsin::overlay {
 

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "overlay/candidate_list.h"
 #include "overlay/hashing.h"
+#include "overlay/topology/candidate_list.h"
 
 namespace tocsin::overlay {
 namespace {

@@ -1,4 +1,4 @@
-#include "overlay/messages.h"
+#include "overlay/protocol/messages.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "overlay/hashing.h"
-#include "overlay/messages.h"
+#include "overlay/protocol/messages.h"
 #include "sim/service_model.h"
 
 namespace tocsin::overlay {

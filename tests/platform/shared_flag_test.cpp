@@ -1,9 +1,9 @@
-#include "platform/shared_flag.h"
+#include "platform/linux/process/shared_flag.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "platform/open_file.h"
+#include "platform/linux/io/open_file.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {

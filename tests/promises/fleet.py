@@ -13,7 +13,7 @@ from typing import Any
 
 from tests.promises.plan import FREIGHT_SERVICE, PEER_BASE_PORT, Plan
 from tests.promises.record import Entry, Recorder
-from tests.system.cluster import BINARY_DIRECTORY, TOCSIN, TOY_DIRECTORY, Cluster, Host, run_tocsin
+from harness.cluster import BINARY_DIRECTORY, TOCSIN, TOY_DIRECTORY, Cluster, Host, run_tocsin
 
 # A client with this source address is served without a lease, so it can audit a cut-off host.
 EXEMPT_ADDRESS = "127.0.0.2"

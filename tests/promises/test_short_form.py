@@ -3,7 +3,7 @@ import subprocess
 import sys
 
 from tests.promises.plan import FAULT_KINDS
-from tests.system.cluster import ROOT_DIRECTORY
+from harness.cluster import ROOT_DIRECTORY
 
 
 def test_every_promise_holds_under_every_kind_of_fault(tmp_path):

@@ -14,14 +14,14 @@
 #include <atomic>
 #include <csignal>
 
-#include "platform/local_socket.h"
-#include "platform/namespaces.h"
-#include "platform/open_file.h"
-#include "platform/process_control.h"
-#include "platform/procfs.h"
-#include "platform/ptrace.h"
-#include "platform/replica_network.h"
-#include "platform/service_socket.h"
+#include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/network/replica_network.h"
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/process_control.h"
+#include "platform/linux/process/procfs.h"
+#include "platform/linux/process/ptrace.h"
 #include "tests/sandbox/fixture_pool.h"
 #include "tests/support/wait_until.h"
 

@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
-#include "platform/child_process.h"
-#include "sandbox/replica_pool.h"
+#include "platform/linux/process/child_process.h"
+#include "sandbox/linux/replay/replica_pool.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {

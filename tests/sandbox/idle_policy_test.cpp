@@ -1,4 +1,4 @@
-#include "sandbox/idle_policy.h"
+#include "sandbox/linux/replay/idle_policy.h"
 
 #include <gtest/gtest.h>
 

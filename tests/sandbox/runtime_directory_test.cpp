@@ -6,9 +6,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "platform/local_socket.h"
-#include "platform/process_control.h"
-#include "sandbox/spec_builder.h"
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/process/process_control.h"
+#include "sandbox/linux/spec/spec_builder.h"
 #include "tests/sandbox/fixture_pool.h"
 
 namespace tocsin {

@@ -1,10 +1,10 @@
-#include "sandbox/spec_encoding.h"
+#include "sandbox/linux/spec/spec_encoding.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "platform/local_socket.h"
-#include "sandbox/descriptor_message.h"
+#include "platform/linux/network/local_socket.h"
+#include "sandbox/linux/confinement/descriptor_message.h"
 #include "tests/sandbox/fixture_pool.h"
 
 namespace tocsin {

@@ -3,9 +3,9 @@
 
 #include <csignal>
 
-#include "platform/local_socket.h"
-#include "platform/procfs.h"
-#include "platform/service_socket.h"
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/procfs.h"
 #include "supervisor/protocol.h"
 #include "tests/supervisor/supervised_service.h"
 

@@ -4,9 +4,9 @@
 #include <csignal>
 #include <thread>
 
-#include "platform/procfs.h"
-#include "platform/seccomp.h"
-#include "platform/service_socket.h"
+#include "platform/linux/confinement/seccomp.h"
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/procfs.h"
 #include "tests/supervisor/supervised_service.h"
 
 namespace tocsin {

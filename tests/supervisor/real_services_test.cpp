@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "platform/service_socket.h"
+#include "platform/linux/network/service_socket.h"
 #include "tests/supervisor/supervised_service.h"
 
 namespace tocsin {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "platform/process_control.h"
-#include "platform/replica_network.h"
+#include "platform/linux/network/replica_network.h"
+#include "platform/linux/process/process_control.h"
 #include "supervisor/supervisor_client.h"
 #include "tests/sandbox/fixture_pool.h"
 #include "tests/support/wait_until.h"

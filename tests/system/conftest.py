@@ -2,7 +2,7 @@ import subprocess
 
 import pytest
 
-from tests.system.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY, Cluster
+from harness.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY, Cluster
 
 
 @pytest.fixture(scope="session")

@@ -1,7 +1,7 @@
 """Shorthands for tests that use the freight toy."""
 
 from tests.system.alerts import encode_alert
-from tests.system.cluster import wait_until
+from harness.cluster import wait_until
 from toys import client, load_toys
 from toys.traffic import UNMAPPED_ADDRESS
 

@@ -11,7 +11,7 @@ import subprocess
 from collections import defaultdict
 from pathlib import Path
 
-from tests.system.cluster import TIMEOUT_SECONDS, Host, list_descendant_pids
+from harness.cluster import TIMEOUT_SECONDS, Host, list_descendant_pids
 
 SERVER_ADDRESS = "192.0.2.1"
 CLIENT_ADDRESS = "192.0.2.2"

@@ -11,7 +11,7 @@ from contextlib import closing
 import pytest
 
 from tests.system import freight
-from tests.system.cluster import TOY_DIRECTORY, is_process_running, wait_until
+from harness.cluster import TOY_DIRECTORY, is_process_running, wait_until
 from tests.system.freight import FREIGHT
 from toys import client
 

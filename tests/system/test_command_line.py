@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from tests.system.cluster import (
+from harness.cluster import (
     ROOT_DIRECTORY,
     TIMEOUT_SECONDS,
     TOCSIN,

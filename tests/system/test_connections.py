@@ -6,7 +6,7 @@ import socket
 from pathlib import Path
 
 from tests.system import freight
-from tests.system.cluster import TIMEOUT_SECONDS, list_descendant_pids, wait_until
+from harness.cluster import TIMEOUT_SECONDS, list_descendant_pids, wait_until
 from tests.system.freight import FREIGHT, TRIGGER
 from toys.client import run_tcp_exchange
 from toys.traffic import Exchange

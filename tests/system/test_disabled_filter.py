@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from tests.promises import witness
-from tests.system.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY
+from harness.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY
 from toys.freight.traffic import encode_frame
 
 

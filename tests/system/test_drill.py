@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from tests.system.cluster import (
+from harness.cluster import (
     TOCSIN,
     PortReservations,
     is_process_running,

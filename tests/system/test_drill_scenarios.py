@@ -5,7 +5,7 @@ import json
 import pytest
 
 from benchmarks.drill_scenarios import SCENARIOS, list_unmet_conditions
-from tests.system.cluster import run_tocsin
+from harness.cluster import run_tocsin
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS, ids=lambda scenario: scenario.name)

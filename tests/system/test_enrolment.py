@@ -4,7 +4,7 @@ import stat
 
 import pytest
 
-from tests.system.cluster import run_tocsin, wait_until
+from harness.cluster import run_tocsin, wait_until
 
 
 def read_inventory_rows(cluster):

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from tests.system.cluster import TOY_DIRECTORY, wait_until
+from harness.cluster import TOY_DIRECTORY, wait_until
 from tests.system.packaged_host import (
     CLIENT_ADDRESS,
     ON_CLIENT,

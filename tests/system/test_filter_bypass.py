@@ -3,7 +3,7 @@
 import socket
 
 from tests.system import freight
-from tests.system.cluster import TIMEOUT_SECONDS, wait_until
+from harness.cluster import TIMEOUT_SECONDS, wait_until
 from tests.system.freight import FREIGHT
 from toys.freight.traffic import CRASH_REQUEST, MARKER_ADDRESS, encode_frame
 from toys.traffic import UNMAPPED_ADDRESS

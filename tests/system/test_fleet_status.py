@@ -4,7 +4,7 @@ import re
 import signal
 
 from tests.system import freight
-from tests.system.cluster import ROOT_DIRECTORY, TOY_DIRECTORY, wait_until
+from harness.cluster import ROOT_DIRECTORY, TOY_DIRECTORY, wait_until
 from tests.system.freight import FREIGHT, MANIFEST
 
 

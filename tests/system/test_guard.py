@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from tests.system.cluster import TIMEOUT_SECONDS, list_descendant_pids, wait_until
+from harness.cluster import TIMEOUT_SECONDS, list_descendant_pids, wait_until
 from toys import client, load_toys
 from toys.traffic import Variation
 

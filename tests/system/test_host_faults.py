@@ -13,7 +13,7 @@ import time
 
 from benchmarks.guard import targets
 from tests.system import freight
-from tests.system.cluster import BINARY_DIRECTORY, TIMEOUT_SECONDS, TOCSIN, Host, wait_until
+from harness.cluster import BINARY_DIRECTORY, TIMEOUT_SECONDS, TOCSIN, Host, wait_until
 from tests.system.freight import FREIGHT
 
 # Arguments: the data directory, a store to copy into it, and a command. The directory becomes a

@@ -3,7 +3,7 @@
 import resource
 import socket
 
-from tests.system.cluster import BINARY_DIRECTORY
+from harness.cluster import BINARY_DIRECTORY
 
 FIXTURE_COMMAND = [BINARY_DIRECTORY / "sandbox-fixtures/fixture_service", "single", "{port}"]
 

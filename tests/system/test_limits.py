@@ -9,7 +9,7 @@ import pytest
 
 from tests.system import freight
 from tests.system.alerts import encode_alert
-from tests.system.cluster import TOCSIN
+from harness.cluster import TOCSIN
 
 MEBIBYTE = 1 << 20
 LOOPBACK_ADDRESS = ipaddress.IPv4Address("127.0.0.1")

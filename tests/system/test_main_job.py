@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.system import alerts, freight
-from tests.system.cluster import TOY_DIRECTORY
+from harness.cluster import TOY_DIRECTORY
 from tests.system.freight import FREIGHT, MANIFEST, TRIGGER, TRIGGER_LOCATION, VALID_ALERT
 from toys import client
 from toys.freight.traffic import CRASH_REQUEST

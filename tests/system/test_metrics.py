@@ -6,7 +6,7 @@ import re
 import subprocess
 
 from tests.system import freight
-from tests.system.cluster import ROOT_DIRECTORY, TIMEOUT_SECONDS, TOCSIN, wait_until
+from harness.cluster import ROOT_DIRECTORY, TIMEOUT_SECONDS, TOCSIN, wait_until
 
 RULES_PATH = ROOT_DIRECTORY / "packaging/prometheus-rules.yml"
 

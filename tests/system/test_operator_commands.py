@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from tests.system import freight
-from tests.system.cluster import TOY_DIRECTORY, run_tocsin, wait_until
+from harness.cluster import TOY_DIRECTORY, run_tocsin, wait_until
 from tests.system.freight import FREIGHT, TRIGGER
 from toys.freight.traffic import encode_frame
 

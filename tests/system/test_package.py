@@ -4,7 +4,7 @@ import json
 import re
 import subprocess
 
-from tests.system.cluster import ROOT_DIRECTORY, run_tocsin
+from harness.cluster import ROOT_DIRECTORY, run_tocsin
 
 PACKAGING_DIRECTORY = ROOT_DIRECTORY / "packaging"
 

@@ -3,7 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.system.cluster import TOY_DIRECTORY, run_tocsin, wait_until
+from harness.cluster import TOY_DIRECTORY, run_tocsin, wait_until
 from toys.redis_module import commands
 from toys.redis_module.commands import encode_command, exchange_messages
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.system import freight
-from tests.system.cluster import is_process_running, list_descendant_pids, wait_until
+from harness.cluster import is_process_running, list_descendant_pids, wait_until
 from tests.system.freight import FREIGHT
 from toys import client
 

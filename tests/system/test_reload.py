@@ -3,7 +3,7 @@
 import signal
 
 from tests.system import freight
-from tests.system.cluster import wait_until
+from harness.cluster import wait_until
 from tests.system.freight import FREIGHT
 from toys import load_toys
 from toys.gatehouse.traffic import TOKEN_PREFIX

@@ -10,7 +10,7 @@ import pytest
 
 from tests.system import freight
 from tests.system.alerts import encode_alert
-from tests.system.cluster import run_tocsin, wait_until
+from harness.cluster import run_tocsin, wait_until
 
 MARKUP = "'\"><img src=x><script>document.write(1)</script>&amp;"
 CHROMIUM_OPTIONS = """--headless --disable-gpu --disable-quic --no-first-run --disable-sync

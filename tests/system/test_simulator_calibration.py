@@ -7,7 +7,7 @@ import sys
 
 from benchmarks.calibrate_simulator import format_costs
 from benchmarks.simulation import run_simulation
-from tests.system.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY
+from harness.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY
 
 
 def test_fit_recovers_the_cost_factor_of_a_report(tmp_path):

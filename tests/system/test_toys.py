@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from tests.system.cluster import TOY_DIRECTORY, PortReservations, wait_until
+from harness.cluster import TOY_DIRECTORY, PortReservations, wait_until
 from toys import client, load_toys
 from toys.freight import traffic as freight
 from toys.traffic import Exchange, Session

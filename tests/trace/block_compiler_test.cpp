@@ -1,4 +1,4 @@
-#include "trace/block_compiler.h"
+#include "trace/translation/block_compiler.h"
 
 #include <gtest/gtest.h>
 

@@ -6,8 +6,8 @@
 #include <numeric>
 #include <random>
 
-#include "platform/open_file.h"
-#include "platform/ptrace_step.h"
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/process/ptrace_step.h"
 #include "tests/trace/traced_service.h"
 
 namespace tocsin {

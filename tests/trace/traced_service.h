@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "sandbox/replica_pool.h"
+#include "sandbox/linux/replay/replica_pool.h"
 #include "tests/support/result_matchers.h"
 #include "trace/tracer.h"
 

@@ -3,7 +3,7 @@
 #include <random>
 
 #include "tests/trace/traced_service.h"
-#include "trace/trace_state.h"
+#include "trace/execution/trace_state.h"
 
 namespace tocsin {
 namespace {

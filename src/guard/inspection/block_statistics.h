@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "guard/control/guard_reports.h"
+#include "guard/rate_limiter.h"
+
+namespace tocsin {
+
+// Counts the blocked frames of one service, in bounded memory per bug. No I/O.
+class BlockStatistics {
+ public:
+  static constexpr std::size_t kMaxClientCount = 64;
+  static constexpr std::size_t kMaxSampleCount = 4;
+  static constexpr std::size_t kMaxEventsPerSecond = 20;
+
+  // Returns the event to report, unless the rate limit suppresses it.
+  [[nodiscard]] std::optional<BlockEvent> record_block(BlockEvent event, TimePoint current_time);
+  [[nodiscard]] std::vector<FilterHits> get_filter_hits() const;
+
+ private:
+  std::map<BugId, FilterHits> hits_by_bug_;
+  RateLimiter event_limiter_{kMaxEventsPerSecond};
+  std::uint64_t suppressed_count_ = 0;
+};
+
+}  // namespace tocsin

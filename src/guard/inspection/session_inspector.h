@@ -1,0 +1,152 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "filter/filter_set.h"
+#include "guard/framing/framer.h"
+#include "guard/inspection/gate.h"
+#include "guard/inspection/session_log.h"
+#include "guard/screening/screening_verdict.h"
+
+namespace tocsin {
+
+// What the sessions of one service share.
+struct InspectionContext {
+  GuardServiceSettings settings;
+  std::optional<SocketAddress> backend;  // Absent while the service is down.
+  Gate gate;
+  FilterSet filters;
+  SessionLog log;
+  GuardCounters counters;
+  std::uint64_t next_session_id = 1;
+  // Changes with the build and when the gate reopens. A screening that began before approves
+  // nothing.
+  std::uint64_t screening_generation = 0;
+};
+
+// Decides which input of one client reaches the service. No I/O; not thread-safe.
+// Invariants, in enforce mode:
+// - Input is forwarded in order and in whole frames. A frame is forwarded only while the gate
+//   admits the client, and only if the filters pass it or screening has passed the session up to
+//   it.
+// - A TCP session forwards nothing after a blocked frame. A UDP flow loses only that datagram.
+// - Held frames are screened as one batch. After a proof the batch is halved until the responsible
+//   frame is found, so the frames before it are still served.
+// - A long history is first replayed as a summary, only so that the filters learn from its trace.
+//   That verdict neither passes nor blocks a frame.
+// - While the record has a continuation, a frame must pass with both histories. The continuation is
+//   screened first, and blocks a frame only by a proof.
+// - Input that passes at once is copied only into the session log.
+class SessionInspector {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    // If false, the datagram and those after it stay held, unjudged, until release_frames.
+    virtual bool reserve_capacity(std::size_t /*datagram_bytes*/) { return true; }
+    // `input` is one datagram, or consecutive frames of a stream.
+    virtual void forward_input(ByteView input) = 0;
+    virtual void report_block(const BugId& bug_id, ByteView frame, bool is_screened) = 0;
+    // Observe mode: the last frame in the log would have been screened.
+    virtual void report_unscreened_frame(ByteView frame) = 0;
+  };
+
+  enum class State : std::uint8_t {
+    Idle,  // Nothing prevents release_frames from judging the next frame.
+    NeedsGate,
+    NeedsScreening,
+    AwaitsVerdict,
+    Terminated,  // TCP only: a frame was blocked.
+  };
+
+  SessionInspector(InspectionContext& context, Delegate& delegate, const SocketAddress& client,
+                   TimePoint current_time);
+  SessionInspector(const SessionInspector&) = delete;
+  SessionInspector& operator=(const SessionInspector&) = delete;
+  ~SessionInspector();
+
+  // current_time must have been read after the input was received.
+  void add_input(ByteView input, TimePoint current_time);
+  // Like add_input, but leaves the judgement to release_frames.
+  void hold_input(ByteView input);
+  // Judges the held frames again, after any change of the gate or the filters, or a verdict.
+  void release_frames(TimePoint current_time);
+  // Makes an incomplete request a frame; release_frames judges it.
+  void flush_partial_frame();
+
+  // In state NeedsScreening: returns the session to replay, or std::nullopt if release_frames can
+  // now decide without it.
+  [[nodiscard]] std::optional<ObservedSession> start_screening(TimePoint current_time);
+  void apply_verdict(const ScreeningVerdict& verdict);
+  // The time to wait after a verdict. It doubles with each consecutive inconclusive one.
+  [[nodiscard]] Duration get_retry_delay() const { return retry_delay_; }
+
+  // For a session whose earlier frames no longer describe the state of the service.
+  void restart_history(TimePoint current_time);
+
+  [[nodiscard]] bool is_gate_closed(TimePoint current_time) const {
+    return must_hold(get_admission(current_time));
+  }
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] LoggedSession& get_session() const { return *session_; }
+  [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_.size(); }
+  [[nodiscard]] std::size_t get_held_frame_count() const { return held_frames_.size(); }
+  // Requires a held frame.
+  [[nodiscard]] std::size_t get_first_frame_bytes() const { return held_frames_.front().size; }
+
+ private:
+  struct Matchers {
+    SessionMatcher record;
+    SessionMatcher continuation;
+  };
+
+  [[nodiscard]] bool is_datagram() const { return context_.settings.protocol == Protocol::Udp; }
+  [[nodiscard]] Admission get_admission(TimePoint current_time) const;
+  [[nodiscard]] bool must_hold(Admission admission) const;
+  // `input` starts with held_frames_ and ends with the unsplit bytes. Returns as process_frames.
+  std::size_t process_input(ByteView input, TimePoint current_time);
+  void split_frames(ByteView input);
+  // `input` starts with held_frames_. Returns the number of bytes forwarded or dropped.
+  std::size_t process_frames(ByteView input, TimePoint current_time);
+  // Returns Pass, with the frame in the log; or another action, with the log unchanged.
+  FilterAction admit_frame(ByteView bytes, FrameKind kind, Admission admission);
+  void append_to_log(ByteView bytes, FrameKind kind);
+  FilterVerdict judge_last_frame(Matchers& matchers, Admission admission) const;
+  void observe_last_frame(ByteView bytes, Admission admission);
+  // Removes most of the history from `session`, or returns false if too little can be removed.
+  [[nodiscard]] bool summarise_history(ObservedSession& session) const;
+  // Selects the history of the next screening request, and bounds its batch.
+  const SessionRecord& select_history();
+  void approve_history();
+  void handle_proof(const BugId& bug_id);
+  void shorten_history();
+  void reject_first_frame();
+
+  InspectionContext& context_;
+  Delegate& delegate_;
+  SessionLog::Handle session_;
+  Framer framer_;
+  Matchers matchers_;
+  Bytes held_bytes_;  // held_frames_, then the incomplete request or the unsplit bytes.
+  std::size_t unsplit_bytes_ = 0;  // That the framer has not seen.
+  std::vector<Frame> held_frames_;
+  std::size_t approved_frame_count_ = 0;  // Leading held frames that screening has passed.
+  std::size_t batch_frame_count_ = 0;     // Held frames in the outstanding screening request.
+  // Leading held frames that screening has passed with the continuation as their history.
+  std::size_t continuation_frame_count_ = 0;
+  std::size_t max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
+  std::uint64_t screening_generation_ = 0;  // Of the latest screening request.
+  Duration retry_delay_{};
+  State state_ = State::Idle;
+  // No screening has passed the log as it is now.
+  bool has_unscreened_history_ = false;
+  bool has_previous_batch_passed_ = false;
+  bool is_screening_continuation_ = false;  // In the latest screening request.
+  bool is_summary_outstanding_ = false;
+  bool has_tried_summary_ = false;  // For the first held frame.
+};
+
+}  // namespace tocsin

@@ -1,0 +1,188 @@
+#include "guard/inspection/session_record.h"
+
+#include <algorithm>
+
+namespace tocsin {
+namespace {
+
+template <typename Element>
+void erase_range(std::vector<Element>& elements, std::size_t begin, std::size_t end) {
+  elements.erase(elements.begin() + static_cast<std::ptrdiff_t>(begin),
+                 elements.begin() + static_cast<std::ptrdiff_t>(end));
+}
+
+}  // namespace
+
+void SessionRecord::append_frame(ByteView bytes, bool starts_request, bool is_separate) {
+  if (starts_request && std::exchange(is_last_request_cut_, false)) {
+    if (has_inferred_boundaries_) fork_continuation(frames_.size());
+    erase_frames(find_last_request(), frames_.size());
+  }
+  push_frame(bytes, starts_request, is_separate);
+  if (!continuation_) return;
+  continuation_->push_frame(bytes, false, is_separate);
+  joined_bytes_ += bytes.size();
+  joined_reply_count_ += is_separate ? 1 : 0;
+}
+
+void SessionRecord::remove_last_frame() {
+  if (continuation_) {
+    continuation_->pop_frame();
+    joined_bytes_ -= bytes_.size() - get_offset(frames_.size() - 1);
+    joined_reply_count_ -= frames_.back().is_separate ? 1 : 0;
+  }
+  pop_frame();
+}
+
+void SessionRecord::enforce_limits(const RetentionLimits& limits) {
+  truncate_to_limits(limits);
+  if (!continuation_) return;
+  if (8 * joined_bytes_ >= limits.max_bytes || 4 * joined_reply_count_ >= limits.max_frame_count) {
+    return discard_continuation();
+  }
+  continuation_->truncate_to_limits(limits);
+}
+
+void SessionRecord::fork_continuation(std::size_t tail_begin) {
+  continuation_ = std::make_unique<SessionRecord>();
+  SessionRecord& record = *continuation_;
+  record.bytes_ = bytes_;
+  record.frames_ = frames_;
+  record.starts_request_ = starts_request_;
+  std::ranges::fill(std::span(record.starts_request_).subspan(tail_begin), 0);
+  record.total_frame_count_ = total_frame_count_;
+  record.gap_frame_index_ = gap_frame_index_;
+  record.max_head_frame_count_ = max_head_frame_count_;
+  record.is_truncated_ = is_truncated_;
+  record.is_continuation_ = record.has_layout_changed_ = true;
+  joined_bytes_ = bytes_.size() - get_offset(tail_begin);
+  joined_reply_count_ = 0;
+}
+
+void SessionRecord::push_frame(ByteView bytes, bool starts_request, bool is_separate) {
+  bytes_.append(bytes);
+  frames_.push_back({static_cast<std::uint32_t>(bytes_.size()), is_separate});
+  starts_request_.push_back(starts_request ? 1 : 0);
+  ++total_frame_count_;
+}
+
+void SessionRecord::pop_frame() {
+  frames_.pop_back();
+  starts_request_.pop_back();
+  bytes_.resize(get_offset(frames_.size()));
+  --total_frame_count_;
+}
+
+void SessionRecord::truncate_to_limits(const RetentionLimits& limits) {
+  if (fits_limits(0, frames_.size(), limits, 8)) return;
+  merge_old_fragments(limits);
+  erase_middle_requests(limits);
+  if (!fits_limits(find_last_request(), frames_.size(), limits, 6)) cut_last_request(limits);
+  if (bytes_.capacity() > 4 * std::max(limits.max_bytes, bytes_.size())) bytes_.shrink_to_fit();
+}
+
+void SessionRecord::widen_gap() {
+  const std::size_t head_end = std::min(max_head_frame_count_, frames_.size());
+  std::size_t tail_begin = (head_end + frames_.size() + 1) / 2;
+  while (tail_begin < frames_.size() && starts_request_[tail_begin] == 0) ++tail_begin;
+  is_last_request_cut_ &= tail_begin < frames_.size();
+  erase_frames(head_end < tail_begin ? head_end : 0, tail_begin);
+}
+
+bool SessionRecord::fits_limits(std::size_t begin, std::size_t end, const RetentionLimits& limits,
+                                std::size_t eighth_count) const {
+  const std::size_t frame_count = end - begin;
+  const std::size_t byte_count = get_offset(end) - get_offset(begin);
+  return 8 * byte_count <= eighth_count * limits.max_bytes &&
+         (8 * frame_count <= eighth_count * limits.max_frame_count ||
+          8 * (frame_count + byte_count) <= eighth_count * kMinRetainedWeight);
+}
+
+std::size_t SessionRecord::find_last_request() const {
+  std::size_t index = frames_.size() - 1;
+  while (index > 0 && starts_request_[index] == 0) --index;
+  return index;
+}
+
+void SessionRecord::set_gap(std::size_t frame_index) {
+  has_layout_changed_ |= frame_index > max_head_frame_count_ || frame_index < gap_frame_index_;
+  gap_frame_index_ = frame_index;
+}
+
+void SessionRecord::erase_frames(std::size_t begin, std::size_t end) {
+  if (begin >= end) return;
+  const std::size_t byte_count = get_offset(end) - get_offset(begin);
+  bytes_.erase(get_offset(begin), byte_count);
+  erase_range(frames_, begin, end);
+  erase_range(starts_request_, begin, end);
+  for (FrameBoundary& frame : std::span(frames_).subspan(begin)) frame.end_offset -= byte_count;
+  set_gap(begin);
+  max_head_frame_count_ = std::min(max_head_frame_count_, begin);
+  is_truncated_ = true;
+}
+
+void SessionRecord::erase_middle_requests(const RetentionLimits& limits) {
+  const std::size_t last_request = find_last_request();
+  std::size_t head_end = 0;
+  for (std::size_t index = 1;
+       index <= std::min(last_request, max_head_frame_count_) && fits_limits(0, index, limits, 1);
+       ++index) {
+    if (starts_request_[index] != 0) head_end = index;
+  }
+  std::size_t tail_begin = head_end;
+  while (tail_begin < last_request && (starts_request_[tail_begin] == 0 ||
+                                       !fits_limits(tail_begin, frames_.size(), limits, 4))) {
+    ++tail_begin;
+  }
+  // A long request that does not fit leaves a short tail.
+  if (has_inferred_boundaries_ && 8 * (bytes_.size() - get_offset(tail_begin)) < limits.max_bytes &&
+      2 * (bytes_.size() - get_offset(head_end)) > limits.max_bytes) {
+    fork_continuation(tail_begin);
+  }
+  erase_frames(head_end, tail_begin);
+}
+
+// A request in very many fragments loses its boundaries, and no bytes. The last request keeps its
+// latest boundaries, and a continuation keeps those at which the service replied.
+void SessionRecord::merge_old_fragments(const RetentionLimits& limits) {
+  const std::size_t max_fragment_count = limits.max_frame_count / 4;
+  std::size_t begin = is_truncated_ ? std::min(max_head_frame_count_, find_last_request()) : 0;
+  for (std::size_t end = begin + 1; end < frames_.size(); ++end) {
+    if (starts_request_[end] == 0) continue;
+    if (end - begin > max_fragment_count) end = merge_frames(begin, end, limits);
+    begin = end;
+  }
+  if (2 * (frames_.size() - begin) > limits.max_frame_count) {
+    merge_frames(begin, frames_.size() - max_fragment_count, limits);
+  }
+}
+
+std::size_t SessionRecord::merge_frames(std::size_t begin, std::size_t end,
+                                        const RetentionLimits& limits) {
+  std::size_t target = begin;
+  for (std::size_t index = begin + 1; index < end; ++index) {
+    if (frames_[index].end_offset - get_offset(target) <= limits.max_bytes / 8 &&
+        !(is_continuation_ && frames_[index].is_separate)) {
+      frames_[target].end_offset = frames_[index].end_offset;
+    } else {
+      frames_[++target] = frames_[index];
+    }
+  }
+  erase_range(frames_, target + 1, end);
+  erase_range(starts_request_, target + 1, end);
+  if (target + 1 < end) set_gap(target + 1);
+  return target + 1;
+}
+
+void SessionRecord::cut_last_request(const RetentionLimits& limits) {
+  const std::size_t request_begin = find_last_request();
+  std::size_t begin = request_begin + 1;
+  std::size_t end = frames_.size() - 1;
+  while (begin < end && fits_limits(request_begin, begin + 1, limits, 2)) ++begin;
+  // Merging has bounded the frame count, which must not evict the start of a fragmented exploit.
+  while (begin < end && 4 * (bytes_.size() - get_offset(end - 1)) <= limits.max_bytes) --end;
+  is_last_request_cut_ |= begin < end;
+  erase_frames(begin, end);
+}
+
+}  // namespace tocsin

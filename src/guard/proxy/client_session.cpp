@@ -1,0 +1,137 @@
+#include "guard/proxy/client_session.h"
+
+#include <algorithm>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+// An exploit that succeeds may keep its connection open, so a sampled session is reported soon
+// after its input and not only when it closes. The delay doubles with each report.
+constexpr Duration kMinShadowDelay = std::chrono::milliseconds(20);
+constexpr Duration kMaxShadowDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+ClientSession::ClientSession(ServiceContext& service, const SocketAddress& client)
+    : service_(service),
+      inspector_(service, *this, client, get_current_time()),
+      resume_timer_(service.resources.loop, [this] { resume_transfer(); }),
+      wait_order_(inspector_.get_session().session_id),
+      backend_generation_(service.backend_generation),
+      hold_timer_(service.resources.loop, [this] { handle_hold_timeout(); }),
+      shadow_timer_(service.resources.loop, [this] { send_shadow_sample(); }) {
+  ++service_.open_session_count;
+  ++service_.counters.session_count;
+  if (service_.draw_shadow_sample()) shadow_delay_ = kMinShadowDelay;
+}
+
+ClientSession::~ClientSession() {
+  if (shadow_timer_.is_pending()) send_shadow_sample();
+  set_wait_reason(WaitReason::None);
+  --service_.open_session_count;
+}
+
+void ClientSession::set_wait_reason(WaitReason reason) {
+  if (reason == WaitReason::Screening && !screening_id_) {
+    request_screening();
+  } else if (reason != WaitReason::Screening && screening_id_) {
+    service_.screening.cancel_request(*std::exchange(screening_id_, std::nullopt));
+  }
+  if (reason != WaitReason::None) hold_timer_.start_if_idle(service_.settings.hold_timeout);
+  if (std::exchange(wait_reason_, reason) == reason) return;
+
+  if (reason == WaitReason::None) hold_timer_.cancel();
+  if (reason == WaitReason::Gate) ++service_.counters.held_count;
+  if (reason == WaitReason::Gate || reason == WaitReason::Backend) {
+    service_.waiting_sessions.emplace(wait_order_, &resume_timer_);
+  } else {
+    service_.waiting_sessions.erase(wait_order_);
+  }
+}
+
+ClientSession::WaitReason ClientSession::get_inspector_wait_reason() const {
+  switch (inspector_.get_state()) {
+    case SessionInspector::State::NeedsGate:
+      return WaitReason::Gate;
+    case SessionInspector::State::NeedsScreening:
+    case SessionInspector::State::AwaitsVerdict:
+      return WaitReason::Screening;
+    default:
+      return WaitReason::None;
+  }
+}
+
+Result<FileDescriptor> ClientSession::connect_to_backend() const {
+  std::optional<asio::ip::address> source;
+  if (service_.settings.client_address == ClientAddressMode::Transparent) {
+    source = inspector_.get_session().client.address();
+  }
+  return start_connect(service_.settings.protocol, *service_.backend, source);
+}
+
+bool ClientSession::take_backend_change() {
+  return std::exchange(backend_generation_, service_.backend_generation) !=
+         service_.backend_generation;
+}
+
+void ClientSession::forward_input(ByteView input) {
+  send_to_backend(input);
+  hold_timer_.cancel();
+  if (shadow_delay_) shadow_timer_.start_if_idle(*shadow_delay_);
+}
+
+void ClientSession::report_block(const BugId& bug_id, ByteView frame, bool is_screened) {
+  service_.report_block(bug_id, inspector_.get_session().client, frame, is_screened);
+}
+
+void ClientSession::report_unscreened_frame(ByteView frame) {
+  const LoggedSession& session = inspector_.get_session();
+  service_.screening.enqueue_background_request(
+      session, frame.size(),
+      [&service = service_, client = session.client,
+       sample = Bytes(frame.substr(0, kMaxBlockSampleBytes))](const ScreeningVerdict& verdict) {
+        if (verdict.outcome == ScreeningOutcome::Block &&
+            service.settings.mode == GuardMode::Observe) {
+          service.report_block(verdict.bug_id, client, sample, true);
+        }
+      });
+}
+
+void ClientSession::request_screening() {
+  const Duration delay = retry_time_ - get_current_time();
+  if (delay > Duration::zero()) return resume_timer_.start_if_idle(delay);
+  screening_id_ = service_.screening.enqueue_request(
+      {inspector_.get_session().client.address(), inspector_.get_first_frame_bytes(),
+       [this] { return start_screening(); },
+       [this](const ScreeningVerdict& verdict) { handle_verdict(verdict); }});
+}
+
+std::optional<ObservedSession> ClientSession::start_screening() {
+  std::optional<ObservedSession> session = inspector_.start_screening(get_current_time());
+  if (!session) {
+    screening_id_.reset();
+    resume_timer_.start();
+  }
+  return session;
+}
+
+void ClientSession::handle_verdict(const ScreeningVerdict& verdict) {
+  screening_id_.reset();
+  inspector_.apply_verdict(verdict);
+  retry_time_ = get_current_time() + inspector_.get_retry_delay();
+  resume_timer_.start();
+}
+
+void ClientSession::handle_hold_timeout() {
+  ++service_.counters.hold_timeout_count;
+  abort_session();
+}
+
+void ClientSession::send_shadow_sample() {
+  service_.send_shadow_sample(inspector_.get_session());
+  shadow_delay_ = std::min(2 * *shadow_delay_, kMaxShadowDelay);
+}
+
+}  // namespace tocsin

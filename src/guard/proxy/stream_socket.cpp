@@ -1,0 +1,84 @@
+#include "guard/proxy/stream_socket.h"
+
+namespace tocsin {
+
+StreamSocket::StreamSocket(EventLoop& loop, std::function<void()> on_change)
+    : watch_(loop, [this](EventLoop::Readiness readiness) { handle_readiness(readiness); }),
+      on_change_(std::move(on_change)) {}
+
+Result<> StreamSocket::open(FileDescriptor descriptor) {
+  close();
+  return watch_.open(std::move(descriptor), EventLoop::Trigger::OnChange);
+}
+
+void StreamSocket::close() {
+  watch_.close();
+  Bytes().swap(unsent_);
+  state_ = {};
+}
+
+void StreamSocket::abort() {
+  if (is_open()) enable_reset_on_close(get_descriptor());
+  close();
+}
+
+void StreamSocket::handle_readiness(EventLoop::Readiness readiness) {
+  state_.is_readable |= readiness.is_readable;
+  state_.is_writable |= readiness.is_writable;
+  state_.has_urgent_data |= readiness.has_urgent_data;
+  state_.is_peer_shut_down |= readiness.is_peer_shut_down;
+  state_.is_broken |= readiness.has_error;
+  on_change_();
+}
+
+ByteView StreamSocket::receive(std::span<char> buffer) {
+  if (!is_readable()) return {};
+  const SocketResult<std::size_t> length = receive_some(get_descriptor(), buffer);
+  if (!length) {
+    state_.is_readable = false;
+    if (length.error() != SocketError::WouldBlock) {
+      state_.read_error = length.error();
+      state_.has_input_ended = state_.is_broken = state_.is_input_truncated = true;
+    }
+    return {};
+  }
+  // A short read has emptied the receive queue (epoll(7)), unless it stopped at an urgent mark.
+  // On a broken connection only the next read tells a reset from end-of-stream.
+  if (*length == 0 || (*length < buffer.size() && !state_.has_urgent_data && !state_.is_broken)) {
+    state_.is_readable = false;
+    state_.has_input_ended = *length == 0 || state_.is_peer_shut_down;
+  }
+  return {buffer.data(), *length};
+}
+
+void StreamSocket::send(ByteView data) {
+  if (is_flushed()) data.remove_prefix(send_once(data));
+  if (!data.empty()) unsent_ += data;
+}
+
+void StreamSocket::flush() {
+  if (is_flushed()) return;
+  state_.sent_offset += send_once(ByteView(unsent_).substr(state_.sent_offset));
+  if (state_.sent_offset >= get_unsent_bytes()) {
+    unsent_.substr(std::exchange(state_.sent_offset, 0)).swap(unsent_);
+  }
+}
+
+void StreamSocket::end_output() {
+  if (!std::exchange(state_.has_output_ended, true)) shut_down_output(get_descriptor());
+}
+
+std::size_t StreamSocket::send_once(ByteView data) {
+  if (state_.is_broken) return data.size();
+  if (!state_.is_writable || data.empty()) return 0;
+  const SocketResult<std::size_t> length = send_some(get_descriptor(), data);
+  if (!length && length.error() != SocketError::WouldBlock) {
+    state_.is_broken = true;
+    state_.is_input_truncated |= length.error() != SocketError::BrokenPipe;
+    return data.size();
+  }
+  state_.is_writable = length == data.size();
+  return length.value_or(0);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "platform/linux/io/event_loop.h"
+#include "platform/linux/network/inet_socket.h"
+
+namespace tocsin {
+
+// An edge-triggered stream socket that tracks its own readiness, so that no system call is spent
+// on finding that there is nothing to do. It has a buffer only while the peer is slow to read.
+class StreamSocket {
+ public:
+  // on_change runs after each change of readiness, and may destroy the socket.
+  StreamSocket(EventLoop& loop, std::function<void()> on_change);
+
+  [[nodiscard]] Result<> open(FileDescriptor descriptor);
+  void close();
+  // Closes with a TCP reset, so that the peer does not take a truncated stream for a complete one.
+  void abort();
+  void set_dispatch_group(std::uint8_t group) { watch_.set_dispatch_group(group); }
+
+  // Reads at most once. The result is empty if nothing is available or the input has ended.
+  [[nodiscard]] ByteView receive(std::span<char> buffer);
+  // Keeps what the kernel does not accept; the caller bounds that by waiting for is_flushed().
+  // Output to a broken connection is discarded.
+  void send(ByteView data);
+  void flush();
+  // Requires is_flushed(). Idempotent.
+  void end_output();
+  // For a reset that a system call outside this class reported. The kernel reports it only once.
+  void record_reset() { state_.is_broken = state_.is_input_truncated = true; }
+
+  [[nodiscard]] bool is_open() const { return watch_.is_open(); }
+  [[nodiscard]] int get_descriptor() const { return watch_.get_descriptor(); }
+  [[nodiscard]] bool is_readable() const { return state_.is_readable && !state_.has_input_ended; }
+  [[nodiscard]] bool is_writable() const { return state_.is_writable; }
+  [[nodiscard]] bool is_flushed() const { return unsent_.empty(); }
+  [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_.size() - state_.sent_offset; }
+  [[nodiscard]] bool has_input_ended() const { return state_.has_input_ended; }
+  [[nodiscard]] bool has_output_ended() const { return state_.has_output_ended; }
+  // Input that arrived before the connection broke can still be read.
+  [[nodiscard]] bool is_broken() const { return state_.is_broken; }
+  // The connection broke before the peer had ended its output.
+  [[nodiscard]] bool is_input_truncated() const { return state_.is_input_truncated; }
+  [[nodiscard]] std::optional<SocketError> get_read_error() const { return state_.read_error; }
+
+ private:
+  struct State {
+    std::size_t sent_offset = 0;  // Into unsent_.
+    std::optional<SocketError> read_error;
+    bool is_readable = false;
+    bool is_writable = false;
+    bool has_urgent_data = false;
+    bool is_peer_shut_down = false;
+    bool has_input_ended = false;
+    bool has_output_ended = false;
+    bool is_broken = false;
+    bool is_input_truncated = false;
+  };
+
+  void handle_readiness(EventLoop::Readiness readiness);
+  // Returns the number of bytes that were sent or discarded.
+  std::size_t send_once(ByteView data);
+
+  EventLoop::Watch watch_;
+  std::function<void()> on_change_;
+  Bytes unsent_;
+  State state_;
+};
+
+}  // namespace tocsin

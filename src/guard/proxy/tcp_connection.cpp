@@ -1,0 +1,324 @@
+#include "guard/proxy/tcp_connection.h"
+
+#include <algorithm>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kProxyHeaderTimeout = seconds(5);
+constexpr Duration kMinRetryDelay = milliseconds(5);
+constexpr Duration kMaxRetryDelay = milliseconds(250);
+constexpr std::uint8_t kMaxUnusedConnectionCount = 2;
+
+// Closing a socket that has unread input resets it, which can destroy replies in transit. So the
+// input of a client that can no longer be served is read and discarded for this long.
+constexpr Duration kLingerTimeout = seconds(5);
+
+// Some services abandon their replies at the end of their input. After a block they receive it only
+// once they have been silent this long. HTTP answers every request, so waiting longer is justified.
+constexpr Duration kReplyGracePeriod = milliseconds(20);
+constexpr Duration kHttpReplyGracePeriod = seconds(1);
+
+// Splicing needs more system calls than copying, so it follows only a read of this length.
+constexpr std::size_t kMinSpliceBytes = std::size_t{32} << 10;
+
+// A stalled connection keeps one read in each direction, so reads shrink as connections multiply.
+constexpr std::size_t kReadBudgetBytes = std::size_t{64} << 20;
+constexpr std::size_t kMinReadBytes = std::size_t{16} << 10;
+
+// Threads migrate, so the peers' CPUs are read again after this many replies.
+constexpr int kCpuSampleReplyCount = 16;
+
+}  // namespace
+
+TcpConnection::TcpConnection(ServiceContext& service, const SocketAddress& peer)
+    : ClientSession(service, peer),
+      client_(service.resources.loop, [this] { resume_transfer(); }),
+      backend_(service.resources.loop, [this] { resume_transfer(); }),
+      idle_timer_(service.resources.loop, [this] { run_idle_action(); }),
+      phase_(contains_address(service.settings.trusted_proxies, peer.address())
+                 ? Phase::ProxyHeader
+                 : Phase::Connecting) {}
+
+Result<> TcpConnection::start(FileDescriptor client, std::function<void()> on_finish) {
+  on_finish_ = std::move(on_finish);
+  TOCSIN_RETURN_IF_ERROR(client_.open(std::move(client)));
+  if (phase_ == Phase::ProxyHeader) {
+    idle_timer_.start(kProxyHeaderTimeout);
+  } else {
+    std::ignore = establish_backend();  // The client's first readiness event continues from here.
+  }
+  return {};
+}
+
+void TcpConnection::resume_transfer() {
+  if (phase_ == Phase::ProxyHeader && !read_proxy_header()) {
+    ++service_.counters.denied_count;
+    return abort_session();
+  }
+  if (phase_ == Phase::ProxyHeader) return;
+
+  relay_output();
+  WaitReason reason = phase_ == Phase::Connecting ? establish_backend() : WaitReason::None;
+  if (phase_ == Phase::Relaying && !is_discarding_input()) reason = relay_input();
+  if (is_discarding_input()) {
+    discard_input();
+  } else if (get_inspector_wait_reason() == WaitReason::Screening) {
+    reason = WaitReason::Screening;
+  }
+
+  // The input that precedes a reset is delivered only as far as the gate and the service accept it.
+  if (client_.is_broken() &&
+      (is_input_complete() || reason == WaitReason::Gate || !backend_.is_flushed())) {
+    return abort_session();
+  }
+  if (is_output_complete() && backend_.is_input_truncated()) return forward_service_reset();
+  if (is_input_complete() && is_output_complete()) return on_finish_();
+  if (is_output_complete()) client_.end_output();
+  if (is_input_complete() && !is_terminated() && !backend_.has_output_ended()) {
+    backend_.end_output();
+    inspector_.get_session().last_input_time = get_current_time();  // Some bugs fire on this.
+  }
+
+  set_wait_reason(reason);
+  update_idle_timer(reason != WaitReason::None);
+}
+
+void TcpConnection::abort_session() {
+  client_.abort();
+  backend_.abort();
+  on_finish_();
+}
+
+// A reset discards the send queue, and no event reports that the queue is empty, so it is polled.
+void TcpConnection::forward_service_reset() {
+  const std::size_t byte_count = count_unacknowledged_bytes(client_.get_descriptor());
+  if (byte_count == 0 || client_.is_broken()) return abort_session();
+  set_wait_reason(WaitReason::None);
+  if (std::exchange(unacknowledged_bytes_, byte_count) != byte_count) {
+    retry_delay_ = {};
+    idle_action_ = IdleAction::Close;
+    idle_timer_.start(service_.settings.half_close_timeout);
+  }
+  resume_timer_.start_if_idle(increase_retry_delay());
+}
+
+Result<> TcpConnection::read_proxy_header() {
+  proxy_header_ += client_.receive(get_buffer());
+  TOCSIN_ASSIGN_OR_RETURN(header, parse_proxy_header(proxy_header_));
+  if (!header) {
+    if (client_.has_input_ended()) return make_error("the PROXY header is truncated");
+    return {};
+  }
+  SocketAddress& client = inspector_.get_session().client;
+  if (header->addresses) {
+    client = header->addresses->client;
+    proxied_server_ = header->addresses->server;
+  }
+  if (!service_.is_client_allowed(client.address())) {
+    return make_error("client={} is not allowed", client.address().to_string());
+  }
+  inspector_.hold_input(ByteView(proxy_header_).substr(header->size));
+  Bytes().swap(proxy_header_);
+  phase_ = Phase::Connecting;
+  return {};
+}
+
+TcpConnection::WaitReason TcpConnection::establish_backend() {
+  if (!backend_.is_open()) {
+    if (inspector_.is_gate_closed(get_current_time())) return WaitReason::Gate;
+    if (!service_.backend || resume_timer_.is_pending()) return WaitReason::Backend;
+    const Result<> result = connect_to_backend().and_then(
+        [this](FileDescriptor descriptor) { return backend_.open(std::move(descriptor)); });
+    if (!result) schedule_reconnect();
+  } else if (backend_.is_writable()) {
+    // Connecting to an unused port in the ephemeral range can connect a socket to itself.
+    if (get_local_address(backend_.get_descriptor()) == service_.backend) {
+      schedule_reconnect();
+      return WaitReason::Backend;
+    }
+    phase_ = Phase::Relaying;
+    set_dispatch_groups(0, 0);
+    if (sends_proxy_header(service_.settings)) {
+      const SocketAddress server =
+          proxied_server_.value_or(get_local_address(client_.get_descriptor()));
+      backend_.send(encode_proxy_header(service_.settings.client_address,
+                                        {inspector_.get_session().client, server}));
+    }
+    return WaitReason::None;
+  }
+  return WaitReason::Backend;
+}
+
+void TcpConnection::schedule_reconnect() {
+  backend_.abort();
+  phase_ = Phase::Connecting;
+  ++service_.counters.connect_failure_count;
+  resume_timer_.start(increase_retry_delay());
+}
+
+Duration TcpConnection::increase_retry_delay() {
+  return retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+}
+
+// A service that closes an unused connection may have exited, or may be refusing this client.
+bool TcpConnection::should_reconnect() {
+  if (!backend_.has_input_ended() || has_exchanged_data_ || backend_.has_output_ended())
+    return false;
+  if (take_backend_change()) unused_connection_count_ = 0;
+  return backend_.get_read_error() == SocketError::Failed ||
+         (!is_terminated() && unused_connection_count_++ < kMaxUnusedConnectionCount);
+}
+
+void TcpConnection::relay_output() {
+  client_.flush();
+  if (!client_.is_flushed() || !backend_.is_readable()) return;
+  if (const std::size_t length = transfer_output(); length > 0) {
+    if (++reply_count_ % kCpuSampleReplyCount == 0) {
+      set_dispatch_groups(get_incoming_cpu(client_.get_descriptor()),
+                          get_incoming_cpu(backend_.get_descriptor()));
+    }
+    is_output_bulk_ = length >= kMinSpliceBytes;
+    inspector_.get_session().is_answered = true;
+    service_.counters.output_bytes += length;
+    has_exchanged_data_ = true;
+    has_moved_data_ |= idle_action_ != IdleAction::FlushPartialFrame;  // That awaits only input.
+    if (backend_.is_readable() && client_.is_flushed()) resume_timer_.start();
+  } else if (should_reconnect()) {
+    schedule_reconnect();
+  }
+}
+
+// Waking a thread on an idle CPU is a third of the cost of a short send. An event on one socket
+// leads to a send on the other, so events are grouped by its receiver, which then wakes only once.
+void TcpConnection::set_dispatch_groups(int client_cpu, int service_cpu) {
+  client_.set_dispatch_group(static_cast<std::uint8_t>(2 * service_cpu));
+  backend_.set_dispatch_group(static_cast<std::uint8_t>(2 * client_cpu + 1));
+}
+
+std::size_t TcpConnection::transfer_output() {
+  if (is_output_bulk_) {
+    const auto [length, unsent, is_source_reset] = service_.resources.splice_pipe.move_data(
+        backend_.get_descriptor(), client_.get_descriptor(), get_buffer());
+    if (is_source_reset) backend_.record_reset();
+    client_.send(unsent);
+    if (length > 0) return length;
+  }
+  const ByteView output = backend_.receive(get_buffer());
+  client_.send(output);
+  return output.size();
+}
+
+TcpConnection::WaitReason TcpConnection::relay_input() {
+  backend_.flush();
+  if (!backend_.is_flushed()) return WaitReason::None;
+  if (inspector_.get_held_frame_count() > 0) inspector_.release_frames(get_current_time());
+
+  const auto can_read = [this] {
+    return client_.is_readable() && backend_.is_flushed() &&
+           inspector_.get_state() == SessionInspector::State::Idle;
+  };
+  if (can_read()) {
+    // Input waits in the kernel while the gate is closed. add_input checks the gate again, because
+    // the process can be paused between this check and the read.
+    if (inspector_.is_gate_closed(get_current_time())) return WaitReason::Gate;
+    const ByteView input = client_.receive(get_buffer());
+    inspector_.add_input(input, get_current_time());
+    has_moved_data_ = true;
+    if (can_read()) resume_timer_.start();
+  }
+  if (client_.has_input_ended() && inspector_.get_held_bytes() > 0) {
+    inspector_.flush_partial_frame();
+    inspector_.release_frames(get_current_time());
+  }
+  return get_inspector_wait_reason();
+}
+
+void TcpConnection::send_to_backend(ByteView input) {
+  backend_.send(input);
+  has_exchanged_data_ = has_moved_data_ = true;
+}
+
+void TcpConnection::discard_input() {
+  backend_.flush();
+  std::ignore = client_.receive(get_buffer());
+  if (client_.is_readable()) resume_timer_.start();
+}
+
+std::span<char> TcpConnection::get_buffer() const {
+  return service_.resources.transfer_buffer.first(std::clamp(
+      kReadBudgetBytes / service_.open_session_count, kMinReadBytes, kTransferBufferBytes));
+}
+
+bool TcpConnection::is_terminated() const {
+  return inspector_.get_state() == SessionInspector::State::Terminated;
+}
+
+bool TcpConnection::is_discarding_input() const {
+  // Until should_reconnect has declined, the input may still be needed for another connection.
+  const bool has_lost_backend =
+      backend_.is_broken() && (has_exchanged_data_ || backend_.has_input_ended());
+  return phase_ == Phase::Relaying && (is_terminated() || has_lost_backend);
+}
+
+bool TcpConnection::is_input_complete() const {
+  return client_.has_input_ended() && phase_ == Phase::Relaying && backend_.is_flushed() &&
+         (inspector_.get_held_bytes() == 0 || backend_.is_broken());
+}
+
+bool TcpConnection::is_output_complete() const {
+  return backend_.has_input_ended() && client_.is_flushed();
+}
+
+std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action() const {
+  const GuardServiceSettings& settings = service_.settings;
+  if (inspector_.get_held_bytes() > 0 && !is_discarding_input() && backend_.is_flushed()) {
+    return {IdleAction::FlushPartialFrame, settings.partial_frame_timeout};
+  }
+  // A peer that is slow to read is not idle. TCP itself detects one that has gone.
+  if (!client_.is_flushed() || !backend_.is_flushed()) return {IdleAction::None, {}};
+  if (is_discarding_input() && is_output_complete()) return {IdleAction::EndLinger, kLingerTimeout};
+  if (is_terminated() && !backend_.has_output_ended()) {
+    if (!has_exchanged_data_) return {IdleAction::EndInput, {}};
+    const bool expects_reply =
+        settings.framing == Framing::Http && !inspector_.get_session().is_answered;
+    return {IdleAction::EndInput, expects_reply ? kHttpReplyGracePeriod : kReplyGracePeriod};
+  }
+  if (client_.has_input_ended() || backend_.has_input_ended() || client_.is_broken() ||
+      is_discarding_input()) {
+    return {IdleAction::Close, settings.half_close_timeout};
+  }
+  return {IdleAction::None, {}};
+}
+
+void TcpConnection::update_idle_timer(bool is_waiting) {
+  const auto [action, delay] =
+      is_waiting ? std::pair<IdleAction, Duration>() : choose_idle_action();
+  if (action == IdleAction::None) {
+    idle_timer_.cancel();
+  } else if (has_moved_data_ || action != idle_action_) {
+    idle_timer_.start(delay);
+  }
+  idle_action_ = action;
+  has_moved_data_ = false;
+}
+
+void TcpConnection::run_idle_action() {
+  const IdleAction action = std::exchange(idle_action_, IdleAction::None);
+  if (action == IdleAction::EndInput) {
+    backend_.end_output();
+  } else if (action == IdleAction::FlushPartialFrame) {
+    inspector_.flush_partial_frame();
+  } else {
+    if (!is_output_complete() || backend_.is_input_truncated()) client_.abort();
+    return on_finish_();
+  }
+  resume_transfer();
+}
+
+}  // namespace tocsin

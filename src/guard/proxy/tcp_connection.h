@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+
+#include "guard/proxy/client_session.h"
+#include "guard/proxy/proxy_protocol.h"
+#include "guard/proxy/stream_socket.h"
+
+namespace tocsin {
+
+// One client connection and its connection to the service.
+// - Each direction reads only when all that it read before has been sent, which passes
+//   backpressure on and limits its memory to one read.
+// - Each direction ends separately, after its last byte has been sent.
+// - A reset by the service is passed on once the client has acknowledged the output before it.
+// - Input is sent to the service at most once: the guard connects again only if the failed
+//   connection carried no data.
+class TcpConnection final : public ClientSession {
+ public:
+  TcpConnection(ServiceContext& service, const SocketAddress& peer);
+
+  // on_finish must destroy the connection.
+  [[nodiscard]] Result<> start(FileDescriptor client, std::function<void()> on_finish);
+
+ private:
+  enum class Phase : std::uint8_t { ProxyHeader, Connecting, Relaying };
+  enum class IdleAction : std::uint8_t { None, FlushPartialFrame, EndInput, EndLinger, Close };
+
+  void resume_transfer() override;
+  void abort_session() override;
+  void send_to_backend(ByteView input) override;
+
+  [[nodiscard]] Result<> read_proxy_header();
+  [[nodiscard]] WaitReason establish_backend();
+  void schedule_reconnect();
+  [[nodiscard]] bool should_reconnect();
+  void relay_output();
+  void set_dispatch_groups(int client_cpu, int service_cpu);
+  // Returns the number of bytes read from the service.
+  [[nodiscard]] std::size_t transfer_output();
+  [[nodiscard]] WaitReason relay_input();
+  void discard_input();
+  void forward_service_reset();
+  [[nodiscard]] Duration increase_retry_delay();
+  [[nodiscard]] std::pair<IdleAction, Duration> choose_idle_action() const;
+  void update_idle_timer(bool is_waiting);
+  void run_idle_action();
+
+  [[nodiscard]] std::span<char> get_buffer() const;
+  [[nodiscard]] bool is_terminated() const;
+  [[nodiscard]] bool is_discarding_input() const;
+  [[nodiscard]] bool is_input_complete() const;
+  [[nodiscard]] bool is_output_complete() const;
+
+  StreamSocket client_;
+  StreamSocket backend_;
+  EventLoop::Timer idle_timer_;  // Restarts whenever data moves. Also limits the PROXY header.
+  std::function<void()> on_finish_;
+  Bytes proxy_header_;
+  std::optional<SocketAddress> proxied_server_;  // From a trusted proxy's header.
+  IdleAction idle_action_ = IdleAction::None;
+  Duration retry_delay_{};
+  std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_service_reset.
+  Phase phase_;
+  std::uint8_t unused_connection_count_ = 0;  // That one run of the service accepted and closed.
+  std::uint8_t reply_count_ = 0;              // Wraps around.
+  bool has_exchanged_data_ = false;
+  bool is_output_bulk_ = false;
+  bool has_moved_data_ = false;  // Since idle_timer_ was last updated.
+};
+
+}  // namespace tocsin

@@ -1,0 +1,71 @@
+#include <list>
+
+#include "guard/proxy/listener.h"
+#include "guard/proxy/tcp_connection.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kAcceptPause = std::chrono::milliseconds(10);
+
+class TcpListener final : public Listener {
+ public:
+  explicit TcpListener(ServiceContext& service)
+      : service_(service),
+        watch_(service.resources.loop, [this](EventLoop::Readiness) { accept_clients(); }),
+        pause_timer_(service.resources.loop, [this] { watch_.set_enabled(true); }) {}
+
+  Result<> open_socket(FileDescriptor socket) override {
+    return watch_.open(std::move(socket), EventLoop::Trigger::WhileReadable);
+  }
+
+  void close_socket() override {
+    pause_timer_.cancel();
+    watch_.close();
+  }
+
+ private:
+  // An accept that finds nothing costs about as much as one that succeeds. So a quiet loop accepts
+  // once, and a busy one gives new clients a share that matches the others'.
+  void accept_clients() {
+    for (std::size_t count = service_.resources.loop.get_ready_count(); count > 0; --count) {
+      if (!service_.has_session_capacity()) return pause_accepting();
+      SocketAddress peer;
+      SocketResult<FileDescriptor> client = accept_client(watch_.get_descriptor(), &peer);
+      if (!client && client.error() == SocketError::OutOfResources) return pause_accepting();
+      if (!client) return;
+      add_connection(std::move(*client), peer);
+    }
+  }
+
+  // Clients wait in the listen backlog meanwhile.
+  void pause_accepting() {
+    ++service_.counters.accept_pause_count;
+    watch_.set_enabled(false);
+    pause_timer_.start(kAcceptPause);
+  }
+
+  void add_connection(FileDescriptor client, const SocketAddress& peer) {
+    if (!contains_address(service_.settings.trusted_proxies, peer.address()) &&
+        !service_.is_client_allowed(peer.address())) {
+      ++service_.counters.denied_count;
+      return enable_reset_on_close(client.get());
+    }
+    const auto connection = connections_.emplace(connections_.end(), service_, peer);
+    const auto erase_connection = [this, connection] { connections_.erase(connection); };
+    if (!connection->start(std::move(client), erase_connection)) erase_connection();
+  }
+
+  ServiceContext& service_;
+  EventLoop::Watch watch_;
+  EventLoop::Timer pause_timer_;
+  std::list<TcpConnection> connections_;
+};
+
+}  // namespace
+
+std::unique_ptr<Listener> make_tcp_listener(ServiceContext& service) {
+  return std::make_unique<TcpListener>(service);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,154 @@
+#include "guard/proxy/udp_flow.h"
+
+#include <algorithm>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxRepliesPerEvent = 256;
+constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
+// Replies are read between batches, so that they do not overflow the flow's own socket.
+constexpr std::size_t kMaxReleaseBatchBytes = std::size_t{64} << 10;
+
+// An upper bound: the kernel rounds a datagram's allocation up to a power of two, and adds
+// metadata.
+constexpr std::size_t estimate_buffer_bytes(std::size_t datagram_bytes) {
+  return 2 * datagram_bytes + 1280;
+}
+
+}  // namespace
+
+UdpFlow::UdpFlow(ServiceContext& service, UdpFlowGroup& group, const DatagramAddresses& addresses)
+    : ClientSession(service, unmap_address(addresses.peer)),
+      group_(group),
+      addresses_(addresses),
+      backend_(service.resources.loop, [this](EventLoop::Readiness) { relay_replies(); }),
+      idle_timer_(service.resources.loop, [this] { check_idle_timeout(); }) {
+  idle_timer_.start(service.settings.udp_flow_timeout);
+}
+
+UdpFlow::~UdpFlow() {
+  leave_release_queue();
+  group_.held_bytes -= accounted_held_bytes_;
+  service_.counters.dropped_datagram_count += inspector_.get_held_frame_count();
+}
+
+void UdpFlow::add_datagram(ByteView datagram) {
+  last_activity_time_ = get_current_time();
+  // Every flow may hold one datagram, so other clients cannot use up its share.
+  const std::size_t held_count = inspector_.get_held_frame_count();
+  if (held_count >= kMaxHeldDatagramCount || inspector_.get_held_bytes() >= kMaxHeldBytes ||
+      (held_count > 0 && group_.held_bytes >= kMaxGroupHeldBytes)) {
+    ++service_.counters.dropped_datagram_count;
+    return;
+  }
+  if (held_count > 0) {
+    inspector_.hold_input(datagram);
+    return release_position_ ? update_wait() : resume_transfer();
+  }
+  follow_service_restart();
+  inspector_.add_input(datagram, last_activity_time_);
+  update_wait();
+}
+
+void UdpFlow::resume_transfer() {
+  last_activity_time_ = get_current_time();
+  follow_service_restart();
+  const ReleaseBatch& batch = batch_.emplace(ReleaseBatch{});
+  inspector_.release_frames(last_activity_time_);
+  const bool has_progressed = batch.reserved_bytes > 0;
+  if (has_progressed || !batch.is_full) leave_release_queue();
+  if (batch.is_full) {
+    auto& queue = group_.release_queue;
+    if (!release_position_) release_position_ = queue.insert(queue.end(), &resume_timer_);
+    if (queue.front() == &resume_timer_) {
+      resume_timer_.start(has_progressed ? Duration() : kReleasePollInterval);
+    }
+  }
+  batch_.reset();
+  update_wait();
+}
+
+bool UdpFlow::reserve_capacity(std::size_t datagram_bytes) {
+  if (!batch_) return true;
+  auto& [service_buffer, reserved_bytes, is_full] = *batch_;
+  if (reserved_bytes == 0 && open_backend()) {
+    service_buffer = query_udp_receive_buffer(group_.diagnostics_socket.get(),
+                                              get_local_address(backend_.get_descriptor()).data(),
+                                              unmap_address(*service_.backend).data());
+  }
+  const std::size_t required_bytes = estimate_buffer_bytes(datagram_bytes);
+  is_full = reserved_bytes >= kMaxReleaseBatchBytes;
+  if (service_buffer) {
+    const std::size_t used_bytes = service_buffer->used_bytes + reserved_bytes;
+    // An empty buffer accepts a datagram of any length.
+    is_full |= used_bytes > 0 &&
+               used_bytes + std::max(used_bytes, required_bytes) > service_buffer->capacity_bytes;
+  }
+  if (!is_full) reserved_bytes += required_bytes;
+  return !is_full;
+}
+
+void UdpFlow::leave_release_queue() {
+  if (!release_position_) return;
+  group_.release_queue.erase(*std::exchange(release_position_, std::nullopt));
+  if (!group_.release_queue.empty()) group_.release_queue.front()->start_if_idle();
+}
+
+void UdpFlow::abort_session() { group_.destroy_flow(addresses_); }
+
+// A new instance of the service has not seen the earlier datagrams, one of which may have killed
+// the old instance.
+void UdpFlow::follow_service_restart() {
+  if (!take_backend_change()) return;
+  backend_.close();
+  inspector_.restart_history(last_activity_time_);
+}
+
+void UdpFlow::update_wait() {
+  group_.held_bytes -= std::exchange(accounted_held_bytes_, inspector_.get_held_bytes());
+  group_.held_bytes += accounted_held_bytes_;
+  set_wait_reason(release_position_ ? WaitReason::Backend : get_inspector_wait_reason());
+}
+
+Result<> UdpFlow::open_backend() {
+  if (backend_.is_open()) return {};
+  return connect_to_backend().and_then([this](FileDescriptor descriptor) {
+    return backend_.open(std::move(descriptor), EventLoop::Trigger::WhileReadable);
+  });
+}
+
+void UdpFlow::send_to_backend(ByteView input) {
+  if (!open_backend()) ++service_.counters.connect_failure_count;
+  if (backend_.is_open() && send_some(backend_.get_descriptor(), input)) {
+    ++unanswered_count_;
+  } else {
+    ++service_.counters.dropped_datagram_count;
+  }
+}
+
+// Reads as many replies as are probably queued. The watch reports any others.
+void UdpFlow::relay_replies() {
+  last_activity_time_ = get_current_time();
+  const std::span<char> buffer = service_.resources.transfer_buffer;
+  for (auto count =
+           std::clamp<std::size_t>(std::exchange(unanswered_count_, 0), 1, kMaxRepliesPerEvent);
+       count > 0; --count) {
+    const SocketResult<std::size_t> length = receive_some(backend_.get_descriptor(), buffer);
+    if (!length) return;
+    inspector_.get_session().is_answered = true;
+    group_.send_reply({{buffer.data(), *length}, addresses_});
+  }
+}
+
+void UdpFlow::check_idle_timeout() {
+  const Duration timeout = service_.settings.udp_flow_timeout;
+  if (inspector_.get_held_frame_count() > 0) return idle_timer_.start(timeout);
+  const Duration idle_time = get_current_time() - last_activity_time_;
+  if (idle_time >= timeout) return abort_session();
+  idle_timer_.start(timeout - idle_time);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "guard/proxy/client_session.h"
+#include "platform/linux/network/datagram_batch.h"
+#include "platform/linux/network/socket_diagnostics.h"
+
+namespace tocsin {
+
+// What the flows of one UDP listener share.
+struct UdpFlowGroup {
+  std::size_t held_bytes = 0;
+  std::function<void(const DatagramAddresses&)> destroy_flow;
+  std::function<void(const Datagram&)> send_reply;
+  FileDescriptor diagnostics_socket = open_diagnostics_socket();
+  // The resume timers of the flows that wait for the service to read. Only the first one polls.
+  std::list<EventLoop::Timer*> release_queue;
+};
+
+// The datagrams of one client address and port. Each flow has its own socket to the service, so
+// the service can tell clients apart and its replies identify their client.
+// Held datagrams are released in batches, round-robin among flows, while the service's receive
+// buffer is under half full. The other half is for flows that hold nothing, which are not paced.
+class UdpFlow final : public ClientSession {
+ public:
+  // Datagrams that would wait beyond these limits are dropped.
+  static constexpr std::size_t kMaxHeldDatagramCount = 16384;
+  static constexpr std::size_t kMaxHeldBytes = std::size_t{2} << 20;
+  static constexpr std::size_t kMaxGroupHeldBytes = std::size_t{32} << 20;
+
+  UdpFlow(ServiceContext& service, UdpFlowGroup& group, const DatagramAddresses& addresses);
+  ~UdpFlow() override;
+
+  void add_datagram(ByteView datagram);
+  [[nodiscard]] const DatagramAddresses& get_addresses() const { return addresses_; }
+
+ private:
+  // The held datagrams that one call into the inspector releases.
+  struct ReleaseBatch {
+    std::optional<ReceiveBufferUsage> service_buffer;  // Before the first datagram.
+    std::size_t reserved_bytes = 0;
+    bool is_full = false;
+  };
+
+  void resume_transfer() override;
+  void abort_session() override;
+  void send_to_backend(ByteView input) override;
+  bool reserve_capacity(std::size_t datagram_bytes) override;
+
+  [[nodiscard]] Result<> open_backend();
+  void leave_release_queue();
+  void follow_service_restart();
+  void update_wait();
+  void relay_replies();
+  void check_idle_timeout();
+
+  UdpFlowGroup& group_;
+  DatagramAddresses addresses_;
+  EventLoop::Watch backend_;
+  EventLoop::Timer idle_timer_;
+  std::optional<ReleaseBatch> batch_;  // Present only within resume_transfer.
+  std::optional<std::list<EventLoop::Timer*>::iterator> release_position_;
+  TimePoint last_activity_time_;
+  std::size_t accounted_held_bytes_ = 0;
+  std::size_t unanswered_count_ = 0;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,45 @@
+#include "overlay/checks/check_budgets.h"
+
+namespace tocsin::overlay {
+
+using namespace std::chrono_literals;
+
+TimePoint CheckBudgets::get_available_time(CheckBudget budget, const Account& origin) const {
+  switch (budget) {
+    case CheckBudget::PerPeer:
+      return origin.other_build_check_budget.get_available_time();
+    case CheckBudget::OtherPeers:
+      return other_peers_.get_available_time();
+    case CheckBudget::OtherBuilds:
+      return other_builds_.get_available_time();
+    case CheckBudget::Repeated:
+      return repeated_.get_available_time();
+    case CheckBudget::Unlimited:
+      break;
+  }
+  return kDistantPast;
+}
+
+void CheckBudgets::take_token(CheckBudget budget, Account& origin) {
+  const TimePoint time = context_.current_time;
+  if (budget == CheckBudget::PerPeer) origin.other_build_check_budget.take_tokens(time);
+  if (budget == CheckBudget::OtherPeers) other_peers_.take_tokens(time);
+  if (budget == CheckBudget::OtherBuilds) other_builds_.take_tokens(time);
+  if (budget == CheckBudget::Repeated) repeated_.take_tokens(time);
+}
+
+void CheckBudgets::record_first_wasted_check() {
+  static_cast<void>(repeated_.try_take_tokens(context_.current_time));
+}
+
+void CheckBudgets::remove_bursts() {
+  // Jitter keeps hosts that were attacked together from checking together.
+  const auto draw_time = [&] {
+    return context_.current_time - 1s + context_.random.draw_duration(2s);
+  };
+  repeated_.take_all_tokens(draw_time());
+  other_peers_.take_all_tokens(draw_time());
+  other_builds_.take_all_tokens(draw_time());
+}
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,123 @@
+#include "overlay/flood/alert_router.h"
+
+#include <utility>
+
+namespace tocsin::overlay {
+namespace {
+
+Result<Alert> decode_record_alert(const Record& record) {
+  if (compute_alert_id(record.encoded_alert) != record.alert_id) {
+    return make_error("alert_id={} does not match the alert", record.alert_id.to_hex());
+  }
+  TOCSIN_ASSIGN_OR_RETURN(alert, decode_alert(record.encoded_alert));
+  if (alert.service != record.claim.service) {
+    return make_error("alert has service={}, but its claim has service={}", alert.service,
+                      record.claim.service);
+  }
+  return alert;
+}
+
+AlertSource classify_peer(const Peer& peer, const Claim& claim) {
+  const bool is_chosen = peer.interest >= Interest::Repair &&
+                         peer.runs_build(compute_build_key(claim.service, claim.build_id));
+  return is_chosen ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
+}
+
+}  // namespace
+
+bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t record_key) {
+  // An unknown origin is no fault of the sender, whose roster may be newer or older.
+  if ((log == LogKind::Relayed && submitted_statements_.get_value(record_key ^ offer.origin_id)) ||
+      !context_.membership->find_host(offer.origin_id)) {
+    return false;
+  }
+  return checks_.needs_alert(offer) ||
+         (should_relay(offer) && relay_.needs_record(offer, record_key));
+}
+
+Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Record& record) {
+  const bool is_relayed = log == LogKind::Relayed;
+  const AlertSource source = is_relayed ? AlertSource::Relay : classify_peer(peer, record.claim);
+  if (!is_relayed && checks_.is_suspended(record.origin_id, source)) return false;
+  const bool is_relayable = !record.signature.empty() && should_relay(record);
+  const std::uint64_t record_key = is_relayed || is_relayable ? compute_record_key(record) : 0;
+  if (is_relayed && !needs_alert(log, record, record_key)) {
+    ++context_.counters.duplicate_alert_count;
+    return true;
+  }
+  TOCSIN_ASSIGN_OR_RETURN(alert, decode_record_alert(record));
+  const bool needs_relay = is_relayable && relay_.needs_record(record, record_key);
+  if ((is_relayed || needs_relay) && !has_valid_signature(record)) {
+    return make_error("alert_id={} has an invalid signature", record.alert_id.to_hex());
+  }
+  if (needs_relay) relay_.submit_record(record, record_key);
+  if (is_relayed) submitted_statements_[record_key ^ record.origin_id] = true;
+  const bool is_accepted = checks_.submit_alert(record, std::move(alert), source,
+                                                is_relayable && relay_.has_record(record_key));
+  // A relayed alert that does not fit is dropped: its origin is over its quota.
+  return is_accepted || is_relayed;
+}
+
+void AlertRouter::relay_covered_record(const Record& record) {
+  if (record.signature.empty()) return;
+  const ServiceKeys& keys = context_.find_service(record.claim.service)->keys;
+  if (context_.peers.count_peers([&](const Peer& peer) { return peer.runs_other_build(keys); }) ==
+      0) {
+    return;
+  }
+  const std::uint64_t record_key = compute_record_key(record);
+  if (relay_.needs_record(record, record_key) && has_valid_signature(record)) {
+    relay_.submit_record(record, record_key);
+  }
+}
+
+void AlertRouter::handle_build_change() {
+  submitted_statements_ = {};
+  for (const AlertLog::Entry& entry : context_.logs.relayed.get_entries()) {
+    const Record record = entry.to_record();
+    submitted_statements_[compute_record_key(record) ^ record.origin_id] = checks_.submit_alert(
+        record, decode_alert(record.encoded_alert).value(), AlertSource::Relay, true);
+  }
+}
+
+void AlertRouter::add_stored_alert(const VerifiedAlert& alert) {
+  const std::uint64_t claim_key = compute_claim_key(alert.claim);
+  checks_.add_stored_alert(alert.alert_id, alert.claim, claim_key);
+  append_verified_record({.alert_id = alert.alert_id, .claim = alert.claim}, claim_key);
+}
+
+void AlertRouter::publish_record(Record record) {
+  checks_.add_proof(record.alert_id, record.claim);
+  const Bytes encoded_alert = std::exchange(record.encoded_alert, {});
+  record.alert_bytes = encoded_alert.size();
+  record.is_contested = checks_.has_seen_forgery();
+  const std::uint64_t claim_key = compute_claim_key(record.claim);
+  if (append_verified_record(std::move(record), claim_key)) {
+    sender_.push_newest_record(LogKind::Verified, encoded_alert);
+  }
+}
+
+bool AlertRouter::append_verified_record(Record record, std::uint64_t claim_key) {
+  const std::uint64_t record_key = mix_bits(claim_key) ^ std::hash<AlertId>{}(record.alert_id);
+  if (!context_.settings.is_flooding_enabled || !verified_record_keys_.insert(record_key).second) {
+    return false;
+  }
+  record.origin_id = context_.get_host_id(context_.self);
+  // Hosts prove a bug with different variants, so logs are reconciled by claim.
+  AlertLog& log = context_.logs.verified;
+  log.append_record(record, log.contains_key(claim_key) ? record_key : claim_key);
+  return true;
+}
+
+bool AlertRouter::should_relay(const Record& record) const {
+  return !context_.runs_claimed_build(record.claim) ||
+         (context_.settings.forwards_before_verifying && checks_.needs_alert(record));
+}
+
+bool AlertRouter::has_valid_signature(const Record& record) const {
+  const auto origin = context_.membership->find_host(record.origin_id);
+  return origin &&
+         context_.network.verify_statement(*origin, encode_statement(record), record.signature);
+}
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "overlay/checks/check_scheduler.h"
+#include "overlay/flood/relay_queue.h"
+
+namespace tocsin::overlay {
+
+// Validates records from peers and passes each to the check scheduler, the relay queue or both.
+// Appends this host's own proofs to the verified log.
+class AlertRouter {
+ public:
+  AlertRouter(Context& context, CheckScheduler& checks, RelayQueue& relay, LogSender& sender)
+      : context_(context), checks_(checks), relay_(relay), sender_(sender) {}
+
+  // Whether the alert of an offer is worth fetching. `record_key` is compute_record_key(offer).
+  [[nodiscard]] bool needs_alert(LogKind log, const Record& offer, std::uint64_t record_key);
+  // Returns false if a queue is full and the record should be requested again later. An error
+  // proves that `peer` is at fault.
+  [[nodiscard]] Result<bool> route_record(const Peer& peer, LogKind log, const Record& record);
+  // Relays an alert that a local filter covers, if it may matter to another build.
+  void relay_covered_record(const Record& record);
+
+  // Submits the relayed log again, for the new build to check.
+  void handle_build_change();
+
+  void add_stored_alert(const VerifiedAlert& alert);
+  // Requires alert_id, claim and encoded_alert.
+  void publish_record(Record record);
+
+ private:
+  // Returns false if the log already has the record.
+  bool append_verified_record(Record record, std::uint64_t claim_key);
+  [[nodiscard]] bool should_relay(const Record& record) const;
+  [[nodiscard]] bool has_valid_signature(const Record& record) const;
+
+  Context& context_;
+  CheckScheduler& checks_;
+  RelayQueue& relay_;
+  LogSender& sender_;
+  std::unordered_set<std::uint64_t> verified_record_keys_;  // Of alert ID and claim.
+  // Records with a valid signature that the scheduler has received, by record key and origin.
+  BoundedMap<std::uint64_t, bool, 4096> submitted_statements_;
+};
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,245 @@
+#include "overlay/flood/log_sender.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tocsin::overlay {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Repair waits until the flood is over. It has many more WAN links than the flood, so each of them
+// has its own random time.
+constexpr Duration kMinRepairDelay = 500ms;
+constexpr Duration kWanRepairJitter = 1800ms;
+constexpr Duration kSiteRepairJitter = 1200ms;
+constexpr Duration kFullLinkRetryDelay = 50ms;
+constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
+constexpr std::size_t kMaxWanAnnouncedRecordCount = 16;
+constexpr std::size_t kMaxInitialOfferCount = 4;
+constexpr std::array kLogKinds{LogKind::Verified, LogKind::Relayed};
+
+// A peer that has proved the claim of a verified record needs another variant only to relay it.
+bool has_equivalent_record(const Peer& peer, const Record& record, std::uint64_t claim_key) {
+  const SyncState& sync = peer.link.sync.verified;
+  return sync.received_claim_key == claim_key &&
+         (record.signature.empty() ||
+          sync.received_alert_key == std::hash<AlertId>{}(record.alert_id));
+}
+
+}  // namespace
+
+void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
+  const std::uint64_t head = context_.logs[log].get_head();
+  Record record = context_.logs[log].find_record(head).value();
+  if (record.signature.empty()) {
+    // A fleet with one build never relays, so only the origin of an alert pays for a signature.
+    const std::uint64_t build_key = compute_build_key(record.claim.service, record.claim.build_id);
+    const auto may_relay = [&](const Peer& peer) {
+      return peer.is_flooding() && !peer.runs_build(build_key);
+    };
+    if (!bridged_services_.empty() || context_.settings.forwards_before_verifying ||
+        context_.peers.count_peers(may_relay) > 0) {
+      sign_record(log, record);
+    }
+  }
+  RecordBatch batch{log, head - 1, head, head, false, {record}};
+  batch.records[0].encoded_alert = encoded_alert;
+  const Bytes message = encode_message(std::move(batch));
+  const std::uint64_t alert_key = std::hash<AlertId>{}(record.alert_id);
+  const std::uint64_t claim_key = compute_claim_key(record.claim);
+
+  for (const auto& peer : context_.peers) {
+    if (!peer->is_flooding()) continue;
+    SyncState& sync = peer->link.sync[log];
+    const bool has_alert = sync.received_alert_key == alert_key;
+    if (log == LogKind::Verified && has_equivalent_record(*peer, record, claim_key)) continue;
+    if (has_alert ||
+        (peer->is_remote && encoded_alert.size() > context_.settings.max_wan_push_bytes) ||
+        context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
+      send_offers(*peer, log);
+    } else {
+      sync.announced_head = head;
+      context_.send_encoded_message(*peer, message);
+    }
+  }
+  schedule_repair();
+}
+
+void LogSender::announce_records(LogKind log) {
+  for (const auto& peer : context_.peers) {
+    if (peer->is_flooding()) send_offers(*peer, log);
+  }
+  schedule_repair();
+}
+
+void LogSender::include_other_builds(const ServiceKeys& service) {
+  if (std::count(bridged_services_.begin(), bridged_services_.end(), service) == 0) {
+    bridged_services_.push_back(service);
+  }
+}
+
+void LogSender::handle_link_ready(Peer& peer) {
+  // Offering a short log saves catch-up one round trip. The first pong carries both heads.
+  if (context_.logs.verified.get_head() <= kMaxInitialOfferCount)
+    send_offers(peer, LogKind::Verified);
+  for (const LogKind log : kLogKinds) {
+    peer.link.sync[log].announced_head = context_.logs[log].get_head();
+  }
+}
+
+void LogSender::handle_ping(Peer& peer) {
+  const std::uint64_t head = context_.logs.verified.get_head();
+  if (head - peer.link.sync.verified.announced_head <= kMaxInitialOfferCount) {
+    send_offers(peer, LogKind::Verified);
+  }
+}
+
+void LogSender::announce_heads(Peer& peer) {
+  for (const LogKind log : kLogKinds) {
+    const std::uint64_t head = context_.logs[log].get_head();
+    if (std::exchange(peer.link.sync[log].announced_head, head) != head) {
+      context_.send_message(peer, RecordBatch{.log = log, .head = head});
+    }
+  }
+}
+
+void LogSender::handle_sync_request(Peer& peer, SyncRequest request) {
+  const LogKind log = request.log;
+  peer.link.sync[log].unanswered_request = std::make_unique<SyncRequest>(std::move(request));
+  answer_requests(peer, log);
+}
+
+Result<> LogSender::handle_fetch_request(Peer& peer, const FetchRequest& request) {
+  auto& sequences = peer.link.sync[request.log].requested_sequences;
+  sequences.insert(sequences.end(), request.sequences.begin(), request.sequences.end());
+  if (sequences.size() > kMaxRequestedSequenceCount) {
+    return make_error("requested_sequence_count={} exceeds the limit of {}", sequences.size(),
+                      kMaxRequestedSequenceCount);
+  }
+  answer_requests(peer, request.log);
+  return {};
+}
+
+void LogSender::run() {
+  if (await_time(repair_time_)) schedule_repair_offers();
+  for (const auto& peer : context_.peers) {
+    if (await_time(peer->link.repair_time)) send_repair_offers(*peer);
+    for (const LogKind log : kLogKinds) answer_requests(*peer, log);
+  }
+}
+
+void LogSender::schedule_repair() {
+  if (repair_time_ != kNever) return;
+  repair_time_ = get_time() + kMinRepairDelay;
+  schedule_run(repair_time_);
+}
+
+void LogSender::schedule_repair_offers() {
+  repair_time_ = kNever;
+  const TimePoint site_time = get_time() + context_.random.draw_duration(kSiteRepairJitter);
+  for (const auto& peer : context_.peers) {
+    const bool is_bridge =
+        std::any_of(bridged_services_.begin(), bridged_services_.end(),
+                    [&](const ServiceKeys& keys) { return peer->runs_other_build(keys); });
+    if (peer->link.repair_time == kNever &&
+        (is_bridge || peer->link.remote_state.interest >= Interest::Repair) &&
+        std::any_of(kLogKinds.begin(), kLogKinds.end(), [&](LogKind log) {
+          return peer->link.sync[log].announced_head != context_.logs[log].get_head();
+        })) {
+      peer->link.repair_time = peer->is_remote
+                                   ? get_time() + context_.random.draw_duration(kWanRepairJitter)
+                                   : site_time;
+    }
+  }
+  bridged_services_.clear();
+}
+
+void LogSender::send_repair_offers(Peer& peer) {
+  peer.link.repair_time = kNever;
+  AlertLog& log = context_.logs.verified;
+  const std::optional<Record> newest = log.find_record(log.get_head());
+  // Most repair links are mutual, so this halves the WAN traffic. The next pong announces the
+  // record.
+  const bool is_redundant = peer.is_remote && newest &&
+                            peer.link.sync.verified.announced_head + 1 == log.get_head() &&
+                            has_equivalent_record(peer, *newest, compute_claim_key(newest->claim));
+  if (!is_redundant) send_offers(peer, LogKind::Verified);
+  if (peer.link.remote_state.interest >= Interest::Repair) send_offers(peer, LogKind::Relayed);
+}
+
+void LogSender::send_offers(Peer& peer, LogKind log) {
+  const std::uint64_t head = context_.logs[log].get_head();
+  const std::uint64_t after_sequence = std::exchange(peer.link.sync[log].announced_head, head);
+  if (after_sequence == head) return;
+  if (head - after_sequence <=
+      (peer.is_remote ? kMaxWanAnnouncedRecordCount : kMaxBatchRecordCount)) {
+    context_.send_message(peer, context_.logs[log].list_offers({log, after_sequence}));
+  } else {
+    // The peer probably holds most of them, which a sync request finds out more cheaply.
+    context_.send_message(peer, RecordBatch{.log = log, .head = head});
+  }
+}
+
+void LogSender::answer_requests(Peer& peer, LogKind log) {
+  SyncState& sync = peer.link.sync[log];
+  while (sync.unanswered_request || !sync.requested_sequences.empty()) {
+    if (context_.network.get_queued_bytes(peer.index) >= kSendWatermarkBytes) {
+      schedule_run(kFullLinkRetryDelay);
+      return;
+    }
+    Account& account = *peer.account;
+    if (sync.unanswered_request) {
+      if (!await_time(account.answered_sync_budget.get_available_time())) return;
+      account.answered_sync_budget.take_tokens(get_time());
+      RecordBatch batch =
+          context_.logs[log].list_offers(*std::exchange(sync.unanswered_request, {}));
+      batch.is_sync_reply = true;
+      sync.announced_head = batch.head;
+      context_.send_message(peer, std::move(batch));
+    } else {
+      if (!await_time(account.upload_budget.get_available_time())) return;
+      const Bytes message =
+          encode_message(load_requested_records(peer, log, sync.requested_sequences));
+      account.upload_budget.take_tokens(get_time(), count_tokens(message.size()));
+      context_.send_encoded_message(peer, message);
+    }
+  }
+}
+
+RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
+                                              std::vector<std::uint64_t>& sequences) {
+  RecordBatch batch{.log = log};
+  std::size_t byte_count = 0;
+  auto sequence = sequences.begin();
+  for (; sequence != sequences.end() && byte_count < kSendWatermarkBytes &&
+         batch.records.size() + batch.missing_sequences.size() < kMaxBatchRecordCount;
+       ++sequence) {
+    std::optional<Record> record = context_.logs[log].find_record(*sequence);
+    std::optional<Bytes> encoded_alert;
+    if (record) {
+      encoded_alert = log == LogKind::Verified ? context_.host.load_alert(record->alert_id)
+                                               : record->encoded_alert;
+    }
+    if (!record || !encoded_alert) {
+      batch.missing_sequences.push_back(*sequence);
+      continue;
+    }
+    const std::uint64_t build_key =
+        compute_build_key(record->claim.service, record->claim.build_id);
+    if (!peer.runs_build(build_key)) sign_record(log, *record);
+    byte_count += encoded_alert->size();
+    batch.records.emplace_back(*record).encoded_alert = std::move(*encoded_alert);
+  }
+  sequences.erase(sequences.begin(), sequence);
+  return batch;
+}
+
+void LogSender::sign_record(LogKind log, Record& record) {
+  if (record.signature.empty()) {
+    record.signature = context_.network.sign_statement(encode_statement(record));
+    context_.logs[log].set_signature(record.sequence, record.signature);
+  }
+}
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,143 @@
+#include "overlay/flood/relay_queue.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+namespace tocsin::overlay {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kVariantRank = std::numeric_limits<std::uint32_t>::max();
+constexpr std::size_t kMaxBytes = std::size_t{4} << 20;
+constexpr std::size_t kMinRecordBytes = kMaxBytes / 1024;
+constexpr Duration kBatchInterval = 150ms;
+constexpr std::size_t kLargeFleetHostCount = 2000;
+constexpr std::int64_t kLargeFleetTokenCount = 125;
+
+struct Usage {
+  HostId origin_id = 0;
+  std::size_t alert_bytes = 0;
+};
+
+// If `items` exceed kMaxBytes, returns the oldest item of the origin that uses the most.
+template <typename Items, typename Projection>
+auto find_excess_item(Items& items, const Projection& get_usage) {
+  const auto count_bytes = [&](const auto& item) {
+    return std::max(get_usage(item).alert_bytes, kMinRecordBytes);
+  };
+  std::size_t total_bytes = 0;
+  for (const auto& item : items) total_bytes += count_bytes(item);
+  if (total_bytes <= kMaxBytes) return items.end();
+
+  std::map<HostId, std::size_t> bytes_by_origin;
+  for (const auto& item : items) bytes_by_origin[get_usage(item).origin_id] += count_bytes(item);
+  return std::max_element(items.begin(), items.end(), [&](const auto& first, const auto& second) {
+    return bytes_by_origin[get_usage(first).origin_id] <
+           bytes_by_origin[get_usage(second).origin_id];
+  });
+}
+
+}  // namespace
+
+bool RelayQueue::needs_record(const Record& record, std::uint64_t record_key) {
+  if (relayed_keys_.get_value(record_key) || context_.logs.relayed.contains_key(record_key) ||
+      context_.get_account(record.origin_id).relay_budget.get_available_time() > get_time()) {
+    return false;
+  }
+  // A queued copy that a hostile origin signed must not hold back an honest origin's.
+  return std::none_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+    return entry.record_key == record_key && entry.rank <= compute_rank(record);
+  });
+}
+
+bool RelayQueue::has_record(std::uint64_t record_key) const {
+  return relayed_keys_.get_value(record_key) ||
+         std::any_of(entries_.begin(), entries_.end(),
+                     [&](const Entry& entry) { return entry.record_key == record_key; });
+}
+
+void RelayQueue::submit_record(const Record& record, std::uint64_t record_key) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.record_key == record_key; });
+  entries_.push_back({record, record_key, compute_rank(record)});
+  Account& account = context_.get_account(record.origin_id);
+  account.relay_budget.take_tokens(get_time());
+  account.relay_count.add_event(get_time());
+  claim_counts_[compute_claim_key(record.claim)].add_event(get_time());
+  // The first variant waits too, until the flood of its claim is over.
+  if (entries_.back().rank == kVariantRank && entries_.size() == 1) {
+    static_cast<void>(variant_budget_.try_take_tokens(get_time()));
+  }
+
+  const auto get_usage = [](const Entry& entry) {
+    return Usage{entry.record.origin_id, entry.record.encoded_alert.size()};
+  };
+  for (auto excess = find_excess_item(entries_, get_usage); excess != entries_.end();
+       excess = find_excess_item(entries_, get_usage)) {
+    entries_.erase(excess);
+    ++context_.counters.dropped_alert_count;
+  }
+  schedule_run(push_budget_.get_available_time() <= get_time() ? 0ms : kBatchInterval);
+}
+
+void RelayQueue::run() {
+  bool has_unannounced_records = false;
+  while (!entries_.empty()) {
+    const auto best = std::min_element(
+        entries_.begin(), entries_.end(),
+        [](const Entry& first, const Entry& second) { return first.rank < second.rank; });
+    if (!take_token(best->rank)) break;
+    relayed_keys_[best->record_key] = true;
+    const Record& record = best->record;
+    context_.logs.relayed.append_record(record, best->record_key);
+    ++context_.counters.relayed_alert_count;
+    if (best->rank != kVariantRank && push_budget_.try_take_tokens(get_time())) {
+      sender_.push_newest_record(LogKind::Relayed, record.encoded_alert);
+    } else {
+      has_unannounced_records = true;
+    }
+    entries_.erase(best);
+  }
+  trim_log();
+  if (has_unannounced_records) sender_.announce_records(LogKind::Relayed);
+}
+
+std::uint32_t RelayQueue::compute_rank(const Record& record) {
+  constexpr std::uint32_t kRelaysPerClaim = 3;
+  const RecentCount claim_count = claim_counts_.get_value(compute_claim_key(record.claim));
+  if (!record.is_contested && claim_count.get_count(get_time()) >= kRelaysPerClaim) {
+    return kVariantRank;
+  }
+  return context_.get_account(record.origin_id).relay_count.get_count(get_time());
+}
+
+bool RelayQueue::take_token(std::uint32_t rank) {
+  const auto take_from = [&](auto& budget, std::int64_t token_count = 1) {
+    if (budget.try_take_tokens(get_time(), token_count)) return true;
+    schedule_run(std::max(budget.get_available_time(token_count), get_time() + kBatchInterval));
+    return false;
+  };
+  if (rank == 0) {
+    const bool is_large_fleet = context_.membership->get_host_count() > kLargeFleetHostCount;
+    // The burst of later alerts is for one busy honest origin, not for an attack by many. Jitter
+    // gives each host's budget a phase of its own.
+    static_cast<void>(
+        repeated_budget_.try_take_tokens(get_time() + context_.random.draw_duration(1s)));
+    return take_from(first_use_budget_, is_large_fleet ? kLargeFleetTokenCount : 1);
+  }
+  return rank == kVariantRank ? take_from(variant_budget_) : take_from(repeated_budget_);
+}
+
+void RelayQueue::trim_log() {
+  const auto& records = context_.logs.relayed.get_entries();
+  const auto get_usage = [](const AlertLog::Entry& entry) {
+    return Usage{entry.origin_id, entry.payload->encoded_alert.size()};
+  };
+  for (auto excess = find_excess_item(records, get_usage); excess != records.end();
+       excess = find_excess_item(records, get_usage)) {
+    context_.logs.relayed.remove_record(excess->sequence);
+  }
+}
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <vector>
+
+#include "overlay/bounded_map.h"
+#include "overlay/flood/log_sender.h"
+
+namespace tocsin::overlay {
+
+// Forwards signed alerts that this host cannot verify, by moving them into the relayed log.
+//
+// The origin with the fewest recent relays goes first, so sustained forgers cannot delay an honest
+// origin. First alerts leave at 125 per second, which drains 300 hostile origins within 3 s. No
+// affordable rate does that in a fleet of over 2,000 hosts, which uses one per second. An origin's
+// later alerts leave at one per second. Beyond three per claim, alerts that are not contested are
+// variants, which leave at one per 5 s. The queue and the log each hold at most 1,024 records and
+// 4 MiB, and evict from the origin that uses the most.
+class RelayQueue : public Component {
+ public:
+  RelayQueue(Context& context, LogSender& sender) : Component(context), sender_(sender) {}
+
+  // `record_key` is compute_record_key(record), and the origin must be in the roster.
+  [[nodiscard]] bool needs_record(const Record& record, std::uint64_t record_key);
+  [[nodiscard]] bool has_record(std::uint64_t record_key) const;
+  // Requires needs_record(), a valid signature and the encoded alert.
+  void submit_record(const Record& record, std::uint64_t record_key);
+
+ private:
+  struct Entry {
+    Record record;
+    std::uint64_t record_key = 0;
+    std::uint32_t rank = 0;  // The origin's earlier relays, or kVariantRank.
+  };
+
+  void run() override;
+  [[nodiscard]] std::uint32_t compute_rank(const Record& record);
+  [[nodiscard]] bool take_token(std::uint32_t rank);
+  void trim_log();
+
+  LogSender& sender_;
+  std::vector<Entry> entries_;
+  BoundedMap<std::uint64_t, bool, 8192> relayed_keys_;         // Outlasts eviction from the log.
+  BoundedMap<std::uint64_t, RecentCount, 4096> claim_counts_;  // By claim key.
+  TokenBucket<250, 8> first_use_budget_;
+  TokenBucket<8, 1000> repeated_budget_;
+  TokenBucket<1, 5000> variant_budget_;
+  TokenBucket<1, 5000> push_budget_;  // Beyond it, records are offered in batches.
+};
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,159 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/result.h"
+#include "overlay/flood/record.h"
+
+namespace tocsin::overlay {
+
+inline constexpr std::uint32_t kProtocolVersion = 1;
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{2} << 20;
+inline constexpr std::size_t kMaxBatchRecordCount = 64;
+inline constexpr std::size_t kMaxBucketCount = 512;
+inline constexpr std::size_t kMaxSignatureBytes = 64;
+inline constexpr std::size_t kRosterChunkBytes = std::size_t{128} << 10;
+inline constexpr std::size_t kMaxRosterTransferBytes = std::size_t{32} << 20;
+
+// What one side needs from a link. Each level includes the previous ones.
+enum class Interest : std::uint8_t {
+  None,    // The link closes when neither side needs it.
+  Link,    // Keep it open.
+  Repair,  // Announce new records after a delay.
+  Flood,   // Send new records at once, in both directions.
+};
+
+struct LinkState {
+  Interest interest = Interest::None;
+  bool is_closed = false;  // The sender's lease.
+
+  bool operator==(const LinkState&) const = default;
+};
+
+// The first message on a link. Repeated when the roster or the services change.
+struct Hello {
+  std::uint64_t roster_version = 0;
+  std::vector<ServiceKeys> services;
+  LinkState link_state;
+  std::uint32_t nonce = 0;  // Unless it is zero, the message is also a Ping.
+
+  bool operator==(const Hello&) const = default;
+};
+
+// The sender's quorum time, in a form that needs no common clock.
+struct QuorumReport {
+  using Age = std::chrono::duration<std::uint32_t, std::milli>;
+
+  Age quorum_age{};  // Rounded up.
+  Age pong_age{};    // Of the sender's last pong on this link, rounded down.
+
+  bool operator==(const QuorumReport&) const = default;
+};
+
+struct Ping {
+  std::uint32_t nonce = 0;
+  std::optional<QuorumReport> quorum_report;
+
+  bool operator==(const Ping&) const = default;
+};
+
+struct Pong {
+  std::uint32_t nonce = 0;
+  PerLog<std::uint64_t> heads;  // The newest sequence of each log.
+  std::optional<QuorumReport> quorum_report;
+
+  bool operator==(const Pong&) const = default;
+};
+
+// Contains every record in (after_sequence, through_sequence] that the receiver may lack. The range
+// is empty in the reply to a FetchRequest.
+struct RecordBatch {
+  LogKind log = LogKind::Verified;
+  std::uint64_t after_sequence = 0;
+  std::uint64_t through_sequence = 0;
+  std::uint64_t head = 0;
+  bool is_sync_reply = false;
+  std::vector<Record> records;
+  std::vector<std::uint64_t> missing_sequences;  // Requested, but evicted or unreadable.
+
+  bool operator==(const RecordBatch&) const = default;
+};
+
+// Requests offers for the records after after_sequence, except in buckets with an equal digest.
+struct SyncRequest {
+  LogKind log = LogKind::Verified;
+  std::uint64_t after_sequence = 0;
+  std::uint64_t salt = 0;
+  std::vector<std::uint64_t> bucket_digests;
+
+  bool operator==(const SyncRequest&) const = default;
+};
+
+struct FetchRequest {
+  LogKind log = LogKind::Verified;
+  std::vector<std::uint64_t> sequences;
+
+  bool operator==(const FetchRequest&) const = default;
+};
+
+// Asks for one of the receiver's peers that runs a build. There is no reply if it has none.
+struct CohortRequest {
+  std::uint64_t build_key = 0;
+
+  bool operator==(const CohortRequest&) const = default;
+};
+
+struct CohortReply {
+  std::uint64_t build_key = 0;
+  HostId host_id = 0;
+
+  bool operator==(const CohortReply&) const = default;
+};
+
+struct RosterRequest {
+  std::uint64_t offset = 0;
+
+  bool operator==(const RosterRequest&) const = default;
+};
+
+struct RosterChunk {
+  std::uint64_t roster_version = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t total_bytes = 0;
+  Bytes data;
+
+  bool operator==(const RosterChunk&) const = default;
+};
+
+struct ReportRequest {
+  bool operator==(const ReportRequest&) const = default;
+};
+
+struct Report {
+  Bytes content;
+
+  bool operator==(const Report&) const = default;
+};
+
+// Tells closed neighbours that a host of the site has reached another site again.
+struct RedialHint {
+  bool operator==(const RedialHint&) const = default;
+};
+
+// std::monostate is a message type from a later release, which receivers ignore.
+using Message = std::variant<std::monostate, Hello, LinkState, Ping, Pong, RecordBatch, SyncRequest,
+                             FetchRequest, CohortRequest, CohortReply, RosterRequest, RosterChunk,
+                             ReportRequest, Report, RedialHint>;
+
+[[nodiscard]] Bytes encode_message(const Message& message);
+// Validates untrusted bytes, with memory use proportional to their size. It does not decode the
+// alerts inside records.
+[[nodiscard]] Result<Message> decode_message(ByteView encoding);
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,61 @@
+#include "platform/linux/confinement/proxy_confinement.h"
+
+#include <fcntl.h>
+#include <linux/netlink.h>
+#include <linux/sockios.h>
+#include <seccomp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "platform/linux/confinement/seccomp.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::array kAllowedCalls = {
+    // Sockets and the event loop.
+    SCMP_SYS(recvfrom), SCMP_SYS(sendto), SCMP_SYS(recvmsg), SCMP_SYS(sendmmsg), SCMP_SYS(accept4),
+    SCMP_SYS(connect), SCMP_SYS(bind), SCMP_SYS(listen), SCMP_SYS(shutdown), SCMP_SYS(close),
+    SCMP_SYS(setsockopt), SCMP_SYS(getsockname), SCMP_SYS(epoll_create1), SCMP_SYS(epoll_ctl),
+    SCMP_SYS(epoll_wait), SCMP_SYS(epoll_pwait), SCMP_SYS(recvmmsg),
+    // Memory.
+    SCMP_SYS(brk), SCMP_SYS(mmap), SCMP_SYS(munmap), SCMP_SYS(mremap), SCMP_SYS(madvise),
+    // The language runtime and diagnostics.
+    SCMP_SYS(clock_gettime), SCMP_SYS(getrandom), SCMP_SYS(futex), SCMP_SYS(write),
+    SCMP_SYS(writev), SCMP_SYS(getpid), SCMP_SYS(gettid), SCMP_SYS(rt_sigprocmask),
+    SCMP_SYS(rt_sigreturn), SCMP_SYS(sigaltstack), SCMP_SYS(restart_syscall), SCMP_SYS(exit_group),
+    // SplicePipe.
+    SCMP_SYS(pipe2), SCMP_SYS(splice), SCMP_SYS(read), SCMP_SYS(rt_sigaction)};
+
+constexpr scmp_datum_t kSocketTypeMask = 0xf;
+
+}  // namespace
+
+Result<> confine_proxy_process() {
+  using Condition = ArgumentCondition::Kind;
+  SeccompPolicy policy(SyscallAction::return_error(EPERM));
+  for (const int number : kAllowedCalls) policy.add_rule(kAllowSyscall, number);
+  for (const std::uint64_t family : {AF_INET, AF_INET6}) {
+    for (const std::uint64_t type : {SOCK_STREAM, SOCK_DGRAM}) {
+      policy.add_rule(
+          kAllowSyscall, SCMP_SYS(socket),
+          {{0, Condition::Equal, family}, {1, Condition::MaskedEqual, type, kSocketTypeMask}});
+    }
+  }
+  policy.add_rule(kAllowSyscall, SCMP_SYS(socket),
+                  {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_SOCK_DIAG}});
+  policy.add_rule(kAllowSyscall, SCMP_SYS(ioctl), {{1, Condition::Equal, SIOCOUTQ}});
+  policy.add_rule(kAllowSyscall, SCMP_SYS(getsockopt),
+                  {{1, Condition::Equal, SOL_SOCKET}, {2, Condition::Equal, SO_INCOMING_CPU}});
+  policy.add_rule(kAllowSyscall, SCMP_SYS(fcntl), {{1, Condition::Equal, F_SETPIPE_SZ}});
+  policy.add_rule(kAllowSyscall, SCMP_SYS(tgkill),
+                  {{0, Condition::Equal, static_cast<std::uint64_t>(getpid())}});  // abort
+  policy.add_rule(kAllowSyscall, SCMP_SYS(prlimit64), {{0, Condition::Equal, 0}});
+  TOCSIN_ASSIGN_OR_RETURN(program, policy.compile());
+  return program.install();
+}
+
+}  // namespace tocsin

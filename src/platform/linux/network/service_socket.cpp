@@ -1,0 +1,107 @@
+#include "platform/linux/network/service_socket.h"
+
+#include <arpa/inet.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstring>
+
+#include "platform/linux/network/socket_option.h"
+
+namespace tocsin {
+namespace {
+
+int get_integer_option(int socket, int level, int option) {
+  int value = -1;
+  socklen_t length = sizeof(value);
+  getsockopt(socket, level, option, &value, &length);
+  return value;
+}
+
+template <typename Address>
+ByteView view_address(const Address& address) {
+  return {reinterpret_cast<const char*>(&address), sizeof(address)};
+}
+
+}  // namespace
+
+std::optional<Endpoint> decode_socket_address(ByteView address) {
+  sockaddr_in ipv4{};
+  sockaddr_in6 ipv6{};
+  if (address.size() < sizeof(ipv4)) return std::nullopt;
+  std::memcpy(&ipv4, address.data(), sizeof(ipv4));
+  std::memcpy(&ipv6, address.data(), std::min(address.size(), sizeof(ipv6)));
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  // bind accepts AF_UNSPEC for the IPv4 wildcard address.
+  if (ipv4.sin_family == AF_INET || ipv4.sin_family == AF_UNSPEC) {
+    inet_ntop(AF_INET, &ipv4.sin_addr, text.data(), text.size());
+  } else if (ipv6.sin6_family != AF_INET6) {
+    return std::nullopt;
+  } else if (IN6_IS_ADDR_V4MAPPED(&ipv6.sin6_addr)) {
+    inet_ntop(AF_INET, &ipv6.sin6_addr.s6_addr32[3], text.data(), text.size());
+  } else {
+    inet_ntop(AF_INET6, &ipv6.sin6_addr, text.data(), text.size());
+  }
+  return Endpoint{text.data(), ntohs(ipv4.sin_port)};
+}
+
+std::optional<Protocol> get_socket_protocol(int socket) {
+  const int protocol = get_integer_option(socket, SOL_SOCKET, SO_PROTOCOL);
+  if (protocol == IPPROTO_TCP || protocol == IPPROTO_MPTCP) return Protocol::Tcp;
+  if (protocol == IPPROTO_UDP) return Protocol::Udp;
+  return std::nullopt;
+}
+
+std::optional<Endpoint> get_bound_endpoint(int socket) {
+  sockaddr_storage address{};
+  socklen_t length = sizeof(address);
+  if (getsockname(socket, reinterpret_cast<sockaddr*>(&address), &length) != 0) return std::nullopt;
+  return decode_socket_address(view_address(address));
+}
+
+int bind_socket_address(int socket, ByteView address) {
+  const auto* socket_address = reinterpret_cast<const sockaddr*>(address.data());
+  return bind(socket, socket_address, address.size()) == 0 ? 0 : errno;
+}
+
+int bind_private_endpoint(int socket, const Endpoint& endpoint) {
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR);
+  if (get_integer_option(socket, SOL_SOCKET, SO_DOMAIN) == AF_INET) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
+    if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) return EINVAL;
+    return bind_socket_address(socket, view_address(address));
+  }
+  set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  const std::string text = "::ffff:" + endpoint.address;
+  sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
+  if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return EINVAL;
+  return bind_socket_address(socket, view_address(address));
+}
+
+Result<FileDescriptor> reserve_port(Protocol protocol, std::uint16_t port) {
+  const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
+  FileDescriptor reservation(socket(AF_INET, type | SOCK_CLOEXEC, 0));
+  sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}};
+  auto* const socket_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t length = sizeof(address);
+  // Binding without SO_REUSEADDR fails if anything else has the port. A UDP socket that is
+  // connected to itself matches no client's datagram.
+  if (bind(reservation.get(), socket_address, length) != 0 ||
+      getsockname(reservation.get(), socket_address, &length) != 0 ||
+      (protocol == Protocol::Udp && connect(reservation.get(), socket_address, length) != 0)) {
+    return make_system_error("cannot reserve port={}", port);
+  }
+  set_option(reservation.get(), SOL_SOCKET, SO_REUSEADDR);
+  return reservation;
+}
+
+Result<PeerCredentials> read_peer_credentials(int socket) {
+  ucred credentials{};
+  socklen_t length = sizeof(credentials);
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &length) != 0) {
+    return make_system_error("cannot read the peer's credentials");
+  }
+  return PeerCredentials{credentials.pid, credentials.uid};
+}
+
+}  // namespace tocsin

@@ -1,0 +1,148 @@
+#include "platform/linux/process/procfs.h"
+
+#include <fcntl.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <ctime>
+
+#include "platform/files.h"
+
+namespace tocsin {
+namespace {
+
+// Reads a file that fits one read, which takes fewer syscalls than read_file.
+std::string read_task_file(int task_id, std::string_view name) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", task_id, name);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 1024> buffer;
+  const ssize_t length = read(file.get(), buffer.data(), buffer.size());
+  return length > 0 ? std::string(buffer.data(), length) : std::string();
+}
+
+// Removes and returns the text before the first separator.
+std::string_view take_field(std::string_view& text, char separator = ' ') {
+  const std::string_view field = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), field.size() + 1));
+  return field;
+}
+
+std::uint64_t parse_number(std::string_view text, int base) {
+  if (text.starts_with("0x")) text.remove_prefix(2);
+  std::uint64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value, base);
+  return value;
+}
+
+std::string remove_deleted_suffix(std::string_view path) {
+  constexpr std::string_view kSuffix = " (deleted)";
+  if (path.ends_with(kSuffix)) path.remove_suffix(kSuffix.size());
+  return std::string(path);
+}
+
+MemoryMapping parse_mapping(std::string_view line) {
+  MemoryMapping mapping;
+  mapping.start = parse_number(take_field(line, '-'), 16);
+  mapping.end = parse_number(take_field(line), 16);
+  const std::string_view permissions = take_field(line);
+  mapping.is_writable = permissions.find('w') != std::string_view::npos;
+  mapping.is_executable = permissions.find('x') != std::string_view::npos;
+  mapping.is_inaccessible = permissions.starts_with("---");
+  mapping.is_shared = permissions.ends_with('s');
+  mapping.file_offset = parse_number(take_field(line), 16);
+  const std::uint64_t device_major = parse_number(take_field(line, ':'), 16);
+  mapping.device = makedev(device_major, parse_number(take_field(line), 16));
+  mapping.inode = parse_number(take_field(line), 10);
+  line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
+  mapping.path = remove_deleted_suffix(line);
+  return mapping;
+}
+
+}  // namespace
+
+std::vector<MemoryMapping> read_memory_mappings(int task_id) {
+  const Bytes content = read_file(fmt::format("/proc/{}/maps", task_id)).value_or("");
+  std::vector<MemoryMapping> mappings;
+  for (std::string_view text = content; !text.empty();) {
+    mappings.push_back(parse_mapping(take_field(text, '\n')));
+  }
+  return mappings;
+}
+
+bool has_populated_page(int task_id, std::uint64_t address, std::uint64_t size) {
+  constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
+  const std::uint64_t page_bytes = sysconf(_SC_PAGESIZE);
+  const FileDescriptor file(
+      open(fmt::format("/proc/{}/pagemap", task_id).c_str(), O_RDONLY | O_CLOEXEC));
+  std::vector<std::uint64_t> entries(size / page_bytes, kPresentOrSwapped);
+  std::ignore = pread(file.get(), entries.data(), entries.size() * sizeof(std::uint64_t),
+                      static_cast<off_t>(address / page_bytes * sizeof(std::uint64_t)));
+  return std::ranges::any_of(entries,
+                             [](std::uint64_t entry) { return (entry & kPresentOrSwapped) != 0; });
+}
+
+char read_task_state(int task_id) {
+  const std::string content = read_task_file(task_id, "stat");
+  const std::size_t name_end = content.rfind(") ");  // The name may itself contain ") ".
+  return name_end == std::string::npos ? 'X' : content[name_end + 2];
+}
+
+std::optional<BlockedSyscall> read_blocked_syscall(int task_id) {
+  const std::string content = read_task_file(task_id, "syscall");
+  if (content.empty() || content.starts_with("running") || content.starts_with("-1")) {
+    return std::nullopt;
+  }
+  std::string_view text = content;
+  BlockedSyscall blocked;
+  blocked.number = static_cast<std::int64_t>(parse_number(take_field(text), 10));
+  for (std::uint64_t& argument : blocked.arguments) argument = parse_number(take_field(text), 16);
+  blocked.stack_pointer = parse_number(take_field(text), 16);
+  return blocked;
+}
+
+std::string read_status_field(int task_id, std::string_view field_name) {
+  const Bytes content = read_file(fmt::format("/proc/{}/status", task_id)).value_or("");
+  for (std::string_view text = content; !text.empty();) {
+    std::string_view line = take_field(text, '\n');
+    if (take_field(line, ':') != field_name) continue;
+    take_field(line, '\t');
+    return std::string(line);
+  }
+  return {};
+}
+
+int read_status_number(int task_id, std::string_view field_name) {
+  return static_cast<int>(parse_number(read_status_field(task_id, field_name), 10));
+}
+
+std::string read_task_link(int task_id, std::string_view link_name) {
+  std::error_code error;
+  const Path link = fmt::format("/proc/{}/{}", task_id, link_name);
+  return remove_deleted_suffix(std::filesystem::read_symlink(link, error).native());
+}
+
+std::uint64_t read_signal_set(int task_id, std::string_view field_name) {
+  return parse_number(read_status_field(task_id, field_name), 16);
+}
+
+bool has_signal_handler(int task_id, int signal_number) {
+  return (read_signal_set(task_id, "SigCgt") >> (signal_number - 1) & 1) != 0;
+}
+
+Duration read_process_cpu_time(int process_id) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(process_id, &clock) == 0) clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+std::uint64_t read_resident_bytes(int task_id) {
+  const std::string content = read_task_file(task_id, "statm");
+  std::string_view text = content;
+  take_field(text);  // The virtual size.
+  return parse_number(take_field(text), 10) * sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace tocsin

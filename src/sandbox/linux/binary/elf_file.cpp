@@ -1,0 +1,36 @@
+#include "sandbox/linux/binary/elf_file.h"
+
+#include <climits>
+
+#include "platform/linux/io/open_file.h"
+
+namespace tocsin {
+
+Result<ElfFile> ElfFile::open(const Path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(file, open_regular_file(path));
+  elf_version(EV_CURRENT);
+  ElfFile elf;
+  elf.handle_.reset(elf_begin(file.get(), ELF_C_READ_MMAP, nullptr));
+  elf.file_ = std::move(file);
+  if (elf_kind(elf.get_handle()) != ELF_K_ELF) {
+    return make_error("path={} is not an ELF file", path.string());
+  }
+  return elf;
+}
+
+std::optional<GElf_Phdr> ElfFile::find_segment(std::uint32_t type) const {
+  GElf_Phdr segment{};
+  for (int index = 0; gelf_getphdr(get_handle(), index, &segment) != nullptr; ++index) {
+    if (segment.p_type == type) return segment;
+  }
+  return std::nullopt;
+}
+
+std::string ElfFile::read_interpreter() const {
+  const auto segment = find_segment(PT_INTERP);
+  if (!segment) return {};
+  const Bytes content = read_open_file(file_.get(), segment->p_offset, PATH_MAX).value_or("");
+  return content.substr(0, content.find('\0'));
+}
+
+}  // namespace tocsin

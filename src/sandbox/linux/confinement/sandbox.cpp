@@ -1,0 +1,244 @@
+#include "sandbox/linux/confinement/sandbox.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "platform/clock.h"
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/network/replica_network.h"
+#include "platform/linux/process/cpu_affinity.h"
+#include "sandbox/linux/confinement/sandbox_launcher.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kQuotedOutputBytes = 600;
+
+// The replay enforces the exact limits; these hold even while its process is stopped. The init
+// process cannot hold them, because its CPU time accumulates and it has a copy of the pool's
+// memory.
+void limit_process(int process_id, const ReplicaLimits& limits) {
+  const auto cpu_seconds =
+      std::chrono::ceil<std::chrono::seconds>(limits.startup_timeout + limits.replay_cpu_limit)
+          .count();
+  set_resource_limit(process_id, RLIMIT_CPU, cpu_seconds, cpu_seconds);
+  // RLIMIT_DATA counts reserved memory, such as whole thread stacks.
+  const std::uint64_t data_bytes = 8 * limits.max_memory_bytes;
+  set_resource_limit(process_id, RLIMIT_DATA, data_bytes, data_bytes);
+}
+
+Error describe_setup_failure(const Error& reason) {
+  return {"cannot set up a sandbox: " + reason.message};
+}
+
+}  // namespace
+
+void SandboxContext::wait_for_activity(pollfd& entry, Duration timeout) {
+  std::array<pollfd, 2> entries = {entry, {child_signals.get_descriptor(), POLLIN, 0}};
+  poll_descriptors(entries, timeout);
+  entry = entries[0];
+  if (entries[1].revents != 0 && child_signals.take_signal()) ++event_generation;
+}
+
+Result<std::unique_ptr<Sandbox>> Sandbox::create(SandboxContext& context) {
+  TOCSIN_ASSIGN_OR_RETURN(channel, create_socket_pair());
+  TOCSIN_ASSIGN_OR_RETURN(
+      process_id, context.launcher_socket.is_valid()
+                      ? request_sandbox_init(context.launcher_socket.get(), channel.second.get())
+                      : fork_sandbox_init(context.spec, context.policy, channel.second.get()));
+  channel.second.reset();
+  start_process_group(process_id);
+  auto sandbox = std::make_unique<Sandbox>(context, process_id, std::move(channel.first));
+  TOCSIN_RETURN_IF_ERROR(
+      receive_init_status(sandbox->channel_.get()).map_error(describe_setup_failure));
+  if (const Result<> seized = seize_process(process_id); !seized) {
+    // An init process that has already failed cannot be seized, and has sent the reason.
+    if (!wait_until_readable(sandbox->channel_.get(), {})) return forward_error(seized);
+    return forward_error(receive_replay_descriptors(sandbox->channel_.get(), process_id));
+  }
+  return sandbox;
+}
+
+Sandbox::Sandbox(SandboxContext& context, int init_process_id, FileDescriptor channel)
+    : context_(context), tasks_(init_process_id), channel_(std::move(channel)) {}
+
+Result<> Sandbox::start_replica() {
+  replica_ = {get_current_time()};
+  replica_.port.emplace(context_.spec.protocol, Endpoint{"127.0.0.1", context_.spec.port});
+  state_ = State::Starting;
+  // If the init process has failed, advance_state reports its reason.
+  const Result<> requested = request_replica(channel_.get());
+  return requested || wait_until_readable(channel_.get(), {}) ? Result<>() : requested;
+}
+
+void Sandbox::mark_in_use(ReplicaUse use) {
+  state_ = State::InUse;
+  if (use != ReplicaUse::TracingOnly || replica_.checkpoint) return;
+  if (const std::vector<int> process_ids = tasks_.get_process_ids(); process_ids.size() == 1) {
+    replica_.checkpoint = Checkpoint::create(process_ids.front(), tasks_.get_task_ids());
+  }
+}
+
+void Sandbox::release_replica() {
+  state_ = State::Used;
+  is_reused_ = true;
+  if (replica_.checkpoint && replica_.checkpoint->can_restore()) return;
+  replica_.checkpoint.reset();
+  std::ranges::for_each(tasks_.get_task_ids(), interrupt_task);
+}
+
+Result<> Sandbox::advance_state() {
+  if (can_restore()) return restore_replica();
+  if (state_ == State::Used || state_ == State::Stopping) return advance_teardown();
+  if (state_ == State::Starting || state_ == State::Freezing) return advance_startup();
+  return {};
+}
+
+Result<> Sandbox::restore_replica() {
+  const std::vector<int> task_ids = tasks_.get_task_ids();
+  const CpuPinning pinning(task_ids);
+  if (!replica_.checkpoint->restore_process(tasks_.get_init_process_id())) {
+    return make_error("cannot restore the replica to its checkpoint");
+  }
+  replica_.frozen_ids = {task_ids.begin(), task_ids.end()};
+  state_ = State::Restored;
+  if (context_.spec.protocol == Protocol::Udp) return {};
+  TOCSIN_RETURN_IF_ERROR(disconnect_socket(replica_.descriptors.client.get()));
+  return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
+}
+
+Result<> Sandbox::advance_teardown() {
+  if (std::exchange(state_, State::Stopping) == State::Used) tasks_.kill_service();
+  while (const auto event = tasks_.poll_event(context_.event_generation)) {
+    if (!event->is_termination()) tasks_.kill_service();
+  }
+  if (!tasks_.is_init_alive()) return make_error("the sandbox's init process has ended");
+  if (tasks_.get_tasks().empty()) {
+    replica_ = {};
+    state_ = State::Vacant;
+  }
+  return {};
+}
+
+Result<> Sandbox::advance_startup() {
+  while (const auto event = tasks_.poll_event(context_.event_generation))
+    handle_startup_event(*event);
+  TOCSIN_RETURN_IF_ERROR(check_startup());
+  if (state_ == State::Freezing) {
+    if (replica_.frozen_ids.size() != tasks_.get_tasks().size()) return {};
+    state_ = State::Warm;
+    // The connection waits in the listen queue, so the service's timeouts do not start yet.
+    return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
+  }
+  if (auto waits = replica_.listen_time ? scan_tasks() : std::nullopt) {
+    replica_.waits = std::move(*waits);
+    state_ = State::Freezing;
+    for (const auto& [task_id, task] : tasks_.get_tasks()) {
+      interrupt_task(task_id);
+      // A main thread that has exited never stops.
+      if (task_id == task.process_id && tasks_.get_tasks().size() > 1 &&
+          read_task_state(task_id) == 'Z') {
+        replica_.frozen_ids.insert(task_id);
+      }
+    }
+  }
+  return {};
+}
+
+Duration Sandbox::get_advance_timeout() const {
+  if (state_ != State::Starting && state_ != State::Freezing) return Duration::max();
+  const TimePoint current_time = get_current_time();
+  if (state_ == State::Starting && replica_.listen_time) {
+    return get_scan_interval(current_time - *replica_.listen_time);
+  }
+  return replica_.start_time + context_.spec.settings.limits.startup_timeout - current_time;
+}
+
+std::optional<std::vector<TimedWait>> Sandbox::scan_tasks(int excluded_task_id) const {
+  std::vector<int> task_ids = tasks_.get_task_ids();
+  std::erase(task_ids, excluded_task_id);
+  std::vector<int> process_ids = tasks_.get_process_ids();
+  if (!context_.spec.settings.backend_stubs.empty()) {
+    task_ids.push_back(tasks_.get_init_process_id());
+    process_ids.push_back(tasks_.get_init_process_id());
+  }
+  if (task_ids.empty()) return std::vector<TimedWait>();
+  return scan_blocked_tasks(task_ids, process_ids);
+}
+
+void Sandbox::handle_startup_event(const TaskEvent& event) {
+  if (event.is_termination()) {
+    replica_.last_termination = event;
+    replica_.frozen_ids.erase(event.task_id);
+    return;
+  }
+  if (state_ == State::Freezing && event.kind == TaskEventKind::Interrupted) {
+    rewind_interrupted_syscall(event.task_id);
+    replica_.frozen_ids.insert(event.task_id);
+    return;
+  }
+  if (event.kind == TaskEventKind::Seccomp) observe_startup_syscall(event.task_id);
+  if (event.kind == TaskEventKind::Exec)
+    limit_process(event.task_id, context_.spec.settings.limits);
+  resume_replica_task(event);
+  if (state_ == State::Freezing) interrupt_task(event.task_id);  // Any stop cancels an interrupt.
+}
+
+void Sandbox::observe_syscall(int task_id, const Registers& registers) {
+  replica_.has_signal_descriptor |=
+      registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
+  if (registers.orig_rax != SYS_flock && registers.orig_rax != SYS_fcntl) return;
+  const Path file = fmt::format("/proc/{}/fd/{}", task_id, static_cast<int>(registers.rdi));
+  if (!is_on_writable_mount(file)) skip_syscall(task_id, registers, 0);
+}
+
+void Sandbox::observe_startup_syscall(int task_id) {
+  const auto registers = read_registers(task_id);
+  if (!registers) return;
+  observe_syscall(task_id, *registers);
+  replica_.port->handle_syscall(task_id, tasks_.get_tasks().at(task_id).process_id, *registers);
+  if (replica_.port->is_listening()) replica_.listen_time = get_current_time();
+}
+
+Result<> Sandbox::check_startup() {
+  // The init process answers before it creates the service's first task, or before it exits.
+  const bool has_started = !tasks_.get_tasks().empty() || replica_.last_termination.task_id != 0;
+  while (!tasks_.is_init_alive() || (has_started && !replica_.descriptors.client.is_valid())) {
+    TOCSIN_ASSIGN_OR_RETURN(descriptors,
+                            receive_replay_descriptors(channel_.get(), tasks_.get_init_process_id())
+                                .map_error(describe_setup_failure));
+    replica_.descriptors = std::move(descriptors);
+  }
+  if (has_started && tasks_.get_tasks().empty()) {
+    return tl::make_unexpected(
+        describe_startup_failure(describe_termination(replica_.last_termination)));
+  }
+  const Duration timeout = context_.spec.settings.limits.startup_timeout;
+  if (get_current_time() < replica_.start_time + timeout) return {};
+  return tl::make_unexpected(describe_startup_failure(fmt::format(
+      "did not wait for input on {} port={} within startup_timeout={}ms",
+      to_string(context_.spec.protocol), context_.spec.port, to_milliseconds(timeout))));
+}
+
+Error Sandbox::describe_startup_failure(const std::string& reason) const {
+  std::string message = fmt::format("the replica of program={} {}", context_.spec.program, reason);
+  const std::uint64_t output_bytes =
+      read_file_metadata(replica_.descriptors.output.get()).size_bytes;
+  if (output_bytes > 0) {
+    const std::uint64_t offset = output_bytes - std::min(output_bytes, kQuotedOutputBytes);
+    const Bytes output =
+        read_open_file(replica_.descriptors.output.get(), offset, kQuotedOutputBytes).value_or("");
+    message += fmt::format("; its output ends with \"{}\"", escape_bytes(output, output.size()));
+  }
+  if (!context_.spec.unlisted_files.empty()) {
+    message += fmt::format("; the live service reads files that replica.files does not list: {}",
+                           fmt::join(context_.spec.unlisted_files, ", "));
+  }
+  return {message};
+}
+
+}  // namespace tocsin

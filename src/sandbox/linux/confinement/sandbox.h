@@ -1,0 +1,116 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "platform/linux/process/process_control.h"
+#include "sandbox/linux/binary/stack_unwinder.h"
+#include "sandbox/linux/confinement/sandbox_init.h"
+#include "sandbox/linux/replay/blocked_tasks.h"
+#include "sandbox/linux/replay/replica.h"
+#include "sandbox/linux/replay/task_table.h"
+#include "sandbox/linux/spec/private_port.h"
+
+namespace tocsin {
+
+// What the sandboxes of one pool share.
+struct SandboxContext {
+  ReplicaSpec spec;
+  SeccompProgram policy;
+  FileDescriptor launcher_socket;  // Set if the pool's owner is confined.
+  SignalReceiver child_signals;
+  StackUnwinder unwinder;
+
+  std::uint64_t event_generation = 0;  // Changes whenever there may be a new task event.
+
+  // Waits for SIGCHLD or for `entry`.
+  void wait_for_activity(pollfd& entry, Duration timeout);
+};
+
+// One set of namespaces with its init process. It holds one replica at a time and is reused for the
+// next, because creating and destroying namespaces costs more than starting a small service and is
+// serialised by kernel-wide locks.
+class Sandbox {
+ public:
+  enum class State : std::uint8_t {
+    Vacant,
+    Starting,
+    Freezing,
+    Warm,
+    InUse,
+    Used,
+    Stopping,
+    Restored
+  };
+
+  // `context` must outlive the sandbox.
+  [[nodiscard]] static Result<std::unique_ptr<Sandbox>> create(SandboxContext& context);
+  Sandbox(SandboxContext& context, int init_process_id, FileDescriptor channel);
+  Sandbox(const Sandbox&) = delete;
+  Sandbox& operator=(const Sandbox&) = delete;
+  ~Sandbox() { tasks_.kill_sandbox(); }
+
+  // Vacant to Starting.
+  [[nodiscard]] Result<> start_replica();
+  // Moves from Used to Restored, from Used through Stopping to Vacant, or from Starting through
+  // Freezing to Warm. Only restoring blocks. After an error the sandbox must be destroyed.
+  [[nodiscard]] Result<> advance_state();
+  // The longest time that may pass before the next advance_state if no task event occurs.
+  [[nodiscard]] Duration get_advance_timeout() const;
+  // Warm or Restored to InUse.
+  void mark_in_use(ReplicaUse use);
+  // InUse to Used. The service stops running, and advance_state does the rest.
+  void release_replica();
+  [[nodiscard]] bool can_restore() const { return state_ == State::Used && replica_.checkpoint; }
+
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_reused() const { return is_reused_; }
+
+  // For the replay of a replica that is InUse.
+  [[nodiscard]] SandboxContext& get_context() const { return context_; }
+  [[nodiscard]] Checkpoint* get_checkpoint() const { return replica_.checkpoint.get(); }
+  [[nodiscard]] TaskTable& get_tasks() { return tasks_; }
+  [[nodiscard]] const ReplayDescriptors& get_descriptors() const { return replica_.descriptors; }
+  [[nodiscard]] const Endpoint& get_server_endpoint() const {
+    return replica_.port->get_endpoint();
+  }
+  [[nodiscard]] const std::vector<TimedWait>& get_initial_waits() const { return replica_.waits; }
+  [[nodiscard]] std::set<int> take_frozen_tasks() { return std::exchange(replica_.frozen_ids, {}); }
+  [[nodiscard]] bool has_signal_descriptor() const { return replica_.has_signal_descriptor; }
+  // scan_blocked_tasks for the service and its back-end stubs.
+  [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(int excluded_task_id = 0) const;
+  // Call at each Seccomp stop. A lock call on a read-only file succeeds without locking, because
+  // the live service may use the same inode.
+  void observe_syscall(int task_id, const Registers& registers);
+
+ private:
+  struct CurrentReplica {
+    TimePoint start_time;
+    ReplayDescriptors descriptors;
+    std::optional<PrivatePort> port;
+    std::optional<TimePoint> listen_time;
+    TaskEvent last_termination;
+    std::vector<TimedWait> waits;
+    std::set<int> frozen_ids;
+    bool has_signal_descriptor = false;
+    std::unique_ptr<Checkpoint> checkpoint;
+  };
+
+  [[nodiscard]] Result<> restore_replica();
+  [[nodiscard]] Result<> advance_teardown();
+  [[nodiscard]] Result<> advance_startup();
+  void handle_startup_event(const TaskEvent& event);
+  void observe_startup_syscall(int task_id);
+  [[nodiscard]] Result<> check_startup();
+  [[nodiscard]] Error describe_startup_failure(const std::string& reason) const;
+
+  SandboxContext& context_;
+  TaskTable tasks_;
+  FileDescriptor channel_;
+  State state_ = State::Vacant;
+  bool is_reused_ = false;
+  CurrentReplica replica_;
+};
+
+}  // namespace tocsin

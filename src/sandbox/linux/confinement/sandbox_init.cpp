@@ -1,0 +1,145 @@
+#include "sandbox/linux/confinement/sandbox_init.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/network/replica_network.h"
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/process_control.h"
+#include "platform/linux/process/ptrace.h"
+#include "sandbox/linux/confinement/scratch_space.h"
+#include "sandbox/linux/confinement/stub_server.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxErrorBytes = 4096;
+constexpr std::size_t kDescriptorCount = 4;
+
+// All replicas get these variables, so that traced and native replays run the same instructions.
+// The tunables select glibc's SSE2 routines, which the tracer can decode.
+constexpr std::array<std::string_view, 2> kReplicaVariables = {
+    "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F,-AVX512VL,-AVX512BW,-AVX512DQ,-AVX512CD,-AVX2,-AVX,"
+    "-AVX_Fast_Unaligned_Load,-FMA,-SSE4_2,-SSSE3,-ERMS,-FSRM,-RTM,-XSAVEC,-XSAVE",
+    "LD_BIND_NOW=1"};
+
+ProgramInvocation make_invocation(const ReplicaSpec& spec) {
+  ProgramInvocation invocation{spec.program, substitute_port(spec.arguments, spec.port),
+                               substitute_port(spec.environment, spec.port)};
+  for (const std::string_view variable : kReplicaVariables) {
+    set_variable(invocation.environment, variable);
+  }
+  return invocation;
+}
+
+// The pool enforces the exact limits; these hold even while its process is stopped.
+void set_kernel_limits(const ReplicaSpec& spec) {
+  const ReplicaLimits& limits = spec.settings.limits;
+  const auto set_limit = [](int resource, std::uint64_t value) {
+    set_resource_limit(0, resource, value, value);
+  };
+  set_limit(RLIMIT_CORE, 1);  // Unlike 0, this value also disables a core_pattern pipe.
+  set_limit(RLIMIT_NPROC, std::uint64_t{limits.max_task_count} + 8);
+  set_limit(RLIMIT_FSIZE, limits.max_scratch_bytes + kMaxCopiedFileBytes);
+  set_limit(RLIMIT_SIGPENDING, 1024);
+  set_resource_limit(0, RLIMIT_NOFILE, 1024, 16384);
+}
+
+Result<> confine_init(const ReplicaSpec& spec, int channel) {
+  close_other_descriptors({channel});
+  TOCSIN_RETURN_IF_ERROR(enter_directory(spec.working_directory));
+  set_kernel_limits(spec);
+  TOCSIN_RETURN_IF_ERROR(enable_loopback_interface());
+  TOCSIN_RETURN_IF_ERROR(inherit_port_capability());
+  return disable_address_randomization();
+}
+
+// The pool duplicates the descriptors by number. SCM_RIGHTS would fail whenever all processes of
+// the user together have more descriptors in flight than the sandbox may open.
+Result<> send_descriptor_numbers(int channel,
+                                 const std::array<int, kDescriptorCount>& descriptors) {
+  Bytes message = "+";
+  for (const int descriptor : descriptors) append_big_endian<std::uint32_t>(message, descriptor);
+  return send_all(channel, message);
+}
+
+// A new open file description discards any offset or flag that the previous replica set.
+Result<> reset_output(int output) {
+  const Path path = fmt::format("/proc/self/fd/{}", output);
+  std::error_code error;
+  std::filesystem::permissions(path, std::filesystem::perms::all, error);
+  if (error) return make_error("cannot reset the mode of the output file: {}", error.message());
+  TOCSIN_RETURN_IF_ERROR(write_file(path, ""));
+  TOCSIN_ASSIGN_OR_RETURN(stream, open_for_append(path, 0));
+  return redirect_standard_streams(stream.get());
+}
+
+Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, int channel) {
+  TOCSIN_ASSIGN_OR_RETURN(diagnostics, open_socket_diagnostics(spec.protocol));
+  TOCSIN_ASSIGN_OR_RETURN(stubs, StubServer::create(spec.settings.backend_stubs));
+  TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
+  TOCSIN_RETURN_IF_ERROR(policy.install());
+  const ScratchSpace scratch(spec);
+  const ProgramInvocation invocation = make_invocation(spec);
+  while (true) {
+    TOCSIN_RETURN_IF_ERROR(receive_exactly(channel, 1));
+    kill_all_children();
+    stubs.close_connections();
+    if (has_system_v_objects()) return make_error("a replica left System V IPC objects");
+    TOCSIN_RETURN_IF_ERROR(scratch.restore_content());
+    TOCSIN_RETURN_IF_ERROR(reset_output(output.get()));
+    TOCSIN_ASSIGN_OR_RETURN(client, create_replay_client(spec.protocol));
+    TOCSIN_ASSIGN_OR_RETURN(
+        probe, spec.protocol == Protocol::Udp ? reserve_port(Protocol::Udp, 0) : FileDescriptor());
+    TOCSIN_RETURN_IF_ERROR(send_descriptor_numbers(
+        channel, {client.get(), diagnostics.get(), probe.get(), output.get()}));
+    TOCSIN_RETURN_IF_ERROR(spawn_program(invocation));
+    stubs.serve_until_readable(channel);
+  }
+}
+
+}  // namespace
+
+void run_sandbox_init(const ReplicaSpec& spec, const SeccompProgram& policy, int channel,
+                      const std::function<Result<>()>& enter_sandbox) {
+  const Result<> result = enter_sandbox()
+                              .and_then([&] { return send_all(channel, "+"); })
+                              .and_then([&] { return confine_init(spec, channel); })
+                              .and_then([&] { return serve_requests(spec, policy, channel); });
+  std::ignore = send_all(channel, "-" + result.error().message.substr(0, kMaxErrorBytes));
+  std::_Exit(EXIT_FAILURE);
+}
+
+Result<> receive_init_status(int channel) {
+  TOCSIN_ASSIGN_OR_RETURN(status, receive_exactly(channel, 1));
+  if (status != "+") return make_error("{}", receive_available(channel, Protocol::Tcp).data);
+  return {};
+}
+
+Result<> request_replica(int channel) { return send_all(channel, "+"); }
+
+Result<ReplayDescriptors> receive_replay_descriptors(int channel, int init_process_id) {
+  TOCSIN_RETURN_IF_ERROR(receive_init_status(channel));
+  TOCSIN_ASSIGN_OR_RETURN(numbers, receive_exactly(channel, kDescriptorCount * sizeof(int)));
+  std::array<FileDescriptor, kDescriptorCount> copies;
+  for (std::size_t index = 0; index < copies.size(); ++index) {
+    const auto number = static_cast<int>(
+        load_big_endian<std::uint32_t>(ByteView(numbers).substr(index * sizeof(int))));
+    if (number < 0) continue;
+    copies[index] = duplicate_task_descriptor(init_process_id, init_process_id, number);
+    if (copies[index].is_valid()) continue;
+    // The init process may have failed since, and then has sent the reason.
+    if (wait_until_readable(channel, {}))
+      return receive_replay_descriptors(channel, init_process_id);
+    return make_system_error("cannot duplicate descriptor={} of the init process", number);
+  }
+  return ReplayDescriptors{std::move(copies[0]), std::move(copies[1]), std::move(copies[2]),
+                           std::move(copies[3])};
+}
+
+}  // namespace tocsin

@@ -1,0 +1,216 @@
+#include "sandbox/linux/confinement/syscall_policy.h"
+
+#include <fcntl.h>
+#include <linux/netlink.h>
+#include <linux/sockios.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+
+namespace tocsin {
+namespace {
+
+using Condition = ArgumentCondition::Kind;
+
+// A replica has one user and one process group. These calls appear to succeed, so that a service
+// that drops privileges or daemonises still starts.
+constexpr std::initializer_list<int> kIdentitySyscalls = {
+    SYS_setuid,    SYS_setgid,   SYS_setreuid, SYS_setregid, SYS_setresuid, SYS_setresgid,
+    SYS_setgroups, SYS_setfsuid, SYS_setfsgid, SYS_capset,   SYS_chown,     SYS_fchown,
+    SYS_lchown,    SYS_fchownat, SYS_setsid,   SYS_setpgid};
+
+// The replay observes these, and readiness follows from bind and listen.
+constexpr std::initializer_list<int> kObservedSyscalls = {
+    SYS_execve, SYS_execveat, SYS_bind, SYS_listen, SYS_signalfd, SYS_signalfd4, SYS_shmget};
+
+// Each syscall that sends or arranges a signal, and the index of its signal argument.
+constexpr auto kSignalSyscalls = std::to_array<std::pair<int, unsigned>>(
+    {{SYS_kill, 1}, {SYS_tkill, 1}, {SYS_tgkill, 2}, {SYS_rt_sigqueueinfo, 1}, {SYS_prctl, 1}});
+
+void allow_files(SeccompPolicy& policy) {
+  policy.add_rules(kAllowSyscall, {SYS_read, SYS_write, SYS_readv, SYS_pread64, SYS_pwrite64,
+                                   SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2, SYS_lseek,
+                                   SYS_sendfile, SYS_splice, SYS_tee, SYS_copy_file_range});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_close, SYS_close_range,
+                    SYS_dup, SYS_dup2, SYS_dup3, SYS_pipe, SYS_pipe2, SYS_writev, SYS_flock});
+  // Terminals and descriptor flags, sockets, and the random devices. A file system's own requests,
+  // such as those for encryption keys, act on the host even through a read-only mount.
+  for (const std::uint64_t type : {int{'T'}, SOCK_IOC_TYPE, int{'R'}}) {
+    policy.add_rule(kAllowSyscall, SYS_ioctl, {{1, Condition::MaskedEqual, type << 8, 0xff00}});
+  }
+  // F_SETLEASE, which delays other processes' open, stays unlisted.
+  for (const std::uint64_t command :
+       {F_DUPFD,     F_DUPFD_CLOEXEC, F_GETFD,     F_SETFD,     F_GETFL,      F_SETFL,     F_GETLK,
+        F_SETLK,     F_SETLKW,        F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_GETOWN,    F_SETOWN,
+        F_GETOWN_EX, F_SETOWN_EX,     F_GETSIG,    F_SETSIG,    F_GETPIPE_SZ, F_SETPIPE_SZ}) {
+    policy.add_rule(kAllowSyscall, SYS_fcntl, {{1, Condition::Equal, command}});
+  }
+  policy.add_rules(kAllowSyscall, {SYS_stat, SYS_fstat, SYS_lstat, SYS_newfstatat, SYS_statx,
+                                   SYS_statfs, SYS_fstatfs, SYS_access, SYS_faccessat,
+                                   SYS_faccessat2, SYS_getdents, SYS_getdents64, SYS_readlink,
+                                   SYS_readlinkat, SYS_getcwd, SYS_chdir, SYS_fchdir});
+  policy.add_rules(kAllowSyscall, {SYS_mkdir, SYS_mkdirat, SYS_rmdir, SYS_rename, SYS_renameat,
+                                   SYS_renameat2, SYS_link, SYS_linkat, SYS_unlink, SYS_unlinkat,
+                                   SYS_symlink, SYS_symlinkat, SYS_mknod, SYS_mknodat, SYS_chmod,
+                                   SYS_fchmod, SYS_fchmodat, SYS_umask, SYS_utimensat});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_truncate, SYS_ftruncate, SYS_fallocate, SYS_fsync, SYS_fdatasync,
+                    SYS_sync_file_range, SYS_fadvise64, SYS_readahead});
+}
+
+void allow_memory(SeccompPolicy& policy) {
+  policy.add_rules(kAllowSyscall, {SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect,
+                                   SYS_madvise, SYS_msync, SYS_mincore, SYS_mlock, SYS_munlock,
+                                   SYS_mlockall, SYS_munlockall, SYS_membarrier});
+  policy.add_rules(kAllowSyscall, {SYS_shmat, SYS_shmdt, SYS_shmctl, SYS_semget, SYS_semop,
+                                   SYS_semtimedop, SYS_semctl});
+}
+
+void allow_waiting(SeccompPolicy& policy) {
+  policy.add_rules(kAllowSyscall,
+                   {SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_create,
+                    SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_wait, SYS_epoll_pwait,
+                    SYS_epoll_pwait2, SYS_eventfd, SYS_eventfd2, SYS_futex});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_nanosleep, SYS_clock_nanosleep, SYS_clock_gettime, SYS_clock_getres,
+                    SYS_gettimeofday, SYS_time, SYS_times, SYS_alarm, SYS_getitimer, SYS_setitimer,
+                    SYS_pause, SYS_restart_syscall});
+  policy.add_rules(kAllowSyscall, {SYS_timer_create, SYS_timer_settime, SYS_timer_gettime,
+                                   SYS_timer_getoverrun, SYS_timer_delete, SYS_timerfd_create,
+                                   SYS_timerfd_settime, SYS_timerfd_gettime});
+}
+
+void allow_sockets(SeccompPolicy& policy) {
+  // AF_VSOCK, for one, is not limited by the network namespace.
+  for (const std::uint64_t family : {AF_UNIX, AF_INET, AF_INET6}) {
+    policy.add_rule(kAllowSyscall, SYS_socket, {{0, Condition::Equal, family}});
+  }
+  policy.add_rule(kAllowSyscall, SYS_socket,
+                  {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_ROUTE}});
+  policy.add_rule(kAllowSyscall, SYS_socketpair, {{0, Condition::Equal, AF_UNIX}});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown, SYS_getsockname,
+                    SYS_getpeername, SYS_getsockopt, SYS_setsockopt, SYS_sendto, SYS_recvfrom,
+                    SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg});
+}
+
+void allow_processes(SeccompPolicy& policy) {
+  // clone3 stays unlisted, because seccomp cannot read its flags.
+  constexpr std::uint64_t kForbiddenCloneFlags = CLONE_NEWUSER | CLONE_NEWNS | CLONE_NEWPID |
+                                                 CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS |
+                                                 CLONE_NEWCGROUP | CLONE_UNTRACED;
+  policy.add_rule(kAllowSyscall, SYS_clone, {{0, Condition::AllBitsClear, kForbiddenCloneFlags}});
+  policy.add_rules(kAllowSyscall, {SYS_fork, SYS_vfork, SYS_exit, SYS_exit_group, SYS_wait4,
+                                   SYS_waitid, SYS_set_tid_address, SYS_set_robust_list, SYS_rseq,
+                                   SYS_arch_prctl, SYS_prctl, SYS_seccomp});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigaction, SYS_rt_sigprocmask,
+                    SYS_rt_sigreturn, SYS_rt_sigpending, SYS_rt_sigsuspend, SYS_rt_sigtimedwait,
+                    SYS_rt_sigqueueinfo, SYS_sigaltstack});
+  policy.add_rules(kAllowSyscall, {SYS_getpid, SYS_gettid, SYS_getppid, SYS_getpgrp, SYS_getpgid,
+                                   SYS_getsid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid,
+                                   SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_sched_yield, SYS_sched_getaffinity, SYS_sched_setaffinity,
+                    SYS_sched_getparam, SYS_sched_getscheduler, SYS_sched_get_priority_min,
+                    SYS_sched_get_priority_max, SYS_getpriority, SYS_setpriority, SYS_getcpu});
+  policy.add_rules(kAllowSyscall, {SYS_getrlimit, SYS_setrlimit, SYS_getrusage, SYS_sysinfo,
+                                   SYS_uname, SYS_getrandom});
+}
+
+void trace_observed_syscalls(SeccompPolicy& policy) {
+  policy.add_rules(kTraceSyscall, kObservedSyscalls);
+  // See Sandbox::observe_syscall.
+  policy.add_rule(kTraceSyscall, SYS_flock);
+  for (const std::uint64_t command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {
+    policy.add_rule(kTraceSyscall, SYS_fcntl, {{1, Condition::MaskedEqual, command}});
+  }
+  // See read_shared_allocation_bytes. MAP_SHARED_VALIDATE includes the MAP_SHARED bit.
+  policy.add_rule(kTraceSyscall, SYS_mmap, {{3, Condition::AllBitsSet, MAP_SHARED}});
+  // glibc reports a failed hardening check with writev on stderr.
+  policy.add_rule(kTraceSyscall, SYS_writev, {{0, Condition::MaskedEqual, STDERR_FILENO}});
+  for (const auto& [number, signal_index] : kSignalSyscalls) {
+    std::vector<ArgumentCondition> conditions = {{signal_index, Condition::MaskedEqual, SIGKILL}};
+    if (number == SYS_prctl) conditions.push_back({0, Condition::MaskedEqual, PR_SET_PDEATHSIG});
+    policy.add_rule(kTraceSyscall, number, conditions);
+  }
+}
+
+void skip_process_changes(SeccompPolicy& policy) {
+  constexpr SyscallAction kReturnSuccess = SyscallAction::return_error(0);
+  policy.add_rules(kReturnSuccess, kIdentitySyscalls);
+  // A process that is not dumpable hides its entries in /proc.
+  policy.add_rule(kReturnSuccess, SYS_prctl, {{0, Condition::MaskedEqual, PR_SET_DUMPABLE}});
+  // Lowering RLIMIT_CORE from 1 to 0 would enable the host's core_pattern pipe.
+  policy.add_rule(kReturnSuccess, SYS_setrlimit, {{0, Condition::MaskedEqual, RLIMIT_CORE}});
+  // A skipped call cannot return the old limit.
+  for (const auto& [action, old_limit_test] :
+       {std::pair{kReturnSuccess, Condition::Equal},
+        {SyscallAction::return_error(EPERM), Condition::NotEqual}}) {
+    policy.add_rule(action, SYS_prlimit64,
+                    {{1, Condition::MaskedEqual, RLIMIT_CORE},
+                     {2, Condition::NotEqual, 0},
+                     {3, old_limit_test, 0}});
+  }
+}
+
+SeccompPolicy make_common_policy() {
+  SeccompPolicy policy(SyscallAction::return_error(ENOSYS));
+  allow_files(policy);
+  allow_memory(policy);
+  allow_waiting(policy);
+  allow_sockets(policy);
+  allow_processes(policy);
+  policy.add_rules(kAllowSyscall, kIdentitySyscalls);
+  policy.add_rules(kAllowSyscall, kObservedSyscalls);
+  return policy;
+}
+
+}  // namespace
+
+bool is_signal_syscall(std::uint64_t number) {
+  return std::ranges::any_of(
+      kSignalSyscalls, [&](const auto& entry) { return std::cmp_equal(entry.first, number); });
+}
+
+Result<SeccompProgram> compile_replica_policy() {
+  SeccompPolicy policy = make_common_policy();
+  // Later replicas inherit the limits of the init process.
+  policy.add_rule(kAllowSyscall, SYS_prlimit64, {{0, Condition::Equal, 0}});
+  TOCSIN_ASSIGN_OR_RETURN(program, policy.compile());
+
+  // libseccomp cannot express "any other 32-bit value", so the exceptions are a second filter.
+  SeccompPolicy exceptions(kAllowSyscall);
+  trace_observed_syscalls(exceptions);
+  skip_process_changes(exceptions);
+  exceptions.deny_tracing_bypasses();
+  TOCSIN_ASSIGN_OR_RETURN(exception_program, exceptions.compile());
+  program.append_filters(exception_program);
+  return program;
+}
+
+Result<SeccompProgram> compile_pool_owner_policy() {
+  SeccompPolicy policy = make_common_policy();
+  policy.add_rule(kAllowSyscall, SYS_prlimit64);
+  // Completing a sandbox whose root is built.
+  policy.add_rule(kAllowSyscall, SYS_unshare,
+                  {{0, Condition::Equal, CLONE_NEWUSER | CLONE_NEWNET | CLONE_NEWIPC}});
+  policy.add_rules(kAllowSyscall, {SYS_personality, SYS_memfd_create});
+  policy.add_rule(kAllowSyscall, SYS_socket,
+                  {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_SOCK_DIAG}});
+  // Tracing replicas.
+  policy.add_rules(kAllowSyscall, {SYS_ptrace, SYS_process_vm_readv, SYS_process_vm_writev,
+                                   SYS_pidfd_open, SYS_pidfd_getfd});
+  return policy.compile();
+}
+
+}  // namespace tocsin

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "platform/linux/confinement/seccomp.h"
+
+// Seccomp allow-lists. A syscall that is not listed fails with ENOSYS, which makes libraries fall
+// back to older interfaces; namespaces decide what the listed ones can reach.
+namespace tocsin {
+
+// These stop a replica only for SIGKILL, which the replay must tell from one that comes from
+// outside.
+[[nodiscard]] bool is_signal_syscall(std::uint64_t number);
+
+// For a sandbox's init process and its replicas.
+[[nodiscard]] Result<SeccompProgram> compile_replica_policy();
+
+// For the process that owns a pool. Sandboxes inherit it, so it allows whatever they need.
+[[nodiscard]] Result<SeccompProgram> compile_pool_owner_policy();
+
+}  // namespace tocsin

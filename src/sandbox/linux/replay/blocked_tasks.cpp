@@ -1,0 +1,125 @@
+#include "sandbox/linux/replay/blocked_tasks.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "platform/linux/process/procfs.h"
+#include "platform/linux/process/ptrace.h"
+
+namespace tocsin {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Reads a timespec, or a timeval if Fraction is microseconds.
+template <typename Fraction = Duration>
+std::optional<Duration> read_time(int task_id, std::uint64_t address) {
+  constexpr std::int64_t kMaxSeconds = std::int64_t{1} << 33;  // Keeps Duration from overflowing.
+  if (address == 0) return std::nullopt;
+  const auto time = read_task_value<std::array<std::int64_t, 2>>(task_id, address);
+  if (!time) return std::nullopt;
+  return seconds(std::clamp<std::int64_t>((*time)[0], 0, kMaxSeconds)) +
+         Fraction(std::clamp<std::int64_t>((*time)[1], 0, 1'000'000'000));
+}
+
+std::optional<Duration> read_time_until(int task_id, std::uint64_t address, bool is_wall_clock) {
+  const auto deadline = read_time(task_id, address);
+  if (!deadline) return std::nullopt;
+  const Duration current_time = is_wall_clock ? std::chrono::system_clock::now().time_since_epoch()
+                                              : std::chrono::steady_clock::now().time_since_epoch();
+  return std::max(*deadline - current_time, Duration::zero());
+}
+
+std::optional<Duration> convert_milliseconds(std::uint64_t argument) {
+  const auto count = static_cast<std::int32_t>(argument);
+  if (count < 0) return std::nullopt;
+  return milliseconds(count);
+}
+
+std::optional<Duration> read_timeout(int task_id, const BlockedSyscall& blocked) {
+  const auto& arguments = blocked.arguments;
+  switch (blocked.number) {
+    case SYS_nanosleep:
+      return read_time(task_id, arguments[0]);
+    case SYS_clock_nanosleep:
+      if ((arguments[1] & TIMER_ABSTIME) == 0) return read_time(task_id, arguments[2]);
+      return read_time_until(task_id, arguments[2], arguments[0] == CLOCK_REALTIME);
+    case SYS_poll:
+      return convert_milliseconds(arguments[2]);
+    case SYS_ppoll:
+    case SYS_rt_sigtimedwait:
+      return read_time(task_id, arguments[2]);
+    case SYS_select:
+      return read_time<microseconds>(task_id, arguments[4]);
+    case SYS_pselect6:
+      return read_time(task_id, arguments[4]);
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+      return convert_milliseconds(arguments[3]);
+    case SYS_epoll_pwait2:
+      return read_time(task_id, arguments[3]);
+    case SYS_futex:
+      if ((arguments[1] & FUTEX_CMD_MASK) == FUTEX_WAIT) return read_time(task_id, arguments[3]);
+      return read_time_until(task_id, arguments[3], (arguments[1] & FUTEX_CLOCK_REALTIME) != 0);
+    default:
+      return std::nullopt;
+  }
+}
+
+bool is_sleep(const BlockedSyscall& blocked) {
+  switch (blocked.number) {
+    case SYS_poll:
+    case SYS_ppoll:
+      return blocked.arguments[1] == 0;
+    case SYS_select:
+    case SYS_pselect6:
+      return static_cast<int>(blocked.arguments[0]) == 0;
+    default:
+      return blocked.number == SYS_nanosleep || blocked.number == SYS_clock_nanosleep;
+  }
+}
+
+Duration sum_cpu_times(const std::vector<int>& process_ids) {
+  Duration total{};
+  for (const int process_id : process_ids) total += read_process_cpu_time(process_id);
+  return total;
+}
+
+}  // namespace
+
+std::optional<std::vector<TimedWait>> scan_blocked_tasks(const std::vector<int>& task_ids,
+                                                         const std::vector<int>& process_ids) {
+  // A task could wake one that was already scanned and then block. That takes CPU time, which the
+  // kernel accounts in nanoseconds at each context switch.
+  const Duration initial_cpu_time = sum_cpu_times(process_ids);
+  std::vector<TimedWait> waits;
+  for (const int task_id : task_ids) {
+    const char state = read_task_state(task_id);
+    // A main thread that called pthread_exit stays a zombie while its other threads run.
+    if (state == 'Z' && read_status_field(task_id, "Threads") != "1") continue;
+    const auto blocked = state == 'S' ? read_blocked_syscall(task_id) : std::nullopt;
+    if (!blocked) return std::nullopt;
+    if (const auto timeout = read_timeout(task_id, *blocked)) {
+      waits.push_back({{task_id, blocked->stack_pointer},
+                       *timeout,
+                       is_sleep(*blocked),
+                       read_status_number(task_id, "voluntary_ctxt_switches")});
+    }
+  }
+  if (sum_cpu_times(process_ids) != initial_cpu_time) return std::nullopt;
+  return waits;
+}
+
+Duration get_scan_interval(Duration inactive_time) {
+  // A replica that loops or waits for a core is scanned less often as time passes.
+  const Duration max_interval =
+      std::clamp<Duration>(inactive_time / 4, milliseconds(4), milliseconds(32));
+  return std::clamp<Duration>(inactive_time, microseconds(50), max_interval);
+}
+
+}  // namespace tocsin

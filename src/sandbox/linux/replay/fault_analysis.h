@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "sandbox/linux/binary/module_map.h"
+#include "sandbox/replay_outcome.h"
+
+// Interprets signal-delivery stops. Replays and the live service's crash monitor share this code.
+namespace tocsin {
+
+struct Fault {
+  int signal_number = 0;
+  bool is_from_instruction = false;  // False for a signal that a process sent, as abort() does.
+  Registers registers{};
+  std::optional<BadControlTransfer> transfer;
+  std::uint64_t instruction_address = 0;
+  std::string site;  // Of the branch if `transfer` is set, otherwise of instruction_address.
+};
+
+// True for the signals that an instruction or abort() raises.
+[[nodiscard]] bool is_fault_signal(int number);
+
+// Returns std::nullopt unless the event delivers a fault signal.
+[[nodiscard]] std::optional<Fault> analyze_fault(const TaskEvent& event);
+
+}  // namespace tocsin

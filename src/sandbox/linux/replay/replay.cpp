@@ -1,0 +1,287 @@
+#include "sandbox/linux/replay/replay.h"
+
+#include <algorithm>
+
+#include "platform/clock.h"
+#include "platform/linux/process/cpu_affinity.h"
+#include "platform/linux/process/ptrace_step.h"
+#include "sandbox/linux/replay/input_feeder.h"
+#include "sandbox/linux/replay/violation_monitor.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kLimitCheckInterval = std::chrono::milliseconds(4);
+
+// Long enough for a stepped syscall that does not block to finish.
+constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
+
+class Replay final : public InputSource {
+ public:
+  Replay(Sandbox& sandbox, const Session& session, const ReplayOptions& options)
+      : sandbox_(sandbox),
+        tasks_(sandbox.get_tasks()),
+        limits_(sandbox.get_context().spec.settings.limits),
+        options_(options),
+        feeder_(sandbox.get_descriptors(), sandbox.get_context().spec,
+                sandbox.get_server_endpoint(), session, options.half_close),
+        idle_policy_(sandbox.get_initial_waits()),
+        monitor_(sandbox) {}
+
+  Result<ReplayOutcome> run_to_end() {
+    const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
+    if (frozen_ids.empty()) return make_error("the replica has already been used");
+    Checkpoint* const checkpoint = sandbox_.get_checkpoint();
+    if (is_handler_due()) {
+      attach_handler();
+    } else if (checkpoint != nullptr) {
+      return make_error("a replica with use=TracingOnly cannot run natively");
+    }
+    TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
+    for (const int task_id : frozen_ids) {
+      if (options_.use_low_priority) lower_task_priority(task_id);
+      if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});
+    }
+    while (!outcome_) run_iteration();
+    // The out-of-memory killer may have ended the process that would have shown a violation.
+    if (outcome_->end == ReplayEnd::Completed &&
+        (monitor_.was_killed_from_outside() || !tasks_.is_init_alive())) {
+      return make_error("a process of the replica was killed during the replay");
+    }
+    if (outcome_->end == ReplayEnd::Timeout || outcome_->end == ReplayEnd::LimitExceeded) {
+      tasks_.kill_service();
+    }
+    // A datagram, unlike a connection, cannot be withdrawn from the service's socket.
+    if (checkpoint != nullptr && sandbox_.get_context().spec.protocol == Protocol::Udp &&
+        (outcome_->end != ReplayEnd::Completed || unread_bytes_ > 0)) {
+      checkpoint->invalidate();
+    }
+    outcome_->replies = feeder_.take_replies();
+    outcome_->sent_message_count = feeder_.get_sent_message_count();
+    outcome_->exec_calls = monitor_.take_exec_calls();
+    return std::move(*outcome_);
+  }
+
+  InputStep advance_input(const BlockingCall& call) override {
+    feeder_.transfer_data();
+    // Another task may have sent a signal before it blocked, so signals are read last.
+    const bool is_idle = is_service_idle({}, call) && !has_deliverable_signal(call.task_id);
+    is_sleeping_ = false;
+    if (!is_idle) return InputStep::NotDue;
+    start_next_step();
+    return outcome_ ? InputStep::ReplayEnded : InputStep::Sent;
+  }
+
+ private:
+  [[nodiscard]] bool is_handler_due() const {
+    return handler_ != options_.stop_handler &&
+           feeder_.get_sent_message_count() == options_.unhandled_message_count;
+  }
+
+  void attach_handler() {
+    pinning_.emplace(tasks_.get_task_ids());
+    handler_ = options_.stop_handler;
+    handler_->attach_tasks(*this);
+  }
+
+  // Stops the tasks of an idle service as those of a fresh replica are stopped.
+  void freeze_tasks() {
+    std::set<int> frozen_ids;
+    const auto is_running = [&](int task_id) {
+      // A main thread that has exited never stops.
+      return !frozen_ids.contains(task_id) && read_task_state(task_id) != 'Z';
+    };
+    std::ranges::for_each(tasks_.get_task_ids(), interrupt_task);
+    while (!outcome_ && std::ranges::any_of(tasks_.get_task_ids(), is_running)) {
+      const auto event = tasks_.poll_event(++sandbox_.get_context().event_generation);
+      if (!event) {
+        pollfd unused_entry{.fd = -1};
+        sandbox_.get_context().wait_for_activity(unused_entry, kLimitCheckInterval);
+      } else if (event->kind == TaskEventKind::Interrupted) {
+        rewind_interrupted_syscall(event->task_id);
+        frozen_ids.insert(event->task_id);
+      } else {
+        frozen_ids.erase(event->task_id);
+        handle_event(*event);
+        // Any stop cancels an interrupt.
+        if (!event->is_termination()) interrupt_task(event->task_id);
+      }
+      if (!outcome_) outcome_ = check_limits();
+    }
+  }
+
+  void switch_to_handler() {
+    freeze_tasks();
+    if (outcome_) return;
+    attach_handler();
+    for (const int task_id : tasks_.get_task_ids()) {
+      if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});
+    }
+    std::ignore = feeder_.start_next_step();
+    idle_policy_.restart_waits();
+    last_activity_time_ = get_current_time();
+  }
+
+  void run_iteration() {
+    pollfd client = feeder_.get_poll_entry();
+    const TimePoint wait_time = get_current_time();
+    const Duration interval = get_scan_interval(wait_time - last_activity_time_);
+    sandbox_.get_context().wait_for_activity(
+        client, handler_ ? std::max(interval, kMinTracedScanInterval) : interval);
+    // Any time beyond the interval was spent waiting for a CPU.
+    const Duration sleep_time = std::exchange(is_sleeping_, false)
+                                    ? std::min(interval, get_current_time() - wait_time)
+                                    : Duration();
+    const bool has_resumed_task = handle_pending_events();
+    const bool has_moved_data = (client.revents != 0 || outcome_) && feeder_.transfer_data();
+    if (has_resumed_task || has_moved_data) last_activity_time_ = get_current_time();
+    if (outcome_) return;
+    if (tasks_.get_tasks().empty()) {
+      while (feeder_.transfer_data()) {
+      }
+      outcome_.emplace();
+    } else if (has_resumed_task || !is_service_idle(sleep_time)) {
+      if (!outcome_) outcome_ = check_limits();
+    } else if (is_handler_due()) {
+      switch_to_handler();
+    } else {
+      start_next_step();
+    }
+  }
+
+  void start_next_step() {
+    if (feeder_.start_next_step()) {
+      idle_policy_.restart_waits();
+      last_activity_time_ = get_current_time();
+      outcome_ = check_limits();
+    } else {
+      outcome_.emplace();
+    }
+  }
+
+  // Returns true if the last event was a stop. The batch is bounded so that limits are checked.
+  bool handle_pending_events() {
+    bool has_resumed_task = false;
+    for (int count = 0; count < 16 && !outcome_; ++count) {
+      const auto event = tasks_.poll_event(sandbox_.get_context().event_generation);
+      if (!event) break;
+      handle_event(*event);
+      has_resumed_task = !event->is_termination();
+    }
+    return has_resumed_task;
+  }
+
+  void handle_event(const TaskEvent& event) {
+    const StopAction action = handler_ ? handler_->handle_event(event) : StopAction::Default;
+    if (action == StopAction::Finish) {
+      outcome_ = {ReplayEnd::FinishedByHandler};
+    } else if (action == StopAction::Default || event.is_termination()) {
+      outcome_ = monitor_.observe_event(event);
+      if (outcome_) return;
+      resume_replica_task(event, handler_ ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+    }
+  }
+
+  bool is_service_idle(Duration sleep_time, const BlockingCall& call = {}) {
+    // The order matters: input that arrives after the scan would wake a task that looked blocked.
+    const auto delivery = feeder_.read_delivery_state();
+    if (!delivery) return false;
+    const TimePoint scan_time = get_current_time();
+    auto waits = sandbox_.scan_tasks(call.task_id);
+    if (!waits || (call.descriptor >= 0 && wait_until_readable(call.descriptor, {}))) return false;
+    if (call.wait) waits->push_back(*call.wait);
+    const bool is_any_task_resumed = call.descriptor < 0 || tasks_.get_tasks().size() > 1;
+    // A task that is blocked in write continues once its reply has been read.
+    if (feeder_.transfer_data() ||
+        (is_any_task_resumed && feeder_.read_delivery_state() != delivery)) {
+      return false;
+    }
+    if (std::exchange(unread_bytes_, delivery->unread_bytes) != delivery->unread_bytes) {
+      idle_policy_.restart_waits();
+    }
+    used_sleep_time_ += sleep_time;
+    is_sleeping_ = !idle_policy_.is_idle(*waits, delivery->progress, scan_time);
+    return !is_sleeping_;
+  }
+
+  std::optional<ReplayOutcome> check_limits() {
+    if (tasks_.get_tasks().size() > limits_.max_task_count) {
+      return {{ReplayEnd::LimitExceeded, fmt::format("max_task_count={}", limits_.max_task_count)}};
+    }
+    const TimePoint current_time = get_current_time();
+    if (current_time < next_limit_check_time_) return std::nullopt;
+    next_limit_check_time_ = current_time + kLimitCheckInterval;
+    ++sandbox_.get_context().event_generation;
+    // A replay that takes this long may be waiting for a busy CPU while others are idle.
+    if (pinning_) pinning_->release_tasks(tasks_.get_task_ids());
+
+    for (const int process_id : tasks_.get_process_ids()) {
+      Duration& last_sample = cpu_time_by_process_[process_id];
+      const Duration sample = std::max(last_sample, read_process_cpu_time(process_id));
+      used_cpu_time_ += sample - std::exchange(last_sample, sample);
+    }
+    const Duration cpu_limit = options_.cpu_limit.value_or(limits_.replay_cpu_limit);
+    const Duration timeout = options_.timeout.value_or(limits_.replay_timeout);
+    if (auto outcome = monitor_.check_memory_limit(sum_resident_bytes())) return outcome;
+    if (used_cpu_time_ > cpu_limit) {
+      return {
+          {ReplayEnd::LimitExceeded, fmt::format("cpu_limit={}ms", to_milliseconds(cpu_limit))}};
+    }
+    if (used_cpu_time_ + used_sleep_time_ > options_.work_limit.value_or(Duration::max())) {
+      return {{ReplayEnd::Timeout,
+               fmt::format("work_limit={}ms", to_milliseconds(*options_.work_limit))}};
+    }
+    if (current_time - start_time_ > timeout) {
+      return {{ReplayEnd::Timeout, fmt::format("timeout={}ms", to_milliseconds(timeout))}};
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::uint64_t sum_resident_bytes() const {
+    std::uint64_t total_bytes = 0;
+    std::map<int, std::uint64_t> bytes_by_process;
+    for (const auto& [task_id, task] : tasks_.get_tasks()) {
+      std::uint64_t& process_bytes = bytes_by_process[task.process_id];
+      if (process_bytes > 0) continue;
+      process_bytes = read_resident_bytes(task_id);
+      total_bytes += process_bytes;
+    }
+    return total_bytes;
+  }
+
+  [[nodiscard]] std::map<int, Duration> sample_cpu_times() const {
+    std::map<int, Duration> samples;
+    for (const int id : tasks_.get_process_ids()) samples[id] = read_process_cpu_time(id);
+    return samples;
+  }
+
+  Sandbox& sandbox_;
+  TaskTable& tasks_;
+  const ReplicaLimits& limits_;
+  const ReplayOptions& options_;
+  StopHandler* handler_ = nullptr;  // options_.stop_handler, once it is attached.
+  InputFeeder feeder_;
+  IdlePolicy idle_policy_;
+  ViolationMonitor monitor_;
+  std::optional<ReplayOutcome> outcome_;
+  std::optional<CpuPinning> pinning_;
+
+  const TimePoint start_time_ = get_current_time();
+  TimePoint last_activity_time_ = start_time_;
+  TimePoint next_limit_check_time_ = start_time_ + kLimitCheckInterval;
+  std::map<int, Duration> cpu_time_by_process_ = sample_cpu_times();
+  Duration used_cpu_time_{};
+  Duration used_sleep_time_{};
+  bool is_sleeping_ = false;  // The last iteration found the service waiting for a timeout.
+
+  std::uint64_t unread_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<ReplayOutcome> replay_session(Sandbox& sandbox, const Session& session,
+                                     const ReplayOptions& options) {
+  return Replay(sandbox, session, options).run_to_end();
+}
+
+}  // namespace tocsin

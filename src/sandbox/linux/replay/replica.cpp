@@ -1,0 +1,40 @@
+#include "sandbox/linux/replay/replica.h"
+
+#include "platform/linux/network/service_socket.h"
+#include "sandbox/linux/confinement/sandbox.h"
+#include "sandbox/linux/replay/replay.h"
+
+namespace tocsin {
+
+std::string_view to_string(ReplayEnd end) {
+  constexpr std::array kNames = {
+      "completed", "bad control transfer", "trap",    "hardening abort",
+      "crash",     "limit exceeded",       "timeout", "finished by handler"};
+  return kNames.at(static_cast<std::size_t>(end));
+}
+
+void Replica::Releaser::operator()(Sandbox* sandbox) const { sandbox->release_replica(); }
+
+Result<ReplayOutcome> Replica::replay(const Session& session, const ReplayOptions& options) {
+  return replay_session(*sandbox_, session, options);
+}
+
+const ReplicaSpec& Replica::get_spec() const { return sandbox_->get_context().spec; }
+
+std::vector<int> Replica::get_task_ids() const { return sandbox_->get_tasks().get_task_ids(); }
+
+std::uint16_t Replica::get_client_port() const {
+  return get_bound_endpoint(sandbox_->get_descriptors().client.get()).value_or(Endpoint()).port;
+}
+
+Checkpoint* Replica::get_checkpoint() const { return sandbox_->get_checkpoint(); }
+
+bool Replica::has_signal_descriptor() const { return sandbox_->has_signal_descriptor(); }
+
+int Replica::get_process_id(int task_id) const {
+  const auto& tasks = sandbox_->get_tasks().get_tasks();
+  const auto task = tasks.find(task_id);
+  return task == tasks.end() ? 0 : task->second.process_id;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/session.h"
+#include "platform/linux/process/ptrace.h"
+#include "sandbox/linux/replay/blocked_tasks.h"
+#include "sandbox/linux/replay/checkpoint.h"
+#include "sandbox/replay_outcome.h"
+#include "sandbox/replica_spec.h"
+
+namespace tocsin {
+
+class Sandbox;
+
+enum class StopAction : std::uint8_t {
+  // The replay treats the stop as it would without a handler (it records an exec, classifies a
+  // fault or delivers a signal) and resumes the task with ResumeMode::StopAtSyscall.
+  Default,
+  // The handler has resumed the task or will do so later. A stopped task does not count as idle.
+  Handled,
+  Finish,
+};
+
+// A system call that a stopped task is about to make, and that would block until `descriptor`,
+// which is the tracer's duplicate, is readable.
+struct BlockingCall {
+  int task_id = 0;
+  int descriptor = -1;
+  std::optional<TimedWait> wait;
+};
+
+enum class InputStep : std::uint8_t { NotDue, Sent, ReplayEnded };
+
+// The replay, as a StopHandler sees it.
+class InputSource {
+ public:
+  virtual ~InputSource() = default;
+  // Counts the call's task as blocked. If the service is idle then, sends the next part of the
+  // input, or ends the replay if none is left.
+  [[nodiscard]] virtual InputStep advance_input(const BlockingCall& call) = 0;
+};
+
+// Lets a tracer take part in a replay. The replay still feeds the input, waits for events, keeps
+// the task list and enforces the limits; the handler must not call waitpid.
+class StopHandler {
+ public:
+  virtual ~StopHandler() = default;
+  // Called once, while every task is frozen, before the first event.
+  virtual void attach_tasks(InputSource& /*input*/) {}
+  // Receives every event of the service's tasks, starting with one Interrupted event for each
+  // frozen task. A new task's first stop is reported after its parent's NewTask event. For a
+  // termination, every action but Finish is equivalent.
+  [[nodiscard]] virtual StopAction handle_event(const TaskEvent& event) = 0;
+};
+
+enum class ReplicaUse : std::uint8_t {
+  Any,  // The replica has never seen input, and is used once.
+  // The service runs under a StopHandler from its first instruction on. The replica may have been
+  // restored to its checkpoint after an earlier such use.
+  TracingOnly,
+};
+
+struct ReplayOptions {
+  bool half_close = true;  // TCP: send FIN once the last message is consumed, and wait again.
+  bool use_low_priority = false;      // Runs the service at nice 19.
+  std::optional<Duration> timeout;    // Replaces ReplicaLimits::replay_timeout.
+  std::optional<Duration> cpu_limit;  // Replaces ReplicaLimits::replay_cpu_limit.
+  // Ends the replay with Timeout once the service's CPU time and the time that it spends sleeping
+  // exceed this. Time spent waiting for a CPU does not count, so the limit can be short.
+  std::optional<Duration> work_limit;
+  StopHandler* stop_handler = nullptr;
+  // The service consumes this many messages, and is frozen again, before stop_handler takes part.
+  std::size_t unhandled_message_count = 0;
+};
+
+// One confined copy of the service that has started, listens and has seen no input. Every task is
+// in a ptrace-stop just before the `syscall` instruction in which it was blocked. Address
+// randomisation is off, so all replicas of one spec have the same layout.
+// A replica handles one session and must not outlive its pool. Destruction only stops its tasks;
+// the pool restores or kills them later.
+class Replica {
+ public:
+  // Opens one connection or UDP flow and sends each message once the previous one is consumed and
+  // every task is blocked. An error means that the sandbox failed and says nothing about the input.
+  [[nodiscard]] Result<ReplayOutcome> replay(const Session& session,
+                                             const ReplayOptions& options = {});
+
+  [[nodiscard]] const ReplicaSpec& get_spec() const;
+  [[nodiscard]] std::vector<int> get_task_ids() const;
+  // Returns the thread group of a live task, or 0.
+  [[nodiscard]] int get_process_id(int task_id) const;
+  [[nodiscard]] std::uint16_t get_client_port() const;
+  // Null unless the use is TracingOnly and the service is one process.
+  [[nodiscard]] Checkpoint* get_checkpoint() const;
+  // Whether any task has called signalfd.
+  [[nodiscard]] bool has_signal_descriptor() const;
+
+ private:
+  friend class ReplicaPool;
+  struct Releaser {
+    void operator()(Sandbox* sandbox) const;
+  };
+  explicit Replica(Sandbox& sandbox) : sandbox_(&sandbox) {}
+
+  std::unique_ptr<Sandbox, Releaser> sandbox_;
+};
+
+}  // namespace tocsin

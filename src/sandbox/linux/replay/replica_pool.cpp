@@ -1,0 +1,136 @@
+#include "sandbox/linux/replay/replica_pool.h"
+
+#include <algorithm>
+#include <csignal>
+#include <functional>
+#include <list>
+
+#include "sandbox/linux/confinement/owner_confinement.h"
+#include "sandbox/linux/confinement/sandbox.h"
+#include "sandbox/linux/confinement/syscall_policy.h"
+
+namespace tocsin {
+namespace {
+
+using State = Sandbox::State;
+
+// A pool has as many sandboxes as were ever warm or in use at once.
+class SandboxPool final : public ReplicaPool {
+ public:
+  SandboxPool(ReplicaSpec spec, SeccompProgram policy, FileDescriptor launcher_socket,
+              std::size_t warm_count)
+      : context_{std::move(spec),
+                 std::move(policy),
+                 std::move(launcher_socket),
+                 SignalReceiver({SIGCHLD}),
+                 {}},
+        warm_count_(warm_count) {}
+
+  Result<Replica> acquire(ReplicaUse use) override {
+    if (use == ReplicaUse::TracingOnly && count_restorable_sandboxes() > 0) recycle_replicas();
+    Sandbox* sandbox = use == ReplicaUse::TracingOnly ? find_sandbox(State::Restored) : nullptr;
+    if (sandbox == nullptr) {
+      TOCSIN_RETURN_IF_ERROR(wait_for_warm_sandbox());
+      sandbox = find_sandbox(State::Warm);
+    }
+    sandbox->mark_in_use(use);
+    return make_replica(*sandbox);
+  }
+
+  void recycle_replicas() override {
+    sandboxes_.remove_if([](const auto& sandbox) {
+      return sandbox->get_state() == State::Used && !sandbox->advance_state();
+    });
+  }
+
+  Result<> replenish(int interrupt_descriptor) override {
+    pollfd interrupt{interrupt_descriptor, POLLIN, 0};
+    poll_descriptors({&interrupt, 1}, Duration::zero());
+    while (interrupt.revents == 0) {
+      TOCSIN_RETURN_IF_ERROR(advance_sandboxes(warm_count_));
+      if (get_warm_count() >= warm_count_ && count_sandboxes(State::Stopping) == 0) break;
+      wait_for_activity(interrupt);
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::size_t get_warm_count() const override {
+    return count_sandboxes(State::Warm) + count_sandboxes(State::Restored) +
+           count_restorable_sandboxes();
+  }
+  [[nodiscard]] const ReplicaSpec& get_spec() const override { return context_.spec; }
+
+ private:
+  [[nodiscard]] std::size_t count_sandboxes(State state) const {
+    return std::count_if(sandboxes_.begin(), sandboxes_.end(),
+                         [&](const auto& sandbox) { return sandbox->get_state() == state; });
+  }
+
+  [[nodiscard]] std::size_t count_restorable_sandboxes() const {
+    return std::count_if(sandboxes_.begin(), sandboxes_.end(), std::mem_fn(&Sandbox::can_restore));
+  }
+
+  Result<> wait_for_warm_sandbox() {
+    pollfd no_descriptor{-1, 0, 0};
+    while (find_sandbox(State::Warm) == nullptr) {
+      TOCSIN_RETURN_IF_ERROR(advance_sandboxes(get_warm_count() + 1));
+      if (find_sandbox(State::Warm) == nullptr) wait_for_activity(no_descriptor);
+    }
+    return {};
+  }
+
+  [[nodiscard]] Sandbox* find_sandbox(State state) const {
+    for (const auto& sandbox : sandboxes_) {
+      if (sandbox->get_state() == state) return sandbox.get();
+    }
+    return nullptr;
+  }
+
+  // Advances every sandbox, and starts replicas until target_count are warm or on their way.
+  Result<> advance_sandboxes(std::size_t target_count) {
+    for (auto sandbox = sandboxes_.begin(); sandbox != sandboxes_.end();) {
+      Result<> advanced = (*sandbox)->advance_state();
+      // An earlier replica may be the cause of a failure, so only a new sandbox's failure counts.
+      const bool is_reused = (*sandbox)->is_reused();
+      sandbox = advanced ? std::next(sandbox) : sandboxes_.erase(sandbox);
+      if (!advanced && !is_reused) return advanced;
+    }
+    while (get_warm_count() + count_sandboxes(State::Starting) + count_sandboxes(State::Freezing) <
+           target_count) {
+      if (find_sandbox(State::Vacant) == nullptr) {
+        // A stopping sandbox becomes vacant sooner than a new one.
+        if (sandboxes_.size() - count_sandboxes(State::InUse) >= target_count) break;
+        TOCSIN_ASSIGN_OR_RETURN(sandbox, Sandbox::create(context_));
+        sandboxes_.push_back(std::move(sandbox));
+      }
+      TOCSIN_RETURN_IF_ERROR(find_sandbox(State::Vacant)->start_replica());
+    }
+    return {};
+  }
+
+  void wait_for_activity(pollfd& entry) {
+    Duration timeout = Duration::max();
+    for (const auto& sandbox : sandboxes_) {
+      timeout = std::min(timeout, sandbox->get_advance_timeout());
+    }
+    context_.wait_for_activity(entry, timeout);
+  }
+
+  SandboxContext context_;
+  std::list<std::unique_ptr<Sandbox>> sandboxes_;
+  std::size_t warm_count_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
+                                                         const ReplicaPoolOptions& options) {
+  if (!spec.setup_error.empty()) return make_error("{}", spec.setup_error);
+  TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy());
+  TOCSIN_ASSIGN_OR_RETURN(launcher_socket, options.confine_caller ? confine_pool_owner(spec, policy)
+                                                                  : FileDescriptor());
+  return std::make_unique<SandboxPool>(std::move(spec), std::move(policy),
+                                       std::move(launcher_socket), options.warm_count);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,90 @@
+#include "sandbox/linux/replay/task_table.h"
+
+#include <csignal>
+
+#include "platform/linux/process/process_control.h"
+
+namespace tocsin {
+
+std::optional<TaskEvent> TaskTable::poll_event(std::uint64_t generation) {
+  while (is_init_alive_ && (announced_event_ || generation != drained_generation_)) {
+    const auto event = announced_event_ ? std::exchange(announced_event_, std::nullopt)
+                                        : poll_task_event(init_process_id_);
+    if (!event) {
+      drained_generation_ = generation;
+      break;
+    }
+    if (tasks_.contains(event->task_id)) {
+      apply_event(*event);
+      // The only task is stopped. An event of the init process can wait for the next generation.
+      if (!event->is_termination() && tasks_.size() == 1) drained_generation_ = generation;
+      return event;
+    }
+    if (event->task_id != init_process_id_) {
+      unannounced_events_[event->task_id] = *event;
+    } else if (event->is_termination()) {
+      is_init_alive_ = false;
+    } else {
+      if (event->is_task_creation()) {
+        add_task(*event);
+        unannounced_events_.clear();  // Whatever remains belongs to earlier replicas.
+      }
+      resume_task(init_process_id_);  // This discards any signal that a replica sent to it.
+    }
+  }
+  return std::nullopt;
+}
+
+void TaskTable::apply_event(const TaskEvent& event) {
+  if (event.is_termination()) {
+    tasks_.erase(event.task_id);
+  } else if (event.is_task_creation()) {
+    add_task(event);
+  } else if (event.kind == TaskEventKind::Exec) {
+    tasks_.erase(event.value);  // A thread that executes a program takes over its leader's ID.
+    tasks_[event.task_id] = {event.task_id};
+  }
+}
+
+void TaskTable::add_task(const TaskEvent& event) {
+  const int task_id = event.value;
+  if (task_id == 0) return;  // The parent was killed before the ID could be read.
+  TracedTask& task = tasks_[task_id];
+  task.process_id = task_id;
+  if (const auto parent = tasks_.find(event.task_id); parent != tasks_.end()) {
+    if (event.kind == TaskEventKind::NewVforkTask) {
+      task.vfork_registers = read_registers(event.task_id);
+    } else if (is_thread_of_process(task_id, parent->second.process_id)) {
+      task.process_id = parent->second.process_id;
+    }
+  }
+  if (const auto entry = unannounced_events_.extract(task_id)) announced_event_ = entry.mapped();
+}
+
+std::vector<int> TaskTable::get_task_ids() const {
+  std::vector<int> task_ids;
+  task_ids.reserve(tasks_.size());
+  for (const auto& [task_id, task] : tasks_) task_ids.push_back(task_id);
+  return task_ids;
+}
+
+std::vector<int> TaskTable::get_process_ids() const {
+  std::vector<int> process_ids = get_task_ids();
+  std::erase_if(process_ids, [&](int task_id) { return tasks_.at(task_id).process_id != task_id; });
+  return process_ids;
+}
+
+void TaskTable::kill_service() const {
+  // An ID cannot be reused before this table has reaped its task.
+  for (const int process_id : get_process_ids()) signal_process(process_id, SIGKILL);
+}
+
+void TaskTable::kill_sandbox() {
+  if (!std::exchange(is_init_alive_, false)) return;
+  signal_process(init_process_id_, SIGKILL);
+  while (wait_for_task_event(init_process_id_)) {
+  }
+  tasks_.clear();
+}
+
+}  // namespace tocsin

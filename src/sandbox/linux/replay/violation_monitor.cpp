@@ -1,0 +1,103 @@
+#include "sandbox/linux/replay/violation_monitor.h"
+
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/confinement/syscall_policy.h"
+#include "sandbox/linux/replay/call_analysis.h"
+#include "sandbox/pages.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kTrapCodeBytes = 16;
+
+}  // namespace
+
+std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& event) {
+  if (event.kind == TaskEventKind::Seccomp) return observe_syscall(event.task_id);
+  if (const auto fault = analyze_fault(event)) return observe_fault(event.task_id, *fault);
+  if (!event.is_termination()) return std::nullopt;
+  was_killed_from_outside_ |=
+      event.kind == TaskEventKind::Killed && event.value == SIGKILL && !has_service_sent_kill_;
+  if (auto entry = handled_faults_by_process_.extract(event.task_id)) return entry.mapped();
+  return std::nullopt;
+}
+
+std::optional<ReplayOutcome> ViolationMonitor::check_memory_limit(std::uint64_t other_bytes) const {
+  const std::uint64_t max_bytes = sandbox_.get_context().spec.settings.limits.max_memory_bytes;
+  if (other_bytes <= max_bytes && shared_bytes_ <= max_bytes - other_bytes) return std::nullopt;
+  return ReplayOutcome{ReplayEnd::LimitExceeded, fmt::format("max_memory_bytes={}", max_bytes)};
+}
+
+std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
+  auto registers = read_registers(task_id);
+  if (!registers) return std::nullopt;
+  sandbox_.observe_syscall(task_id, *registers);
+  has_service_sent_kill_ |= is_signal_syscall(registers->orig_rax);
+  const std::uint64_t allocation_bytes = read_shared_allocation_bytes(task_id, *registers);
+  if (auto outcome = check_memory_limit(allocation_bytes)) return outcome;
+  shared_bytes_ += round_up_to_page(allocation_bytes);
+  StackUnwinder& unwinder = sandbox_.get_context().unwinder;
+  if (auto site = find_hardening_site(unwinder, task_id, *registers)) {
+    hardening_sites_by_task_[task_id] = std::move(*site);
+  }
+  auto call = read_exec_call(task_id, *registers);
+  if (!call) return std::nullopt;
+
+  for (const std::string& argument : call->arguments) total_exec_bytes_ += argument.size() + 32;
+  if (exec_calls_.size() == kMaxExecCallCount || total_exec_bytes_ > kMaxTotalExecBytes) {
+    return ReplayOutcome{ReplayEnd::LimitExceeded,
+                         fmt::format("the exec calls exceed max_count={} or max_total_bytes={}",
+                                     kMaxExecCallCount, kMaxTotalExecBytes)};
+  }
+  // The child of posix_spawn or system has a stack of its own, and shares its parent's memory.
+  const TracedTask& task = sandbox_.get_tasks().get_tasks().at(task_id);
+  call->site = find_call_site(unwinder, task_id, task.vfork_registers.value_or(*registers));
+  if (!is_listed_program(call->path)) {
+    registers->orig_rax = SYS_exit_group;
+    registers->rdi = 0;
+    write_registers(task_id, *registers);
+  }
+  exec_calls_.push_back(std::move(*call));
+  return std::nullopt;
+}
+
+bool ViolationMonitor::is_listed_program(const Path& path) const {
+  // Comparing file names lets a search of PATH proceed to the listed directory.
+  const std::vector<std::string>& files = sandbox_.get_context().spec.settings.files;
+  return std::any_of(files.begin(), files.end(), [&](const Path& listed) {
+    return listed.filename() == path.filename() ||
+           is_within_directory(path.native(), listed.native());
+  });
+}
+
+std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const Fault& fault) {
+  ReplayOutcome outcome{.end = ReplayEnd::Crash,
+                        .signal_number = fault.signal_number,
+                        .registers = fault.registers,
+                        .site = fault.site,
+                        .transfer = fault.transfer};
+  const int number = fault.signal_number;
+  const int process_id = sandbox_.get_tasks().get_tasks().at(task_id).process_id;
+  if (fault.transfer) {
+    outcome.end = ReplayEnd::BadControlTransfer;
+  } else if (fault.is_from_instruction && (number == SIGTRAP || number == SIGILL)) {
+    outcome.end = ReplayEnd::Trap;
+    outcome.trap_address = fault.instruction_address;
+    outcome.trap_code = read_task_memory(task_id, fault.instruction_address, kTrapCodeBytes);
+  } else if (number == SIGABRT && hardening_sites_by_task_.contains(task_id)) {
+    outcome.end = ReplayEnd::HardeningAbort;
+    outcome.site = hardening_sites_by_task_.at(task_id);
+  } else if (fault.is_from_instruction && has_signal_handler(task_id, number)) {
+    handled_faults_by_process_.try_emplace(process_id, std::move(outcome));
+    return std::nullopt;
+  } else if (auto entry = handled_faults_by_process_.extract(process_id)) {
+    return entry.mapped();  // The handler raised the signal again.
+  }
+  return outcome;
+}
+
+}  // namespace tocsin

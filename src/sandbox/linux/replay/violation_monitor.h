@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sandbox/linux/confinement/sandbox.h"
+#include "sandbox/linux/replay/fault_analysis.h"
+
+namespace tocsin {
+
+// Observes the task events of one replay and decides which of them ends it.
+class ViolationMonitor {
+ public:
+  static constexpr std::size_t kMaxExecCallCount = 4096;
+  static constexpr std::size_t kMaxTotalExecBytes = std::size_t{16} << 20;
+
+  explicit ViolationMonitor(Sandbox& sandbox) : sandbox_(sandbox) {}
+
+  // Returns the outcome if the event ends the replay. The caller resumes the task otherwise.
+  [[nodiscard]] std::optional<ReplayOutcome> observe_event(const TaskEvent& event);
+  // Adds the full size of every shared memory object that the replay has created to other_bytes:
+  // without a control group, the kernel reports neither its populated size nor its release.
+  [[nodiscard]] std::optional<ReplayOutcome> check_memory_limit(std::uint64_t other_bytes) const;
+  [[nodiscard]] bool was_killed_from_outside() const { return was_killed_from_outside_; }
+  [[nodiscard]] std::vector<ObservedExec> take_exec_calls() { return std::move(exec_calls_); }
+
+ private:
+  [[nodiscard]] std::optional<ReplayOutcome> observe_syscall(int task_id);
+  [[nodiscard]] std::optional<ReplayOutcome> observe_fault(int task_id, const Fault& fault);
+  [[nodiscard]] bool is_listed_program(const Path& path) const;
+
+  Sandbox& sandbox_;
+  std::vector<ObservedExec> exec_calls_;
+  std::size_t total_exec_bytes_ = 0;
+  std::uint64_t shared_bytes_ = 0;
+  bool has_service_sent_kill_ = false;
+  bool was_killed_from_outside_ = false;
+  // Tasks in which glibc has reported a failed check and is about to abort.
+  std::map<int, std::string> hardening_sites_by_task_;
+  // Faults that went to the service's own handler. They are crashes only if the process then ends.
+  std::map<int, ReplayOutcome> handled_faults_by_process_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "platform/linux/io/open_file.h"
+#include "sandbox/replica_spec.h"
+
+namespace tocsin {
+
+// Adds files of the host to a ReplicaSpec, with every symlink on the way to them.
+// Invariant: nothing inside a private path enters the spec, whatever symlink leads there.
+// Relative paths are relative to the spec's working directory. A file that is already in the spec
+// keeps its content.
+class ReplicaSpecBuilder {
+ public:
+  explicit ReplicaSpecBuilder(ReplicaSpec spec, std::vector<std::string> private_paths = {})
+      : spec_(std::move(spec)), private_paths_(std::move(private_paths)) {}
+
+  [[nodiscard]] Result<> add_file(const Path& path, FileRole role);
+  // Like add_file for a file that is already open under that path.
+  [[nodiscard]] Result<> add_open_file(const Path& path, FileDescriptor file, FileRole role);
+  [[nodiscard]] Result<> replace_file(const Path& path, FileDescriptor file, FileRole role);
+  // Adds an ELF file with its loader and libraries, a script with its interpreter, and any other
+  // file as configuration.
+  [[nodiscard]] Result<> add_file_with_dependencies(const Path& path);
+  // Adds the directory of the installed package that holds `path`, without the service's data in
+  // it. Returns false if there is no such directory, or if `path` is such data.
+  bool add_runtime_directory(const Path& path);
+  // Makes the file's directory scratch space, or hides the file if that directory is shared.
+  void add_written_file(const Path& path);
+  void add_scratch_directory(const Path& path);
+  void add_unlisted_file(const Path& path);
+
+  // Adds what the settings list, the standard scratch directories, and what the arguments name:
+  // programs, libraries, scripts and configuration files, and the directories of all other paths as
+  // scratch space. Data files are not added.
+  [[nodiscard]] Result<> add_configured_paths();
+  // Replaces the settings and the seed data, and adds newly listed paths.
+  [[nodiscard]] Result<> apply_settings(const ReplicaSettings& settings);
+
+  // Returns the canonical form of a path, and records the symlinks in it.
+  Path add_symlinks(const Path& path);
+
+  // True if the files and symlinks on disk are still those that were added. Seed data is exempt.
+  [[nodiscard]] bool is_current() const;
+  [[nodiscard]] const ReplicaSpec& get_spec() const { return spec_; }
+
+ private:
+  [[nodiscard]] Result<> insert_file(const Path& destination, FileDescriptor file, FileRole role);
+  [[nodiscard]] Result<> add_libraries(const Path& path, const std::string& loader);
+  [[nodiscard]] Result<> add_interpreter(std::string_view first_line);
+  [[nodiscard]] Result<> add_argument_path(const Path& path);
+  [[nodiscard]] Result<> add_seed_data(const SeedData& seed);
+  [[nodiscard]] Result<std::vector<Path>> list_regular_files(const Path& path) const;
+
+  ReplicaSpec spec_;
+  std::vector<std::string> private_paths_;  // Canonical.
+  std::size_t copied_bytes_ = 0;
+  std::map<std::string, FileMetadata> source_metadata_;
+};
+
+// Returns a spec without files for a command with the caller's environment, directory and user.
+// A non-empty working_directory replaces the caller's.
+[[nodiscard]] Result<ReplicaSpec> describe_command(const std::vector<std::string>& command,
+                                                   const std::vector<std::string>& variables = {},
+                                                   const std::string& working_directory = {});
+
+// Splits arguments into the words that may be paths, also within "--name=value" and shell commands.
+[[nodiscard]] std::vector<std::string> split_words(std::string_view text,
+                                                   std::string_view separators = " \t\n=;'\"<>");
+
+// True for /proc, /sys and /dev, which replicas never share with the host.
+[[nodiscard]] bool is_kernel_path(const Path& path);
+[[nodiscard]] bool is_elf_file(int descriptor);
+
+}  // namespace tocsin

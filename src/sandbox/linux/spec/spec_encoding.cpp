@@ -1,0 +1,187 @@
+#include "sandbox/linux/spec/spec_encoding.h"
+
+#include "sandbox/linux/confinement/descriptor_message.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::uint32_t kSpecVersion = 1;
+using StringField = google::protobuf::RepeatedPtrField<std::string>;
+
+template <typename Container>
+void encode_strings(const Container& strings, StringField* field) {
+  field->Assign(strings.begin(), strings.end());
+}
+
+template <typename Container>
+void decode_strings(const StringField& field, Container& strings) {
+  strings = Container(field.begin(), field.end());
+}
+
+void encode_pair(const std::string& source, const std::string& destination,
+                 sandbox_wire::PathPair* pair) {
+  pair->set_source(source);
+  pair->set_destination(destination);
+}
+
+Result<> validate_path(const ReplicaSpec& spec, const Path& path, bool is_symlink) {
+  bool is_valid = path.is_absolute() && (path.has_filename() || path == "/") &&
+                  path.lexically_normal().native() == path.native() &&
+                  !path.native().starts_with("//") && path.native().find('\0') == std::string::npos;
+  for (Path prefix = is_symlink ? path.parent_path() : path; is_valid && prefix != "/";
+       prefix = prefix.parent_path()) {
+    is_valid = !spec.symlinks.contains(prefix);
+  }
+  if (is_valid) return {};
+  return make_error("replica path=\"{}\" is not absolute and canonical",
+                    escape_bytes(path.native()));
+}
+
+Result<> validate_paths(const ReplicaSpec& spec) {
+  for (const auto& [path, file] : spec.files) {
+    TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, false));
+  }
+  for (const auto& [path, target] : spec.symlinks) {
+    TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, true));
+  }
+  for (const auto* paths :
+       {&spec.scratch_directories, &spec.runtime_directories, &spec.hidden_paths}) {
+    for (const std::string& path : *paths) {
+      TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, false));
+    }
+  }
+  return validate_path(spec, spec.working_directory, false);
+}
+
+}  // namespace
+
+sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) {
+  sandbox_wire::Settings message;
+  encode_strings(settings.files, message.mutable_files());
+  encode_strings(settings.scratch_directories, message.mutable_scratch_directories());
+  for (const SeedData& seed : settings.seed_data) {
+    encode_pair(seed.source, seed.destination, message.add_seed_data());
+  }
+  for (const BackendStub& stub : settings.backend_stubs) {
+    sandbox_wire::BackendStub& entry = *message.add_backend_stubs();
+    entry.set_address(stub.endpoint.address);
+    entry.set_port(stub.endpoint.port);
+    entry.set_greeting(stub.greeting);
+    entry.set_reply(stub.reply);
+  }
+  message.set_probe_request(settings.probe_request);
+  message.set_probe_reply(settings.probe_reply);
+  message.set_connection_preamble(settings.connection_preamble);
+  message.set_startup_timeout_ns(settings.limits.startup_timeout.count());
+  message.set_replay_timeout_ns(settings.limits.replay_timeout.count());
+  message.set_replay_cpu_limit_ns(settings.limits.replay_cpu_limit.count());
+  message.set_max_memory_bytes(settings.limits.max_memory_bytes);
+  message.set_max_scratch_bytes(settings.limits.max_scratch_bytes);
+  message.set_max_task_count(settings.limits.max_task_count);
+  return message;
+}
+
+ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
+  ReplicaSettings settings{
+      .probe_request = message.probe_request(),
+      .probe_reply = message.probe_reply(),
+      .connection_preamble = message.connection_preamble(),
+      .limits = {Duration(message.startup_timeout_ns()), Duration(message.replay_timeout_ns()),
+                 Duration(message.replay_cpu_limit_ns()), message.max_memory_bytes(),
+                 message.max_scratch_bytes(), message.max_task_count()}};
+  decode_strings(message.files(), settings.files);
+  decode_strings(message.scratch_directories(), settings.scratch_directories);
+  for (const sandbox_wire::PathPair& seed : message.seed_data()) {
+    settings.seed_data.push_back({seed.source(), seed.destination()});
+  }
+  for (const sandbox_wire::BackendStub& stub : message.backend_stubs()) {
+    const Endpoint endpoint{stub.address(), static_cast<std::uint16_t>(stub.port())};
+    settings.backend_stubs.push_back({endpoint, stub.greeting(), stub.reply()});
+  }
+  return settings;
+}
+
+sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>& descriptors) {
+  sandbox_wire::Spec message;
+  message.set_version(kSpecVersion);
+  message.set_program(spec.program);
+  encode_strings(spec.arguments, message.mutable_arguments());
+  encode_strings(spec.environment, message.mutable_environment());
+  message.set_working_directory(spec.working_directory);
+  message.set_is_udp(spec.protocol == Protocol::Udp);
+  message.set_port(spec.port);
+  message.set_user_id(spec.user_id);
+  message.set_group_id(spec.group_id);
+  for (const auto& [path, file] : spec.files) {
+    sandbox_wire::File& entry = *message.add_files();
+    entry.set_path(path);
+    entry.set_role(static_cast<std::uint32_t>(file.role));
+    entry.set_is_executable(file.is_executable);
+    entry.set_has_descriptor(file.descriptor != nullptr);
+    entry.set_content(file.content);
+    if (file.descriptor) descriptors.push_back(file.descriptor->get());
+  }
+  for (const auto& [path, target] : spec.symlinks)
+    encode_pair(path, target, message.add_symlinks());
+  encode_strings(spec.scratch_directories, message.mutable_scratch_directories());
+  encode_strings(spec.runtime_directories, message.mutable_runtime_directories());
+  encode_strings(spec.hidden_paths, message.mutable_hidden_paths());
+  encode_strings(spec.unlisted_files, message.mutable_unlisted_files());
+  message.set_setup_error(spec.setup_error);
+  *message.mutable_settings() = encode_replica_settings(spec.settings);
+  return message;
+}
+
+Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
+                                        std::vector<FileDescriptor> descriptors) {
+  if (message.version() != kSpecVersion) {
+    return make_error("replica spec has version={}, expected {}", message.version(), kSpecVersion);
+  }
+  ReplicaSpec spec{.program = message.program(),
+                   .working_directory = message.working_directory(),
+                   .protocol = message.is_udp() ? Protocol::Udp : Protocol::Tcp,
+                   .port = static_cast<std::uint16_t>(message.port()),
+                   .user_id = message.user_id(),
+                   .group_id = message.group_id(),
+                   .setup_error = message.setup_error(),
+                   .settings = decode_replica_settings(message.settings())};
+  decode_strings(message.arguments(), spec.arguments);
+  decode_strings(message.environment(), spec.environment);
+  decode_strings(message.scratch_directories(), spec.scratch_directories);
+  decode_strings(message.runtime_directories(), spec.runtime_directories);
+  decode_strings(message.hidden_paths(), spec.hidden_paths);
+  decode_strings(message.unlisted_files(), spec.unlisted_files);
+  for (const auto& link : message.symlinks()) spec.symlinks[link.source()] = link.destination();
+  auto descriptor = descriptors.begin();
+  for (const sandbox_wire::File& entry : message.files()) {
+    if (entry.role() > static_cast<std::uint32_t>(FileRole::Seed) ||
+        (entry.has_descriptor() && descriptor == descriptors.end())) {
+      return make_error("replica file path=\"{}\" has an unknown role={} or lacks its descriptor",
+                        escape_bytes(entry.path()), entry.role());
+    }
+    spec.files[entry.path()] = {
+        static_cast<FileRole>(entry.role()), entry.is_executable(),
+        entry.has_descriptor() ? std::make_shared<const FileDescriptor>(std::move(*descriptor++))
+                               : nullptr,
+        entry.content()};
+  }
+  TOCSIN_RETURN_IF_ERROR(validate_paths(spec));
+  return spec;
+}
+
+Result<> send_replica_spec(int socket, const ReplicaSpec& spec) {
+  std::vector<int> descriptors;
+  const Bytes payload = encode_replica_spec(spec, descriptors).SerializeAsString();
+  return send_descriptor_message(socket, payload, std::move(descriptors));
+}
+
+Result<ReplicaSpec> receive_replica_spec(int socket) {
+  TOCSIN_ASSIGN_OR_RETURN(received, receive_descriptor_message(socket));
+  sandbox_wire::Spec message;
+  if (!message.ParseFromString(received.payload)) {
+    return make_error("replica spec of payload_bytes={} is malformed", received.payload.size());
+  }
+  return decode_replica_spec(message, std::move(received.descriptors));
+}
+
+}  // namespace tocsin
