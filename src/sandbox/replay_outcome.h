@@ -5,12 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "common/bytes.h"
+#include "common/violation.h"
 #include "platform/linux/process/ptrace.h"
 
 namespace tocsin {
-
-enum class BranchKind : std::uint8_t { Return, Call, Jump };
 
 // A branch to an address that is not executable.
 struct BadControlTransfer {
