@@ -2,6 +2,7 @@
 # options (build type, sanitizers, hardening) do not apply here.
 
 set(TOY_ROOT ${CMAKE_CURRENT_SOURCE_DIR})
+set(TOY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin/toys)
 set(TOY_UNPROTECTED_FLAGS -fno-stack-protector -U_FORTIFY_SOURCE -fcf-protection=none)
 # Debian 12's dpkg-buildflags with hardening=+all.
 set(TOY_HARDENED_FLAGS -fstack-protector-strong -D_FORTIFY_SOURCE=2 -Wformat
@@ -9,23 +10,29 @@ set(TOY_HARDENED_FLAGS -fstack-protector-strong -D_FORTIFY_SOURCE=2 -Wformat
 
 add_custom_target(toys)
 
-# tocsin_add_toy(NAME SOURCES files... FLAGS compiler-and-linker-flags...)
-# Builds the stripped executable bin/toys/NAME.
+# tocsin_add_toy(NAME [MODULE] SOURCES files... FLAGS compiler-and-linker-flags... [LIBRARIES ...])
+# Builds the stripped executable bin/toys/NAME, or with MODULE the library bin/toys/NAME.so.
 function(tocsin_add_toy name)
-  cmake_parse_arguments(PARSE_ARGV 1 toy "" "" "SOURCES;FLAGS")
+  cmake_parse_arguments(PARSE_ARGV 1 toy "MODULE" "" "SOURCES;FLAGS;LIBRARIES")
   set(compile_flags ${toy_FLAGS})
   list(FILTER compile_flags EXCLUDE REGEX "^(-Wl,|-pie$|-no-pie$|-static)")
-  add_executable(${name} ${toy_SOURCES} ${TOY_ROOT}/common/toy.c)
+  list(APPEND toy_SOURCES ${TOY_ROOT}/common/toy.c ${TOY_ROOT}/common/marker.c)
+  if(toy_MODULE)
+    list(REMOVE_ITEM compile_flags -fPIE)
+    list(REMOVE_ITEM toy_FLAGS -fPIE -pie)
+    add_library(${name} MODULE ${toy_SOURCES})
+  else()
+    add_executable(${name} ${toy_SOURCES})
+  endif()
   target_include_directories(${name} PRIVATE ${TOY_ROOT})
   target_compile_definitions(${name} PRIVATE _GNU_SOURCE)
-  target_compile_options(${name} PRIVATE -std=gnu17 -Wall -Wextra ${compile_flags})
+  target_compile_options(${name} PRIVATE $<$<COMPILE_LANGUAGE:C>:-std=gnu17> -Wall -Wextra
+    ${compile_flags})
   target_link_options(${name} PRIVATE -s -pthread ${toy_FLAGS})
-  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin/toys)
+  target_link_libraries(${name} PRIVATE ${toy_LIBRARIES})
+  set_target_properties(${name} PROPERTIES PREFIX ""
+    RUNTIME_OUTPUT_DIRECTORY ${TOY_OUTPUT_DIRECTORY} LIBRARY_OUTPUT_DIRECTORY ${TOY_OUTPUT_DIRECTORY})
   add_dependencies(toys ${name})
 endfunction()
 
-file(GLOB toy_lists CONFIGURE_DEPENDS ${TOY_ROOT}/*/CMakeLists.txt)
-foreach(toy_list IN LISTS toy_lists)
-  get_filename_component(toy_directory ${toy_list} DIRECTORY)
-  add_subdirectory(${toy_directory})
-endforeach()
+tocsin_add_subdirectories(*)

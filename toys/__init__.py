@@ -6,10 +6,16 @@ from pathlib import Path
 from toys.traffic import Toy
 
 
-def load_toys() -> dict[str, Toy]:
-    """Return every entry of TOYS in toys/*/traffic.py, keyed by name."""
+def load_toys(package: str = "toys") -> dict[str, Toy]:
+    """Return every entry of TOYS in the package's */traffic.py, keyed by name."""
     toys: dict[str, Toy] = {}
-    for path in sorted(Path(__file__).parent.glob("*/traffic.py")):
-        module = importlib.import_module(f"toys.{path.parent.name}.traffic")
+    directory = Path(__file__).parents[1].joinpath(*package.split("."))
+    for path in sorted(directory.glob("*/traffic.py")):
+        module = importlib.import_module(f"{package}.{path.parent.name}.traffic")
         toys.update({toy.name: toy for toy in module.TOYS})
     return toys
+
+
+def load_all_toys() -> dict[str, Toy]:
+    """Return the basic toys and those in services/, which use third-party libraries."""
+    return load_toys() | load_toys("toys.services")

@@ -3,11 +3,11 @@
 import argparse
 import json
 
-from toys import load_toys
+from toys import load_all_toys
 
 
 def main() -> None:
-    toys = load_toys()
+    toys = load_all_toys()
     parser = argparse.ArgumentParser(prog="python3 -m toys", description=__doc__)
     parser.add_argument("toy", choices=toys)
     parser.add_argument("kind", choices=["trigger", "variants", "benign"])

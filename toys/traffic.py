@@ -12,6 +12,9 @@ from typing import TypeVar
 
 # A canonical address that is never mapped, in little-endian order.
 UNMAPPED_ADDRESS = b"BBBBBB\0\0"
+# The entry of the marker function (common/marker.c). It is mapped only if MARKER_LOG_NAME exists.
+MARKER_ADDRESS = b"MMMMMM\0\0"
+MARKER_LOG_NAME = "toy-marker.log"
 ALPHANUMERIC = (string.ascii_letters + string.digits).encode()
 NEAR_MISS_SHARE = 0.05
 
@@ -33,6 +36,19 @@ class Variation(enum.Flag):
     SEGMENTATION = enum.auto()  # Applied by Toy.build_variant, as are the next two.
     PIPELINING = enum.auto()
     EARLIER_REQUESTS = enum.auto()
+    MARKER = enum.auto()  # MARKER_ADDRESS replaces the unmapped address. Never chosen at random.
+
+
+@dataclass(frozen=True)
+class Variable:
+    """A value that the server chooses, such as a token or a date.
+
+    In an expected reply, `placeholder` matches as many bytes as it has, or with `terminator` all
+    bytes before that. In later requests of the session it stands for the last value matched.
+    """
+
+    placeholder: bytes
+    terminator: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -42,6 +58,7 @@ class Exchange:
     request: bytes
     expected_reply: bytes | None = None
     split_offsets: tuple[int, ...] = ()
+    connection_index: int = 0  # A change of index closes the connection and opens another.
 
     def get_segments(self) -> list[bytes]:
         """Return the request divided at split_offsets, one item for each send call."""
@@ -51,7 +68,7 @@ class Exchange:
 
 @dataclass(frozen=True)
 class Session:
-    """The exchanges of one TCP connection or UDP flow. description is for failure messages."""
+    """The exchanges of one client, in order. description is for failure messages."""
 
     exchanges: tuple[Exchange, ...]
     description: str
@@ -72,6 +89,10 @@ class Toy(abc.ABC):
     framing: str
     alert_type: str
     status_request: bytes
+    status_pattern: bytes = rb"STATUS start=\d+ incidents=\d+;"
+    variables: tuple[Variable, ...] = ()
+    uses_tls: bool = False
+    supports_pipelining: bool = True
 
     @abc.abstractmethod
     def build_attack_exchanges(self, generator: Random, variation: Variation) -> list[Exchange]:
@@ -85,14 +106,19 @@ class Toy(abc.ABC):
     def build_near_misses(self, generator: Random) -> dict[str, list[Exchange]]:
         """Return legal sessions that resemble the trigger, keyed by description."""
 
+    def build_large_exchanges(self, generator: Random) -> list[Exchange]:
+        """Return benign exchanges with a request of about 1 MB, or none if that is illegal."""
+        return []
+
     def get_command(self, toy_directory: Path, patched: bool = False) -> list[str]:
         """Return the `command` setting. toy_directory is build/bin/toys."""
         executable = self.patched_executable if patched else self.executable
-        return [str(toy_directory / executable), *self.arguments]
+        tls_paths = get_tls_paths(toy_directory).values() if self.uses_tls else ()
+        return [str(toy_directory / executable), *self.arguments, *tls_paths]
 
     def get_service_settings(
         self, toy_directory: Path, listen: str, patched: bool = False
-    ) -> dict[str, str | list[str]]:
+    ) -> dict[str, object]:
         """Return the keys of a [[service]] table."""
         return {
             "name": self.name,
@@ -100,6 +126,7 @@ class Toy(abc.ABC):
             "listen": listen,
             "command": self.get_command(toy_directory, patched),
             "framing": self.framing,
+            **({"tls": get_tls_paths(toy_directory)} if self.uses_tls else {}),
         }
 
     def build_trigger(self) -> Session:
@@ -110,17 +137,30 @@ class Toy(abc.ABC):
         if Variation.EARLIER_REQUESTS in variation:
             exchanges = self.build_benign_exchanges(generator) + exchanges
         if Variation.PIPELINING in variation and self.protocol == "tcp":
-            exchanges = [Exchange(b"".join(exchange.request for exchange in exchanges))]
+            exchanges = self.pipeline_exchanges(exchanges)
         if Variation.SEGMENTATION in variation and self.protocol == "tcp":
             exchanges = [split_exchange(generator, exchange) for exchange in exchanges]
         return Session(tuple(exchanges), str(variation))
 
-    def generate_variants(self, seed: int, count: int) -> Iterator[Session]:
+    def pipeline_exchanges(self, exchanges: list[Exchange]) -> list[Exchange]:
+        """Join the last requests that share a connection and need no value from a reply."""
+        *earlier, last = exchanges
+        while self.supports_pipelining and earlier:
+            reply = earlier[-1].expected_reply or b""
+            has_variable = any(variable.placeholder in reply for variable in self.variables)
+            if has_variable or earlier[-1].connection_index != last.connection_index:
+                break
+            last = replace(last, request=earlier.pop().request + last.request)
+        return [*earlier, last]
+
+    def generate_variants(
+        self, seed: int, count: int, common_variation: Variation = Variation.NONE
+    ) -> Iterator[Session]:
         """Yield variants with random filler: each variation alone, then random combinations."""
         generator = Random(f"variants {seed}")
-        variations: list[Variation] = list(Variation)
+        variations = [variation for variation in Variation if variation != Variation.MARKER]
         for index in range(count):
-            variation = Variation.FILLER
+            variation = Variation.FILLER | common_variation
             if index < len(variations):
                 variation |= variations[index]
             else:
@@ -143,6 +183,11 @@ class Toy(abc.ABC):
             Session(tuple(exchanges), description)
             for description, exchanges in self.build_near_misses(generator).items()
         ]
+
+
+def get_tls_paths(toy_directory: Path) -> dict[str, str]:
+    """Return the paths of the self-signed certificate and its key, which the build generates."""
+    return {name: str(toy_directory / f"tls-{name}.pem") for name in ("certificate", "key")}
 
 
 def split_exchange(generator: Random, exchange: Exchange) -> Exchange:
@@ -185,7 +230,9 @@ def generate_text_filler(generator: Random, variation: Variation, length: int) -
 
 
 def choose_unmapped_address(generator: Random, variation: Variation) -> bytes:
-    """Return 8 little-endian bytes in 0x420000000000..0x42ffffffffff."""
+    """Return 8 little-endian bytes in 0x420000000000..0x42ffffffffff, or MARKER_ADDRESS."""
+    if Variation.MARKER in variation:
+        return MARKER_ADDRESS
     if Variation.FILLER in variation:
         return generator.randbytes(5) + UNMAPPED_ADDRESS[5:]
     return UNMAPPED_ADDRESS

@@ -8,11 +8,11 @@ from random import Random
 import pytest
 
 from harness.cluster import TOY_DIRECTORY, PortReservations, wait_until
-from toys import client, load_toys
+from toys import client, load_all_toys
 from toys.freight import traffic as freight
-from toys.traffic import Exchange, Session
+from toys.traffic import MARKER_LOG_NAME, Exchange, Session, Variation
 
-TOYS = load_toys()
+TOYS = load_all_toys()
 FREIGHT_MODELS = [
     replace(TOYS[name], name=f"{name}-{model}", arguments=("{port}", model))
     for name in ("freight", "freight-manifest")
@@ -28,12 +28,12 @@ for_each_toy = pytest.mark.parametrize(
 class BareService:
     """An unguarded toy process on a free loopback port."""
 
-    def __init__(self, toy, patched=False):
+    def __init__(self, toy, patched=False, working_directory=None):
         self.toy = toy
         self.ports = PortReservations()
         self.port = self.ports.reserve_ports()
         command = [word.format(port=self.port) for word in toy.get_command(TOY_DIRECTORY, patched)]
-        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL, cwd=working_directory)
         self.initial_evidence = None
 
     def __enter__(self):
@@ -68,10 +68,23 @@ def test_trigger_and_every_variant_reach_the_bug(toy):
     for session in [toy.build_trigger(), *toy.generate_variants(seed=1, count=VARIANT_COUNT)]:
         print(session.description)
         with BareService(toy) as service:
-            replies = service.run_session(session)
-            expected_replies = [exchange.expected_reply for exchange in session.exchanges[:-1]]
-            assert replies[: len(expected_replies)] == expected_replies
+            # Only the last request, which has no expected reply, counts as failed.
+            assert client.count_failed_requests(toy, service.port, session) == 1
             wait_until(service.has_reached_bug)
+
+
+@pytest.mark.parametrize(
+    "name", [name for name, toy in TOYS.items() if toy.alert_type == "execution-control"]
+)
+def test_only_the_marker_address_is_recorded_as_control(name, tmp_path):
+    toy = TOYS[name]
+    marker_log = tmp_path / MARKER_LOG_NAME
+    marker_log.touch()
+    for variation, expected_log in [(Variation.NONE, ""), (Variation.MARKER, "M")]:
+        with BareService(toy, working_directory=tmp_path) as service:
+            service.run_session(toy.build_variant(Random(1), variation))
+            wait_until(service.has_reached_bug)
+        assert marker_log.read_text() == expected_log
 
 
 @for_each_toy
@@ -86,9 +99,10 @@ def test_no_variant_harms_the_patched_build(toy):
 @pytest.mark.parametrize("patched", [False, True])
 def test_benign_sessions_and_near_misses_get_the_expected_replies(toy, patched):
     sessions = [*toy.build_near_miss_sessions(Random(3)), *toy.generate_benign_sessions(3, 200)]
+    sessions.append(Session(tuple(toy.build_large_exchanges(Random(3))), "large request"))
     with BareService(toy, patched) as service:
         for session in sessions:
-            assert client.count_failed_requests(toy, service.port, session) == 0, session
+            assert client.count_failed_requests(toy, service.port, session) == 0, session.description
         assert service.is_unharmed()
 
 

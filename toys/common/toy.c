@@ -29,7 +29,7 @@ void toy_exit_with_errno(const char* operation) {
   _exit(1);
 }
 
-int toy_open_socket(const char* port_text, int socket_type) {
+uint16_t toy_initialize_service(const char* port_text) {
   char* end = NULL;
   const long port = strtol(port_text, &end, 10);
   if (*end != '\0' || port < 1 || port > UINT16_MAX) {
@@ -38,7 +38,11 @@ int toy_open_socket(const char* port_text, int socket_type) {
   }
   clock_gettime(CLOCK_REALTIME, &start_time);
   (void)signal(SIGPIPE, SIG_IGN);
+  return (uint16_t)port;
+}
 
+int toy_open_socket(const char* port_text, int socket_type) {
+  const uint16_t port = toy_initialize_service(port_text);
   const int descriptor = socket(AF_INET, socket_type | SOCK_CLOEXEC, 0);
   if (descriptor < 0) {
     toy_exit_with_errno("socket");
@@ -49,7 +53,7 @@ int toy_open_socket(const char* port_text, int socket_type) {
     setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
   }
   const struct sockaddr_in address = {.sin_family = AF_INET,
-                                      .sin_port = htons((uint16_t)port),
+                                      .sin_port = htons(port),
                                       .sin_addr = {htonl(INADDR_LOOPBACK)}};
   if (bind(descriptor, (const struct sockaddr*)&address, sizeof address) != 0) {
     toy_exit_with_errno("bind");

@@ -18,9 +18,7 @@
 #include <thread>
 #include <vector>
 
-extern "C" {
 #include "common/toy.h"
-}
 
 namespace {
 
