@@ -54,6 +54,10 @@ Result<> build_roster(const RosterOptions& options) {
     fmt::print(stderr, "tocsin: omitted {} hosts that have no public_key, starting with {}\n",
                inventory.unenrolled_names.size(), inventory.unenrolled_names.front());
   }
+  if (inventory.comment_row_count > 0) {
+    fmt::print(stderr, "tocsin: omitted {} rows that start with \"#\"\n",
+               inventory.comment_row_count);
+  }
   for (const auto& [site, other_site] : list_similar_site_names(roster.hosts)) {
     fmt::print(stderr, "tocsin: {}: site=\"{}\" and site=\"{}\" count as separate sites\n",
                options.input_path, site, other_site);

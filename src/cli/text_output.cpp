@@ -2,8 +2,6 @@
 
 #include <fmt/chrono.h>
 
-#include "common/bytes.h"
-
 namespace tocsin {
 namespace {
 
@@ -15,32 +13,26 @@ std::string format_field(const nlohmann::json& report, const std::string& key) {
     return fmt::format("{:%FT%TZ}", fmt::gmtime(value.get<std::time_t>() / 1000));
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
-  return make_printable(value.is_string() ? value.get<std::string>() : value.dump());
+  constexpr std::size_t kMaxTextBytes = 2048;
+  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  return make_printable(text.substr(0, kMaxTextBytes)) + (text.size() > kMaxTextBytes ? "..." : "");
 }
 
 void print_aligned(const std::vector<std::vector<std::string>>& lines) {
   std::vector<std::size_t> widths(lines.empty() ? 0 : lines.front().size());
   for (const auto& cells : lines) {
     for (std::size_t index = 0; index < cells.size(); ++index)
-      widths[index] = std::max(widths[index], cells[index].size());
+      widths[index] = std::max(widths[index], measure_text_width(cells[index]));
   }
   for (const auto& cells : lines) {
     std::string text;
     for (std::size_t index = 0; index < cells.size(); ++index)
-      text += fmt::format("{:{}}", cells[index], widths[index] + 2);
+      text += cells[index] + std::string(widths[index] + 2 - measure_text_width(cells[index]), ' ');
     fmt::print("{}\n", text.substr(0, text.find_last_not_of(' ') + 1));
   }
 }
 
 }  // namespace
-
-std::string make_printable(std::string_view text) {
-  constexpr std::size_t kMaxTextBytes = 2048;
-  std::string printable;
-  for (const char& character : text.substr(0, kMaxTextBytes))
-    printable += character == '\\' ? "\\" : escape_bytes({&character, 1});
-  return text.size() > kMaxTextBytes ? printable + "..." : printable;
-}
 
 void print_fields(const nlohmann::json& report, const std::vector<TextField>& fields) {
   std::vector<std::vector<std::string>> lines;

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "roster/unicode.h"
+
 // Prints JSON reports for a person. Strings are escaped, so they cannot control the terminal, and
 // a key that ends in "_unix_ms" is printed as a UTC time.
 namespace tocsin {
@@ -18,8 +20,5 @@ void print_fields(const nlohmann::json& report, const std::vector<TextField>& fi
 
 // A heading and one line for each element of `rows`.
 void print_table(const nlohmann::json& rows, const std::vector<TextField>& columns);
-
-// Like escape_bytes, but keeps backslashes, because the agent has escaped some text already.
-[[nodiscard]] std::string make_printable(std::string_view text);
 
 }  // namespace tocsin

@@ -1,1 +1,1 @@
-tocsin_add_library(roster DEPENDS tocsin_platform csv nlohmann_json::nlohmann_json)
+tocsin_add_library(roster DEPENDS tocsin_platform csv utf8proc nlohmann_json::nlohmann_json)

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMaxCellCount = 16384;
 
 struct ParserState {
-  const std::function<Result<>(const CsvRow&)>& visitor;
+  const CsvVisitor& visitor;
   CsvRow row;
   std::size_t row_number = 1;
   Result<> result;
@@ -27,7 +27,7 @@ std::string_view trim_cell(std::string_view cell) {
       cell.remove_suffix(cell.ends_with(space) ? space.size() : 0);
     }
   }
-  return cell.substr(cell.starts_with('\'') ? 1 : 0);
+  return cell;
 }
 
 void add_cell(void* data, std::size_t size, void* context) {
@@ -43,7 +43,7 @@ void end_row(int /*terminator*/, void* context) {
   auto& state = *static_cast<ParserState*>(context);
   if (state.result &&
       !std::all_of(state.row.begin(), state.row.end(), std::mem_fn(&std::string::empty))) {
-    state.result = state.visitor(state.row);
+    state.result = state.visitor(state.row_number, state.row);
   }
   state.row.clear();
   state.row_number += state.result ? 1 : 0;
@@ -62,10 +62,9 @@ std::string normalise_line_ends(std::string_view text) {
 
 }  // namespace
 
-Result<> visit_csv_rows(std::string_view text, char delimiter,
-                        const std::function<Result<>(const CsvRow&)>& visitor) {
+Result<> visit_csv_rows(std::string_view text, char delimiter, const CsvVisitor& visitor) {
   csv_parser parser{};
-  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
+  csv_init(&parser, CSV_STRICT_FINI | CSV_REPALL_NL);
   const std::unique_ptr<csv_parser, decltype(&csv_free)> parser_guard(&parser, csv_free);
   csv_set_delim(&parser, delimiter);
   csv_set_blk_size(&parser, std::size_t{1} << 20);
@@ -86,7 +85,7 @@ Result<> visit_csv_rows(std::string_view text, char delimiter,
 std::string format_csv_row(const CsvRow& row) {
   std::string line;
   for (std::string cell : row) {
-    if (cell.find_first_of("=+-@'") == 0) {
+    if (cell.find_first_of("=+-@'#") == 0) {
       cell.insert(0, "'");
     }
     if (cell.find_first_of(",\"\r\n") != std::string::npos) {

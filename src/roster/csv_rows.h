@@ -11,12 +11,13 @@
 namespace tocsin {
 
 using CsvRow = std::vector<std::string>;
+using CsvVisitor = std::function<Result<>(std::size_t row_number, const CsvRow&)>;
 
 // Calls `visitor` for each row that has a non-empty cell, until it fails. Errors name the row
-// number that a spreadsheet shows. Cells lose surrounding spaces and one leading apostrophe, which
-// marks text in a spreadsheet. A row has at most 16,384 cells.
+// number that a spreadsheet shows. Cells lose surrounding spaces. A quotation mark inside an
+// unquoted cell is text. A row has at most 16,384 cells.
 [[nodiscard]] Result<> visit_csv_rows(std::string_view text, char delimiter,
-                                      const std::function<Result<>(const CsvRow&)>& visitor);
+                                      const CsvVisitor& visitor);
 
 // Returns one comma-separated line.
 [[nodiscard]] std::string format_csv_row(const CsvRow& row);

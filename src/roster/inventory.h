@@ -16,10 +16,12 @@ struct Inventory {
   std::vector<RosterHost> hosts;
   // Rows without a public key: hosts that the roll-out has not reached.
   std::vector<std::string> unenrolled_names;
+  std::size_t comment_row_count = 0;  // Rows that start with "#".
 };
 
 // Accepts UTF-8 with commas, semicolons or tabs, and ignores empty rows, rows above the header and
-// unknown columns. docs/enrolment.md lists the columns. Errors name the row, column and value.
+// unknown columns. docs/enrolment.md lists the columns. An error names each bad row, with its
+// column and value.
 [[nodiscard]] Result<Inventory> parse_inventory(std::string_view text);
 
 // Lists pairs of site names that differ only in ASCII letter case or separators: probable typos.

@@ -11,7 +11,12 @@
 #include "common/digest.h"
 #include "platform/files.h"
 
-// docs/enrolment.md describes the encoding.
+// Format version 1. Integers are big-endian, and a string is a length byte and UTF-8 text.
+//   Header     kMagic, format version (2 bytes), operator's public key (32)
+//   Counts     roster version (8), site count (2), host count (4)
+//   Each site  name
+//   Each host  public key (32), site index (2), flags (1), port (2), address, name
+//   Signature  Ed25519 (64) over kMagic and the SHA-256 of all preceding bytes
 namespace tocsin {
 namespace {
 
@@ -241,9 +246,19 @@ Result<> validate_roster_name(std::string_view parameter, std::string_view name)
   return {};
 }
 
+Result<> UniqueHostFields::add_host(const RosterHost& host) {
+  for (const std::string& field : {"name=" + host.name, "address=" + to_string(host.address),
+                                   "public_key=" + host.public_key.to_string()}) {
+    if (const auto [entry, is_new] = host_names_by_field_.emplace(field, host.name); !is_new) {
+      return make_error("hosts {} and {} both have {}", entry->second, host.name, field);
+    }
+  }
+  return {};
+}
+
 Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
   TOCSIN_RETURN_IF_ERROR(check_count("host_count", hosts.size(), kMaxRosterHostCount));
-  std::unordered_map<std::string, const RosterHost*> hosts_by_field;
+  UniqueHostFields unique_fields;
   std::unordered_set<std::string_view> site_names;
   std::size_t byte_count = kFixedBytes;
   for (const RosterHost& host : hosts) {
@@ -254,12 +269,7 @@ Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("name", host.name));
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("site", host.site));
     TOCSIN_RETURN_IF_ERROR(parse_endpoint(to_string(host.address)));
-    for (const std::string& field : {"name=" + host.name, "address=" + to_string(host.address),
-                                     "public_key=" + host.public_key.to_string()}) {
-      if (const auto [entry, is_new] = hosts_by_field.emplace(field, &host); !is_new) {
-        return make_error("hosts {} and {} both have {}", entry->second->name, host.name, field);
-      }
-    }
+    TOCSIN_RETURN_IF_ERROR(unique_fields.add_host(host));
   }
   TOCSIN_RETURN_IF_ERROR(check_count("byte_count", byte_count, kMaxRosterBytes));
   return check_count("site_count", site_names.size(), kMaxRosterSiteCount);

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "common/bytes.h"
@@ -84,6 +85,15 @@ class Roster {
 // Checks that a host or site name has 1..kMaxRosterNameBytes bytes of UTF-8 without control
 // characters. `parameter` names it in the error.
 [[nodiscard]] Result<> validate_roster_name(std::string_view parameter, std::string_view name);
+
+// Detects a name, address or public key that two hosts share.
+class UniqueHostFields {
+ public:
+  [[nodiscard]] Result<> add_host(const RosterHost& host);
+
+ private:
+  std::unordered_map<std::string, std::string> host_names_by_field_;
+};
 
 // Checks the limits above, and that names, addresses and public keys are unique.
 [[nodiscard]] Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include "roster/unicode.h"
 #include "tests/roster/sample_roster.h"
 
 namespace tocsin {
@@ -59,6 +60,80 @@ TEST(Inventory, names_row_column_and_value_in_errors) {
   EXPECT_TRUE(has_error(parse_inventory("name,site,site,address,key\n"), "\"site\" twice"));
 }
 
+std::vector<bool> read_installed_flags(const std::string& title, const std::string& first,
+                                       const std::string& second) {
+  std::vector<bool> flags;
+  const Inventory inventory =
+      require_value(parse_with_keys("name,site,ip,key," + title + "\na,s,10.0.0.1,{0}," + first +
+                                    "\nb,s,10.0.0.2,{1}," + second));
+  flags.reserve(inventory.hosts.size());
+  for (const RosterHost& host : inventory.hosts) flags.push_back(host.is_installed);
+  return flags;
+}
+
+TEST(Inventory, reads_an_uninstalled_host_however_it_is_marked) {
+  for (const char* title : {"Installed?", "Installed (Y/N)", "installed yes/no", "INSTALLED:"}) {
+    EXPECT_THAT(read_installed_flags(title, "Y", "N"), testing::ElementsAre(true, false)) << title;
+  }
+  EXPECT_THAT(read_installed_flags("installed", "", "X"), testing::ElementsAre(false, true));
+  EXPECT_THAT(read_installed_flags("installed", "", "no"), testing::ElementsAre(true, false));
+  EXPECT_THAT(read_installed_flags("Installed RAM", "8 GB", ""), testing::ElementsAre(true, true));
+}
+
+TEST(Inventory, rejects_an_ambiguous_flag) {
+  EXPECT_TRUE(has_error(parse_with_keys("name,site,ip,key,Not installed\na,s,10.0.0.1,{0},x"),
+                        "row 2: column \"Not installed\" is ambiguous"));
+  EXPECT_TRUE(has_error(
+      parse_with_keys("name,site,ip,key,installed\na,s,10.0.0.1,{0},yes\nb,s,10.0.0.2,{1},"),
+      "row 3: installed=\"\""));
+}
+
+TEST(Inventory, omits_rows_that_are_commented_out) {
+  const Inventory inventory = require_value(
+      parse_with_keys("name,site,ip,key\n# wave 2\n#a,s,10.0.0.1,{0}\nb,s,10.0.0.2,{1}"));
+  ASSERT_EQ(inventory.hosts.size(), 1);
+  EXPECT_EQ(inventory.hosts[0].name, "b");
+  EXPECT_EQ(inventory.comment_row_count, 2);
+  EXPECT_EQ(require_value(
+                parse_with_keys("asset,name,site,ip,key\n#1,a,s,10.0.0.1,{0}\n#2,b,s,10.0.0.2,{1}"))
+                .hosts.size(),
+            2);
+  EXPECT_TRUE(has_error(parse_with_keys("name,site,ip,key\n#a,s,10.0.0.1,{0}"), "host_count=0"));
+  EXPECT_TRUE(has_error(parse_with_keys("name,site,ip,key\n#N/A,s,10.0.0.1,{0}"), "name=\"#N/A\""));
+}
+
+TEST(Inventory, takes_a_quotation_mark_inside_a_cell_for_text) {
+  const std::string header = "name,site,ip,key,note\n";
+  EXPECT_EQ(
+      require_value(parse_with_keys(header + "a,s,10.0.0.1,{0},19\" rack\nb,s,10.0.0.2,{1},24\""))
+          .hosts.size(),
+      2);
+  EXPECT_TRUE(has_error(parse_with_keys(header + "a,s,10.0.0.1,{0},\"rack\nb,s,10.0.0.2,{1},24\""),
+                        "row 2: misplaced or unclosed"));
+}
+
+TEST(Inventory, reports_every_bad_row) {
+  const auto result = parse_with_keys(
+      "name,site,ip,key\na,s,bad,{0}\nb,s,10.0.0.2,{1}\nc,s,10.0.0.3,bad\nd,s,10.0.0.4,{1}");
+  for (const char* expected :
+       {"3 rows", "row 2: address", "row 4: public_key", "row 5: hosts b and d"}) {
+    EXPECT_TRUE(has_error(result, expected));
+  }
+}
+
+TEST(Inventory, reads_both_normalisation_forms_as_one_site) {
+  const Inventory inventory = require_value(
+      parse_with_keys("name,site,ip,key\na,K\u00f6ln,10.0.0.1,{0}\nb,Ko\u0308ln,10.0.0.2,{1}"));
+  EXPECT_EQ(inventory.hosts.at(1).site, "K\u00f6ln");
+  EXPECT_EQ(list_similar_site_names({{.site = "K\u00f6ln"}, {.site = "K\u00d6LN"}}).size(), 1);
+}
+
+TEST(Unicode, prints_any_script_but_no_control_character) {
+  EXPECT_EQ(make_printable("K\u00f6ln \u6771\u4eac\x1b\xff\u009b\u200f"),
+            "K\u00f6ln \u6771\u4eac\\x1b\\xff\\xc2\\x9b\\xe2\\x80\\x8f");
+  EXPECT_EQ(measure_text_width("K\u00f6ln \u6771\u4eac"), 9);
+}
+
 TEST(Inventory, accepts_a_port_with_a_zero_fraction) {
   const std::string prefix = "name,site,address,key,port\na,s,10.0.0.1,{0},";
   EXPECT_EQ(require_value(parse_with_keys(prefix + "7.0")).hosts.at(0).address.port, 7);
@@ -75,7 +150,7 @@ TEST(Inventory, parses_what_it_formats) {
   std::vector<RosterHost> hosts = make_sample_hosts(4);
   EXPECT_TRUE(rc::check([&] {
     hosts[0].name = *rc::gen::nonEmpty(
-        rc::gen::container<std::string>(rc::gen::elementOf(std::string("a,;\"'=-@"))));
+        rc::gen::container<std::string>(rc::gen::elementOf(std::string("a,;\"'=-@#"))));
     RC_ASSERT(require_value(parse_inventory(format_inventory(hosts))).hosts == hosts);
   }));
 }
