@@ -1,4 +1,5 @@
 #include "agent/control_requests.h"
+#include "agent/listener_health.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -50,11 +51,15 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
   const bool is_gate_open =
       guard.gate != GateState::Starting &&
       (guard.gate != GateState::Holding || settings.mode == GuardMode::Observe);
+  const auto& start = service.get_last_start();
+  const std::string listener_error =
+      find_listener_fault(settings, guard, start ? start->backend : Endpoint());
   Json description{{"name", settings.name},
                    {"listen", to_string(settings.listen)},
                    {"protocol", to_string(settings.protocol)},
                    {"mode", to_string(settings.mode)},
-                   {"serving", is_gate_open && guard.has_backend},
+                   {"serving", is_gate_open && guard.has_backend && listener_error.empty()},
+                   {"listener_error", listener_error},
                    {"running", service.get_stop_reason().empty()},
                    {"stop_reason", service.get_stop_reason()},
                    {"gate", to_string(guard.gate)},
@@ -78,7 +83,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
                    {"guard", describe_guard(guard)}};
   for (const IpNetwork& network : settings.exempt_networks)
     description["exempt_networks"].push_back(to_string(network));
-  if (const auto& start = service.get_last_start()) {
+  if (start) {
     description.update({{"build_id", start->build_id.to_hex()},
                         {"backend", to_string(start->backend)},
                         {"pid", start->process_id}});
@@ -166,8 +171,11 @@ Json describe_host(const Agent& agent,
   for (const auto& guard : guard_statuses.value_or(std::vector<GuardServiceStatus>()))
     guard_by_name[guard.name] = guard;
   Json services = Json::array();
-  for (const auto& [name, service] : agent.get_services())
+  for (const auto& [name, service] : agent.get_services()) {
     services.push_back(describe_service(*service, guard_by_name[name]));
+    if (const std::string error = services.back().at("listener_error"); !error.empty())
+      status["warnings"].push_back(fmt::format("service={} serves no client: {}", name, error));
+  }
 
   const auto sum_over_services = [&](const char* key) {
     std::uint64_t sum = 0;

@@ -1,2 +1,9 @@
-tocsin_add_library(guard DEPENDS tocsin_platform tocsin_filter http_parser)
+# Debian 12 ships llhttp as C sources.
+find_path(LLHTTP_SOURCE_DIRECTORY llhttp.c PATH_SUFFIXES share/llhttp REQUIRED)
+find_path(LLHTTP_INCLUDE_DIRECTORY llhttp.h PATH_SUFFIXES share/include/llhttp REQUIRED)
+file(GLOB llhttp_sources ${LLHTTP_SOURCE_DIRECTORY}/*.c)
+add_library(llhttp STATIC ${llhttp_sources})
+target_include_directories(llhttp SYSTEM PUBLIC ${LLHTTP_INCLUDE_DIRECTORY})
+
+tocsin_add_library(guard DEPENDS tocsin_platform tocsin_filter llhttp)
 tocsin_add_executable(tocsin-guard SOURCES main.cpp DEPENDS tocsin_guard)

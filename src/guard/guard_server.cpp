@@ -114,6 +114,7 @@ void GuardServer::handle_command(const Command& command) {
   // A connection that sends nothing, such as a second guard's test of the socket, changes nothing.
   if (std::exchange(is_new_agent_, false)) {
     lease_deadline_ = {};
+    is_configured_ = false;
     services_.visit_services([](ServiceContext& service) {
       service.gate = {};
       service.filters.remove_all_filters();
@@ -161,7 +162,8 @@ Result<> GuardServer::configure_services(const guard_wire::Configuration& messag
     if (!settings) return make_error("service \"{}\": {}", entry.name(), settings.error().message);
     configuration.push_back(std::move(*settings));
   }
-  Result<> result = services_.apply_configuration(configuration);
+  Result<> result =
+      services_.apply_configuration(configuration, std::exchange(is_configured_, true));
   set_lease_deadline(lease_deadline_);
   return result;
 }

@@ -34,7 +34,8 @@ class GuardServer {
   ServiceTable services_;
   TimePoint lease_deadline_;
   RateLimiter diagnostic_limiter_{1};
-  bool is_new_agent_ = false;  // It has sent no command yet.
+  bool is_configured_ = false;  // By the present agent.
+  bool is_new_agent_ = false;   // It has sent no command yet.
 };
 
 }  // namespace tocsin

@@ -70,8 +70,8 @@ struct GuardServiceSettings {
 
   // Longest wait of client input for the gate, a screening verdict or a restarting service.
   Duration hold_timeout = std::chrono::seconds(60);
-  // An incomplete frame is judged and forwarded as a fragment after this much client silence.
-  Duration partial_frame_timeout = std::chrono::seconds(1);
+  // An incomplete frame is classified and forwarded as a fragment this long after its first byte.
+  Duration partial_frame_timeout = std::chrono::milliseconds(100);
   // A connection that one side has shut down is closed after this much silence.
   Duration half_close_timeout = std::chrono::seconds(60);
   Duration udp_flow_timeout = std::chrono::seconds(30);

@@ -73,6 +73,7 @@ GuardServiceStatus ServiceContext::get_status() const {
   return {.name = settings.name,
           .gate = gate.get_state(settings.gate_policy, get_current_time()),
           .has_backend = backend.has_value(),
+          .listen_error = listen_error,
           .open_session_count = open_session_count,
           .waiting_session_count = waiting_sessions.size(),
           .screening_session_count = screening.get_session_count(),

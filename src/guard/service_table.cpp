@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kReservedDescriptorCount = 16;
 // Each UDP flow takes one of the host's ephemeral ports, of which Linux has 28,232 by default.
 constexpr std::size_t kMaxUdpFlowCount = 8192;
+constexpr Duration kListenRetryDelay = std::chrono::milliseconds(50);
 
 bool has_same_socket(const GuardServiceSettings& left, const GuardServiceSettings& right) {
   return left.protocol == right.protocol && left.listen == right.listen;
@@ -27,7 +28,17 @@ Result<FileDescriptor> open_public_socket(const GuardServiceSettings& settings) 
 
 ServiceTable::Service::Service(const GuardResources& resources,
                                const GuardServiceSettings& settings)
-    : context(resources, settings) {}
+    : context(resources, settings), listen_retry_timer(resources.loop, [this] {
+        adopt_socket(open_public_socket(context.settings));
+      }) {}
+
+void ServiceTable::Service::adopt_socket(Result<FileDescriptor> socket) {
+  const Result<> result = std::move(socket).and_then(
+      [this](FileDescriptor descriptor) { return listener->open_socket(std::move(descriptor)); });
+  context.listen_error = result ? "" : result.error().message;
+  if (result) return listen_retry_timer.cancel();
+  listen_retry_timer.start(kListenRetryDelay);
+}
 
 void ServiceTable::Service::apply_settings(const GuardServiceSettings& settings) {
   if (settings.protocol != context.settings.protocol) listener.reset();
@@ -48,7 +59,8 @@ ServiceTable::ServiceTable(EventLoop& loop, AgentChannel& agent)
                  splice_pipe_},
       descriptor_limit_(get_descriptor_limit()) {}
 
-Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSettings>& configuration) {
+Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSettings>& configuration,
+                                           bool is_reload) {
   SettingsByName target;
   for (const GuardServiceSettings& settings : configuration) {
     if (!target.emplace(settings.name, settings).second) {
@@ -59,22 +71,24 @@ Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSetting
     }
   }
   const std::vector<Service*> closed_services = close_conflicting_sockets(target);
-  Result<SocketsByName> sockets = open_new_sockets(target);
-  if (!sockets) {
+  SocketsByName sockets = open_new_sockets(target);
+  const auto failure =
+      std::find_if(sockets.begin(), sockets.end(), [](const auto& entry) { return !entry.second; });
+  if (is_reload && failure != sockets.end()) {
+    const auto error =
+        make_error("service \"{}\": {}", failure->first, failure->second.error().message);
+    sockets.clear();
     for (Service* service : closed_services) {
-      TOCSIN_ASSIGN_OR_RETURN(socket, open_public_socket(service->context.settings));
-      TOCSIN_RETURN_IF_ERROR(service->listener->open_socket(std::move(socket)));
+      service->adopt_socket(open_public_socket(service->context.settings));
     }
-    return forward_error(sockets);
+    return error;
   }
 
   std::erase_if(services_, [&](const auto& entry) { return !target.contains(entry.first); });
   for (const auto& [name, settings] : target) {
     Service& service = services_.try_emplace(name, resources_, settings).first->second;
     service.apply_settings(settings);
-    if (const auto socket = sockets->extract(name)) {
-      TOCSIN_RETURN_IF_ERROR(service.listener->open_socket(std::move(socket.mapped())));
-    }
+    if (const auto socket = sockets.extract(name)) service.adopt_socket(std::move(socket.mapped()));
   }
   return {};
 }
@@ -97,14 +111,12 @@ std::vector<ServiceTable::Service*> ServiceTable::close_conflicting_sockets(
   return closed_services;
 }
 
-Result<ServiceTable::SocketsByName> ServiceTable::open_new_sockets(const SettingsByName& target) {
+ServiceTable::SocketsByName ServiceTable::open_new_sockets(const SettingsByName& target) {
   SocketsByName sockets;
   for (const auto& [name, settings] : target) {
     const ServiceContext* service = find_service(name);
     if (service != nullptr && has_same_socket(service->settings, settings)) continue;
-    Result<FileDescriptor> socket = open_public_socket(settings);
-    if (!socket) return make_error("service \"{}\": {}", name, socket.error().message);
-    sockets.emplace(name, std::move(*socket));
+    sockets.emplace(name, open_public_socket(settings));
   }
   return sockets;
 }

@@ -16,9 +16,10 @@ class ServiceTable {
  public:
   ServiceTable(EventLoop& loop, AgentChannel& agent);
 
-  // On an error the previous services stay as they were.
-  [[nodiscard]] Result<> apply_configuration(
-      const std::vector<GuardServiceSettings>& configuration);
+  // On an error the previous services stay as they were. A port that cannot be opened is an error
+  // only if is_reload; otherwise it is retried, so that the other services start.
+  [[nodiscard]] Result<> apply_configuration(const std::vector<GuardServiceSettings>& configuration,
+                                             bool is_reload);
 
   [[nodiscard]] ServiceContext* find_service(const std::string& name);
   void visit_services(const std::function<void(ServiceContext&)>& visitor);
@@ -27,16 +28,19 @@ class ServiceTable {
   struct Service {
     Service(const GuardResources& resources, const GuardServiceSettings& settings);
     void apply_settings(const GuardServiceSettings& settings);
+    // After an error, sets context.listen_error and retries.
+    void adopt_socket(Result<FileDescriptor> socket);
 
     ServiceContext context;
     std::unique_ptr<Listener> listener;
+    EventLoop::Timer listen_retry_timer;
   };
 
   using SettingsByName = std::map<std::string, GuardServiceSettings>;
-  using SocketsByName = std::map<std::string, FileDescriptor>;
+  using SocketsByName = std::map<std::string, Result<FileDescriptor>>;
 
   [[nodiscard]] std::vector<Service*> close_conflicting_sockets(const SettingsByName& target);
-  [[nodiscard]] Result<SocketsByName> open_new_sockets(const SettingsByName& target);
+  [[nodiscard]] SocketsByName open_new_sockets(const SettingsByName& target);
   [[nodiscard]] std::size_t compute_session_limit(const ServiceContext& service) const;
 
   std::unique_ptr<char[]> transfer_buffer_;

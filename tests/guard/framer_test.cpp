@@ -58,7 +58,12 @@ Bytes draw_body() {
 
 Bytes draw_http_request() {
   const Bytes body = draw_body() + "\r\n\r\nGET / HTTP/1.1\r\n\r\n";
-  switch (draw_size(0, 2)) {
+  switch (draw_size(0, 4)) {
+    case 3:
+      return fmt::format("POST / HTTP/1.1\r\nHost:\ttoy\t\r\nContent-Length:\t{}\t\r\n\r\n{}",
+                         body.size(), body);
+    case 2:
+      return "PUT / HTTP/1.1\r\nTransfer-Encoding:\tgzip\t,\tchunked\t\r\n\r\n1\r\nx\r\n0\r\n\r\n";
     case 0:
       return "GET /a?b=c HTTP/1.1\r\nHost: toy\r\nEmpty:\r\nExpected: no\r\n\r\n";
     case 1:

@@ -1,6 +1,6 @@
 #include "guard/framing/request_scanner.h"
 
-#include <http_parser.h>
+#include <llhttp.h>
 
 #include <algorithm>
 #include <cctype>
@@ -63,34 +63,55 @@ class LengthPrefixScanner final : public RequestScanner {
 class HttpScanner final : public RequestScanner {
  public:
   HttpScanner() {
-    http_parser_init(&parser_, HTTP_REQUEST);
+    static constexpr llhttp_settings_t kCallbacks{
+        .on_header_field = handle_header_name,
+        .on_headers_complete = handle_headers_end,
+        .on_message_complete = [](llhttp_t* /*parser*/) -> int { return HPE_PAUSED; },
+        .on_header_field_complete = handle_header_name_end};
+    llhttp_init(&parser_, HTTP_REQUEST, &kCallbacks);
+    // The service decides whether a connection persists.
+    llhttp_set_lenient_keep_alive(&parser_, 1);
     parser_.data = this;
   }
 
+  // RFC 9110 allows a tab wherever a header has optional white space. llhttp 8 accepts only a space
+  // after a length or a transfer coding, so it receives spaces instead.
   ScanResult scan_input(ByteView input) override {
-    static constexpr http_parser_settings kCallbacks{.on_header_field = handle_header_name,
-                                                     .on_header_value = handle_header_value,
-                                                     .on_headers_complete = handle_headers_end,
-                                                     .on_message_complete = handle_message_end};
     if (is_upgraded_) return {0, ScanOutcome::Unframed};
-    const std::size_t length =
-        http_parser_execute(&parser_, &kCallbacks, input.data(), input.size());
-    if (HTTP_PARSER_ERRNO(&parser_) == HPE_PAUSED) {
-      http_parser_pause(&parser_, 0);
+    for (std::size_t offset = 0;;) {
+      ByteView part = input.substr(offset);
+      if (!request_.has_all_headers) {
+        part = part.substr(0, kMaxTabSearchBytes);
+        part = part.front() == '\t' ? " " : part.substr(0, part.find('\t'));
+      }
+      const auto [length, outcome] = parse_input(part);
+      offset += length;
+      if (offset == input.size() || outcome == ScanOutcome::Complete ||
+          outcome == ScanOutcome::Unframed) {
+        return {offset, outcome};
+      }
+    }
+  }
+
+ private:
+  ScanResult parse_input(ByteView input) {
+    const llhttp_errno_t error = llhttp_execute(&parser_, input.data(), input.size());
+    if (error == HPE_PAUSED) {
+      const std::size_t length = llhttp_get_error_pos(&parser_) - input.data();
+      llhttp_resume(&parser_);
       is_upgraded_ = parser_.upgrade != 0;
       request_ = {};
       return {length, ScanOutcome::Complete};
     }
-    if (HTTP_PARSER_ERRNO(&parser_) != HPE_OK || length < input.size()) {
-      return {length, ScanOutcome::Unframed};
-    }
+    if (error != HPE_OK) return {0, ScanOutcome::Unframed};
     // After "Expect: 100-continue" the client sends no body until the service has answered.
     const bool awaits_service = request_.has_expect_header && request_.has_all_headers;
-    return {length, awaits_service ? ScanOutcome::MustForward : ScanOutcome::Incomplete};
+    return {input.size(), awaits_service ? ScanOutcome::MustForward : ScanOutcome::Incomplete};
   }
 
- private:
   static constexpr std::string_view kExpectHeader = "expect";
+  // Keeps the search linear when one read holds many requests.
+  static constexpr std::size_t kMaxTabSearchBytes = 512;
 
   struct RequestState {
     std::string header_name;  // Lower case; at most one character longer than kExpectHeader.
@@ -98,11 +119,11 @@ class HttpScanner final : public RequestScanner {
     bool has_all_headers = false;
   };
 
-  static RequestState& get_request(http_parser* parser) {
+  static RequestState& get_request(llhttp_t* parser) {
     return static_cast<HttpScanner*>(parser->data)->request_;
   }
 
-  static int handle_header_name(http_parser* parser, const char* data, std::size_t length) {
+  static int handle_header_name(llhttp_t* parser, const char* data, std::size_t length) {
     std::string& name = get_request(parser).header_name;
     for (const unsigned char character :
          ByteView(data, length).substr(0, kExpectHeader.size() + 1 - name.size())) {
@@ -111,25 +132,19 @@ class HttpScanner final : public RequestScanner {
     return 0;
   }
 
-  static int handle_header_value(http_parser* parser, const char* /*data*/,
-                                 std::size_t /*length*/) {
+  static int handle_header_name_end(llhttp_t* parser) {
     RequestState& request = get_request(parser);
     request.has_expect_header |= request.header_name == kExpectHeader;
     request.header_name.clear();
     return 0;
   }
 
-  static int handle_headers_end(http_parser* parser) {
+  static int handle_headers_end(llhttp_t* parser) {
     get_request(parser).has_all_headers = true;
     return 0;
   }
 
-  static int handle_message_end(http_parser* parser) {
-    http_parser_pause(parser, 1);
-    return 0;
-  }
-
-  http_parser parser_{};
+  llhttp_t parser_{};
   RequestState request_;
   bool is_upgraded_ = false;  // The previous request was CONNECT or asked for an upgrade.
 };

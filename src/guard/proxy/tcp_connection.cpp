@@ -187,7 +187,7 @@ void TcpConnection::relay_output() {
     inspector_.get_session().is_answered = true;
     service_.counters.output_bytes += length;
     has_exchanged_data_ = true;
-    has_moved_data_ |= idle_action_ != IdleAction::FlushPartialFrame;  // That awaits only input.
+    record_transfer();
     if (backend_.is_readable() && client_.is_flushed()) resume_timer_.start();
   } else if (should_reconnect()) {
     schedule_reconnect();
@@ -229,7 +229,7 @@ TcpConnection::WaitReason TcpConnection::relay_input() {
     if (inspector_.is_gate_closed(get_current_time())) return WaitReason::Gate;
     const ByteView input = client_.receive(get_buffer());
     inspector_.add_input(input, get_current_time());
-    has_moved_data_ = true;
+    record_transfer();
     if (can_read()) resume_timer_.start();
   }
   if (client_.has_input_ended() && inspector_.get_held_bytes() > 0) {

@@ -45,6 +45,8 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] std::pair<IdleAction, Duration> choose_idle_action() const;
   void update_idle_timer(bool is_waiting);
   void run_idle_action();
+  // Restarts idle_timer_, except for an incomplete frame: the service's own timeouts are running.
+  void record_transfer() { has_moved_data_ |= idle_action_ != IdleAction::FlushPartialFrame; }
 
   [[nodiscard]] std::span<char> get_buffer() const;
   [[nodiscard]] bool is_terminated() const;

@@ -8,6 +8,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxRepliesPerEvent = 256;
+constexpr std::size_t kMaxSidePortCount = 16;
 constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
 // Replies are read between batches, so that they do not overflow the flow's own socket.
 constexpr std::size_t kMaxReleaseBatchBytes = std::size_t{64} << 10;
@@ -115,14 +116,22 @@ void UdpFlow::update_wait() {
 
 Result<> UdpFlow::open_backend() {
   if (backend_.is_open()) return {};
-  return connect_to_backend().and_then([this](FileDescriptor descriptor) {
-    return backend_.open(std::move(descriptor), EventLoop::Trigger::WhileReadable);
-  });
+  backend_address_ = *service_.backend;
+  const bool is_transparent = service_.settings.client_address == ClientAddressMode::Transparent;
+  const SocketAddress& source = is_transparent ? inspector_.get_session().client : backend_address_;
+  return open_datagram_socket(source.address(), is_transparent)
+      .and_then([this](FileDescriptor descriptor) {
+        return backend_.open(std::move(descriptor), EventLoop::Trigger::WhileReadable);
+      });
 }
 
 void UdpFlow::send_to_backend(ByteView input) {
   if (!open_backend()) ++service_.counters.connect_failure_count;
-  if (backend_.is_open() && send_some(backend_.get_descriptor(), input)) {
+  send_to_service(input, backend_address_);
+}
+
+void UdpFlow::send_to_service(ByteView input, const SocketAddress& destination) {
+  if (backend_.is_open() && send_datagram(backend_.get_descriptor(), input, destination)) {
     ++unanswered_count_;
   } else {
     ++service_.counters.dropped_datagram_count;
@@ -136,11 +145,38 @@ void UdpFlow::relay_replies() {
   for (auto count =
            std::clamp<std::size_t>(std::exchange(unanswered_count_, 0), 1, kMaxRepliesPerEvent);
        count > 0; --count) {
-    const SocketResult<std::size_t> length = receive_some(backend_.get_descriptor(), buffer);
+    SocketAddress source;
+    const SocketResult<std::size_t> length =
+        receive_datagram(backend_.get_descriptor(), buffer, source);
     if (!length) return;
     inspector_.get_session().is_answered = true;
-    group_.send_reply({{buffer.data(), *length}, addresses_});
+    if (source == backend_address_) {
+      group_.send_reply({{buffer.data(), *length}, addresses_});
+    } else {
+      relay_side_reply({buffer.data(), *length}, source);
+    }
   }
+}
+
+void UdpFlow::relay_side_reply(ByteView reply, const SocketAddress& source) {
+  const bool is_new = !side_ports_.contains(source);
+  if (!source.address().is_loopback() || (is_new && !service_.has_session_capacity())) {
+    ++service_.counters.dropped_datagram_count;
+    return;
+  }
+  if (is_new && side_ports_.size() == kMaxSidePortCount) {
+    side_ports_.erase(std::min_element(
+        side_ports_.begin(), side_ports_.end(), [](const auto& left, const auto& right) {
+          return left.second.get_last_reply_time() < right.second.get_last_reply_time();
+        }));
+  }
+  UdpSidePort::Handlers handlers{[this, source](ByteView input) {
+                                   last_activity_time_ = get_current_time();
+                                   send_to_service(input, source);
+                                 },
+                                 [this, source] { side_ports_.erase(SocketAddress(source)); }};
+  side_ports_.try_emplace(source, service_, addresses_, std::move(handlers))
+      .first->second.send_reply(reply);
 }
 
 void UdpFlow::check_idle_timeout() {

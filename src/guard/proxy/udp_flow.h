@@ -2,8 +2,10 @@
 
 #include <functional>
 #include <list>
+#include <map>
 
 #include "guard/proxy/client_session.h"
+#include "guard/proxy/udp_side_port.h"
 #include "platform/linux/network/datagram_batch.h"
 #include "platform/linux/network/socket_diagnostics.h"
 
@@ -53,12 +55,16 @@ class UdpFlow final : public ClientSession {
   void leave_release_queue();
   void follow_service_restart();
   void update_wait();
+  void send_to_service(ByteView input, const SocketAddress& destination);
   void relay_replies();
+  void relay_side_reply(ByteView reply, const SocketAddress& source);
   void check_idle_timeout();
 
   UdpFlowGroup& group_;
   DatagramAddresses addresses_;
   EventLoop::Watch backend_;
+  SocketAddress backend_address_;                    // When backend_ was opened.
+  std::map<SocketAddress, UdpSidePort> side_ports_;  // By the address of the service's socket.
   EventLoop::Timer idle_timer_;
   std::optional<ReleaseBatch> batch_;  // Present only within resume_transfer.
   std::optional<std::list<EventLoop::Timer*>::iterator> release_position_;

@@ -54,6 +54,7 @@ SocketResult<std::size_t> to_transfer_result(ssize_t length) {
 bool set_listener_options(int descriptor, Protocol protocol, const asio::ip::address& address) {
   const bool is_ipv6 = address.is_v6();
   if (is_ipv6 && !set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0)) return false;
+  if (!set_option(descriptor, IPPROTO_IP, IP_FREEBIND)) return false;
   if (protocol == Protocol::Udp) {
     if (!set_option(descriptor, SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes)) return false;
     // Only a wildcard socket has to learn the source address of each reply.
@@ -132,6 +133,17 @@ Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& des
   return result;
 }
 
+Result<FileDescriptor> open_datagram_socket(const asio::ip::address& source, bool is_transparent) {
+  const SocketAddress address(source, 0);
+  FileDescriptor result = open_socket(Protocol::Udp, address);
+  if (!result.is_valid() ||
+      (is_transparent ? !bind_transparently(result.get(), source)
+                      : bind(result.get(), address.data(), address.size()) != 0)) {
+    return make_socket_error("bind", Protocol::Udp, address);
+  }
+  return result;
+}
+
 Result<> check_transparent_permission() {
   const FileDescriptor probe = open_socket(Protocol::Tcp, SocketAddress());
   if (!probe.is_valid() || !set_option(probe.get(), IPPROTO_IP, IP_TRANSPARENT)) {
@@ -163,6 +175,19 @@ SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer) {
 SocketResult<std::size_t> send_some(int descriptor, ByteView data) {
   return to_transfer_result(
       send(descriptor, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+}
+
+SocketResult<std::size_t> receive_datagram(int descriptor, std::span<char> buffer,
+                                           SocketAddress& source) {
+  auto length = static_cast<socklen_t>(source.capacity());
+  return to_transfer_result(
+      recvfrom(descriptor, buffer.data(), buffer.size(), MSG_DONTWAIT, source.data(), &length));
+}
+
+SocketResult<std::size_t> send_datagram(int descriptor, ByteView data,
+                                        const SocketAddress& destination) {
+  return to_transfer_result(sendto(descriptor, data.data(), data.size(), MSG_DONTWAIT,
+                                   destination.data(), destination.size()));
 }
 
 std::size_t count_unacknowledged_bytes(int descriptor) {

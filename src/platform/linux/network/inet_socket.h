@@ -35,7 +35,8 @@ enum class SocketError : std::uint8_t {
 template <typename T>
 using SocketResult = tl::expected<T, SocketError>;
 
-// Accepted connections inherit TCP_NODELAY and keepalive. "[::]" also accepts IPv4.
+// Accepted connections inherit TCP_NODELAY and keepalive. "[::]" also accepts IPv4. The address
+// need not be assigned to the host yet.
 [[nodiscard]] Result<FileDescriptor> open_listener(Protocol protocol, const SocketAddress& address);
 
 // `peer` is null for a Unix socket.
@@ -46,6 +47,10 @@ using SocketResult = tl::expected<T, SocketError>;
 [[nodiscard]] Result<FileDescriptor> start_connect(
     Protocol protocol, const SocketAddress& destination,
     const std::optional<asio::ip::address>& transparent_source = std::nullopt);
+
+// Opens an unconnected UDP socket on an ephemeral port. is_transparent is as for start_connect.
+[[nodiscard]] Result<FileDescriptor> open_datagram_socket(const asio::ip::address& source,
+                                                          bool is_transparent = false);
 
 // Fails if this process may not use transparent_source.
 [[nodiscard]] Result<> check_transparent_permission();
@@ -61,6 +66,10 @@ using SocketResult = tl::expected<T, SocketError>;
 // A length of 0 is the end of a TCP stream, or an empty datagram.
 [[nodiscard]] SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer);
 [[nodiscard]] SocketResult<std::size_t> send_some(int descriptor, ByteView data);
+[[nodiscard]] SocketResult<std::size_t> receive_datagram(int descriptor, std::span<char> buffer,
+                                                         SocketAddress& source);
+[[nodiscard]] SocketResult<std::size_t> send_datagram(int descriptor, ByteView data,
+                                                      const SocketAddress& destination);
 
 // The bytes in a TCP send queue, sent or not, that the peer has not acknowledged.
 [[nodiscard]] std::size_t count_unacknowledged_bytes(int descriptor);

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+
+#include "guard/proxy/client_session.h"
+#include "platform/linux/network/datagram_batch.h"
+
+namespace tocsin {
+
+// Mirrors a port, other than the private one, from which the service has answered a UDP client, as
+// in TFTP. The client sees a new public port, and what it sends there is a session of its own.
+class UdpSidePort final : public ClientSession {
+ public:
+  struct Handlers {
+    std::function<void(ByteView)> send_to_service;
+    std::function<void()> destroy_port;
+  };
+
+  UdpSidePort(ServiceContext& service, const DatagramAddresses& addresses, Handlers handlers);
+
+  // A reply that cannot be sent counts as dropped.
+  void send_reply(ByteView reply);
+  [[nodiscard]] TimePoint get_last_reply_time() const { return last_reply_time_; }
+
+ private:
+  void resume_transfer() override;
+  void abort_session() override { handlers_.destroy_port(); }
+  void send_to_backend(ByteView input) override { handlers_.send_to_service(input); }
+
+  void receive_input();
+  void update_wait();
+
+  SocketAddress client_;
+  Handlers handlers_;
+  EventLoop::Watch public_socket_;
+  TimePoint last_reply_time_;
+};
+
+}  // namespace tocsin
