@@ -4,7 +4,10 @@ namespace tocsin {
 namespace {
 
 constexpr ByteView kMagic = "TSCA";
-constexpr std::uint8_t kFormatVersion = 1;
+
+std::uint8_t choose_version(const Alert& alert) {
+  return alert.layout.empty() ? 1 : kMaxAlertVersion;
+}
 
 Result<> validate_message_count(std::size_t message_count) {
   if (message_count == 0 || message_count > kMaxSessionMessageCount) {
@@ -37,18 +40,6 @@ Result<InputLocation> read_location(ByteReader& reader) {
   return InputLocation{message_index, offset, length};
 }
 
-Result<Session> read_messages(ByteReader& reader) {
-  TOCSIN_ASSIGN_OR_RETURN(message_count, reader.read_big_endian<std::uint32_t>("message_count"));
-  TOCSIN_RETURN_IF_ERROR(validate_message_count(message_count));
-  Session messages;
-  while (messages.size() < message_count) {
-    TOCSIN_ASSIGN_OR_RETURN(length, reader.read_big_endian<std::uint32_t>("message_length"));
-    TOCSIN_ASSIGN_OR_RETURN(message, reader.read_bytes(length, "message"));
-    messages.emplace_back(message);
-  }
-  return messages;
-}
-
 }  // namespace
 
 Result<> validate_service_name(std::string_view name) {
@@ -78,27 +69,29 @@ Result<> validate_alert(const Alert& alert) {
     return make_error("alert type={} is unknown", static_cast<int>(alert.type));
   }
   TOCSIN_RETURN_IF_ERROR(validate_session(alert.messages));
+  TOCSIN_RETURN_IF_ERROR(validate_layout(alert.layout, alert.messages));
   return validate_location(alert);
 }
 
 Bytes encode_alert(const Alert& alert) {
   Bytes output(kMagic);
-  append_big_endian(output, kFormatVersion);
+  append_big_endian(output, choose_version(alert));
   append_big_endian(output, static_cast<std::uint8_t>(alert.type));
   append_big_endian(output, static_cast<std::uint8_t>(alert.service.size()));
   output += alert.service;
   append_big_endian(output, alert.location.message_index);
   append_big_endian(output, alert.location.offset);
   append_big_endian(output, alert.location.length);
-  append_big_endian(output, static_cast<std::uint32_t>(alert.messages.size()));
-  for (const Bytes& message : alert.messages) {
-    append_big_endian(output, static_cast<std::uint32_t>(message.size()));
-    output += message;
-  }
+  append_messages(output, alert.messages);
+  if (!alert.layout.empty()) append_layout(output, alert.layout);
   return output;
 }
 
 bool has_alert_magic(ByteView bytes) { return bytes.starts_with(kMagic); }
+
+std::uint8_t get_alert_version(ByteView encoded_alert) {
+  return encoded_alert.size() > kMagic.size() ? encoded_alert[kMagic.size()] : 0;
+}
 
 Result<Alert> decode_alert(ByteView encoded_alert) {
   if (encoded_alert.size() > kMaxEncodedAlertBytes) {
@@ -111,19 +104,24 @@ Result<Alert> decode_alert(ByteView encoded_alert) {
   }
   ByteReader reader(encoded_alert.substr(kMagic.size()));
   TOCSIN_ASSIGN_OR_RETURN(version, reader.read_big_endian<std::uint8_t>("version"));
-  if (version != kFormatVersion) {
-    return make_error("alert version={} is unsupported, expected {}", version, kFormatVersion);
+  if (version == 0 || version > kMaxAlertVersion) {
+    return make_error("alert version={} is unsupported, expected 1 to {}", version,
+                      kMaxAlertVersion);
   }
   TOCSIN_ASSIGN_OR_RETURN(type, reader.read_big_endian<std::uint8_t>("type"));
   TOCSIN_ASSIGN_OR_RETURN(name_length, reader.read_big_endian<std::uint8_t>("service_length"));
   TOCSIN_ASSIGN_OR_RETURN(service, reader.read_bytes(name_length, "service"));
   TOCSIN_ASSIGN_OR_RETURN(location, read_location(reader));
   TOCSIN_ASSIGN_OR_RETURN(messages, read_messages(reader));
+  TOCSIN_ASSIGN_OR_RETURN(layout, version == 1 ? ScriptLayout() : read_layout(reader));
   if (!reader.get_remaining().empty()) {
     return make_error("alert has trailing_bytes={}", reader.get_remaining().size());
   }
-  Alert alert{std::string(service), static_cast<ViolationType>(type), std::move(messages),
-              location};
+  Alert alert{std::string(service), static_cast<ViolationType>(type), std::move(messages), location,
+              std::move(layout)};
+  if (version != choose_version(alert)) {
+    return make_error("alert version={} has an empty layout", version);
+  }
   TOCSIN_RETURN_IF_ERROR(validate_alert(alert));
   return alert;
 }

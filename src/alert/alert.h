@@ -4,14 +4,16 @@
 #include <string_view>
 
 #include "common/digest.h"
+#include "common/replay_script.h"
 #include "common/result.h"
-#include "common/session.h"
 
 namespace tocsin {
 
 inline constexpr std::size_t kMaxServiceNameBytes = 64;
 inline constexpr std::size_t kMaxEncodedAlertBytes =
-    kMaxSessionBytes + 4 * kMaxSessionMessageCount + kMaxServiceNameBytes + 32;
+    kMaxSessionBytes + 4 * kMaxSessionMessageCount + kMaxServiceNameBytes + 32 +
+    kMaxEncodedLayoutBytes;
+inline constexpr std::uint8_t kMaxAlertVersion = 2;
 
 // Evidence of an exploit. It holds nothing that a receiver acts on before replaying it.
 struct Alert {
@@ -19,9 +21,14 @@ struct Alert {
   ViolationType type = ViolationType::ExecutionControl;
   Session messages;
   InputLocation location;  // The bytes that give control. May be empty for a buffer overflow.
+  ScriptLayout layout;
 
   bool operator==(const Alert&) const = default;
 };
+
+[[nodiscard]] inline ReplayScript to_script(const Alert& alert) {
+  return {alert.messages, alert.layout};
+}
 
 // A service name has 1 to 64 ASCII letters, digits, '-', '_' or '.', and does not start with '.'.
 [[nodiscard]] Result<> validate_service_name(std::string_view name);
@@ -29,16 +36,21 @@ struct Alert {
 // Checks that the session has a message and is within the limits of common/session.h.
 [[nodiscard]] Result<> validate_session(const Session& session);
 
-// Checks the name, the type, the session limits and that the location lies inside the session.
+// Checks the name, the type, the session limits, the layout and that the location lies inside the
+// session.
 [[nodiscard]] Result<> validate_alert(const Alert& alert);
 
-// The encoding (docs/alerts.md) is canonical: decode_alert accepts exactly one byte string for
-// each valid alert.
+// The encoding is "TSCA", u8 version, u8 type, u8 length and the service name, the location's three
+// big-endian u32, and the messages (common/replay_script.h). Version 2 appends the layout, and is
+// used only if that is not empty. So decode_alert accepts exactly one byte string for each alert.
 [[nodiscard]] Bytes encode_alert(const Alert& alert);
 [[nodiscard]] Result<Alert> decode_alert(ByteView encoded_alert);
 
 // True if the bytes start like an encoded alert of any version.
 [[nodiscard]] bool has_alert_magic(ByteView bytes);
+
+// Returns 0 if the bytes are too short to have one.
+[[nodiscard]] std::uint8_t get_alert_version(ByteView encoded_alert);
 
 // These use OpenSSL, so tocsin-worker must not call them.
 [[nodiscard]] AlertId compute_alert_id(ByteView encoded_alert);

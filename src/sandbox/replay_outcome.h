@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/replay_script.h"
 #include "common/violation.h"
 #include "platform/linux/process/ptrace.h"
 
@@ -49,6 +50,9 @@ struct ReplayOutcome {
   // replies[i] holds what the service sent after message i was written; a greeting is part of
   // replies[0]. Bytes past kMaxSessionBytes in total are discarded.
   std::vector<Bytes> replies;
+  // The whole script, with the replica's own values in the messages that were sent and with the
+  // bindings that the replay found. It has no recorded replies, and no bytes of a replaced login.
+  ReplayScript sent_script;
   std::size_t sent_message_count = 0;  // Includes a message that was written in part.
   // In order, at most 4096. An exec does not end the replay. Unless the operator listed the
   // program, it does not run and the calling process exits with status 0.

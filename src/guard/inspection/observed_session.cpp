@@ -13,4 +13,13 @@ Session merge_unanswered_messages(const ObservedSession& session) {
   return merged;
 }
 
+std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session, Protocol protocol) {
+  std::vector<ReplayScript> scripts = {{session.messages}};
+  if (protocol == Protocol::Tcp) {
+    Session merged = merge_unanswered_messages(session);
+    if (merged.size() != session.messages.size()) scripts.push_back({std::move(merged)});
+  }
+  return scripts;
+}
+
 }  // namespace tocsin

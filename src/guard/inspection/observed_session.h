@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/endpoint.h"
-#include "common/session.h"
+#include "common/replay_script.h"
 #include "common/time.h"
 
 namespace tocsin {
@@ -29,5 +29,11 @@ struct ObservedSession {
 // Joins each message that does not follow a reply to its predecessor: the coarsest segmentation
 // in which a TCP service can have read the session.
 Session merge_unanswered_messages(const ObservedSession& session);
+
+// Returns the distinct ways in which the live service can have read the session: as the guard
+// received it, and for TCP also with unanswered messages merged. The session's own messages are the
+// last of each script.
+[[nodiscard]] std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session,
+                                                            Protocol protocol);
 
 }  // namespace tocsin

@@ -6,13 +6,13 @@
 namespace tocsin {
 
 InputFeeder::InputFeeder(const ReplayDescriptors& sockets, const ReplicaSpec& spec, Endpoint server,
-                         const Session& session, bool half_close)
+                         const ReplayScript& script, bool half_close)
     : sockets_(sockets),
       spec_(spec),
       server_(std::move(server)),
-      session_(session),
+      session_(script.messages),
       has_half_close_step_(half_close && spec.protocol == Protocol::Tcp),
-      replies_(std::max<std::size_t>(session.size(), 1)) {}
+      replies_(std::max<std::size_t>(session_.size(), 1)) {}
 
 Result<> InputFeeder::start_first_step() {
   if (spec_.protocol == Protocol::Tcp) unsent_data_ = spec_.settings.connection_preamble;

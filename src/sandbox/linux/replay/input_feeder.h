@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/replay_script.h"
 #include "sandbox/linux/confinement/sandbox_init.h"
 #include "sandbox/linux/replay/idle_policy.h"
 
@@ -16,7 +17,7 @@ class InputFeeder {
  public:
   // The references must outlive the feeder.
   InputFeeder(const ReplayDescriptors& sockets, const ReplicaSpec& spec, Endpoint server,
-              const Session& session, bool half_close);
+              const ReplayScript& script, bool half_close);
 
   // The client socket is connected and the service is still frozen.
   [[nodiscard]] Result<> start_first_step();
@@ -37,6 +38,7 @@ class InputFeeder {
   [[nodiscard]] pollfd get_poll_entry() const;
   [[nodiscard]] std::size_t get_sent_message_count() const { return sent_message_count_; }
   [[nodiscard]] std::vector<Bytes> take_replies() { return std::move(replies_); }
+  [[nodiscard]] ReplayScript take_sent_script() { return {session_}; }
 
  private:
   [[nodiscard]] bool has_next_step() const;

@@ -18,13 +18,13 @@ constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
 
 class Replay final : public InputSource {
  public:
-  Replay(Sandbox& sandbox, const Session& session, const ReplayOptions& options)
+  Replay(Sandbox& sandbox, const ReplayScript& script, const ReplayOptions& options)
       : sandbox_(sandbox),
         tasks_(sandbox.get_tasks()),
         limits_(sandbox.get_context().spec.settings.limits),
         options_(options),
         feeder_(sandbox.get_descriptors(), sandbox.get_context().spec,
-                sandbox.get_server_endpoint(), session, options.half_close),
+                sandbox.get_server_endpoint(), script, options.half_close),
         idle_policy_(sandbox.get_initial_waits()),
         monitor_(sandbox) {}
 
@@ -56,6 +56,7 @@ class Replay final : public InputSource {
         (outcome_->end != ReplayEnd::Completed || unread_bytes_ > 0)) {
       checkpoint->invalidate();
     }
+    outcome_->sent_script = feeder_.take_sent_script();
     outcome_->replies = feeder_.take_replies();
     outcome_->sent_message_count = feeder_.get_sent_message_count();
     outcome_->exec_calls = monitor_.take_exec_calls();
@@ -279,9 +280,9 @@ class Replay final : public InputSource {
 
 }  // namespace
 
-Result<ReplayOutcome> replay_session(Sandbox& sandbox, const Session& session,
-                                     const ReplayOptions& options) {
-  return Replay(sandbox, session, options).run_to_end();
+Result<ReplayOutcome> run_replay(Sandbox& sandbox, const ReplayScript& script,
+                                 const ReplayOptions& options) {
+  return Replay(sandbox, script, options).run_to_end();
 }
 
 }  // namespace tocsin

@@ -5,7 +5,7 @@
 namespace tocsin {
 
 // Implements Replica::replay for a sandbox whose replica is frozen.
-[[nodiscard]] Result<ReplayOutcome> replay_session(Sandbox& sandbox, const Session& session,
-                                                   const ReplayOptions& options);
+[[nodiscard]] Result<ReplayOutcome> run_replay(Sandbox& sandbox, const ReplayScript& script,
+                                               const ReplayOptions& options);
 
 }  // namespace tocsin

@@ -16,7 +16,12 @@ std::string_view to_string(ReplayEnd end) {
 void Replica::Releaser::operator()(Sandbox* sandbox) const { sandbox->release_replica(); }
 
 Result<ReplayOutcome> Replica::replay(const Session& session, const ReplayOptions& options) {
-  return replay_session(*sandbox_, session, options);
+  return replay_script({session}, options);
+}
+
+Result<ReplayOutcome> Replica::replay_script(const ReplayScript& script,
+                                             const ReplayOptions& options) {
+  return run_replay(*sandbox_, script, options);
 }
 
 const ReplicaSpec& Replica::get_spec() const { return sandbox_->get_context().spec; }

@@ -87,6 +87,9 @@ class Replica {
   // every task is blocked. An error means that the sandbox failed and says nothing about the input.
   [[nodiscard]] Result<ReplayOutcome> replay(const Session& session,
                                              const ReplayOptions& options = {});
+  // The same for a script, which may have several connections and bindings.
+  [[nodiscard]] Result<ReplayOutcome> replay_script(const ReplayScript& script,
+                                                    const ReplayOptions& options = {});
 
   [[nodiscard]] const ReplicaSpec& get_spec() const;
   [[nodiscard]] std::vector<int> get_task_ids() const;
