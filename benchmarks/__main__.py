@@ -15,14 +15,12 @@ MODULES = [
     "run_simulations",
     "run_drills",
 ]
-# It searches for wrong answers on one toy, whose variants it reads from standard input.
-EXCLUDED_PROGRAM = "hostile-training-benchmark"
 
 
 def main() -> int:
     subprocess.run([ROOT_DIRECTORY / "scripts/build"], check=True)
     paths = sorted(BINARY_DIRECTORY.glob("*benchmark"))
-    commands = [[str(path)] for path in paths if path.name != EXCLUDED_PROGRAM]
+    commands = [[str(path)] for path in paths]
     commands += [[sys.executable, "-m", f"benchmarks.{module}"] for module in MODULES]
     failure_count = 0
     for command in commands:

@@ -1,5 +1,5 @@
 // Measures the load time, memory and matching cost of 1 to 10,000 specific filters. All filters
-// have the length and the literal prefix of the judged request, which is the index's worst case.
+// have the length and the literal prefix of the tested request, which is the index's worst case.
 
 #include <random>
 
@@ -29,7 +29,6 @@ Result<> measure_filter_set(std::uint32_t filter_count) {
                                             {make_request(random)});
     filter.specific->runs = {
         {kPrefixBytes + kKeywordBytes, kFillerBytes, ~ByteSet::make_single(0)}};
-    filter.sink = Sink{random()};
     encodings.push_back(encode_filter(filter));
   }
   std::vector<Bytes> requests(kRequestCount);
@@ -47,17 +46,16 @@ Result<> measure_filter_set(std::uint32_t filter_count) {
   const std::size_t heap_bytes = get_heap_bytes() - initial_heap_bytes;
   std::size_t screened_count = 0;
   const double match_ms = measure_milliseconds([&] {
-    SessionMatcher matcher;
     for (const Bytes& request : requests) {
       const FrameBoundary frame{static_cast<std::uint32_t>(request.size()), true};
-      if (matcher.judge_frame(filters, {request, {&frame, 1}, 1}).action == FilterAction::Screen)
+      if (filters.classify_last_frame({request, {&frame, 1}, 1}).action == FilterAction::Screen)
         ++screened_count;
     }
   });
   if (screened_count != kRequestCount)
     return make_error("screened_count={}, expected {}", screened_count, kRequestCount);
   for (const Bytes& encoding : encodings) {
-    if (filters.judge_session({decode_filter(encoding)->specific->example}).action !=
+    if (filters.classify_session({decode_filter(encoding)->specific->example}).action !=
         FilterAction::Block) {
       return make_error("an example is not blocked with filter_count={}", filter_count);
     }

@@ -37,7 +37,7 @@ Result<> FilterCatalog::load_build(const BuildId& build_id,
   const auto previous_demoted_filters = std::move(demoted_filters_);
   unload_build();
   build_id_ = build_id;
-  context_.guard.clear_safe_paths(service_);
+  context_.guard.discard_verdicts(service_);
   load_first_seen_times(entries);
 
   Result<> result = list_checked_alerts(entries).and_then([&](const auto& checked_ids) {
@@ -274,7 +274,7 @@ Result<FilterVerdict> FilterCatalog::judge_session(const Session& session) const
         if (filter && stored.key.build_id == build_id_)
           filters.add_filter(stored.key.bug_id, std::move(*filter));
       }));
-  return filters.judge_session(session);
+  return filters.classify_session(session);
 }
 
 Bytes FilterCatalog::load_guard_filter(const BugId& filter_id) const {

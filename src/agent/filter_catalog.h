@@ -63,11 +63,11 @@ class FilterCatalog {
                                         std::string reason, AsyncStore::CommitHandler handler);
   [[nodiscard]] Result<> enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler);
 
-  // Reads every filter of the loaded build, disabled ones included, and uses no safe paths.
+  // Reads every filter of the loaded build, disabled ones included.
   [[nodiscard]] Result<FilterVerdict> judge_session(const Session& session) const;
   // Like judge_session without reading the store, so it may return Screen instead of Block.
   [[nodiscard]] FilterAction estimate_coverage(const Session& session) const {
-    return recent_filters_.judge_session(session).action;
+    return recent_filters_.classify_session(session).action;
   }
 
   // Returns what the guard holds under filter_id. If the store is unreadable, the result only

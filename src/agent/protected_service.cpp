@@ -285,10 +285,8 @@ void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSe
                             config_.guard.mode != GuardMode::Observe &&
                             session.start_time > last_filter_time_ + kEnforcementMargin;
   if (!was_enforced || !bypass_description_.empty()) return;
-  // Only a learned safe path lets such input pass, so none of them is trusted any longer.
   bypass_description_ =
       fmt::format("input from client={} reached {}", to_string(session.client), bug.site);
-  context_.guard.clear_safe_paths(config_.name);
   spdlog::warn("service={} now screens all input: {}", config_.name, bypass_description_);
   context_.events.write_event("filter_bypassed", {{"service", config_.name},
                                                   {"filter_id", bug_id.to_hex()},
@@ -358,9 +356,6 @@ void ProtectedService::screen_session(ObservedSession session,
   if (!detector_) return send_verdict({ScreeningOutcome::Inconclusive});
   detector_->screen_session(
       std::move(session), [this, send_verdict = std::move(send_verdict)](SessionResult result) {
-        if (!bypass_description_.empty()) result.safe_paths.clear();
-        for (Bytes& safe_path : result.safe_paths)
-          context_.guard.add_safe_path(config_.name, std::move(safe_path));
         if (result.check.verdict == Verdict::Inconclusive)
           return send_verdict({ScreeningOutcome::Inconclusive});
         if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});

@@ -1,12 +1,8 @@
 #include <algorithm>
-#include <cstdlib>
-#include <map>
 #include <utility>
 
-#include "derivation/code_identity.h"
 #include "derivation/condition_splitter.h"
 #include "derivation/derivation.h"
-#include "derivation/request_boundaries.h"
 
 namespace tocsin {
 namespace {
@@ -175,91 +171,11 @@ void add_violation_condition(const Trace& trace, SpecificFilterBuilder& builder)
   }
 }
 
-// An overflow may have replaced the path of a program. Finds the last copy that ran into it.
-std::optional<Sink> find_path_sink(const Trace& trace) {
-  if (trace.exec_calls.empty() || trace.exec_calls.back().path.empty()) return std::nullopt;
-  const std::optional<ExpressionId> first_byte = trace.exec_calls.back().path.front().expression;
-  std::optional<Sink> sink;
-  for (const InputCopy& copy : trace.copies) {
-    const std::size_t index =
-        std::find(copy.expressions.begin(), copy.expressions.end(), first_byte) -
-        copy.expressions.begin();
-    if (index == 0 || index == copy.expressions.size()) continue;
-    sink = Sink{get_code_id(copy), copy.destination_address, copy.destination_address + index};
-  }
-  return sink;
-}
-
-// The call that a fortify check stopped. If it appends only a constant separator, the result is the
-// neighbouring call that has appended the fields in between.
-std::uint64_t find_prevented_writer(const Trace& trace) {
-  constexpr std::int64_t kMaxCallDistance = 256;
-  constexpr std::uint64_t kMaxSeparatorBytes = 32;
-  const std::uint64_t stopped_id = get_code_id(*trace.violation);
-  std::uint64_t writer_id = stopped_id;
-  std::map<std::uint64_t, std::uint64_t> end_addresses;  // Of each writer's latest copy.
-  for (const InputCopy& copy : trace.copies) {
-    const std::uint64_t code_id = get_code_id(copy);
-    if (code_id == stopped_id) return stopped_id;
-    const std::uint64_t gap_bytes =
-        copy.destination_address -
-        std::exchange(end_addresses[code_id], copy.destination_address + copy.destination_length);
-    const bool is_neighbour = copy.caller.module_index == trace.violation->caller.module_index &&
-                              std::abs(std::int64_t{copy.caller.offset} -
-                                       trace.violation->caller.offset) <= kMaxCallDistance;
-    if (is_neighbour && gap_bytes > 0 && gap_bytes <= kMaxSeparatorBytes) writer_id = code_id;
-  }
-  return writer_id;
-}
-
-std::optional<Sink> find_sink(const Trace& trace) {
-  if (!trace.corrupting_write) {
-    if (trace.violation && trace.violation->type == ViolationType::FunctionArgument)
-      return find_path_sink(trace);
-    // A fortify check aborts inside the call that would have written.
-    const bool is_prevented =
-        trace.violation && trace.violation->type == ViolationType::BufferOverflow;
-    return is_prevented ? std::optional(Sink{find_prevented_writer(trace)}) : std::nullopt;
-  }
-  const CorruptingWrite& write = *trace.corrupting_write;
-  const InputCopy& copy = trace.copies[write.copy_index];
-  Sink sink{get_code_id(copy), copy.destination_address, write.address};
-  // Earlier fields or requests may have filled the start of the buffer.
-  for (std::size_t index = write.copy_index; index-- > 0;) {
-    const InputCopy& earlier = trace.copies[index];
-    if (earlier.call_stack_hash == copy.call_stack_hash &&
-        sink.buffer_address - (earlier.destination_address + earlier.destination_length) <=
-            kAddressBytes) {
-      sink.buffer_address = earlier.destination_address;
-    }
-  }
-  constexpr std::uint64_t kMaxStackDistance = std::uint64_t{1} << 17;
-  sink.is_on_stack =
-      write.object != CorruptedObject::CodePointer ||
-      (trace.violation && write.address - trace.violation->stack_pointer < kMaxStackDistance);
-  return sink;
-}
-
 // After the end of the input the service takes a path that a longer session would not take.
 bool depends_on_end_of_input(const Trace& trace) {
-  return std::any_of(trace.reads.begin(), trace.reads.end(), is_end_of_input);
-}
-
-// Returns Filter::request_lengths.
-std::vector<std::uint32_t> list_request_lengths(const Trace& trace, const Session& session) {
-  const std::size_t trigger_condition_count =
-      trace.corrupting_write ? trace.corrupting_write->condition_count : trace.conditions.size();
-  std::vector<std::uint32_t> lengths;
-  std::size_t setup_end = 0;
-  for (const RequestSpan& request : find_requests(trace, session)) {
-    if (request.condition_end >= trigger_condition_count) break;
-    lengths.push_back(request.end - std::exchange(setup_end, request.end));
-  }
-  lengths.push_back(count_session_bytes(session) - setup_end);
-  if (lengths.size() > kMaxFilterRequestCount ||
-      std::ranges::equal(lengths, session, {}, {}, &Bytes::size))
-    lengths.clear();
-  return lengths;
+  return std::ranges::any_of(trace.reads, [](const InputRead& read) {
+    return read.received_length == 0 && read.requested_length > 0;
+  });
 }
 
 }  // namespace
@@ -267,7 +183,6 @@ std::vector<std::uint32_t> list_request_lengths(const Trace& trace, const Sessio
 Filter derive_filter(const Trace& trace, const Session& session, ViolationType type,
                      std::string_view site) {
   Filter filter = make_exact_match_filter(type, site, session);
-  filter.sink = find_sink(trace);
   if (trace.corrupting_write) {
     filter.write_location = describe_location(trace, trace.corrupting_write->caller);
   }
@@ -280,7 +195,6 @@ Filter derive_filter(const Trace& trace, const Session& session, ViolationType t
         [&](const PathCondition& condition) { builder.pin_expression(condition.expression); });
     add_violation_condition(trace, builder);
     filter.specific = std::move(builder).build_filter();
-    filter.request_lengths = list_request_lengths(trace, session);
   }
   return filter;
 }

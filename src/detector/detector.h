@@ -61,7 +61,7 @@ class Detector {
   void report_exec(const std::string& path, const std::vector<std::string>& arguments);
   void submit_shadow_sample(ObservedSession session);
 
-  // Calls the handler once. Verified: block. Refuted: pass, and give safe_paths to the guard.
+  // Calls the handler once. Verified: block. Refuted: pass.
   // Inconclusive: do not pass. The proof of a new bug also leads to on_detection.
   void screen_session(ObservedSession session, WorkerPool::SessionHandler handler);
 

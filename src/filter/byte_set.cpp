@@ -1,7 +1,5 @@
 #include "filter/byte_set.h"
 
-#include "filter/hash.h"
-
 namespace tocsin {
 namespace {
 
@@ -15,12 +13,6 @@ std::string escape_member(char value) {
 ByteSet ByteSet::make_range(std::uint8_t first, std::uint8_t last) {
   ByteSet set;
   for (unsigned value = first; value <= last; ++value) set.insert(value);
-  return set;
-}
-
-ByteSet ByteSet::from_values(ByteView values) {
-  ByteSet set;
-  for (const char value : values) set.insert(value);
   return set;
 }
 
@@ -63,10 +55,6 @@ std::string ByteSet::to_string() const {
     if (ranges[index] != ranges[index + 1]) text += '-' + escape_member(ranges[index + 1]);
   }
   return text + ']';
-}
-
-std::uint64_t ByteSet::compute_hash() const {
-  return hash_values(words_[0], words_[1], words_[2], words_[3]);
 }
 
 }  // namespace tocsin

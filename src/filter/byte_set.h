@@ -19,7 +19,6 @@ class ByteSet {
   [[nodiscard]] static ByteSet make_full() { return ~ByteSet(); }
   [[nodiscard]] static ByteSet make_range(std::uint8_t first, std::uint8_t last);
   [[nodiscard]] static ByteSet make_single(std::uint8_t value) { return make_range(value, value); }
-  [[nodiscard]] static ByteSet from_values(ByteView values);
 
   // The encoding is the first and last value of each range, in ascending order.
   [[nodiscard]] static Result<ByteSet> decode_ranges(ByteView encoding);
@@ -31,14 +30,12 @@ class ByteSet {
   [[nodiscard]] bool contains(std::uint8_t value) const {
     return (words_[value / 64] >> (value % 64) & 1) != 0;
   }
-  [[nodiscard]] bool contains_all(const ByteSet& other) const { return (other & ~*this).empty(); }
   [[nodiscard]] bool empty() const { return *this == ByteSet(); }
   [[nodiscard]] std::size_t size() const {
     std::size_t count = 0;
     for (const std::uint64_t word : words_) count += std::popcount(word);
     return count;
   }
-  [[nodiscard]] std::uint64_t compute_hash() const;
 
   ByteSet operator~() const {
     ByteSet result = *this;

@@ -96,7 +96,6 @@ Filter make_exact_match_filter(ViolationType type, std::string_view site, const 
 
 Filter demote_to_screening(Filter filter) {
   filter.specific.reset();
-  filter.sink.reset();
   return filter;
 }
 
@@ -106,18 +105,9 @@ Bytes encode_filter(const Filter& filter) {
   message.set_violation_type(static_cast<std::uint32_t>(filter.type));
   message.set_site(make_printable(filter.site));
   message.set_write_location(make_printable(filter.write_location));
-  if (filter.sink) {
-    proto::FilterSink& sink = *message.mutable_sink();
-    sink.set_writer_id(filter.sink->writer_id);
-    sink.set_buffer_address(filter.sink->buffer_address);
-    sink.set_target_address(filter.sink->target_address);
-    sink.set_is_on_stack(filter.sink->is_on_stack);
-  }
   if (const auto& specific = filter.specific) {
     message.mutable_message_lengths()->Assign(specific->message_lengths.begin(),
                                               specific->message_lengths.end());
-    message.mutable_request_lengths()->Assign(filter.request_lengths.begin(),
-                                              filter.request_lengths.end());
     message.set_is_screening_only(!filter.can_block);
     message.set_example(specific->example);
     for (const ByteRun& run : specific->runs) {
@@ -140,11 +130,6 @@ Result<Filter> decode_filter(ByteView encoding) {
   }
   Filter filter{static_cast<ViolationType>(message.violation_type()), message.site(),
                 message.write_location()};
-  if (message.has_sink()) {
-    const proto::FilterSink& sink = message.sink();
-    filter.sink =
-        Sink{sink.writer_id(), sink.buffer_address(), sink.target_address(), sink.is_on_stack()};
-  }
   for (const std::string& location : {filter.site, filter.write_location}) {
     if (location != make_printable(location)) {
       return make_error("filter location=\"{}\" is not at most {} bytes of printable ASCII",
@@ -154,10 +139,6 @@ Result<Filter> decode_filter(ByteView encoding) {
   if (!message.message_lengths().empty()) {
     TOCSIN_ASSIGN_OR_RETURN(specific, decode_specific_filter(message));
     filter.specific = std::move(specific);
-    TOCSIN_RETURN_IF_ERROR(
-        check_count("request_count", message.request_lengths_size(), kMaxFilterRequestCount));
-    filter.request_lengths.assign(message.request_lengths().begin(),
-                                  message.request_lengths().end());
     filter.can_block = !message.is_screening_only();
   }
   return filter;

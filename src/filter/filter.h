@@ -13,35 +13,17 @@ namespace tocsin {
 
 inline constexpr std::size_t kMaxEncodedFilterBytes = std::size_t{3} << 19;
 inline constexpr std::size_t kMaxFilterTextBytes = 512;
-inline constexpr std::size_t kMaxFilterRequestCount = 4096;
-
-// The write that overflowed in the alert's trace. Addresses are those of a replica.
-struct Sink {
-  std::uint64_t writer_id = 0;  // As in PathWrite.
-  // The start of the buffer and the object that was corrupted. Both are 0, and is_on_stack is true,
-  // if a fortify check prevented the write.
-  std::uint64_t buffer_address = 0;
-  std::uint64_t target_address = 0;
-  bool is_on_stack = true;
-
-  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
-  auto operator<=>(const Sink&) const = default;
-};
 
 // What one host derived from one verified alert. While a service has any filter, input that
-// matches a specific filter is blocked, and all other input is screened unless it is known safe.
+// matches a specific filter is blocked, and all other input is screened.
 struct Filter {
   ViolationType type = ViolationType::ExecutionControl;
   std::string site;  // The faulting instruction, such as "server+0x1234". Printable ASCII.
   std::string write_location;  // The first corrupting write; empty if unknown. Printable ASCII.
-  std::optional<Sink> sink;
   std::optional<SpecificFilter> specific;  // Empty: the filter only screens.
   // False if the traced path also depends on time, randomness or the end of the input. Then
   // `specific` only describes the alert, and a match is screened.
   bool can_block = true;
-  // The alert's requests, up to the one that makes the corrupting write or commits the violation.
-  // Empty if they are the messages of `specific`.
-  std::vector<std::uint32_t> request_lengths;
 };
 
 // The fallback for a binary that cannot be traced: blocks exactly `session`.

@@ -90,10 +90,9 @@ std::string describe_filter(const Filter& filter) {
   if (!filter.write_location.empty()) {
     text += fmt::format("first corrupting write at {}\n", filter.write_location);
   }
-  if (!filter.specific) return text + "screens all input that is not known to be safe\n";
+  if (!filter.specific) return text + "screens all input\n";
   return text + (filter.can_block ? "blocks" : "screens") +
-         describe_specific_filter(*filter.specific) +
-         "screens all other input that is not known to be safe\n";
+         describe_specific_filter(*filter.specific) + "screens all other input\n";
 }
 
 }  // namespace tocsin

@@ -51,10 +51,7 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
       return FilterId::from_bytes(command.remove_filter()).map([&](const FilterId& filter_id) {
         service.filters.remove_filter(filter_id);
       });
-    case Command::kSafePath:
-      return service.filters.add_safe_path(command.safe_path());
-    case Command::kDiscardSafePaths:
-      service.filters.clear_safe_paths();
+    case Command::kDiscardVerdicts:
       ++service.screening_generation;
       return {};
     case Command::kOverrideDeadline:

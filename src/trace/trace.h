@@ -29,23 +29,10 @@ struct CodeLocation {
   bool operator==(const CodeLocation&) const = default;
 };
 
-enum class ConditionKind : std::uint8_t {
-  Branch,      // A conditional branch, or the index of a match in a vector comparison.
-  JumpTable,   // Pin: the target that a jump table or handler table selected.
-  Address,     // Pin: an input-derived address, or the range of a table index.
-  SystemCall,  // Pin: an argument of a system call, such as a length or a path.
-  Unmodelled,  // Pin: an operand of an instruction that has no symbolic semantics.
-};
-
 // A 1-bit expression that is 1 for the traced input. Each expression is recorded once.
 // A pin has the form Equal(expression, Constant).
 struct PathCondition {
   ExpressionId expression{};
-  ConditionKind kind = ConditionKind::Branch;
-  CodeLocation location;
-  CodeLocation caller;  // The innermost frame outside the runtime libraries; may equal location.
-  // Hash of the three innermost return addresses outside the runtime libraries.
-  std::uint64_t call_stack_hash = 0;
 };
 
 // One system call that returned client bytes or end of file (received_length == 0).
@@ -58,13 +45,6 @@ struct InputRead {
   CodeLocation caller;
 };
 
-// One system call that sent bytes to the client.
-struct OutputWrite {
-  std::size_t length = 0;
-  std::size_t read_count = 0;  // The number of entries of Trace::reads before it.
-  std::size_t condition_count = 0;
-};
-
 // Input-derived bytes that one loop, library call or read stored to one contiguous address range.
 // Rewriting a range starts a new copy.
 struct InputCopy {
@@ -72,10 +52,6 @@ struct InputCopy {
   std::size_t input_end = 0;
   std::uint64_t destination_address = 0;
   std::size_t destination_length = 0;
-  std::size_t first_condition_count = 0;  // At the first store.
-  std::size_t condition_count = 0;        // At the last store.
-  CodeLocation caller;
-  std::uint64_t call_stack_hash = 0;
   bool is_read = false;                   // The kernel stored the bytes.
   std::vector<ExpressionId> expressions;  // One per destination byte, in address order.
 };
@@ -89,7 +65,6 @@ struct CorruptingWrite {
   CorruptedObject object = CorruptedObject::ReturnAddress;
   CodeLocation location;
   CodeLocation caller;
-  std::uint64_t call_stack_hash = 0;
   std::size_t condition_count = 0;
   std::size_t copy_index = 0;  // Index into Trace::copies.
   // The lowest overwritten byte of the canary or pointer, and the first input byte that it uses.
@@ -116,7 +91,6 @@ struct TracedViolation {
   ViolationType type{};
   std::string site;     // Equal to the site that a native replay reports.
   CodeLocation caller;  // As in PathCondition; for a buffer overflow, the call that failed.
-  std::uint64_t call_stack_hash = 0;
   // Execution control: the 8 bytes of the target, least significant first.
   // Code execution: up to 64 input-derived bytes, from the first one that would execute.
   // Function argument: empty; the call is Trace::exec_calls.back(). Buffer overflow: empty.
@@ -158,7 +132,6 @@ struct Trace {
   std::vector<std::string> module_names;
   std::vector<PathCondition> conditions;
   std::vector<InputRead> reads;
-  std::vector<OutputWrite> writes;
   std::vector<InputCopy> copies;
   std::vector<TracedExec> exec_calls;
   std::optional<CorruptingWrite> corrupting_write;
@@ -167,7 +140,7 @@ struct Trace {
   std::optional<std::size_t> nondeterministic_condition_count;
   std::size_t consumed_message_count = 0;  // Messages of which the service read at least one byte.
   // The input before this offset ran natively. If it is not 0, the conditions omit that input, so
-  // no filter or safe path may be derived from them, and concrete_transfers is recorded.
+  // no filter may be derived from them, and concrete_transfers is recorded.
   std::size_t untraced_input_bytes = 0;
   std::multimap<std::uint64_t, ConcreteTransfer> concrete_transfers;  // By target address.
   std::vector<Bytes> replies;

@@ -41,12 +41,8 @@ WindowedSession apply_window(const Session& session, Protocol protocol, const Tr
   return result;
 }
 
-TraceWindow choose_first_window(const Session& session, std::size_t history_bytes) {
-  // Beyond this count a safe path is learned from a shortened session.
-  constexpr std::size_t kMaxShortMessageCount = 16;
-  const std::size_t max_history_bytes =
-      (session.size() > kMaxShortMessageCount ? 2 : 8) * kWindowOverlapBytes;
-  return {history_bytes > max_history_bytes ? history_bytes - kWindowOverlapBytes : 0};
+TraceWindow choose_first_window(std::size_t history_bytes) {
+  return {history_bytes > 2 * kWindowOverlapBytes ? history_bytes - kWindowOverlapBytes : 0};
 }
 
 std::optional<TraceWindow> find_next_window(const Session& session, Protocol protocol,

@@ -31,8 +31,8 @@ struct WindowedSession {
 [[nodiscard]] WindowedSession apply_window(const Session& session, Protocol protocol,
                                            const TraceWindow& window);
 
-// Skips most of a long history. A short one is traced, because that trace yields a safe path.
-[[nodiscard]] TraceWindow choose_first_window(const Session& session, std::size_t history_bytes);
+// Skips most of a long history.
+[[nodiscard]] TraceWindow choose_first_window(std::size_t history_bytes);
 
 // `trace` covers `window` and exceeded a limit. Returns std::nullopt if no window gets further.
 [[nodiscard]] std::optional<TraceWindow> find_next_window(const Session& session, Protocol protocol,

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "derivation/derivation.h"
-#include "verifier/call_policy.h"
 #include "verifier/prover.h"
 
 namespace tocsin {
@@ -59,7 +58,7 @@ Result<std::optional<Bug>> find_overwritten_target(Replayer& replayer,
 // A crash or a suspect may stem from the history, so the history is then traced too.
 Result<Observation> observe_new_input(Replayer& replayer, const Session& session,
                                       std::size_t history_bytes) {
-  const TraceWindow window = choose_first_window(session, history_bytes);
+  const TraceWindow window = choose_first_window(history_bytes);
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_session(session, window));
   const bool is_suspicious =
       !observation.suspects.empty() ||
@@ -93,28 +92,8 @@ Result<Judgement> judge_session(Replayer& replayer, const Session& session,
   }
   TOCSIN_ASSIGN_OR_RETURN(bug, find_overwritten_target(replayer, observation));
   if (bug) return Judgement{.result = make_verified_result(*bug)};
-  Judgement judgement{.result = make_refuted_result(observation),
-                      .has_ended_early = observation.count_consumed_messages() < session.size()};
-  if (observation.is_traced_from_start()) {
-    judgement.safe_path = derive_safe_path(*observation.trace, session, get_exec_signature);
-    judgement.is_traced_whole = observation.trace->end == TraceEnd::Completed;
-  }
-  return judgement;
-}
-
-std::optional<Bytes> learn_from_shortened_session(Replayer& replayer, Session session) {
-  constexpr std::ptrdiff_t kHeadMessageCount = 2;
-  constexpr std::ptrdiff_t kTailMessageCount = 6;
-  constexpr std::size_t kPreferredShortenedBytes = 24 << 10;
-  constexpr std::size_t kMaxShortenedBytes = 160 << 10;
-  if (std::ssize(session) > kHeadMessageCount + kTailMessageCount)
-    session.erase(session.begin() + kHeadMessageCount, session.end() - kTailMessageCount);
-  while (session.size() > 2 && count_session_bytes(session) > kPreferredShortenedBytes)
-    session.erase(session.begin());
-  if (session.size() < 2 || count_session_bytes(session) > kMaxShortenedBytes) return std::nullopt;
-  const Result<Trace> trace = replayer.trace_session(session);
-  if (!trace || trace->end != TraceEnd::Completed) return std::nullopt;
-  return derive_safe_path(*trace, session, get_exec_signature);
+  return Judgement{.result = make_refuted_result(observation),
+                   .has_ended_early = observation.count_consumed_messages() < session.size()};
 }
 
 bool reaches_known_bug(const Observation& observation, std::span<const Bug> known_bugs) {

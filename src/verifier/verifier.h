@@ -26,8 +26,6 @@ struct Judgement {
   bool has_challenge_proof = false;
   // The replica crashed or closed the connection before the last message, which is unexamined.
   bool has_ended_early = false;
-  std::optional<Bytes> safe_path;
-  bool is_traced_whole = false;  // One trace covers all of a harmless session.
 };
 
 // Decides whether a session commits any violation. Besides a challenge, it accepts a trace that
@@ -36,11 +34,6 @@ struct Judgement {
 [[nodiscard]] Result<Judgement> judge_session(Replayer& replayer, const Session& session,
                                               std::span<const Bug> known_bugs,
                                               std::size_t history_bytes = 0);
-
-// The trace of a long session reaches its limit before the last request. This traces the first and
-// the last few messages instead. Returns std::nullopt if even the last two are too long.
-[[nodiscard]] std::optional<Bytes> learn_from_shortened_session(Replayer& replayer,
-                                                                Session session);
 
 // Whether the trace alone shows that the observation commits the violation of a known bug.
 [[nodiscard]] bool reaches_known_bug(const Observation& observation,

@@ -16,8 +16,8 @@
 namespace tocsin {
 
 // In order of decreasing priority.
-enum class JobKind : std::uint8_t { Check, Analysis, Screening, Test, Shadow, Learning };
-inline constexpr std::size_t kJobKindCount = 6;
+enum class JobKind : std::uint8_t { Check, Analysis, Screening, Test, Shadow };
+inline constexpr std::size_t kJobKindCount = 5;
 
 [[nodiscard]] std::string_view to_string(JobKind kind);
 
@@ -50,9 +50,7 @@ struct SessionResult {
   CheckResult check;
   bool has_challenge_proof = false;  // An alert can be made from the session.
   bool has_ended_early = false;      // Refuted, but the replica never read the last message.
-  // Encoded safe-path updates for the guard. Empty unless check.verdict is Refuted.
-  std::vector<Bytes> safe_paths;
-  Duration duration{};  // The time for which the job occupied a worker.
+  Duration duration{};               // The time for which the job occupied a worker.
 };
 
 struct SelfTestResult {

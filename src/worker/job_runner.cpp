@@ -116,24 +116,13 @@ Result<> JobRunner::run_judgement(const worker_protocol::JudgeRequest& request) 
   Report report;
   const std::vector<Session> segmentations = decode_sessions(request.segmentations());
   if (segmentations.empty()) return make_error("the job has segmentation_count=0");
-  bool is_traced_whole = false;
   for (const Session& session : segmentations) {
     TOCSIN_ASSIGN_OR_RETURN(
         judgement, judge_session(replayer_, session, known_bugs_, request.history_bytes()));
     set_verdict(report, judgement.result);
     report.set_has_challenge_proof(judgement.has_challenge_proof);
-    if (report.has_bug()) {
-      report.clear_safe_paths();
-      break;
-    }
-    is_traced_whole = judgement.is_traced_whole;
+    if (report.has_bug()) break;
     if (judgement.has_ended_early) report.set_has_ended_early(true);
-    if (judgement.safe_path) report.add_safe_paths(std::move(*judgement.safe_path));
-  }
-  if (!report.has_bug() && !is_traced_whole && replayer_.get_statistics().tracing_error.empty()) {
-    if (auto safe_path = learn_from_shortened_session(replayer_, segmentations.back())) {
-      report.add_safe_paths(std::move(*safe_path));
-    }
   }
   send_with_statistics(std::move(report));
   return {};

@@ -81,7 +81,6 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     result.has_challenge_proof = message.has_challenge_proof();
   } else {
     result.has_ended_early = message.has_ended_early();
-    result.safe_paths.assign(message.safe_paths().begin(), message.safe_paths().end());
   }
   return result;
 }
@@ -90,7 +89,7 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
 
 std::string_view to_string(JobKind kind) {
   constexpr std::array<std::string_view, kJobKindCount> kNames = {"check", "analysis", "screening",
-                                                                  "test",  "shadow",   "learning"};
+                                                                  "test", "shadow"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

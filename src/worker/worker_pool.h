@@ -92,7 +92,7 @@ class WorkerPool {
                         std::function<void(AnalysisResult)> handler);
 
   // Replays each segmentation of one session and half-closes. kind is Screening, Test (for
-  // `filter test`), Shadow or Learning. The first history_bytes have been judged before, so they
+  // `filter test`) or Shadow. The first history_bytes have been judged before, so they
   // may run without tracing.
   void judge_session(JobKind kind, const std::vector<Session>& segmentations,
                      SessionHandler handler, std::size_t history_bytes = 0);

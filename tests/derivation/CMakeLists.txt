@@ -10,7 +10,3 @@ foreach(optimisation O0 O2)
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin/fixtures)
   add_dependencies(derivation_tests ${fixture})
 endforeach()
-
-tocsin_add_executable(hostile-training-benchmark
-  SOURCES ${PROJECT_SOURCE_DIR}/benchmarks/hostile_training_benchmark.cpp
-  DEPENDS tocsin_verifier tocsin_pool_fixture)

@@ -12,14 +12,9 @@
 
 namespace tocsin {
 
-// A service's filters with real screening and learning, but without a guard or a live service.
+// A service's filters and replicas, without a guard or a live service.
 class FilteredService {
  public:
-  struct Outcome {
-    std::size_t screened_count = 0;  // Messages.
-    bool is_blocked = false;
-  };
-
   explicit FilteredService(const std::vector<std::string>& command,
                            Protocol protocol = Protocol::Tcp)
       : replicas_(require_value(ReplicaPool::create(
@@ -50,31 +45,12 @@ class FilteredService {
     return filter;
   }
 
-  // Returns whether the session commits a violation, and otherwise learns from it.
-  bool screen_session(const Session& session) {
+  // Whether an input filter matches the session, or a replay proves a violation.
+  bool is_blocked(const Session& session) {
+    if (filters.classify_session(session).action == FilterAction::Block) return true;
     require_value(replicas_->replenish());
-    const Judgement judgement = require_value(judge_session(replayer_, session, bugs_));
-    if (judgement.safe_path) require_value(filters.add_safe_path(*judgement.safe_path));
-    return judgement.result.verdict == Verdict::Verified;
-  }
-
-  // Treats each message as the guard treats a frame that follows a reply.
-  Outcome send_session(const Session& session) {
-    Outcome outcome;
-    SessionMatcher matcher;
-    Session sent;
-    Bytes bytes;
-    std::vector<FrameBoundary> frames;
-    while (!outcome.is_blocked && sent.size() < session.size()) {
-      bytes += sent.emplace_back(session[sent.size()]);
-      frames.push_back({static_cast<std::uint32_t>(bytes.size()), true});
-      const FilterAction action =
-          matcher.judge_frame(filters, {bytes, frames, frames.size()}).action;
-      if (action == FilterAction::Screen) ++outcome.screened_count;
-      outcome.is_blocked =
-          action == FilterAction::Block || (action == FilterAction::Screen && screen_session(sent));
-    }
-    return outcome;
+    return require_value(judge_session(replayer_, session, bugs_)).result.verdict ==
+           Verdict::Verified;
   }
 
   FilterSet filters;

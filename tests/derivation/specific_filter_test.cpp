@@ -46,7 +46,7 @@ TEST_P(DerivedFilter, every_matching_input_reproduces_the_violation) {
   EXPECT_TRUE(rc::check([&] {
     const Session session = generate_matching_session(*filter.specific);
     RC_LOG() << testing::PrintToString(session);
-    RC_ASSERT(service.filters.judge_session(session).action == FilterAction::Block);
+    RC_ASSERT(service.filters.classify_session(session).action == FilterAction::Block);
     const ReplayOutcome outcome = service.replay_natively(session);
     RC_ASSERT(outcome.end == expected.end);
     RC_ASSERT(outcome.site == expected.site);
@@ -68,13 +68,13 @@ TEST(CraftedAlert, made_of_common_requests_blocks_no_benign_session) {
   const Bytes note = freight::encode_request('N', freight::encode_field('N', Bytes(48, 'e')));
   const Bytes seal = freight::encode_request('S');
   service.install_filter({open, item, item, item, seal});
-  ASSERT_TRUE(service.send_session({open, item, item, item, seal}).is_blocked);
+  ASSERT_TRUE(service.is_blocked({open, item, item, item, seal}));
   for (const Session& session : std::vector<Session>{{open, item, item, seal},
                                                      {open, item, item, item},
                                                      {open, item, note, item, seal},
                                                      {seal, item, item, item, seal},
                                                      {open, item, item, item, open, seal}}) {
-    EXPECT_FALSE(service.send_session(session).is_blocked) << testing::PrintToString(session);
+    EXPECT_FALSE(service.is_blocked(session)) << testing::PrintToString(session);
   }
 }
 
@@ -84,11 +84,11 @@ TEST(CraftedAlert, one_byte_from_a_benign_request_blocks_only_violations) {
   const Bytes prefix = "GET /track?parcel=";
   const Bytes trigger = prefix + Bytes(120, 'e') + " HTTP/1.1\r\n\r\n";
   service.install_filter({trigger});
-  ASSERT_TRUE(service.send_session({trigger}).is_blocked);
+  ASSERT_TRUE(service.is_blocked({trigger}));
   for (std::size_t parcel_length = 0; parcel_length <= 96; ++parcel_length) {
     Bytes request = trigger;
     request[prefix.size() + parcel_length] = '&';
-    EXPECT_FALSE(service.send_session({request}).is_blocked) << request;
+    EXPECT_FALSE(service.is_blocked({request})) << request;
   }
 }
 
@@ -98,7 +98,7 @@ TEST(CraftedAlert, that_is_parsed_from_a_file_blocks_no_benign_request) {
   Bytes request = "UPLOAD " + Bytes(90, 'x') + "\n";
   service.install_filter({request});
   request[20] = ' ';
-  EXPECT_FALSE(service.send_session({request}).is_blocked);
+  EXPECT_FALSE(service.is_blocked({request}));
 }
 
 TEST(Derivation, falls_back_when_the_trace_does_not_support_a_specific_filter) {
@@ -109,18 +109,18 @@ TEST(Derivation, falls_back_when_the_trace_does_not_support_a_specific_filter) {
     modify_trace(trace);
     return derive_filter(trace, trigger, ViolationType::ExecutionControl, "site");
   };
-  const auto judge_trigger = [&](const Filter& filter) {
+  const auto classify_trigger = [&](const Filter& filter) {
     FilterSet filters;
     filters.add_filter({}, require_value(decode_filter(encode_filter(filter))));
-    return filters.judge_session(trigger).action;
+    return filters.classify_session(trigger).action;
   };
   const Filter exact = derive_after([](Trace& trace) { trace.violation.reset(); });
   EXPECT_TRUE(exact.specific.value().runs.empty());
-  EXPECT_EQ(judge_trigger(exact), FilterAction::Block);
-  EXPECT_EQ(
-      judge_trigger(derive_after([](Trace& trace) { trace.nondeterministic_condition_count = 0; })),
-      FilterAction::Screen);
-  EXPECT_EQ(judge_trigger(
+  EXPECT_EQ(classify_trigger(exact), FilterAction::Block);
+  EXPECT_EQ(classify_trigger(
+                derive_after([](Trace& trace) { trace.nondeterministic_condition_count = 0; })),
+            FilterAction::Screen);
+  EXPECT_EQ(classify_trigger(
                 derive_after([](Trace& trace) { trace.reads.push_back({.requested_length = 1}); })),
             FilterAction::Screen);
 }

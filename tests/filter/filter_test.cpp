@@ -11,19 +11,18 @@
 namespace tocsin {
 namespace {
 
-FilterAction judge_with_filter(const Filter& filter, const Session& session) {
+FilterAction classify_with_filter(const Filter& filter, const Session& session) {
   FilterSet filters;
   filters.add_filter({}, filter);
-  return filters.judge_session(session).action;
+  return filters.classify_session(session).action;
 }
 
 TEST(Filter, blocks_matching_sessions_and_screens_all_others) {
   const Filter filter = require_value(decode_filter(encode_filter(make_digit_filter())));
-  EXPECT_EQ(filter.sink, make_digit_filter().sink);
-  EXPECT_EQ(judge_with_filter(filter, {"ID", "72"}), FilterAction::Block);
+  EXPECT_EQ(classify_with_filter(filter, {"ID", "72"}), FilterAction::Block);
   for (const Session& session : std::vector<Session>{
            {"ID", "73"}, {"ID", "/:"}, {"IX", "72"}, {"I", "D72"}, {"ID"}, {"X", "ID", "72"}}) {
-    EXPECT_EQ(judge_with_filter(filter, session), FilterAction::Screen)
+    EXPECT_EQ(classify_with_filter(filter, session), FilterAction::Screen)
         << testing::PrintToString(session);
   }
 }
@@ -31,7 +30,7 @@ TEST(Filter, blocks_matching_sessions_and_screens_all_others) {
 TEST(Filter, demoted_filter_screens_its_own_example) {
   const Filter demoted =
       require_value(decode_filter(encode_filter(demote_to_screening(make_digit_filter()))));
-  EXPECT_EQ(judge_with_filter(demoted, {"ID", "45"}), FilterAction::Screen);
+  EXPECT_EQ(classify_with_filter(demoted, {"ID", "45"}), FilterAction::Screen);
 }
 
 TEST(Filter, description_has_the_locations_and_each_condition) {
@@ -42,7 +41,7 @@ TEST(Filter, description_has_the_locations_and_each_condition) {
             "  byte[0..1] = \"ID\"\n"
             "  byte[2..3] = [0-9]\n"
             "  ((byte[2] + byte[3]) == 105)\n"
-            "screens all other input that is not known to be safe\n");
+            "screens all other input\n");
 }
 
 TEST(Filter, largest_session_fits_in_an_exact_match) {
@@ -50,7 +49,7 @@ TEST(Filter, largest_session_fits_in_an_exact_match) {
                         Bytes(kMaxSessionBytes / kMaxSessionMessageCount, 'x'));
   const Bytes encoding =
       encode_filter(make_exact_match_filter(ViolationType::CodeExecution, "toy", session));
-  EXPECT_EQ(judge_with_filter(require_value(decode_filter(encoding)), session),
+  EXPECT_EQ(classify_with_filter(require_value(decode_filter(encoding)), session),
             FilterAction::Block);
 }
 
@@ -74,7 +73,7 @@ RC_GTEST_PROP(Filter, mutated_encoding_is_rejected_or_usable, ()) {
   const Result<Filter> filter = decode_filter(mutate_bytes(encode_filter(make_digit_filter())));
   if (!filter) return;
   RC_ASSERT(decode_filter(encode_filter(*filter)).has_value());
-  RC_ASSERT(judge_with_filter(*filter, {"ID", "45"}) != FilterAction::Pass);
+  RC_ASSERT(classify_with_filter(*filter, {"ID", "45"}) != FilterAction::Pass);
   for (const char character : describe_filter(*filter))
     RC_ASSERT(character == '\n' || (character >= ' ' && character <= '~'));
 }
@@ -97,7 +96,7 @@ RC_GTEST_PROP(FilterSet, index_agrees_with_a_linear_search, ()) {
       filters.add_filter(filter_id, filter);
     }
     const Session session{*generate_message};
-    const FilterVerdict verdict = filters.judge_session(session);
+    const FilterVerdict verdict = filters.classify_session(session);
     RC_ASSERT(filters.size() == expected_filters.size());
     if (verdict.action == FilterAction::Block) {
       RC_ASSERT(expected_filters.at(verdict.filter_id).matches_session(session));

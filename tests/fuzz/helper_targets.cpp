@@ -33,7 +33,7 @@ std::vector<Bytes> make_guard_server_seeds() {
       encode_message(GuardServiceSettings{.name = "toy", .listen = {"", 17001}});
   commands[1].mutable_install_filter()->set_id(Bytes(BugId().as_bytes()));
   commands[1].mutable_install_filter()->set_encoding(encode_filter(make_digit_filter()));
-  commands[2].set_safe_path(encode_safe_path(make_path({make_request('A', 5)})));
+  commands[2].mutable_discard_verdicts();
   *commands[3].mutable_backend() = encode_message(Endpoint{"127.0.0.1", 1});
   commands[4].set_lease_deadline(INT64_MAX);
   commands[5].set_override_deadline(1);
@@ -160,8 +160,6 @@ bool run_worker_job(ByteView input) {
   check_invariant(reports.size() == (report.is_filter_pending ? 2 : 1),
                   "only a filter follows the verdict");
   if (report.is_filter_pending) require_value(decode_filter(reports[1].filter()));
-  for (const Bytes& safe_path : report.result.safe_paths)
-    require_value(decode_safe_path(safe_path));
   return report.result.check.verdict != Verdict::Inconclusive;
 }
 

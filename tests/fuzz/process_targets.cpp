@@ -32,48 +32,15 @@ bool run_filter(ByteView input) {
     example.emplace_back(require_value(reader.read_bytes(length, "message")));
   FilterSet filters;
   filters.add_filter({}, *filter);
-  check_invariant(filters.judge_session(example).action == FilterAction::Block,
+  check_invariant(filters.classify_session(example).action == FilterAction::Block,
                   "a filter blocks its example");
   for (char& byte : example.back()) {
     ++byte;
-    check_invariant((filters.judge_session(example).action == FilterAction::Block) ==
+    check_invariant((filters.classify_session(example).action == FilterAction::Block) ==
                         filter->specific->matches_session(example),
                     "the index agrees with the filter");
   }
   return true;
-}
-
-// Each part is a safe path to learn, or else the next message of a session to judge.
-std::vector<Bytes> make_safe_path_seeds() {
-  SafePath path = make_path({make_request('A', 5), make_request('N', 3), make_request('N', 9),
-                             make_request('N', 4), make_request('A', 4)});
-  const Bytes independent_path = encode_safe_path(path);
-  path.requests[1].patterns.push_back(path.requests[0].patterns[0]);
-  path.requests[0].is_pipelined = path.requests[0].is_split = true;
-  return {join_parts({independent_path, make_request('A', 5), make_request('N', 6)}),
-          join_parts({independent_path, encode_safe_path(path), make_request('A', 4)})};
-}
-
-bool run_safe_path(ByteView input) {
-  FilterSet filters;
-  filters.add_filter({}, {.sink = kSink});
-  std::vector<Session> sessions(1);
-  for (const Bytes& part : split_parts(input)) {
-    if (!check_result(filters.add_safe_path(part))) {
-      sessions[0].push_back(part);
-      continue;
-    }
-    const SafePath path = require_value(decode_safe_path(part));
-    sessions.push_back({path.input});
-    sessions.emplace_back();
-    for (std::size_t index = 0; index < path.requests.size(); ++index)
-      sessions.back().emplace_back(path.get_request_bytes(index));
-  }
-  for (const Session& session : sessions) {
-    check_invariant(filters.judge_session(session).action != FilterAction::Block,
-                    "a safe path blocks nothing");
-  }
-  return sessions.size() > 1;
 }
 
 std::vector<Bytes> make_worker_seeds() {
@@ -190,7 +157,6 @@ bool run_supervisor_event(ByteView input) {
 
 std::vector<Target> list_process_targets() {
   return {{"filter", make_filter_seeds, run_filter},
-          {"safe_path", make_safe_path_seeds, run_safe_path},
           {"worker_report", make_worker_seeds, run_worker_report},
           {"guard_command", make_guard_command_seeds, run_guard_command},
           {"guard_report", make_guard_report_seeds, run_guard_report},

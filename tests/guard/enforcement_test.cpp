@@ -149,7 +149,7 @@ TEST_F(EnforcementTest, screens_a_frame_again_that_passed_on_the_previous_build)
   call.send_verdict({ScreeningOutcome::Pass});
 
   is_screening_automatic_ = true;
-  guard_->clear_safe_paths(settings_.name);
+  guard_->discard_verdicts(settings_.name);
   guard_->set_backend(settings_.name, backend_);
   EXPECT_EQ(accept_from_guard().receive_until_end(), "");
 }

@@ -17,7 +17,7 @@ class StreamSession : public SessionInspector::Delegate {
     context_.gate = {.has_filters = true, .lease_deadline = TimePoint::max()};
   }
 
-  // The filter has no safe paths, so all later input is screened.
+  // With a filter, all later input is screened.
   void add_filter() { context_.filters.add_filter({}, {}); }
   void receive_reply() { inspector_.get_session().is_answered = true; }
 

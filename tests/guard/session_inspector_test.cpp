@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "tests/filter/examples.h"
 #include "tests/guard/generators.h"
 #include "tests/guard/guard_fixture.h"
 
@@ -106,63 +105,6 @@ RC_GTEST_PROP(SessionInspectorProperty, forwards_every_datagram_but_the_triggers
   for (Bytes& datagram : datagrams) model.add_segment(datagram = draw_payload());
   std::erase(datagrams, "TRIGGER");
   RC_ASSERT(model.finish_input() == datagrams);
-}
-
-// One 'E' request and 50 'N' requests have passed, and an unknown 'U' request waits.
-class LongHistory : public testing::Test, public SessionInspector::Delegate {
- protected:
-  LongHistory() {
-    context_.gate = {.has_filters = true, .lease_deadline = TimePoint::max()};
-    context_.filters.add_filter({}, {});
-    learn_session(
-        {make_request('E', 2), make_request('N', 2), make_request('N', 2), make_request('N', 2)});
-    send_request('E');
-    for (int index = 0; index < 50; ++index) send_request('N');
-    send_request('U');
-  }
-
-  void learn_session(const Session& session) {
-    require_value(context_.filters.add_safe_path(encode_safe_path(make_path(session))));
-  }
-  void send_request(char opcode) {
-    inspector_.get_session().is_answered = true;
-    inspector_.add_input(make_request(opcode, 2), {});
-  }
-  void apply_verdict(ScreeningOutcome outcome) {
-    inspector_.apply_verdict({outcome});
-    inspector_.release_frames({});
-  }
-
-  void forward_input(ByteView /*input*/) override { ++forwarded_count_; }
-  void report_block(const BugId& /*bug_id*/, ByteView /*frame*/, bool /*is_screened*/) override {}
-  void report_unscreened_frame(ByteView /*frame*/) override {}
-
-  InspectionContext context_;
-  SessionInspector inspector_{context_, *this, {}, {}};
-  std::size_t forwarded_count_ = 0;
-};
-
-TEST_F(LongHistory, frame_passes_once_the_filters_have_learned_its_summary) {
-  const Session summary = inspector_.start_screening({}).value().messages;
-  EXPECT_LT(summary.size(), 10);
-  EXPECT_EQ(summary.front(), make_request('E', 2));
-  learn_session(summary);
-  apply_verdict(ScreeningOutcome::Pass);
-  EXPECT_EQ(forwarded_count_, 52);
-  EXPECT_EQ(context_.counters.screened_frame_count, 1);
-}
-
-TEST_F(LongHistory, verdict_on_a_summary_neither_passes_nor_blocks) {
-  for (const ScreeningOutcome outcome : {ScreeningOutcome::Pass, ScreeningOutcome::Block}) {
-    const std::size_t history_count = forwarded_count_;
-    EXPECT_LT(inspector_.start_screening({}).value().messages.size(), 10);
-    apply_verdict(outcome);
-    ASSERT_EQ(inspector_.get_state(), SessionInspector::State::NeedsScreening);
-    EXPECT_EQ(inspector_.start_screening({}).value().messages.size(), history_count + 1);
-    apply_verdict(ScreeningOutcome::Pass);
-    EXPECT_EQ(forwarded_count_, history_count + 1);
-    send_request('U');
-  }
 }
 
 }  // namespace

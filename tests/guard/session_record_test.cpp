@@ -84,13 +84,6 @@ TEST(SessionRecordTest, retains_all_of_an_input_that_arrives_byte_by_byte) {
   }
 }
 
-TEST(SessionRecordTest, reports_a_layout_change_when_merged_frames_follow_the_gap) {
-  SessionRecord record;
-  for (int index = 0; index < 60; ++index) record.append_frame(Bytes(100, 'x'), index < 30, false);
-  record.enforce_limits(kLimits);
-  EXPECT_TRUE(record.take_layout_change());
-}
-
 TEST(SessionLogTest, evicts_the_oldest_closed_sessions) {
   SessionLog log;
   for (int index = 1; index <= 1000; ++index) {

@@ -51,8 +51,6 @@ TEST(Tracer, excludes_the_connection_preamble_from_the_input) {
                         Protocol::Tcp, {.connection_preamble = "ppx"});
   const Trace trace = service.trace_session({"abc"});
   EXPECT_THAT(list_tested_offsets(trace), ElementsAre(0, 1, 2));
-  ASSERT_EQ(trace.writes.size(), 1);
-  EXPECT_EQ(trace.writes[0].length, 5);
 }
 
 TEST(Tracer, numbers_input_bytes_after_truncated_and_empty_datagrams) {

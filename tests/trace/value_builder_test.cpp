@@ -90,7 +90,7 @@ void check_program(unsigned seed) {
   state.point.call_stack = &call_stack;
   const std::vector<Value> results = run_program(state.values, input, true, seed);
   const std::uint64_t pinned_mask = seed % 2 == 0 ? ~0ULL : generator();
-  state.path.pin_bits(results.back(), pinned_mask, ConditionKind::Branch);
+  state.path.pin_bits(results.back(), pinned_mask);
   ASSERT_TRUE(is_on_path(state.trace, input));
 
   for (int count = 0; count < 16; ++count) {

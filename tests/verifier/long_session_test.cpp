@@ -47,7 +47,7 @@ TEST_F(LongSession, traces_benign_session_to_its_end) {
   const SessionResult result = fixture_.screen_session(insert_padding({}, 0));
   EXPECT_TRUE(has_verdict(result.check, Verdict::Refuted));
   EXPECT_FALSE(result.has_ended_early);
-  EXPECT_GT(fixture_.get_counters(JobKind::Screening).traced_run_count, 3);
+  EXPECT_GT(fixture_.get_counters(JobKind::Screening).traced_run_count, 2);
   EXPECT_EQ(fixture_.pool.get_status().tracing_error, "");
 }
 
@@ -84,14 +84,6 @@ TEST_F(LongSession, proves_hijack_whose_target_is_in_judged_history) {
   const std::size_t history_bytes = concatenate_messages(session).size() - session.back().size();
   EXPECT_TRUE(
       has_verdict(fixture_.screen_session(session, history_bytes).check, Verdict::Verified));
-}
-
-TEST(TraceWindow, session_of_a_few_large_messages_yields_a_safe_path) {
-  PoolFixture fixture({.service = "toy",
-                       .replica_spec = require_value(make_replica_spec(
-                           {get_sibling_path("toys/echod"), "tcp", "{port}"}, Protocol::Tcp))});
-  const Session session(3, freight::encode_frame(Bytes(60'000, 'E')));
-  EXPECT_THAT(fixture.screen_session(session, 2 * session.front().size()).safe_paths, SizeIs(1));
 }
 
 TEST(TraceWindow, starts_in_middle_of_datagram_flow) {

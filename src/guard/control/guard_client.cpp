@@ -300,15 +300,9 @@ void GuardClient::remove_filter(const std::string& service, const BugId& bug_id,
   implementation_->send_request(std::move(command), adapt_handler(std::move(handler)));
 }
 
-void GuardClient::add_safe_path(const std::string& service, Bytes encoded_safe_path) {
+void GuardClient::discard_verdicts(const std::string& service) {
   Command command = make_command(service);
-  command.set_safe_path(std::move(encoded_safe_path));
-  implementation_->get_link().send_command(command);
-}
-
-void GuardClient::clear_safe_paths(const std::string& service) {
-  Command command = make_command(service);
-  command.mutable_discard_safe_paths();
+  command.mutable_discard_verdicts();
   implementation_->get_link().send_command(command);
 }
 

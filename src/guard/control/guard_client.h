@@ -34,7 +34,7 @@ struct GuardClientOptions {
 // - Calls take effect in the order in which they are made.
 // - When the guard dies or its socket closes, it is restarted or attached to again, and receives
 //   its configuration and filters before any back end, override or lease. A pending
-//   CompletionHandler waits for that; a pending query fails. Safe paths and counters start anew.
+//   CompletionHandler waits for that; a pending query fails. Counters start anew.
 // - Attaching to a detached guard keeps its connections, and discards its filters and its lease.
 //
 // Start-up: configure, add_filter for each saved filter, set_backend, set_lease_deadline.
@@ -84,10 +84,8 @@ class GuardClient {
   void remove_filter(const std::string& service, const BugId& bug_id,
                      CompletionHandler handler = {});
 
-  // Add a screened session's safe paths before sending its verdict.
-  void add_safe_path(const std::string& service, Bytes encoded_safe_path);
-  // Call it when the build changes. Held input that has passed screening is also judged again.
-  void clear_safe_paths(const std::string& service);
+  // Call it when the build changes. Held input that has passed screening is screened again.
+  void discard_verdicts(const std::string& service);
 
   // The sessions most likely to have caused an event just now come first. None on failure.
   void get_recent_sessions(const std::string& service,

@@ -9,9 +9,6 @@ namespace {
 constexpr std::size_t kMaxIdleFrameCapacity = 64;
 // A frame can need more memory than its bytes, so held input is split only this far ahead.
 constexpr std::size_t kMaxSplitFrameCount = 1024;
-constexpr std::size_t kMinSummarisedFrameCount = 16;
-// A summary is tried if it has this many times fewer bytes than the whole session.
-constexpr std::size_t kMinSummaryReduction = 2;
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(2);
 
@@ -122,7 +119,7 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
     observe_last_frame(bytes, admission);
     has_unscreened_history_ = true;
   } else {
-    const FilterVerdict verdict = judge_last_frame(matchers_, admission);
+    const FilterVerdict verdict = classify_last_frame(admission);
     if (verdict.action != FilterAction::Pass) {
       session_->record.remove_last_frame();
       if (verdict.action == FilterAction::Block) {
@@ -131,7 +128,6 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
       return verdict.action;
     }
     has_unscreened_history_ = true;
-    if (has_tried_summary_) ++context_.counters.screened_frame_count;
   }
   session_->is_answered = false;
   context_.log.enforce_limits(
@@ -139,7 +135,6 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
   has_unscreened_history_ |= session_->record.is_truncated();
   ++context_.counters.frame_count;
   continuation_frame_count_ = 0;
-  has_tried_summary_ = false;
   context_.counters.input_bytes += bytes.size();
   return FilterAction::Pass;
 }
@@ -151,29 +146,17 @@ void SessionInspector::append_to_log(ByteView bytes, FrameKind kind) {
   SessionRecord& record = session_->record;
   if (kind == FrameKind::Chunk) record.mark_boundaries_inferred();
   record.append_frame(bytes, starts_request, session_->is_answered || is_datagram());
-  if (record.take_layout_change()) matchers_.record = {};
-  SessionRecord* continuation = record.get_continuation();
-  if (continuation != nullptr && continuation->take_layout_change()) matchers_.continuation = {};
 }
 
-FilterVerdict SessionInspector::judge_last_frame(Matchers& matchers, Admission admission) const {
-  const SessionView view = session_->record.get_view();
-  const SessionRecord* continuation = session_->record.get_continuation();
-  bool must_screen = admission == Admission::Screen;
-  if (!must_screen && continuation != nullptr && context_.settings.mode == GuardMode::Enforce) {
-    const FilterVerdict verdict =
-        matchers.continuation.judge_frame(context_.filters, continuation->get_view());
-    must_screen = verdict.action != FilterAction::Pass;
-  }
-  if (!must_screen) return matchers.record.judge_frame(context_.filters, view);
-  // The frame is screened even if it passes, so the matcher must not advance over it.
-  const FilterVerdict verdict = SessionMatcher(matchers.record).judge_frame(context_.filters, view);
-  return verdict.action == FilterAction::Block ? verdict : FilterVerdict{FilterAction::Screen};
+FilterVerdict SessionInspector::classify_last_frame(Admission admission) const {
+  const FilterVerdict verdict = context_.filters.classify_last_frame(session_->record.get_view());
+  const bool must_screen = verdict.action == FilterAction::Pass && admission == Admission::Screen;
+  return must_screen ? FilterVerdict{FilterAction::Screen} : verdict;
 }
 
 void SessionInspector::observe_last_frame(ByteView bytes, Admission admission) {
   if (admission == Admission::Hold) ++context_.counters.would_hold_count;
-  const FilterVerdict verdict = judge_last_frame(matchers_, admission);
+  const FilterVerdict verdict = classify_last_frame(admission);
   if (verdict.action == FilterAction::Block) {
     delegate_.report_block(verdict.filter_id, bytes, false);
   } else if (verdict.action == FilterAction::Screen) {
@@ -183,12 +166,11 @@ void SessionInspector::observe_last_frame(ByteView bytes, Admission admission) {
 }
 
 std::optional<ObservedSession> SessionInspector::start_screening(TimePoint current_time) {
-  // Safe paths or filters may have arrived while the session was queued.
+  // Filters may have arrived while the session was queued.
   const Frame first_frame = held_frames_.front();
   append_to_log(ByteView(held_bytes_).substr(0, first_frame.size), first_frame.kind);
-  Matchers matchers = matchers_;
   const Admission admission = get_admission(current_time);
-  const FilterAction action = judge_last_frame(matchers, admission).action;
+  const FilterAction action = classify_last_frame(admission).action;
   session_->record.remove_last_frame();
   if (action != FilterAction::Screen) {
     state_ = State::Idle;
@@ -210,10 +192,6 @@ std::optional<ObservedSession> SessionInspector::start_screening(TimePoint curre
   session.last_input_time = current_time;
   if (batch_frame_count_ > 0)
     session.history_bytes = count_session_bytes(session.messages) - length;
-  is_summary_outstanding_ = admission == Admission::Serve && batch_frame_count_ > 0 &&
-                            session_->record.get_continuation() == nullptr && !has_tried_summary_ &&
-                            summarise_history(session);
-  has_tried_summary_ |= is_summary_outstanding_;
   screening_generation_ = context_.screening_generation;
   state_ = State::AwaitsVerdict;
   return session;
@@ -232,31 +210,9 @@ const SessionRecord& SessionInspector::select_history() {
   return is_screening_continuation_ ? *continuation : session_->record;
 }
 
-bool SessionInspector::summarise_history(ObservedSession& session) const {
-  if (session_->record.get_view().frames.size() < kMinSummarisedFrameCount) return false;
-  std::vector<bool> is_kept =
-      SessionMatcher::select_summary_frames(context_.filters, session_->record.get_view());
-  is_kept.resize(session.messages.size(), true);
-  Session messages;
-  std::vector<bool> follows_reply;
-  for (std::size_t index = 0; index < is_kept.size(); ++index) {
-    if (!is_kept[index]) continue;
-    messages.push_back(session.messages[index]);
-    follows_reply.push_back(session.follows_reply[index]);
-  }
-  if (kMinSummaryReduction * count_session_bytes(messages) > count_session_bytes(session.messages))
-    return false;
-  session.messages = std::move(messages);
-  session.follows_reply = std::move(follows_reply);
-  session.is_truncated = true;
-  session.history_bytes = 0;
-  return true;
-}
-
 void SessionInspector::apply_verdict(const ScreeningVerdict& verdict) {
   state_ = State::Idle;
-  if (std::exchange(is_summary_outstanding_, false) || context_.settings.mode == GuardMode::Observe)
-    return;
+  if (context_.settings.mode == GuardMode::Observe) return;
   if (is_screening_continuation_ && verdict.outcome == ScreeningOutcome::Pass &&
       batch_frame_count_ > 0) {
     continuation_frame_count_ = batch_frame_count_;
@@ -320,7 +276,6 @@ void SessionInspector::shorten_history() {
 }
 
 void SessionInspector::reject_first_frame() {
-  has_tried_summary_ = false;
   if (is_datagram()) {
     held_bytes_.erase(0, held_frames_.front().size);
     held_frames_.erase(held_frames_.begin());
@@ -336,7 +291,6 @@ void SessionInspector::restart_history(TimePoint current_time) {
   context_.log.close_session(std::exchange(
       session_,
       context_.log.open_session(context_.next_session_id++, session_->client, current_time)));
-  matchers_ = {};
   has_unscreened_history_ = false;
   approved_frame_count_ = continuation_frame_count_ = 0;
   max_batch_frame_count_ = kMaxScreeningBatchFrameCount;

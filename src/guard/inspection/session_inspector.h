@@ -35,8 +35,6 @@ struct InspectionContext {
 // - A TCP session forwards nothing after a blocked frame. A UDP flow loses only that datagram.
 // - Held frames are screened as one batch. After a proof the batch is halved until the responsible
 //   frame is found, so the frames before it are still served.
-// - A long history is first replayed as a summary, only so that the filters learn from its trace.
-//   That verdict neither passes nor blocks a frame.
 // - While the record has a continuation, a frame must pass with both histories. The continuation is
 //   screened first, and blocks a frame only by a proof.
 // - Input that passes at once is copied only into the session log.
@@ -98,11 +96,6 @@ class SessionInspector {
   [[nodiscard]] std::size_t get_first_frame_bytes() const { return held_frames_.front().size; }
 
  private:
-  struct Matchers {
-    SessionMatcher record;
-    SessionMatcher continuation;
-  };
-
   [[nodiscard]] bool is_datagram() const { return context_.settings.protocol == Protocol::Udp; }
   [[nodiscard]] Admission get_admission(TimePoint current_time) const;
   [[nodiscard]] bool must_hold(Admission admission) const;
@@ -114,10 +107,8 @@ class SessionInspector {
   // Returns Pass, with the frame in the log; or another action, with the log unchanged.
   FilterAction admit_frame(ByteView bytes, FrameKind kind, Admission admission);
   void append_to_log(ByteView bytes, FrameKind kind);
-  FilterVerdict judge_last_frame(Matchers& matchers, Admission admission) const;
+  [[nodiscard]] FilterVerdict classify_last_frame(Admission admission) const;
   void observe_last_frame(ByteView bytes, Admission admission);
-  // Removes most of the history from `session`, or returns false if too little can be removed.
-  [[nodiscard]] bool summarise_history(ObservedSession& session) const;
   // Selects the history of the next screening request, and bounds its batch.
   const SessionRecord& select_history();
   void approve_history();
@@ -129,7 +120,6 @@ class SessionInspector {
   Delegate& delegate_;
   SessionLog::Handle session_;
   Framer framer_;
-  Matchers matchers_;
   Bytes held_bytes_;  // held_frames_, then the incomplete request or the unsplit bytes.
   std::size_t unsplit_bytes_ = 0;  // That the framer has not seen.
   std::vector<Frame> held_frames_;
@@ -145,8 +135,6 @@ class SessionInspector {
   bool has_unscreened_history_ = false;
   bool has_previous_batch_passed_ = false;
   bool is_screening_continuation_ = false;  // In the latest screening request.
-  bool is_summary_outstanding_ = false;
-  bool has_tried_summary_ = false;  // For the first held frame.
 };
 
 }  // namespace tocsin

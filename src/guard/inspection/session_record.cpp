@@ -51,10 +51,9 @@ void SessionRecord::fork_continuation(std::size_t tail_begin) {
   record.starts_request_ = starts_request_;
   std::ranges::fill(std::span(record.starts_request_).subspan(tail_begin), 0);
   record.total_frame_count_ = total_frame_count_;
-  record.gap_frame_index_ = gap_frame_index_;
   record.max_head_frame_count_ = max_head_frame_count_;
   record.is_truncated_ = is_truncated_;
-  record.is_continuation_ = record.has_layout_changed_ = true;
+  record.is_continuation_ = true;
   joined_bytes_ = bytes_.size() - get_offset(tail_begin);
   joined_reply_count_ = 0;
 }
@@ -104,11 +103,6 @@ std::size_t SessionRecord::find_last_request() const {
   return index;
 }
 
-void SessionRecord::set_gap(std::size_t frame_index) {
-  has_layout_changed_ |= frame_index > max_head_frame_count_ || frame_index < gap_frame_index_;
-  gap_frame_index_ = frame_index;
-}
-
 void SessionRecord::erase_frames(std::size_t begin, std::size_t end) {
   if (begin >= end) return;
   const std::size_t byte_count = get_offset(end) - get_offset(begin);
@@ -116,7 +110,6 @@ void SessionRecord::erase_frames(std::size_t begin, std::size_t end) {
   erase_range(frames_, begin, end);
   erase_range(starts_request_, begin, end);
   for (FrameBoundary& frame : std::span(frames_).subspan(begin)) frame.end_offset -= byte_count;
-  set_gap(begin);
   max_head_frame_count_ = std::min(max_head_frame_count_, begin);
   is_truncated_ = true;
 }
@@ -170,7 +163,6 @@ std::size_t SessionRecord::merge_frames(std::size_t begin, std::size_t end,
   }
   erase_range(frames_, target + 1, end);
   erase_range(starts_request_, target + 1, end);
-  if (target + 1 < end) set_gap(target + 1);
   return target + 1;
 }
 

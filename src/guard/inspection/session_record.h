@@ -47,12 +47,7 @@ class SessionRecord {
 
   // Null if there is none. Its last frame is the one that was last appended to this record.
   [[nodiscard]] SessionRecord* get_continuation() const { return continuation_.get(); }
-  [[nodiscard]] SessionView get_view() const {
-    return {bytes_, frames_, total_frame_count_, gap_frame_index_};
-  }
-  // A SessionView describes one gap. This is true once after a second one has appeared, when a
-  // matcher's offsets into the session no longer correspond to the view.
-  [[nodiscard]] bool take_layout_change() { return std::exchange(has_layout_changed_, false); }
+  [[nodiscard]] SessionView get_view() const { return {bytes_, frames_, total_frame_count_}; }
   [[nodiscard]] bool empty() const { return total_frame_count_ == 0; }
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
   [[nodiscard]] std::size_t get_allocated_bytes() const {
@@ -75,7 +70,6 @@ class SessionRecord {
   void truncate_to_limits(const RetentionLimits& limits);
   // In the continuation, the frames from tail_begin on belong to the request before them.
   void fork_continuation(std::size_t tail_begin);
-  void set_gap(std::size_t frame_index);
   void erase_frames(std::size_t begin, std::size_t end);
   void erase_middle_requests(const RetentionLimits& limits);
   void merge_old_fragments(const RetentionLimits& limits);
@@ -87,7 +81,6 @@ class SessionRecord {
   std::vector<FrameBoundary> frames_;
   std::vector<std::uint8_t> starts_request_;  // Parallel to frames_.
   std::uint64_t total_frame_count_ = 0;
-  std::size_t gap_frame_index_ = 0;
   std::size_t max_head_frame_count_ = SIZE_MAX;  // The head never extends past the first gap.
   std::unique_ptr<SessionRecord> continuation_;
   // The input that continuation_ has joined to its last request.
@@ -96,7 +89,6 @@ class SessionRecord {
   bool is_continuation_ = false;
   bool has_inferred_boundaries_ = false;
   bool is_truncated_ = false;
-  bool has_layout_changed_ = false;
   bool is_last_request_cut_ = false;
 };
 

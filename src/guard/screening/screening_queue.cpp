@@ -1,13 +1,14 @@
 #include "guard/screening/screening_queue.h"
 
 #include <algorithm>
-
-#include "filter/feature_space.h"
+#include <bit>
 
 namespace tocsin {
 
 std::size_t ScreeningQueue::get_size_class(std::size_t frame_bytes) {
-  return std::min(get_half_octave(frame_bytes), kSizeClassCount - 1);
+  const std::size_t width = std::bit_width(frame_bytes);
+  const std::size_t half_octave = width < 2 ? width : 2 * width + (frame_bytes >> (width - 2) & 1);
+  return std::min(half_octave, kSizeClassCount - 1);
 }
 
 void ScreeningQueue::enqueue_entry(const ScreeningEntry& entry, TimePoint current_time) {

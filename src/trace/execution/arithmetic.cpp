@@ -115,8 +115,7 @@ bool execute_divide(TraceState& state, ShadowedPointer frame, const MicroOperati
 
   // A dividend that fits its low half has a symbolic quotient, if no input makes it overflow.
   const auto is_equal = [&](Value left, Value right) {
-    return state.path.pin_value(values.apply(Operation::Equal, left, right),
-                                ConditionKind::Branch) != 0;
+    return state.path.pin_value(values.apply(Operation::Equal, left, right)) != 0;
   };
   const Value zero = make_concrete(0, width);
   const Value extension =
@@ -128,7 +127,7 @@ bool execute_divide(TraceState& state, ShadowedPointer frame, const MicroOperati
                 values.apply(remainder, low, divisor)};
   } else {
     for (const Value operand : {low, high, divisor}) {
-      state.path.pin_value(operand, ConditionKind::Unmodelled);
+      state.path.pin_value(operand);
     }
   }
   ValueBuilder::store(frame + operation.destination, division->quotient);
@@ -143,7 +142,7 @@ void execute_count_zeros(TraceState& state, ShadowedPointer frame,
   const int count = is_trailing ? std::countr_zero(value.bits) : std::countl_zero(value.bits);
   const std::uint64_t mask =
       is_trailing ? get_width_mask(count + 1) : ~get_width_mask(std::max(63 - count, 0));
-  state.path.pin_bits(value, mask, ConditionKind::Branch);
+  state.path.pin_bits(value, mask);
   (frame + operation.destination).store_concrete(count, 8);
 }
 
@@ -153,7 +152,7 @@ void execute_select(TraceState& state, ShadowedPointer frame, const MicroOperati
   const unsigned width = operation.count * 8;
   if (condition.is_concrete() || width > kMaxExpressionWidth ||
       values.get_facts(condition).is_lane_mask) {
-    const bool is_true = state.path.pin_value(condition, ConditionKind::Branch) != 0;
+    const bool is_true = state.path.pin_value(condition) != 0;
     (frame + operation.destination)
         .copy_from(frame + (is_true ? operation.second : operation.third), operation.count);
     return;
@@ -192,8 +191,8 @@ void execute_lane_signs(TraceState& state, ShadowedPointer frame, const MicroOpe
 void execute_permute(TraceState& state, ShadowedPointer frame, const MicroOperation& operation) {
   const std::size_t lane_size = operation.width / 8;
   for (std::size_t offset = 0; offset < operation.count * lane_size; offset += lane_size) {
-    const std::uint64_t selector = state.path.pin_value(
-        state.values.load(frame + operation.second + offset, 8), ConditionKind::Unmodelled);
+    const std::uint64_t selector =
+        state.path.pin_value(state.values.load(frame + operation.second + offset, 8));
     const ShadowedPointer lane = frame + operation.destination + offset;
     lane.copy_from(frame + operation.first + selector % operation.count * lane_size, lane_size);
     if (lane_size == 1 && sign_extend(selector, 8) < 0) lane.store_concrete(0, 1);

@@ -27,7 +27,7 @@ bool BlockExecutor::execute_load(const MicroOperation& operation) {
       return true;
     }
   }
-  state_.path.pin_value(address, ConditionKind::Address);
+  state_.path.pin_value(address);
   if (size == 8 && !destination.is_concrete(8)) {
     state_.copies.record_pointer_load(address.bits, {destination.shadows, size});
   }
@@ -35,8 +35,8 @@ bool BlockExecutor::execute_load(const MicroOperation& operation) {
 }
 
 bool BlockExecutor::execute_store(const MicroOperation& operation) {
-  const std::uint64_t address = state_.path.pin_value(
-      state_.values.load(frame_.at(operation.first), 64), ConditionKind::Address);
+  const std::uint64_t address =
+      state_.path.pin_value(state_.values.load(frame_.at(operation.first), 64));
   const ShadowedPointer source = frame_.at(operation.second);
   const unsigned size = operation.count;
   if (!memory_->store(address, source, size)) return false;
@@ -44,7 +44,7 @@ bool BlockExecutor::execute_store(const MicroOperation& operation) {
     state_.copies.record_store(address, {source.shadows, size}, CopyRecorder::Writer::Instruction);
     // Another process reads shared memory without these shadows.
     if (memory_->get_page_status(address).is_shared) {
-      state_.path.pin_bytes(source, size, ConditionKind::Unmodelled);
+      state_.path.pin_bytes(source, size);
     }
   } else if (size == 8 && canary_ != 0 && source.load_bits(8) == canary_ &&
              address >= frame_.at(kRspOffset).load_bits(8)) {
@@ -120,7 +120,7 @@ bool BlockExecutor::execute_store(const MicroOperation& operation) {
       break;
     case Opcode::ExitIf:
     case Opcode::FaultIf:
-      return state_.path.pin_value(values.load(first, 1), ConditionKind::Branch) == 0;
+      return state_.path.pin_value(values.load(first, 1)) == 0;
   }
   return true;
 }

@@ -128,7 +128,7 @@ void Interpreter::complete_transfer(Task& task, BlockExit exit, ShadowedPointer 
       return state_.report_violation(std::move(violation));
     }
   }
-  state_.path.pin_value(target, ConditionKind::JumpTable);
+  state_.path.pin_value(target);
 }
 
 bool Interpreter::is_hijacked(Task& task, Value target) const {

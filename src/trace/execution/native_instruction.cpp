@@ -95,7 +95,7 @@ class OperandAnalysis {
     if (is_vector) effects_.vector_state = NativeEffects::VectorState::Used;
     std::size_t size = std::min<std::size_t>(operand.size / 8, kVectorRegisterSize);
     if (is_read(operand)) {
-      state_.path.pin_bytes(task_.registers.at(*offset), size, ConditionKind::Unmodelled);
+      state_.path.pin_bytes(task_.registers.at(*offset), size);
     }
     if (!is_written(operand)) return;
     // These writes clear the rest of the register.
@@ -112,8 +112,7 @@ class OperandAnalysis {
     const auto offset = find_register_offset(name);
     if (!offset) return 0;
     const unsigned width = ZydisRegisterGetWidth(ZYDIS_MACHINE_MODE_LONG_64, name);
-    return state_.path.pin_value(state_.values.load(task_.registers.at(*offset), width),
-                                 ConditionKind::Address);
+    return state_.path.pin_value(state_.values.load(task_.registers.at(*offset), width));
   }
 
   void analyse_memory(const ZydisDecodedOperand& operand) {
@@ -132,7 +131,7 @@ class OperandAnalysis {
         (address & get_width_mask(header_.address_width)) + pin_address_register(memory.segment);
     if (is_read(operand) && effects_.vector_state != NativeEffects::VectorState::Saved) {
       for (const Value byte : state_.load_bytes(task_.get_memory(), address, size)) {
-        state_.path.pin_value(byte, ConditionKind::Unmodelled);
+        state_.path.pin_value(byte);
       }
     }
     if (is_written(operand)) effects_.written_memory.push_back({address, size});
@@ -146,8 +145,7 @@ class OperandAnalysis {
     // All flags become concrete together, so those that the instruction preserves are pinned too.
     const std::uint64_t pinned = flags.tested | (effects_.writes_flags ? ~written : 0);
     state_.path.pin_value(
-        compute_flags(state_.values, state_.path, task_.registers.at(kFlagsThunkOffset), pinned),
-        ConditionKind::Unmodelled);
+        compute_flags(state_.values, state_.path, task_.registers.at(kFlagsThunkOffset), pinned));
   }
 
   TraceState& state_;

@@ -31,7 +31,6 @@ void TraceState::report_violation(TracedViolation violation) {
   if (has_ended()) return;
   const CodeContext context = point.get_context();
   violation.caller = context.caller;
-  violation.call_stack_hash = context.call_stack_hash;
   end_trace(TraceEnd::Violation,
             fmt::format("{} at {}", to_string(violation.type), violation.site));
   trace.violation = std::move(violation);
@@ -76,12 +75,12 @@ std::vector<Value> TraceState::load_string(AddressSpace& memory, std::uint64_t a
 
 std::uint64_t TraceState::pin_call_argument(ShadowedPointer registers, std::size_t index) {
   const std::size_t offset = index == 3 ? kRcxOffset : kSyscallArgumentOffsets[index];
-  return path.pin_value(values.load(registers + offset, 64), ConditionKind::Address);
+  return path.pin_value(values.load(registers + offset, 64));
 }
 
-void TraceState::pin_input_values(const std::vector<Value>& pinned_values, ConditionKind kind) {
+void TraceState::pin_input_values(const std::vector<Value>& pinned_values) {
   for (const Value value : pinned_values) {
-    if (value.is_input_derived()) path.pin_value(value, kind);
+    if (value.is_input_derived()) path.pin_value(value);
   }
 }
 

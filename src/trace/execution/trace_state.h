@@ -42,7 +42,7 @@ struct TraceState {
   // Pins and returns one of the first four integer arguments of the function being entered.
   std::uint64_t pin_call_argument(ShadowedPointer registers, std::size_t index);
   // Pins the input-derived values. A nondeterministic one does not affect the path.
-  void pin_input_values(const std::vector<Value>& pinned_values, ConditionKind kind);
+  void pin_input_values(const std::vector<Value>& pinned_values);
 
   const TraceOptions& options;
   Trace trace;
@@ -50,7 +50,7 @@ struct TraceState {
   MemoryCounters memory_counters;
   bool has_untraced_program = false;  // A task has replaced its program.
   ValueBuilder values{trace.expressions};
-  PathRecorder path{trace, values, point};
+  PathRecorder path{trace, values};
   CopyRecorder copies{trace, values, point};
 
  private:

@@ -115,9 +115,6 @@ void CopyRecorder::append_store(InputCopy& copy, const Store& store) {
   if (copy.expressions.empty()) {
     copy = {.input_begin = kMaxSessionBytes,
             .destination_address = store.address,
-            .first_condition_count = store.condition_count,
-            .caller = store.context.caller,
-            .call_stack_hash = store.context.call_stack_hash,
             .is_read = store.writer == Writer::Kernel};
   }
   const std::size_t overlap = copy.destination_address + copy.expressions.size() - store.address;
@@ -129,19 +126,19 @@ void CopyRecorder::append_store(InputCopy& copy, const Store& store) {
     copy.input_end = std::max<std::size_t>(copy.input_end, node.input_end);
   }
   copy.destination_length = copy.expressions.size();
-  copy.first_condition_count =
-      std::min<std::size_t>(copy.first_condition_count, store.condition_count);
-  copy.condition_count = std::max<std::size_t>(copy.condition_count, store.condition_count);
 }
 
 CorruptingWrite CopyRecorder::describe_corruption(const Corruption& corruption,
                                                   std::size_t copy_index) {
   const Store& store = corruption.store;
   const ExpressionId byte = get_byte_expression(store, corruption.address - store.address);
-  return {corruption.object,     store.context.location,
-          store.context.caller,  store.context.call_stack_hash,
-          store.condition_count, copy_index,
-          corruption.address,    trace_.expressions.get_node(byte).input_begin};
+  return {corruption.object,
+          store.context.location,
+          store.context.caller,
+          store.condition_count,
+          copy_index,
+          corruption.address,
+          trace_.expressions.get_node(byte).input_begin};
 }
 
 void CopyRecorder::finish_copies() {

@@ -5,19 +5,19 @@
 
 namespace tocsin {
 
-void PathRecorder::pin_bytes(ShadowedPointer source, std::size_t size, ConditionKind kind) {
+void PathRecorder::pin_bytes(ShadowedPointer source, std::size_t size) {
   for (std::size_t index = 0; index < size; ++index) {
-    pin_value(values_.load(source + index, 8), kind);
+    pin_value(values_.load(source + index, 8));
   }
 }
 
-void PathRecorder::pin_bits(Value value, std::uint64_t mask, ConditionKind kind) {
+void PathRecorder::pin_bits(Value value, std::uint64_t mask) {
   if (value.is_nondeterministic()) {
     if (!trace_.nondeterministic_condition_count) {
       trace_.nondeterministic_condition_count = trace_.conditions.size();
     }
     for (const Value absorbed : values_.take_absorbed_values()) {
-      pin_value(absorbed, ConditionKind::Unmodelled);
+      pin_value(absorbed);
     }
     return;
   }
@@ -25,7 +25,7 @@ void PathRecorder::pin_bits(Value value, std::uint64_t mask, ConditionKind kind)
   while (!pending_.empty()) {
     const auto [current, current_mask] = pending_.back();
     pending_.pop_back();
-    if (!split_value(current, current_mask)) record_leaf(current, current_mask, kind);
+    if (!split_value(current, current_mask)) record_leaf(current, current_mask);
   }
 }
 
@@ -107,7 +107,7 @@ bool PathRecorder::split_value(Value value, std::uint64_t mask) {
   return true;
 }
 
-void PathRecorder::record_leaf(Value value, std::uint64_t mask, ConditionKind kind) {
+void PathRecorder::record_leaf(Value value, std::uint64_t mask) {
   const SymbolFacts facts = values_.get_facts(value);
   const bool is_fully_pinned = (facts.pinned_bits | facts.certain_ones) == facts.possible_ones;
   const Value masked = is_fully_pinned ? value : values_.apply(Operation::And, value, mask);
@@ -119,9 +119,7 @@ void PathRecorder::record_leaf(Value value, std::uint64_t mask, ConditionKind ki
                         : values_.make_node(Operation::Equal, 1,
                                             {masked, make_concrete(masked.bits, masked.width)});
   if (!values_.mark_fixed(simplified) || recorded.is_concrete()) return;
-  const CodeContext context = point_.get_context();
-  trace_.conditions.push_back(
-      {recorded.symbol, kind, context.location, context.caller, context.call_stack_hash});
+  trace_.conditions.push_back({recorded.symbol});
 }
 
 }  // namespace tocsin

@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "trace/execution/call_stack.h"
 #include "trace/symbolic/value_builder.h"
 #include "trace/trace.h"
 
@@ -16,27 +15,25 @@ namespace tocsin {
 // lane that matched in this run matches".
 class PathRecorder {
  public:
-  PathRecorder(Trace& trace, ValueBuilder& values, const ExecutionPoint& point)
-      : trace_(trace), values_(values), point_(point) {}
+  PathRecorder(Trace& trace, ValueBuilder& values) : trace_(trace), values_(values) {}
 
   // Returns value.bits.
-  std::uint64_t pin_value(Value value, ConditionKind kind) {
-    if (!value.is_concrete()) pin_bits(value, get_width_mask(value.width), kind);
+  std::uint64_t pin_value(Value value) {
+    if (!value.is_concrete()) pin_bits(value, get_width_mask(value.width));
     return value.bits;
   }
-  void pin_bits(Value value, std::uint64_t mask, ConditionKind kind);
-  void pin_bytes(ShadowedPointer source, std::size_t size, ConditionKind kind);
+  void pin_bits(Value value, std::uint64_t mask);
+  void pin_bytes(ShadowedPointer source, std::size_t size);
 
  private:
   void add_pending(Value value, std::uint64_t mask);
   // Adds operand bits that determine the masked bits of `value`. Returns false for a leaf.
   bool split_value(Value value, std::uint64_t mask);
   void split_bitwise(Value value, std::uint64_t mask);
-  void record_leaf(Value value, std::uint64_t mask, ConditionKind kind);
+  void record_leaf(Value value, std::uint64_t mask);
 
   Trace& trace_;
   ValueBuilder& values_;
-  const ExecutionPoint& point_;
   // A stack of (value, mask). Each bit of each node is pushed at most once per trace.
   std::vector<std::pair<Value, std::uint64_t>> pending_;
 };

@@ -81,7 +81,7 @@ bool search_alphabet(TraceState& state, AddressSpace& memory, ShadowedPointer re
   const Value is_absent = values.apply(Operation::Equal, position, alphabet->size());
   ValueBuilder::store(
       registers + kRaxOffset,
-      state.path.pin_value(is_absent, ConditionKind::Branch) != 0
+      state.path.pin_value(is_absent) != 0
           ? make_concrete(0, 64)
           : values.apply(Operation::Add, values.extend(Operation::ZeroExtend, position, 64),
                          address));
@@ -124,8 +124,7 @@ class NaiveSearch {
 
  private:
   bool is_equal(Value byte, std::uint64_t expected) {
-    return state_.path.pin_value(state_.values.apply(Operation::Equal, byte, expected),
-                                 ConditionKind::Branch) != 0;
+    return state_.path.pin_value(state_.values.apply(Operation::Equal, byte, expected)) != 0;
   }
 
   bool is_match(Value byte, std::uint64_t expected) {

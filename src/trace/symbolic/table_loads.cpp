@@ -90,7 +90,7 @@ std::optional<Value> TableLoads::look_up_entry(AddressSpace& memory, Value addre
     ++table_read_count_;
   }
   if (table.validity_index) {
-    state_.path.pin_value(values.look_up(*table.validity_index, index, 1), ConditionKind::Address);
+    state_.path.pin_value(values.look_up(*table.validity_index, index, 1));
   }
   return values.look_up(table.entries_index, index, size * 8);
 }

@@ -44,8 +44,7 @@ DataTransfers::Transfer DataTransfers::read_vector(AddressSpace& memory, std::ui
   Transfer transfer;
   ShadowedBuffer<sizeof(iovec)> element;
   const auto pin_field = [&](std::size_t offset) {
-    return state_.path.pin_value(state_.values.load(element.at(offset), 64),
-                                 ConditionKind::SystemCall);
+    return state_.path.pin_value(state_.values.load(element.at(offset), 64));
   };
   for (std::uint64_t index = 0; index < std::min<std::uint64_t>(count, IOV_MAX); ++index) {
     if (!memory.load(address + index * sizeof(iovec), element.at(0), sizeof(iovec))) break;
@@ -109,9 +108,6 @@ void DataTransfers::complete_transfer(Task& task, const SystemCall& call, std::u
                     signature.flags_index == 0 ? 0 : call.arguments[signature.flags_index]);
     }
   }
-  if (Trace& trace = state_.trace; !signature.is_receive && peer == Peer::Client) {
-    trace.writes.push_back({total_length, trace.reads.size(), trace.conditions.size()});
-  }
   if (peer != Peer::Other) return;
   if (signature.is_receive) pin_bytes_of_untraced_programs();
   if (signature.is_receive ? result > 0 : is_file_mapped(memory, file_id))
@@ -120,7 +116,7 @@ void DataTransfers::complete_transfer(Task& task, const SystemCall& call, std::u
 
 void DataTransfers::pin_exported_bytes(FileId file_id) {
   if (const auto entry = exported_bytes_by_file_.extract(file_id))
-    state_.pin_input_values(entry.mapped(), ConditionKind::SystemCall);
+    state_.pin_input_values(entry.mapped());
 }
 
 void DataTransfers::pin_bytes_of_untraced_programs() {

@@ -99,17 +99,16 @@ SystemCall SystemCalls::prepare_call(Task& task) {
     arguments.push_back(state_.values.load(task.registers.at(kSyscallArgumentOffsets[index]), 64));
     call.arguments[index] = arguments.back().bits;
   }
-  state_.pin_input_values(arguments, ConditionKind::SystemCall);
+  state_.pin_input_values(arguments);
 
   AddressSpace& memory = task.get_memory();
   for (const BufferArgument& buffer : signature.buffers) {
     const std::uint64_t address = call.arguments[buffer.address_index];
     if (buffer.role == Role::Path) {
-      state_.pin_input_values(state_.load_string(memory, address, PATH_MAX),
-                              ConditionKind::SystemCall);
+      state_.pin_input_values(state_.load_string(memory, address, PATH_MAX));
     } else if (buffer.role == Role::Input) {
       const std::uint64_t size = std::min(get_buffer_size(buffer, call, 0), kPageSize);
-      state_.pin_input_values(state_.load_bytes(memory, address, size), ConditionKind::SystemCall);
+      state_.pin_input_values(state_.load_bytes(memory, address, size));
     }
   }
   if (call.number == SYS_execve || call.number == SYS_execveat) record_exec(memory, call);
@@ -180,7 +179,7 @@ TracedBytes SystemCalls::read_exec_string(AddressSpace& memory, std::uint64_t ad
   transfers_.note_exported_bytes(bytes);
   exec_byte_count_ += bytes.size();
   if (!bytes.empty() && bytes.back().bits == 0) {
-    state_.path.pin_value(bytes.back(), ConditionKind::SystemCall);
+    state_.path.pin_value(bytes.back());
     bytes.pop_back();
   }
   TracedBytes string(bytes.size());
@@ -192,7 +191,7 @@ std::vector<TracedBytes> SystemCalls::read_exec_strings(AddressSpace& memory,
                                                         std::uint64_t array_address) {
   std::vector<TracedBytes> strings;
   for (std::size_t total_size = 0; total_size < kMaxExecArgumentBytes; array_address += 8) {
-    state_.pin_input_values(state_.load_bytes(memory, array_address, 8), ConditionKind::Address);
+    state_.pin_input_values(state_.load_bytes(memory, array_address, 8));
     const std::uint64_t address = memory.load_word(array_address);
     if (address == 0) break;
     strings.push_back(read_exec_string(memory, address, kMaxExecArgumentBytes - total_size));

@@ -33,7 +33,7 @@ std::size_t check_code_origin(TraceState& state, const Task& task, ByteView code
   }
   // A code generator may put input into the operand of an instruction that it chose itself.
   const std::size_t instruction_size = measure_instruction(code);
-  state.path.pin_bytes(buffer.at(0), instruction_size, ConditionKind::Unmodelled);
+  state.path.pin_bytes(buffer.at(0), instruction_size);
   return std::max(concrete_size, instruction_size);
 }
 

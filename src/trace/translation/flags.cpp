@@ -229,9 +229,9 @@ class SymbolicFlags {
 // Returns false if libVEX's concrete result is valid for every input on the path.
 bool needs_symbolic_flags(ValueBuilder& values, PathRecorder& path, ShadowedPointer thunk) {
   if (thunk.is_concrete(kFlagsThunkSize)) return false;
-  const std::uint64_t operation = path.pin_value(values.load(thunk, 64), ConditionKind::Branch);
+  const std::uint64_t operation = path.pin_value(values.load(thunk, 64));
   if (operation <= kLastModelledOperation) return true;
-  path.pin_bytes(thunk, kFlagsThunkSize, ConditionKind::Unmodelled);
+  path.pin_bytes(thunk, kFlagsThunkSize);
   return false;
 }
 
