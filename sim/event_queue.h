@@ -20,6 +20,9 @@ enum class EventType : std::uint8_t {
   Data,
   Fragment,  // One byte of a trickled frame. Its last byte is a Data event.
   Close,
+  // Between hosts, without a connection.
+  PlainDatagram,
+  SealedDatagram,
   // Within a host.
   DialTimeout,
   Timer,

@@ -61,6 +61,20 @@ TimePoint NetworkModel::transmit_handshake(Uplink& uplink, const Path& path,
   return time;
 }
 
+TimePoint NetworkModel::transmit_datagram(Uplink& uplink, const Path& path, std::size_t byte_count,
+                                          TimePoint send_time) const {
+  if (path.distance == Distance::Wan && uplink.idle_time > send_time + kMaxQueueDelay)
+    return kNever;
+  const TimePoint departure_time = occupy_uplink(uplink, path, byte_count, send_time);
+  const bool is_dropped = std::ranges::any_of(partitions_, [&](const Partition& partition) {
+    return send_time >= partition.start_time && send_time < partition.end_time &&
+           partition.is_cut(path.source, path.destination);
+  });
+  if (is_dropped || draw_loss(uplink.random, path)) return kNever;
+  const Duration one_way = get_round_trip(path) / 2;
+  return departure_time + one_way + uplink.random.draw_duration(one_way / 10);
+}
+
 TimePoint NetworkModel::transmit_packet(Uplink& uplink, const Path& path, std::size_t byte_count,
                                         TimePoint send_time, Duration timeout) const {
   // A full queue drops the share of the backlog that it cannot hold. Senders back off, so

@@ -86,6 +86,9 @@ class NetworkModel {
   // When the server completes the TCP and TLS handshakes.
   [[nodiscard]] TimePoint transmit_handshake(Uplink& uplink, const Path& path,
                                              TimePoint dial_time) const;
+  // `byte_count` includes all headers. Returns kNever if the datagram is lost.
+  [[nodiscard]] TimePoint transmit_datagram(Uplink& uplink, const Path& path,
+                                            std::size_t byte_count, TimePoint send_time) const;
 
   void add_wan_traffic(Uplink& uplink, std::size_t byte_count) const;
 

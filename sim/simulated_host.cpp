@@ -222,6 +222,11 @@ void SimulatedHost::notify_node(const SimulatedNetwork::Notification& notificati
   if (notification.is_disconnected) adversary_.handle_disconnected(*node_, notification.peer, time);
   if (notification.is_connected) adversary_.handle_connected(*node_, notification.peer, time);
   if (notification.has_message) adversary_.handle_message(*node_, notification.peer, message, time);
+  if (const auto security = notification.datagram_security) {
+    const bool is_sealed = security == DatagramSecurity::Sealed;
+    adversary_.handle_datagram(*node_, is_sealed ? std::optional(notification.peer) : std::nullopt,
+                               message, time);
+  }
   if (notification.is_timer_due) adversary_.handle_timer(*node_, time);
 }
 

@@ -1,5 +1,6 @@
 #include "sim/simulated_network.h"
 
+#include <cassert>
 #include <utility>
 
 #include "sim/hostile/behaviour.h"
@@ -35,6 +36,9 @@ SimulatedNetwork::Notification SimulatedNetwork::handle_event(const Event& event
     const bool is_due = timer_deadline_ <= current_time_;
     set_timer(is_due ? kNever : timer_deadline_);
     return {.is_timer_due = is_due};
+  }
+  if (event.type == EventType::PlainDatagram || event.type == EventType::SealedDatagram) {
+    return receive_datagram(event);
   }
   const auto peer = to_roster_index(event.peer);
   if (peer && event.type == EventType::Connect) return accept_connection(event, *peer);
@@ -100,6 +104,15 @@ SimulatedNetwork::Notification SimulatedNetwork::receive_data(const Event& event
   return {.peer = peer, .is_disconnected = true};
 }
 
+SimulatedNetwork::Notification SimulatedNetwork::receive_datagram(const Event& event) {
+  if (membership_ == nullptr) return {};
+  charge_transfer(event.peer, world_.get_settings().costs.datagram);
+  if (event.type == EventType::PlainDatagram) return {.datagram_security = DatagramSecurity::Plain};
+  const auto peer = to_roster_index(event.peer);
+  if (!peer) return {};
+  return {.peer = *peer, .datagram_security = DatagramSecurity::Sealed};
+}
+
 void SimulatedNetwork::set_membership(std::shared_ptr<const overlay::Membership> membership) {
   membership_ = std::move(membership);
   std::vector<HostIndex> closing;
@@ -153,6 +166,21 @@ void SimulatedNetwork::send_message(HostIndex peer, ByteView message) {
     return trickle_message(destination, connection, message);
   }
   send_segment(found->first, found->second, EventType::Data, message);
+}
+
+void SimulatedNetwork::send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) {
+  const HostIndex destination = to_world_index(peer);
+  assert(destination != self_ && !payload.empty() && payload.size() <= kMaxDatagramBytes);
+  const Duration agent_delay =
+      charge_transfer(destination, world_.get_settings().costs.datagram) - current_time_;
+  const TimePoint arrival_time = world_.get_network().transmit_datagram(
+      world_.get_uplink(self_), world_.get_path(self_, destination),
+      payload.size() + get_datagram_overhead_bytes(security), current_time_);
+  if (arrival_time == kNever) return;
+  const EventType type =
+      security == DatagramSecurity::Plain ? EventType::PlainDatagram : EventType::SealedDatagram;
+  world_.post_event(self_,
+                    {arrival_time + agent_delay, type, destination, self_, 0, Bytes(payload)});
 }
 
 bool SimulatedNetwork::is_delivery_stalled(HostIndex peer) {

@@ -19,6 +19,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
     bool is_disconnected = false;
     bool is_connected = false;
     bool has_message = false;
+    std::optional<DatagramSecurity> datagram_security;  // Present if a datagram has arrived.
     bool is_timer_due = false;
   };
 
@@ -41,6 +42,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   void connect_peer(HostIndex peer) override;
   void disconnect_peer(HostIndex peer) override { close_link(to_world_index(peer)); }
   void send_message(HostIndex peer, ByteView message) override;
+  void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) override;
   std::size_t get_queued_bytes(HostIndex /*peer*/) override { return 0; }
   bool is_delivery_stalled(HostIndex peer) override;
   Bytes sign_statement(ByteView statement) override;
@@ -63,6 +65,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   [[nodiscard]] Notification accept_connection(const Event& event, HostIndex peer);
   [[nodiscard]] Notification receive_data(const Event& event, HostIndex peer,
                                           Connection& connection);
+  [[nodiscard]] Notification receive_datagram(const Event& event);
   void trickle_message(HostIndex destination, Connection& connection, ByteView message);
   void send_segment(HostIndex destination, Connection& connection, EventType type,
                     ByteView payload = {});

@@ -26,6 +26,7 @@ struct CostModel {
   Duration derivation = std::chrono::milliseconds(10);
   Duration fsync = std::chrono::milliseconds(2);
   Duration message = std::chrono::microseconds(25);     // For the sender, and for the receiver.
+  Duration datagram = std::chrono::microseconds(10);    // Likewise.
   Duration handshake = std::chrono::microseconds(700);  // For each side.
   Duration tunnel{};                                    // Added to `message` between machines.
   // Added to a check that hangs, by attempt. The last value applies to all later attempts.

@@ -56,6 +56,12 @@ void Adversary::handle_message(overlay::Node& node, HostIndex peer, ByteView enc
   static_cast<void>(node.handle_message(peer, encoding, current_time));
 }
 
+void Adversary::handle_datagram(overlay::Node& node, std::optional<HostIndex> sender,
+                                ByteView payload, TimePoint current_time) {
+  current_time_ = current_time;
+  node.handle_datagram(sender, payload, current_time);
+}
+
 void Adversary::handle_timer(overlay::Node& node, TimePoint current_time) {
   current_time_ = current_time;
   node.handle_timer(current_time);
@@ -77,6 +83,10 @@ void Adversary::send_message(HostIndex peer, ByteView encoding) {
   if (std::holds_alternative<RecordBatch>(message)) return;
   if (!rewrite_message(peer, message)) return network_.send_message(peer, encoding);
   network_.send_message(peer, overlay::encode_message(message));
+}
+
+void Adversary::send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) {
+  if (behaviour_ != Behaviour::Silent) network_.send_datagram(peer, payload, security);
 }
 
 void Adversary::set_timer(TimePoint deadline) {

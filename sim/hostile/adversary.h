@@ -26,11 +26,14 @@ class Adversary : public overlay::NetworkEnvironment {
   void handle_disconnected(overlay::Node& node, overlay::HostIndex peer, TimePoint current_time);
   void handle_message(overlay::Node& node, overlay::HostIndex peer, ByteView encoding,
                       TimePoint current_time);
+  void handle_datagram(overlay::Node& node, std::optional<overlay::HostIndex> sender,
+                       ByteView payload, TimePoint current_time);
   void handle_timer(overlay::Node& node, TimePoint current_time);
 
   void connect_peer(overlay::HostIndex peer) override { network_.connect_peer(peer); }
   void disconnect_peer(overlay::HostIndex peer) override;
   void send_message(overlay::HostIndex peer, ByteView encoding) override;
+  void send_datagram(overlay::HostIndex peer, ByteView payload, DatagramSecurity security) override;
   std::size_t get_queued_bytes(overlay::HostIndex peer) override {
     return network_.get_queued_bytes(peer);
   }

@@ -67,6 +67,11 @@ void HostileNode::handle_message(overlay::HostIndex peer, ByteView message,
   components_->adversary.handle_message(components_->node, peer, message, current_time);
 }
 
+void HostileNode::handle_datagram(std::optional<overlay::HostIndex> sender, ByteView payload,
+                                  TimePoint current_time) {
+  components_->adversary.handle_datagram(components_->node, sender, payload, current_time);
+}
+
 void HostileNode::handle_timer(TimePoint current_time) {
   components_->adversary.handle_timer(components_->node, current_time);
 }

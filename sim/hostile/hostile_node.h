@@ -27,6 +27,8 @@ class HostileNode {
   void handle_connected(overlay::HostIndex peer, TimePoint current_time);
   void handle_disconnected(overlay::HostIndex peer, TimePoint current_time);
   void handle_message(overlay::HostIndex peer, ByteView message, TimePoint current_time);
+  void handle_datagram(std::optional<overlay::HostIndex> sender, ByteView payload,
+                       TimePoint current_time);
   void handle_timer(TimePoint current_time);
 
  private:

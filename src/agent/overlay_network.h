@@ -32,6 +32,8 @@ class OverlayNetwork final : public overlay::NetworkEnvironment {
   void send_message(HostIndex peer, ByteView message) override {
     transport_->send_message(peer, message);
   }
+  void send_datagram(HostIndex /*peer*/, ByteView /*payload*/,
+                     DatagramSecurity /*security*/) override {}
   std::size_t get_queued_bytes(HostIndex peer) override {
     return transport_->get_queued_bytes(peer);
   }

@@ -6,6 +6,7 @@
 #include "alert/alert.h"
 #include "common/bytes.h"
 #include "common/check_attempt.h"
+#include "common/datagram.h"
 #include "common/time.h"
 #include "overlay/types.h"
 
@@ -28,6 +29,10 @@ class NetworkEnvironment {
   // True if TCP is still connecting, or has timed out since the peer's kernel last acknowledged
   // data. That is not authenticated, so it is no evidence for the lease.
   [[nodiscard]] virtual bool is_delivery_stalled(HostIndex peer) = 0;
+
+  // Needs no link. `peer` is another host, and `payload` has 1..kMaxDatagramBytes bytes. It may be
+  // lost, duplicated or reordered.
+  virtual void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) = 0;
 
   // `statement` starts with a domain separation prefix.
   [[nodiscard]] virtual Bytes sign_statement(ByteView statement) = 0;

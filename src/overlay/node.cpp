@@ -73,6 +73,10 @@ class Node::Components {
     return result;
   }
 
+  void handle_datagram(std::optional<HostIndex> /*sender*/, ByteView /*payload*/) {
+    ++context.counters.malformed_message_count;
+  }
+
   void reject_peer(Peer& peer) {
     links.reject_peer(peer);
     handle_link_loss(peer);
@@ -273,6 +277,11 @@ Result<> Node::handle_message(HostIndex peer, ByteView message, TimePoint curren
   components_->process_event(current_time,
                              [&] { result = components_->handle_message(peer, message); });
   return result;
+}
+
+void Node::handle_datagram(std::optional<HostIndex> sender, ByteView payload,
+                           TimePoint current_time) {
+  components_->process_event(current_time, [&] { components_->handle_datagram(sender, payload); });
 }
 
 void Node::handle_timer(TimePoint current_time) {

@@ -46,6 +46,8 @@ class Node {
   // An error describes a malformed message, for the log. The sender is then muted, and causes
   // no further error until that ends.
   Result<> handle_message(HostIndex peer, ByteView message, TimePoint current_time);
+  // `sender` is absent for DatagramSecurity::Plain. A malformed payload is counted and dropped.
+  void handle_datagram(std::optional<HostIndex> sender, ByteView payload, TimePoint current_time);
   void handle_timer(TimePoint current_time);
 
   // `bug_id` is what the replay proved; it is ignored unless verdict is Verified. A verified alert

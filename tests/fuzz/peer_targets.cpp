@@ -94,6 +94,8 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
  private:
   void connect_peer(HostIndex peer) override { dialled_peers_.insert(peer); }
   void disconnect_peer(HostIndex peer) override { dialled_peers_.erase(peer); }
+  void send_datagram(HostIndex /*peer*/, ByteView /*payload*/,
+                     DatagramSecurity /*security*/) override {}
   void send_message(HostIndex /*peer*/, ByteView message) override {
     // Otherwise one peer could make the others penalise this host.
     require_value(decode_message(message));

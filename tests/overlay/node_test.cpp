@@ -78,6 +78,8 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
 
   void connect_peer(HostIndex /*peer*/) override {}
   void disconnect_peer(HostIndex peer) override { disconnected_peers_.push_back(peer); }
+  void send_datagram(HostIndex /*peer*/, ByteView /*payload*/,
+                     DatagramSecurity /*security*/) override {}
   void send_message(HostIndex peer, ByteView encoding) override {
     const Message message = decode_message(encoding).value();
     if (const auto* hello = std::get_if<Hello>(&message)) nonces_[peer] = hello->nonce;
