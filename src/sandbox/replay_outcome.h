@@ -7,7 +7,6 @@
 
 #include "common/replay_script.h"
 #include "common/violation.h"
-#include "platform/linux/process/ptrace.h"
 
 namespace tocsin {
 
@@ -60,7 +59,6 @@ struct ReplayOutcome {
 
   // The rest is set for BadControlTransfer, Trap, HardeningAbort and Crash.
   int signal_number = 0;
-  Registers registers{};
   // The branch, the faulting instruction, or for an abort the first caller outside libc.
   std::string site;
   std::optional<BadControlTransfer> transfer;

@@ -41,10 +41,9 @@ TEST_P(ViolationTest, reports_a_bad_store_as_a_plain_crash) {
   }
 }
 
-TEST_P(ViolationTest, reports_traps_with_registers_and_code) {
+TEST_P(ViolationTest, reports_traps_with_their_code) {
   const ReplayOutcome outcome = pool_.replay_session({"int3 1234"});
   EXPECT_EQ(outcome.end, ReplayEnd::Trap);
-  EXPECT_EQ(outcome.registers.rax, 1234);
   EXPECT_THAT(outcome.trap_code, StartsWith("\xcc"));
   EXPECT_THAT(pool_.replay_session({"ud2"}).trap_code, StartsWith("\x0f\x0b"));
 }

@@ -45,10 +45,14 @@ const MemoryMapping* ModuleMap::find_module(std::uint64_t address) const {
                         [&](const MemoryMapping& entry) { return entry.path == mapping->path; });
 }
 
-std::string ModuleMap::describe_site(std::uint64_t address) const {
+CodeAddress ModuleMap::to_code_address(std::uint64_t address) const {
   const MemoryMapping* module = find_module(address);
-  if (module == nullptr) return format_site("", address);
-  return format_site(get_module_name(*module), address - module->start);
+  if (module == nullptr) return {};
+  return {get_module_name(*module), address - module->start};
+}
+
+std::string ModuleMap::describe_site(std::uint64_t address) const {
+  return to_string(to_code_address(address));
 }
 
 std::string get_module_name(const MemoryMapping& module) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/violation.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
 
@@ -22,6 +23,7 @@ class ModuleMap {
   // Returns the lowest mapping of the file that is mapped at `address`, or nullptr.
   [[nodiscard]] const MemoryMapping* find_module(std::uint64_t address) const;
 
+  [[nodiscard]] CodeAddress to_code_address(std::uint64_t address) const;
   // Returns "anonymous" for an address outside every file.
   [[nodiscard]] std::string describe_site(std::uint64_t address) const;
   // True inside libc, the dynamic loader, libstdc++, libgcc and the vDSO.

@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "common/violation.h"
 #include "sandbox/linux/binary/module_map.h"
 
 namespace tocsin {
@@ -13,6 +15,11 @@ namespace tocsin {
 struct StackFrame {
   std::uint64_t address = 0;  // The instruction pointer, or for an outer frame a return address.
   std::uint64_t stack_pointer = 0;  // For an outer frame, the return address is just below this.
+  // The rest is 0 if the frame could not be unwound.
+  std::uint64_t return_slot = 0;       // The address of its return address.
+  std::uint64_t first_saved_slot = 0;  // Its lowest saved register, or else return_slot.
+  // The function overwrites these slots by design, to transfer control to an exception handler.
+  bool is_exception_dispatch = false;
 };
 
 // Walks a stopped task's stack with the call frame information (.eh_frame) that stripped binaries
@@ -28,6 +35,9 @@ class StackUnwinder {
                                                     const ModuleMap& modules,
                                                     std::size_t max_frame_count,
                                                     bool stop_outside_runtime = false);
+  // Converts frames to plain data, and adds the range of each function.
+  [[nodiscard]] CallFrames describe_frames(int task_id, std::span<const StackFrame> frames,
+                                           const ModuleMap& modules);
 
  private:
   class FrameTable;

@@ -77,7 +77,6 @@ bool ViolationMonitor::is_listed_program(const Path& path) const {
 std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const Fault& fault) {
   ReplayOutcome outcome{.end = ReplayEnd::Crash,
                         .signal_number = fault.signal_number,
-                        .registers = fault.registers,
                         .site = fault.site,
                         .transfer = fault.transfer};
   const int number = fault.signal_number;
