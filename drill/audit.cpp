@@ -49,14 +49,14 @@ class Auditor {
     host_ = queue_.hosts.back();
     queue_.hosts.pop_back();
     scenario::SeededRandom random = context_.make_random(fmt::format("audit {}", host_));
-    near_misses_ = generate_near_misses(random);
+    near_misses_ = context_.plan.toy->draw_near_misses(random);
     variants_.clear();
     for (std::size_t bug_index = 0; bug_index < context_.plan.get_bug_count(); ++bug_index) {
       if (context_.get_host(host_).get_saved_time(bug_index) == kNever) continue;
-      variants_.push_back(generate_variant(random, bug_index, TriggerEffect::Crash).exchanges);
-      variants_.push_back(generate_variant(random, bug_index, TriggerEffect::RunMarker).exchanges);
+      for (const TriggerEffect effect : {TriggerEffect::Crash, TriggerEffect::RunMarker})
+        variants_.push_back(context_.plan.toy->draw_variant(random, bug_index, effect));
     }
-    context_.send_session(host_, build_status_session(), [this](const SessionResult& result) {
+    context_.send_session(host_, toy_.status_session, [this](const SessionResult& result) {
       if (!result.error.empty())
         return finish_audit("the service does not answer: " + result.error);
       initial_status_ = result.replies;
@@ -68,7 +68,7 @@ class Auditor {
   void send_next_variant() {
     if (variants_.empty()) return check_service();
     context_.send_trigger(host_, variants_.back(), [this](const SessionResult& result) {
-      if (result.replies.size() == variants_.back().size()) {
+      if (toy_.does_reply_prove_delivery && result.replies.size() == variants_.back().size()) {
         return finish_audit(
             fmt::format("a variant got reply=\"{}\"", escape_bytes(result.replies.back())));
       }
@@ -78,7 +78,7 @@ class Auditor {
   }
 
   void check_service() {
-    context_.send_session(host_, build_status_session(), [this](const SessionResult& status) {
+    context_.send_session(host_, toy_.status_session, [this](const SessionResult& status) {
       if (status.replies != initial_status_) return finish_audit("a variant harmed the service");
       benign_driver_.send_checked_session(
           host_, near_misses_, [this](const SessionResult& result) { finish_audit(result.error); });
@@ -92,6 +92,7 @@ class Auditor {
   }
 
   DrillContext& context_;
+  const ToySettings& toy_ = context_.plan.toy->get_settings();
   BenignDriver& benign_driver_;
   AuditQueue& queue_;
   std::size_t host_ = 0;

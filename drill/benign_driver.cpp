@@ -22,7 +22,7 @@ void BenignDriver::schedule_next_session(UnixTime previous_time) {
     if (is_stopped_) return;
     const std::size_t host =
         hosts_by_popularity_[random_.draw_skewed_index(hosts_by_popularity_.size())];
-    Exchanges exchanges = generate_benign_session(random_);
+    Exchanges exchanges = context_.plan.toy->draw_benign_session(random_);
     if (context_.get_host(host).runs_agent()) {
       send_checked_session(host, std::move(exchanges), [](const SessionResult& /*result*/) {});
     }

@@ -7,23 +7,31 @@ namespace tocsin::drill {
 void DrillContext::send_session(std::size_t host, Exchanges exchanges, SessionHandler handler,
                                 std::string source_address) {
   assert(plan.is_local(host));
-  SessionRequest request{.server = plan.placements[host].service_endpoint,
-                         .source_address = std::move(source_address),
-                         .exchanges = std::move(exchanges),
-                         .timeout = std::chrono::seconds(20)};
+  const auto client =
+      Client::create(loop.get_io_context(), {.protocol = plan.toy->get_settings().protocol,
+                                             .server = plan.placements[host].service_endpoint,
+                                             .source_address = std::move(source_address),
+                                             .timeout = std::chrono::seconds(20)});
   ++open_session_count;
-  start_session(loop.get_io_context(), std::move(request),
-                [this, handler = std::move(handler)](const SessionResult& result) {
-                  --open_session_count;
-                  handler(result);
-                });
+  client->start_session(std::make_shared<Exchanges>(std::move(exchanges)),
+                        [this, handler = std::move(handler)](const SessionResult& result) {
+                          --open_session_count;
+                          handler(result);
+                        });
 }
 
 void DrillContext::send_trigger(std::size_t host, Exchanges exchanges, SessionHandler handler,
                                 std::optional<std::size_t> source) {
   const bool has_local_source = source && plan.is_local(*source);
+  const auto wait_for_effect = [this, handler = std::move(handler)](const SessionResult& result) {
+    ++open_session_count;
+    loop.schedule_after(plan.toy->get_settings().effect_delay, [this, handler, result] {
+      --open_session_count;
+      handler(result);
+    });
+  };
   send_session(
-      host, std::move(exchanges), std::move(handler),
+      host, std::move(exchanges), wait_for_effect,
       has_local_source ? plan.placements[*source].service_endpoint.address : "127.0.0.254");
 }
 

@@ -21,7 +21,7 @@ struct DrillContext {
   void send_session(std::size_t host, Exchanges exchanges, SessionHandler handler,
                     std::string source_address = "");
   // Connects from the address of `source` if that is a local host, and otherwise from an address
-  // that no benign client has.
+  // that no benign client has. Calls `handler` once the trigger has had time to take effect.
   void send_trigger(std::size_t host, Exchanges exchanges, SessionHandler handler,
                     std::optional<std::size_t> source = std::nullopt);
 

@@ -59,6 +59,7 @@ Json describe_scenario(const DrillPlan& plan, const ServiceIdentity& identity) {
           {"machine_count", std::max<std::size_t>(options.machines.size(), 1)},
           {"start_unix_seconds", options.start_unix_seconds},
           {"seed", options.scenario.seed},
+          {"toy", options.toy_name},
           {"host_count", hosts.size()},
           {"site_count", plan.layout.site_count},
           {"hostile_count", plan.layout.list_hosts(scenario::Role::Hostile).size()},
@@ -244,6 +245,9 @@ FleetHistory run_drill(const DrillPlan& plan) {
   raise_own_priority();
   if (!plan.is_multi_machine()) require_success(enter_private_network());
   const FleetDirectory directory(plan.options.directory);
+  std::optional<ChildProcess> toy_backend;
+  if (const auto& command = plan.toy->get_settings().backend_command; !command.empty())
+    toy_backend = require_success(ChildProcess::spawn({.arguments = command}));
   EventLoop loop;
   const ServiceIdentity identity = require_success(identify_service(plan, loop));
   Record record = require_success(open_record(plan, identity));

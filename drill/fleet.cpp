@@ -5,6 +5,7 @@
 
 #include "agent/control_client.h"
 #include "config/local_fleet.h"
+#include "drill/client.h"
 #include "drill/fleet_files.h"
 #include "drill/require.h"
 #include "platform/linux/io/open_file.h"
@@ -17,6 +18,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStartupTimeout = 60s;
 constexpr Duration kStartupTimeoutPerHost = 200ms;
+constexpr Duration kFirstFilterTimeout = 60s;
 constexpr std::size_t kLogTailBytes = 2000;
 constexpr std::string_view kLogFileName = "output.log";
 
@@ -76,6 +78,9 @@ std::vector<std::string> Fleet::build_hostile_command(std::size_t host) const {
   return {get_sibling_path("tocsin-hostile"),
           "--config=" + get_host_config_path(directory_, host).string(),
           fmt::format("--behaviour={}", to_string(plan_.behaviours[behaviour_index])),
+          "--service=" + plan_.toy->get_settings().service_name,
+          "--sessions",
+          plan_.toy->get_settings().session_directory,
           "--build-id=" + identity_.build_id,
           "--bug-id=" + identity_.bug_ids.front(),
           fmt::format("--seed={}", options.seed),
@@ -145,6 +150,21 @@ std::string Fleet::read_log_tail(std::size_t host) const {
   return escape_bytes(log.substr(log.size() - std::min(log.size(), kLogTailBytes)), kLogTailBytes);
 }
 
+bool Fleet::has_marker_run(std::size_t host) const {
+  return read_file_metadata(get_marker_log_path(directory_, host)).size_bytes > 0;
+}
+
+std::vector<std::string> Fleet::list_saved_filter_ids(std::size_t host) const {
+  std::vector<std::string> ids;
+  for (const Json& event :
+       parse_event_lines(read_lines(get_data_directory(host) / "events.jsonl", 0))) {
+    if (event.value("event", "") != "filter_saved") continue;
+    const std::string id = event.at("filter_id");
+    if (std::find(ids.begin(), ids.end(), id) == ids.end()) ids.push_back(id);
+  }
+  return ids;
+}
+
 Result<Json> Fleet::send_request(std::size_t host, const Json& request) const {
   return send_control_request(get_data_directory(host) / "control.sock", request);
 }
@@ -187,7 +207,8 @@ std::optional<int> Fleet::get_process_id(std::size_t host) const {
 Result<ServiceIdentity> identify_service(const DrillPlan& plan, EventLoop& loop) {
   DrillPlan single_host_plan{.layout = {.hosts = {{}}, .site_count = 1},
                              .placements = {plan.placements[plan.local_hosts.front()]},
-                             .local_hosts = {0}};
+                             .local_hosts = {0},
+                             .toy = plan.toy};
   single_host_plan.options.machine_index = plan.options.machine_index;
   single_host_plan.options.scenario.seed = ~plan.options.scenario.seed;
   const TemporaryDirectory directory;
@@ -199,15 +220,20 @@ Result<ServiceIdentity> identify_service(const DrillPlan& plan, EventLoop& loop)
   TOCSIN_ASSIGN_OR_RETURN(status, fleet.send_request(0, {{"command", "status"}}));
   ServiceIdentity identity{status.at("services").at(0).at("build_id")};
   for (std::size_t bug_index = 0; bug_index < plan.get_bug_count(); ++bug_index) {
-    const std::string encoded_alert =
-        encode_hex(encode_alert(make_alert(build_trigger(bug_index))));
-    TOCSIN_ASSIGN_OR_RETURN(check, fleet.send_request(0, {{"command", "alert_verify"},
-                                                          {"encoded_alert", encoded_alert}}));
-    if (!check.contains("filter_id")) {
-      return make_error("the sandbox does not verify the toy's bug {}: {}", bug_index + 1,
-                        encode_json(check));
+    Client::create(loop.get_io_context(),
+                   {.protocol = plan.toy->get_settings().protocol,
+                    .server = single_host_plan.placements[0].service_endpoint,
+                    .timeout = kFirstFilterTimeout})
+        ->start_session(std::make_shared<Exchanges>(plan.toy->get_numbered_variant(0, bug_index)),
+                        [](const SessionResult& /*result*/) {});
+    const auto has_filter = [&] {
+      identity.bug_ids = fleet.list_saved_filter_ids(0);
+      return identity.bug_ids.size() > bug_index;
+    };
+    if (!loop.wait_until(has_filter, kFirstFilterTimeout)) {
+      return make_error("a single host saved no filter for bug {} of toy={}: {}", bug_index + 1,
+                        plan.options.toy_name, fleet.read_log_tail(0));
     }
-    identity.bug_ids.push_back(check.at("filter_id"));
   }
   return identity;
 }

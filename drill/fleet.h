@@ -37,6 +37,11 @@ class Fleet {
   // Switches a fault of tocsin-disk-faults.so, which is preloaded into the agents that need it.
   void set_preloaded_fault(std::size_t host, std::string_view fault_name, bool is_active) const;
 
+  [[nodiscard]] bool has_marker_run(std::size_t host) const;
+  // Returns the IDs of the host's saved filters, in the order of their first save.
+  [[nodiscard]] std::vector<std::string> list_saved_filter_ids(std::size_t host) const;
+  [[nodiscard]] std::string read_log_tail(std::size_t host) const;
+
   // Waits until every agent serves and can verify. The error includes the log of one that does not.
   [[nodiscard]] Result<> wait_until_ready(EventLoop& loop);
   // Blocks until the agent replies.
@@ -64,7 +69,6 @@ class Fleet {
   [[nodiscard]] std::vector<std::string> build_hostile_command(std::size_t host) const;
   [[nodiscard]] Result<> check_running(std::size_t host);
   [[nodiscard]] Result<> check_ready(std::size_t host) const;
-  [[nodiscard]] std::string read_log_tail(std::size_t host) const;
 
   const DrillPlan& plan_;
   Path directory_;
@@ -74,7 +78,7 @@ class Fleet {
   std::map<std::size_t, HostProcess> hosts_;
 };
 
-// Asks a temporary one-host fleet, which uses the ports of the first local host of `plan`.
+// Triggers each bug on a temporary one-host fleet, which uses the ports of the first local host.
 [[nodiscard]] Result<ServiceIdentity> identify_service(const DrillPlan& plan, EventLoop& loop);
 
 }  // namespace tocsin::drill

@@ -7,26 +7,20 @@
 namespace tocsin::drill {
 namespace {
 
-constexpr std::string_view kServiceTemplate = R"([[service]]
-name = "{}"
-protocol = "tcp"
-listen = "{}"
-command = [{}, "{{port}}"]
-framing = "length-prefixed"
-)";
-
 Result<PrivateKey> derive_key(const DrillPlan& plan, std::string_view name) {
   const std::string material = fmt::format("drill {} {}", plan.options.scenario.seed, name);
   return PrivateKey::from_seed(compute_sha256(material).as_bytes());
 }
 
-std::string format_host_config(const DrillPlan& plan, std::size_t host) {
+std::string format_host_config(const DrillPlan& plan, const Path& directory, std::size_t host) {
   const bool is_patched = plan.get_role(host) == scenario::Role::Patched;
-  const Path executable = get_sibling_path(is_patched ? "toys/freightd-patched" : "toys/freightd");
+  const ToySettings& toy = plan.toy->get_settings();
   // A JSON string is also a TOML basic string.
   std::string config =
-      fmt::format(kServiceTemplate, kServiceName, to_string(plan.placements[host].service_endpoint),
-                  Json(executable.string()).dump());
+      fmt::format("[[service]]\nlisten = \"{}\"\nworking_directory = {}\n{}",
+                  to_string(plan.placements[host].service_endpoint),
+                  Json(get_marker_log_path(directory, host).parent_path().string()).dump(),
+                  is_patched ? toy.patched_service_config : toy.service_config);
   if (plan.options.scenario.is_flooding_disabled) config += "\n[overlay]\nflooding = false\n";
   return config;
 }
@@ -44,11 +38,17 @@ Result<> write_fleet_files(const DrillPlan& plan, const Path& directory) {
                       .public_key = key.get_public_key()}});
     if (plan.is_local(host)) {
       hosts.back().key = key;
-      hosts.back().extra_config = format_host_config(plan, host);
+      hosts.back().extra_config = format_host_config(plan, directory, host);
     }
   }
   TOCSIN_ASSIGN_OR_RETURN(operator_key, derive_key(plan, "operator"));
-  return write_local_fleet(directory, operator_key, hosts);
+  TOCSIN_RETURN_IF_ERROR(write_local_fleet(directory, operator_key, hosts));
+  for (const std::size_t host : plan.local_hosts) {
+    const Path marker_log_path = get_marker_log_path(directory, host);
+    create_directories(marker_log_path.parent_path());
+    TOCSIN_RETURN_IF_ERROR(write_file(marker_log_path, ""));
+  }
+  return {};
 }
 
 }  // namespace tocsin::drill

@@ -8,6 +8,7 @@
 
 #include "agent/overlay_network.h"
 #include "drill/require.h"
+#include "drill/session_files.h"
 #include "drill/traffic.h"
 #include "drill/trickle/socket_trickler.h"
 #include "platform/clock.h"
@@ -23,6 +24,8 @@ constexpr std::size_t kMinValidAlertCount = 100;
 struct HostileOptions {
   std::string config_path;
   std::string behaviour;
+  std::string service_name{kServiceName};
+  std::string session_directory;
   std::string build_id;
   std::string bug_id;
   std::uint64_t seed = 1;
@@ -40,12 +43,32 @@ Alert make_forged_alert(Exchanges exchanges) {
   return make_alert({std::move(exchanges), location});
 }
 
+// Claims that the last bytes of benign sessions give control.
+std::vector<Alert> forge_exported_sessions(const HostileOptions& options) {
+  std::vector<Alert> alerts;
+  for (Exchanges& exchanges :
+       read_sessions(options.session_directory, "benign", kForgedAlertCount)) {
+    std::erase_if(exchanges, [](const Exchange& exchange) { return exchange.request.empty(); });
+    const auto size = static_cast<std::uint32_t>(exchanges.back().request.size());
+    const std::uint32_t length = std::min<std::uint32_t>(size, sizeof(std::uint64_t));
+    const InputLocation location{static_cast<std::uint32_t>(exchanges.size() - 1), size - length,
+                                 length};
+    alerts.push_back(make_alert({std::move(exchanges), location}));
+    alerts.back().service = options.service_name;
+  }
+  return alerts;
+}
+
 hostile::AttackInputs make_attack_inputs(const HostileOptions& options,
                                          hostile::Behaviour behaviour) {
   hostile::AttackInputs inputs{
-      .target = {std::string(kServiceName), require_success(BuildId::from_hex(options.build_id))},
-      .bug_id = require_success(BugId::from_hex(options.bug_id)),
-      .hanging_alerts = {make_forged_alert({{freight::build_hang_request()}})}};
+      .target = {options.service_name, require_success(BuildId::from_hex(options.build_id))},
+      .bug_id = require_success(BugId::from_hex(options.bug_id))};
+  if (!options.session_directory.empty()) {
+    inputs.forged_alerts = forge_exported_sessions(options);
+    return inputs;
+  }
+  inputs.hanging_alerts = {make_forged_alert({{freight::build_hang_request()}})};
   scenario::SeededRandom random(options.seed, "forgeries");
   while (inputs.forged_alerts.size() < kForgedAlertCount) {
     inputs.forged_alerts.push_back(make_forged_alert(generate_benign_session(random)));
@@ -103,6 +126,9 @@ int main(int argument_count, char** arguments) {
       "A hostile peer for `tocsin drill`. It turns hostile when its standard input ends.");
   parser.add_option("--config", options.config_path, "The host's tocsin.toml")->required();
   parser.add_option("--behaviour", options.behaviour, "Name of the hostile behaviour")->required();
+  parser.add_option("--service", options.service_name, "Name of the toy's service");
+  parser.add_option("--sessions", options.session_directory,
+                    "The toy's exported sessions, unless it is freight");
   parser.add_option("--build-id", options.build_id, "ID of the vulnerable toy build")->required();
   parser.add_option("--bug-id", options.bug_id, "Filter ID of the toy's first bug")->required();
   parser.add_option("--seed", options.seed, "Seed of the drill");

@@ -18,6 +18,8 @@ constexpr int kFailedRunStatus = 1;
 constexpr int kSetupErrorStatus = 2;
 
 void add_run_options(CLI::App& parser, DrillOptions& options) {
+  parser.add_option("--toy", options.toy_name, "The service and its build; see toys/README.md")
+      ->capture_default_str();
   parser
       .add_option("--benign-rate", options.benign_sessions_per_second,
                   "Benign sessions per second, over the whole fleet")

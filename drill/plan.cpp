@@ -125,6 +125,7 @@ Result<DrillPlan> make_plan(const DrillOptions& options) {
     TOCSIN_ASSIGN_OR_RETURN(fault, parse_fault(text, plan.layout, options.scenario.seed));
     plan.faults.push_back(std::move(fault));
   }
+  plan.toy = load_toy(options.toy_name, options.scenario);
   return plan;
 }
 

@@ -7,6 +7,7 @@
 #include "common/endpoint.h"
 #include "drill/fault.h"
 #include "drill/scenario/layout.h"
+#include "drill/toy.h"
 #include "sim/hostile/behaviour.h"
 
 namespace tocsin::drill {
@@ -18,6 +19,7 @@ inline constexpr std::uint16_t kServicePort = 7000;
 // main.cpp and docs/drill.md describe each member.
 struct DrillOptions {
   scenario::ScenarioOptions scenario;
+  std::string toy_name{kServiceName};
   std::size_t benign_sessions_per_second = 100;
   std::optional<Duration> duration;
   Duration timeout = std::chrono::seconds(30);
@@ -50,6 +52,7 @@ struct DrillPlan {
   std::vector<std::size_t> local_hosts;
   std::vector<hostile::Behaviour> behaviours;
   std::vector<Fault> faults;
+  std::shared_ptr<Toy> toy;
 
   [[nodiscard]] bool is_multi_machine() const { return !options.machines.empty(); }
   [[nodiscard]] bool is_local(std::size_t host) const {

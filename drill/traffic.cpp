@@ -23,6 +23,11 @@ std::uint32_t compute_checksum(ByteView bytes) {
   return checksum;
 }
 
+template <typename... Arguments>
+Bytes format_reply(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return freight::encode_frame(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
 void append_exchanges(Exchanges& exchanges, const Exchanges& suffix) {
   exchanges.insert(exchanges.end(), suffix.begin(), suffix.end());
 }
@@ -35,22 +40,22 @@ Bytes draw_key(SeededRandom& random) {
 Exchange build_label_exchange(Bytes name, const Bytes& earlier_fields = "") {
   Bytes request = encode_request('L', earlier_fields + encode_field('N', name));
   name.resize(freight::kLabelBytes, ' ');
-  return {std::move(request), fmt::format("LABEL {}", compute_checksum(name))};
+  return {std::move(request), format_reply("LABEL {}", compute_checksum(name))};
 }
 
 Exchange build_note_exchange(ByteView name, ByteView comment) {
   return {encode_request('N', encode_field('N', name) + encode_field('C', comment)),
-          fmt::format("NOTED {}", compute_checksum(name) ^ compute_checksum(comment))};
+          format_reply("NOTED {}", compute_checksum(name) ^ compute_checksum(comment))};
 }
 
 Exchanges build_manifest_exchanges(ByteView contents, std::size_t item_bytes) {
-  Exchanges exchanges{{encode_request('O'), "OPENED"}};
+  Exchanges exchanges{{encode_request('O'), format_reply("OPENED")}};
   for (std::size_t offset = 0; offset < contents.size(); offset += item_bytes) {
     const ByteView item = contents.substr(offset, item_bytes);
     exchanges.push_back({encode_request('A', encode_field('N', item)),
-                         fmt::format("APPENDED {}", offset + item.size())});
+                         format_reply("APPENDED {}", offset + item.size())});
   }
-  exchanges.push_back({encode_request('S'), fmt::format("SEALED {}", compute_checksum(contents))});
+  exchanges.push_back({encode_request('S'), format_reply("SEALED {}", compute_checksum(contents))});
   return exchanges;
 }
 
@@ -61,11 +66,11 @@ Exchanges generate_operation(SeededRandom& random) {
     case 0:
       return {{encode_request('Q', encode_field('N', key) +
                                        encode_field('Q', freight::encode_big_endian(weight, 2))),
-               fmt::format("QUOTE {}", 7 * weight + key.size())}};
+               format_reply("QUOTE {}", 7 * weight + key.size())}};
     case 1:
       return {build_label_exchange(key)};
     case 2:
-      return {{encode_request('P'), "PONG"}};
+      return {{encode_request('P'), format_reply("PONG")}};
     case 3:
       return {build_note_exchange(key, draw_key(random))};
     default:
@@ -146,7 +151,7 @@ Trigger generate_numbered_variant(std::uint64_t seed, std::size_t variant_index,
 }
 
 bool has_marker_reply(const std::vector<Bytes>& replies) {
-  return !replies.empty() && replies.back() == "MARKER";
+  return !replies.empty() && replies.back() == format_reply("MARKER");
 }
 
 Exchanges generate_benign_session(SeededRandom& random) {
@@ -169,7 +174,9 @@ Exchanges generate_near_misses(SeededRandom& random) {
   return exchanges;
 }
 
-Exchanges build_status_session() { return {{encode_request('I')}}; }
+Exchanges build_status_session() {
+  return {{.request = encode_request('I'), .reply_pattern = "STATUS [^;]*;"}};
+}
 
 Alert make_alert(const Trigger& trigger) {
   Alert alert{.service = std::string(kServiceName), .location = trigger.location};

@@ -6,18 +6,13 @@
 
 #include "alert/alert.h"
 #include "drill/scenario/seeded_random.h"
+#include "drill/session.h"
 
 // The drill's sessions for the freight toy (toys/README.md). No I/O.
 namespace tocsin::drill {
 
 inline constexpr std::string_view kServiceName = "freight";
 inline constexpr std::size_t kMaxBugCount = 2;
-
-struct Exchange {
-  Bytes request;                        // One frame.
-  std::optional<Bytes> expected_reply;  // A frame's payload. Absent if any reply is acceptable.
-};
-using Exchanges = std::vector<Exchange>;
 
 struct Trigger {
   Exchanges exchanges;

@@ -29,7 +29,7 @@ void WormDriver::schedule_triggers() {
     const scenario::PlannedTrigger planned = triggers[index];
     const UnixTime time = context_.release_time + planned.time;
     if (!context_.plan.is_local(planned.target) || time < resume_time_) continue;
-    const Trigger trigger = generate_numbered_variant(options.seed, index, planned.bug_index);
+    const Exchanges trigger = context_.plan.toy->get_numbered_variant(index, planned.bug_index);
     context_.loop.schedule_at(time, [this, planned, trigger, time] {
       send_trigger(planned.target, trigger,
                    {{"bug_index", planned.bug_index},
@@ -52,27 +52,29 @@ void WormDriver::schedule_next_probe() {
 void WormDriver::handle_probe(const scenario::Probe& probe) {
   const scenario::PlannedHost& target = context_.plan.layout.hosts[probe.target];
   if (!is_infected_[probe.source] || target.role != scenario::Role::Vulnerable) return;
+  if (!target.is_detecting && !context_.plan.toy->get_settings().can_run_marker) return;
   if (!context_.plan.is_local(probe.target)) {
     if (!target.is_detecting) is_infected_[probe.target] = true;
   } else if (context_.release_time + probe.time >= resume_time_) {
     const TriggerEffect effect =
         target.is_detecting ? TriggerEffect::Crash : TriggerEffect::RunMarker;
     send_trigger(
-        probe.target, generate_variant(random_, 0, effect),
+        probe.target, context_.plan.toy->draw_variant(random_, 0, effect),
         {{"bug_index", 0}, {"causes_crash", target.is_detecting}, {"source", probe.source}},
         probe.source);
   }
 }
 
-void WormDriver::send_trigger(std::size_t target, const Trigger& trigger, Json fields,
+void WormDriver::send_trigger(std::size_t target, const Exchanges& trigger, Json fields,
                               std::optional<std::size_t> source) {
   if (is_stopped_ || is_infected_[target]) return;
   context_.record.add_host_event(target, "trigger_sent", std::move(fields));
   const auto handle_result = [this, target,
                               sent_time = get_unix_time()](const SessionResult& result) {
-    if (has_marker_reply(result.replies)) infect_host(target, sent_time);
+    if (has_marker_reply(result.replies) || context_.fleet.has_marker_run(target))
+      infect_host(target, sent_time);
   };
-  context_.send_trigger(target, trigger.exchanges, handle_result, source);
+  context_.send_trigger(target, trigger, handle_result, source);
 }
 
 void WormDriver::infect_host(std::size_t host, UnixTime sent_time) {

@@ -6,7 +6,7 @@
 namespace tocsin::drill {
 
 // The synthetic worm: a timer loop that sends inert triggers to this machine's hosts. A host counts
-// as infected when its toy's marker function answers; the controller then turns it hostile.
+// as infected when its toy's marker function runs; the controller then turns it hostile.
 //
 // No machine learns another's results during a run, so a remote host is assumed to be infected by
 // the first probe that could infect it. That can only overstate the worm.
@@ -22,7 +22,7 @@ class WormDriver {
   void schedule_triggers();
   void schedule_next_probe();
   void handle_probe(const scenario::Probe& probe);
-  void send_trigger(std::size_t target, const Trigger& trigger, Json fields,
+  void send_trigger(std::size_t target, const Exchanges& trigger, Json fields,
                     std::optional<std::size_t> source);
   void infect_host(std::size_t host, UnixTime sent_time);
 

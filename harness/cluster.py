@@ -1,5 +1,6 @@
 """Runs clusters of real agents on loopback through the public command line."""
 
+import functools
 import json
 import os
 import secrets
@@ -7,15 +8,16 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
+from toys.settings import format_settings
 from toys.traffic import Toy
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[1]
 BINARY_DIRECTORY = Path(os.environ.get("TOCSIN_BINARY_DIRECTORY", ROOT_DIRECTORY / "build/bin"))
-TOY_DIRECTORY = BINARY_DIRECTORY / "toys"
+TOY_DIRECTORY = Path(os.environ.get("TOCSIN_TOY_DIRECTORY", BINARY_DIRECTORY / "toys"))
 TOCSIN = BINARY_DIRECTORY / "tocsin"
 TIMEOUT_SECONDS = 60.0
 # Below the kernel's ephemeral range, so that no outgoing connection takes a stopped host's port.
@@ -59,13 +61,15 @@ def is_process_running(pid: int) -> bool:
         return False
 
 
-def format_toml_value(value: object) -> str:
-    if isinstance(value, Mapping):
-        pairs = (f"{key} = {format_toml_value(item)}" for key, item in value.items())
-        return "{" + ", ".join(pairs) + "}"
-    if isinstance(value, (list, tuple)):
-        return "[" + ", ".join(map(format_toml_value, value)) + "]"
-    return json.dumps(value, default=str)
+@functools.cache
+def start_shared_process(*command: str) -> subprocess.Popen[bytes]:
+    """Run `command` once, until this process ends."""
+    return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *command])
+
+
+def start_toy_backend(toy: Toy) -> None:
+    if command := toy.get_backend_command(TOY_DIRECTORY):
+        start_shared_process(*command)
 
 
 class PortReservations:
@@ -117,10 +121,10 @@ class Host:
             file.write(text)
 
     def add_service(self, **settings: object) -> None:
-        lines = (f"{key} = {format_toml_value(value)}\n" for key, value in settings.items())
-        self.append_config("\n[[service]]\n" + "".join(lines))
+        self.append_config("\n[[service]]\n" + format_settings(settings))
 
     def add_toy(self, toy: Toy, patched: bool = False, **overrides: object) -> None:
+        start_toy_backend(toy)
         settings: dict[str, object] = {}
         settings.update(toy.get_service_settings(TOY_DIRECTORY, self.listen, patched), **overrides)
         self.add_service(**settings)

@@ -10,6 +10,10 @@ set(TOY_HARDENED_FLAGS -fstack-protector-strong -D_FORTIFY_SOURCE=2 -Wformat
 
 add_custom_target(toys)
 
+# The drill imports the traffic modules from here.
+file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/python)
+file(CREATE_LINK ${TOY_ROOT} ${CMAKE_BINARY_DIR}/python/toys SYMBOLIC)
+
 # tocsin_add_toy(NAME [MODULE] SOURCES files... FLAGS compiler-and-linker-flags... [LIBRARIES ...])
 # Builds the stripped executable bin/toys/NAME, or with MODULE the library bin/toys/NAME.so.
 function(tocsin_add_toy name)

@@ -19,3 +19,10 @@ def load_toys(package: str = "toys") -> dict[str, Toy]:
 def load_all_toys() -> dict[str, Toy]:
     """Return the basic toys and those in services/, which use third-party libraries."""
     return load_toys() | load_toys("toys.services")
+
+
+def list_bugs(toy: Toy) -> list[Toy]:
+    """Return `toy`, and then the toys for the other bugs of the same build."""
+    command = toy.get_command(Path())
+    others = (other for other in load_all_toys().values() if other.name != toy.name)
+    return [toy, *(other for other in others if other.get_command(Path()) == command)]

@@ -110,6 +110,14 @@ class Toy(abc.ABC):
         """Return benign exchanges with a request of about 1 MB, or none if that is illegal."""
         return []
 
+    def can_run_marker(self) -> bool:
+        """Return whether variants with Variation.MARKER gain control of an unprotected service."""
+        return self.alert_type == "execution-control"
+
+    def get_backend_command(self, toy_directory: Path) -> list[str]:
+        """Return the command of a back end that all instances on a machine share, if any."""
+        return []
+
     def get_command(self, toy_directory: Path, patched: bool = False) -> list[str]:
         """Return the `command` setting. toy_directory is build/bin/toys."""
         executable = self.patched_executable if patched else self.executable
