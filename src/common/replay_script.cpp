@@ -58,7 +58,11 @@ Result<> validate_bindings(const std::vector<Binding>& bindings, const Session& 
           "binding message_index={} offset={} length={} is outside its message or out of order",
           message_index, offset, length);
     }
-    if (binding.source_message_index >= message_index || !is_valid_locator(binding.source) ||
+    const bool has_valid_source =
+        binding.login_number == 0
+            ? binding.source_message_index < message_index
+            : binding.source_message_index == 0 && binding.login_number <= kMaxLoginMessageCount;
+    if (!has_valid_source || !is_valid_locator(binding.source) ||
         static_cast<std::size_t>(binding.transform) >= kValueTransformCount) {
       return make_error("binding message_index={} offset={} has an invalid source", message_index,
                         offset);

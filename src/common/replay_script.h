@@ -76,6 +76,8 @@ struct Binding {
   std::uint32_t source_message_index = 0;
   ValueLocator source;
   ValueTransform transform = ValueTransform::Identity;
+  // If not 0, the source is that message of the replica login, and source_message_index is 0.
+  std::uint8_t login_number = 0;
 
   bool operator==(const Binding&) const = default;
 };
@@ -99,6 +101,9 @@ struct ReplayScript {
   // Empty, or for each message the start of the live service's reply. A replay then finds the
   // bindings itself, by comparing these with the replica's replies. They never leave the host.
   std::vector<Bytes> recorded_replies;
+  // A small number in a request may repeat one of a recorded reply by chance. Bit i says whether
+  // match i of this kind in each message is a binding; the last bit also covers the later ones.
+  std::uint8_t ambiguous_match_mask = UINT8_MAX;
 
   bool operator==(const ReplayScript&) const = default;
 };
@@ -122,7 +127,8 @@ void replace_bytes(ReplayScript& script, std::size_t message_index, std::size_t 
 //   messages: u32 count, then u32 length and the bytes of each
 //   layout:   u16 count, then the four u8 members of each route
 //             u16 count, then for each binding u16 message_index, u32 offset, u16 length,
-//             u16 source_message_index, the members of the locator, u8 transform
+//             u16 source_message_index, the members of the locator, u8 transform,
+//             u8 login_number
 void append_messages(Bytes& output, const Session& messages);
 void append_layout(Bytes& output, const ScriptLayout& layout);
 [[nodiscard]] Result<Session> read_messages(ByteReader& reader);

@@ -4,7 +4,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kEncodedRouteBytes = 4;
-constexpr std::size_t kEncodedBindingBytes = 20;
+constexpr std::size_t kEncodedBindingBytes = 21;
 
 template <typename Integer>
 Integer take_big_endian(ByteView& bytes) {
@@ -24,6 +24,7 @@ void append_binding(Bytes& output, const Binding& binding) {
   }
   append_big_endian(output, static_cast<std::uint8_t>(source.extent));
   append_big_endian(output, static_cast<std::uint8_t>(binding.transform));
+  append_big_endian(output, binding.login_number);
 }
 
 // The elements of a braced list are evaluated from left to right.
@@ -33,7 +34,8 @@ Binding parse_binding(ByteView bytes) {
           take_short(),
           {take_short(), take_short(), take_short(), take_short(),
            ValueExtent{take_big_endian<std::uint8_t>(bytes)}},
-          ValueTransform{take_big_endian<std::uint8_t>(bytes)}};
+          ValueTransform{take_big_endian<std::uint8_t>(bytes)},
+          take_big_endian<std::uint8_t>(bytes)};
 }
 
 Result<MessageRoute> parse_route(ByteView bytes) {
@@ -99,6 +101,7 @@ Bytes encode_script(const ReplayScript& script) {
   append_messages(output, script.messages);
   append_layout(output, script.layout);
   append_messages(output, script.recorded_replies);
+  append_big_endian(output, script.ambiguous_match_mask);
   return output;
 }
 
@@ -107,12 +110,13 @@ Result<ReplayScript> decode_script(ByteView encoding) {
   TOCSIN_ASSIGN_OR_RETURN(messages, read_messages(reader));
   TOCSIN_ASSIGN_OR_RETURN(layout, read_layout(reader));
   TOCSIN_ASSIGN_OR_RETURN(replies, read_messages(reader));
+  TOCSIN_ASSIGN_OR_RETURN(mask, reader.read_big_endian<std::uint8_t>("ambiguous_match_mask"));
   TOCSIN_RETURN_IF_ERROR(validate_layout(layout, messages));
   if (!reader.get_remaining().empty() || (!replies.empty() && replies.size() != messages.size())) {
     return make_error("script has trailing_bytes={}, or reply_count={} for message_count={}",
                       reader.get_remaining().size(), replies.size(), messages.size());
   }
-  return ReplayScript{std::move(messages), std::move(layout), std::move(replies)};
+  return ReplayScript{std::move(messages), std::move(layout), std::move(replies), mask};
 }
 
 }  // namespace tocsin

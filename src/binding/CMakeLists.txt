@@ -1,0 +1,1 @@
+tocsin_add_library(binding DEPENDS tocsin_common)

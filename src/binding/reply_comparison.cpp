@@ -1,0 +1,235 @@
+#include "binding/reply_comparison.h"
+
+#include <algorithm>
+
+namespace tocsin::binding {
+namespace {
+
+constexpr std::size_t kMaxValueCount = 64;
+constexpr std::size_t kMaxSkippedFieldCount = 24;
+constexpr std::size_t kMinTokenBytes = 8;
+constexpr std::size_t kMaxDecimalDigitCount = 20;
+// Bytes of two random values are equal by chance.
+constexpr std::size_t kMaxEqualGapBytes = 2;
+constexpr std::size_t kMaxEqualTextBytes = 7;
+constexpr std::size_t kMinNumberBytes = 3;
+constexpr std::size_t kMaxBinaryValueBytes = 1024;
+// In binary replies of different lengths, later offsets are unlikely to correspond.
+constexpr std::size_t kMaxAlignedBytes = 96;
+constexpr std::size_t kShapeFieldCount = 4;
+
+// Narrows a pair of fields to the part that differs. A short part is a whole number or word.
+std::optional<ValuePair> narrow_to_value(ByteView live, ByteView replica, ValuePair pair) {
+  if (!resembles_token(pair.live.slice(live)) && !resembles_token(pair.replica.slice(replica))) {
+    return std::nullopt;
+  }
+  const auto can_narrow = [&] { return pair.live.size() > 0 && pair.replica.size() > 0; };
+  while (can_narrow() && live[pair.live.begin] == replica[pair.replica.begin]) {
+    ++pair.live.begin, ++pair.replica.begin;
+  }
+  while (can_narrow() && live[pair.live.end - 1] == replica[pair.replica.end - 1]) {
+    --pair.live.end, --pair.replica.end;
+  }
+  const bool is_number = std::ranges::all_of(pair.live.slice(live), is_digit) &&
+                         std::ranges::all_of(pair.replica.slice(replica), is_digit);
+  if (is_number || pair.live.size() < kMinTokenBytes) {
+    pair.live = widen_range(live, pair.live, is_number ? is_digit : is_word_byte);
+    pair.replica = widen_range(replica, pair.replica, is_number ? is_digit : is_word_byte);
+  }
+  // A substitution must not turn a short value into a long one.
+  const std::size_t shorter = std::min(pair.live.size(), pair.replica.size());
+  const std::size_t longer = std::max(pair.live.size(), pair.replica.size());
+  const bool is_comparable =
+      longer <= std::max(shorter + shorter / 4 + 3, is_number ? kMaxDecimalDigitCount : 0);
+  return shorter > 0 && is_comparable ? std::optional(pair) : std::nullopt;
+}
+
+// Returns the decimal numbers, or the long text fields of different lengths, that start at the two
+// offsets of binary replies.
+std::optional<ValuePair> read_text_pair(ByteView live, ByteView replica, std::size_t live_offset,
+                                        std::size_t replica_offset) {
+  const bool is_number = is_digit(live[live_offset]) && is_digit(replica[replica_offset]);
+  const auto is_included = is_number ? is_digit : is_field_byte;
+  const auto starts_run = [&](ByteView bytes, std::size_t offset) {
+    return is_included(bytes[offset]) && (offset == 0 || !is_included(bytes[offset - 1]));
+  };
+  if (!starts_run(live, live_offset) || !starts_run(replica, replica_offset)) return std::nullopt;
+  const ValuePair pair{widen_range(live, {live_offset, live_offset}, is_included),
+                       widen_range(replica, {replica_offset, replica_offset}, is_included)};
+  const std::size_t shorter = std::min(pair.live.size(), pair.replica.size());
+  if (is_number && shorter < kMinTokenBytes &&
+      (is_inside_word(live, pair.live) || is_inside_word(replica, pair.replica))) {
+    return std::nullopt;
+  }
+  const ByteView live_rest = live.substr(pair.live.end);
+  const ByteView replica_rest = replica.substr(pair.replica.end);
+  bool is_plausible = false;
+  if (pair.live.size() == pair.replica.size()) {
+    is_plausible =
+        is_number && (shorter >= kMinNumberBytes ||
+                      (live_rest.substr(0, 2) == replica_rest.substr(0, 2) && live_offset > 0 &&
+                       live[live_offset - 1] == replica[replica_offset - 1]));
+  } else if (live.size() - live_offset != replica.size() - replica_offset) {
+    is_plausible = is_number ? shorter >= kMinNumberBytes || live_rest.size() == replica_rest.size()
+                             : shorter >= 2 * kMinTokenBytes &&
+                                   !is_decimal(pair.live.slice(live).substr(kMinTokenBytes));
+  }
+  return is_plausible ? std::optional(pair) : std::nullopt;
+}
+
+// Arbitrary bytes form short fields by chance, so these are paired by offset.
+std::vector<ValuePair> find_text_in_binary(ByteView live, ByteView replica) {
+  std::vector<ValuePair> values;
+  for (std::size_t live_offset = 0, replica_offset = 0; live_offset < live.size() &&
+                                                        replica_offset < replica.size() &&
+                                                        values.size() < kMaxValueCount;) {
+    const auto pair = read_text_pair(live, replica, live_offset++, replica_offset++);
+    if (!pair) continue;
+    if (pair->live.slice(live) != pair->replica.slice(replica)) values.push_back(*pair);
+    live_offset = pair->live.end;
+    replica_offset = pair->replica.end;
+  }
+  return values;
+}
+
+// Compares `segment` of the live reply with the replica's bytes from replica_begin on.
+void add_differing_runs(ByteView live, ByteView replica, ByteRange segment,
+                        std::size_t replica_begin, std::vector<ValuePair>& values) {
+  const std::size_t shift = replica_begin - segment.begin;  // Modulo 2^64.
+  for (std::size_t offset = segment.begin; offset < segment.end && values.size() < kMaxValueCount;
+       ++offset) {
+    if (live[offset] == replica[offset + shift]) continue;
+    ByteRange run{offset, offset + 1};
+    for (++offset; offset < segment.end &&
+                   offset <= run.end + (is_field_byte(live[offset - 1]) ? kMaxEqualTextBytes
+                                                                        : kMaxEqualGapBytes);
+         ++offset) {
+      if (live[offset] != replica[offset + shift]) run.end = offset + 1;
+    }
+    offset = run.end;
+    run.end = std::min(run.end, run.begin + kMaxBinaryValueBytes);
+    values.push_back(
+        {run, {run.begin + shift, run.end + shift}, false, static_cast<std::uint16_t>(run.begin)});
+  }
+}
+
+std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
+  const std::vector<ValuePair> text_values = find_text_in_binary(live, replica);
+  std::vector<ValuePair> values = text_values;
+  ValuePair previous;  // The last value whose lengths differ.
+  for (const ValuePair& value : text_values) {
+    if (value.live.size() == value.replica.size()) continue;
+    const std::size_t size =
+        std::min(std::max(value.live.begin, previous.live.end) - previous.live.end,
+                 replica.size() - previous.replica.end);
+    add_differing_runs(live, replica, {previous.live.end, previous.live.end + size},
+                       previous.replica.end, values);
+    previous = value;
+  }
+  const std::size_t live_size = live.size() - previous.live.end;
+  const std::size_t replica_size = replica.size() - previous.replica.end;
+  const std::size_t size =
+      live_size == replica_size ? live_size : std::min({live_size, replica_size, kMaxAlignedBytes});
+  add_differing_runs(live, replica, {previous.live.end, previous.live.end + size},
+                     previous.replica.end, values);
+  return values;
+}
+
+bool have_same_first_fields(ByteView live, ByteView replica) {
+  live = live.substr(0, live.find('\n'));
+  replica = replica.substr(0, replica.find('\n'));
+  const std::vector<ByteRange> live_fields = split_fields(live, kShapeFieldCount);
+  const std::vector<ByteRange> replica_fields = split_fields(replica, kShapeFieldCount);
+  if (live_fields.size() != replica_fields.size()) return false;
+  for (std::size_t index = 0; index < live_fields.size(); ++index) {
+    const ByteView left = live_fields[index].slice(live);
+    const ByteView right = replica_fields[index].slice(replica);
+    const bool is_status_code = left.size() == 3 && is_decimal(left) && live_fields.size() > 1 &&
+                                index == (live.starts_with("HTTP/") ? 1 : 0);
+    if (left != right &&
+        (is_status_code ||
+         !narrow_to_value(live, replica, {live_fields[index], replica_fields[index]}))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+std::vector<ValuePair> align_fields(ByteView live_text, ByteView replica_text) {
+  const std::vector<ByteRange> live = split_fields(live_text);
+  const std::vector<ByteRange> replica = split_fields(replica_text);
+  std::size_t live_index = 0;
+  std::size_t replica_index = 0;
+  const auto are_equal = [&](std::size_t left, std::size_t right) {
+    return live[left].slice(live_text) == replica[right].slice(replica_text);
+  };
+  // Returns the distances to the nearest keyword that both texts have, or to the end of both.
+  const auto find_common_keyword = [&]() -> std::pair<std::size_t, std::size_t> {
+    for (std::size_t total = 1; total <= kMaxSkippedFieldCount; ++total) {
+      for (std::size_t distance = 0; distance <= total; ++distance) {
+        const std::size_t left = live_index + distance;
+        const std::size_t right = replica_index + total - distance;
+        if ((left == live.size() && right == replica.size()) ||
+            (left < live.size() && right < replica.size() && are_equal(left, right) &&
+             !is_decimal(live[left].slice(live_text)))) {
+          return {distance, total - distance};
+        }
+      }
+    }
+    return {kMaxSkippedFieldCount, kMaxSkippedFieldCount};
+  };
+
+  std::vector<ValuePair> pairs;
+  const auto add_pair = [&](std::size_t left, std::size_t right) {
+    if (left < live.size() && right < replica.size() && !are_equal(left, right) &&
+        pairs.size() < kMaxValueCount) {
+      pairs.push_back({live[left], replica[right], true, hash_label(live_text, live, live_index)});
+    }
+  };
+  while (live_index < live.size() && replica_index < replica.size() &&
+         pairs.size() < kMaxValueCount) {
+    if (are_equal(live_index, replica_index)) {
+      ++live_index, ++replica_index;
+      continue;
+    }
+    const auto [live_count, replica_count] = find_common_keyword();
+    for (std::size_t step = 0; step < std::min(live_count, replica_count); ++step) {
+      add_pair(live_index + step, replica_index + step);
+    }
+    live_index += live_count;
+    replica_index += replica_count;
+  }
+  return pairs;
+}
+
+std::vector<ValuePair> find_chosen_values(ByteView live_reply, ByteView replica_reply) {
+  const ByteView live = live_reply.substr(0, kMaxSearchedReplyBytes);
+  const ByteView replica = replica_reply.substr(0, kMaxSearchedReplyBytes);
+  if (live == replica) return {};
+  if (has_binary_header(live) || has_binary_header(replica))
+    return find_binary_values(live, replica);
+  std::vector<ValuePair> values;
+  for (const ValuePair& fields : align_fields(live, replica)) {
+    if (const auto value = narrow_to_value(live, replica, fields)) values.push_back(*value);
+  }
+  return values;
+}
+
+bool have_same_shape(ByteView live_reply, ByteView replica_reply) {
+  const ByteView live = live_reply.substr(0, kMaxSearchedReplyBytes);
+  const ByteView replica = replica_reply.substr(0, kMaxSearchedReplyBytes);
+  if (live.empty() || replica.empty()) return live == replica;
+  if (!has_binary_header(live) && !has_binary_header(replica)) {
+    return have_same_first_fields(live, replica);
+  }
+  if (live.size() == replica.size()) return true;
+  std::size_t expected_size = live.size();
+  for (const ValuePair& value : find_text_in_binary(live, replica)) {
+    expected_size += value.replica.size() - value.live.size();
+  }
+  return replica.size() == expected_size;
+}
+
+}  // namespace tocsin::binding

@@ -1,0 +1,55 @@
+#include "binding/translator.h"
+
+#include <algorithm>
+
+#include "binding/substitution.h"
+
+namespace tocsin::binding {
+namespace {
+
+constexpr int kMaxScore = 4;
+
+// The offset in binary data, and the preceding bytes in text.
+std::size_t hash_position(ByteView request, std::size_t offset) {
+  if (has_binary_header(request)) return offset;
+  const std::size_t length = std::min<std::size_t>(offset, 4);
+  return std::hash<ByteView>()(request.substr(offset - length, length));
+}
+
+}  // namespace
+
+void Translator::add_replies(const Scope& scope, ByteView live_reply, ByteView replica_reply) {
+  std::optional<Trial>& trial = trials_[scope.connection_id % trials_.size()];
+  if (trial && trial->connection_id == scope.connection_id) {
+    std::int8_t& score = scores_[trial->position_hash];
+    const bool favours_replacing =
+        have_same_shape(live_reply, replica_reply) == trial->was_replaced;
+    score = static_cast<std::int8_t>(
+        std::clamp(score + (favours_replacing ? 1 : -1), -kMaxScore, kMaxScore));
+    trial.reset();
+  }
+  for (const ValuePair& value : find_chosen_values(live_reply, replica_reply)) {
+    index_.add_value(scope, live_reply, replica_reply, value);
+  }
+}
+
+std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView request) {
+  std::vector<Substitution> substitutions;
+  std::vector<Trial> trials;
+  for (ValueMatch& match : index_.find_matches(scope, request)) {
+    if (match.is_ambiguous) {
+      const std::size_t hash = hash_position(request, match.range.begin) % scores_.size();
+      trials.push_back({scope.connection_id, hash, scores_[hash] > 0});
+      if (!trials.back().was_replaced) continue;
+    }
+    substitutions.push_back({match.range, std::move(match.replica_value)});
+  }
+  // Positions that always occur together can get different scores only if they take turns.
+  if (!trials.empty()) {
+    trials_[scope.connection_id % trials_.size()] = trials[trial_count_++ % trials.size()];
+  }
+  if (substitutions.empty()) return std::nullopt;
+  return apply_substitutions(request, substitutions);
+}
+
+}  // namespace tocsin::binding

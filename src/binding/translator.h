@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "binding/value_index.h"
+
+namespace tocsin::binding {
+
+// Lets one long-lived replica follow many live sessions: it replaces the values that the live
+// service chose with those that the replica chose. No I/O; not thread-safe.
+// A small number in a request may be a handle or may equal one by chance. Such a match is replaced
+// only at positions where leaving it has made replies diverge, and until replacing it does.
+class Translator {
+ public:
+  static constexpr std::size_t kDefaultMaxBytes = std::size_t{4} << 20;
+
+  explicit Translator(std::size_t max_bytes = kDefaultMaxBytes) : index_(max_bytes) {}
+
+  // The replies to the connection's latest request, or its greetings.
+  void add_replies(const Scope& scope, ByteView live_reply, ByteView replica_reply);
+  // Returns std::nullopt if the request needs no change.
+  [[nodiscard]] std::optional<Bytes> translate_request(const Scope& scope, ByteView request);
+
+ private:
+  // One ambiguous match in a connection's latest request.
+  struct Trial {
+    std::uint64_t connection_id = 0;
+    std::size_t position_hash = 0;
+    bool was_replaced = false;
+  };
+
+  ValueIndex index_;
+  std::array<std::int8_t, 4096> scores_{};          // By position; replace if positive.
+  std::array<std::optional<Trial>, 256> trials_{};  // By connection.
+  std::size_t trial_count_ = 0;
+};
+
+}  // namespace tocsin::binding

@@ -1,0 +1,1 @@
+tocsin_add_tests(binding DEPENDS tocsin_binding)
