@@ -44,7 +44,7 @@ std::optional<ValuePair> narrow_to_value(ByteView live, ByteView replica, ValueP
   return shorter > 0 && is_comparable ? std::optional(pair) : std::nullopt;
 }
 
-// Returns the decimal numbers, or the long text fields of different lengths, that start at the two
+// Returns the decimal numbers, or the long tokens, that start at the two
 // offsets of binary replies.
 std::optional<ValuePair> read_text_pair(ByteView live, ByteView replica, std::size_t live_offset,
                                         std::size_t replica_offset) {
@@ -61,18 +61,23 @@ std::optional<ValuePair> read_text_pair(ByteView live, ByteView replica, std::si
       (is_inside_word(live, pair.live) || is_inside_word(replica, pair.replica))) {
     return std::nullopt;
   }
+  if (!is_number) {
+    const bool is_long_token =
+        shorter >= 2 * kMinTokenBytes && pair.live.slice(live) != pair.replica.slice(replica) &&
+        !is_decimal(pair.live.slice(live).substr(kMinTokenBytes / 2, kMinTokenBytes));
+    const bool fits_lengths = pair.live.size() == pair.replica.size() ||
+                              live.size() - pair.live.end == replica.size() - pair.replica.end;
+    return is_long_token && fits_lengths ? narrow_to_value(live, replica, pair) : std::nullopt;
+  }
   const ByteView live_rest = live.substr(pair.live.end);
   const ByteView replica_rest = replica.substr(pair.replica.end);
-  bool is_plausible = false;
+  bool is_plausible = shorter >= kMinNumberBytes;
   if (pair.live.size() == pair.replica.size()) {
-    is_plausible =
-        is_number && (shorter >= kMinNumberBytes ||
-                      (live_rest.substr(0, 2) == replica_rest.substr(0, 2) && live_offset > 0 &&
-                       live[live_offset - 1] == replica[replica_offset - 1]));
-  } else if (live.size() - live_offset != replica.size() - replica_offset) {
-    is_plausible = is_number ? shorter >= kMinNumberBytes || live_rest.size() == replica_rest.size()
-                             : shorter >= 2 * kMinTokenBytes &&
-                                   !is_decimal(pair.live.slice(live).substr(kMinTokenBytes));
+    is_plausible |= live_rest.substr(0, 2) == replica_rest.substr(0, 2) && live_offset > 0 &&
+                    live[live_offset - 1] == replica[replica_offset - 1];
+  } else {
+    is_plausible = live_rest.size() == replica_rest.size() ||
+                   (is_plausible && live.size() - live_offset != replica.size() - replica_offset);
   }
   return is_plausible ? std::optional(pair) : std::nullopt;
 }
@@ -86,8 +91,8 @@ std::vector<ValuePair> find_text_in_binary(ByteView live, ByteView replica) {
     const auto pair = read_text_pair(live, replica, live_offset++, replica_offset++);
     if (!pair) continue;
     if (pair->live.slice(live) != pair->replica.slice(replica)) values.push_back(*pair);
-    live_offset = pair->live.end;
-    replica_offset = pair->replica.end;
+    live_offset = std::max(live_offset, pair->live.end);
+    replica_offset = std::max(replica_offset, pair->replica.end);
   }
   return values;
 }

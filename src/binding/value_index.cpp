@@ -110,7 +110,8 @@ void ValueIndex::add_value(const Scope& scope, ByteView live_reply, ByteView rep
   const bool is_binary = has_binary_header(live_reply) || has_binary_header(replica_reply);
   ValueMatch source{.source_index = source_index,
                     .source_range = replica,
-                    .shape = {is_binary && live.begin == replica.begin, !value.is_text}};
+                    .shape = {is_binary && live.begin == replica.begin,
+                              is_binary && max_context_bytes > 0 && live.size() == replica.size()}};
   add_pattern(scope,
               {.live = Bytes(live.slice(live_reply)),
                .replica = Bytes(replica.slice(replica_reply)),

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/bytes.h"
 #include "common/endpoint.h"
+#include "common/session.h"
 #include "common/time.h"
 
 namespace tocsin {
@@ -25,6 +27,23 @@ struct BackendStub {
   Bytes reply;        // Sent after each read.
 
   bool operator==(const BackendStub&) const = default;
+};
+
+// The PEM files of a service that speaks TLS. Replicas find a throwaway pair at the same paths.
+struct TlsFiles {
+  std::string certificate;
+  std::string key;
+
+  bool operator==(const TlsFiles&) const = default;
+};
+
+// A further private port of the service, at the address of its first.
+struct PrivateListener {
+  Protocol protocol = Protocol::Tcp;
+  std::uint16_t port = 0;  // 0: the number of the first private port.
+  bool uses_tls = false;
+
+  bool operator==(const PrivateListener&) const = default;
 };
 
 struct ReplicaLimits {
@@ -53,6 +72,10 @@ struct ReplicaSettings {
   // Sent on each connection before the session, such as a PROXY protocol header.
   Bytes connection_preamble;
   ReplicaLimits limits;
+  // Messages that log in to an account of the replicas. They replace a client's login.
+  Session login;
+  std::optional<TlsFiles> tls;                   // The first listener uses TLS if this is set.
+  std::vector<PrivateListener> extra_listeners;  // Those from listener_index 1 on.
 
   bool operator==(const ReplicaSettings&) const = default;
 };

@@ -78,6 +78,17 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
   message.set_max_memory_bytes(settings.limits.max_memory_bytes);
   message.set_max_scratch_bytes(settings.limits.max_scratch_bytes);
   message.set_max_task_count(settings.limits.max_task_count);
+  encode_strings(settings.login, message.mutable_login());
+  if (settings.tls) {
+    message.set_tls_certificate(settings.tls->certificate);
+    message.set_tls_key(settings.tls->key);
+  }
+  for (const PrivateListener& listener : settings.extra_listeners) {
+    sandbox_wire::PrivateListener& entry = *message.add_extra_listeners();
+    entry.set_is_udp(listener.protocol == Protocol::Udp);
+    entry.set_port(listener.port);
+    entry.set_uses_tls(listener.uses_tls);
+  }
   return message;
 }
 
@@ -97,6 +108,13 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
   for (const sandbox_wire::BackendStub& stub : message.backend_stubs()) {
     const Endpoint endpoint{stub.address(), static_cast<std::uint16_t>(stub.port())};
     settings.backend_stubs.push_back({endpoint, stub.greeting(), stub.reply()});
+  }
+  decode_strings(message.login(), settings.login);
+  if (!message.tls_key().empty()) settings.tls = {message.tls_certificate(), message.tls_key()};
+  for (const sandbox_wire::PrivateListener& entry : message.extra_listeners()) {
+    settings.extra_listeners.push_back({entry.is_udp() ? Protocol::Udp : Protocol::Tcp,
+                                        static_cast<std::uint16_t>(entry.port()),
+                                        entry.uses_tls()});
   }
   return settings;
 }
