@@ -66,7 +66,7 @@ std::vector<std::string> list_private_paths(const Config& config) {
   return {paths.begin(), paths.end()};
 }
 
-WorkerPoolOptions make_pool_options(const ServiceConfig& config, ReplicaSpec replica_spec) {
+WorkerPoolOptions make_pool_options(const ServiceConfig& config, OpaqueReplicaSpec replica_spec) {
   replica_spec.settings.connection_preamble = make_replay_preamble(config.guard);
   return {.service = config.name,
           .replica_spec = std::move(replica_spec),
@@ -95,7 +95,7 @@ void ProtectedService::record_config() {
 Result<> ProtectedService::start_supervisor(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
   settings.private_paths = list_private_paths(host_config);
-  SupervisorClient::Handlers handlers{
+  ServiceMonitor::Handlers handlers{
       .on_ready = [this](RunningService service) { handle_ready(std::move(service)); },
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },
       .on_exec =
@@ -105,8 +105,8 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
       .on_stopped = [this](const std::string& reason) { handle_stopped(reason); }};
   TOCSIN_ASSIGN_OR_RETURN(
       supervisor,
-      SupervisorClient::create(context_.io_context, std::move(settings),
-                               host_config.supervisor_socket_directory, std::move(handlers)));
+      ServiceMonitor::create(context_.io_context, std::move(settings),
+                             host_config.supervisor_socket_directory, std::move(handlers)));
   supervisor_ = std::move(supervisor);
   return {};
 }

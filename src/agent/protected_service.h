@@ -9,7 +9,7 @@
 #include "agent/filter_catalog.h"
 #include "config/config.h"
 #include "detector/detector.h"
-#include "supervisor/supervisor_client.h"
+#include "supervisor/service_monitor.h"
 #include "worker/worker_pool.h"
 
 namespace tocsin {
@@ -18,7 +18,7 @@ namespace tocsin {
 [[nodiscard]] std::vector<std::string> list_private_paths(const Config& config);
 
 [[nodiscard]] WorkerPoolOptions make_pool_options(const ServiceConfig& config,
-                                                  ReplicaSpec replica_spec);
+                                                  OpaqueReplicaSpec replica_spec);
 
 // Connects one service's supervisor, worker pool, detector and filters. Not thread-safe.
 // Invariant: the guard has a back end only while the filters of the running build are loaded.
@@ -122,7 +122,7 @@ class ProtectedService {
   AlertId last_reverified_id_;
   asio::steady_timer reverification_timer_;
   std::shared_ptr<DeferredStart> deferred_start_;  // Resetting it cancels its timer.
-  std::unique_ptr<SupervisorClient> supervisor_;
+  std::unique_ptr<ServiceMonitor> supervisor_;
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;
 };

@@ -30,24 +30,7 @@ Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
 Result<> handle_service_describe_request(Agent& agent, const Json& request,
                                          const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
-  const ReplicaSpec& spec = service->get_last_start()->replica_spec;
-  Json build{{"program", spec.program},
-             {"arguments", spec.arguments},
-             {"environment", spec.environment},
-             {"working_directory", spec.working_directory},
-             {"port", spec.port},
-             {"user_id", spec.user_id},
-             {"group_id", spec.group_id},
-             {"scratch_directories", spec.scratch_directories},
-             {"runtime_directories", spec.runtime_directories},
-             {"hidden_paths", spec.hidden_paths},
-             {"files", Json::array()},
-             {"symlinks", Json::array()}};
-  for (const auto& [path, file] : spec.files) {
-    if (file.role != FileRole::Seed) build["files"].push_back(path);
-  }
-  for (const auto& [path, target] : spec.symlinks) build["symlinks"].push_back(path);
-  send_reply(std::move(build));
+  send_reply(service->get_last_start()->replica_spec.describe_build());
   return {};
 }
 

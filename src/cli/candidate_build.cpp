@@ -66,9 +66,9 @@ Result<ReplicaSpec> inherit_settings(const SupervisorSettings& settings, const J
 
 }  // namespace
 
-Result<ReplicaSpec> make_candidate_spec(const Config& config, const ServiceConfig& service,
-                                        const Json& running_build,
-                                        const Arguments& candidate_command) {
+Result<OpaqueReplicaSpec> make_candidate_spec(const Config& config, const ServiceConfig& service,
+                                              const Json& running_build,
+                                              const Arguments& candidate_command) {
   std::vector<std::string> private_paths = list_private_paths(config);
   for (std::string& path : private_paths) {
     std::error_code error;  // A path that this user cannot resolve cannot enter the spec either.

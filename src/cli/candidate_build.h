@@ -3,7 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "config/config.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/opaque_replica_spec.h"
 
 namespace tocsin {
 
@@ -12,7 +12,7 @@ namespace tocsin {
 // running_build is the agent's reply to "service_describe", or null. The candidate inherits its
 // environment, directory and files. A candidate_command of one word is a file: it replaces the
 // running build's file of the same name, or else the program, and the arguments stay.
-[[nodiscard]] Result<ReplicaSpec> make_candidate_spec(
+[[nodiscard]] Result<OpaqueReplicaSpec> make_candidate_spec(
     const Config& config, const ServiceConfig& service, const nlohmann::json& running_build,
     const std::vector<std::string>& candidate_command);
 

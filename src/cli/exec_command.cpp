@@ -1,7 +1,7 @@
 #include "alert/alert.h"
 #include "cli/command_groups.h"
 #include "config/config.h"
-#include "supervisor/supervisor_client.h"
+#include "supervisor/service_monitor.h"
 
 namespace tocsin {
 namespace {

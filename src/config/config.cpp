@@ -6,7 +6,7 @@
 
 #include "config/service_config.h"
 #include "overlay/types.h"
-#include "supervisor/supervisor_client.h"
+#include "supervisor/service_monitor.h"
 
 namespace tocsin {
 namespace {

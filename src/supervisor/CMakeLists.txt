@@ -1,5 +1,5 @@
 tocsin_add_library(supervisor DEPENDS tocsin_sandbox)
 # It needs only SHA-256 from OpenSSL, which is not worth relocating the shared library.
 find_library(CRYPTO_ARCHIVE libcrypto.a REQUIRED)
-tocsin_add_executable(tocsin-supervisor SOURCES main.cpp
+tocsin_add_executable(tocsin-supervisor SOURCES linux/main.cpp
   DEPENDS tocsin_supervisor tocsin_common ${CRYPTO_ARCHIVE})

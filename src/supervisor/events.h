@@ -6,16 +6,17 @@
 #include "common/digest.h"
 #include "common/endpoint.h"
 #include "common/time.h"
-#include "platform/linux/process/shared_flag.h"
+#include "sandbox/opaque_replica_spec.h"
 #include "sandbox/replay_outcome.h"
-#include "sandbox/replica_spec.h"
 
 namespace tocsin {
+
+class SharedFlag;
 
 // A live service that accepts input.
 struct RunningService {
   BuildId build_id;
-  ReplicaSpec replica_spec;
+  OpaqueReplicaSpec replica_spec;
   Endpoint backend;  // Where the guard connects.
   int process_id = 0;
   // Cleared once the service may run another build; see BuildFlag. May be null.

@@ -7,7 +7,7 @@
 
 #include "common/check_attempt.h"
 #include "platform/files.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/opaque_replica_spec.h"
 #include "verifier/call_policy_settings.h"
 #include "worker/analysis_request.h"
 #include "worker/job_results.h"
@@ -22,7 +22,7 @@ class JobScheduler;
 
 struct WorkerPoolOptions {
   std::string service;
-  ReplicaSpec replica_spec;
+  OpaqueReplicaSpec replica_spec;
   CallPolicySettings call_policy;
   // The worker's command line. Empty selects tocsin-worker beside the running executable.
   std::vector<std::string> worker_command;

@@ -11,7 +11,7 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
     asio::io_context& io_context, const WorkerPoolOptions& options, bool is_primary,
     const MessageChannel::Handlers& handlers) {
   TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
-  TOCSIN_RETURN_IF_ERROR(send_replica_spec(sockets.first.get(), options.replica_spec));
+  TOCSIN_RETURN_IF_ERROR(options.replica_spec.send_to_worker(sockets.first.get()));
   const SpawnOptions spawn_options{.arguments = options.worker_command,
                                    .descriptors = {{kChannelDescriptor, sockets.second.get()}}};
   TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(spawn_options));

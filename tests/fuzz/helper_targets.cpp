@@ -5,7 +5,7 @@
 #include "platform/linux/network/local_socket.h"
 #include "platform/message_framing.h"
 #include "sandbox/linux/confinement/descriptor_message.h"
-#include "supervisor/protocol.h"
+#include "supervisor/linux/protocol.h"
 #include "tests/filter/examples.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/verifier/pool_fixture.h"

@@ -5,7 +5,7 @@
 #include "guard/control/guard_wire.h"
 #include "platform/linux/network/inet_socket.h"
 #include "sandbox/linux/spec/spec_encoding.h"
-#include "supervisor/protocol.h"
+#include "supervisor/linux/protocol.h"
 #include "supervisor/protocol.pb.h"
 #include "tests/filter/examples.h"
 #include "tests/fuzz/fuzz_target.h"
@@ -144,7 +144,8 @@ bool run_supervisor_event(ByteView input) {
   const Result<ServiceEvent> event = decode_service_event({Bytes(input), {}});
   if (!check_result(event)) return false;
   if (const auto* service = std::get_if<RunningService>(&*event)) {
-    for (const auto& [path, file] : service->replica_spec.files) {
+    const ReplicaSpec spec = service->replica_spec;
+    for (const auto& [path, file] : spec.files) {
       check_invariant(
           Path("/root" + std::string(path)).lexically_normal().string().starts_with("/root/"),
           "a file lies inside the replica's root");

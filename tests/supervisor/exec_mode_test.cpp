@@ -6,7 +6,7 @@
 #include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/procfs.h"
-#include "supervisor/protocol.h"
+#include "supervisor/linux/protocol.h"
 #include "tests/supervisor/supervised_service.h"
 
 namespace tocsin {
@@ -149,9 +149,10 @@ TEST_F(ExecModeTest, supervisor_cannot_name_a_directory_that_holds_a_private_fil
   require_value(write_file("/proc/self/comm", "tocsin-supervis"));
   const FileDescriptor socket = require_value(connect_local_socket(socket_path_));
   RunningService service{.backend = backend_};
-  service.replica_spec.runtime_directories = {directory_.get_path(), "/usr/lib/python3"};
+  service.replica_spec =
+      ReplicaSpec{.runtime_directories = {directory_.get_path(), "/usr/lib/python3"}};
   require_value(send_service_event(socket.get(), service));
-  EXPECT_THAT(agent_->wait_for_start().replica_spec.runtime_directories,
+  EXPECT_THAT(ReplicaSpec(agent_->wait_for_start().replica_spec).runtime_directories,
               testing::ElementsAre("/usr/lib/python3"));
   require_value(write_file("/proc/self/comm", process_name));
 }

@@ -22,7 +22,8 @@ TEST_P(CrashMonitorTest, reports_the_crash_and_serves_again_on_the_same_port) {
   EXPECT_EQ(FixturePool(first.replica_spec).run_command("echo a"), "a");
   EXPECT_EQ(service.run_command("handle-faults"), "ok");
 
-  const FileDescriptor client = require_value(create_replay_client(first.replica_spec.protocol));
+  const FileDescriptor client =
+      require_value(create_replay_client(ReplicaSpec(first.replica_spec).protocol));
   require_value(connect_to_ipv4(client.get(), first.backend));
   const std::string trigger = fmt::format("return {}", kNonCanonicalAddress);
   ASSERT_TRUE(wait_until([&] { return send_available(client.get(), trigger) == trigger.size(); }));

@@ -2,7 +2,7 @@
 
 #include "platform/linux/network/replica_network.h"
 #include "platform/linux/process/process_control.h"
-#include "supervisor/supervisor_client.h"
+#include "supervisor/service_monitor.h"
 #include "tests/sandbox/fixture_pool.h"
 #include "tests/support/wait_until.h"
 
@@ -28,7 +28,7 @@ inline Bytes send_request(const Endpoint& endpoint, ByteView request,
 // Stands in for an agent and records its supervisor's events.
 struct SupervisedService {
   explicit SupervisedService(const SupervisorSettings& settings, const Path& socket_directory = {})
-      : client(require_value(SupervisorClient::create(
+      : client(require_value(ServiceMonitor::create(
             io_context, settings, socket_directory,
             {[this](const RunningService& event) { starts.push_back(event); },
              [this](const ServiceCrash& event) { crashes.push_back(event); },
@@ -46,7 +46,7 @@ struct SupervisedService {
 
   Bytes run_command(const std::string& command) {
     const RunningService service = wait_for_start();
-    return send_request(service.backend, command, service.replica_spec.protocol);
+    return send_request(service.backend, command, ReplicaSpec(service.replica_spec).protocol);
   }
 
   asio::io_context io_context;
@@ -54,7 +54,7 @@ struct SupervisedService {
   std::vector<ServiceCrash> crashes;
   std::vector<ServiceExec> execs;
   std::vector<std::string> stop_reasons;
-  std::unique_ptr<SupervisorClient> client;
+  std::unique_ptr<ServiceMonitor> client;
 };
 
 }  // namespace tocsin

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "platform/linux/process/child_process.h"
+#include "sandbox/linux/spec/replica_spec.h"
 #include "tests/support/result_matchers.h"
 #include "tests/support/wait_until.h"
 #include "toys/freight/messages.h"

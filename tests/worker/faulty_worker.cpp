@@ -3,7 +3,7 @@
 
 #include "platform/linux/process/child_process.h"
 #include "platform/message_framing.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 #include "worker/protocol.h"
 
 namespace tocsin {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "platform/linux/confinement/seccomp.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
 

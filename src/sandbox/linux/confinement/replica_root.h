@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "platform/files.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
 

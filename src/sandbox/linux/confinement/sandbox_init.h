@@ -4,7 +4,7 @@
 
 #include "platform/files.h"
 #include "platform/linux/confinement/seccomp.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 // PID 1 of a sandbox. It confines itself once and then starts one replica after another. Replicas
 // inherit its namespaces, limits and seccomp filter, but not its capabilities, so they can neither

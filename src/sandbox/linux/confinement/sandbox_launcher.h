@@ -2,7 +2,7 @@
 
 #include "platform/file_descriptor.h"
 #include "platform/linux/confinement/seccomp.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 // Creates the init processes of sandboxes.
 //

@@ -8,8 +8,8 @@
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
 #include "sandbox/linux/replay/checkpoint.h"
+#include "sandbox/linux/spec/replica_spec.h"
 #include "sandbox/replay_outcome.h"
-#include "sandbox/replica_spec.h"
 
 namespace tocsin {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "sandbox/linux/replay/replica.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
 

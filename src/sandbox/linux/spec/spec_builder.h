@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "platform/linux/io/open_file.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
 

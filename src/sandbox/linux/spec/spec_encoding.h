@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 #include "sandbox/replica_spec.pb.h"
 
 namespace tocsin {

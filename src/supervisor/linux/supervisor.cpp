@@ -1,4 +1,4 @@
-#include "supervisor/supervisor.h"
+#include "supervisor/linux/supervisor.h"
 
 #include <algorithm>
 #include <csignal>
@@ -6,8 +6,8 @@
 #include "platform/clock.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/random.h"
-#include "supervisor/build_flag.h"
-#include "supervisor/service_run.h"
+#include "supervisor/linux/build_flag.h"
+#include "supervisor/linux/service_run.h"
 
 namespace tocsin {
 namespace {

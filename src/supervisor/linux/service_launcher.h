@@ -5,7 +5,7 @@
 
 #include "platform/linux/confinement/seccomp.h"
 #include "platform/linux/process/process_control.h"
-#include "supervisor/live_isolation.h"
+#include "supervisor/linux/live_isolation.h"
 
 namespace tocsin {
 

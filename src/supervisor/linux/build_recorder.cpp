@@ -1,4 +1,4 @@
-#include "supervisor/build_recorder.h"
+#include "supervisor/linux/build_recorder.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>

@@ -1,4 +1,4 @@
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 #include "sandbox/linux/spec/spec_builder.h"
 

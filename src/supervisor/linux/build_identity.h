@@ -5,7 +5,7 @@
 
 #include "common/digest.h"
 #include "platform/linux/io/open_file.h"
-#include "sandbox/replica_spec.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
 

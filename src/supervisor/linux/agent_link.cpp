@@ -1,4 +1,4 @@
-#include "supervisor/agent_link.h"
+#include "supervisor/linux/agent_link.h"
 
 #include <algorithm>
 

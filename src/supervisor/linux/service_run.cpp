@@ -1,4 +1,4 @@
-#include "supervisor/service_run.h"
+#include "supervisor/linux/service_run.h"
 
 #include <sys/syscall.h>
 

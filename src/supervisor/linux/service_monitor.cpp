@@ -1,4 +1,4 @@
-#include "supervisor/supervisor_client.h"
+#include "supervisor/service_monitor.h"
 
 #include <spdlog/spdlog.h>
 
@@ -13,8 +13,8 @@
 #include "platform/linux/process/child_process.h"
 #include "platform/linux/process/process_control.h"
 #include "sandbox/linux/confinement/replica_root.h"
-#include "supervisor/authentication.h"
-#include "supervisor/protocol.h"
+#include "supervisor/linux/authentication.h"
+#include "supervisor/linux/protocol.h"
 
 namespace tocsin {
 namespace {
@@ -28,15 +28,17 @@ constexpr Duration kExitTimeout = 1s;
 
 // Workers mount these directories with the agent's permissions, which the supervisor's user may
 // lack.
-void remove_private_directories(ReplicaSpec& spec, const std::vector<std::string>& private_paths) {
+ReplicaSpec remove_private_directories(ReplicaSpec spec,
+                                       const std::vector<std::string>& private_paths) {
   for (const std::string& path : private_paths) {
     std::erase_if(spec.runtime_directories, [&](const std::string& directory) {
       return is_within_directory(path, directory) || is_within_directory(directory, path);
     });
   }
+  return spec;
 }
 
-class Client final : public SupervisorClient {
+class Client final : public ServiceMonitor {
  public:
   Client(asio::io_context& io_context, SupervisorSettings settings, Handlers handlers)
       : settings_(std::move(settings)),
@@ -130,7 +132,8 @@ class Client final : public SupervisorClient {
     Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
     if (!event) return handle_loss(event.error());
     if (auto* service = std::get_if<RunningService>(&*event)) {
-      remove_private_directories(service->replica_spec, settings_.private_paths);
+      service->replica_spec =
+          remove_private_directories(service->replica_spec, settings_.private_paths);
     }
     call_when_readable(channel_, &Client::receive_event);
     dispatch_event(*event);
@@ -173,10 +176,10 @@ class Client final : public SupervisorClient {
 
 }  // namespace
 
-Result<std::unique_ptr<SupervisorClient>> SupervisorClient::create(asio::io_context& io_context,
-                                                                   SupervisorSettings settings,
-                                                                   const Path& socket_directory,
-                                                                   Handlers handlers) {
+Result<std::unique_ptr<ServiceMonitor>> ServiceMonitor::create(asio::io_context& io_context,
+                                                               SupervisorSettings settings,
+                                                               const Path& socket_directory,
+                                                               Handlers handlers) {
   std::erase(settings.private_paths, "");
   for (std::string& path : settings.private_paths) {
     std::error_code error;

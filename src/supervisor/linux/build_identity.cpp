@@ -1,4 +1,4 @@
-#include "supervisor/build_identity.h"
+#include "supervisor/linux/build_identity.h"
 
 #include <cctype>
 #include <set>

@@ -3,6 +3,8 @@
 #include <variant>
 
 #include "platform/linux/io/open_file.h"
+#include "platform/linux/process/shared_flag.h"
+#include "sandbox/linux/spec/replica_spec.h"
 #include "supervisor/events.h"
 #include "supervisor/settings.h"
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "supervisor/agent_link.h"
+#include "supervisor/linux/agent_link.h"
 
 namespace tocsin {
 

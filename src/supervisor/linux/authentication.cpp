@@ -1,4 +1,4 @@
-#include "supervisor/authentication.h"
+#include "supervisor/linux/authentication.h"
 
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/network/service_socket.h"

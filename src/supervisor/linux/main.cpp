@@ -5,7 +5,7 @@
 
 #include "platform/linux/process/child_process.h"
 #include "platform/linux/process/process_control.h"
-#include "supervisor/supervisor.h"
+#include "supervisor/linux/supervisor.h"
 
 namespace tocsin {
 namespace {

@@ -1,4 +1,4 @@
-#include "supervisor/protocol.h"
+#include "supervisor/linux/protocol.h"
 
 #include "sandbox/linux/confinement/descriptor_message.h"
 #include "sandbox/linux/spec/spec_encoding.h"

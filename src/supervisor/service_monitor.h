@@ -18,9 +18,9 @@ namespace tocsin {
 // Where the agent and `tocsin exec` meet unless both are told otherwise.
 inline constexpr std::string_view kDefaultSupervisorSocketDirectory = "/run/tocsin/services";
 
-// The agent's end of one service's tocsin-supervisor. Not thread-safe. Handlers run from the event
-// loop only and never after destruction; any may be empty.
-class SupervisorClient {
+// Runs and observes one live service for the agent; on Linux through a tocsin-supervisor. Not
+// thread-safe. Handlers run from the event loop only and never after destruction; any may be empty.
+class ServiceMonitor {
  public:
   struct Handlers {
     // The service listens: after each start, after a reconnection, and again whenever its build
@@ -36,10 +36,11 @@ class SupervisorClient {
   // or death of the agent, ends the service.
   // Otherwise: accepts an authenticated `tocsin exec` on socket_directory/NAME.sock, and the
   // service outlives the client. The service's user needs search permission on socket_directory.
-  [[nodiscard]] static Result<std::unique_ptr<SupervisorClient>> create(
-      asio::io_context& io_context, SupervisorSettings settings, const Path& socket_directory,
-      Handlers handlers);
-  virtual ~SupervisorClient() = default;
+  [[nodiscard]] static Result<std::unique_ptr<ServiceMonitor>> create(asio::io_context& io_context,
+                                                                      SupervisorSettings settings,
+                                                                      const Path& socket_directory,
+                                                                      Handlers handlers);
+  virtual ~ServiceMonitor() = default;
 
   // Kills and restarts the live service, for example because an exploit reached it.
   virtual void restart_service() = 0;

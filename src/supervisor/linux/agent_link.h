@@ -5,7 +5,7 @@
 #include <deque>
 #include <optional>
 
-#include "supervisor/protocol.h"
+#include "supervisor/linux/protocol.h"
 
 namespace tocsin {
 

@@ -1,4 +1,4 @@
-#include "supervisor/service_launcher.h"
+#include "supervisor/linux/service_launcher.h"
 
 #include <sched.h>
 #include <sys/mman.h>

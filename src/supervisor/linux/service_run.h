@@ -8,10 +8,10 @@
 
 #include "sandbox/linux/replay/fault_analysis.h"
 #include "sandbox/linux/spec/private_port.h"
-#include "supervisor/build_identity.h"
-#include "supervisor/build_recorder.h"
-#include "supervisor/protocol.h"
-#include "supervisor/service_launcher.h"
+#include "supervisor/linux/build_identity.h"
+#include "supervisor/linux/build_recorder.h"
+#include "supervisor/linux/protocol.h"
+#include "supervisor/linux/service_launcher.h"
 
 namespace tocsin {
 

@@ -1,4 +1,4 @@
-#include "supervisor/live_isolation.h"
+#include "supervisor/linux/live_isolation.h"
 
 #include <linux/capability.h>
 #include <sys/stat.h>
