@@ -1,1 +1,1 @@
-tocsin_add_library(filter DEPENDS tocsin_platform)
+tocsin_add_library(filter DEPENDS tocsin_execution_filter tocsin_platform)

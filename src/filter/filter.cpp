@@ -96,6 +96,7 @@ Filter make_exact_match_filter(ViolationType type, std::string_view site, const 
 
 Filter demote_to_screening(Filter filter) {
   filter.specific.reset();
+  filter.execution.covers_bug = false;
   return filter;
 }
 
@@ -105,6 +106,7 @@ Bytes encode_filter(const Filter& filter) {
   message.set_violation_type(static_cast<std::uint32_t>(filter.type));
   message.set_site(make_printable(filter.site));
   message.set_write_location(make_printable(filter.write_location));
+  message.set_execution_filter(encode_execution_filter(filter.execution));
   if (const auto& specific = filter.specific) {
     message.mutable_message_lengths()->Assign(specific->message_lengths.begin(),
                                               specific->message_lengths.end());
@@ -136,6 +138,8 @@ Result<Filter> decode_filter(ByteView encoding) {
                         escape_bytes(location), kMaxFilterTextBytes);
     }
   }
+  TOCSIN_ASSIGN_OR_RETURN(execution, decode_execution_filter(message.execution_filter()));
+  filter.execution = std::move(execution);
   if (!message.message_lengths().empty()) {
     TOCSIN_ASSIGN_OR_RETURN(specific, decode_specific_filter(message));
     filter.specific = std::move(specific);

@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "common/session.h"
+#include "execution_filter/execution_filter.h"
 #include "filter/specific_filter.h"
 
 namespace tocsin {
@@ -24,12 +25,13 @@ struct Filter {
   // False if the traced path also depends on time, randomness or the end of the input. Then
   // `specific` only describes the alert, and a match is screened.
   bool can_block = true;
+  ExecutionFilter execution;
 };
 
 // The fallback for a binary that cannot be traced: blocks exactly `session`.
 [[nodiscard]] Filter make_exact_match_filter(ViolationType type, std::string_view site,
                                              const Session& session);
-// For a filter of another build: the result blocks nothing and refers to no code of that build.
+// For a filter of another build: the result blocks no input and does not cover its bug.
 [[nodiscard]] Filter demote_to_screening(Filter filter);
 
 // The encoding is versioned. decode_filter accepts untrusted bytes and checks every invariant.

@@ -90,6 +90,7 @@ std::string describe_filter(const Filter& filter) {
   if (!filter.write_location.empty()) {
     text += fmt::format("first corrupting write at {}\n", filter.write_location);
   }
+  if (filter.execution.is_derived()) text += describe_execution_filter(filter.execution);
   if (!filter.specific) return text + "screens all input\n";
   return text + (filter.can_block ? "blocks" : "screens") +
          describe_specific_filter(*filter.specific) + "screens all other input\n";

@@ -1,0 +1,117 @@
+#include "execution_filter/execution_filter.h"
+
+#include <array>
+
+#include "execution_filter/execution_filter.pb.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxEncodedBytes = std::size_t{64} << 10;
+constexpr std::size_t kMaxEncodedSetBytes = std::size_t{64} << 20;
+
+template <typename Message>
+Result<Message> parse_message(ByteView encoding, std::size_t max_bytes) {
+  Message message;
+  if (encoding.size() > max_bytes ||
+      !message.ParseFromArray(encoding.data(), static_cast<int>(encoding.size()))) {
+    return make_error("execution filter data of length={} is malformed or exceeds max_bytes={}",
+                      encoding.size(), max_bytes);
+  }
+  return message;
+}
+
+Result<> check_text(std::string_view name, std::string_view text) {
+  if (text.size() <= kMaxExecutionFilterTextBytes && is_printable_ascii(text)) return {};
+  return make_error("execution filter {}=\"{}\" is not at most {} bytes of printable ASCII", name,
+                    escape_bytes(text), kMaxExecutionFilterTextBytes);
+}
+
+}  // namespace
+
+std::string_view to_string(CheckKind kind) {
+  static constexpr std::array kNames = {
+      "frame",    "stack-copies", "stack-stores", "heap-copies",    "heap-stores",
+      "transfer", "code-entry",   "code-data",    "code-overwrite", "critical-call"};
+  return kNames.at(static_cast<std::size_t>(kind) - 1);
+}
+
+std::string_view to_string(HitAction action) {
+  static constexpr std::array kNames = {"ended_process", "failed_call", "skipped"};
+  return kNames.at(static_cast<std::size_t>(action));
+}
+
+Bytes encode_execution_filter(const ExecutionFilter& filter) {
+  execution_wire::Filter message;
+  for (const ExecutionCheck& check : filter.checks) {
+    execution_wire::Check& encoded = *message.add_checks();
+    encoded.set_kind(static_cast<std::uint32_t>(check.kind));
+    encoded.set_module(check.location.module);
+    encoded.set_offset(check.location.offset);
+    encoded.set_code_hash(check.code_hash);
+  }
+  message.set_covers_bug(filter.covers_bug);
+  message.set_limitation(filter.limitation);
+  return message.SerializeAsString();
+}
+
+Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
+  TOCSIN_ASSIGN_OR_RETURN(message,
+                          parse_message<execution_wire::Filter>(encoding, kMaxEncodedBytes));
+  if (static_cast<std::size_t>(message.checks_size()) > kMaxExecutionCheckCount) {
+    return make_error("execution filter has check_count={}, the limit is {}", message.checks_size(),
+                      kMaxExecutionCheckCount);
+  }
+  TOCSIN_RETURN_IF_ERROR(check_text("limitation", message.limitation()));
+  ExecutionFilter filter{{}, message.covers_bug(), message.limitation()};
+  for (const execution_wire::Check& check : message.checks()) {
+    if (check.kind() < static_cast<std::uint32_t>(CheckKind::Frame) ||
+        check.kind() > static_cast<std::uint32_t>(CheckKind::CriticalCall)) {
+      return make_error("execution check has unknown kind={}", check.kind());
+    }
+    TOCSIN_RETURN_IF_ERROR(check_text("module", check.module()));
+    filter.checks.push_back({static_cast<CheckKind>(check.kind()),
+                             {check.module(), check.offset()},
+                             check.code_hash()});
+  }
+  if (filter.covers_bug && filter.checks.empty()) {
+    return make_error("execution filter has covers_bug=true and check_count=0");
+  }
+  return filter;
+}
+
+Bytes encode_execution_filter_set(const ExecutionFilterSet& set) {
+  execution_wire::FilterSet message;
+  for (const auto& [bug_id, filter] : set.filters) {
+    execution_wire::FilterSet::Entry& entry = *message.add_entries();
+    entry.set_bug_id(Bytes(bug_id.as_bytes()));
+    entry.set_filter(encode_execution_filter(filter));
+  }
+  for (const std::string& program : set.allowed_programs) message.add_allowed_programs(program);
+  return message.SerializeAsString();
+}
+
+Result<ExecutionFilterSet> decode_execution_filter_set(ByteView encoding) {
+  TOCSIN_ASSIGN_OR_RETURN(message,
+                          parse_message<execution_wire::FilterSet>(encoding, kMaxEncodedSetBytes));
+  ExecutionFilterSet set{{},
+                         {message.allowed_programs().begin(), message.allowed_programs().end()}};
+  for (const execution_wire::FilterSet::Entry& entry : message.entries()) {
+    TOCSIN_ASSIGN_OR_RETURN(bug_id, BugId::from_bytes(entry.bug_id()));
+    TOCSIN_ASSIGN_OR_RETURN(filter, decode_execution_filter(entry.filter()));
+    set.filters.emplace(bug_id, std::move(filter));
+  }
+  return set;
+}
+
+std::string describe_execution_filter(const ExecutionFilter& filter) {
+  std::string text = filter.covers_bug ? "its execution filter covers the bug\n"
+                                       : fmt::format("no execution filter covers the bug: {}\n",
+                                                     filter.limitation);
+  for (const ExecutionCheck& check : filter.checks) {
+    text += fmt::format("  {} check at {}\n", to_string(check.kind), to_string(check.location));
+  }
+  return text;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/digest.h"
+#include "common/violation.h"
+
+// An execution filter is a list of checks inside the service, at a proven bug. It is only data: a
+// check names a fixed template and a code location. It holds no instruction and no limit, and the
+// process that applies it decodes the service's code itself. So whoever forges a filter can place
+// templates, but cannot make the service run other code.
+namespace tocsin {
+
+inline constexpr std::size_t kMaxExecutionCheckCount = 64;
+inline constexpr std::size_t kMaxExecutionFilterTextBytes = 512;
+
+// The values are stored. A kind applies to the whole function at the check's location, unless it
+// names one instruction.
+enum class CheckKind : std::uint8_t {
+  // Control never leaves the function with its return address or saved registers overwritten.
+  Frame = 1,
+  // Its library copies, or these and its stores, stay below the saved registers of a Frame check.
+  StackCopies,
+  StackStores,
+  // Likewise, they stay inside the heap allocation in which they start.
+  HeapCopies,
+  HeapStores,
+  // The indirect call or jump goes to code whose address the program takes.
+  Transfer,
+  // The call or jump into generated code does not lead to data written by the next two kinds.
+  CodeEntry,
+  // The store or library copy puts data into code that is being generated.
+  CodeData,
+  // The store or library copy puts data next to generated code, and must not overwrite it.
+  CodeOverwrite,
+  // An execve that has every such function of the filter on its stack runs only programs that the
+  // service names itself.
+  CriticalCall,
+};
+
+struct ExecutionCheck {
+  CheckKind kind = CheckKind::Frame;
+  CodeAddress location;
+  // Of the function's instructions. The check applies to every build in which they are unchanged.
+  std::uint64_t code_hash = 0;
+
+  bool operator==(const ExecutionCheck&) const = default;
+};
+
+struct ExecutionFilter {
+  std::vector<ExecutionCheck> checks;
+  // The templates fit the bug, and stopped its exploit in a replica.
+  bool covers_bug = false;
+  std::string limitation;  // Why covers_bug is false. Printable ASCII.
+
+  // False for a filter that version 0.3.0 stored.
+  [[nodiscard]] bool is_derived() const { return covers_bug || !limitation.empty(); }
+  bool operator==(const ExecutionFilter&) const = default;
+};
+
+// What is applied to the processes of one service.
+struct ExecutionFilterSet {
+  std::map<BugId, ExecutionFilter> filters;
+  std::vector<std::string> allowed_programs;  // From CallPolicySettings.
+
+  bool operator==(const ExecutionFilterSet&) const = default;
+};
+
+enum class EnforcementMode : std::uint8_t {
+  Live,       // A hit fails the execve or ends the process.
+  Screening,  // A hit skips the write or the call where it can, so that the process survives.
+};
+
+enum class HitAction : std::uint8_t { EndedProcess, FailedCall, Skipped };
+
+struct ExecutionFilterHit {
+  BugId bug_id;
+  HitAction action = HitAction::EndedProcess;
+  int process_id = 0;
+  int task_id = 0;
+};
+
+[[nodiscard]] std::string_view to_string(CheckKind kind);
+[[nodiscard]] std::string_view to_string(HitAction action);
+
+// The decoders accept untrusted bytes and check every invariant.
+[[nodiscard]] Bytes encode_execution_filter(const ExecutionFilter& filter);
+[[nodiscard]] Result<ExecutionFilter> decode_execution_filter(ByteView encoding);
+[[nodiscard]] Bytes encode_execution_filter_set(const ExecutionFilterSet& set);
+[[nodiscard]] Result<ExecutionFilterSet> decode_execution_filter_set(ByteView encoding);
+
+// Returns lines of printable ASCII: the coverage, and one line for each check.
+[[nodiscard]] std::string describe_execution_filter(const ExecutionFilter& filter);
+
+}  // namespace tocsin

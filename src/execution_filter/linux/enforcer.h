@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "execution_filter/execution_filter.h"
+#include "platform/linux/process/ptrace.h"
+
+namespace tocsin {
+
+struct ReplicaSpec;
+
+struct EnforcerResponse {
+  // The stop belonged to a check: resume the task with resume_task, without a signal, and do
+  // nothing else with the event.
+  bool is_consumed = false;
+  std::optional<ExecutionFilterHit> hit;
+};
+
+// Keeps a set of execution filters applied to the traced processes of one service, live or replica,
+// and to their future children. The tracer's thread owns it, and resumes the tasks itself.
+// Invariant: after set_filters, no task runs an instruction before its process has the filters.
+class ExecutionFilterEnforcer {
+ public:
+  [[nodiscard]] static std::unique_ptr<ExecutionFilterEnforcer> create(EnforcementMode mode);
+  virtual ~ExecutionFilterEnforcer() = default;
+
+  // Replaces the filters. Code is read from the files of `build`. It interrupts task_ids, which are
+  // all running tasks, and a process is changed at its next Interrupted event. For frozen tasks,
+  // pass no ID, and give handle_event an Interrupted event for each before resuming it.
+  virtual void set_filters(const ExecutionFilterSet& filters, const ReplicaSpec& build,
+                           const std::vector<int>& task_ids) = 0;
+
+  // Call it first for every event of the service's tasks. A new task's first stop must follow its
+  // parent's NewTask event. Without filters it returns at once.
+  [[nodiscard]] virtual EnforcerResponse handle_event(const TaskEvent& event) = 0;
+
+  // True until every process that can run has been changed.
+  [[nodiscard]] virtual bool is_update_pending() const = 0;
+  // The filters that do not fit the build or that some process lacks, with the reason.
+  [[nodiscard]] virtual const std::map<BugId, std::string>& get_failures() const = 0;
+};
+
+}  // namespace tocsin
