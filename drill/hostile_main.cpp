@@ -103,6 +103,10 @@ void run_hostile_peer(const HostileOptions& options) {
       .on_message =
           [&](HostIndex peer, ByteView message) {
             node.handle_message(peer, message, get_current_time());
+          },
+      .on_datagram =
+          [&](std::optional<HostIndex> sender, ByteView payload) {
+            node.handle_datagram(sender, payload, get_current_time());
           }};
   require_success(
       network.start(std::move(handlers), [&] { node.handle_timer(get_current_time()); }));

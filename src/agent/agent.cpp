@@ -28,6 +28,7 @@ Result<Config> load_reloadable_config(const Config& current) {
       {"data_directory", config.data_directory == current.data_directory},
       {"key_file", config.key_file == current.key_file},
       {"listen", config.listen == current.listen},
+      {"dscp", config.dscp == current.dscp},
       {"control_socket", config.control_socket == current.control_socket},
       {"guard_socket", config.guard_socket == current.guard_socket},
       {"supervisor_socket_directory",
@@ -58,8 +59,8 @@ Agent::Agent(asio::io_context& io_context, Config config, HostIdentity identity,
       lease_timer_(io_context) {}
 
 Result<> Agent::start(CompletionHandler handler) {
-  TOCSIN_RETURN_IF_ERROR(network_.start(make_transport_handlers(),
-                                        [this] { node_.handle_timer(get_current_time()); }));
+  TOCSIN_RETURN_IF_ERROR(network_.start(
+      make_transport_handlers(), [this] { node_.handle_timer(get_current_time()); }, config_.dscp));
   configure_services(config_, std::move(handler));
 
   TOCSIN_ASSIGN_OR_RETURN(entries, archive_.list_entries());
@@ -132,6 +133,9 @@ TransportHandlers Agent::make_transport_handlers() {
       spdlog::warn("invalid message from peer={}: {}",
                    network_.get_identity().roster->get_host(peer).name, result.error().message);
     }
+  };
+  handlers.on_datagram = [this](std::optional<HostIndex> sender, ByteView payload) {
+    node_.handle_datagram(sender, payload, get_current_time());
   };
   handlers.on_warning = [](const std::string& warning) { spdlog::warn("{}", warning); };
   return handlers;

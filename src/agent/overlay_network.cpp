@@ -21,10 +21,11 @@ std::shared_ptr<const overlay::Membership> make_membership(const Roster& roster)
 OverlayNetwork::OverlayNetwork(asio::io_context& io_context, HostIdentity identity)
     : io_context_(io_context), identity_(std::move(identity)), timer_(io_context) {}
 
-Result<> OverlayNetwork::start(TransportHandlers handlers, std::function<void()> on_timer) {
+Result<> OverlayNetwork::start(TransportHandlers handlers, std::function<void()> on_timer,
+                               std::uint8_t dscp) {
   TOCSIN_ASSIGN_OR_RETURN(transport,
                           Transport::start(io_context_, identity_.listen_endpoint, identity_.key,
-                                           identity_.roster, std::move(handlers)));
+                                           identity_.roster, std::move(handlers), {.dscp = dscp}));
   transport_ = std::move(transport);
   on_timer_ = std::move(on_timer);
   return {};

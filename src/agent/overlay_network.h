@@ -19,7 +19,8 @@ class OverlayNetwork final : public overlay::NetworkEnvironment {
   OverlayNetwork(asio::io_context& io_context, HostIdentity identity);
 
   // Listens for peers. Must succeed before any other call.
-  [[nodiscard]] Result<> start(TransportHandlers handlers, std::function<void()> on_timer);
+  [[nodiscard]] Result<> start(TransportHandlers handlers, std::function<void()> on_timer,
+                               std::uint8_t dscp = 0);
 
   // Fails, and changes nothing, if the host's key is not in `roster`.
   [[nodiscard]] Result<> set_roster(std::shared_ptr<const Roster> roster);
@@ -32,8 +33,9 @@ class OverlayNetwork final : public overlay::NetworkEnvironment {
   void send_message(HostIndex peer, ByteView message) override {
     transport_->send_message(peer, message);
   }
-  void send_datagram(HostIndex /*peer*/, ByteView /*payload*/,
-                     DatagramSecurity /*security*/) override {}
+  void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) override {
+    transport_->send_datagram(peer, payload, security);
+  }
   std::size_t get_queued_bytes(HostIndex peer) override {
     return transport_->get_queued_bytes(peer);
   }

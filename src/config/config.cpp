@@ -40,9 +40,7 @@ void validate_service_is_unique(TableReader& reader, const ServiceConfig& servic
       }
     }
   };
-  if (service.guard.protocol == Protocol::Tcp) {
-    check_endpoint(config.listen, "the agent's listener for peers");
-  }
+  check_endpoint(config.listen, "the agent's listener for peers");
   for (const ServiceConfig& other_service : config.services) {
     if (other_service.name == service.name) {
       reader.report_error("name", "another service has this name");
@@ -62,6 +60,7 @@ void read_config(TableReader& reader, Config& config) {
   reader.read_parsed("roster_file", config.roster_file, parse_path);
   reader.read_parsed("operator_key", config.operator_key, PublicKey::parse);
   reader.read_parsed("listen", config.listen, parse_endpoint);
+  reader.read_integer("dscp", config.dscp, 0, 63);
   config.control_socket = config.data_directory / kControlSocketName;
   reader.read_parsed("control_socket", config.control_socket, parse_path);
   reader.read_parsed("guard_socket", config.guard_socket, parse_path);

@@ -40,6 +40,7 @@ struct Config {
   Path roster_file;
   PublicKey operator_key;
   std::optional<Endpoint> listen;  // For peers. HostIdentity::listen_endpoint applies the default.
+  std::uint8_t dscp = 40;  // Of packets to peers. This is CS5, the signalling class of RFC 4594.
   Path control_socket;
   std::optional<Path> guard_socket;  // Of a guard in its own unit. Without it the agent spawns one.
   Path supervisor_socket_directory;

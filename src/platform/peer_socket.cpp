@@ -48,6 +48,12 @@ void tune_peer_socket(int descriptor) {
   set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+void set_dscp(int descriptor, int dscp) {
+  // An IPv6 socket needs both options, because it may carry IPv4 too.
+  set_option(descriptor, IPPROTO_IP, IP_TOS, dscp << 2);
+  set_option(descriptor, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
+}
+
 void defer_source_port_selection(int descriptor) {
   set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
 }

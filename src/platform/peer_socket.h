@@ -6,6 +6,10 @@ namespace tocsin {
 // listen; accepted sockets inherit the options. Options that the kernel lacks are skipped.
 void tune_peer_socket(int descriptor);
 
+// Marks the packets of an IPv4 or IPv6 socket with a differentiated services code point, 0..63.
+// Accepted sockets inherit it.
+void set_dscp(int descriptor, int dscp);
+
 // Lets bind choose only the source address, so that connect can share ports between destinations.
 void defer_source_port_selection(int descriptor);
 

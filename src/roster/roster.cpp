@@ -222,10 +222,14 @@ std::uint16_t Roster::get_site_index(HostIndex index) const {
 }
 
 std::optional<HostIndex> Roster::find_host(const PublicKey& public_key) const {
+  return find_host_by_prefix(public_key.get_bytes());
+}
+
+std::optional<HostIndex> Roster::find_host_by_prefix(ByteView prefix) const {
   const auto match = std::lower_bound(
-      indexes_by_key_.begin(), indexes_by_key_.end(), public_key.get_bytes(),
+      indexes_by_key_.begin(), indexes_by_key_.end(), prefix,
       [this](HostIndex index, ByteView key) { return get_public_key_bytes(index) < key; });
-  if (match == indexes_by_key_.end() || get_public_key_bytes(*match) != public_key.get_bytes()) {
+  if (match == indexes_by_key_.end() || !get_public_key_bytes(*match).starts_with(prefix)) {
     return std::nullopt;
   }
   return *match;

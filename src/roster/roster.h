@@ -67,6 +67,8 @@ class Roster {
   [[nodiscard]] std::uint16_t get_site_index(HostIndex index) const;
   // Logarithmic in the host count.
   [[nodiscard]] std::optional<HostIndex> find_host(const PublicKey& public_key) const;
+  // The host with the lowest public key that starts with `prefix`.
+  [[nodiscard]] std::optional<HostIndex> find_host_by_prefix(ByteView prefix) const;
   // Like find_host, with an error that names the key and the roster version.
   [[nodiscard]] Result<HostIndex> get_host_index(const PublicKey& public_key) const;
 

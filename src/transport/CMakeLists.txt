@@ -1,1 +1,2 @@
-tocsin_add_library(transport DEPENDS tocsin_roster OpenSSL::SSL)
+pkg_check_modules(SODIUM REQUIRED IMPORTED_TARGET GLOBAL libsodium)
+tocsin_add_library(transport DEPENDS tocsin_roster OpenSSL::SSL PkgConfig::SODIUM)

@@ -32,6 +32,7 @@ void Link::start_dial(const asio::ip::address& source_address) {
   socket_.open(peer_.endpoint.protocol(), error);
   if (!error) {
     tune_peer_socket(socket_.native_handle());
+    set_dscp(socket_.native_handle(), context_->limits.dscp);
     const tcp::endpoint source(source_address, 0);
     if (!source_address.is_unspecified() && source.protocol() == peer_.endpoint.protocol()) {
       defer_source_port_selection(socket_.native_handle());

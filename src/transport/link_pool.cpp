@@ -52,6 +52,7 @@ Result<> LinkPool::start_listening(const Endpoint& endpoint) {
     const tcp::endpoint local_endpoint(asio::ip::make_address(endpoint.address), endpoint.port);
     acceptor_.open(local_endpoint.protocol());
     tune_peer_socket(acceptor_.native_handle());
+    set_dscp(acceptor_.native_handle(), context_->limits.dscp);
     acceptor_.bind(local_endpoint);
     acceptor_.listen();
     listen_endpoint_ = acceptor_.local_endpoint();

@@ -32,27 +32,35 @@ Result<std::unique_ptr<Transport>> Transport::start(asio::io_context& io_context
                                                     const TransportLimits& limits) {
   TOCSIN_RETURN_IF_ERROR(roster->get_host_index(host_key.get_public_key()));
   TOCSIN_ASSIGN_OR_RETURN(tls_context, TlsContext::create(host_key));
+  TOCSIN_ASSIGN_OR_RETURN(cipher, DatagramCipher::create(host_key, roster));
   auto context = std::make_shared<LinkContext>();
   context->limits = limits;
   context->tls_context = std::move(tls_context);
   auto transport =
       std::make_unique<RosterTransport>(io_context, std::move(context), host_key.get_public_key(),
-                                        std::move(roster), std::move(handlers));
+                                        std::move(roster), std::move(handlers), std::move(cipher));
   TOCSIN_RETURN_IF_ERROR(transport->start_listening(listen_endpoint));
   return transport;
 }
 
 RosterTransport::RosterTransport(asio::io_context& io_context, std::shared_ptr<LinkContext> context,
                                  const PublicKey& own_key, std::shared_ptr<const Roster> roster,
-                                 TransportHandlers handlers)
+                                 TransportHandlers handlers, DatagramCipher cipher)
     : io_context_(io_context),
       context_(std::move(context)),
       own_key_(own_key),
       roster_(std::move(roster)),
       handlers_(std::move(handlers)),
       own_hello_{.incarnation = generate_random_uint64()},
-      link_pool_(io_context, context_) {
+      link_pool_(io_context, context_),
+      datagram_port_(std::make_shared<DatagramPort>(io_context, std::move(cipher),
+                                                    context_->limits.dscp, handlers_.on_datagram)) {
   context_->owner = this;
+}
+
+Result<> RosterTransport::start_listening(const Endpoint& endpoint) {
+  TOCSIN_RETURN_IF_ERROR(link_pool_.start_listening(endpoint));
+  return datagram_port_->start_listening(get_listen_endpoint());
 }
 
 void RosterTransport::connect_peer(HostIndex index) {
@@ -100,8 +108,16 @@ bool RosterTransport::is_delivery_stalled(HostIndex index) const {
   return link && link->is_delivery_stalled();
 }
 
+void RosterTransport::send_datagram(HostIndex index, ByteView payload, DatagramSecurity security) {
+  const auto entry = peers_.find(get_key(index));
+  datagram_port_->send_datagram(
+      index, entry == peers_.end() ? std::nullopt : entry->second.observed_address, payload,
+      security);
+}
+
 void RosterTransport::set_roster(std::shared_ptr<const Roster> roster) {
   roster_ = std::move(roster);
+  datagram_port_->set_roster(roster_);
   for (auto& [key, peer] : std::exchange(peers_, {})) {
     discard_link(peer.dial);
     discard_link(peer.candidate);
@@ -134,6 +150,7 @@ TransportStatus RosterTransport::get_status() const {
   const TimePoint current_time = get_current_time();
   TransportStatus status = context_->counters;
   status.link_count = list_connected_peers().size();
+  status.datagrams = datagram_port_->get_counters();
   status.is_key_cloned = current_time < cloned_key_deadline_;
   status.recent_warnings = warning_log_.list_recent_warnings(current_time);
   return status;

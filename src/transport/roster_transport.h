@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "transport/datagram_port.h"
 #include "transport/link_pool.h"
 #include "transport/transport.h"
 #include "transport/warning_log.h"
@@ -17,16 +18,15 @@ class RosterTransport final : public Transport, private LinkOwner {
  public:
   RosterTransport(asio::io_context& io_context, std::shared_ptr<LinkContext> context,
                   const PublicKey& own_key, std::shared_ptr<const Roster> roster,
-                  TransportHandlers handlers);
-  [[nodiscard]] Result<> start_listening(const Endpoint& endpoint) {
-    return link_pool_.start_listening(endpoint);
-  }
+                  TransportHandlers handlers, DatagramCipher cipher);
+  [[nodiscard]] Result<> start_listening(const Endpoint& endpoint);
 
   void connect_peer(HostIndex index) override;
   void disconnect_peer(HostIndex index) override;
   bool send_message(HostIndex index, ByteView message) override;
   [[nodiscard]] std::size_t get_queued_bytes(HostIndex index) const override;
   [[nodiscard]] bool is_delivery_stalled(HostIndex index) const override;
+  void send_datagram(HostIndex index, ByteView payload, DatagramSecurity security) override;
   void set_roster(std::shared_ptr<const Roster> roster) override;
   [[nodiscard]] std::vector<HostIndex> list_connected_peers() const override;
   [[nodiscard]] Endpoint get_listen_endpoint() const override;
@@ -81,6 +81,7 @@ class RosterTransport final : public Transport, private LinkOwner {
   WarningLog warning_log_;
   TimePoint cloned_key_deadline_;
   LinkPool link_pool_;
+  std::shared_ptr<DatagramPort> datagram_port_;
 };
 
 }  // namespace tocsin

@@ -6,10 +6,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/datagram.h"
 #include "common/endpoint.h"
 #include "common/result.h"
 #include "common/time.h"
@@ -37,7 +39,11 @@ struct TransportLimits {
   Duration clone_probe_timeout = std::chrono::milliseconds(750);
   // After a peer reports that another agent uses our key, dials to it fail locally for this long.
   Duration clone_backoff = std::chrono::seconds(30);
+  std::uint8_t dscp = 0;  // The differentiated services code point of every packet, 0..63.
 };
+
+// `sender` is absent for DatagramSecurity::Plain. `payload` is valid only during the call.
+using DatagramHandler = std::function<void(std::optional<HostIndex> sender, ByteView payload)>;
 
 // Handlers run on the event loop, never inside a call to the Transport, and may call it.
 // For each peer, on_message occurs only between on_connected and on_disconnected.
@@ -48,9 +54,16 @@ struct TransportHandlers {
   std::function<void(HostIndex, const std::string& reason)> on_disconnected;
   // `message` is valid only during the call.
   std::function<void(HostIndex, ByteView message)> on_message;
+  DatagramHandler on_datagram;  // Optional.
   // Optional. A condition for the operator's log: a malformed peer message, an unknown or cloned
   // key, a changed address. Deduplicated and rate-limited.
   std::function<void(const std::string& warning)> on_warning;
+};
+
+struct DatagramCounters {
+  std::uint64_t sent_bytes = 0;  // UDP payload.
+  std::uint64_t received_bytes = 0;
+  std::uint64_t rejected_count = 0;  // Malformed or not authentic.
 };
 
 struct TransportStatus {
@@ -61,11 +74,13 @@ struct TransportStatus {
   std::uint64_t protocol_error_count = 0;
   std::uint64_t sent_bytes = 0;  // TCP payload, including TLS overhead.
   std::uint64_t received_bytes = 0;
+  DatagramCounters datagrams;
   bool is_key_cloned = false;  // Within clone_backoff, a peer saw another agent with our key.
   std::vector<std::string> recent_warnings;  // At most 16, from the last ten minutes.
 };
 
-// Ordered message links to roster hosts, over mutually authenticated TLS 1.3. Not thread-safe.
+// Ordered message links to roster hosts, over mutually authenticated TLS 1.3, and UDP datagrams on
+// the same port. Not thread-safe.
 //
 // A peer is identified by its roster key alone: certificates' dates and names, and the peer's
 // address, are not checked. Invariants:
@@ -96,6 +111,10 @@ class Transport {
   [[nodiscard]] virtual std::size_t get_queued_bytes(HostIndex peer) const = 0;
   // True if TCP is still connecting to the peer, or has timed out since the last acknowledgement.
   [[nodiscard]] virtual bool is_delivery_stalled(HostIndex peer) const = 0;
+
+  // Needs no link, and may be lost. `payload` has 1..kMaxDatagramBytes bytes. Inside on_datagram, a
+  // reply to the sender goes to the address that it sent from.
+  virtual void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) = 0;
 
   // Keeps established links by key, and from now on uses the indexes of `roster`. Closes the links
   // of removed keys and cancels all dials, without on_disconnected.

@@ -1,0 +1,136 @@
+#include "transport/datagram_port.h"
+
+#include <asio/post.hpp>
+#include <cassert>
+
+#include "platform/clock.h"
+#include "platform/peer_socket.h"
+#include "transport/link_pool.h"
+
+namespace tocsin {
+namespace {
+
+constexpr char kPlainType = 1;
+constexpr char kSealedType = 2;
+constexpr int kMaxBatchSize = 64;
+constexpr int kSocketBufferBytes = 1 << 20;  // The kernel may grant less.
+
+}  // namespace
+
+DatagramPort::DatagramPort(asio::io_context& io_context, DatagramCipher cipher, std::uint8_t dscp,
+                           DatagramHandler handler)
+    : ipv4_socket_(io_context),
+      ipv6_socket_(io_context),
+      cipher_(std::move(cipher)),
+      dscp_(dscp),
+      handler_(std::move(handler)) {}
+
+Result<> DatagramPort::start_listening(const Endpoint& endpoint) {
+  const std::error_code error =
+      open_socket({asio::ip::make_address(endpoint.address), endpoint.port});
+  if (!error) return {};
+  return make_error("cannot listen for peers' UDP datagrams on listen=\"{}\": {}",
+                    to_string(endpoint), error.message());
+}
+
+void DatagramPort::set_roster(std::shared_ptr<const Roster> roster) {
+  current_sender_.reset();
+  cipher_.set_roster(std::move(roster));
+}
+
+void DatagramPort::send_datagram(HostIndex peer, const std::optional<Endpoint>& observed_address,
+                                 ByteView payload, DatagramSecurity security) {
+  assert(!payload.empty() && payload.size() <= kMaxDatagramBytes);
+  std::error_code error;
+  SocketAddress destination;
+  if (current_sender_ && current_sender_->first == peer) {
+    destination = current_sender_->second;
+  } else {
+    const Endpoint address = observed_address.value_or(cipher_.get_roster().get_host(peer).address);
+    destination = {asio::ip::make_address(address.address, error), address.port};
+  }
+  Socket& socket = get_socket(destination);
+  if (error || (!socket.is_open() && open_socket({destination.protocol(), 0}))) return;
+
+  output_.assign(1, security == DatagramSecurity::Plain ? kPlainType : kSealedType);
+  if (security == DatagramSecurity::Plain) {
+    output_.append(payload);
+  } else if (!cipher_.seal_payload(peer, payload, output_)) {
+    return;
+  }
+  counters_.sent_bytes += socket.send_to(asio::buffer(output_), destination, 0, error);
+}
+
+DatagramPort::Socket& DatagramPort::get_socket(const SocketAddress& address) {
+  return address.address().is_v4() ? ipv4_socket_ : ipv6_socket_;
+}
+
+std::error_code DatagramPort::open_socket(const SocketAddress& local_address) {
+  Socket& socket = get_socket(local_address);
+  std::error_code error;
+  std::error_code ignored_error;
+  socket.open(local_address.protocol(), error);
+  if (!error) socket.non_blocking(true, error);
+  if (!error) socket.bind(local_address, error);
+  if (error) {
+    socket.close(ignored_error);
+    return error;
+  }
+  socket.set_option(asio::socket_base::receive_buffer_size(kSocketBufferBytes), ignored_error);
+  socket.set_option(asio::socket_base::send_buffer_size(kSocketBufferBytes), ignored_error);
+  set_dscp(socket.native_handle(), dscp_);
+  receive_next_datagram(socket);
+  return {};
+}
+
+void DatagramPort::receive_next_datagram(Socket& socket) {
+  socket.async_wait(Socket::wait_read,
+                    [weak_self = weak_from_this(), &socket](const std::error_code& /*error*/) {
+                      if (const auto self = weak_self.lock())
+                        self->receive_pending_datagrams(socket);
+                    });
+}
+
+void DatagramPort::receive_pending_datagrams(Socket& socket) {
+  std::array<char, 2048> buffer;
+  for (int count = 0; count < kMaxBatchSize; ++count) {
+    SocketAddress source;
+    std::error_code error;
+    const std::size_t size = socket.receive_from(asio::buffer(buffer), source, 0, error);
+    if (error == asio::error::would_block) return receive_next_datagram(socket);
+    // Windows reports an ICMP error for an earlier datagram here.
+    if (error) continue;
+    counters_.received_bytes += size;
+    if (!dispatch_datagram({buffer.data(), size}, source)) ++counters_.rejected_count;
+  }
+  asio::post(socket.get_executor(), [weak_self = weak_from_this(), &socket] {
+    if (const auto self = weak_self.lock()) self->receive_pending_datagrams(socket);
+  });
+}
+
+bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& source) {
+  if (datagram.size() < 2 || !handler_) return false;
+  const ByteView body = datagram.substr(1);
+  if (datagram[0] == kPlainType && body.size() <= kMaxDatagramBytes) {
+    handler_(std::nullopt, body);
+    return true;
+  }
+  const auto sender = datagram[0] == kSealedType ? cipher_.find_sender(body) : std::nullopt;
+  if (!sender || (!cipher_.has_shared_key(*sender) && !take_derivation_token(*sender, source)) ||
+      !cipher_.open_datagram(*sender, body, payload_) || payload_.size() > kMaxDatagramBytes) {
+    return false;
+  }
+  current_sender_.emplace(*sender, source);
+  handler_(sender, payload_);
+  current_sender_.reset();
+  return true;
+}
+
+bool DatagramPort::take_derivation_token(HostIndex sender, const SocketAddress& source) {
+  const bool is_listed = make_peer_endpoint(source.address(), source.port()) ==
+                         cipher_.get_roster().get_host(sender).address;
+  return is_listed ? listed_source_budget_.try_take_tokens(get_current_time())
+                   : other_source_budget_.try_take_tokens(get_current_time());
+}
+
+}  // namespace tocsin

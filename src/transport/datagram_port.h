@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <asio/ip/udp.hpp>
+#include <memory>
+#include <optional>
+
+#include "common/token_bucket.h"
+#include "transport/datagram_cipher.h"
+#include "transport/transport.h"
+
+namespace tocsin {
+
+// Exchanges datagrams with roster hosts on the peer port. Not thread-safe.
+//
+// A UDP payload starts with 1 for DatagramSecurity::Plain, or 2 for what DatagramCipher seals. Junk
+// gets no reply and no log entry. It costs one authentication at most, and reading yields to other
+// events after every 64 datagrams.
+class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
+ public:
+  DatagramPort(asio::io_context& io_context, DatagramCipher cipher, std::uint8_t dscp,
+               DatagramHandler handler);
+
+  [[nodiscard]] Result<> start_listening(const Endpoint& endpoint);
+  void set_roster(std::shared_ptr<const Roster> roster);
+  // While the handler runs for a datagram of `peer`, the destination is that datagram's source.
+  // Otherwise it is `observed_address`, or else the roster's address.
+  void send_datagram(HostIndex peer, const std::optional<Endpoint>& observed_address,
+                     ByteView payload, DatagramSecurity security);
+
+  [[nodiscard]] const DatagramCounters& get_counters() const { return counters_; }
+
+ private:
+  using Socket = asio::ip::udp::socket;
+  using SocketAddress = asio::ip::udp::endpoint;
+
+  Socket& get_socket(const SocketAddress& address);
+  std::error_code open_socket(const SocketAddress& local_address);
+  void receive_next_datagram(Socket& socket);
+  void receive_pending_datagrams(Socket& socket);
+  [[nodiscard]] bool dispatch_datagram(ByteView datagram, const SocketAddress& source);
+  [[nodiscard]] bool take_derivation_token(HostIndex sender, const SocketAddress& source);
+
+  // The socket of the family that the host does not listen on opens on first use.
+  Socket ipv4_socket_;
+  Socket ipv6_socket_;
+  DatagramCipher cipher_;
+  std::uint8_t dscp_;
+  DatagramHandler handler_;
+  DatagramCounters counters_;
+  std::optional<std::pair<HostIndex, SocketAddress>> current_sender_;
+  // Key derivations for inbound datagrams: from the named sender's roster address, and from others.
+  TokenBucket<1024, 1> listed_source_budget_;
+  TokenBucket<256, 10> other_source_budget_;
+  Bytes output_;
+  Bytes payload_;
+};
+
+}  // namespace tocsin
