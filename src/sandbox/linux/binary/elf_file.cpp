@@ -26,6 +26,25 @@ std::optional<GElf_Phdr> ElfFile::find_segment(std::uint32_t type) const {
   return std::nullopt;
 }
 
+std::optional<GElf_Shdr> ElfFile::find_section(std::string_view name) const {
+  std::size_t names_index = 0;
+  if (elf_getshdrstrndx(get_handle(), &names_index) != 0) return std::nullopt;
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(get_handle(), section)) != nullptr;) {
+    GElf_Shdr header{};
+    gelf_getshdr(section, &header);
+    const char* const section_name = elf_strptr(get_handle(), names_index, header.sh_name);
+    if (section_name != nullptr && section_name == name) return header;
+  }
+  return std::nullopt;
+}
+
+ByteView ElfFile::get_content(std::uint64_t file_offset, std::uint64_t length) const {
+  std::size_t file_bytes = 0;
+  const char* const content = elf_rawfile(get_handle(), &file_bytes);
+  if (content == nullptr || file_offset > file_bytes) return {};
+  return ByteView(content, file_bytes).substr(file_offset, length);
+}
+
 std::string ElfFile::read_interpreter() const {
   const auto segment = find_segment(PT_INTERP);
   if (!segment) return {};

@@ -18,6 +18,9 @@ class ElfFile {
   [[nodiscard]] Elf* get_handle() const { return handle_.get(); }
   // Returns the first program header of a PT_* type.
   [[nodiscard]] std::optional<GElf_Phdr> find_segment(std::uint32_t type) const;
+  [[nodiscard]] std::optional<GElf_Shdr> find_section(std::string_view name) const;
+  // Returns the part of the range that the file holds.
+  [[nodiscard]] ByteView get_content(std::uint64_t file_offset, std::uint64_t length) const;
   // Returns the dynamic loader's path, which is empty for a static executable or a library.
   [[nodiscard]] std::string read_interpreter() const;
 

@@ -1,15 +1,11 @@
 #include "sandbox/linux/binary/stack_unwinder.h"
 
 #include <dwarf.h>
-#include <elfutils/libdw.h>
 
 #include <array>
-#include <cstdlib>
-#include <cstring>
 #include <span>
 
 #include "platform/linux/io/open_file.h"
-#include "sandbox/linux/binary/elf_file.h"
 
 namespace tocsin {
 namespace {
@@ -83,73 +79,19 @@ std::optional<DwarfRegisters> apply_frame_rules(int task_id, Dwarf_Frame* frame,
   return caller;
 }
 
+std::optional<DwarfRegisters> unwind_frame(int task_id, const FrameTable::Rules& rules,
+                                           DwarfRegisters registers, StackFrame& layout) {
+  if (rules) return apply_frame_rules(task_id, rules.get(), registers, layout);
+  // glibc's clone has no frame information around its syscall; it is a leaf function there.
+  registers[kInstructionPointer] = read_task_word(task_id, registers[kStackPointer]).value_or(0);
+  registers[kStackPointer] += sizeof(std::uint64_t);
+  return registers;
+}
+
 }  // namespace
 
-class StackUnwinder::FrameTable {
- public:
-  explicit FrameTable(ElfFile file)
-      : file_(std::move(file)),
-        table_(dwarf_getcfi_elf(file_.get_handle()), dwarf_cfi_end),
-        link_address_(file_.find_segment(PT_LOAD).value_or(GElf_Phdr{}).p_vaddr & ~0xfffULL) {}
-
-  [[nodiscard]] std::optional<DwarfRegisters> unwind_frame(int task_id, std::uint64_t module_offset,
-                                                           DwarfRegisters registers,
-                                                           StackFrame& layout) const {
-    Dwarf_Frame* frame = nullptr;
-    if (dwarf_cfi_addrframe(table_.get(), link_address_ + module_offset, &frame) != 0) {
-      // glibc's clone has no frame information around its syscall; it is a leaf function there.
-      registers[kInstructionPointer] =
-          read_task_word(task_id, registers[kStackPointer]).value_or(0);
-      registers[kStackPointer] += sizeof(std::uint64_t);
-      return registers;
-    }
-    const std::unique_ptr<Dwarf_Frame, decltype(&std::free)> owner(frame, std::free);
-    return apply_frame_rules(task_id, frame, registers, layout);
-  }
-
-  // libdw reports only the range of one rule, so this searches the table of .eh_frame_hdr, in the
-  // encoding that all x86-64 linkers use. Returns module offsets, or two zeros.
-  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> find_function(
-      std::uint64_t module_offset) const {
-    constexpr std::int32_t kHeader = 1 | (DW_EH_PE_pcrel | DW_EH_PE_sdata4) << 8 |
-                                     DW_EH_PE_udata4 << 16 |
-                                     (DW_EH_PE_datarel | DW_EH_PE_sdata4) << 24;
-    const std::optional<GElf_Phdr> segment = file_.find_segment(PT_GNU_EH_FRAME);
-    std::size_t image_bytes = 0;
-    const char* const image = elf_rawfile(file_.get_handle(), &image_bytes);
-    if (!segment || image == nullptr) return {};
-    const auto load_field = [&](std::int64_t offset) -> std::int64_t {
-      std::int32_t value = 0;
-      const std::uint64_t position = segment->p_offset + offset;
-      if (position <= image_bytes - sizeof(value))
-        std::memcpy(&value, image + position, sizeof(value));
-      return value;
-    };
-    if (load_field(0) != kHeader) return {};
-    // All fields are relative to the segment. Entry i is the start of a function and its record.
-    const std::uint64_t base = segment->p_vaddr - link_address_;
-    std::int64_t first = 0;
-    for (std::int64_t last = load_field(8); last - first > 1;) {
-      const std::int64_t middle = (first + last) / 2;
-      (base + load_field(12 + 8 * middle) <= module_offset ? first : last) = middle;
-    }
-    const std::uint64_t begin = base + load_field(12 + 8 * first);
-    const std::uint64_t length = load_field(load_field(16 + 8 * first) + 12);
-    if (module_offset - begin >= length) return {};
-    return {begin, begin + length};
-  }
-
- private:
-  ElfFile file_;
-  std::unique_ptr<Dwarf_CFI, decltype(&dwarf_cfi_end)> table_;
-  std::uint64_t link_address_;
-};
-
-StackUnwinder::StackUnwinder() = default;
-StackUnwinder::~StackUnwinder() = default;
-
-const StackUnwinder::FrameTable* StackUnwinder::find_frame_table(int task_id,
-                                                                 const std::string& path) {
+const FrameTable* StackUnwinder::find_frame_table(int task_id, const std::string& path) {
+  if (find_table_) return find_table_(path);
   if (tables_by_path_.size() >= kMaxCachedTableCount) tables_by_path_.clear();
   std::unique_ptr<FrameTable>& table = tables_by_path_[path];
   if (table) return table.get();
@@ -178,7 +120,7 @@ std::vector<StackFrame> StackUnwinder::list_frames(int task_id, const Registers&
     if (stop_outside_runtime && !modules.is_runtime_library(address)) break;
     const FrameTable* table = find_frame_table(task_id, module->path);
     if (table == nullptr) break;
-    frame = table->unwind_frame(task_id, module_offset, *frame, frames.back());
+    frame = unwind_frame(task_id, table->find_rules(module_offset), *frame, frames.back());
   }
   return frames;
 }

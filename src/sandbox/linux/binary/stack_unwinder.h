@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "common/violation.h"
+#include "sandbox/linux/binary/frame_table.h"
 #include "sandbox/linux/binary/module_map.h"
 
 namespace tocsin {
@@ -26,8 +28,12 @@ struct StackFrame {
 // keep. It caches up to 64 parsed files by path, so one unwinder serves the replicas of one build.
 class StackUnwinder {
  public:
-  StackUnwinder();
-  ~StackUnwinder();
+  // Returns null for an unknown path.
+  using TableSource = std::function<const FrameTable*(const std::string& path)>;
+
+  StackUnwinder() = default;
+  // For a live service, whose paths may name other files by now.
+  explicit StackUnwinder(TableSource find_table) : find_table_(std::move(find_table)) {}
 
   // Returns frames from the innermost, as far as they can be recovered. With stop_outside_runtime
   // the first frame outside the runtime libraries is the last.
@@ -40,9 +46,9 @@ class StackUnwinder {
                                            const ModuleMap& modules);
 
  private:
-  class FrameTable;
   const FrameTable* find_frame_table(int task_id, const std::string& path);
 
+  TableSource find_table_;
   std::map<std::string, std::unique_ptr<FrameTable>> tables_by_path_;
 };
 

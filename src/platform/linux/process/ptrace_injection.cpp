@@ -1,0 +1,108 @@
+#include "platform/linux/process/ptrace_injection.h"
+
+#include <fcntl.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+#include <tuple>
+
+#include "platform/linux/process/process_control.h"
+#include "platform/linux/process/procfs.h"
+
+namespace tocsin {
+namespace {
+
+constexpr int kSyscallStopStatus = SIGTRAP | 0x80;
+constexpr Duration kPollInterval = std::chrono::microseconds(10);
+
+}  // namespace
+
+SyscallInjector::SyscallInjector(int task_id, std::uint64_t syscall_address)
+    : task_id_(task_id),
+      syscall_address_(syscall_address),
+      saved_registers_(read_registers(task_id)),
+      must_poll_(is_thread_of_process(task_id, task_id) &&
+                 read_status_number(task_id, "Threads") != 1) {
+  const std::uint64_t all_signals = UINT64_MAX;
+  ptrace(PTRACE_GETSIGMASK, task_id, sizeof(saved_signal_mask_), &saved_signal_mask_);
+  ptrace(PTRACE_SETSIGMASK, task_id, sizeof(all_signals), &all_signals);
+}
+
+SyscallInjector::~SyscallInjector() {
+  if (!saved_registers_) return;
+  // The kernel restarts an interrupted syscall after this kind of stop, but not after a syscall
+  // stop.
+  interrupt_task(task_id_);
+  if (resume_until_stop(ResumeMode::Continue) == 0) return;
+  write_registers(task_id_, *saved_registers_);
+  ptrace(PTRACE_SETSIGMASK, task_id_, sizeof(saved_signal_mask_), &saved_signal_mask_);
+  if (has_suppressed_stop_signal_) signal_process(task_id_, SIGSTOP);
+}
+
+int SyscallInjector::resume_until_stop(ResumeMode mode) {
+  resume_task(task_id_, mode);
+  const int peek_flags = WSTOPPED | WEXITED | WNOWAIT | __WALL | (must_poll_ ? WNOHANG : 0);
+  while (true) {
+    siginfo_t info{};
+    if (TEMP_FAILURE_RETRY(waitid(P_PID, task_id_, &info, peek_flags)) != 0) break;
+    if (info.si_pid == 0) {
+      if (read_task_state(task_id_) == 'Z') break;
+      std::this_thread::sleep_for(kPollInterval);
+      continue;
+    }
+    if (info.si_code != CLD_TRAPPED) break;
+    const int status = info.si_status;
+    waitid(P_PID, task_id_, &info, WSTOPPED | WNOHANG | __WALL);
+    has_suppressed_stop_signal_ |= (status & 0xff) == SIGSTOP;
+    return status;
+  }
+  saved_registers_.reset();
+  return 0;
+}
+
+std::int64_t SyscallInjector::run_syscall(const SystemCall& call) {
+  if (!saved_registers_) return -ESRCH;
+  Registers registers = *saved_registers_;
+  registers.rip = syscall_address_;
+  registers.rax = call.number;
+  registers.orig_rax = ~0ULL;
+  std::tie(registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9) =
+      std::tuple_cat(call.arguments);
+  write_registers(task_id_, registers);
+  for (int syscall_stop_count = 0; syscall_stop_count < 2;) {
+    const int status = resume_until_stop(ResumeMode::StopAtSyscall);
+    if (status == 0) return -ESRCH;
+    if (status == SIGSEGV || status == SIGILL || status == SIGBUS) return -EFAULT;
+    syscall_stop_count += status == kSyscallStopStatus ? 1 : 0;
+  }
+  const std::optional<Registers> result = read_registers(task_id_);
+  return result ? static_cast<std::int64_t>(result->rax) : -ESRCH;
+}
+
+bool overwrite_task_memory(int task_id, std::uint64_t address, ByteView content) {
+  constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+  // The file is faster for more than a few words, but /proc may be read-only.
+  if (content.size() > 8 * kWordBytes) {
+    const FileDescriptor memory(
+        open(fmt::format("/proc/{}/mem", task_id).c_str(), O_WRONLY | O_CLOEXEC));
+    if (pwrite(memory.get(), content.data(), content.size(), static_cast<off_t>(address)) ==
+        std::ssize(content)) {
+      return true;
+    }
+  }
+  while (!content.empty()) {
+    const std::uint64_t word_address = address & -kWordBytes;
+    const std::size_t length = std::min(content.size(), word_address + kWordBytes - address);
+    errno = 0;
+    long word = length == kWordBytes ? 0 : ptrace(PTRACE_PEEKTEXT, task_id, word_address, nullptr);
+    content.copy(reinterpret_cast<char*>(&word) + (address - word_address), length);
+    if (errno != 0 || ptrace(PTRACE_POKETEXT, task_id, word_address, word) != 0) return false;
+    address += length;
+    content.remove_prefix(length);
+  }
+  return true;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "platform/linux/process/ptrace.h"
+
+// Changes the address space of a stopped tracee.
+namespace tocsin {
+
+// Makes a task that is in an Interrupted stop run system calls. On destruction the task is in such
+// a stop again, with its registers and signal mask, unless it has ended. The task's termination and
+// the events of other tasks are left for the tracer's loop.
+class SyscallInjector {
+ public:
+  // syscall_address is that of any `syscall` instruction in the task.
+  SyscallInjector(int task_id, std::uint64_t syscall_address);
+  SyscallInjector(const SyscallInjector&) = delete;
+  SyscallInjector& operator=(const SyscallInjector&) = delete;
+  ~SyscallInjector();
+
+  // Returns the result, or a negated error number: -ESRCH if the task has ended.
+  [[nodiscard]] std::int64_t run_syscall(const SystemCall& call);
+
+ private:
+  // Returns the stop's status, or 0 if the task has ended.
+  [[nodiscard]] int resume_until_stop(ResumeMode mode);
+
+  int task_id_;
+  std::uint64_t syscall_address_;
+  std::optional<Registers> saved_registers_;  // Empty once the task has ended.
+  std::uint64_t saved_signal_mask_ = 0;
+  // The death of a main thread is not reported before the other threads have been reaped.
+  bool must_poll_;
+  bool has_suppressed_stop_signal_ = false;
+};
+
+// Writes private memory, whatever its protection. Returns false unless every byte was written.
+[[nodiscard]] bool overwrite_task_memory(int task_id, std::uint64_t address, ByteView content);
+
+}  // namespace tocsin
