@@ -93,6 +93,7 @@ class Toy(abc.ABC):
     variables: tuple[Variable, ...] = ()
     uses_tls: bool = False
     supports_pipelining: bool = True
+    max_connection_count: int = 64  # Further connections may wait until one of these closes.
 
     @abc.abstractmethod
     def build_attack_exchanges(self, generator: Random, variation: Variation) -> list[Exchange]:
@@ -118,16 +119,24 @@ class Toy(abc.ABC):
         """Return the command of a back end that all instances on a machine share, if any."""
         return []
 
+    def get_replica_settings(self, toy_directory: Path, patched: bool) -> dict[str, object]:
+        """Return the keys of [service.replica]: data files and back-end stubs."""
+        return {}
+
+    def get_path(self, toy_directory: Path, patched: bool = False) -> Path:
+        """Return the path of the executable, or that of a module without its suffix."""
+        return toy_directory / (self.patched_executable if patched else self.executable)
+
     def get_command(self, toy_directory: Path, patched: bool = False) -> list[str]:
         """Return the `command` setting. toy_directory is build/bin/toys."""
-        executable = self.patched_executable if patched else self.executable
         tls_paths = get_tls_paths(toy_directory).values() if self.uses_tls else ()
-        return [str(toy_directory / executable), *self.arguments, *tls_paths]
+        return [str(self.get_path(toy_directory, patched)), *self.arguments, *tls_paths]
 
     def get_service_settings(
         self, toy_directory: Path, listen: str, patched: bool = False
     ) -> dict[str, object]:
         """Return the keys of a [[service]] table."""
+        replica = self.get_replica_settings(toy_directory, patched)
         return {
             "name": self.name,
             "protocol": self.protocol,
@@ -135,6 +144,7 @@ class Toy(abc.ABC):
             "command": self.get_command(toy_directory, patched),
             "framing": self.framing,
             **({"tls": get_tls_paths(toy_directory)} if self.uses_tls else {}),
+            **({"replica": replica} if replica else {}),
         }
 
     def build_trigger(self) -> Session:

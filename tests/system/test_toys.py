@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from harness.cluster import TOY_DIRECTORY, PortReservations, wait_until
+from harness.cluster import TOY_DIRECTORY, PortReservations, start_toy_backend, wait_until
 from toys import client, load_all_toys
 from toys.freight import traffic as freight
 from toys.traffic import MARKER_LOG_NAME, Exchange, Session, Variation
@@ -19,7 +19,8 @@ FREIGHT_MODELS = [
     for model in ("single", "threaded", "forking")
 ]
 VARIANT_COUNT = 25
-EVIDENCE_TIMEOUT_SECONDS = 0.5
+# A datagram that a crashing service has received gets no reply and no error.
+EVIDENCE_TIMEOUT_SECONDS = {"tcp": 0.5, "udp": 0.1}
 for_each_toy = pytest.mark.parametrize(
     "toy", [*TOYS.values(), *FREIGHT_MODELS], ids=lambda toy: toy.name
 )
@@ -29,6 +30,9 @@ class BareService:
     """An unguarded toy process on a free loopback port."""
 
     def __init__(self, toy, patched=False, working_directory=None):
+        if toy.name.startswith("barcodes") and not any(TOY_DIRECTORY.glob(f"{toy.executable}.so")):
+            pytest.skip("the headers of the toy's runtime are not installed")
+        start_toy_backend(toy)
         self.toy = toy
         self.ports = PortReservations()
         self.port = self.ports.reserve_ports()
@@ -46,7 +50,8 @@ class BareService:
         self.ports.close()
 
     def read_evidence(self):
-        return client.read_bug_evidence(self.toy, self.port, EVIDENCE_TIMEOUT_SECONDS)
+        timeout = EVIDENCE_TIMEOUT_SECONDS[self.toy.protocol]
+        return client.read_bug_evidence(self.toy, self.port, timeout)
 
     def run_session(self, session, **options):
         return client.run_session(self.toy, self.port, session, **options)

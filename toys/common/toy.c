@@ -29,6 +29,12 @@ void toy_exit_with_errno(const char* operation) {
   _exit(1);
 }
 
+void toy_check_usage(bool is_valid, const char* usage) {
+  if (is_valid) return;
+  (void)fprintf(stderr, "usage: %s\n", usage);
+  _exit(2);
+}
+
 uint16_t toy_initialize_service(const char* port_text) {
   char* end = NULL;
   const long port = strtol(port_text, &end, 10);

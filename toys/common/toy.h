@@ -27,6 +27,9 @@ typedef bool (*ToyConnectionHandler)(int connection);  // NOLINT(modernize-use-u
 // Prints `operation` with the errno text and exits with status 1.
 __attribute__((noreturn)) void toy_exit_with_errno(const char* operation);
 
+// Unless `is_valid`, prints "usage: USAGE" and exits with status 2.
+void toy_check_usage(bool is_valid, const char* usage);
+
 // Records the start time for toy_format_status, ignores SIGPIPE and returns the port. Exits if
 // port_text is invalid.
 uint16_t toy_initialize_service(const char* port_text);
@@ -46,6 +49,8 @@ void toy_count_incident(void);
 
 // Appends one byte to toy-marker.log, if that file exists: an input has gained control.
 void toy_record_marker(void);
+
+enum { TOY_STATUS_BYTES = 96 };
 
 // Writes "STATUS start=NANOSECONDS incidents=COUNT;" and returns its length. The text changes
 // exactly when the service restarts or counts an incident.

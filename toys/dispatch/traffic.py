@@ -139,6 +139,7 @@ TOYS: list[Toy] = [
         name="dispatch",
         executable="dispatchd",
         patched_executable="dispatchd-patched",
+        max_connection_count=8,
         framing="line",
         alert_type="buffer-overflow",
         status_request=b"STATUS\r\n",

@@ -15,9 +15,13 @@ RETURN_ADDRESS_OFFSET = 72
 TIMEOUT_SECONDS = 120
 
 
-def get_service_settings(toy_directory: Path, listen: str) -> dict[str, object]:
+def get_server_command(module_path: str) -> list[str]:
     options = ["--port", "{port}", "--save", "", "--logfile", "/dev/null"]
-    command = ["redis-server", *options, "--loadmodule", str(toy_directory / "redis-parcel.so")]
+    return ["redis-server", *options, "--loadmodule", module_path]
+
+
+def get_service_settings(toy_directory: Path, listen: str) -> dict[str, object]:
+    command = get_server_command(str(toy_directory / "redis-parcel.so"))
     return {"name": "redis", "protocol": "tcp", "listen": listen, "command": command}
 
 

@@ -1,17 +1,15 @@
 # Toy services on third-party libraries, one for each kind of service that Tocsin protects.
 
-set(TOY_O3_FLAGS -O3 CACHE STRING "Flags of the toys' -o3 builds, such as -O3;-march=x86-64-v4")
-
-# tocsin_add_toy_builds(NAME arguments-of-tocsin_add_toy...)
-# Builds NAME (-O2), NAME-o3, NAME-hardened and NAME-patched.
-function(tocsin_add_toy_builds name)
-  set(plain_flags ${TOY_UNPROTECTED_FLAGS} -fPIE -pie)
-  tocsin_add_toy(${name} ${ARGN} FLAGS -O2 ${plain_flags})
-  tocsin_add_toy(${name}-o3 ${ARGN} FLAGS ${TOY_O3_FLAGS} ${plain_flags})
-  tocsin_add_toy(${name}-hardened ${ARGN} FLAGS -O2 ${TOY_HARDENED_FLAGS})
-  tocsin_add_toy(${name}-patched ${ARGN} FLAGS -O1 ${plain_flags} -DTOY_PATCHED=1)
-endfunction()
-
 pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
+pkg_check_modules(LIBEVENT REQUIRED IMPORTED_TARGET libevent)
+set(LINE_SERVER ${CMAKE_CURRENT_SOURCE_DIR}/line_server.c)
+
+set(tls_files ${TOY_OUTPUT_DIRECTORY}/tls-certificate.pem ${TOY_OUTPUT_DIRECTORY}/tls-key.pem)
+file(MAKE_DIRECTORY ${TOY_OUTPUT_DIRECTORY})
+add_custom_command(OUTPUT ${tls_files} WORKING_DIRECTORY ${TOY_OUTPUT_DIRECTORY}
+  COMMAND openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 3650
+    -subj /CN=depot.test -keyout tls-key.pem -out tls-certificate.pem)
+add_custom_target(toy-certificate ALL DEPENDS ${tls_files})
+add_dependencies(toys toy-certificate)
 
 tocsin_add_subdirectories(*)

@@ -3,10 +3,9 @@
 
 #include <httplib.h>
 
-#include <array>
 #include <nlohmann/json.hpp>
 
-#include "common/toy.h"
+#include "services/support.h"
 
 namespace toy {
 
@@ -39,8 +38,7 @@ inline void add_json_route(httplib::Server& server, const char* path, JsonHandle
 inline int run_server(httplib::Server& server, const char* port_text) {
   constexpr std::size_t kThreadCount = 64;
   server.Get("/status", [](const httplib::Request& /*request*/, httplib::Response& response) {
-    std::array<char, 96> text{};
-    response.set_content(text.data(), toy_format_status(text.data(), text.size()), "text/plain");
+    response.set_content(format_status(), "text/plain");
   });
   server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
   server.set_keep_alive_max_count(1'000'000).set_keep_alive_timeout(120).set_tcp_nodelay(true);
@@ -56,10 +54,6 @@ inline int run_server(httplib::Server& server, const char* port_text) {
   }
   listen(listener, SOMAXCONN);  // Debian's build of the library has a backlog of 5.
   return server.listen_after_bind() ? 0 : 1;
-}
-
-inline std::uint32_t compute_checksum(const std::string& text) {
-  return toy_compute_checksum(text.data(), text.size());
 }
 
 }  // namespace toy

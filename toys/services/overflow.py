@@ -48,7 +48,7 @@ class OverflowToy(Toy):
     def build_safe_operation(self, generator: Random, value: bytes) -> list[Exchange]:
         """Return exchanges that carry `value` in a field of any length."""
 
-    def build_overflow(self, generator: Random, variation: Variation) -> bytes:
+    def build_trigger_value(self, generator: Random, variation: Variation) -> bytes:
         shortest = self.control_offset + SIGNIFICANT_ADDRESS_BYTES
         length = choose_length(
             generator,
@@ -67,7 +67,7 @@ class OverflowToy(Toy):
         return (value + generate(generator, variation, max(0, length - len(value))))[:length]
 
     def build_attack_exchanges(self, generator: Random, variation: Variation) -> list[Exchange]:
-        value = self.build_overflow(generator, variation)
+        value = self.build_trigger_value(generator, variation)
         *earlier, last = self.build_vulnerable_operation(generator, variation, value)
         return [*self.build_login(generator), *earlier, replace(last, expected_reply=None)]
 
@@ -84,7 +84,7 @@ class OverflowToy(Toy):
         return exchanges
 
     def build_near_misses(self, generator: Random) -> dict[str, list[Exchange]]:
-        trigger_value = self.build_overflow(generator, Variation.NONE)
+        trigger_value = self.build_trigger_value(generator, Variation.NONE)
         unusual_style = Variation.DUPLICATE_FIELD | Variation.ENCODING | Variation.LETTER_CASE
         operations = {
             "longest legal value": self.build_vulnerable_operation(

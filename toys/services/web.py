@@ -1,13 +1,16 @@
 """HTTP and JSON encodings shared by the traffic modules."""
 
 import json
+import zlib
 from collections.abc import Mapping, Sequence
 from random import Random
 
-from toys.traffic import Variation, choose_skewed, vary_case
+from toys.traffic import Variable, Variation, choose_skewed, vary_case
 
 STATUS_REQUEST = b"GET /status HTTP/1.1\r\nHost: depot.test\r\n\r\n"
 JSON_CONTENT_TYPE = (b"Content-Type", b"application/json")
+DATE = Variable(b"{{date}}", b"\r")
+CREDENTIALS = {"user": "dispatcher", "password": "toy-password"}
 USER_AGENTS = [b"tms-gateway/7.3", b"python-requests/2.28.1", b"okhttp/4.10.0", b"curl/7.88.1"]
 
 
@@ -16,13 +19,14 @@ def encode_post(
     variation: Variation,
     path: bytes,
     body: bytes,
-    extra_headers: Sequence[tuple[bytes, bytes]] = (JSON_CONTENT_TYPE,),
+    extra_headers: Sequence[tuple[bytes, bytes]],
 ) -> bytes:
     """Vary the headers' order and letter case; Variation.ENCODING sometimes chunks the body."""
     headers = [(b"Host", b"depot.test"), *extra_headers]
     if Variation.ENCODING in variation and generator.random() < 0.25:
         headers.append((b"Transfer-Encoding", b"chunked"))
-        size = generator.randint(16, 200)
+        has_placeholder = b"{{" in body  # It must stay in one piece.
+        size = len(body) if has_placeholder else generator.randint(16, 200)
         chunks = [body[start : start + size] for start in range(0, len(body), size)]
         body = b"".join(b"%x\r\n%b\r\n" % (len(chunk), chunk) for chunk in [*chunks, b""])
     else:
@@ -57,12 +61,36 @@ def encode_json(generator: Random, variation: Variation, fields: Mapping[str, ob
     return ("{" + ",".join(members) + "}").encode()
 
 
-def encode_json_response(
-    fields: Mapping[str, object], status: bytes = b"200 OK", last_header: bytes = b""
+def encode_json_post(
+    generator: Random,
+    variation: Variation,
+    path: bytes,
+    fields: Mapping[str, object],
+    *extra_headers: tuple[bytes, bytes],
 ) -> bytes:
-    """Return the response of a service on json_server.h."""
-    body = json.dumps(fields, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode()
-    return (
-        b"HTTP/1.1 %b\r\nContent-Length: %d\r\nContent-Type: application/json\r\n"
-        b"Keep-Alive: timeout=120, max=1000000\r\n%b\r\n%b" % (status, len(body), last_header, body)
-    )
+    body = encode_json(generator, variation, fields)
+    return encode_post(generator, variation, path, body, [JSON_CONTENT_TYPE, *extra_headers])
+
+
+def encode_compact_json(fields: Mapping[str, object]) -> bytes:
+    return json.dumps(fields, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode()
+
+
+def compress_gzip(data: bytes, level: int = zlib.Z_DEFAULT_COMPRESSION) -> bytes:
+    return zlib.compress(data, level, wbits=16 + zlib.MAX_WBITS)
+
+
+def encode_json_response(
+    fields: Mapping[str, object],
+    status: bytes = b"200 OK",
+    extra_headers: Sequence[bytes] = (),
+    uses_gzip: bool = False,
+) -> bytes:
+    """Return the response of a service on json_server.h, which sorts its headers."""
+    body = encode_compact_json(fields)
+    headers = [b"Content-Type: application/json", b"Keep-Alive: timeout=120, max=1000000"]
+    if uses_gzip:
+        body = compress_gzip(body)
+        headers.append(b"Content-Encoding: gzip")
+    headers += [b"Content-Length: %d" % len(body), *extra_headers]
+    return b"\r\n".join([b"HTTP/1.1 " + status, *sorted(headers), b"", body])

@@ -73,10 +73,7 @@ Json store_document(const Json& body, const Request& /*request*/, Response& /*re
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 2) {
-    (void)std::fputs("usage: bookingsd PORT\n", stderr);
-    return 2;
-  }
+  toy_check_usage(argument_count == 2, "bookingsd PORT");
   httplib::Server server;
   toy::add_json_route(server, "/v1/bookings", create_booking);
   toy::add_json_route(server, "/v1/routes", plan_route);

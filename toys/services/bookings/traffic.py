@@ -19,8 +19,7 @@ MAX_STOP_COUNT = 32
 def build_call(
     generator: Random, variation: Variation, path: bytes, fields: dict[str, Any], response: bytes
 ) -> list[Exchange]:
-    body = web.encode_json(generator, variation, fields)
-    return [Exchange(web.encode_post(generator, variation, path, body), response)]
+    return [Exchange(web.encode_json_post(generator, variation, path, fields), response)]
 
 
 def build_booking(generator: Random, variation: Variation, consignee: bytes) -> list[Exchange]:
