@@ -95,6 +95,8 @@ void ProtectedService::record_config() {
 Result<> ProtectedService::start_supervisor(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
   settings.private_paths = list_private_paths(host_config);
+  if (!settings.command.empty())
+    settings.lock_directory = host_config.data_directory / "services" / (config_.name + ".lock");
   ServiceMonitor::Handlers handlers{
       .on_ready = [this](RunningService service) { handle_ready(std::move(service)); },
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },

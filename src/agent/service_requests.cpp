@@ -37,7 +37,7 @@ Result<> handle_service_describe_request(Agent& agent, const Json& request,
 Result<> handle_service_restart_request(Agent& agent, const Json& request,
                                         const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
-  service->restart_service();
+  service->restart_service(request.value("force", false));
   send_reply(Json{{"service", service->get_config().name}});
   return {};
 }

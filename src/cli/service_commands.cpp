@@ -7,6 +7,7 @@ namespace {
 
 struct ServiceOptions : AgentCommandOptions {
   std::vector<std::string> candidate_command;
+  bool is_forced = false;
 };
 
 Result<> list_services(const AgentCommandOptions& options) {
@@ -41,10 +42,11 @@ Result<> test_service(const ServiceOptions& options) {
 }
 
 Result<> restart_service(const ServiceOptions& options) {
-  return print_report(options, query_agent(options, {{"command", "service_restart"}}),
-                      [](const nlohmann::json& result) {
-                        print_fields(result, {{"Restarting", "service"}});
-                      });
+  return print_report(
+      options, query_agent(options, {{"command", "service_restart"}, {"force", options.is_forced}}),
+      [](const nlohmann::json& result) {
+        print_fields(result, {{"Restarting", "service"}});
+      });
 }
 
 }  // namespace
@@ -56,9 +58,11 @@ void add_service_commands(CLI::App& program) {
   const auto test = add_agent_command(
       group, "test", "Prove that a replica starts, answers and can be traced", test_service);
   const auto restart =
-      add_agent_command(group, "restart", "Kill and restart the live service", restart_service);
+      add_agent_command(group, "restart", "Stop and restart the live service", restart_service);
   for (const auto& command : {test, restart})
     command.parser.add_option("name", command.options.service, "The service")->required();
+  restart.parser.add_flag("--force", restart.options.is_forced,
+                          "Use SIGKILL at once, so that an exploited service saves nothing");
   test.parser.add_option("command", test.options.candidate_command,
                          "After --, the command to test; default: the running build");
 }

@@ -113,6 +113,7 @@ void read_supervisor_settings(TableReader& reader, SupervisorSettings& settings)
   reader.read_parsed("backend", settings.backend, parse_endpoint);
   reader.read_parsed("working_directory", settings.working_directory, reader.make_path_parser());
   reader.read_parsed_list("environment", settings.environment, parse_environment_variable);
+  reader.read_duration("stop_timeout", settings.stop_timeout);
   reader.read_parsed("user", settings.user, parse_text);
   reader.read_table("replica",
                     [&](TableReader& table) { read_replica_settings(table, settings.replica); });

@@ -23,8 +23,8 @@ struct RunningService {
   std::shared_ptr<const SharedFlag> build_flag;
 };
 
-// A task of the live service faulted or aborted. It is reported before the signal is delivered, so
-// before the service's own handler runs and before its connections close.
+// A task of the live service faulted or aborted. A fault from which its handler recovers is not
+// reported.
 struct ServiceCrash {
   TimePoint time;
   int process_id = 0;

@@ -24,7 +24,7 @@ class ServiceMonitor {
  public:
   struct Handlers {
     // The service listens: after each start, after a reconnection, and again whenever its build
-    // changes while it runs (dlopen, or new configuration after SIGHUP). Compare build_id.
+    // changes while it runs (dlopen, execve, or new configuration after SIGHUP). Compare build_id.
     std::function<void(const RunningService&)> on_ready;
     std::function<void(const ServiceCrash&)> on_crash;
     std::function<void(const ServiceExec&)> on_exec;
@@ -33,7 +33,7 @@ class ServiceMonitor {
   };
 
   // With settings.command: spawns the supervisor, and again if it dies. Destruction of the client,
-  // or death of the agent, ends the service.
+  // or death of the agent, stops the service: SIGTERM, and SIGKILL after stop_timeout.
   // Otherwise: accepts an authenticated `tocsin exec` on socket_directory/NAME.sock, and the
   // service outlives the client. The service's user needs search permission on socket_directory.
   [[nodiscard]] static Result<std::unique_ptr<ServiceMonitor>> create(asio::io_context& io_context,
@@ -42,8 +42,9 @@ class ServiceMonitor {
                                                                       Handlers handlers);
   virtual ~ServiceMonitor() = default;
 
-  // Kills and restarts the live service, for example because an exploit reached it.
-  virtual void restart_service() = 0;
+  // If is_forced, the service is killed at once, for example because an exploit reached it.
+  virtual void restart_service(bool is_forced) = 0;
+  void restart_service() { restart_service(/*is_forced=*/false); }
 };
 
 [[nodiscard]] Path get_supervisor_socket_path(const Path& socket_directory,

@@ -28,6 +28,11 @@ struct SupervisorSettings {
   // key, configuration, roster, data directory and control socket. The agent fills this in.
   std::vector<std::string> private_paths;
   ReplicaSettings replica;
+  // The time from SIGTERM to SIGKILL when Tocsin ends the service.
+  Duration stop_timeout = std::chrono::seconds(60);
+  // With `command`: a directory that the supervisor creates and locks, so that the service does not
+  // start while its predecessor still saves its data or holds its port. The agent fills this in.
+  std::string lock_directory;
 
   bool operator==(const SupervisorSettings&) const = default;
 };

@@ -32,6 +32,8 @@ void AgentLink::report_event(ServiceEvent event) {
   send_queued_events();
 }
 
+void AgentLink::report_stop(std::string reason) { report_event(ServiceStop{std::move(reason)}); }
+
 void AgentLink::close_connection() {
   socket_.reset();
   is_accepted_ = false;
@@ -74,7 +76,8 @@ pollfd AgentLink::get_poll_entry() const {
 }
 
 Duration AgentLink::get_poll_timeout() const {
-  return socket_.is_valid() ? Duration::max() : next_connect_time_ - get_current_time();
+  return socket_.is_valid() || is_lost() ? Duration::max()
+                                         : next_connect_time_ - get_current_time();
 }
 
 bool AgentLink::has_same_user_as_agent() const {

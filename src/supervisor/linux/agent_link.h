@@ -23,6 +23,7 @@ class AgentLink {
   explicit AgentLink(Path socket_path) : socket_path_(std::move(socket_path)) {}
 
   void report_event(ServiceEvent event);
+  void report_stop(std::string reason);
   // Reconnects, sends queued events and, if is_readable, returns the agent's request.
   [[nodiscard]] std::optional<AgentRequest> exchange_messages(bool is_readable);
 

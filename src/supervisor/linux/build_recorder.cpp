@@ -102,8 +102,9 @@ ReplicaSpec BuildRecorder::get_spec() const {
   return spec;
 }
 
-void BuildRecorder::record_exec_call(int task_id, const std::string& path) {
-  const Path program = make_absolute(task_id, path);
+void BuildRecorder::record_exec_call(int task_id, const ObservedExec& call) {
+  startup_arguments_by_process_[read_status_number(task_id, "Tgid")] = call.arguments;
+  const Path program = make_absolute(task_id, call.path);
   const auto file = open_regular_file(program);
   if (!file || is_kernel_path(program)) return;
   builder_.add_symlinks(program);
@@ -118,6 +119,47 @@ void BuildRecorder::record_executable(int task_id) {
   const auto executable = ElfFile::open(link);
   const std::string loader = executable ? executable->read_interpreter() : "";
   if (!loader.empty()) keep_first_error(builder_.add_file(loader, FileRole::Code));
+}
+
+void BuildRecorder::record_listener(int task_id) {
+  server_executable_ = read_task_link(task_id, "exe");
+  const auto arguments = std::exchange(startup_arguments_by_process_, {});
+  int process_id = read_status_number(task_id, "Tgid");
+  while (process_id != 0 && !arguments.contains(process_id))
+    process_id = read_status_number(process_id, "PPid");
+  server_arguments_ = process_id != 0 ? arguments.at(process_id) : builder_.get_spec().arguments;
+}
+
+bool BuildRecorder::record_late_exec(int task_id, const ExecCall& call, bool is_root_process) {
+  const ReplicaSpec& spec = builder_.get_spec();
+  const Path executable = read_task_link(task_id, "exe");
+  const bool is_new = !builder_.has_file_version(
+      executable, read_file_metadata(fmt::format("/proc/{}/exe", task_id)));
+  const bool is_server = executable.filename() == Path(server_executable_).filename() ||
+                         (call.calling_executable == server_executable_ &&
+                          (is_root_process || call.path == spec.program));
+  if (!is_server) {
+    // A helper's libraries stay as they are, because the server may still run the old ones.
+    if (!is_new || !spec.files.contains(executable)) return false;
+    keep_first_error(builder_.add_file(executable, FileRole::Code));
+    return true;
+  }
+  // An interpreter may be running another script.
+  const auto is_repeated = [&](const std::string& argument) {
+    return std::ranges::find(call.arguments, argument) != call.arguments.end();
+  };
+  if (!is_new && !is_root_process && server_arguments_.size() > 1 &&
+      !std::all_of(server_arguments_.begin() + 1, server_arguments_.end(), is_repeated)) {
+    return false;
+  }
+  const bool is_successor = !spec.files.contains(executable);
+  const Result<bool> has_changed = builder_.refresh_files();
+  if (!has_changed) keep_first_error(forward_error(has_changed));
+  if (!is_new) return has_changed.value_or(true);
+  record_executable(task_id);
+  if (is_successor)
+    builder_.redirect_file(std::exchange(server_executable_, executable), executable);
+  return true;
 }
 
 void BuildRecorder::record_socket_path(int task_id, ByteView bind_address) {
@@ -176,11 +218,17 @@ bool BuildRecorder::record_reload_syscall(int task_id, const Registers& register
 bool BuildRecorder::record_library(int task_id, int descriptor, bool is_starting) {
   const auto& files = builder_.get_spec().files;
   // Programs that the running service executes are not part of its build.
-  if (!is_starting && !files.contains(read_task_link(task_id, "exe"))) return false;
+  const std::string executable = is_starting ? "" : read_task_link(task_id, "exe");
+  if (!is_starting && !files.contains(executable)) return false;
   auto file = reopen_descriptor(task_id, descriptor);
   if (!file || !is_elf_file(file->get())) return false;
   const std::string path = read_descriptor_path(file->get());
-  if (path.starts_with("/memfd:") || (!is_starting && files.contains(path))) return false;
+  if (path.starts_with("/memfd:")) return false;
+  if (!is_starting && files.contains(path) &&
+      (executable != server_executable_ || is_libc_plugin(path) ||
+       builder_.has_file_version(path, read_file_metadata(file->get())))) {
+    return false;
+  }
   add_library(path, std::move(*file), is_starting);
   return true;
 }

@@ -5,6 +5,7 @@
 
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/linux/spec/spec_builder.h"
+#include "sandbox/replay_outcome.h"
 
 namespace tocsin {
 
@@ -13,6 +14,12 @@ namespace tocsin {
 // have been replaced. Data files are never added. The task is stopped during each call.
 class BuildRecorder {
  public:
+  struct ExecCall {
+    std::string calling_executable;
+    std::string path;
+    std::vector<std::string> arguments;
+  };
+
   // Adds the configured paths, and the libraries that earlier runs loaded after their start.
   BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_paths,
                 const std::set<std::string>& late_libraries);
@@ -20,11 +27,16 @@ class BuildRecorder {
   void apply_settings(const ReplicaSettings& settings);
 
   // While the service starts: before execve, after it, before bind, and after any syscall.
-  void record_exec_call(int task_id, const std::string& path);
+  void record_exec_call(int task_id, const ObservedExec& call);
   void record_executable(int task_id);
   void record_socket_path(int task_id, ByteView bind_address);
   void record_startup_syscall(int task_id, const Registers& registers);
+  // The task's executable is the server, as opposed to a wrapper or a helper.
+  void record_listener(int task_id);
 
+  // After an execve of the running service. If the server has started again, or has a successor,
+  // the spec follows the files that are now on disk. Returns true if the build has changed.
+  bool record_late_exec(int task_id, const ExecCall& call, bool is_root_process);
   // After a syscall that follows SIGHUP. Returns true if the spec has changed.
   bool record_reload_syscall(int task_id, const Registers& registers);
   // Before a file is mapped as code. Returns true if the spec has changed.
@@ -48,6 +60,9 @@ class BuildRecorder {
 
   ReplicaSpecBuilder builder_;
   std::set<std::string> late_libraries_;
+  std::string server_executable_;
+  std::vector<std::string> server_arguments_;
+  std::map<int, std::vector<std::string>> startup_arguments_by_process_;
   std::string first_error_;
   bool is_complete_ = false;
 };

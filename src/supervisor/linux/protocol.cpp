@@ -36,6 +36,8 @@ void encode_settings(const SupervisorSettings& settings, wire::Settings& message
   message.mutable_environment()->Assign(settings.environment.begin(), settings.environment.end());
   message.mutable_private_paths()->Assign(settings.private_paths.begin(),
                                           settings.private_paths.end());
+  message.set_stop_timeout_ns(settings.stop_timeout.count());
+  message.set_lock_directory(settings.lock_directory);
   *message.mutable_replica() = encode_replica_settings(settings.replica);
 }
 
@@ -47,7 +49,9 @@ SupervisorSettings decode_settings(const wire::Settings& message) {
       .working_directory = message.working_directory(),
       .environment = {message.environment().begin(), message.environment().end()},
       .private_paths = {message.private_paths().begin(), message.private_paths().end()},
-      .replica = decode_replica_settings(message.replica())};
+      .replica = decode_replica_settings(message.replica()),
+      .stop_timeout = Duration(message.stop_timeout_ns()),
+      .lock_directory = message.lock_directory()};
   if (message.backend_port() != 0) {
     settings.backend = {message.backend_address(),
                         static_cast<std::uint16_t>(message.backend_port())};
@@ -105,7 +109,8 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
   }
   TOCSIN_ASSIGN_OR_RETURN(spec, decode_replica_spec(ready.spec(), std::move(descriptors)));
   TOCSIN_ASSIGN_OR_RETURN(
-      backend, parse_endpoint(fmt::format("{}:{}", ready.backend_address(), ready.backend_port())));
+      backend, parse_endpoint(to_string(Endpoint{
+                   ready.backend_address(), static_cast<std::uint16_t>(ready.backend_port())})));
   return RunningService{build_id, std::move(spec), backend, process_id, build_flag};
 }
 
@@ -131,7 +136,7 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
   } else if (const auto* refusal = std::get_if<SupervisorRefusal>(&request)) {
     message.set_refusal(refusal->reason);
   } else {
-    message.set_restart(true);
+    message.set_restart(std::get<RestartRequest>(request).is_forced);
   }
   return send_descriptor_message(socket, message.SerializeAsString());
 }
@@ -141,7 +146,7 @@ Result<AgentRequest> receive_agent_request(int socket) {
   TOCSIN_ASSIGN_OR_RETURN(message, parse_message<wire::AgentMessage>(received.payload));
   if (message.has_settings()) return decode_settings(message.settings());
   if (message.has_refusal()) return SupervisorRefusal{message.refusal()};
-  if (message.has_restart()) return RestartRequest{};
+  if (message.has_restart()) return RestartRequest{message.restart()};
   return make_error("the agent's message has no known body");
 }
 

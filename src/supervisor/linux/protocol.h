@@ -14,7 +14,9 @@ namespace tocsin {
 struct SupervisorRefusal {
   std::string reason;
 };
-struct RestartRequest {};
+struct RestartRequest {
+  bool is_forced = false;
+};
 using AgentRequest = std::variant<SupervisorSettings, SupervisorRefusal, RestartRequest>;
 
 struct ServiceStop {

@@ -38,6 +38,29 @@ ReplicaSpec remove_private_directories(ReplicaSpec spec,
   return spec;
 }
 
+// A supervisor that is stopping its service. The event loop keeps running meanwhile; destroying the
+// io_context waits for the rest.
+class StoppingSupervisor : public std::enable_shared_from_this<StoppingSupervisor> {
+ public:
+  StoppingSupervisor(const asio::any_io_executor& executor, ChildProcess process, Duration timeout)
+      : process_(std::move(process)), deadline_(get_current_time() + timeout), timer_(executor) {}
+  ~StoppingSupervisor() {
+    std::ignore =
+        process_.wait_for_exit(std::max(deadline_ - get_current_time(), Duration::zero()));
+  }
+
+  void poll_for_exit() {
+    if (process_.wait_for_exit(Duration::zero()) || get_current_time() >= deadline_) return;
+    timer_.expires_after(kRetryDelay);
+    timer_.async_wait([self = shared_from_this()](std::error_code) { self->poll_for_exit(); });
+  }
+
+ private:
+  ChildProcess process_;
+  TimePoint deadline_;
+  asio::steady_timer timer_;
+};
+
 class Client final : public ServiceMonitor {
  public:
   Client(asio::io_context& io_context, SupervisorSettings settings, Handlers handlers)
@@ -48,23 +71,27 @@ class Client final : public ServiceMonitor {
         retry_timer_(io_context) {}
 
   ~Client() override {
-    // A supervisor that sees the channel close reaps the service, whose port is then free.
-    channel_.close();
-    if (process_) std::ignore = process_->wait_for_exit(kExitTimeout);
+    channel_.close();  // A spawned supervisor then stops the service.
+    if (!process_) return;
+    std::make_shared<StoppingSupervisor>(retry_timer_.get_executor(), std::move(*process_),
+                                         settings_.stop_timeout + kExitTimeout)
+        ->poll_for_exit();
   }
 
-  void restart_service() override {
+  void restart_service(bool is_forced) override {
     if (channel_.is_open())
-      std::ignore = send_agent_request(channel_.native_handle(), RestartRequest{});
+      std::ignore = send_agent_request(channel_.native_handle(), RestartRequest{is_forced});
   }
 
   Result<> spawn_supervisor() {
     TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
     TOCSIN_ASSIGN_OR_RETURN(empty_input, create_memory_file(""));
-    TOCSIN_ASSIGN_OR_RETURN(
-        process, ChildProcess::spawn(
-                     {{get_sibling_path(kSupervisorProgram)},
-                      {{0, empty_input.get()}, {kChannelDescriptor, sockets.second.get()}}}));
+    // The supervisor outlives a killed agent for as long as the service needs to stop.
+    const SpawnOptions options{
+        .arguments = {get_sibling_path(kSupervisorProgram)},
+        .descriptors = {{0, empty_input.get()}, {kChannelDescriptor, sockets.second.get()}},
+        .parent_death_signal = SIGCONT};
+    TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(options));
     process_ = std::move(process);
     open_channel(std::move(sockets.first));
     return {};

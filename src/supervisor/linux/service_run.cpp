@@ -21,22 +21,24 @@ constexpr Duration kMaxReadyDelay = 1s;
 constexpr Duration kReloadObservationTime = 500ms;
 // One dlopen can map several libraries.
 constexpr Duration kBuildReportDelay = 20ms;
-// A handler may fault again, and some language runtimes recover from faults all the time.
-constexpr Duration kMinFaultReportInterval = 1s;
 // Bounds the slowdown of a start or a reload to a few seconds.
 constexpr std::size_t kMaxSyscallStopCount = 100'000;
 constexpr int kMaxEventBatchCount = 256;
 constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
 
-bool is_input_syscall(std::uint64_t number, Protocol protocol) {
-  if (protocol == Protocol::Tcp) return number == SYS_accept || number == SYS_accept4;
-  return number == SYS_recvfrom || number == SYS_recvmsg || number == SYS_recvmmsg;
+bool is_input_syscall(int task_id, const Registers& registers, PrivatePort& port) {
+  constexpr std::array<std::uint64_t, 5> kNumbers = {SYS_accept, SYS_accept4, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg};
+  if (std::ranges::find(kNumbers, registers.orig_rax) == kNumbers.end()) return false;
+  const FileDescriptor socket = duplicate_task_descriptor(
+      task_id, read_status_number(task_id, "Tgid"), static_cast<int>(registers.rdi));
+  return port.is_private_socket(socket.get());
 }
 
 }  // namespace
 
 ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort port,
-                       BuildRecorder recorder, BuildHasher& hasher, EventSink report_event)
+                       BuildRecorder recorder, BuildHasher& hasher, BuildFlag& build_flag,
+                       EventSink report_event)
     : error_socket_(std::move(launched.error_socket)),
       init_process_id_(is_isolated ? launched.process_id : 0),
       main_process_id_(is_isolated ? 0 : launched.process_id),
@@ -44,6 +46,7 @@ ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort p
       port_(std::move(port)),
       recorder_(std::move(recorder)),
       hasher_(hasher),
+      build_flag_(build_flag),
       report_event_(std::move(report_event)) {
   if (is_isolated) {
     early_events_.emplace();
@@ -76,11 +79,10 @@ void ServiceRun::process_events() {
     has_pending_events_ = event.has_value();
     if (event) handle_event(*event);
   }
+  timeout_keeper_.expire_calls();
   if (startup_deadline_ && get_current_time() >= *startup_deadline_) {
     startup_deadline_.reset();
-    report_event_(
-        ServiceStop{fmt::format("the service runs but does not listen on {} port={} yet",
-                                to_string(port_.get_protocol()), port_.get_endpoint().port)});
+    report_event_(ServiceStop{"the service runs but " + port_.describe_missing_listener()});
   }
   if (end_ || !build_report_time_) return;
   if (get_current_time() >= *build_report_time_ ||
@@ -90,7 +92,11 @@ void ServiceRun::process_events() {
 }
 
 Duration ServiceRun::get_poll_timeout() const {
-  if (has_pending_events_) return Duration::zero();
+  if (has_pending_events_ || end_) return Duration::zero();
+  return std::min(get_report_timeout(), timeout_keeper_.get_poll_timeout());
+}
+
+Duration ServiceRun::get_report_timeout() const {
   if (startup_deadline_) return *startup_deadline_ - get_current_time();
   if (!build_report_time_) return Duration::max();
   if (is_ready_) return *build_report_time_ - get_current_time();
@@ -102,17 +108,29 @@ void ServiceRun::apply_settings(const ReplicaSettings& settings) {
   if (is_ready_) report_build();
 }
 
+bool ServiceRun::is_root_process(int task_id) const {
+  return read_status_number(task_id, "Tgid") == task_id &&
+         !task_ids_.contains(read_status_number(task_id, "PPid"));
+}
+
 std::vector<int> ServiceRun::list_root_processes() const {
   std::vector<int> process_ids;
-  std::copy_if(task_ids_.begin(), task_ids_.end(), std::back_inserter(process_ids), [&](int id) {
-    return read_status_number(id, "Tgid") == id &&
-           !task_ids_.contains(read_status_number(id, "PPid"));
-  });
+  std::ranges::copy_if(task_ids_, std::back_inserter(process_ids),
+                       std::bind_front(&ServiceRun::is_root_process, this));
   return process_ids;
 }
 
 void ServiceRun::forward_signal(int signal_number) const {
   for (const int process_id : list_root_processes()) signal_process(process_id, signal_number);
+}
+
+void ServiceRun::request_termination() {
+  if (!has_executed_) end_ = {"the service was stopped before it started"};
+  for (const int process_id : list_root_processes()) {
+    if (!terminating_process_ids_.insert(process_id).second) continue;
+    signal_process(process_id, SIGTERM);
+    signal_process(process_id, SIGCONT);
+  }
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
@@ -122,6 +140,7 @@ bool ServiceRun::is_tracing_syscalls() const {
 }
 
 void ServiceRun::handle_event(const TaskEvent& event) {
+  if (event.task_id != init_process_id_) timeout_keeper_.observe_event(event);
   if (event.is_termination()) return handle_termination(event);
   // A new task's events can precede its parent's, so it may already have been reaped.
   if (event.is_task_creation() && is_unreaped_task(event.value)) task_ids_.insert(event.value);
@@ -143,9 +162,7 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
   if (event.kind == TaskEventKind::Signal) {
     handle_signal(event);
   } else if (event.kind == TaskEventKind::Exec) {
-    has_executed_ = true;
-    if (event.value != event.task_id) task_ids_.erase(event.value);
-    if (!is_ready_) recorder_.record_executable(event.task_id);
+    handle_exec(event);
   } else if (event.kind == TaskEventKind::Interrupted) {
     restart_interrupted_syscall(event.task_id);
   } else if (event.kind == TaskEventKind::Seccomp || event.kind == TaskEventKind::Syscall) {
@@ -154,8 +171,9 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
     if (event.kind == TaskEventKind::Seccomp) handle_seccomp_stop(event.task_id, *registers);
     if (event.kind == TaskEventKind::Syscall) handle_syscall_stop(event.task_id, *registers);
   }
-  resume_transparently(event,
-                       is_tracing_syscalls() ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+  const bool should_stop = is_tracing_syscalls() || crash_monitor_.is_following(event.task_id) ||
+                           timeout_keeper_.is_following(event.task_id);
+  resume_transparently(event, should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
 }
 
 void ServiceRun::handle_termination(const TaskEvent& event) {
@@ -163,9 +181,13 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
   if (is_init) init_process_id_ = 0;
   if (early_events_) early_events_->erase(event.task_id);
   if (task_ids_.erase(event.task_id) == 0 && !is_init) return;
-  const bool has_faulted = fault_times_by_process_.erase(event.task_id) != 0;
+  if (const auto crash = crash_monitor_.observe_termination(event.task_id)) report_crash(*crash);
+  const bool has_faulted = crash_monitor_.remove_process(event.task_id);
+  exec_calls_by_task_.erase(event.task_id);
   const int exit_status = get_exit_status(event);
   const bool is_main = event.task_id == main_process_id_;
+  if (!is_init && !task_ids_.empty() && terminating_process_ids_.contains(event.task_id))
+    return request_termination();
   if (!is_init && !task_ids_.empty() && (!is_main || exit_status == 0)) {
     if (!is_main) return;
     const std::vector<int> daemons = list_root_processes();
@@ -178,7 +200,7 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
 }
 
 void ServiceRun::handle_signal(const TaskEvent& event) {
-  if (const auto fault = analyze_fault(event)) return report_fault(event.task_id, *fault);
+  if (const auto crash = crash_monitor_.observe_signal(event)) return report_crash(*crash);
   if (event.value != SIGHUP || !is_ready_) return;
   reload_end_time_ = get_current_time() + kReloadObservationTime;
   syscall_stop_count_ = 0;
@@ -187,15 +209,21 @@ void ServiceRun::handle_signal(const TaskEvent& event) {
   }
 }
 
-void ServiceRun::report_fault(int task_id, const Fault& fault) {
-  const TimePoint current_time = get_current_time();
-  const int process_id = read_status_number(task_id, "Tgid");
-  const auto [previous, is_first] = fault_times_by_process_.try_emplace(process_id, current_time);
-  if (!is_first && !fault.transfer && current_time - previous->second < kMinFaultReportInterval)
-    return;
-  previous->second = current_time;
+void ServiceRun::report_crash(const ServiceCrash& crash) {
   if (is_ready_ && build_report_time_) report_build();  // The fault may be in the new library.
-  report_event_(ServiceCrash{current_time, process_id, fault.signal_number, fault.transfer});
+  report_event_(crash);
+}
+
+void ServiceRun::handle_exec(const TaskEvent& event) {
+  has_executed_ = true;
+  if (event.value != event.task_id) task_ids_.erase(event.value);
+  const auto call = exec_calls_by_task_.extract(event.value);
+  if (!is_ready_) return recorder_.record_executable(event.task_id);
+  if (call &&
+      recorder_.record_late_exec(event.task_id, call.mapped(), is_root_process(event.task_id))) {
+    build_flag_.clear();
+    schedule_build_report();
+  }
 }
 
 void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
@@ -204,7 +232,8 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
         recorder_.record_library(task_id, static_cast<int>(registers.r8), !is_ready_);
     if (has_changed && is_ready_) schedule_build_report();
   } else if (auto call = read_exec_call(task_id, registers)) {
-    if (!is_ready_) return recorder_.record_exec_call(task_id, call->path);
+    if (!is_ready_) return recorder_.record_exec_call(task_id, *call);
+    exec_calls_by_task_[task_id] = {read_task_link(task_id, "exe"), call->path, call->arguments};
     report_event_(
         ServiceExec{get_current_time(), read_status_number(task_id, "Tgid"), std::move(*call)});
   } else {
@@ -217,10 +246,13 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
   const bool is_performed = port_.handle_syscall(task_id, process_id, registers);
   if (is_ready_) return;
   if (port_.is_listening() && !build_report_time_) {
+    recorder_.record_listener(task_id);
     startup_deadline_.reset();
     listen_time_ = get_current_time();
     build_report_time_ = listen_time_ + kMaxReadyDelay;
   }
+  if (startup_deadline_ && port_.has_only_ipv4_sockets())
+    startup_deadline_ = std::min(*startup_deadline_, get_current_time() + kMaxReadyDelay);
   if (is_performed || registers.orig_rax != SYS_bind) return;
   const Bytes address = read_bind_address(task_id, registers);
   recorder_.record_socket_path(task_id, address);
@@ -234,12 +266,14 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
 }
 
 void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
+  crash_monitor_.observe_syscall_stop(task_id, registers);
+  if (!is_tracing_syscalls()) return;
   ++syscall_stop_count_;
   if (!is_ready_ && recorder_.is_complete()) return report_build();  // listen has returned.
   if (is_syscall_entry(registers)) {
     // The start must end before any input is read, or a client could influence the build.
     if (!is_ready_ && port_.is_listening() &&
-        is_input_syscall(registers.orig_rax, port_.get_protocol())) {
+        is_input_syscall(task_id, registers, port_)) {
       report_build();
     }
   } else if (!is_ready_) {
@@ -259,7 +293,8 @@ void ServiceRun::report_build() {
   recorder_.mark_complete();
   ReplicaSpec spec = recorder_.get_spec();
   const BuildId build_id = hasher_.compute_build_id(spec);
-  report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), main_process_id_});
+  report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), main_process_id_,
+                               build_flag_.set_build(build_id)});
 }
 
 }  // namespace tocsin

@@ -6,12 +6,14 @@
 #include <optional>
 #include <set>
 
-#include "sandbox/linux/replay/fault_analysis.h"
 #include "sandbox/linux/spec/private_port.h"
+#include "supervisor/linux/build_flag.h"
 #include "supervisor/linux/build_identity.h"
 #include "supervisor/linux/build_recorder.h"
+#include "supervisor/linux/crash_monitor.h"
 #include "supervisor/linux/protocol.h"
 #include "supervisor/linux/service_launcher.h"
+#include "supervisor/linux/timeout_keeper.h"
 
 namespace tocsin {
 
@@ -27,11 +29,11 @@ struct ServiceEnd {
 // other times a task stops only for signals, new tasks, exec, bind, listen and library loads.
 class ServiceRun {
  public:
-  using EventSink = std::function<void(ServiceEvent)>;
+  using EventSink = std::function<void(const ServiceEvent&)>;
 
-  // `hasher` must outlive the run.
+  // `hasher` and build_flag must outlive the run.
   ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort port, BuildRecorder recorder,
-             BuildHasher& hasher, EventSink report_event);
+             BuildHasher& hasher, BuildFlag& build_flag, EventSink report_event);
   ServiceRun(const ServiceRun&) = delete;
   ServiceRun& operator=(const ServiceRun&) = delete;
   // Kills and reaps every process of the service.
@@ -44,6 +46,9 @@ class ServiceRun {
   void apply_settings(const ReplicaSettings& settings);
   // Signals the processes whose parent is not part of the service.
   void forward_signal(int signal_number) const;
+  // Sends SIGTERM to those processes, and to each one that loses its parent from now on, because a
+  // wrapper script ends without passing the signal on. The run then lasts until no process is left.
+  void request_termination();
   // Keeps the namespaces of an ended run for a restart. The result then reaps the remaining
   // processes. Null without isolation.
   [[nodiscard]] std::unique_ptr<IdleInitProcess> release_init_process();
@@ -60,9 +65,12 @@ class ServiceRun {
   void handle_seccomp_stop(int task_id, const Registers& registers);
   void handle_bind_or_listen(int task_id, const Registers& registers);
   void handle_syscall_stop(int task_id, const Registers& registers);
-  void report_fault(int task_id, const Fault& fault);
+  void handle_exec(const TaskEvent& event);
+  void report_crash(const ServiceCrash& crash);
   void schedule_build_report();
   void report_build();
+  [[nodiscard]] Duration get_report_timeout() const;
+  [[nodiscard]] bool is_root_process(int task_id) const;
   [[nodiscard]] std::vector<int> list_root_processes() const;
   [[nodiscard]] bool is_tracing_syscalls() const;
 
@@ -77,7 +85,10 @@ class ServiceRun {
   PrivatePort port_;
   BuildRecorder recorder_;
   BuildHasher& hasher_;
+  BuildFlag& build_flag_;
   EventSink report_event_;
+  CrashMonitor crash_monitor_;
+  TimeoutKeeper timeout_keeper_;
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.
   bool is_ready_ = false;
@@ -87,7 +98,8 @@ class ServiceRun {
   TimePoint listen_time_;
   TimePoint reload_end_time_;
   std::optional<TimePoint> build_report_time_;
-  std::map<int, TimePoint> fault_times_by_process_;
+  std::map<int, BuildRecorder::ExecCall> exec_calls_by_task_;  // Until they succeed.
+  std::set<int> terminating_process_ids_;  // Not empty after request_termination.
   std::optional<ServiceEnd> end_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "platform/clock.h"
 #include "platform/linux/network/service_socket.h"
+#include "platform/private_files.h"
 #include "platform/random.h"
 #include "supervisor/linux/build_flag.h"
 #include "supervisor/linux/service_run.h"
@@ -16,18 +17,22 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMinLaunchInterval = 10ms;
 constexpr Duration kMaxLaunchInterval = 2s;
+const ServiceEnd kRequestedRestart{"the agent restarted the service", 0, true, true};
 
 // Linux takes ephemeral ports from 32768..60999 by default, and operators rarely configure ports
 // above that range, so a reservation there is unlikely to take a port that another program is about
 // to use.
-Result<FileDescriptor> reserve_private_port(Protocol protocol) {
+Result<std::array<FileDescriptor, 2>> reserve_private_port() {
   constexpr std::uint64_t kFirstPort = 61000;
-  for (int attempt = 0; attempt < 32; ++attempt) {
+  for (int attempt = 0; attempt < 64; ++attempt) {
     const auto port =
         static_cast<std::uint16_t>(kFirstPort + generate_random_uint64() % (65536 - kFirstPort));
-    if (auto reservation = reserve_port(protocol, port)) return reservation;
+    auto tcp = reserve_port(Protocol::Tcp, attempt < 32 ? port : 0);
+    if (!tcp) continue;
+    auto udp = reserve_port(Protocol::Udp, get_bound_endpoint(tcp->get()).value().port);
+    if (udp) return std::array{std::move(*tcp), std::move(*udp)};
   }
-  return reserve_port(protocol, 0);
+  return make_system_error("cannot reserve a private port");
 }
 
 class Supervisor {
@@ -39,21 +44,28 @@ class Supervisor {
 
   Result<int> run_event_loop() {
     adopt_orphans();
-    while (!result_ && !link_.is_lost()) {
+    while (!result_) {
       std::array<pollfd, 2> entries = {link_.get_poll_entry(),
                                        {signals_.get_descriptor(), POLLIN, 0}};
       poll_descriptors(entries, std::min(link_.get_poll_timeout(), get_service_timeout()));
       if (entries[1].revents != 0) handle_signal(signals_.take_signal().value_or(SIGCHLD));
       if (run_) run_->process_events();
       if (run_ && run_->get_end()) {
-        const ServiceEnd end = *run_->get_end();
-        if (end.was_ready && end.has_crashed) idle_init_ = run_->release_init_process();
+        const ServiceEnd end = is_restarting_ ? kRequestedRestart : *run_->get_end();
+        if (!is_restarting_ && end.was_ready && end.has_crashed)
+          idle_init_ = run_->release_init_process();
         handle_end(end);
       }
       if (auto request = link_.exchange_messages((entries[0].revents & ~POLLOUT) != 0)) {
         std::visit([&](auto& body) { handle_request(body); }, *request);
       }
-      if (!run_ && !result_ && get_service_timeout() <= Duration::zero()) {
+      if (link_.is_lost() && !is_stopping_) handle_signal(SIGTERM);
+      if (run_ && kill_time_ && get_current_time() >= *kill_time_) {
+        fmt::print(stderr, "tocsin-supervisor: killing service={} after stop_timeout={}ms\n",
+                   settings_->name, to_milliseconds(settings_->stop_timeout));
+        handle_end(kRequestedRestart);
+      }
+      if (!run_ && !result_ && get_service_timeout() <= Duration::zero() && acquire_lock()) {
         if (const Result<> started = start_service(); !started)
           handle_end({started.error().message, 1});
       }
@@ -63,18 +75,44 @@ class Supervisor {
 
  private:
   [[nodiscard]] Duration get_service_timeout() const {
-    if (run_) return run_->get_poll_timeout();
+    if (run_) {
+      return std::min(run_->get_poll_timeout(),
+                      kill_time_ ? *kill_time_ - get_current_time() : Duration::max());
+    }
     return settings_ ? launch_time_ + launch_interval_ - get_current_time() : Duration::max();
   }
 
   void handle_signal(int signal_number) {
     if (signal_number == SIGCHLD) return;
     is_stopping_ |= signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGQUIT;
-    if (run_) {
+    if (run_ && is_stopping_ && exec_command_.empty()) {
+      stop_service();
+    } else if (run_ && signal_number == SIGTERM) {
+      run_->request_termination();  // The service manager has its own timeout.
+    } else if (run_) {
       run_->forward_signal(signal_number);
     } else if (is_stopping_) {
       result_ = 0;
     }
+  }
+
+  void stop_service() {
+    if (kill_time_) return;
+    kill_time_ = get_current_time() + settings_->stop_timeout;
+    run_->request_termination();
+  }
+
+  // Returns false while the service's previous supervisor exists.
+  bool acquire_lock() {
+    const std::string& path = settings_->lock_directory;
+    // A full disk must not keep the service from starting.
+    if (lock_.is_valid() || path.empty() || !create_private_directory(path)) return true;
+    if (auto lock = lock_directory(path)) lock_ = std::move(*lock);
+    launch_time_ = get_current_time();
+    if (!lock_.is_valid() &&
+        std::exchange(launch_interval_, kMinLaunchInterval) == Duration::zero())
+      link_.report_stop("the service's previous instance is still stopping");
+    return lock_.is_valid();
   }
 
   void handle_request(SupervisorSettings& settings) {
@@ -88,13 +126,19 @@ class Supervisor {
     if (!settings_) result_ = make_error("the agent refused this supervisor: {}", refusal.reason);
   }
 
-  void handle_request(RestartRequest /*request*/) {
-    if (run_) handle_end({"the agent restarted the service", 0, true, true});
+  void handle_request(RestartRequest request) {
+    if (!run_) return;
+    if (request.is_forced) return handle_end(kRequestedRestart);
+    is_restarting_ = true;
+    stop_service();
   }
 
   void handle_end(ServiceEnd end) {
     if (run_) previous_recorder_ = run_->get_recorder();
     run_.reset();
+    kill_time_.reset();
+    is_restarting_ = false;
+    if (is_stopping_) result_ = 0;
     if (!exec_command_.empty() && (is_stopping_ || !end.was_ready || !end.has_crashed)) {
       if (end.exit_status != 0) fmt::print(stderr, "tocsin exec: {}\n", end.reason);
       // A service manager counts death by its own SIGTERM as success, but not status 143.
@@ -106,20 +150,16 @@ class Supervisor {
     launch_interval_ =
         was_healthy ? kMinLaunchInterval
                     : std::clamp(2 * launch_interval_, kMinLaunchInterval, kMaxLaunchInterval);
-    link_.report_event(ServiceStop{std::move(end.reason)});
+    link_.report_stop(std::move(end.reason));
   }
 
   Result<Endpoint> choose_private_endpoint() {
-    if (const auto& backend = settings_->backend) {
-      const bool is_ipv6 = backend->address.find(':') != std::string::npos;
-      return Endpoint{is_ipv6 || !is_loopback(*backend) ? "127.0.0.1" : backend->address,
-                      backend->port};
+    if (settings_->backend) return *settings_->backend;
+    if (!port_reservations_[0].is_valid()) {
+      TOCSIN_ASSIGN_OR_RETURN(reservations, reserve_private_port());
+      port_reservations_ = std::move(reservations);
     }
-    if (!port_reservation_.is_valid()) {
-      TOCSIN_ASSIGN_OR_RETURN(reservation, reserve_private_port(settings_->protocol));
-      port_reservation_ = std::move(reservation);
-    }
-    return get_bound_endpoint(port_reservation_.get()).value();
+    return get_bound_endpoint(port_reservations_[0].get()).value();
   }
 
   BuildRecorder make_recorder(ReplicaSpec spec) {
@@ -162,16 +202,11 @@ class Supervisor {
       idle_init.reset();
     TOCSIN_ASSIGN_OR_RETURN(
         launched, idle_init ? idle_init->relaunch_service() : launch_service(launch, policy_));
-    run_.emplace(std::move(launched), is_isolated_, PrivatePort(settings.protocol, endpoint),
-                 std::move(recorder), hasher_,
-                 [this](ServiceEvent event) { report_event(std::move(event)); });
+    run_.emplace(std::move(launched), is_isolated_,
+                 PrivatePort(settings.protocol, endpoint, settings.replica.extra_listeners),
+                 std::move(recorder), hasher_, build_flag_,
+                 [this](const ServiceEvent& event) { link_.report_event(event); });
     return {};
-  }
-
-  void report_event(ServiceEvent event) {
-    if (auto* service = std::get_if<RunningService>(&event))
-      service->build_flag = build_flag_.set_build(service->build_id);
-    link_.report_event(std::move(event));
   }
 
   AgentLink link_;
@@ -182,7 +217,8 @@ class Supervisor {
 
   std::optional<SupervisorSettings> settings_;
   bool is_isolated_ = true;  // A service with a user of its own is kept apart by file permissions.
-  FileDescriptor port_reservation_;
+  FileDescriptor lock_;
+  std::array<FileDescriptor, 2> port_reservations_;  // TCP and UDP.
   BuildHasher hasher_;
   BuildFlag build_flag_;
   std::optional<BuildRecorder> previous_recorder_;
@@ -193,6 +229,8 @@ class Supervisor {
   std::optional<ServiceRun> run_;
   TimePoint launch_time_;
   Duration launch_interval_{};
+  std::optional<TimePoint> kill_time_;  // Set once the service has been asked to stop.
+  bool is_restarting_ = false;
   bool is_stopping_ = false;
   std::optional<Result<int>> result_;
 };

@@ -8,9 +8,8 @@
 namespace tocsin {
 
 // Runs a service once the agent has sent its settings, and returns the process's exit status.
-// - Without exec_command the settings hold the command. The service restarts whenever it ends,
-// until
-//   the link is lost.
+// - Without exec_command the settings hold the command. The service restarts whenever it ends.
+//   Losing the link stops it, with SIGTERM first.
 // - With exec_command the supervisor stands in for the service: it forwards signals, restarts the
 //   service after a crash, and otherwise exits with the service's status.
 [[nodiscard]] Result<int> run_supervisor(AgentLink link, std::vector<std::string> exec_command);

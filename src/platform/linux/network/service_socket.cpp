@@ -52,6 +52,10 @@ std::optional<Protocol> get_socket_protocol(int socket) {
   return std::nullopt;
 }
 
+bool is_ipv6_socket(int socket) {
+  return get_integer_option(socket, SOL_SOCKET, SO_DOMAIN) == AF_INET6;
+}
+
 std::optional<Endpoint> get_bound_endpoint(int socket) {
   sockaddr_storage address{};
   socklen_t length = sizeof(address);
@@ -66,13 +70,13 @@ int bind_socket_address(int socket, ByteView address) {
 
 int bind_private_endpoint(int socket, const Endpoint& endpoint) {
   set_option(socket, SOL_SOCKET, SO_REUSEADDR);
-  if (get_integer_option(socket, SOL_SOCKET, SO_DOMAIN) == AF_INET) {
+  if (!is_ipv6_socket(socket)) {
     sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
     if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) return EINVAL;
     return bind_socket_address(socket, view_address(address));
   }
   set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  const std::string text = "::ffff:" + endpoint.address;
+  const std::string text = (endpoint.address.starts_with("::") ? "" : "::ffff:") + endpoint.address;
   sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
   if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return EINVAL;
   return bind_socket_address(socket, view_address(address));

@@ -14,12 +14,12 @@ namespace tocsin {
 [[nodiscard]] std::optional<Endpoint> decode_socket_address(ByteView address);
 // Returns std::nullopt for a socket that is neither TCP nor UDP.
 [[nodiscard]] std::optional<Protocol> get_socket_protocol(int socket);
+[[nodiscard]] bool is_ipv6_socket(int socket);
 [[nodiscard]] std::optional<Endpoint> get_bound_endpoint(int socket);
 
 // Both return 0 or an errno value.
 [[nodiscard]] int bind_socket_address(int socket, ByteView address);
-// Binds to an IPv4 endpoint, even while its port is reserved. An IPv6 socket gets the mapped
-// address.
+// Binds even while the port is reserved. An IPv6 socket gets an IPv4 address in mapped form.
 [[nodiscard]] int bind_private_endpoint(int socket, const Endpoint& endpoint);
 
 // Returns a socket that keeps a port of 127.0.0.1 (0: any) from other reservations, from ordinary

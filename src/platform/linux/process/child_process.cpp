@@ -21,6 +21,7 @@ struct SpawnContext {
   std::vector<char*> arguments;
   std::vector<std::pair<int, int>> descriptors;  // (child number, source), ascending.
   bool use_new_process_group;
+  long parent_death_signal;
   pid_t parent_pid;
   int error_number = 0;
 };
@@ -41,8 +42,9 @@ __attribute__((no_sanitize("address", "thread"))) bool install_descriptors(Spawn
 // Calls only async-signal-safe functions.
 __attribute__((no_sanitize("address", "thread"))) int execute_child(void* context_pointer) {
   auto& context = *static_cast<SpawnContext*>(context_pointer);
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == context.parent_pid &&
-      (!context.use_new_process_group || setpgid(0, 0) == 0) && install_descriptors(context)) {
+  if (prctl(PR_SET_PDEATHSIG, context.parent_death_signal) == 0 &&
+      getppid() == context.parent_pid && (!context.use_new_process_group || setpgid(0, 0) == 0) &&
+      install_descriptors(context)) {
     // An all-zero kernel sigaction is SIG_DFL. The raw call leaves sanitizers' handler tables,
     // which the parent shares, unchanged.
     const struct sigaction default_action {};
@@ -66,6 +68,7 @@ Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
   SpawnContext context{make_c_string_array(options.arguments),
                        {options.descriptors.begin(), options.descriptors.end()},
                        options.use_new_process_group,
+                       options.parent_death_signal,
                        getpid()};
   const auto stack = std::make_unique_for_overwrite<char[]>(kChildStackBytes);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <map>
 #include <optional>
 #include <string>
@@ -22,10 +23,11 @@ struct SpawnOptions {
   std::map<int, int> descriptors;
   // A child in its own process group does not receive the terminal's Ctrl-C.
   bool use_new_process_group = true;
+  int parent_death_signal = SIGKILL;
 };
 
-// Owns a child process: destruction kills and reaps it. The kernel also kills the child when the
-// *thread* that spawned it exits, so no child survives SIGKILL of its parent.
+// Owns a child process: destruction kills and reaps it. By default the kernel also kills the child
+// when the *thread* that spawned it exits, so no child survives SIGKILL of its parent.
 class ChildProcess {
  public:
   [[nodiscard]] static Result<ChildProcess> spawn(const SpawnOptions& options);

@@ -68,7 +68,7 @@ Sandbox::Sandbox(SandboxContext& context, int init_process_id, FileDescriptor ch
 
 Result<> Sandbox::start_replica() {
   replica_ = {get_current_time()};
-  replica_.port.emplace(context_.spec.protocol, Endpoint{"127.0.0.1", context_.spec.port});
+  replica_.port.emplace(context_.spec.protocol, Endpoint{"127.0.0.1", context_.spec.port}, context_.spec.settings.extra_listeners);
   state_ = State::Starting;
   // If the init process has failed, advance_state reports its reason.
   const Result<> requested = request_replica(channel_.get());

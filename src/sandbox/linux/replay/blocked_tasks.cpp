@@ -41,7 +41,9 @@ std::optional<Duration> convert_milliseconds(std::uint64_t argument) {
   return milliseconds(count);
 }
 
-std::optional<Duration> read_timeout(int task_id, const BlockedSyscall& blocked) {
+}  // namespace
+
+std::optional<Duration> read_syscall_timeout(int task_id, const BlockedSyscall& blocked) {
   const auto& arguments = blocked.arguments;
   switch (blocked.number) {
     case SYS_nanosleep:
@@ -57,11 +59,13 @@ std::optional<Duration> read_timeout(int task_id, const BlockedSyscall& blocked)
     case SYS_select:
       return read_time<microseconds>(task_id, arguments[4]);
     case SYS_pselect6:
+    case SYS_io_getevents:
       return read_time(task_id, arguments[4]);
     case SYS_epoll_wait:
     case SYS_epoll_pwait:
       return convert_milliseconds(arguments[3]);
     case SYS_epoll_pwait2:
+    case SYS_semtimedop:
       return read_time(task_id, arguments[3]);
     case SYS_futex:
       if ((arguments[1] & FUTEX_CMD_MASK) == FUTEX_WAIT) return read_time(task_id, arguments[3]);
@@ -70,6 +74,8 @@ std::optional<Duration> read_timeout(int task_id, const BlockedSyscall& blocked)
       return std::nullopt;
   }
 }
+
+namespace {
 
 bool is_sleep(const BlockedSyscall& blocked) {
   switch (blocked.number) {
@@ -104,7 +110,7 @@ std::optional<std::vector<TimedWait>> scan_blocked_tasks(const std::vector<int>&
     if (state == 'Z' && read_status_field(task_id, "Threads") != "1") continue;
     const auto blocked = state == 'S' ? read_blocked_syscall(task_id) : std::nullopt;
     if (!blocked) return std::nullopt;
-    if (const auto timeout = read_timeout(task_id, *blocked)) {
+    if (const auto timeout = read_syscall_timeout(task_id, *blocked)) {
       waits.push_back({{task_id, blocked->stack_pointer},
                        *timeout,
                        is_sleep(*blocked),

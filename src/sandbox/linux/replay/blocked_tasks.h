@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "platform/linux/process/procfs.h"
 
 namespace tocsin {
 
@@ -19,6 +20,10 @@ struct TimedWait {
   // How often the task has blocked. Unset for a wait that has not begun.
   std::optional<int> context_switch_count;
 };
+
+// Returns the timeout in the arguments of a blocking syscall, if it has one.
+[[nodiscard]] std::optional<Duration> read_syscall_timeout(int task_id,
+                                                           const BlockedSyscall& blocked);
 
 // If there was an instant at which all the tasks were blocked, returns those of their waits that
 // have a timeout. process_ids must cover the tasks.

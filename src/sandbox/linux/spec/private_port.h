@@ -6,34 +6,49 @@
 #include "common/endpoint.h"
 #include "common/session.h"
 #include "platform/linux/process/ptrace.h"
+#include "sandbox/replica_settings.h"
 
 namespace tocsin {
 
-// Performs a traced service's binds to its private port, so that the port is reachable only at a
+// Performs a traced service's binds to its private ports, so that each port is reachable only at a
 // known address whatever address the service asks for. The first address that the service requests
 // becomes the endpoint's address, and each further one a distinct address of 127.1.0.0/16.
 // The tracer binds a duplicate of the socket, so the service cannot change the address afterwards.
 class PrivatePort {
  public:
-  // endpoint.address is an IPv4 address.
-  PrivatePort(Protocol protocol, Endpoint endpoint)
-      : protocol_(protocol), endpoint_(std::move(endpoint)) {}
+  // endpoint.address is an IPv4 address, or "::1", which only an IPv6 socket can take. The extra
+  // listeners get the same address.
+  PrivatePort(Protocol protocol, const Endpoint& endpoint,
+              const std::vector<PrivateListener>& extra_listeners);
 
   // Handles a Seccomp stop. Returns true if it has performed the syscall for the task.
   bool handle_syscall(int task_id, int process_id, const Registers& registers);
 
-  // True once the service has called listen (TCP) or has bound the port (UDP).
-  [[nodiscard]] bool is_listening() const { return is_listening_; }
-  [[nodiscard]] Protocol get_protocol() const { return protocol_; }
-  [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
+  // True once the service has called listen (TCP) or bind (UDP) for every listener.
+  [[nodiscard]] bool is_listening() const { return find_missing_listener() == nullptr; }
+  // True if the address is "::1" and the service has bound a port with IPv4 sockets only.
+  [[nodiscard]] bool has_only_ipv4_sockets() const;
+  // Completes "the service ...". Requires !is_listening().
+  [[nodiscard]] std::string describe_missing_listener() const;
+  [[nodiscard]] const Endpoint& get_endpoint() const { return listeners_.front().endpoint; }
+  [[nodiscard]] bool is_private_socket(int socket) { return find_bound_listener(socket) != nullptr; }
 
  private:
-  [[nodiscard]] const std::string& assign_address(const std::string& requested_address);
+  struct Listener {
+    Protocol protocol;
+    Endpoint endpoint;
+    std::map<std::string, std::string> assigned_addresses;
+    bool is_endpoint_assigned = false;
+    bool is_listening = false;
 
-  Protocol protocol_;
-  Endpoint endpoint_;
-  std::map<std::string, std::string> assigned_addresses_;
-  bool is_listening_ = false;
+    [[nodiscard]] const std::string& assign_address(const std::string& requested_address,
+                                                    bool is_ipv6_socket);
+  };
+
+  [[nodiscard]] const Listener* find_missing_listener() const;
+  [[nodiscard]] Listener* find_bound_listener(int socket);
+
+  std::vector<Listener> listeners_;
 };
 
 }  // namespace tocsin

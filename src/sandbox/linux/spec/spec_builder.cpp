@@ -186,6 +186,46 @@ bool ReplicaSpecBuilder::is_current() const {
          });
 }
 
+bool ReplicaSpecBuilder::has_file_version(const Path& path, const FileMetadata& metadata) const {
+  const auto entry = source_metadata_.find(path);
+  return entry != source_metadata_.end() && entry->second == metadata;
+}
+
+Result<bool> ReplicaSpecBuilder::refresh_files() {
+  std::map<std::string, Path> links_by_old_target;
+  for (const auto& [link, old_target] : spec_.symlinks) {
+    std::error_code error;
+    if (filesystem::read_symlink(link, error) != old_target && !error) {
+      links_by_old_target[filesystem::weakly_canonical(Path(link).parent_path() / old_target,
+                                                       error)] = link;
+    }
+  }
+  std::map<std::string, Path> sources_by_outdated_path;
+  for (const auto& [path, file] : spec_.files) {
+    if (file.role == FileRole::Seed) continue;
+    if (!has_file_version(path, read_file_metadata(path))) sources_by_outdated_path[path] = path;
+    for (const auto& [old_target, link] : links_by_old_target) {
+      if (is_within_directory(path, old_target))
+        sources_by_outdated_path[path] = link.native() + path.substr(old_target.size());
+    }
+  }
+  bool has_build_changed = false;
+  for (const auto& [path, source] : sources_by_outdated_path) {
+    const auto outdated = spec_.files.extract(path);
+    if (!outdated) continue;
+    copied_bytes_ -= outdated.mapped().content.size();
+    source_metadata_.erase(path);
+    has_build_changed |= outdated.mapped().role != FileRole::Support;
+    if (auto file = open_regular_file(source))
+      TOCSIN_RETURN_IF_ERROR(replace_file(source, std::move(*file), outdated.mapped().role));
+  }
+  return has_build_changed;
+}
+
+void ReplicaSpecBuilder::redirect_file(const Path& path, const Path& target) {
+  if (spec_.files.erase(path) != 0) spec_.symlinks[path] = target;
+}
+
 Result<> ReplicaSpecBuilder::add_open_file(const Path& path, FileDescriptor file, FileRole role) {
   return insert_file(add_symlinks(path), std::move(file), role);
 }

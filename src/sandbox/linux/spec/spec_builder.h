@@ -42,6 +42,13 @@ class ReplicaSpecBuilder {
   // Returns the canonical form of a path, and records the symlinks in it.
   Path add_symlinks(const Path& path);
 
+  // Replaces the files and symlinks that have changed on disk, except seed data. Returns true if
+  // code or configuration is among them.
+  [[nodiscard]] Result<bool> refresh_files();
+  // Makes a file of the spec a symlink to `target`. Both paths are canonical.
+  void redirect_file(const Path& path, const Path& target);
+
+  [[nodiscard]] bool has_file_version(const Path& path, const FileMetadata& metadata) const;
   // True if the files and symlinks on disk are still those that were added. Seed data is exempt.
   [[nodiscard]] bool is_current() const;
   [[nodiscard]] const ReplicaSpec& get_spec() const { return spec_; }

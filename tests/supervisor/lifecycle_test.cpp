@@ -1,0 +1,166 @@
+// A supervised service must stop, time out, recover and upgrade itself as it does without Tocsin.
+
+#include <asio/ip/tcp.hpp>
+
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/shared_flag.h"
+#include "tests/supervisor/supervised_service.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class LifecycleTest : public testing::TestWithParam<std::string> {
+ protected:
+  std::string install_version(int version, const std::string& name) {
+    const Path source =
+        get_sibling_path(fmt::format("sandbox-fixtures/lifecycle_service_{}", version));
+    const Path path = directory_.get_path() / name;
+    std::filesystem::create_directories(path.parent_path());
+    require_value(write_file_atomically(path, require_value(read_file(source)), 0755));
+    return path;
+  }
+
+  [[nodiscard]] std::size_t read_save_count() const {
+    return read_file(directory_.get_path() / "saved").value_or("").size();
+  }
+
+  // Returns the build that follows `command`, which must execute version 2.
+  static RunningService expect_upgrade(SupervisedService& service, const std::string& command) {
+    service.run_command(command);
+    EXPECT_EQ(service.run_command("version"), "2");
+    EXPECT_FALSE(service.starts[0].build_flag->is_set());
+    RunningService upgraded = service.wait_for_start(1);
+    EXPECT_NE(upgraded.build_id, service.starts[0].build_id);
+    EXPECT_EQ(FixturePool(upgraded.replica_spec).run_command("version"), "2");
+    return upgraded;
+  }
+
+  const TemporaryDirectory directory_;
+  const std::string program_ = install_version(1, "1/server");
+  SupervisorSettings settings_{.name = "lifecycle",
+                               .command = {program_, "{port}"},
+                               .working_directory = directory_.get_path(),
+                               .lock_directory = directory_.get_path() / "lock"};
+};
+
+Endpoint find_free_endpoint(const std::string& address) {
+  return {address, get_bound_endpoint(require_value(reserve_port(Protocol::Tcp, 0)).get())->port};
+}
+
+TEST_F(LifecycleTest, service_saves_its_data_at_a_restart_and_at_the_end_unless_forced) {
+  {
+    SupervisedService service(settings_);
+    service.wait_for_start();
+    service.client->restart_service();
+    service.wait_for_start(1);
+    EXPECT_EQ(service.run_command("save-count"), "1");
+    service.client->restart_service(/*is_forced=*/true);
+    service.wait_for_start(2);
+    EXPECT_EQ(service.run_command("save-count"), "1");
+  }
+  EXPECT_EQ(read_save_count(), 2);
+}
+
+TEST_F(LifecycleTest, service_behind_a_wrapper_script_saves_its_data) {
+  settings_.command = {"sh", "-c", "$0 {port}; exit", program_};
+  SupervisedService(settings_).wait_for_start();
+  EXPECT_EQ(read_save_count(), 1);
+}
+
+TEST_F(LifecycleTest, successor_starts_after_its_predecessor_has_saved_and_released_the_port) {
+  settings_.backend = find_free_endpoint("127.0.0.1");
+  SupervisedService predecessor(settings_);
+  predecessor.wait_for_start();
+  predecessor.client.reset();
+  EXPECT_EQ(SupervisedService(settings_).run_command("save-count"), "1");
+}
+
+TEST_F(LifecycleTest, service_that_ignores_sigterm_is_killed_after_stop_timeout) {
+  settings_.stop_timeout = 50ms;
+  SupervisedService service(settings_);
+  service.run_command("ignore-sigterm");
+  service.client->restart_service();
+  service.wait_for_start(1);
+  EXPECT_EQ(service.run_command("save-count"), "0");
+}
+
+TEST_F(LifecycleTest, ignored_signals_neither_fail_nor_prolong_nor_shorten_a_timeout) {
+  SupervisedService service(settings_);
+  for (const std::string call : {"epoll_wait", "sigtimedwait", "recv"}) {
+    // The signals never end, so a call that restarted its timeout would give no reply.
+    EXPECT_GE(std::stol(service.run_command("measure " + call)), 299) << call;
+  }
+}
+
+TEST_F(LifecycleTest, fault_whose_handler_returns_is_no_crash_even_if_the_service_exits_next) {
+  SupervisedService service(settings_);
+  EXPECT_EQ(service.run_command("handle-fault"), "0");
+  service.run_command("exit");
+  service.wait_for_start(1);
+  EXPECT_TRUE(service.crashes.empty());
+}
+
+TEST_F(LifecycleTest, fault_whose_handler_exits_is_one_crash) {
+  SupervisedService service(make_fixture_settings());
+  service.run_command("handle-faults");
+  service.run_command("store 0");
+  service.wait_for_start(1);
+  EXPECT_EQ(service.crashes.size(), 1);
+}
+
+TEST_P(LifecycleTest, replicas_follow_the_execution_of_a_replaced_binary) {
+  SupervisedService service(settings_);
+  service.wait_for_start();
+  const RunningService upgraded =
+      expect_upgrade(service, GetParam() + " " + install_version(2, "1/server"));
+  settings_.lock_directory.clear();
+  EXPECT_EQ(SupervisedService(settings_).wait_for_start().build_id, upgraded.build_id);
+}
+
+TEST_P(LifecycleTest, replicas_follow_the_execution_of_a_successor_in_another_directory) {
+  SupervisedService service(settings_);
+  expect_upgrade(service, GetParam() + " " + install_version(2, "2/server"));
+}
+
+TEST_P(LifecycleTest, replicas_follow_the_execution_of_a_switched_symlink) {
+  const Path link = directory_.get_path() / "current";
+  std::filesystem::create_symlink(program_, link);
+  settings_.command[0] = link;
+  SupervisedService service(settings_);
+  service.wait_for_start();
+  std::filesystem::remove(link);
+  std::filesystem::create_symlink(install_version(2, "server-2"), link);
+  expect_upgrade(service, GetParam() + " " + link.native());
+}
+
+TEST_P(LifecycleTest, execution_of_the_unchanged_binary_keeps_the_build) {
+  SupervisedService service(settings_);
+  service.run_command(GetParam() + " " + program_);
+  EXPECT_EQ(service.run_command("version"), "1");
+  EXPECT_TRUE(service.starts[0].build_flag->is_set());
+}
+
+INSTANTIATE_TEST_SUITE_P(Methods, LifecycleTest, testing::Values("exec", "fork-exec"));
+
+TEST(BackendTest, binds_an_ipv6_backend) {
+  SupervisorSettings settings = make_fixture_settings("ipv6");
+  settings.backend = find_free_endpoint("::1");
+  SupervisedService service(settings);
+  EXPECT_EQ(service.wait_for_start().backend, settings.backend);
+  asio::ip::tcp::socket client(service.io_context);
+  EXPECT_NO_THROW(client.connect({asio::ip::address_v6::loopback(), settings.backend->port}));
+  EXPECT_EQ(FixturePool(service.starts[0].replica_spec).run_command("echo a"), "a");
+}
+
+TEST(BackendTest, explains_that_an_ipv6_backend_needs_an_ipv6_socket) {
+  SupervisorSettings settings = make_fixture_settings();
+  settings.backend = find_free_endpoint("::1");
+  SupervisedService service(settings);
+  EXPECT_THAT(service.wait_for_event(service.stop_reasons), HasSubstr("has no IPv6 socket"));
+}
+
+}  // namespace
+}  // namespace tocsin
