@@ -25,7 +25,8 @@ ln -s ../lib/tocsin/tocsin root/usr/bin/tocsin
 install_data() { install -D -m 0644 -t "root$1" "${@:2}"; }
 install_data /etc/tocsin "$packaging_directory/tocsin.toml"
 install_data /lib/systemd/system "$packaging_directory"/systemd/*
-install_data /usr/share/tocsin "$packaging_directory/prometheus-rules.yml"
+install_data /usr/share/tocsin \
+  "$packaging_directory"/{prometheus-rules.yml,grafana-dashboard.json,rsyslog.conf}
 install_data /usr/share/doc/tocsin "$source_directory"/docs/*.md "$packaging_directory/debian/copyright"
 cp -r --no-preserve=mode "$source_directory/examples" root/usr/share/tocsin/
 install_data /usr/share/man/man1 "$packaging_directory/tocsin.1"

@@ -27,6 +27,12 @@ groups:
         annotations:
           summary: "No alert can protect {{ $labels.service }} on {{ $labels.instance }}."
           description: "Run `tocsin service test {{ $labels.service }}`."
+      - alert: TocsinWarning
+        expr: tocsin_warnings > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} needs an operator. Run `tocsin status` there."
       - alert: TocsinFilterUnsaved
         expr: tocsin_unsaved_filters > 0
         for: 1m

@@ -191,7 +191,16 @@ void SimulatedHost::offer_roster(Bytes encoding) {
   schedule_task({}, {}, [this, encoding = std::move(encoding)] { switch_roster(encoding); });
 }
 
+bool SimulatedHost::offer_directive(ByteView encoding) {
+  if (!directives_.emplace(encoding).second) return false;
+  schedule_task({}, {}, [this] {
+    node_->set_directives({directives_.begin(), directives_.end()}, network_.get_time());
+  });
+  return true;
+}
+
 void SimulatedHost::create_node() {
+  directives_.clear();
   const auto& membership = roster_->second;
   network_.set_membership(membership);
   node_ = std::make_unique<overlay::Node>(

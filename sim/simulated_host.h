@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "overlay/node.h"
 #include "sim/hostile/adversary.h"
@@ -36,6 +37,13 @@ class SimulatedHost : private overlay::HostEnvironment {
 
   void set_build(Build build);
   void install_roster(const Bytes& encoding);
+  void issue_directive(ByteView encoding) {
+    network_.set_time(world_.get_time());
+    offer_directive(encoding);
+  }
+  // Takes any bytes for a valid directive.
+  bool offer_directive(ByteView encoding) override;
+  [[nodiscard]] std::size_t get_directive_count() const { return directives_.size(); }
   void turn_hostile(hostile::Behaviour behaviour);
   // Sends an exploit that the detector catches, unless the guard stops it.
   void send_trigger(const Exploit& exploit, std::size_t session_bytes = kDefaultSessionBytes);
@@ -114,6 +122,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   TimePoint lease_deadline_;
   std::size_t opening_filter_count_ = 0;
   bool is_analysing_ = false;
+  std::set<Bytes, std::greater<>> directives_;
   std::multimap<AlertId, Proof> proofs_;
   std::map<std::uint64_t, std::function<void()>> tasks_;
   std::uint64_t last_task_id_ = 0;

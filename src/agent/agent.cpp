@@ -46,10 +46,14 @@ Result<Config> load_reloadable_config(const Config& current) {
 Agent::Agent(asio::io_context& io_context, Config config, HostIdentity identity,
              std::unique_ptr<Store> store)
     : config_(std::move(config)),
+      incidents_(io_context, config_.data_directory / "incidents", writer_),
       store_(io_context, std::move(store)),
       archive_(store_),
       events_(config_.data_directory / "events.jsonl",
-              identity.roster->get_host(identity.index).name),
+              identity.roster->get_host(identity.index).name,
+              [this](const Json& event) { incidents_.add_event(event); }),
+      directives_(io_context, config_.data_directory / "directives", writer_, events_,
+                  [this] { asio::post(context_.io_context, [this] { apply_directives(); }); }),
       network_(io_context, std::move(identity)),
       guard_(io_context, {.socket_path = config_.guard_socket.value_or(Path())},
              make_guard_handlers()),
@@ -61,6 +65,7 @@ Agent::Agent(asio::io_context& io_context, Config config, HostIdentity identity,
 Result<> Agent::start(CompletionHandler handler) {
   TOCSIN_RETURN_IF_ERROR(network_.start(
       make_transport_handlers(), [this] { node_.handle_timer(get_current_time()); }, config_.dscp));
+  directives_.load_directives(config_.operator_key);
   configure_services(config_, std::move(handler));
 
   TOCSIN_ASSIGN_OR_RETURN(entries, archive_.list_entries());
@@ -91,7 +96,9 @@ ProtectedService* Agent::find_service(std::string_view name) const {
 }
 
 FilterCatalog& Agent::get_catalog(const std::string& service) {
-  return catalogs_.try_emplace(service, context_, service).first->second;
+  const auto [entry, is_new] = catalogs_.try_emplace(service, context_, service);
+  if (is_new) impose_filter_suspensions(service, entry->second);
+  return entry->second;
 }
 
 GuardClient::Handlers Agent::make_guard_handlers() {
@@ -150,6 +157,7 @@ void Agent::reload_config(const CompletionHandler& handler) {
     } else {
       spdlog::error("reload refused: {}", reload_error_);
       events_.write_event("config_refused", {{"error", reload_error_}});
+      apply_directives();  // One may have waited for this reload.
     }
     handler(result);
   };
@@ -166,12 +174,20 @@ void Agent::reload_config(const CompletionHandler& handler) {
 void Agent::configure_services(Config config, CompletionHandler handler) {
   std::vector<GuardServiceSettings> guard_settings;
   guard_settings.reserve(config.services.size());
-  for (const ServiceConfig& service : config.services) guard_settings.push_back(service.guard);
-  guard_.configure(guard_settings, [this, config = std::move(config),
+  const Config imposed_config = impose_modes(config);
+  ++pending_configuration_count_;
+  for (const ServiceConfig& service : imposed_config.services)
+    guard_settings.push_back(service.guard);
+  guard_.configure(guard_settings, [this, config = std::move(config), imposed_config,
                                     handler = std::move(handler)](const Result<>& result) {
+    --pending_configuration_count_;
     if (!result) return handler(make_error("{}: {}", config.path.native(), result.error().message));
-    config_ = config;
-    handler(replace_services());
+    file_config_ = config;
+    config_ = imposed_config;
+    const Result<> replacement = replace_services();
+    directives_.load_directives(config_.operator_key);
+    apply_directives();
+    handler(replacement);
   });
 }
 
@@ -236,11 +252,8 @@ Result<> Agent::accept_offered_roster(Bytes encoding) {
   TOCSIN_RETURN_IF_ERROR(
       check_roster_version(network_.get_identity().roster->get_version(), roster->get_version()));
   TOCSIN_RETURN_IF_ERROR(adopt_roster(roster));
-  if (!roster_writer_) roster_writer_.emplace(1);
-  asio::post(*roster_writer_, [config = config_, roster] {
-    if (const Result<> result = save_roster_update(config, *roster); !result)
-      spdlog::error("the new roster is not saved: {}", result.error().message);
-  });
+  writer_.submit_write("the new roster",
+                       [config = config_, roster] { return save_roster_update(config, *roster); });
   return {};
 }
 

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
-#include <asio/thread_pool.hpp>
 #include <map>
 #include <memory>
 
+#include "agent/host_directives.h"
+#include "agent/incident_history.h"
 #include "agent/overlay_network.h"
 #include "agent/protected_service.h"
 #include "config/config.h"
@@ -27,6 +28,15 @@ class Agent final : private overlay::HostEnvironment {
   // Reads the configuration and roster files again. After an error the old configuration stays.
   void reload_config(const CompletionHandler& handler);
 
+  // Applies and spreads a signed directive. Returns whether it is new.
+  [[nodiscard]] Result<bool> add_directive(ByteView encoding) {
+    return directives_.add_directive(encoding);
+  }
+
+  [[nodiscard]] const HostDirectives& get_directives() const { return directives_; }
+  [[nodiscard]] const IncidentHistory& get_incidents() const { return incidents_; }
+  [[nodiscard]] IncidentHistory& get_incidents() { return incidents_; }
+  // With the modes that directives impose.
   [[nodiscard]] const Config& get_config() const { return config_; }
   [[nodiscard]] const HostContext& get_context() const { return context_; }
   [[nodiscard]] const OverlayNetwork& get_network() const { return network_; }
@@ -43,6 +53,9 @@ class Agent final : private overlay::HostEnvironment {
   void set_lease_deadline(TimePoint deadline) override;
   ByteView get_roster_encoding() override;
   void offer_roster(Bytes encoding) override;
+  bool offer_directive(ByteView encoding) override {
+    return add_directive(encoding).value_or(false);
+  }
   Bytes get_self_report() override;
 
   GuardClient::Handlers make_guard_handlers();
@@ -51,14 +64,27 @@ class Agent final : private overlay::HostEnvironment {
   void configure_services(Config config, CompletionHandler handler);
   Result<> replace_services();
   void announce_builds();
+  // These four are in directive_effects.cpp.
+  [[nodiscard]] const Directive* find_directive(DirectiveKind kind, std::string_view service,
+                                                std::string_view filter_id = {}) const;
+  [[nodiscard]] Config impose_modes(Config config) const;
+  void impose_filter_suspensions(const std::string& service, FilterCatalog& catalog);
+  void apply_directives();
   Result<> adopt_roster(std::shared_ptr<const Roster> roster);
   Result<> accept_offered_roster(Bytes encoding);
   void record_lease_state(overlay::LeaseState state);
 
   Config config_;
+  Config file_config_ = config_;
+  std::size_t pending_configuration_count_ = 0;
+  BackgroundWriter writer_;
+  IncidentHistory incidents_;
   AsyncStore store_;
   AlertArchive archive_;
   EventLog events_;
+  HostDirectives directives_;
+  // By service: the deadline that a directive last gave its gate.
+  std::map<std::string, TimePoint> directed_gate_deadlines_;
   OverlayNetwork network_;
   GuardClient guard_;
   overlay::Node node_;
@@ -71,7 +97,6 @@ class Agent final : private overlay::HostEnvironment {
   bool has_announced_build_ = false;
   bool is_lease_recorded_open_ = false;
   asio::steady_timer lease_timer_;
-  std::optional<asio::thread_pool> roster_writer_;  // Keeps fsync off the event loop.
 };
 
 }  // namespace tocsin

@@ -19,6 +19,14 @@ Result<> handle_running_build_request(Agent& agent, const Json& request,
   return handle_sandbox_request(*service->get_pool(), request, send_reply);
 }
 
+Result<> handle_acknowledge_request(Agent& agent, const Json& /*request*/,
+                                    const ReplySender& send_reply) {
+  agent.get_incidents().acknowledge_attacks();
+  agent.get_context().events.write_event("attacks_acknowledged");
+  send_reply(Json::object());
+  return {};
+}
+
 }  // namespace
 
 void handle_control_request(Agent& agent, const Json& request, const ReplySender& send_reply) {
@@ -27,6 +35,8 @@ void handle_control_request(Agent& agent, const Json& request, const ReplySender
       {"alert_show", handle_alert_show_request},
       {"alert_submit", handle_alert_submit_request},
       {"alert_verify", handle_running_build_request},
+      {"attacks_acknowledge", handle_acknowledge_request},
+      {"directive_apply", handle_directive_request},
       {"filter_disable", handle_filter_disable_request},
       {"filter_enable", handle_filter_enable_request},
       {"filter_list", handle_filter_list_request},

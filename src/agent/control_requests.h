@@ -2,7 +2,6 @@
 
 #include "agent/agent.h"
 #include "agent/control_server.h"
-#include "agent/self_report.pb.h"
 
 // The requests of the control socket. Each handler either returns an error or leads to exactly one
 // call of send_reply. Binary values are hexadecimal strings, and an "id" may be a unique prefix.
@@ -18,6 +17,7 @@ ControlHandler handle_status_request;
 ControlHandler handle_alert_list_request;
 ControlHandler handle_alert_show_request;
 ControlHandler handle_alert_submit_request;
+ControlHandler handle_directive_request;
 ControlHandler handle_filter_list_request;
 ControlHandler handle_filter_show_request;
 ControlHandler handle_filter_test_request;
@@ -54,10 +54,9 @@ ControlHandler handle_service_restart_request;
 
 // This host's answer to a peer's fleet status query.
 [[nodiscard]] Bytes encode_self_report(const Agent& agent);
-// Returns the reply to "fleet_status". An empty service_name selects every service. No I/O.
-[[nodiscard]] Json summarize_fleet(const Roster& roster,
-                                   const std::vector<overlay::HostReport>& answers,
-                                   const fleet_wire::SelfReport& own_report,
-                                   const std::string& service_name);
+// The conditions of one service that need an operator.
+[[nodiscard]] std::vector<std::string> list_service_warnings(const ProtectedService& service);
+// Fails unless `site` is empty or in the roster.
+[[nodiscard]] Result<> check_site_name(const Roster& roster, const std::string& site);
 
 }  // namespace tocsin

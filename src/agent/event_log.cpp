@@ -14,6 +14,7 @@ void EventLog::write_event(std::string_view name, nlohmann::json fields) {
   const Result<> result = append_line(encode_json(fields) + '\n');
   if (!result && !has_failed_write_) spdlog::warn("{}: {}", path_.native(), result.error().message);
   has_failed_write_ = !result;
+  observer_(fields);
 }
 
 // Checks the path for each event, so that an external log rotation needs no signal.

@@ -15,8 +15,10 @@ class EventLog {
   // At this size the file is renamed to PATH.1, which replaces the previous one.
   static constexpr std::size_t kMaxFileBytes = std::size_t{16} << 20;
 
-  EventLog(Path path, std::string host_name)
-      : path_(std::move(path)), host_name_(std::move(host_name)) {}
+  using Observer = std::function<void(const nlohmann::json& event)>;
+
+  EventLog(Path path, std::string host_name, Observer observer)
+      : path_(std::move(path)), host_name_(std::move(host_name)), observer_(std::move(observer)) {}
 
   // Adds the keys "event", "host" and, unless present, "time_unix_ns" to `fields`.
   void write_event(std::string_view name, nlohmann::json fields = {});
@@ -26,6 +28,7 @@ class EventLog {
 
   Path path_;
   std::string host_name_;
+  Observer observer_;
   FileDescriptor file_;
   FileMetadata opened_metadata_;
   bool has_failed_write_ = false;

@@ -108,6 +108,7 @@ Result<std::vector<AlertId>> FilterCatalog::list_checked_alerts(
 
 void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   const BugId& bug_id = stored.key.bug_id;
+  update_suspension(bug_id);
   Result<Filter> filter = decode_filter(stored.encoded_filter);
   if (!filter) {
     spdlog::warn("stored filter={} is invalid and will be derived again: {}", bug_id.to_hex(),
@@ -128,15 +129,14 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
 // A pass of its own keeps the short-lived requests apart from the records on the heap.
 Result<> FilterCatalog::send_loaded_filters() {
   for (const auto& [alert_id, demoted] : demoted_filters_) {
-    if (disablements_.contains(demoted.key.bug_id)) continue;
+    if (is_disabled(demoted.key.bug_id)) continue;
     context_.guard.add_filter(service_, get_demoted_filter_id(alert_id),
                               encode_demoted_filter(demoted.bug));
   }
   return context_.archive.visit_filters(
       service_, [&](const StoredFilter& stored, bool /*is_saved*/) {
         const BugId& bug_id = stored.key.bug_id;
-        if (stored.key.build_id == build_id_ && records_.contains(bug_id) &&
-            !disablements_.contains(bug_id))
+        if (stored.key.build_id == build_id_ && records_.contains(bug_id) && !is_disabled(bug_id))
           context_.guard.add_filter(service_, bug_id, stored.encoded_filter);
       });
 }
@@ -160,6 +160,7 @@ void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
     context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id},
                                          get_current_time());
   };
+  update_suspension(key.bug_id);
   const AlertId alert_id = alert.id;
   const auto [entry, is_new] = records_.try_emplace(
       key.bug_id,
@@ -191,7 +192,7 @@ void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
                                 report_unsaved_filter(key, commit.error());
                               });
   add_recent_filter(key.bug_id, std::move(filter));
-  if (disablements_.contains(key.bug_id)) {
+  if (is_disabled(key.bug_id)) {
     context_.guard.remove_filter(service_, key.bug_id, handle_acknowledgement);
   } else {
     context_.guard.add_filter(service_, key.bug_id, std::move(encoded_filter),
@@ -244,15 +245,33 @@ Result<> FilterCatalog::apply_disablement(const DisabledFilter& disablement,
                                           AsyncStore::CommitHandler handler) {
   TOCSIN_RETURN_IF_ERROR(context_.store.submit_transaction({disablement}, std::move(handler)));
   disablements_[disablement.bug_id] = disablement;
-  context_.guard.remove_filter(service_, disablement.bug_id);
+  withdraw_guard_filters(disablement.bug_id, disablement.reason);
+  schedule_expiry();
+  return {};
+}
+
+void FilterCatalog::withdraw_guard_filters(const BugId& bug_id, const std::string& reason) {
+  context_.guard.remove_filter(service_, bug_id);
   for (const auto& [alert_id, demoted] : demoted_filters_) {
-    if (demoted.key.bug_id == disablement.bug_id) {
+    if (demoted.key.bug_id == bug_id) {
       context_.guard.remove_filter(service_, get_demoted_filter_id(alert_id));
     }
   }
-  write_filter_event("filter_disabled", disablement.bug_id, {{"reason", disablement.reason}});
-  schedule_expiry();
-  return {};
+  write_filter_event("filter_disabled", bug_id, {{"reason", reason}});
+}
+
+void FilterCatalog::set_suspension_rule(std::function<bool(const BugId&)> rule) {
+  suspension_rule_ = std::move(rule);
+  for (const auto& [bug_id, record] : records_) update_suspension(bug_id);
+  for (const auto& [alert_id, demoted] : demoted_filters_) update_suspension(demoted.key.bug_id);
+}
+
+void FilterCatalog::update_suspension(const BugId& bug_id) {
+  if (suspension_rule_ && suspension_rule_(bug_id)) {
+    if (suspended_bugs_.insert(bug_id).second) withdraw_guard_filters(bug_id, "fleet directive");
+  } else if (suspended_bugs_.erase(bug_id) != 0) {
+    restore_guard_filters(bug_id);
+  }
 }
 
 Result<> FilterCatalog::enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler) {
@@ -283,6 +302,7 @@ Bytes FilterCatalog::load_guard_filter(const BugId& filter_id) const {
 }
 
 void FilterCatalog::restore_guard_filters(const BugId& bug_id) {
+  if (is_disabled(bug_id)) return;
   if (records_.contains(bug_id))
     context_.guard.add_filter(service_, bug_id, load_guard_filter(bug_id));
   for (const auto& [alert_id, demoted] : demoted_filters_) {
@@ -299,8 +319,7 @@ void FilterCatalog::schedule_expiry() {
   for (auto entry = disablements_.begin(); entry != disablements_.end();) {
     const std::optional<std::int64_t> expiry_ms = entry->second.expiry_unix_ms;
     if (expiry_ms && *expiry_ms <= get_unix_time_ms()) {
-      restore_guard_filters(entry->first);
-      entry = disablements_.erase(entry);
+      restore_guard_filters(disablements_.extract(entry++).key());
       continue;
     }
     if (expiry_ms) next_expiry_ms = std::min(*expiry_ms, next_expiry_ms.value_or(*expiry_ms));
@@ -335,7 +354,7 @@ FilterCounts FilterCatalog::get_counts() const {
   FilterCounts counts{.demoted_count = demoted_filters_.size()};
   for (const auto& [bug_id, record] : records_) {
     ++(record.is_saved && record.is_enforced ? counts.saved_count : counts.unsaved_count);
-    counts.disabled_count += disablements_.count(bug_id);
+    counts.disabled_count += is_disabled(bug_id) ? 1 : 0;
   }
   return counts;
 }

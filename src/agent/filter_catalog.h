@@ -3,6 +3,7 @@
 #include <asio/system_timer.hpp>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "agent/host_context.h"
@@ -63,6 +64,13 @@ class FilterCatalog {
                                         std::string reason, AsyncStore::CommitHandler handler);
   [[nodiscard]] Result<> enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler);
 
+  // Also disables each present or future bug that `rule` selects. It is not saved. Call it again
+  // whenever the rule's results may have changed.
+  void set_suspension_rule(std::function<bool(const BugId&)> rule);
+  [[nodiscard]] bool is_disabled(const BugId& bug_id) const {
+    return disablements_.contains(bug_id) || suspended_bugs_.contains(bug_id);
+  }
+
   // Reads every filter of the loaded build, disabled ones included.
   [[nodiscard]] Result<FilterVerdict> judge_session(const Session& session) const;
   // Like judge_session without reading the store, so it may return Screen instead of Block.
@@ -98,6 +106,8 @@ class FilterCatalog {
   void mark_saved_after_sync(const FilterKey& key);
   void report_unsaved_filter(const FilterKey& key, const Error& error);
   void add_recent_filter(const BugId& bug_id, Filter filter);
+  void update_suspension(const BugId& bug_id);
+  void withdraw_guard_filters(const BugId& bug_id, const std::string& reason);
   void restore_guard_filters(const BugId& bug_id);
   Result<> apply_disablement(const DisabledFilter& disablement, AsyncStore::CommitHandler handler);
   void mark_progress(const FilterKey& key, bool FilterRecord::*flag);
@@ -112,6 +122,8 @@ class FilterCatalog {
   std::map<AlertId, DemotedFilter> demoted_filters_;
   std::map<BugId, DisabledFilter> disablements_;
   std::map<BugId, std::int64_t> first_seen_unix_ms_;  // Of the bugs that have no record.
+  std::function<bool(const BugId&)> suspension_rule_;
+  std::set<BugId> suspended_bugs_;
   bool has_loaded_disablements_ = false;
   asio::system_timer expiry_timer_;
 };

@@ -55,6 +55,8 @@ Json describe_listed_filter(const ListedFilter& filter) {
     description["disabled_reason"] = disablement->reason;
     if (disablement->expiry_unix_ms)
       description["disabled_until_unix_ms"] = *disablement->expiry_unix_ms;
+  } else if (filter.catalog->is_disabled(filter.key.bug_id)) {
+    description.update({{"state", "disabled"}, {"disabled_reason", "fleet directive"}});
   }
   return description;
 }

@@ -1,63 +1,10 @@
-#include <set>
-
 #include "agent/control_requests.h"
-#include "agent/self_report.pb.h"
+#include "agent/fleet_summary.h"
 #include "platform/clock.h"
+#include "roster/unicode.h"
 
 namespace tocsin {
 namespace {
-
-constexpr std::array kStateNames = {"protected",   "no_filter",     "unsaved",
-                                    "observing",   "cannot_verify", "cut_off",
-                                    "catching_up", "unreachable",   "not_asked"};
-
-void add_service_states(const fleet_wire::ServiceReport& service, bool is_catching_up,
-                        std::set<std::string>& states) {
-  if (!service.can_verify()) states.insert("cannot_verify");
-  if (service.is_gate_closed()) states.insert(is_catching_up ? "catching_up" : "cut_off");
-  if (service.unsaved_filter_count() > 0) states.insert("unsaved");
-  if (service.is_observing()) {
-    states.insert("observing");
-  } else if (service.saved_filter_count() > 0) {
-    states.insert("protected");
-  }
-}
-
-// A filter from an earlier outbreak must not make a host count as protected.
-bool lacks_filter(const fleet_wire::ServiceReport& service,
-                  const fleet_wire::SelfReport& own_report) {
-  return std::any_of(own_report.services().begin(), own_report.services().end(),
-                     [&](const fleet_wire::ServiceReport& own) {
-                       return own.name() == service.name() &&
-                              own.build_id_prefix() == service.build_id_prefix() &&
-                              own.saved_filter_count() > service.saved_filter_count();
-                     });
-}
-
-// Returns the members of kStateNames that apply. An empty service_name selects every service.
-std::set<std::string> classify_host(const overlay::HostReport& answer,
-                                    const fleet_wire::SelfReport& own_report,
-                                    const std::string& service_name) {
-  if (answer.state == overlay::HostReport::State::NotAsked) return {"not_asked"};
-  fleet_wire::SelfReport report;
-  if (answer.state == overlay::HostReport::State::Unreachable ||
-      !report.ParseFromString(answer.report))
-    return {"unreachable"};
-  std::set<std::string> states;
-  bool is_lacking_filter = false;
-  for (const fleet_wire::ServiceReport& service : report.services()) {
-    if (!service_name.empty() && service.name() != service_name) continue;
-    add_service_states(service, report.is_catching_up(), states);
-    is_lacking_filter |= lacks_filter(service, own_report);
-  }
-  if (is_lacking_filter) states.erase("protected");
-  if (states.contains("unsaved")) {
-    states.erase("protected");
-  } else if (!states.contains("protected") && !states.contains("observing")) {
-    states.insert("no_filter");
-  }
-  return states;
-}
 
 // True if hosts have answered, and neither they nor this host have a service with that name.
 bool is_unknown_service(const std::vector<overlay::HostReport>& answers,
@@ -75,6 +22,24 @@ bool is_unknown_service(const std::vector<overlay::HostReport>& answers,
     has_answer = true;
   }
   return has_answer;
+}
+
+// Bugs that reached the host go first, so that the size limit cannot hide them.
+void add_bug_reports(const Agent& agent, fleet_wire::SelfReport& report) {
+  const auto& history = agent.get_incidents().get_bugs();
+  std::vector<fleet_wire::BugReport> bugs(history.rbegin(), history.rend());
+  std::ranges::stable_partition(bugs, [](const auto& bug) { return bug.reach_time() != 0; });
+  for (fleet_wire::BugReport& bug : bugs) {
+    const ProtectedService* service = agent.find_service(bug.service());
+    const Result<BugId> bug_id = BugId::from_bytes(bug.filter_id());
+    if (service != nullptr && bug_id) {
+      bug.set_is_disabled(service->get_catalog().is_disabled(*bug_id));
+      if (service->get_catalog().get_records().contains(*bug_id)) bug.set_is_retired(false);
+    }
+    *report.add_bugs() = std::move(bug);
+    if (report.ByteSizeLong() > overlay::kMaxReportBytes)
+      return report.mutable_bugs()->RemoveLast();
+  }
 }
 
 fleet_wire::SelfReport make_self_report(const Agent& agent) {
@@ -98,40 +63,30 @@ fleet_wire::SelfReport make_self_report(const Agent& agent) {
     entry.set_saved_filter_count(filters.saved_count -
                                  std::min(filters.saved_count, filters.disabled_count));
     entry.set_unsaved_filter_count(filters.unsaved_count);
+    entry.set_disabled_filter_count(filters.disabled_count);
+    entry.set_has_refuted_alert(service->get_check_count(Verdict::Refuted) > 0);
+    entry.set_has_retired_filter(std::ranges::any_of(
+        agent.get_incidents().get_bugs(),
+        [&](const auto& bug) { return bug.service() == entry.name() && bug.is_retired(); }));
+    entry.set_has_warning(!list_service_warnings(*service).empty());
   }
+  if (const auto directives = agent.get_directives().get_set().get_entries(); !directives.empty())
+    report.set_newest_directive_unix_ms(directives.front().directive.issue_unix_ms);
+  add_bug_reports(agent, report);
   return report;
 }
 
-}  // namespace
-
-Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport>& answers,
-                     const fleet_wire::SelfReport& own_report, const std::string& service_name) {
-  Json empty_counts{{"host_count", 0}};
-  for (const std::string state : kStateNames) empty_counts[state + "_count"] = 0;
-  Json totals = empty_counts;
-  std::map<std::string, Json> counts_by_site;
-  Json hosts = Json::array();
+// Maps the name of each host that answered to its report.
+Json encode_answers(const Roster& roster, const std::vector<overlay::HostReport>& answers) {
+  Json reports = Json::object();
   for (const overlay::HostReport& answer : answers) {
-    const RosterHost host = roster.get_host(answer.host);
-    Json& site_counts = counts_by_site.try_emplace(host.site, empty_counts).first->second;
-    const auto increment_count = [&](const std::string& key) {
-      for (Json* counts : {&totals, &site_counts}) (*counts)[key] = counts->at(key).get<int>() + 1;
-    };
-    const std::set<std::string> states = classify_host(answer, own_report, service_name);
-    increment_count("host_count");
-    for (const std::string& state : states) increment_count(state + "_count");
-    hosts.push_back({{"host", host.name}, {"site", host.site}, {"states", states}});
+    if (answer.state == overlay::HostReport::State::Answered)
+      reports[roster.get_host(answer.host).name] = encode_hex(answer.report);
   }
-  Json sites = Json::array();
-  for (auto& [site, counts] : counts_by_site) {
-    counts["site"] = site;
-    sites.push_back(std::move(counts));
-  }
-  return {{"self_reported", true},
-          {"totals", std::move(totals)},
-          {"sites", std::move(sites)},
-          {"hosts", std::move(hosts)}};
+  return reports;
 }
+
+}  // namespace
 
 Bytes encode_self_report(const Agent& agent) { return make_self_report(agent).SerializeAsString(); }
 
@@ -139,17 +94,21 @@ Result<> handle_fleet_status_request(Agent& agent, const Json& request,
                                      const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(timeout, parse_duration(request.at("timeout").get<std::string>()));
   const std::shared_ptr<const Roster> roster = agent.get_network().get_identity().roster;
-  const std::string site = request.value("site", "");
+  const std::string site = normalise_text(request.value("site", ""));
+  TOCSIN_RETURN_IF_ERROR(check_site_name(*roster, site));
   std::vector<HostIndex> hosts;
-  for (HostIndex index = 0; index < roster->get_host_count(); ++index) {
+  const std::uint64_t stride = std::max(request.value("batch_count", HostIndex{1}), HostIndex{1});
+  for (std::uint64_t index = request.value("batch_index", HostIndex{0});
+       index < roster->get_host_count(); index += stride) {
     if (site.empty() || roster->get_site_names()[roster->get_site_index(index)] == site)
       hosts.push_back(index);
   }
-  if (hosts.empty()) return make_error("site=\"{}\" is not in the roster", escape_bytes(site));
   return agent.get_context().node.start_fleet_query(
       hosts, timeout,
       [roster, own_report = make_self_report(agent), service_name = request.value("service", ""),
+       is_raw = request.value("raw", false),
        send_reply](const std::vector<overlay::HostReport>& answers) {
+        if (is_raw) return send_reply(encode_answers(*roster, answers));
         if (is_unknown_service(answers, own_report, service_name)) {
           return send_reply(
               make_error("no host that answered has service=\"{}\"", escape_bytes(service_name)));

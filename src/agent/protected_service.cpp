@@ -283,7 +283,7 @@ void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSe
                                {"first_seen_unix_ms", catalog_.record_first_seen_time(bug_id)}});
   const auto record = catalog_.get_records().find(bug_id);
   const bool was_enforced = record != catalog_.get_records().end() && record->second.is_enforced &&
-                            catalog_.find_disablement(bug_id) == nullptr &&
+                            !catalog_.is_disabled(bug_id) &&
                             config_.guard.mode != GuardMode::Observe &&
                             session.start_time > last_filter_time_ + kEnforcementMargin;
   if (!was_enforced || !bypass_description_.empty()) return;

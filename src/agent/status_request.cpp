@@ -122,15 +122,8 @@ std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeSt
   const auto add_warning = [&](const std::string& subject, const std::string& reason) {
     if (!reason.empty()) warnings.push_back(subject + ": " + reason);
   };
-  for (const auto& [name, service] : agent.get_services()) {
-    const WorkerPoolStatus pool = service->get_pool_status();
-    add_warning("service=" + name + " is not running", service->get_stop_reason());
-    add_warning("service=" + name + " CANNOT BE VERIFIED, so no alert protects it", pool.error);
-    add_warning("service=" + name + " screens all input because a variant passed its filter",
-                service->get_bypass_description());
-    add_warning("service=" + name + " cannot be traced and uses exact-match filters",
-                pool.tracing_error);
-  }
+  for (const auto& [name, service] : agent.get_services())
+    std::ranges::move(list_service_warnings(*service), std::back_inserter(warnings));
   if (node.lease_state == overlay::LeaseState::NoQuorum) {
     add_warning("this host is cut off from the fleet",
                 fmt::format("{} of {} sampled peers answer", node.responsive_sampled_peer_count,
@@ -164,6 +157,12 @@ Json describe_host(const Agent& agent,
                 {"lapse_count", node.counters.lease_lapse_count}}},
               {"overlay", describe_overlay(node, transport, *identity.roster)},
               {"warnings", list_warnings(agent, node, transport)}};
+  status["directives"] = agent.get_directives().describe_directives(host.site);
+  for (const Json& directive : status["directives"]) {
+    if (directive.at("in_effect") == false)
+      status["warnings"].push_back(
+          "a directive is not in effect: this host's clock is over a day behind");
+  }
   if (!guard_statuses)
     status["warnings"].push_back("the guard does not answer: " + guard_statuses.error().message);
 
@@ -198,6 +197,22 @@ Json describe_host(const Agent& agent,
 }
 
 }  // namespace
+
+std::vector<std::string> list_service_warnings(const ProtectedService& service) {
+  std::vector<std::string> warnings;
+  const auto add_warning = [&](std::string_view condition, const std::string& reason) {
+    if (!reason.empty())
+      warnings.push_back(
+          fmt::format("service={} {}: {}", service.get_config().name, condition, reason));
+  };
+  const WorkerPoolStatus pool = service.get_pool_status();
+  add_warning("is not running", service.get_stop_reason());
+  add_warning("CANNOT BE VERIFIED, so no alert protects it", pool.error);
+  add_warning("screens all input because a variant passed its filter",
+              service.get_bypass_description());
+  add_warning("cannot be traced and uses exact-match filters", pool.tracing_error);
+  return warnings;
+}
 
 Result<> handle_status_request(Agent& agent, const Json& /*request*/,
                                const ReplySender& send_reply) {

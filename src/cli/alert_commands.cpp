@@ -110,6 +110,13 @@ Result<> verify_alert(const AlertOptions& options) {
                              options.candidate_command, request));
 }
 
+Result<> acknowledge_attacks(const AgentCommandOptions& options) {
+  return print_report(options, query_agent(options, {{"command", "attacks_acknowledge"}}),
+                      [](const nlohmann::json& /*reply*/) {
+                        fmt::print("Fleet status now omits the earlier attacks on this host.\n");
+                      });
+}
+
 }  // namespace
 
 void add_alert_commands(CLI::App& program) {
@@ -137,6 +144,9 @@ void add_alert_commands(CLI::App& program) {
       "A candidate program or library, or after -- a whole command; default: the running build");
   for (const auto& command : {submit, verify})
     command.parser.footer("Exit status: 0 verified, 3 refuted, 1 inconclusive or error.");
+  add_agent_command(group, "acknowledge",
+                    "Stop reporting this host as reached, once it has been examined",
+                    acknowledge_attacks);
 }
 
 }  // namespace tocsin

@@ -16,6 +16,7 @@ void add_alert_commands(CLI::App& program);
 void add_filter_commands(CLI::App& program);
 void add_service_commands(CLI::App& program);
 void add_fleet_commands(CLI::App& program);
+void add_directive_commands(CLI::App& group);
 void add_gate_commands(CLI::App& program);
 void add_key_commands(CLI::App& program);
 void add_roster_commands(CLI::App& program);

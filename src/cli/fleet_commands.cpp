@@ -11,6 +11,42 @@ struct FleetOptions : AgentCommandOptions {
   bool lists_hosts = false;
 };
 
+void print_site_table(const nlohmann::json& fleet) {
+  std::vector<TextField> columns = {{"SITE", "site"},
+                                    {"HOSTS", "host_count"},
+                                    {"PROTECTED", "protected_count"},
+                                    {"REACHED", "reached_count"},
+                                    {"EXPOSED", "exposed_count"},
+                                    {"DISABLED", "disabled_count"},
+                                    {"PATCHED", "patched_count"},
+                                    {"NO FILTER", "no_filter_count"},
+                                    {"UNREACHABLE", "unreachable_count"}};
+  for (const TextField& column :
+       std::vector<TextField>{{"UNSAVED", "unsaved_count"},
+                              {"OBSERVING", "observing_count"},
+                              {"CANNOT VERIFY", "cannot_verify_count"},
+                              {"WARNING", "warning_count"},
+                              {"CLOSED: CUT OFF", "cut_off_count"},
+                              {"CLOSED: CATCHING UP", "catching_up_count"},
+                              {"MISSING DIRECTIVE", "missing_directive_count"}}) {
+    if (fleet.at("totals").at(column.key) != 0) columns.push_back(column);
+  }
+  nlohmann::json rows = fleet.at("sites");
+  rows.emplace_back(fleet.at("totals"))["site"] = "(all)";
+  print_table(rows, columns);
+}
+
+void print_list(const FleetOptions& options, nlohmann::json rows,
+                const std::vector<TextField>& columns) {
+  constexpr std::ptrdiff_t kMaxRowCount = 20;
+  const std::ptrdiff_t omitted_count = options.lists_hosts ? 0 : std::ssize(rows) - kMaxRowCount;
+  if (rows.empty()) return;
+  if (omitted_count > 0) rows.erase(rows.begin() + kMaxRowCount, rows.end());
+  fmt::print("\n");
+  print_table(rows, columns);
+  if (omitted_count > 0) fmt::print("--hosts lists {} more.\n", omitted_count);
+}
+
 Result<> show_fleet_status(const FleetOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(timeout, parse_duration(options.timeout));
   const nlohmann::json request{
@@ -18,23 +54,18 @@ Result<> show_fleet_status(const FleetOptions& options) {
   return print_report(
       options, query_agent(options, request, timeout + kQueryTimeout),
       [&](const nlohmann::json& fleet) {
-        if (options.lists_hosts) {
-          print_table(fleet.at("hosts"),
-                      {{"HOST", "host"}, {"SITE", "site"}, {"STATES", "states"}});
-          fmt::print("\n");
-        }
-        nlohmann::json rows = fleet.at("sites");
-        rows.emplace_back(fleet.at("totals"))["site"] = "(all)";
-        print_table(rows, {{"SITE", "site"},
-                           {"HOSTS", "host_count"},
-                           {"PROTECTED", "protected_count"},
-                           {"NO FILTER", "no_filter_count"},
-                           {"UNSAVED", "unsaved_count"},
-                           {"OBSERVING", "observing_count"},
-                           {"CANNOT VERIFY", "cannot_verify_count"},
-                           {"CLOSED: CUT OFF", "cut_off_count"},
-                           {"CLOSED: CATCHING UP", "catching_up_count"},
-                           {"UNREACHABLE", "unreachable_count"}});
+        print_site_table(fleet);
+        if (options.lists_hosts)
+          print_list(options, fleet.at("hosts"),
+                     {{"HOST", "host"}, {"SITE", "site"}, {"STATES", "states"}});
+        print_list(options, fleet.at("filters"),
+                   {{"FILTER", "id"}, {"SERVICE", "service"}, {"HOSTS", "host_count"}});
+        print_list(options, fleet.at("attackers"),
+                   {{"ATTACKER", "address"},
+                    {"HOST", "host"},
+                    {"SITE", "site"},
+                    {"HOSTS ATTACKED", "host_count"},
+                    {"EXPLOITS", "exploit_count"}});
         if (const int count = fleet.at("totals").at("not_asked_count"); count > 0) {
           fmt::print("{} hosts were not asked within timeout={}.\n", count, options.timeout);
         }
@@ -45,7 +76,7 @@ Result<> show_fleet_status(const FleetOptions& options) {
 }  // namespace
 
 void add_fleet_commands(CLI::App& program) {
-  CLI::App& group = add_command_group(program, "fleet", "Query the other hosts");
+  CLI::App& group = add_command_group(program, "fleet", "Query and direct the other hosts");
   auto [parser, options] = add_agent_command(
       group, "status", "Summarize the hosts' own reports by site", show_fleet_status);
   parser.add_option("--site", options.site, "Ask only this site");
@@ -53,6 +84,7 @@ void add_fleet_commands(CLI::App& program) {
   parser.add_option("--timeout", options.timeout, "Limit on the whole query")
       ->capture_default_str();
   parser.add_flag("--hosts", options.lists_hosts, "Also print one line for each host");
+  add_directive_commands(group);
 }
 
 }  // namespace tocsin

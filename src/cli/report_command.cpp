@@ -1,8 +1,11 @@
 #include <iostream>
 
+#include "agent/fleet_summary.h"
+#include "cli/agent_client.h"
 #include "cli/command_groups.h"
 #include "cli/file_arguments.h"
 #include "common/json.h"
+#include "config/host_identity.h"
 #include "report/html_report.h"
 #include "report/incident.h"
 
@@ -11,13 +14,14 @@ namespace {
 
 using report::Json;
 
-struct ReportOptions {
+struct ReportOptions : AgentCommandOptions {
   std::vector<std::string> input_paths;
   std::string output_path;
   std::string roster_path;
   std::string alert_path;
   std::string control_path;
-  bool is_json = false;
+  std::string timeout = "2m";
+  bool queries_fleet = false;
 };
 
 // Returns nothing if `content` is not the --json output of a drill, a simulation or this command.
@@ -48,6 +52,38 @@ Result<std::set<Path>> list_input_files(const std::vector<std::string>& input_pa
   return files;
 }
 
+// Asks a few thousand hosts at a time, which bounds each reply of the agent.
+Result<> add_fleet_events(const ReportOptions& options, HostIndex host_count,
+                          report::EventIndex& index) {
+  constexpr HostIndex kBatchHostCount = 2000;
+  TOCSIN_ASSIGN_OR_RETURN(timeout, parse_duration(options.timeout));
+  const HostIndex batch_count = (host_count + kBatchHostCount - 1) / kBatchHostCount;
+  for (HostIndex batch_index = 0; batch_index < batch_count; ++batch_index) {
+    const Json request{{"command", "fleet_status"},
+                       {"raw", true},
+                       {"timeout", options.timeout},
+                       {"batch_index", batch_index},
+                       {"batch_count", batch_count}};
+    TOCSIN_ASSIGN_OR_RETURN(reports, query_agent(options, request, timeout + kQueryTimeout));
+    for (const auto& entry : reports.items()) {
+      TOCSIN_ASSIGN_OR_RETURN(encoding, decode_hex(entry.value().get<std::string>()));
+      TOCSIN_RETURN_IF_ERROR(index.add_log(convert_report_to_events(entry.key(), encoding)));
+    }
+  }
+  return {};
+}
+
+// The default is the newest alert that this host has proved, so that no peer chooses the subject.
+Result<std::optional<Alert>> select_alert(const ReportOptions& options) {
+  if (!options.alert_path.empty()) return parse_file(options.alert_path, decode_alert);
+  if (!options.queries_fleet) return std::nullopt;
+  TOCSIN_ASSIGN_OR_RETURN(alerts, query_agent(options, {{"command", "alert_list"}}));
+  if (alerts.empty()) return std::nullopt;
+  TOCSIN_ASSIGN_OR_RETURN(
+      alert, query_agent(options, {{"command", "alert_show"}, {"id", alerts.back().at("id")}}));
+  return decode_hex(alert.at("encoded_alert").get<std::string>()).and_then(decode_alert);
+}
+
 // The result for a JSON report has only `outbreak`.
 Result<report::Incident> load_incident(const ReportOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(paths, list_input_files(options.input_paths));
@@ -67,8 +103,12 @@ Result<report::Incident> load_incident(const ReportOptions& options) {
     TOCSIN_ASSIGN_OR_RETURN(roster, parse_file(options.roster_path, decode_untrusted_roster));
     hosts = roster->list_hosts();
   }
-  if (options.alert_path.empty()) return report::describe_incident(std::move(index), hosts, {});
-  TOCSIN_ASSIGN_OR_RETURN(alert, parse_file(options.alert_path, decode_alert));
+  if (options.queries_fleet) {
+    TOCSIN_ASSIGN_OR_RETURN(roster, load_config(options.config_path).and_then(load_newest_roster));
+    TOCSIN_RETURN_IF_ERROR(add_fleet_events(options, roster->get_host_count(), index));
+    if (hosts.empty()) hosts = roster->list_hosts();
+  }
+  TOCSIN_ASSIGN_OR_RETURN(alert, select_alert(options));
   return report::describe_incident(std::move(index), hosts, alert);
 }
 
@@ -82,6 +122,8 @@ Result<Json> parse_control_timeline(ByteView content) {
 Result<> create_report(const ReportOptions& options) {
   if (options.output_path.empty() && !options.is_json)
     return make_error("either --output FILE or --json is required");
+  if (options.input_paths.empty() != options.queries_fleet)
+    return make_error("expected either input files or --fleet");
   TOCSIN_ASSIGN_OR_RETURN(incident, load_incident(options));
   Json& outbreak = incident.outbreak;
   if (!options.control_path.empty()) {
@@ -104,10 +146,12 @@ Result<> create_report(const ReportOptions& options) {
 void add_report_command(CLI::App& program) {
   auto [parser, options] = add_command(
       program, "report", "Write an HTML report of an incident or a drill", create_report);
-  parser
-      .add_option("input", options.input_paths,
-                  "Hosts' event logs, or directories of them; or the --json output of one drill")
-      ->required();
+  parser.add_option("input", options.input_paths,
+                    "Hosts' event logs, or directories of them; or the --json output of one drill");
+  parser.add_flag("--fleet", options.queries_fleet,
+                  "Ask the live hosts, through this host's agent");
+  parser.add_option("--timeout", options.timeout, "With --fleet: the limit for each 2,000 hosts")
+      ->capture_default_str();
   parser.add_option("-o,--output", options.output_path,
                     "An HTML file, or a .svg file for the plot");
   parser.add_option("--roster", options.roster_path,
@@ -116,7 +160,7 @@ void add_report_command(CLI::App& program) {
                     "For an incident: an exported alert (default: the newest bug, without bytes)");
   parser.add_option("--control", options.control_path,
                     "For a drill: the --json output of a --no-flood run, to plot for comparison");
-  add_json_flag(parser, options.is_json);
+  add_agent_options(parser, options);
 }
 
 }  // namespace tocsin

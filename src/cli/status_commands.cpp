@@ -23,6 +23,14 @@ void print_status(const nlohmann::json& status) {
                         {"Saved filters", "filter_count"},
                         {"Unsaved filters", "unsaved_filter_count"},
                         {"Sandbox checks", "sandbox_check_count"}});
+  if (const auto directives = status.value("directives", nlohmann::json()); !directives.empty()) {
+    fmt::print("\n");
+    print_table(directives, {{"DIRECTIVE", "action"},
+                             {"SERVICE", "service"},
+                             {"FILTERS", "filter_ids"},
+                             {"UNTIL", "expiry_unix_ms"},
+                             {"REASON", "reason"}});
+  }
   for (const auto& service : status.at("services")) {
     fmt::print("\n");
     print_fields(service, {{"Service", "name"},

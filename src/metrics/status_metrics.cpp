@@ -23,6 +23,8 @@ constexpr auto kUpMetrics =
 
 constexpr auto kHostMetrics = std::to_array<MetricDefinition>({
     {"serving", "/serving", "1 if every service is being served."},
+    {"warnings", "/warnings", "Conditions that need an operator."},
+    {"directives", "/directives", "Unexpired directives for this host's site."},
     {"peers", "/peer_count", "Connected peers."},
     {"roster_version", "/roster_version", "Version of the roster in use."},
     {"key_cloned", "/key_cloned", "1 if a peer reports another agent with this host's key."},
@@ -69,7 +71,8 @@ void add_samples(FamiliesByName& families, std::span<const MetricDefinition> def
                  const json& object, const Labels& labels = {}) {
   for (const MetricDefinition& definition : definitions) {
     const json::json_pointer pointer(definition.json_pointer);
-    const json value = object.contains(pointer) ? object.at(pointer) : json();
+    json value = object.contains(pointer) ? object.at(pointer) : json();
+    if (value.is_array()) value = value.size();
     if (!value.is_boolean() && !value.is_number()) {
       continue;
     }

@@ -69,6 +69,10 @@ class HostEnvironment {
   // host installs them and then calls Node::set_membership.
   virtual void offer_roster(Bytes encoding) = 0;
 
+  // Offers untrusted bytes. Returns whether they are a new directive; the host then calls
+  // Node::set_directives.
+  virtual bool offer_directive(ByteView /*encoding*/) { return false; }
+
   // This host's answer to a fleet query. Bytes past kMaxReportBytes are not sent.
   [[nodiscard]] virtual Bytes get_self_report() = 0;
 };

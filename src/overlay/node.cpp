@@ -4,6 +4,7 @@
 #include <cassert>
 #include <utility>
 
+#include "overlay/directive_exchange.h"
 #include "overlay/fleet_query.h"
 #include "overlay/flood/log_receiver.h"
 #include "overlay/lease/lease.h"
@@ -34,8 +35,8 @@ class Node::Components {
     context.current_time = current_time;
     if (timer_deadline_ < current_time - kLateTimerThreshold) pacer.handle_overload();
     handle_event();
-    const std::array<Component*, 9> components{&checks, &relay, &receiver, &sender, &roster,
-                                               &query,  &lease, &topology, &links};
+    const std::array<Component*, 10> components{&directives, &checks, &relay, &receiver, &sender,
+                                                &roster,     &query,  &lease, &topology, &links};
     while (std::any_of(components.begin(), components.end(), std::mem_fn(&Component::run_if_due))) {
     }
     TimePoint deadline = kNever;
@@ -73,7 +74,9 @@ class Node::Components {
     return result;
   }
 
-  void handle_datagram(std::optional<HostIndex> /*sender*/, ByteView /*payload*/) {
+  void handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
+    if (sender && DirectiveExchange::is_own_datagram(payload))
+      return directives.handle_datagram(*sender, payload);
     ++context.counters.malformed_message_count;
   }
 
@@ -144,6 +147,7 @@ class Node::Components {
   LogReceiver receiver{context, router, checks};
   Lease lease{context, links, pacer, topology, checks};
   RosterExchange roster{context};
+  DirectiveExchange directives{context};
   FleetQuery query{context, links};
 
  private:
@@ -204,6 +208,7 @@ class Node::Components {
     if (!peer.is_ready()) {
       sender.handle_link_ready(peer);
       query.handle_link_ready(peer);
+      directives.handle_link_ready(peer.index);
     }
     links.handle_hello(peer, std::move(hello));
     roster.handle_hello(peer);
@@ -254,6 +259,11 @@ void Node::set_membership(std::shared_ptr<const Membership> membership, HostInde
   components_->process_event(current_time, [&] {
     components_->replace_membership(std::move(membership), self, connected_peers);
   });
+}
+
+void Node::set_directives(std::vector<Bytes> encodings, TimePoint current_time) {
+  components_->process_event(current_time,
+                             [&] { components_->directives.set_directives(std::move(encodings)); });
 }
 
 void Node::handle_connected(HostIndex peer, TimePoint current_time) {

@@ -41,6 +41,9 @@ class Node {
   void set_membership(std::shared_ptr<const Membership> membership, HostIndex self,
                       const std::vector<HostIndex>& connected_peers, TimePoint current_time);
 
+  // Replaces the directives that this host spreads, newest first.
+  void set_directives(std::vector<Bytes> encodings, TimePoint current_time);
+
   void handle_connected(HostIndex peer, TimePoint current_time);
   void handle_disconnected(HostIndex peer, TimePoint current_time);
   // An error describes a malformed message, for the log. The sender is then muted, and causes

@@ -70,8 +70,12 @@ Result<> create_private_file(const Path& path, ByteView content) {
 
 Result<FileDescriptor> lock_directory(const Path& path) {
   FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.is_valid() && flock(directory.get(), LOCK_EX | LOCK_NB) == 0) {
-    return directory;
+  // A process that was just killed holds its lock until the kernel has freed its memory.
+  constexpr int kAttemptCount = 100;
+  for (int attempt = 0; directory.is_valid() && attempt < kAttemptCount; ++attempt) {
+    if (attempt > 0) usleep(20'000);
+    if (flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
+    if (errno != EWOULDBLOCK) break;
   }
   if (errno == EWOULDBLOCK) {
     return make_error("directory {} is in use by another agent", path.string());

@@ -36,6 +36,12 @@ std::optional<FilterState> find_filter_state(std::string_view event_name) {
   return std::nullopt;
 }
 
+void add_source(const std::string& endpoint, const Occurrences& exploits, EventIndex& index,
+                BugEvidence& bug) {
+  if (const Result<Endpoint> client = parse_endpoint(endpoint))
+    get_entry(index, bug.exploits_by_address, client->address).add_occurrences(exploits);
+}
+
 void add_exploit(const Json& event, std::int64_t time_ns, EventIndex& index, BugEvidence& bug,
                  HostEvidence& host) {
   // An input_blocked event can describe the same input as either of these.
@@ -49,8 +55,7 @@ void add_exploit(const Json& event, std::int64_t time_ns, EventIndex& index, Bug
         count +
         (event.contains("suppressed_count") ? get_natural_number(event["suppressed_count"]) : 0);
   }
-  if (const Result<Endpoint> client = parse_endpoint(event.at("client").get<std::string>()))
-    get_entry(index, bug.exploits_by_address, client->address).add_occurrences({count, time_ns});
+  add_source(event.at("client"), {count, time_ns}, index, bug);
 }
 
 void add_event(const Json& event, EventIndex& index) {
@@ -78,6 +83,14 @@ void add_event(const Json& event, EventIndex& index) {
   if (event.contains("alert_id"))
     get_entry(index, bug.proofs_by_alert_id, event["alert_id"]).add_occurrences({1, time_ns});
   if (event.contains("reached_service")) add_exploit(event, time_ns, index, bug, host);
+  // These two keys are totals, which only the events made from a fleet query have.
+  if (event.contains("blocked_count"))
+    bug.blocked_count += get_natural_number(event["blocked_count"]);
+  if (event.contains("exploit_count")) {
+    add_source(to_string(Endpoint{event.at("address"), 1}),
+               {static_cast<std::uint64_t>(get_natural_number(event["exploit_count"])), time_ns},
+               index, bug);
+  }
   if (name == "filter_saved") host.saves.add_occurrences({1, time_ns});
   if (const auto state = find_filter_state(name))
     host.filter_state.update_value({*state, host_time_ns});

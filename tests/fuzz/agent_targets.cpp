@@ -6,6 +6,7 @@
 
 #include "agent/control_client.h"
 #include "agent/control_requests.h"
+#include "agent/fleet_summary.h"
 #include "common/json.h"
 #include "config/local_fleet.h"
 #include "tests/fuzz/fuzz_target.h"

@@ -45,6 +45,22 @@ TEST_P(Management, newer_roster_spreads_and_disconnects_a_removed_host) {
   EXPECT_TRUE(wait_until_protected({}, 200ms));
 }
 
+TEST_P(Management, directive_reaches_every_honest_host_and_then_a_returning_site) {
+  start_fleet(make_sites({200, 60, 30, 9, 1}));
+  turn_hostile("silent");
+  const auto is_away = [](HostIndex host) { return host >= 260 && host < 290; };
+  fleet_->cut_links(
+      20s, [&](HostIndex source, HostIndex target) { return is_away(source) != is_away(target); });
+  get_host(0).issue_directive("directive");
+  EXPECT_TRUE(wait_until_all(
+      [&](const SimulatedHost& host) {
+        return host.get_directive_count() == (is_away(host.get_index()) ? 0 : 1);
+      },
+      5s));
+  fleet_->run_for(20s);
+  EXPECT_TRUE(wait_until_all(&SimulatedHost::get_directive_count, 10s));
+}
+
 TEST_P(Management, fleet_query_reports_every_host_and_releases_its_links) {
   start_fleet(make_sites({200, 100}));
   const std::size_t initial_peer_count = get_host(0).get_status().peer_count;

@@ -24,7 +24,7 @@ VALID_SERVICE = {"name": "manifest", "listen": "127.0.0.1:7000", "command": ["tr
 def list_subcommands(*command):
     help_text = run_tocsin(*command, "--help").stdout
     assert "Usage" in help_text
-    return re.findall(r"^  (\w+)", help_text.partition("Subcommands:")[2], re.MULTILINE)
+    return re.findall(r"^  ([\w-]+)", help_text.partition("Subcommands:")[2], re.MULTILINE)
 
 
 def test_every_command_has_help_and_is_in_the_man_page():

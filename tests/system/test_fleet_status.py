@@ -25,7 +25,52 @@ def test_host_with_only_an_earlier_filter_does_not_count_as_protected(create_clu
     for host in cluster:
         host.wait_for_filter_count(2)
     second.run("filter", "disable", second.query("filter", "list")[0]["id"], "--for", "1h")
-    assert read_host_states(first) == {"host-0": ["protected"], "host-1": ["no_filter"]}
+    for host in cluster:
+        host.run("alert", "acknowledge")
+    assert read_host_states(first) == {"host-0": ["protected"], "host-1": ["disabled"]}
+
+
+def test_status_and_report_distinguish_reached_patched_and_disabled_hosts(create_cluster, tmp_path):
+    reached, protected, patched, disabled, _ = cluster = create_cluster(5)
+    for host in cluster.hosts[:4]:
+        host.add_toy(FREIGHT, patched=host is patched)
+    cluster.start()
+    assert set(map(tuple, read_host_states(protected).values())) == {("no_filter",)}
+    freight.send_trigger(reached)
+    for host in (reached, protected, disabled):
+        host.wait_for_filter_count()
+    patched.wait_for_status(lambda status: status["sandbox_check_count"])
+    filter_id = disabled.query("filter", "list")[0]["id"]
+    disabled.run("filter", "disable", filter_id, "--for", "1h")
+    reached.stop(signal.SIGTERM)
+    (reached.data_directory / "events.jsonl").unlink()
+    cluster.start([reached])
+    reached.wait_for_status(lambda status: status["services"][0]["can_verify"])
+
+    fleet = protected.query("fleet", "status")
+    expected_states = [["reached"], ["protected"], ["patched"], ["disabled"], ["no_filter"]]
+    assert [host["states"] for host in fleet["hosts"]] == expected_states
+    assert fleet["attackers"] == [{"address": "127.0.0.1", "exploit_count": 1, "host_count": 1}]
+    assert fleet["filters"] == [{"id": filter_id, "service": "freight", "host_count": 3}]
+    assert "127.0.0.1" in protected.run("fleet", "status").stdout
+
+    report = protected.query("report", "--fleet", "-o", tmp_path / "report.html")
+    expected_states = ["infected", "protected", "unprotected", "unprotected", "patched"]
+    assert [host["state"] for host in report["hosts"]] == expected_states
+    assert [source["address"] for source in report["sources"]] == ["127.0.0.1"]
+    assert "freightd+0x" in (tmp_path / "report.html").read_text()
+
+
+def test_host_without_the_filter_of_its_build_is_exposed(create_cluster, tmp_path):
+    first, second = cluster = create_cluster(2)
+    first.add_toy(FREIGHT)
+    second.add_toy(FREIGHT, replica={"startup_timeout": "1ms"})
+    cluster.start()
+    (tmp_path / "alert").write_bytes(freight.VALID_ALERT)
+    first.run("alert", "submit", tmp_path / "alert")
+    first.wait_for_filter_count()
+    second.wait_for_status(lambda status: status["warnings"])
+    assert read_host_states(first)["host-1"] == ["cannot_verify", "exposed", "warning"]
 
 
 def test_unknown_service_is_an_error(create_cluster):
@@ -45,7 +90,7 @@ def test_observing_host_is_reported_until_a_reload_makes_it_enforce(create_clust
     assert [e["mode"] for e in second.read_events("service_configured")] == ["observe", "enforce"]
     freight.assert_protected(second)
     assert freight.read_evidence(second) == evidence
-    assert read_host_states(first) == {"host-0": ["observing"], "host-1": ["protected"]}
+    assert list(read_host_states(first).values()) == [["observing", "reached"], ["protected"]]
 
 
 def test_missing_replica_file_is_reported_until_it_is_listed(create_cluster, tmp_path):

@@ -1,8 +1,10 @@
-"""The Prometheus exporter and the example alerting rules."""
+"""The Prometheus exporter, and the shipped rules, dashboard and syslog configuration."""
 
 import contextlib
 import http.client
+import json
 import re
+import socket
 import subprocess
 
 from tests.system import freight
@@ -43,3 +45,39 @@ def test_agent_supplies_every_metric_that_is_defined_or_used_in_a_rule(create_cl
     assert set(re.findall(r"tocsin_(\w+)", RULES_PATH.read_text())) <= defined_names
     metrics = create_cluster(1, freight.FREIGHT).hosts[0].run("metrics", "show").stdout
     assert set(re.findall(r"^tocsin_(\w+)", metrics, re.MULTILINE)) == defined_names
+
+
+def test_dashboard_has_valid_queries_of_existing_metrics(create_cluster, tmp_path):
+    dashboard = json.loads((ROOT_DIRECTORY / "packaging/grafana-dashboard.json").read_text())
+    queries = [target["expr"] for panel in dashboard["panels"] for target in panel["targets"]]
+    rules = [
+        {"record": f"query_{index}", "expr": query.replace("$__rate_interval", "1m")}
+        for index, query in enumerate(queries)
+    ]
+    (tmp_path / "rules").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
+    subprocess.run(["promtool", "check", "rules", tmp_path / "rules"], check=True)
+    metrics = create_cluster(1, freight.FREIGHT).hosts[0].run("metrics", "show").stdout
+    used_names = set(re.findall(r"tocsin_\w+", " ".join(queries)))
+    assert used_names and used_names <= set(re.findall(r"^tocsin_\w+", metrics, re.MULTILINE))
+
+
+def test_rsyslog_delivers_events_across_a_collector_outage_and_a_rotation(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1, freight.FREIGHT)
+    port = cluster.ports.reserve_ports()
+    config = (ROOT_DIRECTORY / "packaging/rsyslog.conf").read_text()
+    config = config.replace("/var/lib/tocsin/data", str(host.data_directory))
+    config = config.replace("siem.example.com", "127.0.0.1").replace('"514"', f'"{port}"')
+    (tmp_path / "rsyslog.conf").write_text(f'global(workDirectory="{tmp_path}")\n{config}')
+    command = ["/usr/sbin/rsyslogd", "-n", "-iNONE", "-f", tmp_path / "rsyslog.conf"]
+    with contextlib.ExitStack() as stack:
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        freight.protect_cluster(cluster)
+        collector = stack.enter_context(socket.create_server(("127.0.0.1", port)))
+        collector.settimeout(TIMEOUT_SECONDS)
+        connection = stack.enter_context(collector.accept()[0])
+        connection.settimeout(TIMEOUT_SECONDS)
+        events = (json.loads(line[line.index("{") :]) for line in connection.makefile())
+        assert host.read_events("alert_raised")[0] in events
+        (host.data_directory / "events.jsonl").rename(host.data_directory / "events.jsonl.1")
+        host.run("gate", "open", "--for", "1s", "--reason", "two\nlines")
+        assert host.read_events("gate_overridden")[0] in events

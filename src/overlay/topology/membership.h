@@ -45,6 +45,10 @@ class Membership {
   [[nodiscard]] std::size_t get_host_count() const { return members_.size(); }
   [[nodiscard]] std::size_t get_counted_host_count() const { return counted_hosts_.size(); }
   [[nodiscard]] const Member& get_member(HostIndex host) const { return members_[host]; }
+  [[nodiscard]] std::size_t get_site_count() const { return hosts_by_site_.size(); }
+  [[nodiscard]] const std::vector<HostIndex>& get_site_hosts(std::size_t site_index) const {
+    return hosts_by_site_[site_index];
+  }
   // The number of hosts in the site of `host`.
   [[nodiscard]] std::size_t get_site_size(HostIndex host) const;
   // True if the site of `host` has more than half of the counted hosts.

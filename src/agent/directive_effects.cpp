@@ -1,0 +1,52 @@
+// The members of Agent that apply directives to the services.
+#include "agent/agent.h"
+#include "platform/clock.h"
+
+namespace tocsin {
+
+const Directive* Agent::find_directive(DirectiveKind kind, std::string_view service,
+                                       std::string_view filter_id) const {
+  const HostIdentity& identity = network_.get_identity();
+  const std::string& site =
+      identity.roster->get_site_names()[identity.roster->get_site_index(identity.index)];
+  return directives_.find_current_directive({kind, site, service, filter_id});
+}
+
+Config Agent::impose_modes(Config config) const {
+  for (ServiceConfig& service : config.services) {
+    if (find_directive(DirectiveKind::Observe, service.name) != nullptr)
+      service.guard.mode = GuardMode::Observe;
+  }
+  return config;
+}
+
+void Agent::impose_filter_suspensions(const std::string& service, FilterCatalog& catalog) {
+  catalog.set_suspension_rule([this, service](const BugId& bug_id) {
+    return find_directive(DirectiveKind::DisableFilters, service, bug_id.to_hex()) != nullptr;
+  });
+}
+
+void Agent::apply_directives() {
+  node_.set_directives(directives_.get_set().list_encodings(), get_current_time());
+  for (auto& [name, catalog] : catalogs_) impose_filter_suspensions(name, catalog);
+  for (const auto& [name, service] : services_) {
+    const Directive* directive = find_directive(DirectiveKind::OpenGates, name);
+    const TimePoint deadline =
+        directive != nullptr ? directives_.get_deadline(*directive) : TimePoint();
+    // A longer `tocsin gate open` on this host stays.
+    if (std::exchange(directed_gate_deadlines_[name], deadline) == service->get_gate_override() ||
+        deadline > service->get_gate_override()) {
+      service->set_gate_override(deadline);
+    }
+  }
+  const auto get_mode = [](const ServiceConfig& service) { return service.guard.mode; };
+  if (pending_configuration_count_ > 0 ||
+      std::ranges::equal(config_.services, impose_modes(file_config_).services, {}, get_mode,
+                         get_mode))
+    return;
+  configure_services(file_config_, [](const Result<>& result) {
+    if (!result) spdlog::error("a directive could not change the mode: {}", result.error().message);
+  });
+}
+
+}  // namespace tocsin

@@ -1,0 +1,40 @@
+#include "agent/control_requests.h"
+#include "platform/clock.h"
+#include "roster/unicode.h"
+
+namespace tocsin {
+
+Result<> check_site_name(const Roster& roster, const std::string& site) {
+  if (site.empty() || std::ranges::count(roster.get_site_names(), site) > 0) return {};
+  return make_error("site=\"{}\" is not in the roster", make_printable(site));
+}
+
+Result<> handle_directive_request(Agent& agent, const Json& request,
+                                  const ReplySender& send_reply) {
+  TOCSIN_ASSIGN_OR_RETURN(encoding, decode_hex(request.at("encoded_directive").get<std::string>()));
+  TOCSIN_ASSIGN_OR_RETURN(directive, decode_directive(encoding, agent.get_config().operator_key));
+  TOCSIN_RETURN_IF_ERROR(
+      check_site_name(*agent.get_network().get_identity().roster, directive.site));
+  // A directive from the future would supersede its own cancellation.
+  constexpr std::int64_t kMaxLeadMs = 60'000;
+  const std::int64_t unix_time_ms = get_unix_time_ms();
+  if (directive.issue_unix_ms > unix_time_ms + kMaxLeadMs) {
+    return make_error(
+        "the directive was issued {} s ahead of this host's clock; correct one of the two clocks",
+        (directive.issue_unix_ms - unix_time_ms) / 1000);
+  }
+  if (directive.duration_ms > 0 && directive.get_expiry_unix_ms() <= unix_time_ms) {
+    return make_error("the directive expired {} s ago",
+                      (unix_time_ms - directive.get_expiry_unix_ms()) / 1000);
+  }
+  TOCSIN_RETURN_IF_ERROR(agent.add_directive(encoding));
+  const DirectiveSet& set = agent.get_directives().get_set();
+  for (const DirectiveSet::Entry& entry : set.get_entries()) {
+    if (entry.encoding != encoding || set.is_superseded(entry.directive)) continue;
+    send_reply(describe_directive(directive));
+    return {};
+  }
+  return make_error("a newer directive supersedes this one");
+}
+
+}  // namespace tocsin

@@ -1,0 +1,245 @@
+#include "agent/fleet_summary.h"
+
+#include <set>
+
+#include "agent/control_client.h"
+
+namespace tocsin {
+namespace {
+
+using fleet_wire::BugReport;
+using fleet_wire::SelfReport;
+using fleet_wire::ServiceReport;
+using Json = nlohmann::json;
+
+constexpr std::array kStateNames = {"protected",         "reached",     "exposed",  "disabled",
+                                    "patched",           "no_filter",   "unsaved",  "observing",
+                                    "cannot_verify",     "warning",     "cut_off",  "catching_up",
+                                    "missing_directive", "unreachable", "not_asked"};
+// Hostile hosts can invent rows without limit. Those that most hosts report are kept.
+constexpr std::size_t kMaxListedRowCount = 50'000;
+
+// The state of a service that has neither an unsaved nor a disabled filter. `own` is the same
+// service on the querying host, if it has proved a bug in it.
+std::string classify_filters(const ServiceReport& service, const ServiceReport* own) {
+  if (own != nullptr && own->build_id_prefix() == service.build_id_prefix()) {
+    const bool has_all =
+        service.saved_filter_count() >= own->saved_filter_count() + own->disabled_filter_count();
+    return has_all ? "protected" : "exposed";
+  }
+  if (service.saved_filter_count() > 0) return "protected";
+  const bool is_reliable =
+      service.can_verify() && !service.has_warning() && !service.is_gate_closed();
+  return is_reliable &&
+                 (service.has_retired_filter() || (own != nullptr && service.has_refuted_alert()))
+             ? "patched"
+             : "no_filter";
+}
+
+const ServiceReport* find_vulnerable_service(const SelfReport& report, const std::string& name) {
+  for (const ServiceReport& service : report.services()) {
+    if (service.name() == name &&
+        service.saved_filter_count() + service.disabled_filter_count() > 0)
+      return &service;
+  }
+  return nullptr;
+}
+
+void select_service(SelfReport& report, const std::string& name) {
+  if (name.empty()) return;
+  auto& services = *report.mutable_services();
+  services.erase(std::remove_if(services.begin(), services.end(),
+                                [&](const auto& service) { return service.name() != name; }),
+                 services.end());
+  auto& bugs = *report.mutable_bugs();
+  bugs.erase(std::remove_if(bugs.begin(), bugs.end(),
+                            [&](const auto& bug) { return bug.service() != name; }),
+             bugs.end());
+}
+
+// Returns the members of kStateNames that apply.
+std::set<std::string> classify_host(const SelfReport& report, const SelfReport& own_report) {
+  std::set<std::string> states;
+  const auto add_state = [&](bool condition, const std::string& state) {
+    if (condition) states.insert(state);
+  };
+  add_state(report.newest_directive_unix_ms() < own_report.newest_directive_unix_ms(),
+            "missing_directive");
+  add_state(report.services().empty(), "no_filter");
+  for (const BugReport& bug : report.bugs()) add_state(bug.reach_time() != 0, "reached");
+  for (const ServiceReport& service : report.services()) {
+    add_state(!service.can_verify(), "cannot_verify");
+    add_state(service.has_warning(), "warning");
+    add_state(service.is_gate_closed(), report.is_catching_up() ? "catching_up" : "cut_off");
+    add_state(service.unsaved_filter_count() > 0, "unsaved");
+    add_state(service.disabled_filter_count() > 0, "disabled");
+    add_state(service.is_observing(), "observing");
+    add_state(service.unsaved_filter_count() == 0 && service.disabled_filter_count() == 0,
+              classify_filters(service, find_vulnerable_service(own_report, service.name())));
+  }
+  const auto has_state = [&](const char* state) { return states.contains(state); };
+  const bool is_at_risk = std::ranges::any_of(
+      std::array{"reached", "exposed", "disabled", "unsaved", "observing"}, has_state);
+  if (is_at_risk || has_state("protected") || has_state("patched")) states.erase("no_filter");
+  if (is_at_risk) states.erase("protected");
+  return states;
+}
+
+// The filters and attacking addresses that the hosts report.
+class Outbreak {
+ public:
+  void add_report(const SelfReport& report) {
+    ++report_count_;
+    for (const BugReport& bug : report.bugs()) {
+      if (bug.filter_id().size() == sizeof(BugId) && !bug.is_retired())
+        count_host(filters_[bug.filter_id() + bug.service()], 0);
+      for (const fleet_wire::AttackSource& source : bug.sources()) {
+        if (const auto endpoint = parse_endpoint(to_string(Endpoint{source.address(), 1})))
+          count_host(attackers_[endpoint->address], source.exploit_count());
+      }
+    }
+  }
+
+  [[nodiscard]] Json list_filters() const {
+    Json rows = Json::array();
+    for (const Entry* entry : select_entries(filters_)) {
+      rows.push_back({{"id", encode_hex(entry->first.substr(0, sizeof(BugId)))},
+                      {"service", escape_bytes(entry->first.substr(sizeof(BugId)))},
+                      {"host_count", entry->second.host_count}});
+    }
+    return rows;
+  }
+
+  [[nodiscard]] Json list_attackers(const Roster& roster) const {
+    std::multimap<std::string, RosterHost> hosts_by_address;
+    for (HostIndex index = 0; index < roster.get_host_count(); ++index) {
+      const RosterHost host = roster.get_host(index);
+      if (attackers_.contains(host.address.address))
+        hosts_by_address.emplace(host.address.address, host);
+    }
+    Json rows = Json::array();
+    for (const Entry* entry : select_entries(attackers_)) {
+      const auto& [address, counts] = *entry;
+      rows.push_back({{"address", address},
+                      {"host_count", counts.host_count},
+                      {"exploit_count", counts.exploit_count}});
+      if (hosts_by_address.count(address) != 1) continue;
+      const RosterHost& host = hosts_by_address.find(address)->second;
+      rows.back().update({{"host", host.name}, {"site", host.site}});
+    }
+    return rows;
+  }
+
+ private:
+  struct Counts {
+    std::uint64_t exploit_count = 0;
+    std::uint32_t host_count = 0;
+    std::uint32_t last_report_number = 0;
+  };
+  using CountMap = std::map<std::string, Counts>;
+  using Entry = CountMap::value_type;
+
+  void count_host(Counts& counts, std::uint64_t exploit_count) const {
+    counts.exploit_count += std::clamp<std::uint64_t>(exploit_count, 1, UINT32_MAX);
+    if (std::exchange(counts.last_report_number, report_count_) != report_count_)
+      ++counts.host_count;
+  }
+
+  static std::vector<const Entry*> select_entries(const CountMap& counts) {
+    std::vector<const Entry*> entries;
+    entries.reserve(counts.size());
+    for (const Entry& entry : counts) entries.push_back(&entry);
+    std::ranges::stable_sort(entries, std::greater(),
+                             [](const Entry* entry) { return entry->second.host_count; });
+    entries.resize(std::min(entries.size(), kMaxListedRowCount));
+    return entries;
+  }
+
+  CountMap filters_;  // By filter ID followed by service name.
+  CountMap attackers_;
+  std::uint32_t report_count_ = 0;
+};
+
+template <typename EventWriter>
+void write_bug_events(const BugReport& bug, EventWriter write_event) {
+  const auto add_bug_line = [&](const char* name, std::uint64_t time, Json fields = {}) {
+    fields["filter_id"] = encode_hex(bug.filter_id());
+    if (time != 0) write_event(name, bug.service(), time, std::move(fields));
+  };
+  add_bug_line("alert_verified", bug.proof_time(),
+               {{"alert_id", encode_hex(bug.alert_id())},
+                {"type", bug.type()},
+                {"site", bug.code_location()}});
+  add_bug_line("filter_saved", bug.save_time(), {{"blocked_count", bug.blocked_count()}});
+  if (bug.is_disabled()) add_bug_line("filter_disabled", bug.save_time());
+  if (bug.is_retired()) add_bug_line("filter_retired", bug.save_time());
+  add_bug_line("known_bug_reached", bug.reach_time(), {{"reached_service", true}, {"client", ""}});
+  for (const fleet_wire::AttackSource& source : bug.sources()) {
+    add_bug_line("attack_source", source.first_time(),
+                 {{"address", source.address()}, {"exploit_count", source.exploit_count()}});
+  }
+}
+
+}  // namespace
+
+Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport>& answers,
+                     const fleet_wire::SelfReport& own_report, const std::string& service_name) {
+  Json empty_counts{{"host_count", 0}};
+  for (const std::string state : kStateNames) empty_counts[state + "_count"] = 0;
+  Json totals = empty_counts;
+  std::map<std::string, Json> counts_by_site;
+  Json hosts = Json::array();
+  Outbreak outbreak;
+  for (const overlay::HostReport& answer : answers) {
+    const RosterHost host = roster.get_host(answer.host);
+    Json& site_counts = counts_by_site.try_emplace(host.site, empty_counts).first->second;
+    const auto increment_count = [&](const std::string& key) {
+      for (Json* counts : {&totals, &site_counts}) (*counts)[key] = counts->at(key).get<int>() + 1;
+    };
+    std::set<std::string> states = {
+        answer.state == overlay::HostReport::State::NotAsked ? "not_asked" : "unreachable"};
+    if (SelfReport report; answer.state == overlay::HostReport::State::Answered &&
+                           report.ParseFromString(answer.report)) {
+      select_service(report, service_name);
+      states = classify_host(report, own_report);
+      outbreak.add_report(report);
+    }
+    increment_count("host_count");
+    for (const std::string& state : states) increment_count(state + "_count");
+    hosts.push_back({{"host", host.name}, {"site", host.site}, {"states", states}});
+  }
+  Json sites = Json::array();
+  for (auto& [site, counts] : counts_by_site) {
+    counts["site"] = site;
+    sites.push_back(std::move(counts));
+  }
+  return {{"self_reported", true},
+          {"totals", std::move(totals)},
+          {"sites", std::move(sites)},
+          {"filters", outbreak.list_filters()},
+          {"attackers", outbreak.list_attackers(roster)},
+          {"hosts", std::move(hosts)}};
+}
+
+std::string convert_report_to_events(const std::string& host_name, ByteView encoded_report) {
+  SelfReport report;
+  if (!report.ParseFromString(Bytes(encoded_report))) return "";
+  std::string lines;
+  const auto write_event = [&](const char* name, const std::string& service, std::uint64_t time,
+                               Json fields) {
+    fields.update({{"event", name},
+                   {"host", host_name},
+                   {"service", service},
+                   {"time_unix_ns", time * 1000}});
+    lines += encode_json(fields) + '\n';
+  };
+  write_event("agent_started", "", 0, {});
+  for (const ServiceReport& service : report.services()) {
+    write_event("service_configured", service.name(), 0,
+                {{"mode", service.is_observing() ? "observe" : "enforce"}});
+  }
+  for (const BugReport& bug : report.bugs()) write_bug_events(bug, write_event);
+  return lines;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "agent/self_report.pb.h"
+#include "overlay/status.h"
+#include "overlay/types.h"
+#include "roster/roster.h"
+
+// Interprets the untrusted answers to a fleet query. No I/O.
+namespace tocsin {
+
+// Returns the reply to "fleet_status". An empty service_name selects every service. A host's states
+// depend only on its own answer and on own_report, so no host can change those of another.
+[[nodiscard]] nlohmann::json summarize_fleet(const Roster& roster,
+                                             const std::vector<overlay::HostReport>& answers,
+                                             const fleet_wire::SelfReport& own_report,
+                                             const std::string& service_name);
+
+// Returns the lines of an event log from which an incident report draws the same conclusions.
+[[nodiscard]] std::string convert_report_to_events(const std::string& host_name,
+                                                   ByteView encoded_report);
+
+}  // namespace tocsin

@@ -1,0 +1,113 @@
+#include "agent/incident_history.h"
+
+#include <asio/io_context.hpp>
+#include <nlohmann/json.hpp>
+
+#include "common/endpoint.h"
+
+namespace tocsin {
+namespace {
+
+constexpr int kMaxBugCount = 32;
+constexpr int kMaxSourceCount = 16;
+
+// Keeps the first half of the sources, which may have infected the host, and the latest ones.
+void add_source(fleet_wire::BugReport& bug, const std::string& address, std::uint64_t count,
+                std::uint64_t time) {
+  auto& sources = *bug.mutable_sources();
+  for (fleet_wire::AttackSource& source : sources) {
+    if (source.address() == address)
+      return source.set_exploit_count(source.exploit_count() + count);
+  }
+  if (sources.size() >= kMaxSourceCount) sources.erase(sources.begin() + kMaxSourceCount / 2);
+  fleet_wire::AttackSource& source = *sources.Add();
+  source.set_address(address);
+  source.set_exploit_count(count);
+  source.set_first_time(time);
+}
+
+}  // namespace
+
+IncidentHistory::IncidentHistory(asio::io_context& io_context, Path path, BackgroundWriter& writer)
+    : path_(std::move(path)), writer_(writer), save_timer_(io_context) {
+  if (!history_.ParseFromString(read_file(path_).value_or(""))) {
+    spdlog::warn("{} is damaged; fleet status may omit earlier attacks", path_.string());
+  }
+}
+
+IncidentHistory::~IncidentHistory() {
+  if (is_save_pending_) save_history();
+}
+
+fleet_wire::BugReport& IncidentHistory::find_or_add_bug(const std::string& service,
+                                                        const Bytes& filter_id) {
+  auto& bugs = *history_.mutable_bugs();
+  for (fleet_wire::BugReport& bug : bugs) {
+    if (bug.service() == service && bug.filter_id() == filter_id) return bug;
+  }
+  if (bugs.size() >= kMaxBugCount) {
+    bugs.erase(std::min_element(bugs.begin(), bugs.end(), [](const auto& left, const auto& right) {
+      return left.reach_time() < right.reach_time();
+    }));
+  }
+  fleet_wire::BugReport& bug = *bugs.Add();
+  bug.set_service(service);
+  bug.set_filter_id(filter_id);
+  return bug;
+}
+
+void IncidentHistory::add_event(const nlohmann::json& event) {
+  if (!event.contains("filter_id")) return;
+  fleet_wire::BugReport& bug = find_or_add_bug(
+      event.value("service", ""), decode_hex(event.value("filter_id", "")).value_or(""));
+  const std::string name = event.at("event");
+  const std::uint64_t time =
+      std::max<std::int64_t>(event.at("time_unix_ns").get<std::int64_t>() / 1000, 1);
+  if (name == "alert_raised" || name == "alert_verified") {
+    bug.set_is_retired(false);
+    if (bug.proof_time() == 0) {
+      bug.set_proof_time(time);
+      bug.set_alert_id(decode_hex(event.value("alert_id", "")).value_or(""));
+      bug.set_type(event.value("type", ""));
+      bug.set_code_location(event.value("site", ""));
+    }
+  }
+  if (name == "filter_retired") bug.set_is_retired(true);
+  if (name == "filter_saved" && bug.save_time() == 0) bug.set_save_time(time);
+  // The guard's event also counts the input from which screening raised an alert.
+  const std::uint64_t count = event.value("detector", "") == "screening"
+                                  ? 0
+                                  : 1 + event.value("suppressed_count", std::uint64_t{0});
+  if (name == "input_blocked") bug.set_blocked_count(bug.blocked_count() + count);
+  if (const Result<Endpoint> client = parse_endpoint(event.value("client", ""));
+      client && event.contains("reached_service")) {
+    add_source(bug, client->address, count, time);
+  }
+  if (event.value("reached_service", false) && bug.reach_time() == 0) {
+    bug.set_reach_time(time);
+    return save_history();
+  }
+  if (std::exchange(is_save_pending_, true)) return;
+  save_timer_.expires_after(std::chrono::seconds(5));
+  save_timer_.async_wait([this](std::error_code error) {
+    if (!error && is_save_pending_) save_history();
+  });
+}
+
+void IncidentHistory::acknowledge_attacks() {
+  for (fleet_wire::BugReport& bug : *history_.mutable_bugs()) {
+    bug.clear_reach_time();
+    bug.clear_sources();
+  }
+  save_history();
+}
+
+void IncidentHistory::save_history() {
+  is_save_pending_ = false;
+  writer_.submit_write("the incident history",
+                       [path = path_, content = history_.SerializeAsString()] {
+                         return write_file_atomically(path, content);
+                       });
+}
+
+}  // namespace tocsin

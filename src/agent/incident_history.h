@@ -1,0 +1,39 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <nlohmann/json_fwd.hpp>
+
+#include "agent/background_writer.h"
+#include "agent/self_report.pb.h"
+#include "platform/files.h"
+
+namespace tocsin {
+
+// A bounded summary of this host's events about bugs, for fleet queries. Unlike the event log, an
+// attacker cannot rotate it away. It is saved at once when an exploit reaches a service, and
+// otherwise within 5 s. Not thread-safe.
+class IncidentHistory {
+ public:
+  IncidentHistory(asio::io_context& io_context, Path path, BackgroundWriter& writer);
+  IncidentHistory(const IncidentHistory&) = delete;
+  IncidentHistory& operator=(const IncidentHistory&) = delete;
+  ~IncidentHistory();
+
+  void add_event(const nlohmann::json& event);
+  // Forgets that exploits reached the host, and their sources.
+  void acknowledge_attacks();
+
+  [[nodiscard]] const auto& get_bugs() const { return history_.bugs(); }
+
+ private:
+  fleet_wire::BugReport& find_or_add_bug(const std::string& service, const Bytes& filter_id);
+  void save_history();
+
+  Path path_;
+  BackgroundWriter& writer_;
+  fleet_wire::IncidentHistory history_;
+  asio::steady_timer save_timer_;
+  bool is_save_pending_ = false;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,2 @@
+tocsin_add_library(directive DEPENDS tocsin_alert tocsin_roster)
+tocsin_optimize_for_size(tocsin_directive)

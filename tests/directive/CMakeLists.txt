@@ -1,0 +1,1 @@
+tocsin_add_tests(directive DEPENDS tocsin_directive)

@@ -1,0 +1,112 @@
+"""Operator-signed directives on running agents."""
+
+import shutil
+import signal
+
+from harness.cluster import run_tocsin, wait_until
+from tests.system import freight
+from tests.system.freight import FREIGHT
+
+
+def issue_directive(cluster, *arguments, check=True):
+    key_path = cluster.directory / "operator.key"
+    return cluster.hosts[0].run("fleet", *arguments, "--key", key_path, check=check)
+
+
+def wait_for_service(hosts, key, expected):
+    for host in hosts:
+        host.wait_for_status(lambda status: [s[key] for s in status["services"]] == [expected])
+
+
+def assert_trigger_reaches_service(host):
+    crash_count = len(host.read_events("service_crashed"))
+
+    def has_crashed():
+        freight.send_trigger(host)
+        return len(host.read_events("service_crashed")) > crash_count
+
+    wait_until(has_crashed)
+    assert host.read_events("service_crashed")[-1]["signal"] == signal.SIGSEGV
+
+
+def test_filter_is_disabled_everywhere_and_the_directive_cannot_be_replayed(
+    create_cluster, tmp_path
+):
+    cluster = create_cluster(6, FREIGHT, site_count=3)
+    first, second, *_, absent = cluster
+    freight.protect_cluster(cluster)
+    absent.stop()
+    shutil.rmtree(absent.data_directory)
+    prefix = first.query("filter", "list")[0]["id"][:8].upper()
+    path = tmp_path / "directive"
+    issue_directive(cluster, "disable-filters", prefix, "--for", "1h", "--reason", "Köln", "-o", path)
+    second.run("fleet", "apply", path)
+    wait_for_service(cluster.hosts[:-1], "disabled_filter_count", 1)
+    assert "Köln" in first.run("status").stdout
+    assert_trigger_reaches_service(second)
+    cluster.start([absent])
+    wait_for_service([absent], "disabled_filter_count", 1)
+
+    issue_directive(cluster, "enable-filters", "--all")
+    wait_for_service(cluster, "disabled_filter_count", 0)
+    assert "supersedes" in absent.run("fleet", "apply", path, check=False).stderr
+    assert absent.get_status()["directives"] == []
+    freight.assert_protected(absent)
+
+
+def test_observe_mode_applies_to_one_site_and_survives_a_restart_without_peers(create_cluster):
+    first, second = cluster = create_cluster(2, FREIGHT, site_count=2)
+    freight.protect_cluster(cluster)
+    pid = second.get_service_status()["pid"]
+    issue_directive(cluster, "observe", "--for", "1h", "--site", second.get_status()["site"])
+    wait_for_service([second], "mode", "observe")
+    second.run("config", "reload")
+    assert second.get_service_status()["pid"] == pid
+    assert_trigger_reaches_service(second)
+    assert first.get_service_status()["mode"] == "enforce"
+    for host in cluster:
+        host.stop(signal.SIGTERM)
+    second.start()
+    wait_for_service([second], "mode", "observe")
+    cluster.start([first])
+    issue_directive(cluster, "reset-mode")
+    wait_for_service([second], "mode", "enforce")
+
+
+def test_directive_expires(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    issue_directive(cluster, "observe", "--for", "5s", "--service", "freight")
+    wait_until(lambda: len(host.read_events("service_configured")) == 3)
+    modes = [event["mode"] for event in host.read_events("service_configured")]
+    assert modes == ["enforce", "observe", "enforce"]
+    assert host.get_status()["directives"] == []
+
+
+def test_gates_open_on_hosts_that_are_cut_off(create_cluster):
+    cluster = create_cluster(9)
+    hosts = cluster.hosts[:2]
+    for host in hosts:
+        host.add_toy(FREIGHT)
+        host.start()
+    wait_for_service(hosts, "gate", "holding")
+    issue_directive(cluster, "open-gates", "--for", "1h")
+    wait_for_service(hosts, "gate", "overridden")
+    freight.assert_serves_benign_sessions(hosts[1])
+    issue_directive(cluster, "reset-gates")
+    wait_for_service(hosts, "gate", "holding")
+
+
+def test_invalid_directive_is_refused_with_its_cause(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    for arguments, expected in [
+        (["observe", "--for", "1h", "--site", "Köln"], 'site="Köln" is not in the roster'),
+        (["observe", "--for", "1h", "--site", ""], "empty"),
+        (["observe", "--for", "1000h"], "30 days"),
+        (["disable-filters", "--for", "1h"], "--all"),
+    ]:
+        result = issue_directive(cluster, *arguments, check=False)
+        assert result.returncode != 0 and expected in result.stderr
+    run_tocsin("key", "generate", tmp_path / "key")
+    result = host.run("fleet", "observe", "--for", "1h", "--key", tmp_path / "key", check=False)
+    assert "not signed by operator_key" in result.stderr
+    assert host.get_status()["directives"] == []
