@@ -41,7 +41,7 @@ Result<Duration> run_replica(Sandbox& sandbox, const BenchmarkOptions& options) 
   TOCSIN_RETURN_IF_ERROR(sandbox.start_replica());
   TOCSIN_RETURN_IF_ERROR(wait_for_state(sandbox, Sandbox::State::Warm));
   const TimePoint start_time = get_current_time();
-  TOCSIN_ASSIGN_OR_RETURN(outcome, replay_session(sandbox, options.session, {}));
+  TOCSIN_ASSIGN_OR_RETURN(outcome, run_replay(sandbox, {options.session}, {}));
   const Duration replay_time = get_current_time() - start_time;
   if (to_string(outcome.end) != options.expected_end ||
       (outcome.end == ReplayEnd::Completed && outcome.replies.back().empty())) {

@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 
 #include "agent/control_requests.h"
+#include "config/tls_identities.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 #include "roster/roster_update.h"
@@ -24,6 +25,7 @@ overlay::CheckVerdict to_overlay_verdict(Verdict verdict) {
 
 Result<Config> load_reloadable_config(const Config& current) {
   TOCSIN_ASSIGN_OR_RETURN(config, load_config(current.path));
+  TOCSIN_RETURN_IF_ERROR(load_tls_identities(config));
   const std::pair<std::string_view, bool> fixed_keys[] = {
       {"data_directory", config.data_directory == current.data_directory},
       {"key_file", config.key_file == current.key_file},

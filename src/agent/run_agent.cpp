@@ -8,6 +8,7 @@
 
 #include "agent/agent.h"
 #include "agent/control_requests.h"
+#include "config/tls_identities.h"
 #include "platform/heap.h"
 #include "platform/linux/network/local_socket.h"
 
@@ -47,7 +48,9 @@ Result<> run_agent(const Config& config) {
   TOCSIN_ASSIGN_OR_RETURN(identity, load_host_identity(config));
   TOCSIN_ASSIGN_OR_RETURN(control_listener, listen_local_socket(config.control_socket));
 
-  Agent agent(io_context, config, std::move(identity), std::move(store));
+  Config loaded_config = config;
+  TOCSIN_RETURN_IF_ERROR(load_tls_identities(loaded_config));
+  Agent agent(io_context, std::move(loaded_config), std::move(identity), std::move(store));
   asio::steady_timer heap_timer(io_context);
   schedule_heap_release(heap_timer);
   ControlServer control_server(io_context, std::move(control_listener),

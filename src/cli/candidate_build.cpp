@@ -1,9 +1,11 @@
 #include "cli/candidate_build.h"
 
 #include "agent/control_requests.h"
+#include "config/tls_identities.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/process_control.h"
 #include "sandbox/linux/spec/spec_builder.h"
+#include "sandbox/linux/spec/tls_substitution.h"
 
 namespace tocsin {
 namespace {
@@ -75,12 +77,14 @@ Result<OpaqueReplicaSpec> make_candidate_spec(const Config& config, const Servic
     const Path canonical_path = std::filesystem::weakly_canonical(path, error);
     if (!error) path = canonical_path;
   }
+  SupervisorSettings settings = service.supervisor;
+  TOCSIN_RETURN_IF_ERROR(add_replica_identity(settings.replica));
   if (running_build.is_null())
-    return make_configured_spec(service.supervisor, private_paths, candidate_command);
+    return make_configured_spec(settings, private_paths, candidate_command);
   const std::optional<Path> replaced_path = find_replaced_file(running_build, candidate_command);
   const Arguments command =
       replaced_path ? Arguments{running_build.at("program").get<std::string>()} : candidate_command;
-  TOCSIN_ASSIGN_OR_RETURN(spec, inherit_settings(service.supervisor, running_build, command));
+  TOCSIN_ASSIGN_OR_RETURN(spec, inherit_settings(settings, running_build, command));
   ReplicaSpecBuilder builder(spec, private_paths);
   for (const std::string path : running_build.at("symlinks")) builder.add_symlinks(path);
   // An upgrade may have removed a file that only the running build needs.
@@ -94,7 +98,7 @@ Result<OpaqueReplicaSpec> make_candidate_spec(const Config& config, const Servic
     TOCSIN_RETURN_IF_ERROR(builder.add_file_with_dependencies(candidate_path));
     TOCSIN_RETURN_IF_ERROR(builder.replace_file(*replaced_path, std::move(file), FileRole::Code));
   }
-  return builder.get_spec();
+  return substitute_tls_files(builder.get_spec());
 }
 
 }  // namespace tocsin

@@ -3,6 +3,7 @@
 #include "cli/agent_client.h"
 #include "cli/command_groups.h"
 #include "config/host_identity.h"
+#include "config/tls_identities.h"
 
 namespace tocsin {
 namespace {
@@ -56,6 +57,7 @@ Result<> check_config(const CheckOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
   if (!options.is_syntax_only) {
     TOCSIN_RETURN_IF_ERROR(check_files(config));
+    TOCSIN_RETURN_IF_ERROR(load_tls_identities(config));
   }
   nlohmann::json services = nlohmann::json::array();
   std::string text = fmt::format("{} is valid, with service_count={}\n", config.path.string(),

@@ -31,23 +31,25 @@ void read_overlay_settings(TableReader& reader, overlay::Settings& settings) {
 
 void validate_service_is_unique(TableReader& reader, const ServiceConfig& service,
                                 const Config& config) {
-  const auto check_endpoint = [&](const std::optional<Endpoint>& other_endpoint,
-                                  std::string_view owner) {
-    for (const auto& [key, endpoint] : {std::pair("listen", std::optional(service.guard.listen)),
-                                        std::pair("backend", service.supervisor.backend)}) {
-      if (endpoint && other_endpoint && are_endpoints_conflicting(*endpoint, *other_endpoint)) {
-        reader.report_error(key, fmt::format("the port is already used by {}", owner));
+  const auto check_port = [&](const ServicePort& other_port, std::string_view owner) {
+    for (const ServicePort& port : list_service_ports(service)) {
+      if (port.endpoint.port != 0 && are_ports_conflicting(port, other_port)) {
+        reader.report_error(port.key.substr(0, port.key.find('.')),
+                            fmt::format("the port is already used by {}", owner));
       }
     }
   };
-  check_endpoint(config.listen, "the agent's listener for peers");
+  for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp}) {
+    if (config.listen)
+      check_port({"listen", protocol, *config.listen}, "the agent's listener for peers");
+  }
   for (const ServiceConfig& other_service : config.services) {
     if (other_service.name == service.name) {
       reader.report_error("name", "another service has this name");
-    } else if (other_service.guard.protocol == service.guard.protocol) {
-      const std::string owner = fmt::format("service \"{}\"", other_service.name);
-      check_endpoint(other_service.guard.listen, owner);
-      check_endpoint(other_service.supervisor.backend, owner);
+      continue;
+    }
+    for (const ServicePort& port : list_service_ports(other_service)) {
+      check_port(port, fmt::format("service \"{}\"", other_service.name));
     }
   }
 }

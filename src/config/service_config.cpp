@@ -39,8 +39,9 @@ Result<Endpoint> parse_ipv4_endpoint(std::string_view text) {
   return text.starts_with('[') ? make_error("expected an IPv4 address") : parse_endpoint(text);
 }
 
-// validate_guard_settings() checks the ranges.
-void read_guard_settings(TableReader& reader, GuardServiceSettings& settings) {
+// For the first listener, whose keys are in the service's own table, and for the others.
+template <typename Settings>
+void read_listener_keys(TableReader& reader, Settings& settings) {
   reader.read_parsed("protocol", settings.protocol, parse_protocol);
   reader.read_parsed("listen", settings.listen, parse_endpoint);
   if (settings.protocol == Protocol::Udp) {
@@ -55,6 +56,21 @@ void read_guard_settings(TableReader& reader, GuardServiceSettings& settings) {
     prefix.read_integer("width", settings.length_prefix.width);
     prefix.read_parsed("byte_order", settings.length_prefix.is_big_endian, parse_is_big_endian);
     prefix.read_integer("adjustment", settings.length_prefix.adjustment);
+  });
+}
+
+// validate_guard_settings() checks the ranges.
+void read_guard_settings(TableReader& reader, GuardServiceSettings& settings) {
+  read_listener_keys(reader, settings);
+  reader.read_table_list("listener", [&](TableReader& table) {
+    ListenerSettings& listener = settings.extra_listeners.emplace_back();
+    table.require_keys({"listen"});
+    read_listener_keys(table, listener);
+    table.read_integer("backend_port", listener.backend_port, 1);
+    table.read_boolean("tls", listener.uses_tls);
+    if (listener.uses_tls && (!reader.has_key("tls") || listener.protocol != Protocol::Tcp)) {
+      table.report_error("tls", R"(requires protocol="tcp" and the service's `tls` table)");
+    }
   });
   reader.read_parsed("mode", settings.mode, parse_guard_mode);
   reader.read_parsed("gate_policy", settings.gate_policy, parse_gate_policy);
@@ -94,6 +110,14 @@ void read_replica_settings(TableReader& reader, ReplicaSettings& settings) {
     table.read_bytes("greeting", stub.greeting);
     table.read_bytes("reply", stub.reply);
   });
+  reader.read_bytes_list("login", settings.login);
+  if (settings.login.size() > kMaxLoginMessageCount ||
+      count_session_bytes(settings.login) > kMaxBoundValueBytes ||
+      std::ranges::count(settings.login, "") > 0) {
+    reader.report_error("login",
+                        fmt::format("expected at most {} messages of 1 to {} bytes in total",
+                                    kMaxLoginMessageCount, kMaxBoundValueBytes));
+  }
   reader.read_bytes("probe_request", settings.probe_request);
   reader.read_bytes("probe_reply", settings.probe_reply);
 
@@ -115,6 +139,12 @@ void read_supervisor_settings(TableReader& reader, SupervisorSettings& settings)
   reader.read_parsed_list("environment", settings.environment, parse_environment_variable);
   reader.read_duration("stop_timeout", settings.stop_timeout);
   reader.read_parsed("user", settings.user, parse_text);
+  reader.read_table("tls", [&](TableReader& table) {
+    TlsFiles& files = settings.replica.tls.emplace();
+    table.require_keys({"certificate", "key"});
+    table.read_parsed("certificate", files.certificate, table.make_path_parser());
+    table.read_parsed("key", files.key, table.make_path_parser());
+  });
   reader.read_table("replica",
                     [&](TableReader& table) { read_replica_settings(table, settings.replica); });
 }
@@ -149,12 +179,28 @@ void validate_command(TableReader& reader, const SupervisorSettings& settings) {
   }
 }
 
+void validate_listeners(TableReader& reader, const ServiceConfig& service) {
+  if (service.supervisor.replica.tls && service.guard.protocol != Protocol::Tcp) {
+    reader.report_error("tls", R"(requires protocol="tcp")");
+  }
+  if (service.guard.extra_listeners.empty()) return;
+  const std::vector<ServicePort> ports = list_service_ports(service);
+  for (auto port = ports.begin(); port != ports.end(); ++port) {
+    if (std::any_of(ports.begin(), port, std::bind_front(are_ports_conflicting, *port))) {
+      return reader.report_table_error(
+          fmt::format("service \"{}\": {} names a {} port that the service already uses",
+                      service.name, port->key, to_string(port->protocol)));
+    }
+  }
+}
+
 void validate_service(TableReader& reader, const ServiceConfig& service) {
   if (const Result<> result = validate_guard_settings(service.guard); !result) {
     reader.report_table_error(
         fmt::format("service \"{}\": {}", service.name, result.error().message));
   }
   validate_command(reader, service.supervisor);
+  validate_listeners(reader, service);
   const auto& backend = service.supervisor.backend;
   if (backend && !is_loopback(*backend)) {
     reader.report_error("backend",
@@ -176,6 +222,24 @@ bool are_endpoints_conflicting(const Endpoint& left, const Endpoint& right) {
          (is_covered(left.address, right.address) || is_covered(right.address, left.address));
 }
 
+std::vector<ServicePort> list_service_ports(const ServiceConfig& service) {
+  const GuardServiceSettings& guard = service.guard;
+  const Endpoint backend = service.supervisor.backend.value_or(Endpoint{"127.0.0.1", 0});
+  std::vector<ServicePort> ports = {{"listen", guard.protocol, guard.listen},
+                                    {"backend", guard.protocol, backend}};
+  for (const ListenerSettings& listener : guard.extra_listeners) {
+    const std::uint16_t port = listener.backend_port != 0 ? listener.backend_port : backend.port;
+    ports.push_back({"listener.listen", listener.protocol, listener.listen});
+    ports.push_back({"listener.backend_port", listener.protocol, {backend.address, port}});
+  }
+  return ports;
+}
+
+bool are_ports_conflicting(const ServicePort& left, const ServicePort& right) {
+  return left.protocol == right.protocol &&
+         are_endpoints_conflicting(left.endpoint, right.endpoint);
+}
+
 ServiceConfig read_service_config(TableReader& reader) {
   ServiceConfig service;
   reader.require_keys({"name", "listen"});
@@ -189,6 +253,10 @@ ServiceConfig read_service_config(TableReader& reader) {
   service.guard.name = service.name;
   service.supervisor.name = service.name;
   service.supervisor.protocol = service.guard.protocol;
+  for (const ListenerSettings& listener : service.guard.extra_listeners) {
+    service.supervisor.replica.extra_listeners.push_back(
+        {listener.protocol, listener.backend_port, listener.uses_tls});
+  }
   if (!reader.has_errors()) {
     validate_service(reader, service);
   }

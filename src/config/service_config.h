@@ -11,4 +11,14 @@ namespace tocsin {
 // Whether two sockets of one protocol cannot both be bound to these endpoints.
 [[nodiscard]] bool are_endpoints_conflicting(const Endpoint& left, const Endpoint& right);
 
+struct ServicePort {
+  std::string_view key;  // The one that sets it.
+  Protocol protocol = Protocol::Tcp;
+  Endpoint endpoint;  // The port is 0 if the agent chooses it.
+};
+
+// The public and the private port of each listener.
+[[nodiscard]] std::vector<ServicePort> list_service_ports(const ServiceConfig& service);
+[[nodiscard]] bool are_ports_conflicting(const ServicePort& left, const ServicePort& right);
+
 }  // namespace tocsin

@@ -102,14 +102,26 @@ void TableReader::read_duration(std::string_view key, Duration& destination) {
 }
 
 void TableReader::read_bytes(std::string_view key, Bytes& destination) {
-  if (table_[key].is_table()) {
-    read_table(key, [&](TableReader& reader) {
+  if (const toml::node* node = find_node(key)) parse_bytes(key, *node, destination);
+}
+
+void TableReader::read_bytes_list(std::string_view key, std::vector<Bytes>& destination) {
+  for (const toml::node& element : get_array(key, "an array of strings")) {
+    parse_bytes(key, element, destination.emplace_back());
+  }
+}
+
+void TableReader::parse_bytes(std::string_view key, const toml::node& node, Bytes& destination) {
+  if (node.is_table()) {
+    return visit_child(key, node, [&](TableReader& reader) {
       reader.require_keys({"hex"});
       reader.read_parsed("hex", destination, decode_hex);
     });
-  } else {
-    read_parsed(key, destination, [](std::string_view text) { return Result<Bytes>(text); });
   }
+  parse_node(key, node, [&](std::string_view text) {
+    destination = text;
+    return Result<>();
+  });
 }
 
 void TableReader::read_table(std::string_view key, const TableVisitor& visitor) {

@@ -69,6 +69,7 @@ class TableReader {
   void read_duration(std::string_view key, Duration& destination);
   // A string, or { hex = "..." }.
   void read_bytes(std::string_view key, Bytes& destination);
+  void read_bytes_list(std::string_view key, std::vector<Bytes>& destination);
   void read_table(std::string_view key, const TableVisitor& visitor);
   void read_table_list(std::string_view key, const TableVisitor& visitor);
 
@@ -92,6 +93,7 @@ class TableReader {
   const toml::array& get_array(std::string_view key, std::string_view expected_type);
   void parse_node(std::string_view key, const toml::node& node,
                   const std::function<Result<>(std::string_view)>& parse);
+  void parse_bytes(std::string_view key, const toml::node& node, Bytes& destination);
   void visit_child(std::string_view key, const toml::node& node, const TableVisitor& visitor);
   void report_node_error(std::string_view key, const toml::node& node, std::string_view reason);
   void add_error(const toml::node& node, std::string_view message);

@@ -6,6 +6,8 @@
 #include <array>
 #include <span>
 
+#include "common/replay_script.h"
+
 namespace tocsin {
 namespace {
 
@@ -65,18 +67,11 @@ Result<> validate_ranges(const GuardServiceSettings& settings) {
   return {};
 }
 
-}  // namespace
-
-bool sends_proxy_header(const GuardServiceSettings& settings) {
-  return settings.client_address == ClientAddressMode::ProxyV1 ||
-         settings.client_address == ClientAddressMode::ProxyV2;
-}
-
-Result<> validate_guard_settings(const GuardServiceSettings& settings) {
-  const bool is_udp = settings.protocol == Protocol::Udp;
-  if (is_udp != (settings.framing == Framing::Datagram)) {
+Result<> validate_listener(const GuardServiceSettings& settings, const ListenerSettings& listener) {
+  const bool is_udp = listener.protocol == Protocol::Udp;
+  if (is_udp != (listener.framing == Framing::Datagram)) {
     return make_error("framing=\"{}\" does not apply to protocol=\"{}\"",
-                      to_string(settings.framing), to_string(settings.protocol));
+                      to_string(listener.framing), to_string(listener.protocol));
   }
   if (is_udp && sends_proxy_header(settings)) {
     return make_error("client_address=\"{}\" does not apply to protocol=\"udp\"",
@@ -87,13 +82,36 @@ Result<> validate_guard_settings(const GuardServiceSettings& settings) {
   }
   // Clients behind a trusted proxy can be remote even if the listener is on loopback.
   const bool has_remote_clients =
-      !is_loopback(settings.listen) || !settings.trusted_proxies.empty();
+      !is_loopback(listener.listen) || !settings.trusted_proxies.empty();
   if (has_remote_clients && settings.client_address == ClientAddressMode::None &&
       settings.allow.empty()) {
     return make_error(
         "listen=\"{}\" serves remote clients, which the service would see as local: set `allow` "
         "to the client networks, or `client_address` to proxy-v1, proxy-v2 or transparent",
-        to_string(settings.listen));
+        to_string(listener.listen));
+  }
+  return {};
+}
+
+}  // namespace
+
+ListenerSettings GuardServiceSettings::get_listener(std::size_t listener_index) const {
+  if (listener_index > 0) return extra_listeners.at(listener_index - 1);
+  return {protocol, listen, framing, length_prefix, 0, tls.has_value()};
+}
+
+bool sends_proxy_header(const GuardServiceSettings& settings) {
+  return settings.client_address == ClientAddressMode::ProxyV1 ||
+         settings.client_address == ClientAddressMode::ProxyV2;
+}
+
+Result<> validate_guard_settings(const GuardServiceSettings& settings) {
+  if (settings.count_listeners() > kMaxListenerCount) {
+    return make_error("listener_count={} exceeds max_listener_count={}", settings.count_listeners(),
+                      kMaxListenerCount);
+  }
+  for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
+    TOCSIN_RETURN_IF_ERROR(validate_listener(settings, settings.get_listener(index)));
   }
   return validate_ranges(settings);
 }

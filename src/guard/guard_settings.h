@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "common/session.h"
 #include "common/time.h"
 #include "guard/ip_network.h"
+#include "tls/identity.h"
 
 namespace tocsin {
 
@@ -40,6 +42,18 @@ struct LengthPrefix {
   std::int32_t adjustment = 0;
 
   bool operator==(const LengthPrefix&) const = default;
+};
+
+// One public port of a service.
+struct ListenerSettings {
+  Protocol protocol = Protocol::Tcp;
+  Endpoint listen;
+  Framing framing = Framing::Stream;
+  LengthPrefix length_prefix;
+  std::uint16_t backend_port = 0;  // 0: the number of the first listener's private port.
+  bool uses_tls = false;
+
+  bool operator==(const ListenerSettings&) const = default;
 };
 
 // The guard's settings for one service. All can be reloaded; an open connection keeps the
@@ -76,6 +90,11 @@ struct GuardServiceSettings {
   Duration half_close_timeout = std::chrono::seconds(60);
   Duration udp_flow_timeout = std::chrono::seconds(30);
 
+  std::optional<tls::Identity> tls;               // The first listener uses TLS if this is set.
+  std::vector<ListenerSettings> extra_listeners;  // Those from listener_index 1 on.
+
+  [[nodiscard]] std::size_t count_listeners() const { return extra_listeners.size() + 1; }
+  [[nodiscard]] ListenerSettings get_listener(std::size_t listener_index) const;
   bool operator==(const GuardServiceSettings&) const = default;
 };
 

@@ -65,7 +65,7 @@ void ServiceContext::send_shadow_sample(const LoggedSession& session) {
   }
   guard_wire::Report report;
   report.set_service(settings.name);
-  *report.mutable_shadow_sample() = encode_message(to_observed_session(session));
+  *report.mutable_shadow_sample() = encode_message(log.describe_session(session));
   resources.agent.send_report(report);
 }
 

@@ -52,7 +52,8 @@ class ServiceContext : public InspectionContext {
   ScreeningDispatcher screening;
   BlockStatistics blocks;
   std::map<std::uint64_t, EventLoop::Timer*> waiting_sessions;
-  std::string listen_error;  // Not empty while the public port cannot be opened.
+  tls::Context tls_context;  // Null without settings.tls.
+  std::string listen_error;  // Not empty while a public port cannot be opened.
   std::size_t open_session_count = 0;
   std::uint64_t backend_generation = 0;  // Changes whenever the service may have restarted.
 

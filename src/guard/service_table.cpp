@@ -11,42 +11,71 @@ constexpr std::size_t kReservedDescriptorCount = 16;
 constexpr std::size_t kMaxUdpFlowCount = 8192;
 constexpr Duration kListenRetryDelay = std::chrono::milliseconds(50);
 
-bool has_same_socket(const GuardServiceSettings& left, const GuardServiceSettings& right) {
-  return left.protocol == right.protocol && left.listen == right.listen;
+bool has_same_socket(const GuardServiceSettings& target, std::size_t listener_index,
+                     const ListenerSettings& current) {
+  if (listener_index >= target.count_listeners()) return false;
+  const ListenerSettings listener = target.get_listener(listener_index);
+  return listener.protocol == current.protocol && listener.listen == current.listen;
+}
+
+bool uses_port(const GuardServiceSettings& settings, const ListenerSettings& other) {
+  for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
+    const ListenerSettings listener = settings.get_listener(index);
+    if (listener.protocol == other.protocol && listener.listen.port == other.listen.port)
+      return true;
+  }
+  return false;
 }
 
 std::size_t get_descriptors_per_session(const ServiceContext& service) {
-  return service.settings.protocol == Protocol::Tcp ? 2 : 1;
+  return service.settings.protocol == Protocol::Tcp || !service.settings.extra_listeners.empty()
+             ? 2
+             : 1;
 }
 
-Result<FileDescriptor> open_public_socket(const GuardServiceSettings& settings) {
+Result<FileDescriptor> open_public_socket(const ListenerSettings& settings) {
   TOCSIN_ASSIGN_OR_RETURN(address, to_socket_address(settings.listen));
   return open_listener(settings.protocol, address);
 }
 
 }  // namespace
 
-ServiceTable::Service::Service(const GuardResources& resources,
-                               const GuardServiceSettings& settings)
-    : context(resources, settings), listen_retry_timer(resources.loop, [this] {
-        adopt_socket(open_public_socket(context.settings));
-      }) {}
+ServiceTable::Port::Port(ServiceContext& service, std::size_t listener_index,
+                         std::function<void()> on_error_change)
+    : settings(service.settings.get_listener(listener_index)),
+      listener(settings.protocol == Protocol::Tcp ? make_tcp_listener(service, listener_index)
+                                                  : make_udp_listener(service, listener_index)),
+      report_error_change(std::move(on_error_change)),
+      retry_timer(service.resources.loop, [this] { adopt_socket(open_public_socket(settings)); }) {}
 
-void ServiceTable::Service::adopt_socket(Result<FileDescriptor> socket) {
+void ServiceTable::Port::adopt_socket(Result<FileDescriptor> socket) {
   const Result<> result = std::move(socket).and_then(
       [this](FileDescriptor descriptor) { return listener->open_socket(std::move(descriptor)); });
-  context.listen_error = result ? "" : result.error().message;
-  if (result) return listen_retry_timer.cancel();
-  listen_retry_timer.start(kListenRetryDelay);
+  error = result ? "" : result.error().message;
+  report_error_change();
+  if (result) return retry_timer.cancel();
+  retry_timer.start(kListenRetryDelay);
+}
+
+void ServiceTable::Service::update_listen_error() {
+  const auto port =
+      std::ranges::find_if(ports, [](const auto& entry) { return !entry->error.empty(); });
+  context.listen_error = port == ports.end() ? "" : (*port)->error;
 }
 
 void ServiceTable::Service::apply_settings(const GuardServiceSettings& settings) {
-  if (settings.protocol != context.settings.protocol) listener.reset();
-  context.settings = settings;
-  if (!listener) {
-    listener = settings.protocol == Protocol::Tcp ? make_tcp_listener(context)
-                                                  : make_udp_listener(context);
+  ports.resize(settings.count_listeners());
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    if (ports[index] && ports[index]->settings.protocol != settings.get_listener(index).protocol)
+      ports[index].reset();
   }
+  context.settings = settings;
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    if (!ports[index])
+      ports[index] = std::make_unique<Port>(context, index, [this] { update_listen_error(); });
+    ports[index]->settings = settings.get_listener(index);
+  }
+  update_listen_error();
   context.wake_waiting_sessions();
 }
 
@@ -62,6 +91,7 @@ ServiceTable::ServiceTable(EventLoop& loop, AgentChannel& agent)
 Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSettings>& configuration,
                                            bool is_reload) {
   SettingsByName target;
+  std::map<std::string, tls::Context> tls_contexts;
   for (const GuardServiceSettings& settings : configuration) {
     if (!target.emplace(settings.name, settings).second) {
       return make_error("service \"{}\" is listed twice", settings.name);
@@ -69,18 +99,23 @@ Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSetting
     if (settings.client_address == ClientAddressMode::Transparent) {
       TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
     }
+    if (!settings.tls) continue;
+    // A context holds the key of the session tickets that it has issued.
+    const ServiceContext* current = find_service(settings.name);
+    TOCSIN_ASSIGN_OR_RETURN(context, current != nullptr && current->settings.tls == settings.tls
+                                         ? current->tls_context
+                                         : tls::create_server_context(*settings.tls));
+    tls_contexts[settings.name] = std::move(context);
   }
-  const std::vector<Service*> closed_services = close_conflicting_sockets(target);
+  const std::vector<Port*> closed_ports = close_conflicting_sockets(target);
   SocketsByName sockets = open_new_sockets(target);
   const auto failure =
       std::find_if(sockets.begin(), sockets.end(), [](const auto& entry) { return !entry.second; });
   if (is_reload && failure != sockets.end()) {
     const auto error =
-        make_error("service \"{}\": {}", failure->first, failure->second.error().message);
+        make_error("service \"{}\": {}", failure->first.first, failure->second.error().message);
     sockets.clear();
-    for (Service* service : closed_services) {
-      service->adopt_socket(open_public_socket(service->context.settings));
-    }
+    for (Port* port : closed_ports) port->adopt_socket(open_public_socket(port->settings));
     return error;
   }
 
@@ -88,35 +123,43 @@ Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSetting
   for (const auto& [name, settings] : target) {
     Service& service = services_.try_emplace(name, resources_, settings).first->second;
     service.apply_settings(settings);
-    if (const auto socket = sockets.extract(name)) service.adopt_socket(std::move(socket.mapped()));
+    service.context.tls_context = tls_contexts[name];
+  }
+  for (auto& [key, socket] : sockets) {
+    services_.at(key.first).ports.at(key.second)->adopt_socket(std::move(socket));
   }
   return {};
 }
 
 // New sockets are opened before old ones close, except where both need the same port.
-std::vector<ServiceTable::Service*> ServiceTable::close_conflicting_sockets(
+std::vector<ServiceTable::Port*> ServiceTable::close_conflicting_sockets(
     const SettingsByName& target) {
-  std::vector<Service*> closed_services;
+  std::vector<Port*> closed_ports;
   for (auto& [name, service] : services_) {
-    const GuardServiceSettings& current = service.context.settings;
-    if (target.contains(name) && has_same_socket(target.at(name), current)) continue;
-    if (std::any_of(target.begin(), target.end(), [&](const auto& entry) {
-          return entry.second.protocol == current.protocol &&
-                 entry.second.listen.port == current.listen.port;
-        })) {
-      service.listener->close_socket();
-      closed_services.push_back(&service);
+    for (std::size_t index = 0; index < service.ports.size(); ++index) {
+      Port& port = *service.ports[index];
+      if (target.contains(name) && has_same_socket(target.at(name), index, port.settings)) continue;
+      if (std::ranges::any_of(
+              target, [&](const auto& entry) { return uses_port(entry.second, port.settings); })) {
+        port.listener->close_socket();
+        closed_ports.push_back(&port);
+      }
     }
   }
-  return closed_services;
+  return closed_ports;
 }
 
 ServiceTable::SocketsByName ServiceTable::open_new_sockets(const SettingsByName& target) {
   SocketsByName sockets;
   for (const auto& [name, settings] : target) {
-    const ServiceContext* service = find_service(name);
-    if (service != nullptr && has_same_socket(service->settings, settings)) continue;
-    sockets.emplace(name, open_public_socket(settings));
+    const auto current = services_.find(name);
+    const std::size_t current_count = current == services_.end() ? 0 : current->second.ports.size();
+    for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
+      if (index < current_count &&
+          has_same_socket(settings, index, current->second.ports[index]->settings))
+        continue;
+      sockets.emplace(std::pair(name, index), open_public_socket(settings.get_listener(index)));
+    }
   }
   return sockets;
 }
@@ -133,9 +176,10 @@ void ServiceTable::visit_services(const std::function<void(ServiceContext&)>& vi
 // Counting the back-end socket in advance means that an accepted client can always be served. A
 // flood on one service leaves each of the others an eighth of its equal share.
 std::size_t ServiceTable::compute_session_limit(const ServiceContext& service) const {
-  // Each service has a public socket, a build flag and, for UDP, a diagnostics socket.
-  std::size_t unavailable_count = kReservedDescriptorCount + 3 * services_.size();
+  // Each service has a build flag, and each listener a public socket and a diagnostics socket.
+  std::size_t unavailable_count = kReservedDescriptorCount + services_.size();
   for (const auto& [name, other] : services_) {
+    unavailable_count += 2 * other.ports.size();
     if (&other.context == &service) continue;
     unavailable_count +=
         std::max(other.context.open_session_count * get_descriptors_per_session(other.context),

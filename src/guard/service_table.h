@@ -25,21 +25,35 @@ class ServiceTable {
   void visit_services(const std::function<void(ServiceContext&)>& visitor);
 
  private:
-  struct Service {
-    Service(const GuardResources& resources, const GuardServiceSettings& settings);
-    void apply_settings(const GuardServiceSettings& settings);
-    // After an error, sets context.listen_error and retries.
+  // One listener of a service.
+  struct Port {
+    Port(ServiceContext& service, std::size_t listener_index,
+         std::function<void()> on_error_change);
+    // After an error, sets `error` and retries.
     void adopt_socket(Result<FileDescriptor> socket);
 
-    ServiceContext context;
+    ListenerSettings settings;
     std::unique_ptr<Listener> listener;
-    EventLoop::Timer listen_retry_timer;
+    std::string error;
+    std::function<void()> report_error_change;
+    EventLoop::Timer retry_timer;
+  };
+
+  struct Service {
+    Service(const GuardResources& resources, const GuardServiceSettings& settings)
+        : context(resources, settings) {}
+    void apply_settings(const GuardServiceSettings& settings);
+    void update_listen_error();
+
+    ServiceContext context;
+    std::vector<std::unique_ptr<Port>> ports;
   };
 
   using SettingsByName = std::map<std::string, GuardServiceSettings>;
-  using SocketsByName = std::map<std::string, Result<FileDescriptor>>;
+  // The key is a service name and a listener index.
+  using SocketsByName = std::map<std::pair<std::string, std::size_t>, Result<FileDescriptor>>;
 
-  [[nodiscard]] std::vector<Service*> close_conflicting_sockets(const SettingsByName& target);
+  [[nodiscard]] std::vector<Port*> close_conflicting_sockets(const SettingsByName& target);
   [[nodiscard]] SocketsByName open_new_sockets(const SettingsByName& target);
   [[nodiscard]] std::size_t compute_session_limit(const ServiceContext& service) const;
 

@@ -1,1 +1,1 @@
-tocsin_add_library(sandbox DEPENDS tocsin_platform dw elf Zydis nlohmann_json::nlohmann_json)
+tocsin_add_library(sandbox DEPENDS tocsin_binding tocsin_platform tocsin_tls dw elf Zydis nlohmann_json::nlohmann_json)

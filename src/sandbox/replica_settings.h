@@ -29,10 +29,14 @@ struct BackendStub {
   bool operator==(const BackendStub&) const = default;
 };
 
+inline constexpr std::size_t kMaxTlsFileBytes = std::size_t{64} << 10;
+
 // The PEM files of a service that speaks TLS. Replicas find a throwaway pair at the same paths.
 struct TlsFiles {
   std::string certificate;
   std::string key;
+  Bytes replica_certificate;  // The text of the throwaway pair.
+  Bytes replica_key;
 
   bool operator==(const TlsFiles&) const = default;
 };

@@ -7,32 +7,13 @@
 #include <array>
 #include <utility>
 
+#include "tls/identity.h"
 #include "transport/tls_algorithms.h"
 
 namespace tocsin {
 namespace {
 
-using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
-
 constexpr std::array<unsigned char, 6> kName{'t', 'o', 'c', 's', 'i', 'n'};
-
-// X.509 requires a name and a validity period. Peers ignore both, so they are constants.
-Certificate create_certificate(EVP_PKEY* key) {
-  Certificate certificate(X509_new(), X509_free);
-  X509* fields = certificate.get();
-  const bool is_complete =
-      fields != nullptr &&
-      X509_NAME_add_entry_by_NID(X509_get_subject_name(fields), NID_commonName, MBSTRING_ASC,
-                                 kName.data(), kName.size(), -1, 0) == 1 &&
-      X509_set_issuer_name(fields, X509_get_subject_name(fields)) == 1 &&
-      ASN1_TIME_set_string_X509(X509_getm_notBefore(fields), "19700101000000Z") == 1 &&
-      ASN1_TIME_set_string_X509(X509_getm_notAfter(fields), "99991231235959Z") == 1 &&
-      X509_set_pubkey(fields, key) == 1 && X509_sign(fields, key, nullptr) > 0;
-  if (!is_complete) {
-    certificate.reset();
-  }
-  return certificate;
-}
 
 // Returns null on failure, after which the handshake uses signatures.
 SSL_SESSION* create_key_session(SSL* connection, const PreSharedKey& key) {
@@ -50,14 +31,13 @@ SSL_SESSION* create_key_session(SSL* connection, const PreSharedKey& key) {
 }
 
 std::string take_openssl_error() {
-  const auto error_code = ERR_get_error();
-  ERR_clear_error();
+  const auto error_code = ERR_peek_error();
+  std::string reason = tls::take_openssl_error();
   if (ERR_GET_REASON(error_code) == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE) {
     return "the peer rejected this host's key: its roster does not list the key, or lists another "
            "host at this address";
   }
-  const char* reason = ERR_reason_error_string(error_code);
-  return reason != nullptr ? reason : "the peer ended the session";
+  return reason;
 }
 
 }  // namespace
@@ -67,7 +47,8 @@ Result<TlsContext> TlsContext::create(const PrivateKey& host_key) {
   result.context_.reset(SSL_CTX_new_ex(get_tls_library_context(), nullptr, TLS_method()),
                         SSL_CTX_free);
   SSL_CTX* context = result.context_.get();
-  const Certificate certificate = create_certificate(host_key.get_openssl_key());
+  const tls::Certificate certificate =
+      tls::create_self_signed_certificate(host_key.get_openssl_key());
   const bool is_configured =
       context != nullptr && certificate &&
       SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&

@@ -38,6 +38,7 @@ struct GuardCounters {
   std::uint64_t hold_timeout_count = 0;
   std::uint64_t dropped_datagram_count = 0;  // Other than blocked or denied.
   std::uint64_t connect_failure_count = 0;
+  std::uint64_t tls_failure_count = 0;   // Clients that did not complete their handshake.
   std::uint64_t accept_pause_count = 0;  // At max_connection_count or the descriptor limit.
   // Frames that observe mode forwarded.
   std::uint64_t would_block_count = 0;
@@ -66,6 +67,7 @@ inline constexpr auto kGuardCounterFields = std::to_array<GuardCounterField>({
     {"dropped_datagram_count", &GuardCounters::dropped_datagram_count},
     {"connect_failure_count", &GuardCounters::connect_failure_count},
     {"accept_pause_count", &GuardCounters::accept_pause_count},
+    {"tls_failure_count", &GuardCounters::tls_failure_count},
     {"would_block_count", &GuardCounters::would_block_count},
     {"would_screen_count", &GuardCounters::would_screen_count},
     {"would_hold_count", &GuardCounters::would_hold_count},

@@ -22,6 +22,29 @@ Result<std::vector<IpNetwork>> decode_networks(const TextList& texts) {
 
 BugId decode_bug_id(ByteView bytes) { return BugId::from_bytes(bytes).value_or(BugId()); }
 
+// The fields that a Listener shares with the first listener, which is a part of ServiceSettings.
+template <typename Message>
+void encode_listener(const ListenerSettings& settings, Message& message) {
+  message.set_protocol(static_cast<std::uint32_t>(settings.protocol));
+  *message.mutable_listen() = encode_message(settings.listen);
+  message.set_framing(std::string(to_string(settings.framing)));
+  message.set_length_offset(settings.length_prefix.offset);
+  message.set_length_width(settings.length_prefix.width);
+  message.set_is_length_big_endian(settings.length_prefix.is_big_endian);
+  message.set_length_adjustment(settings.length_prefix.adjustment);
+}
+
+template <typename Message>
+Result<ListenerSettings> decode_listener(const Message& message) {
+  TOCSIN_ASSIGN_OR_RETURN(framing, parse_framing(message.framing()));
+  const bool is_udp = message.protocol() == static_cast<std::uint32_t>(Protocol::Udp);
+  return ListenerSettings{is_udp ? Protocol::Udp : Protocol::Tcp,
+                          decode_message(message.listen()),
+                          framing,
+                          {message.length_offset(), message.length_width(),
+                           message.is_length_big_endian(), message.length_adjustment()}};
+}
+
 }  // namespace
 
 guard_wire::Endpoint encode_message(const Endpoint& endpoint) {
@@ -38,13 +61,17 @@ Endpoint decode_message(const guard_wire::Endpoint& message) {
 guard_wire::ServiceSettings encode_message(const GuardServiceSettings& settings) {
   guard_wire::ServiceSettings message;
   message.set_name(settings.name);
-  message.set_protocol(static_cast<std::uint32_t>(settings.protocol));
-  *message.mutable_listen() = encode_message(settings.listen);
-  message.set_framing(std::string(to_string(settings.framing)));
-  message.set_length_offset(settings.length_prefix.offset);
-  message.set_length_width(settings.length_prefix.width);
-  message.set_is_length_big_endian(settings.length_prefix.is_big_endian);
-  message.set_length_adjustment(settings.length_prefix.adjustment);
+  encode_listener(settings.get_listener(0), message);
+  for (const ListenerSettings& listener : settings.extra_listeners) {
+    guard_wire::Listener& entry = *message.add_extra_listeners();
+    encode_listener(listener, entry);
+    entry.set_backend_port(listener.backend_port);
+    entry.set_uses_tls(listener.uses_tls);
+  }
+  if (settings.tls) {
+    message.set_tls_certificate(settings.tls->certificate);
+    message.set_tls_key(settings.tls->key);
+  }
   message.set_mode(std::string(to_string(settings.mode)));
   message.set_gate_policy(std::string(to_string(settings.gate_policy)));
   message.set_client_address(std::string(to_string(settings.client_address)));
@@ -64,36 +91,40 @@ guard_wire::ServiceSettings encode_message(const GuardServiceSettings& settings)
 }
 
 Result<GuardServiceSettings> decode_message(const guard_wire::ServiceSettings& message) {
-  TOCSIN_ASSIGN_OR_RETURN(framing, parse_framing(message.framing()));
+  TOCSIN_ASSIGN_OR_RETURN(first_listener, decode_listener(message));
   TOCSIN_ASSIGN_OR_RETURN(mode, parse_guard_mode(message.mode()));
   TOCSIN_ASSIGN_OR_RETURN(gate_policy, parse_gate_policy(message.gate_policy()));
   TOCSIN_ASSIGN_OR_RETURN(client_address, parse_client_address_mode(message.client_address()));
   TOCSIN_ASSIGN_OR_RETURN(exempt_networks, decode_networks(message.exempt_networks()));
   TOCSIN_ASSIGN_OR_RETURN(allow, decode_networks(message.allow()));
   TOCSIN_ASSIGN_OR_RETURN(trusted_proxies, decode_networks(message.trusted_proxies()));
-  const bool is_udp = message.protocol() == static_cast<std::uint32_t>(Protocol::Udp);
-  GuardServiceSettings settings{
-      .name = message.name(),
-      .protocol = is_udp ? Protocol::Udp : Protocol::Tcp,
-      .listen = decode_message(message.listen()),
-      .framing = framing,
-      .length_prefix = {message.length_offset(), message.length_width(),
-                        message.is_length_big_endian(), message.length_adjustment()},
-      .mode = mode,
-      .gate_policy = gate_policy,
-      .client_address = client_address,
-      .exempt_networks = exempt_networks,
-      .allow = allow,
-      .trusted_proxies = trusted_proxies,
-      .shadow_share = message.shadow_share(),
-      .max_connection_count = message.max_connection_count(),
-      .max_frame_bytes = message.max_frame_bytes(),
-      .max_session_bytes = message.max_session_bytes(),
-      .max_session_frame_count = message.max_session_frame_count(),
-      .hold_timeout = Duration(message.hold_timeout()),
-      .partial_frame_timeout = Duration(message.partial_frame_timeout()),
-      .half_close_timeout = Duration(message.half_close_timeout()),
-      .udp_flow_timeout = Duration(message.udp_flow_timeout())};
+  GuardServiceSettings settings{.name = message.name(),
+                                .protocol = first_listener.protocol,
+                                .listen = first_listener.listen,
+                                .framing = first_listener.framing,
+                                .length_prefix = first_listener.length_prefix,
+                                .mode = mode,
+                                .gate_policy = gate_policy,
+                                .client_address = client_address,
+                                .exempt_networks = exempt_networks,
+                                .allow = allow,
+                                .trusted_proxies = trusted_proxies,
+                                .shadow_share = message.shadow_share(),
+                                .max_connection_count = message.max_connection_count(),
+                                .max_frame_bytes = message.max_frame_bytes(),
+                                .max_session_bytes = message.max_session_bytes(),
+                                .max_session_frame_count = message.max_session_frame_count(),
+                                .hold_timeout = Duration(message.hold_timeout()),
+                                .partial_frame_timeout = Duration(message.partial_frame_timeout()),
+                                .half_close_timeout = Duration(message.half_close_timeout()),
+                                .udp_flow_timeout = Duration(message.udp_flow_timeout())};
+  for (const guard_wire::Listener& entry : message.extra_listeners()) {
+    TOCSIN_ASSIGN_OR_RETURN(listener, decode_listener(entry));
+    listener.backend_port = static_cast<std::uint16_t>(entry.backend_port());
+    listener.uses_tls = entry.uses_tls();
+    settings.extra_listeners.push_back(std::move(listener));
+  }
+  if (!message.tls_key().empty()) settings.tls = {message.tls_certificate(), message.tls_key()};
   TOCSIN_RETURN_IF_ERROR(validate_guard_settings(settings));
   return settings;
 }
@@ -115,6 +146,11 @@ ScreeningVerdict decode_message(const guard_wire::ScreeningVerdict& message) {
 guard_wire::ObservedSession encode_message(const ObservedSession& session) {
   guard_wire::ObservedSession message;
   message.set_session_id(session.session_id);
+  for (const Bytes& bytes : session.replies) message.add_replies(bytes);
+  message.set_greeting(session.greeting);
+  message.set_listener_index(session.listener_index);
+  message.set_is_closed(session.is_closed);
+  encode_messages(session.sources, message.mutable_sources());
   for (const Bytes& bytes : session.messages) message.add_messages(bytes);
   for (const bool follows_reply : session.follows_reply) message.add_follows_reply(follows_reply);
   *message.mutable_client() = encode_message(session.client);
@@ -129,9 +165,16 @@ guard_wire::ObservedSession encode_message(const ObservedSession& session) {
 ObservedSession decode_message(const guard_wire::ObservedSession& message) {
   std::vector<bool> follows_reply(message.follows_reply().begin(), message.follows_reply().end());
   follows_reply.resize(message.messages_size());
+  std::vector<ObservedSession> sources;
+  for (const auto& source : message.sources()) sources.push_back(decode_message(source));
   return {.session_id = message.session_id(),
           .messages = Session(message.messages().begin(), message.messages().end()),
           .follows_reply = std::move(follows_reply),
+          .replies = {message.replies().begin(), message.replies().end()},
+          .greeting = message.greeting(),
+          .sources = std::move(sources),
+          .listener_index = static_cast<std::uint8_t>(message.listener_index() % kMaxListenerCount),
+          .is_closed = message.is_closed(),
           .client = decode_message(message.client()),
           .start_time = TimePoint(Duration(message.start_time())),
           .last_input_time = TimePoint(Duration(message.last_input_time())),

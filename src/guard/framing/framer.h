@@ -43,6 +43,7 @@ class Framer {
   void flush_partial_frame(std::vector<Frame>& frames);
 
   [[nodiscard]] std::size_t get_partial_bytes() const { return partial_bytes_; }
+  [[nodiscard]] bool is_datagram() const { return is_datagram_; }
 
  private:
   void emit_frames(FrameKind kind, std::vector<Frame>& frames);

@@ -1,6 +1,50 @@
 #include "guard/inspection/observed_session.h"
 
+#include <algorithm>
+
+#include "binding/token_keys.h"
+
 namespace tocsin {
+namespace {
+
+void append_connection(ReplayScript& script, const ObservedSession& session, bool is_merged) {
+  const auto connection_index =
+      static_cast<std::uint8_t>(script.messages.empty() ? 0 : script.layout.count_connections());
+  const auto start_message = [&](const Bytes& reply) {
+    script.messages.emplace_back();
+    script.recorded_replies.push_back(reply);
+    script.layout.routes.push_back({connection_index, session.listener_index, session.is_closed});
+  };
+  for (std::size_t index = 0; index < session.messages.size(); ++index) {
+    if (index == 0) start_message(session.greeting);
+    if (index == 0 ? binding::may_repeat_value(session.messages[0], session.greeting)
+                   : !is_merged || session.follows_reply.at(index)) {
+      start_message({});
+    }
+    script.messages.back() += session.messages[index];
+    if (index < session.replies.size()) script.recorded_replies.back() += session.replies[index];
+  }
+}
+
+ReplayScript make_script(const ObservedSession& session, bool is_merged) {
+  ReplayScript script;
+  std::size_t byte_count = count_session_bytes(session.messages);
+  std::size_t message_count = session.messages.size() + 1;
+  std::size_t connection_count = 1;
+  for (const ObservedSession& source : session.sources) {
+    byte_count += count_session_bytes(source.messages);
+    message_count += source.messages.size() + 1;
+    if (byte_count > kMaxSessionBytes || message_count > kMaxSessionMessageCount ||
+        ++connection_count > kMaxScriptConnectionCount)
+      break;
+    append_connection(script, source, true);
+  }
+  append_connection(script, session, is_merged);
+  normalise_routes(script.layout.routes);
+  return script;
+}
+
+}  // namespace
 
 Session merge_unanswered_messages(const ObservedSession& session) {
   Session merged;
@@ -13,12 +57,11 @@ Session merge_unanswered_messages(const ObservedSession& session) {
   return merged;
 }
 
-std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session, Protocol protocol) {
-  std::vector<ReplayScript> scripts = {{session.messages}};
-  if (protocol == Protocol::Tcp) {
-    Session merged = merge_unanswered_messages(session);
-    if (merged.size() != session.messages.size()) scripts.push_back({std::move(merged)});
-  }
+std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session,
+                                              Protocol /*protocol*/) {
+  std::vector<ReplayScript> scripts = {make_script(session, false)};
+  if (ReplayScript merged = make_script(session, true); merged != scripts.front())
+    scripts.push_back(std::move(merged));
   return scripts;
 }
 

@@ -17,6 +17,12 @@ struct ObservedSession {
   // Where it did not, a TCP service may have read the two messages in one call. Always true
   // for datagrams.
   std::vector<bool> follows_reply;
+  std::vector<Bytes> replies;  // The start of the reply to each message; missing ones are empty.
+  Bytes greeting;              // What the service sent before the first message.
+  // Other sessions from the client's address that this one seems to depend on, oldest first.
+  std::vector<ObservedSession> sources;
+  std::uint8_t listener_index = 0;
+  bool is_closed = false;
   Endpoint client;
   TimePoint start_time;
   TimePoint last_input_time;

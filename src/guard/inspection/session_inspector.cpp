@@ -15,11 +15,14 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(2);
 }  // namespace
 
 SessionInspector::SessionInspector(InspectionContext& context, Delegate& delegate,
-                                   const SocketAddress& client, TimePoint current_time)
+                                   const SocketAddress& client, TimePoint current_time,
+                                   std::size_t listener_index)
     : context_(context),
       delegate_(delegate),
-      session_(context.log.open_session(context.next_session_id++, client, current_time)),
-      framer_(context.settings.framing, context.settings.length_prefix,
+      session_(context.log.open_session(context.next_session_id++, client, current_time,
+                                        listener_index)),
+      framer_(context.settings.get_listener(listener_index).framing,
+              context.settings.get_listener(listener_index).length_prefix,
               context.settings.max_frame_bytes) {}
 
 SessionInspector::~SessionInspector() { context_.log.close_session(session_); }
@@ -289,8 +292,8 @@ void SessionInspector::reject_first_frame() {
 
 void SessionInspector::restart_history(TimePoint current_time) {
   context_.log.close_session(std::exchange(
-      session_,
-      context_.log.open_session(context_.next_session_id++, session_->client, current_time)));
+      session_, context_.log.open_session(context_.next_session_id++, session_->client,
+                                          current_time, session_->listener_index)));
   has_unscreened_history_ = false;
   approved_frame_count_ = continuation_frame_count_ = 0;
   max_batch_frame_count_ = kMaxScreeningBatchFrameCount;

@@ -61,13 +61,14 @@ class SessionInspector {
   };
 
   SessionInspector(InspectionContext& context, Delegate& delegate, const SocketAddress& client,
-                   TimePoint current_time);
+                   TimePoint current_time, std::size_t listener_index = 0);
   SessionInspector(const SessionInspector&) = delete;
   SessionInspector& operator=(const SessionInspector&) = delete;
   ~SessionInspector();
 
   // current_time must have been read after the input was received.
   void add_input(ByteView input, TimePoint current_time);
+  void add_output(ByteView output) { context_.log.add_output(session_, output); }
   // Like add_input, but leaves the judgement to release_frames.
   void hold_input(ByteView input);
   // Judges the held frames again, after any change of the gate or the filters, or a verdict.
@@ -96,7 +97,7 @@ class SessionInspector {
   [[nodiscard]] std::size_t get_first_frame_bytes() const { return held_frames_.front().size; }
 
  private:
-  [[nodiscard]] bool is_datagram() const { return context_.settings.protocol == Protocol::Udp; }
+  [[nodiscard]] bool is_datagram() const { return framer_.is_datagram(); }
   [[nodiscard]] Admission get_admission(TimePoint current_time) const;
   [[nodiscard]] bool must_hold(Admission admission) const;
   // `input` starts with held_frames_ and ends with the unsplit bytes. Returns as process_frames.

@@ -2,12 +2,55 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
+
+#include "binding/token_keys.h"
 
 namespace tocsin {
 namespace {
 
 // Older unanswered input more probably needs no answer.
 constexpr Duration kMaxUnansweredAge = std::chrono::seconds(5);
+
+// Other connections can use the tokens of this many reads from the service.
+constexpr std::uint8_t kMaxIndexedOutputCount = 16;
+constexpr std::size_t kMaxTokenKeyCount = 96;
+constexpr std::size_t kBytesPerTokenKey = 48;
+// Sources are sought for this many messages at each end of a session.
+constexpr std::size_t kSearchedMessageCount = 4;
+
+std::uint64_t hash_client(const LoggedSession& session) {
+  return std::hash<asio::ip::address>()(session.client.address());
+}
+
+// The frames before the record's gap are at known offsets from the start of the input, and the
+// others at known offsets from its end.
+void attach_replies(const ReplyRecord& replies, const SessionRecord& record,
+                    ObservedSession& observed) {
+  const SessionView view = record.get_view();
+  observed.replies.resize(view.frames.size());
+  const std::uint64_t missing_bytes =
+      replies.get_input_bytes() -
+      std::min<std::uint64_t>(replies.get_input_bytes(), view.bytes.size());
+  const std::size_t head_count = record.get_head_frame_count();
+  const std::size_t head_bytes = head_count == 0 ? 0 : view.frames[head_count - 1].end_offset;
+  replies.visit_replies([&](std::uint64_t offset, ByteView reply) {
+    if (offset == 0) observed.greeting = reply;
+    if (offset == 0 || (offset > head_bytes && offset <= head_bytes + missing_bytes)) return;
+    const auto frame = std::ranges::lower_bound(
+        view.frames, offset <= head_bytes ? offset : offset - missing_bytes, {},
+        [](const FrameBoundary& boundary) -> std::uint64_t { return boundary.end_offset; });
+    if (frame != view.frames.end()) observed.replies[frame - view.frames.begin()] += reply;
+  });
+}
+
+std::size_t count_reported_bytes(const ObservedSession& session) {
+  std::size_t byte_count = count_session_bytes(session.messages) +
+                           count_session_bytes(session.replies) + session.greeting.size() +
+                           session.messages.size() * sizeof(Bytes);
+  for (const ObservedSession& source : session.sources) byte_count += count_reported_bytes(source);
+  return byte_count;
+}
 
 }  // namespace
 
@@ -17,6 +60,8 @@ ObservedSession to_observed_session(const LoggedSession& session) {
 
 ObservedSession to_observed_session(const LoggedSession& session, const SessionRecord& record) {
   ObservedSession result{.session_id = session.session_id,
+                         .listener_index = session.listener_index,
+                         .is_closed = session.retention != Retention::Open,
                          .client = to_endpoint(session.client),
                          .start_time = session.start_time,
                          .last_input_time = session.last_input_time,
@@ -29,51 +74,170 @@ ObservedSession to_observed_session(const LoggedSession& session, const SessionR
     result.follows_reply.push_back(frame.is_separate);
     offset = frame.end_offset;
   }
+  attach_replies(session.replies, record, result);
   return result;
 }
 
 SessionLog::Handle SessionLog::open_session(std::uint64_t session_id, const SocketAddress& client,
-                                            TimePoint current_time) {
-  return open_sessions_.insert(open_sessions_.end(),
-                               {session_id, client, current_time, current_time});
+                                            TimePoint current_time, std::size_t listener_index) {
+  std::list<LoggedSession>& sessions = get_tier(Retention::Open).sessions;
+  const auto session =
+      sessions.insert(sessions.end(), {session_id, client, current_time, current_time});
+  session->listener_index = static_cast<std::uint8_t>(listener_index);
+  return session;
+}
+
+void SessionLog::add_output(Handle session, ByteView output) {
+  const bool is_over_budget = get_tier(Retention::Open).used_bytes > kOpenBudgetBytes;
+  output =
+      session->replies.add_output(output, ReplyRecord::kDefaultMaxBytes / (is_over_budget ? 4 : 1));
+  if (output.empty() || session->indexed_output_count == kMaxIndexedOutputCount) return;
+  ++session->indexed_output_count;
+  for (std::uint64_t key : binding::list_issued_keys(output, session->record.get_view().bytes)) {
+    key ^= hash_client(*session);
+    std::vector<std::uint64_t>& keys = session->token_keys;
+    if (keys.size() == kMaxTokenKeyCount || std::ranges::count(keys, key) > 0) continue;
+    if (keys.empty()) issuing_sessions_by_id_[session->session_id] = session;
+    keys.push_back(key);
+    sessions_by_token_key_[key] = session;
+  }
 }
 
 void SessionLog::enforce_limits(Handle session, RetentionLimits limits) {
-  if (open_bytes_ > kOpenBudgetBytes) {
+  if (get_tier(Retention::Open).used_bytes > kOpenBudgetBytes) {
     limits.max_bytes = std::min(limits.max_bytes, kReducedSessionBytes);
   }
   session->record.enforce_limits(limits);
-  open_bytes_ -= session->accounted_bytes;
-  session->accounted_bytes = session->record.get_allocated_bytes();
-  open_bytes_ += session->accounted_bytes;
+  update_used_bytes(session);
 }
 
 void SessionLog::close_session(Handle session) {
-  open_bytes_ -= session->accounted_bytes;
-  if (session->record.empty()) {
-    open_sessions_.erase(session);
-    return;
-  }
+  if (session->record.empty()) return erase_session(session);
   session->record.discard_continuation();
-  // A frame that was judged and not forwarded has enlarged the record without enforce_limits.
-  if (session->record.get_allocated_bytes() != session->accounted_bytes) {
+  // A frame that was classified and not forwarded has enlarged the record without enforce_limits.
+  if (session->record.get_allocated_bytes() > session->accounted_bytes)
     session->record.shrink_to_fit();
-    session->accounted_bytes = session->record.get_allocated_bytes();
+  update_used_bytes(session);
+  move_session(session, Retention::RecentlyClosed);
+  evict_sessions();
+}
+
+void SessionLog::update_used_bytes(Handle session) {
+  const std::size_t byte_count = session->record.get_allocated_bytes() +
+                                 session->replies.get_allocated_bytes() +
+                                 session->token_keys.size() * kBytesPerTokenKey +
+                                 (session->token_keys.empty() ? 0 : sizeof(LoggedSession));
+  get_tier(session->retention).used_bytes +=
+      byte_count - std::exchange(session->accounted_bytes, byte_count);
+}
+
+void SessionLog::move_session(Handle session, Retention retention) {
+  Tier& source = get_tier(std::exchange(session->retention, retention));
+  Tier& destination = get_tier(retention);
+  source.used_bytes -= session->accounted_bytes;
+  destination.used_bytes += session->accounted_bytes;
+  destination.sessions.splice(destination.sessions.end(), source.sessions, session);
+}
+
+void SessionLog::evict_sessions() {
+  for (Tier& closed = get_tier(Retention::RecentlyClosed);
+       closed.used_bytes > kMaxClosedBytes || closed.sessions.size() > kMaxClosedSessionCount;) {
+    const auto oldest = closed.sessions.begin();
+    if (oldest->token_keys.empty()) {
+      erase_session(oldest);
+    } else {
+      move_session(oldest,
+                   oldest->is_token_repeated ? Retention::RepeatedToken : Retention::IssuedToken);
+    }
   }
-  closed_bytes_ += session->accounted_bytes;
-  closed_sessions_.splice(closed_sessions_.end(), open_sessions_, session);
-  while (closed_bytes_ > kMaxClosedBytes || closed_sessions_.size() > kMaxClosedSessionCount) {
-    closed_bytes_ -= closed_sessions_.front().accounted_bytes;
-    closed_sessions_.pop_front();
+  for (Tier* tier : {&get_tier(Retention::IssuedToken), &get_tier(Retention::RepeatedToken)}) {
+    while (tier->used_bytes > kMaxTokenBytes) erase_session(tier->sessions.begin());
   }
+}
+
+void SessionLog::erase_session(Handle session) {
+  for (const std::uint64_t key : session->token_keys) {
+    const auto entry = sessions_by_token_key_.find(key);
+    if (entry != sessions_by_token_key_.end() && &*entry->second == &*session)
+      sessions_by_token_key_.erase(entry);
+  }
+  if (!session->token_keys.empty()) issuing_sessions_by_id_.erase(session->session_id);
+  Tier& tier = get_tier(session->retention);
+  tier.used_bytes -= session->accounted_bytes;
+  tier.sessions.erase(session);
+}
+
+std::size_t SessionLog::get_allocated_bytes() const {
+  std::size_t byte_count = 0;
+  for (const Tier& tier : tiers_) byte_count += tier.used_bytes;
+  return byte_count;
+}
+
+std::vector<SessionLog::Handle> SessionLog::look_up_sources(const LoggedSession& session,
+                                                            ByteView frame) const {
+  std::vector<Handle> sources;
+  if (sessions_by_token_key_.empty()) return sources;
+  for (const std::uint64_t key : binding::list_repeated_keys(frame)) {
+    const auto entry = sessions_by_token_key_.find(key ^ hash_client(session));
+    // A constant in the replies is also among the session's own keys.
+    if (entry == sessions_by_token_key_.end() ||
+        std::ranges::count(session.token_keys, entry->first) > 0)
+      continue;
+    if (std::ranges::count(sources, entry->second->session_id, &LoggedSession::session_id) == 0)
+      sources.push_back(entry->second);
+  }
+  return sources;
+}
+
+std::vector<std::uint64_t> SessionLog::find_sources(const LoggedSession& session, ByteView frame) {
+  std::vector<std::uint64_t> session_ids;
+  for (const Handle& source : look_up_sources(session, frame)) {
+    session_ids.push_back(source->session_id);
+    source->is_token_repeated = true;
+    if (source->retention >= Retention::IssuedToken) move_session(source, Retention::RepeatedToken);
+  }
+  return session_ids;
+}
+
+const LoggedSession* SessionLog::find_session(std::uint64_t session_id) const {
+  const auto entry = issuing_sessions_by_id_.find(session_id);
+  return entry == issuing_sessions_by_id_.end() ? nullptr : &*entry->second;
+}
+
+void SessionLog::attach_sources(const LoggedSession& session, ObservedSession& observed) const {
+  std::vector<ObservedSession>& sources = observed.sources;
+  sources.reserve(sessions_by_token_key_.empty() ? 0 : kMaxScriptConnectionCount);
+  std::vector<const LoggedSession*> members = {&session};
+  for (std::size_t member_index = 0; member_index < members.size(); ++member_index) {
+    const Session& messages =
+        member_index == 0 ? observed.messages : sources[member_index - 1].messages;
+    for (std::size_t index = messages.size(); index-- > 0;) {
+      if (index >= kSearchedMessageCount && index + kSearchedMessageCount < messages.size())
+        continue;
+      for (const Handle& source : look_up_sources(*members[member_index], messages[index])) {
+        if (members.size() == kMaxScriptConnectionCount ||
+            std::ranges::count(members, &*source) > 0)
+          continue;
+        members.push_back(&*source);
+        sources.push_back(to_observed_session(*source));
+      }
+    }
+  }
+  std::ranges::sort(sources, {}, &ObservedSession::session_id);
+}
+
+ObservedSession SessionLog::describe_session(const LoggedSession& session) const {
+  ObservedSession observed = to_observed_session(session);
+  attach_sources(session, observed);
+  return observed;
 }
 
 // A service usually fails before it answers, but a smashed return address is often used only after
 // the reply. So unanswered and answered sessions alternate, each kind with the latest input first.
 std::vector<ObservedSession> SessionLog::get_recent_sessions(TimePoint current_time) const {
   std::array<std::vector<const LoggedSession*>, 2> groups;
-  for (const auto* sessions : {&open_sessions_, &closed_sessions_}) {
-    for (const LoggedSession& session : *sessions) {
+  for (const Tier& tier : std::span(tiers_).first<2>()) {
+    for (const LoggedSession& session : tier.sessions) {
       const bool awaits_answer =
           !session.is_answered && current_time - session.last_input_time < kMaxUnansweredAge;
       if (!session.record.get_view().frames.empty()) {
@@ -91,11 +255,11 @@ std::vector<ObservedSession> SessionLog::get_recent_sessions(TimePoint current_t
   for (std::size_t rank = 0; rank < std::max(groups[0].size(), groups[1].size()); ++rank) {
     for (const auto& group : groups) {
       if (rank >= group.size()) continue;
-      const SessionView view = group[rank]->record.get_view();
-      byte_count += view.bytes.size() + view.frames.size() * sizeof(Bytes);
+      ObservedSession session = describe_session(*group[rank]);
+      byte_count += count_reported_bytes(session);
       if (byte_count > kMaxReportedBytes || result.size() == kMaxReportedSessionCount)
         return result;
-      result.push_back(to_observed_session(*group[rank]));
+      result.push_back(std::move(session));
     }
   }
   return result;

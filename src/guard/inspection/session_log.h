@@ -1,14 +1,25 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <list>
+#include <unordered_map>
 #include <vector>
 
 #include "guard/inspection/observed_session.h"
+#include "guard/inspection/reply_record.h"
 #include "guard/inspection/session_record.h"
 #include "platform/linux/network/inet_socket.h"
 
 namespace tocsin {
+
+// Why the log holds a session.
+enum class Retention : std::uint8_t {
+  Open,
+  RecentlyClosed,
+  IssuedToken,    // One of its replies seems to hold a token.
+  RepeatedToken,  // And another session has repeated that token.
+};
 
 struct LoggedSession {
   std::uint64_t session_id = 0;
@@ -18,6 +29,12 @@ struct LoggedSession {
   bool is_answered = false;   // The service has sent data since the last frame.
   SessionRecord record;
   std::size_t accounted_bytes = 0;
+  ReplyRecord replies;
+  std::vector<std::uint64_t> token_keys;
+  std::uint8_t listener_index = 0;
+  std::uint8_t indexed_output_count = 0;
+  Retention retention = Retention::Open;
+  bool is_token_repeated = false;
 };
 
 [[nodiscard]] ObservedSession to_observed_session(const LoggedSession& session);
@@ -28,32 +45,60 @@ struct LoggedSession {
 // The open and the recently closed sessions of one service. No I/O.
 // Bounds: closed sessions use at most kMaxClosedBytes; the oldest go first. While open sessions
 // use over kOpenBudgetBytes, each one that grows is limited to kReducedSessionBytes.
+// A login must outlast the sessions that use it, so older sessions that issued a token get another
+// kMaxTokenBytes, and so do those whose token was repeated most recently.
 class SessionLog {
  public:
   using Handle = std::list<LoggedSession>::iterator;
 
   static constexpr std::size_t kMaxClosedBytes = std::size_t{4} << 20;
   static constexpr std::size_t kMaxClosedSessionCount = 2048;
+  static constexpr std::size_t kMaxTokenBytes = std::size_t{2} << 20;
   static constexpr std::size_t kOpenBudgetBytes = std::size_t{128} << 20;
   static constexpr std::size_t kReducedSessionBytes = std::size_t{32} << 10;
   static constexpr std::size_t kMaxReportedBytes = std::size_t{16} << 20;
   static constexpr std::size_t kMaxReportedSessionCount = 1024;
 
   [[nodiscard]] Handle open_session(std::uint64_t session_id, const SocketAddress& client,
-                                    TimePoint current_time);
+                                    TimePoint current_time, std::size_t listener_index = 0);
+  void add_output(Handle session, ByteView output);
   // Call it after each frame that stays in the session's record.
   void enforce_limits(Handle session, RetentionLimits limits);
   void close_session(Handle session);
 
+  // Returns the other sessions from the same address whose replies hold a token that `frame`
+  // repeats, and keeps them in the log for longer. It costs a few hash look-ups.
+  std::vector<std::uint64_t> find_sources(const LoggedSession& session, ByteView frame);
+  // Returns null unless the session has issued a token and is still in the log.
+  [[nodiscard]] const LoggedSession* find_session(std::uint64_t session_id) const;
+  // Sets observed.sources, also to the sources of those. `observed` describes `session`.
+  void attach_sources(const LoggedSession& session, ObservedSession& observed) const;
+  // to_observed_session and attach_sources.
+  [[nodiscard]] ObservedSession describe_session(const LoggedSession& session) const;
+
   // Orders sessions by how likely each is to have caused a crash or an exec at current_time.
   [[nodiscard]] std::vector<ObservedSession> get_recent_sessions(TimePoint current_time) const;
-  [[nodiscard]] std::size_t get_allocated_bytes() const { return open_bytes_ + closed_bytes_; }
+  [[nodiscard]] std::size_t get_allocated_bytes() const;
 
  private:
-  std::list<LoggedSession> open_sessions_;
-  std::list<LoggedSession> closed_sessions_;  // Oldest first.
-  std::size_t open_bytes_ = 0;
-  std::size_t closed_bytes_ = 0;
+  struct Tier {
+    std::list<LoggedSession> sessions;  // The next to be evicted is first.
+    std::size_t used_bytes = 0;
+  };
+
+  [[nodiscard]] Tier& get_tier(Retention retention) {
+    return tiers_[static_cast<std::size_t>(retention)];
+  }
+  [[nodiscard]] std::vector<Handle> look_up_sources(const LoggedSession& session,
+                                                    ByteView frame) const;
+  void update_used_bytes(Handle session);
+  void move_session(Handle session, Retention retention);
+  void evict_sessions();
+  void erase_session(Handle session);
+
+  std::array<Tier, 4> tiers_;
+  std::unordered_map<std::uint64_t, Handle> sessions_by_token_key_;
+  std::unordered_map<std::uint64_t, Handle> issuing_sessions_by_id_;
 };
 
 }  // namespace tocsin

@@ -49,6 +49,10 @@ class SessionRecord {
   [[nodiscard]] SessionRecord* get_continuation() const { return continuation_.get(); }
   [[nodiscard]] SessionView get_view() const { return {bytes_, frames_, total_frame_count_}; }
   [[nodiscard]] bool empty() const { return total_frame_count_ == 0; }
+  // The frames before the first gap.
+  [[nodiscard]] std::size_t get_head_frame_count() const {
+    return std::min(max_head_frame_count_, frames_.size());
+  }
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
   [[nodiscard]] std::size_t get_allocated_bytes() const {
     return get_buffer_bytes() + (continuation_ ? continuation_->get_buffer_bytes() : 0);

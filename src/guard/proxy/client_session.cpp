@@ -14,9 +14,10 @@ constexpr Duration kMaxShadowDelay = std::chrono::seconds(1);
 
 }  // namespace
 
-ClientSession::ClientSession(ServiceContext& service, const SocketAddress& client)
+ClientSession::ClientSession(ServiceContext& service, std::size_t listener_index,
+                             const SocketAddress& client)
     : service_(service),
-      inspector_(service, *this, client, get_current_time()),
+      inspector_(service, *this, client, get_current_time(), listener_index),
       resume_timer_(service.resources.loop, [this] { resume_transfer(); }),
       wait_order_(inspector_.get_session().session_id),
       backend_generation_(service.backend_generation),
@@ -63,12 +64,17 @@ ClientSession::WaitReason ClientSession::get_inspector_wait_reason() const {
   }
 }
 
+SocketAddress ClientSession::get_backend_address() const {
+  const std::uint16_t port = get_listener().backend_port;
+  return {service_.backend->address(), port != 0 ? port : service_.backend->port()};
+}
+
 Result<FileDescriptor> ClientSession::connect_to_backend() const {
   std::optional<asio::ip::address> source;
   if (service_.settings.client_address == ClientAddressMode::Transparent) {
     source = inspector_.get_session().client.address();
   }
-  return start_connect(service_.settings.protocol, *service_.backend, source);
+  return start_connect(get_listener().protocol, get_backend_address(), source);
 }
 
 bool ClientSession::take_backend_change() {
@@ -78,6 +84,9 @@ bool ClientSession::take_backend_change() {
 
 void ClientSession::forward_input(ByteView input) {
   send_to_backend(input);
+  LoggedSession& session = inspector_.get_session();
+  if (session.replies.get_input_bytes() == 0) service_.log.find_sources(session, input);
+  session.replies.add_input(input.size());
   hold_timer_.cancel();
   if (shadow_delay_) shadow_timer_.start_if_idle(*shadow_delay_);
 }

@@ -18,7 +18,7 @@ class ClientSession : private SessionInspector::Delegate {
  protected:
   enum class WaitReason : std::uint8_t { None, Gate, Backend, Screening };
 
-  ClientSession(ServiceContext& service, const SocketAddress& client);
+  ClientSession(ServiceContext& service, std::size_t listener_index, const SocketAddress& client);
 
   // These two may destroy the session.
   virtual void resume_transfer() = 0;
@@ -28,7 +28,11 @@ class ClientSession : private SessionInspector::Delegate {
   // Registers for the wake-up that `reason` needs. A wait without progress ends at hold_timeout.
   void set_wait_reason(WaitReason reason);
   [[nodiscard]] WaitReason get_inspector_wait_reason() const;
-  // Requires service_.backend.
+  [[nodiscard]] ListenerSettings get_listener() const {
+    return service_.settings.get_listener(inspector_.get_session().listener_index);
+  }
+  // These two require service_.backend.
+  [[nodiscard]] SocketAddress get_backend_address() const;
   [[nodiscard]] Result<FileDescriptor> connect_to_backend() const;
   // Whether the service may have restarted since the previous call, or since the session began.
   [[nodiscard]] bool take_backend_change();

@@ -16,7 +16,9 @@ class Listener {
   virtual void close_socket() = 0;
 };
 
-[[nodiscard]] std::unique_ptr<Listener> make_tcp_listener(ServiceContext& service);
-[[nodiscard]] std::unique_ptr<Listener> make_udp_listener(ServiceContext& service);
+[[nodiscard]] std::unique_ptr<Listener> make_tcp_listener(ServiceContext& service,
+                                                          std::size_t listener_index);
+[[nodiscard]] std::unique_ptr<Listener> make_udp_listener(ServiceContext& service,
+                                                          std::size_t listener_index);
 
 }  // namespace tocsin

@@ -14,6 +14,7 @@ Result<> StreamSocket::open(FileDescriptor descriptor) {
 void StreamSocket::close() {
   watch_.close();
   Bytes().swap(unsent_);
+  tls_.reset();
   state_ = {};
 }
 
@@ -31,14 +32,42 @@ void StreamSocket::handle_readiness(EventLoop::Readiness readiness) {
   on_change_();
 }
 
+void StreamSocket::start_tls(tls::Stream stream, ByteView ciphertext) {
+  tls_ = std::make_unique<tls::Stream>(std::move(stream));
+  tls_->add_ciphertext(ciphertext);
+  send_to_socket(tls_->take_ciphertext());
+}
+
+void StreamSocket::continue_handshake(std::span<char> buffer) { receive_plaintext(buffer, 0); }
+
 ByteView StreamSocket::receive(std::span<char> buffer) {
   if (!is_readable()) return {};
+  if (tls_) return receive_plaintext(buffer, buffer.size());
+  const ByteView data = receive_from_socket(buffer);
+  state_.has_input_ended = state_.has_socket_input_ended;
+  return data;
+}
+
+ByteView StreamSocket::receive_plaintext(std::span<char> buffer, std::size_t max_bytes) {
+  if (!state_.may_have_plaintext) tls_->add_ciphertext(receive_from_socket(buffer));
+  const std::size_t length = tls_->read_plaintext(buffer.first(max_bytes));
+  if (const Bytes reply = tls_->take_ciphertext(); !state_.has_output_ended) send_to_socket(reply);
+  const bool has_failed = !tls_->get_error().empty();
+  if (has_failed) record_reset();
+  state_.may_have_plaintext = length == max_bytes && tls_->is_established();
+  state_.has_input_ended = has_failed || tls_->has_received_close_notify() ||
+                           (state_.has_socket_input_ended && !state_.may_have_plaintext);
+  return {buffer.data(), length};
+}
+
+ByteView StreamSocket::receive_from_socket(std::span<char> buffer) {
+  if (!state_.is_readable || state_.has_socket_input_ended) return {};
   const SocketResult<std::size_t> length = receive_some(get_descriptor(), buffer);
   if (!length) {
     state_.is_readable = false;
     if (length.error() != SocketError::WouldBlock) {
       state_.read_error = length.error();
-      state_.has_input_ended = state_.is_broken = state_.is_input_truncated = true;
+      state_.has_socket_input_ended = state_.is_broken = state_.is_input_truncated = true;
     }
     return {};
   }
@@ -46,26 +75,38 @@ ByteView StreamSocket::receive(std::span<char> buffer) {
   // On a broken connection only the next read tells a reset from end-of-stream.
   if (*length == 0 || (*length < buffer.size() && !state_.has_urgent_data && !state_.is_broken)) {
     state_.is_readable = false;
-    state_.has_input_ended = *length == 0 || state_.is_peer_shut_down;
+    state_.has_socket_input_ended = *length == 0 || state_.is_peer_shut_down;
   }
   return {buffer.data(), *length};
 }
 
 void StreamSocket::send(ByteView data) {
-  if (is_flushed()) data.remove_prefix(send_once(data));
+  if (!tls_) return send_to_socket(data);
+  tls_->write_plaintext(data);
+  send_to_socket(tls_->take_ciphertext());
+}
+
+void StreamSocket::send_to_socket(ByteView data) {
+  if (unsent_.empty()) data.remove_prefix(send_once(data));
   if (!data.empty()) unsent_ += data;
 }
 
 void StreamSocket::flush() {
-  if (is_flushed()) return;
+  if (unsent_.empty()) return;
   state_.sent_offset += send_once(ByteView(unsent_).substr(state_.sent_offset));
   if (state_.sent_offset >= get_unsent_bytes()) {
     unsent_.substr(std::exchange(state_.sent_offset, 0)).swap(unsent_);
   }
+  if (unsent_.empty() && state_.has_output_ended) shut_down_output(get_descriptor());
 }
 
-void StreamSocket::end_output() {
-  if (!std::exchange(state_.has_output_ended, true)) shut_down_output(get_descriptor());
+void StreamSocket::end_output(bool sends_close_notify) {
+  if (std::exchange(state_.has_output_ended, true)) return;
+  if (tls_ && sends_close_notify) {
+    tls_->end_output();
+    send_to_socket(tls_->take_ciphertext());
+  }
+  if (unsent_.empty()) shut_down_output(get_descriptor());
 }
 
 std::size_t StreamSocket::send_once(ByteView data) {

@@ -6,6 +6,7 @@
 
 #include "platform/linux/io/event_loop.h"
 #include "platform/linux/network/inet_socket.h"
+#include "tls/stream.h"
 
 namespace tocsin {
 
@@ -22,22 +23,37 @@ class StreamSocket {
   void abort();
   void set_dispatch_group(std::uint8_t group) { watch_.set_dispatch_group(group); }
 
+  // From now on the data of receive and send is plain text. `ciphertext` has already been read.
+  // A TLS error has the effect of a reset.
+  void start_tls(tls::Stream stream, ByteView ciphertext = {});
+  // Reads at most once, and leaves any plain text to receive.
+  void continue_handshake(std::span<char> buffer);
+
   // Reads at most once. The result is empty if nothing is available or the input has ended.
   [[nodiscard]] ByteView receive(std::span<char> buffer);
   // Keeps what the kernel does not accept; the caller bounds that by waiting for is_flushed().
   // Output to a broken connection is discarded.
   void send(ByteView data);
   void flush();
-  // Requires is_flushed(). Idempotent.
-  void end_output();
+  // Requires is_flushed(). Idempotent. With TLS it is complete only once is_flushed() again.
+  void end_output(bool sends_close_notify = true);
   // For a reset that a system call outside this class reported. The kernel reports it only once.
   void record_reset() { state_.is_broken = state_.is_input_truncated = true; }
 
   [[nodiscard]] bool is_open() const { return watch_.is_open(); }
   [[nodiscard]] int get_descriptor() const { return watch_.get_descriptor(); }
-  [[nodiscard]] bool is_readable() const { return state_.is_readable && !state_.has_input_ended; }
+  [[nodiscard]] bool is_readable() const {
+    return (state_.is_readable || state_.may_have_plaintext) && !state_.has_input_ended;
+  }
   [[nodiscard]] bool is_writable() const { return state_.is_writable; }
-  [[nodiscard]] bool is_flushed() const { return unsent_.empty(); }
+  [[nodiscard]] bool is_flushed() const { return unsent_.empty() && !is_in_handshake(); }
+  [[nodiscard]] const tls::Stream* get_tls() const { return tls_.get(); }
+  [[nodiscard]] bool is_in_handshake() const {
+    return tls_ && !tls_->is_established() && !state_.is_broken && !state_.has_input_ended;
+  }
+  [[nodiscard]] bool has_received_close_notify() const {
+    return tls_ && tls_->has_received_close_notify();
+  }
   [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_.size() - state_.sent_offset; }
   [[nodiscard]] bool has_input_ended() const { return state_.has_input_ended; }
   [[nodiscard]] bool has_output_ended() const { return state_.has_output_ended; }
@@ -55,6 +71,8 @@ class StreamSocket {
     bool is_writable = false;
     bool has_urgent_data = false;
     bool is_peer_shut_down = false;
+    bool has_socket_input_ended = false;
+    bool may_have_plaintext = false;
     bool has_input_ended = false;
     bool has_output_ended = false;
     bool is_broken = false;
@@ -62,12 +80,17 @@ class StreamSocket {
   };
 
   void handle_readiness(EventLoop::Readiness readiness);
+  [[nodiscard]] ByteView receive_from_socket(std::span<char> buffer);
+  // Reads into `buffer`, and then decrypts up to max_bytes into it.
+  ByteView receive_plaintext(std::span<char> buffer, std::size_t max_bytes);
+  void send_to_socket(ByteView data);
   // Returns the number of bytes that were sent or discarded.
   std::size_t send_once(ByteView data);
 
   EventLoop::Watch watch_;
   std::function<void()> on_change_;
   Bytes unsent_;
+  std::unique_ptr<tls::Stream> tls_;
   State state_;
 };
 

@@ -11,6 +11,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kProxyHeaderTimeout = seconds(5);
+constexpr Duration kHandshakeTimeout = seconds(60);
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(250);
 constexpr std::uint8_t kMaxUnusedConnectionCount = 2;
@@ -36,8 +37,9 @@ constexpr int kCpuSampleReplyCount = 16;
 
 }  // namespace
 
-TcpConnection::TcpConnection(ServiceContext& service, const SocketAddress& peer)
-    : ClientSession(service, peer),
+TcpConnection::TcpConnection(ServiceContext& service, std::size_t listener_index,
+                             const SocketAddress& peer)
+    : ClientSession(service, listener_index, peer),
       client_(service.resources.loop, [this] { resume_transfer(); }),
       backend_(service.resources.loop, [this] { resume_transfer(); }),
       idle_timer_(service.resources.loop, [this] { run_idle_action(); }),
@@ -51,17 +53,48 @@ Result<> TcpConnection::start(FileDescriptor client, std::function<void()> on_fi
   if (phase_ == Phase::ProxyHeader) {
     idle_timer_.start(kProxyHeaderTimeout);
   } else {
-    std::ignore = establish_backend();  // The client's first readiness event continues from here.
+    start_client_stream({});
+    // The client's first readiness event continues from here.
+    if (phase_ == Phase::Connecting) std::ignore = establish_backend();
   }
   return {};
 }
 
-void TcpConnection::resume_transfer() {
+void TcpConnection::start_client_stream(ByteView input) {
+  if (get_listener().uses_tls) {
+    phase_ = Phase::Handshake;
+    client_.start_tls(tls::Stream::accept(service_.tls_context), input);
+    idle_timer_.start(kHandshakeTimeout);
+  } else {
+    phase_ = Phase::Connecting;
+    if (!input.empty()) inspector_.hold_input(input);
+  }
+}
+
+bool TcpConnection::accept_client_stream() {
   if (phase_ == Phase::ProxyHeader && !read_proxy_header()) {
     ++service_.counters.denied_count;
-    return abort_session();
+    abort_session();
+    return false;
   }
-  if (phase_ == Phase::ProxyHeader) return;
+  if (phase_ != Phase::Handshake) return phase_ != Phase::ProxyHeader;
+  client_.flush();
+  client_.continue_handshake(get_buffer());
+  if (client_.get_tls()->is_established()) {
+    phase_ = Phase::Connecting;
+    return true;
+  }
+  if (!client_.is_in_handshake()) {
+    ++service_.counters.tls_failure_count;
+    on_finish_();
+  } else if (client_.is_readable()) {
+    resume_timer_.start();
+  }
+  return false;
+}
+
+void TcpConnection::resume_transfer() {
+  if (!accept_client_stream()) return;
 
   relay_output();
   WaitReason reason = phase_ == Phase::Connecting ? establish_backend() : WaitReason::None;
@@ -74,16 +107,19 @@ void TcpConnection::resume_transfer() {
 
   // The input that precedes a reset is delivered only as far as the gate and the service accept it.
   if (client_.is_broken() &&
-      (is_input_complete() || reason == WaitReason::Gate || !backend_.is_flushed())) {
+      (is_input_complete() || reason == WaitReason::Gate || backend_.get_unsent_bytes() > 0)) {
     return abort_session();
   }
   if (is_output_complete() && backend_.is_input_truncated()) return forward_service_reset();
-  if (is_input_complete() && is_output_complete()) return on_finish_();
-  if (is_output_complete()) client_.end_output();
+  // Closing a plain socket ends its output too.
+  const bool is_finished = is_input_complete() && is_output_complete();
+  if (is_finished && client_.get_tls() == nullptr) return on_finish_();
+  if (is_output_complete()) client_.end_output(backend_.has_received_close_notify());
   if (is_input_complete() && !is_terminated() && !backend_.has_output_ended()) {
-    backend_.end_output();
+    backend_.end_output(client_.has_received_close_notify());
     inspector_.get_session().last_input_time = get_current_time();  // Some bugs fire on this.
   }
+  if (is_finished && client_.is_flushed()) return on_finish_();
 
   set_wait_reason(reason);
   update_idle_timer(reason != WaitReason::None);
@@ -123,9 +159,8 @@ Result<> TcpConnection::read_proxy_header() {
   if (!service_.is_client_allowed(client.address())) {
     return make_error("client={} is not allowed", client.address().to_string());
   }
-  inspector_.hold_input(ByteView(proxy_header_).substr(header->size));
+  start_client_stream(ByteView(proxy_header_).substr(header->size));
   Bytes().swap(proxy_header_);
-  phase_ = Phase::Connecting;
   return {};
 }
 
@@ -138,7 +173,7 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
     if (!result) schedule_reconnect();
   } else if (backend_.is_writable()) {
     // Connecting to an unused port in the ephemeral range can connect a socket to itself.
-    if (get_local_address(backend_.get_descriptor()) == service_.backend) {
+    if (get_local_address(backend_.get_descriptor()) == get_backend_address()) {
       schedule_reconnect();
       return WaitReason::Backend;
     }
@@ -149,6 +184,9 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
           proxied_server_.value_or(get_local_address(client_.get_descriptor()));
       backend_.send(encode_proxy_header(service_.settings.client_address,
                                         {inspector_.get_session().client, server}));
+    }
+    if (const tls::Stream* stream = client_.get_tls()) {
+      backend_.start_tls(tls::Stream::connect(stream->get_client_request()));
     }
     return WaitReason::None;
   }
@@ -188,10 +226,10 @@ void TcpConnection::relay_output() {
     service_.counters.output_bytes += length;
     has_exchanged_data_ = true;
     record_transfer();
-    if (backend_.is_readable() && client_.is_flushed()) resume_timer_.start();
   } else if (should_reconnect()) {
     schedule_reconnect();
   }
+  if (backend_.is_readable() && client_.is_flushed()) resume_timer_.start();
 }
 
 // Waking a thread on an idle CPU is a third of the cost of a short send. An event on one socket
@@ -202,7 +240,8 @@ void TcpConnection::set_dispatch_groups(int client_cpu, int service_cpu) {
 }
 
 std::size_t TcpConnection::transfer_output() {
-  if (is_output_bulk_) {
+  // The log needs the start of each reply.
+  if (is_output_bulk_ && inspector_.get_session().is_answered && client_.get_tls() == nullptr) {
     const auto [length, unsent, is_source_reset] = service_.resources.splice_pipe.move_data(
         backend_.get_descriptor(), client_.get_descriptor(), get_buffer());
     if (is_source_reset) backend_.record_reset();
@@ -211,6 +250,7 @@ std::size_t TcpConnection::transfer_output() {
   }
   const ByteView output = backend_.receive(get_buffer());
   client_.send(output);
+  if (!output.empty()) inspector_.add_output(output);
   return output.size();
 }
 
@@ -286,7 +326,7 @@ std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action
   if (is_terminated() && !backend_.has_output_ended()) {
     if (!has_exchanged_data_) return {IdleAction::EndInput, {}};
     const bool expects_reply =
-        settings.framing == Framing::Http && !inspector_.get_session().is_answered;
+        get_listener().framing == Framing::Http && !inspector_.get_session().is_answered;
     return {IdleAction::EndInput, expects_reply ? kHttpReplyGracePeriod : kReplyGracePeriod};
   }
   if (client_.has_input_ended() || backend_.has_input_ended() || client_.is_broken() ||

@@ -13,17 +13,19 @@ namespace tocsin {
 //   backpressure on and limits its memory to one read.
 // - Each direction ends separately, after its last byte has been sent.
 // - A reset by the service is passed on once the client has acknowledged the output before it.
+// - With TLS, each side has its own handshake and the inspector sees plain text. The server name,
+//   the application protocol and the presence of close_notify are passed on.
 // - Input is sent to the service at most once: the guard connects again only if the failed
 //   connection carried no data.
 class TcpConnection final : public ClientSession {
  public:
-  TcpConnection(ServiceContext& service, const SocketAddress& peer);
+  TcpConnection(ServiceContext& service, std::size_t listener_index, const SocketAddress& peer);
 
   // on_finish must destroy the connection.
   [[nodiscard]] Result<> start(FileDescriptor client, std::function<void()> on_finish);
 
  private:
-  enum class Phase : std::uint8_t { ProxyHeader, Connecting, Relaying };
+  enum class Phase : std::uint8_t { ProxyHeader, Handshake, Connecting, Relaying };
   enum class IdleAction : std::uint8_t { None, FlushPartialFrame, EndInput, EndLinger, Close };
 
   void resume_transfer() override;
@@ -31,6 +33,10 @@ class TcpConnection final : public ClientSession {
   void send_to_backend(ByteView input) override;
 
   [[nodiscard]] Result<> read_proxy_header();
+  // `input` followed the PROXY header.
+  void start_client_stream(ByteView input);
+  // Returns false until the client's own bytes can be read. It may then have destroyed this object.
+  [[nodiscard]] bool accept_client_stream();
   [[nodiscard]] WaitReason establish_backend();
   void schedule_reconnect();
   [[nodiscard]] bool should_reconnect();
@@ -56,7 +62,7 @@ class TcpConnection final : public ClientSession {
 
   StreamSocket client_;
   StreamSocket backend_;
-  EventLoop::Timer idle_timer_;  // Restarts whenever data moves. Also limits the PROXY header.
+  EventLoop::Timer idle_timer_;  // Restarts whenever data moves. Also limits a handshake.
   std::function<void()> on_finish_;
   Bytes proxy_header_;
   std::optional<SocketAddress> proxied_server_;  // From a trusted proxy's header.

@@ -10,8 +10,9 @@ constexpr Duration kAcceptPause = std::chrono::milliseconds(10);
 
 class TcpListener final : public Listener {
  public:
-  explicit TcpListener(ServiceContext& service)
+  TcpListener(ServiceContext& service, std::size_t listener_index)
       : service_(service),
+        listener_index_(listener_index),
         watch_(service.resources.loop, [this](EventLoop::Readiness) { accept_clients(); }),
         pause_timer_(service.resources.loop, [this] { watch_.set_enabled(true); }) {}
 
@@ -51,12 +52,14 @@ class TcpListener final : public Listener {
       ++service_.counters.denied_count;
       return enable_reset_on_close(client.get());
     }
-    const auto connection = connections_.emplace(connections_.end(), service_, peer);
+    const auto connection =
+        connections_.emplace(connections_.end(), service_, listener_index_, peer);
     const auto erase_connection = [this, connection] { connections_.erase(connection); };
     if (!connection->start(std::move(client), erase_connection)) erase_connection();
   }
 
   ServiceContext& service_;
+  std::size_t listener_index_;
   EventLoop::Watch watch_;
   EventLoop::Timer pause_timer_;
   std::list<TcpConnection> connections_;
@@ -64,8 +67,8 @@ class TcpListener final : public Listener {
 
 }  // namespace
 
-std::unique_ptr<Listener> make_tcp_listener(ServiceContext& service) {
-  return std::make_unique<TcpListener>(service);
+std::unique_ptr<Listener> make_tcp_listener(ServiceContext& service, std::size_t listener_index) {
+  return std::make_unique<TcpListener>(service, listener_index);
 }
 
 }  // namespace tocsin

@@ -21,8 +21,9 @@ constexpr std::size_t estimate_buffer_bytes(std::size_t datagram_bytes) {
 
 }  // namespace
 
-UdpFlow::UdpFlow(ServiceContext& service, UdpFlowGroup& group, const DatagramAddresses& addresses)
-    : ClientSession(service, unmap_address(addresses.peer)),
+UdpFlow::UdpFlow(ServiceContext& service, std::size_t listener_index, UdpFlowGroup& group,
+                 const DatagramAddresses& addresses)
+    : ClientSession(service, listener_index, unmap_address(addresses.peer)),
       group_(group),
       addresses_(addresses),
       backend_(service.resources.loop, [this](EventLoop::Readiness) { relay_replies(); }),
@@ -78,7 +79,7 @@ bool UdpFlow::reserve_capacity(std::size_t datagram_bytes) {
   if (reserved_bytes == 0 && open_backend()) {
     service_buffer = query_udp_receive_buffer(group_.diagnostics_socket.get(),
                                               get_local_address(backend_.get_descriptor()).data(),
-                                              unmap_address(*service_.backend).data());
+                                              unmap_address(backend_address_).data());
   }
   const std::size_t required_bytes = estimate_buffer_bytes(datagram_bytes);
   is_full = reserved_bytes >= kMaxReleaseBatchBytes;
@@ -116,7 +117,7 @@ void UdpFlow::update_wait() {
 
 Result<> UdpFlow::open_backend() {
   if (backend_.is_open()) return {};
-  backend_address_ = *service_.backend;
+  backend_address_ = get_backend_address();
   const bool is_transparent = service_.settings.client_address == ClientAddressMode::Transparent;
   const SocketAddress& source = is_transparent ? inspector_.get_session().client : backend_address_;
   return open_datagram_socket(source.address(), is_transparent)
@@ -151,6 +152,7 @@ void UdpFlow::relay_replies() {
     if (!length) return;
     inspector_.get_session().is_answered = true;
     if (source == backend_address_) {
+      inspector_.add_output({buffer.data(), *length});
       group_.send_reply({{buffer.data(), *length}, addresses_});
     } else {
       relay_side_reply({buffer.data(), *length}, source);
@@ -175,7 +177,9 @@ void UdpFlow::relay_side_reply(ByteView reply, const SocketAddress& source) {
                                    send_to_service(input, source);
                                  },
                                  [this, source] { side_ports_.erase(SocketAddress(source)); }};
-  side_ports_.try_emplace(source, service_, addresses_, std::move(handlers))
+  side_ports_
+      .try_emplace(source, service_, inspector_.get_session().listener_index, addresses_,
+                   std::move(handlers))
       .first->second.send_reply(reply);
 }
 

@@ -32,7 +32,8 @@ class UdpFlow final : public ClientSession {
   static constexpr std::size_t kMaxHeldBytes = std::size_t{2} << 20;
   static constexpr std::size_t kMaxGroupHeldBytes = std::size_t{32} << 20;
 
-  UdpFlow(ServiceContext& service, UdpFlowGroup& group, const DatagramAddresses& addresses);
+  UdpFlow(ServiceContext& service, std::size_t listener_index, UdpFlowGroup& group,
+          const DatagramAddresses& addresses);
   ~UdpFlow() override;
 
   void add_datagram(ByteView datagram);

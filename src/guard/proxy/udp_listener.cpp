@@ -18,8 +18,9 @@ struct AddressOrder {
 
 class UdpListener final : public Listener {
  public:
-  explicit UdpListener(ServiceContext& service)
+  UdpListener(ServiceContext& service, std::size_t listener_index)
       : service_(service),
+        listener_index_(listener_index),
         watch_(service.resources.loop, [this](EventLoop::Readiness) { receive_datagrams(); }),
         reply_timer_(service.resources.loop, [this] { flush_replies(); }),
         group_{.destroy_flow = [this](const auto& addresses) { destroy_flow(addresses); },
@@ -70,8 +71,8 @@ class UdpListener final : public Listener {
       if (!flows_.empty() && !service_.has_session_capacity()) {
         destroy_flow(flows_.front().get_addresses());
       }
-      flows_by_address_.emplace(addresses,
-                                flows_.emplace(flows_.end(), service_, group_, addresses));
+      flows_by_address_.emplace(
+          addresses, flows_.emplace(flows_.end(), service_, listener_index_, group_, addresses));
     }
     return flows_.back();
   }
@@ -81,6 +82,7 @@ class UdpListener final : public Listener {
   }
 
   ServiceContext& service_;
+  std::size_t listener_index_;
   EventLoop::Watch watch_;
   DatagramReceiver receiver_;
   DatagramSender sender_;
@@ -92,8 +94,8 @@ class UdpListener final : public Listener {
 
 }  // namespace
 
-std::unique_ptr<Listener> make_udp_listener(ServiceContext& service) {
-  return std::make_unique<UdpListener>(service);
+std::unique_ptr<Listener> make_udp_listener(ServiceContext& service, std::size_t listener_index) {
+  return std::make_unique<UdpListener>(service, listener_index);
 }
 
 }  // namespace tocsin

@@ -4,14 +4,14 @@
 
 namespace tocsin {
 
-UdpSidePort::UdpSidePort(ServiceContext& service, const DatagramAddresses& addresses,
-                         Handlers handlers)
-    : ClientSession(service, unmap_address(addresses.peer)),
+UdpSidePort::UdpSidePort(ServiceContext& service, std::size_t listener_index,
+                         const DatagramAddresses& addresses, Handlers handlers)
+    : ClientSession(service, listener_index, unmap_address(addresses.peer)),
       client_(unmap_address(addresses.peer)),
       handlers_(std::move(handlers)),
       public_socket_(service.resources.loop, [this](EventLoop::Readiness) { receive_input(); }) {
   std::ignore =
-      to_socket_address(service.settings.listen)
+      to_socket_address(get_listener().listen)
           .and_then([&](const SocketAddress& listen) {
             return open_datagram_socket(unmap_address(
                 addresses.local.is_unspecified() ? listen.address() : addresses.local));

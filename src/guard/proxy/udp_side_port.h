@@ -16,7 +16,8 @@ class UdpSidePort final : public ClientSession {
     std::function<void()> destroy_port;
   };
 
-  UdpSidePort(ServiceContext& service, const DatagramAddresses& addresses, Handlers handlers);
+  UdpSidePort(ServiceContext& service, std::size_t listener_index,
+              const DatagramAddresses& addresses, Handlers handlers);
 
   // A reply that cannot be sent counts as dropped.
   void send_reply(ByteView reply);

@@ -11,6 +11,7 @@
 #include "platform/linux/process/procfs.h"
 #include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/tls_substitution.h"
 
 namespace tocsin {
 namespace {
@@ -97,7 +98,7 @@ void BuildRecorder::keep_first_error(const Result<>& result) {
 }
 
 ReplicaSpec BuildRecorder::get_spec() const {
-  ReplicaSpec spec = builder_.get_spec();
+  ReplicaSpec spec = substitute_tls_files(builder_.get_spec());
   spec.setup_error = first_error_;
   return spec;
 }

@@ -20,6 +20,8 @@ namespace {
 
 constexpr std::size_t kMaxErrorBytes = 4096;
 constexpr std::size_t kDescriptorCount = 4;
+constexpr ByteView kTcpSocketRequest = "t";
+constexpr ByteView kUdpSocketRequest = "u";
 
 // All replicas get these variables, so that traced and native replays run the same instructions.
 // The tunables select glibc's SSE2 routines, which the tracer can decode.
@@ -79,6 +81,17 @@ Result<> reset_output(int output) {
   return redirect_standard_streams(stream.get());
 }
 
+Result<> send_client_sockets(int channel, Protocol protocol,
+                             std::array<FileDescriptor, kDescriptorCount>& sockets) {
+  std::array<int, kDescriptorCount> numbers{};
+  for (std::size_t index = 0; index < sockets.size(); ++index) {
+    TOCSIN_ASSIGN_OR_RETURN(socket, create_replay_client(protocol));
+    numbers[index] = socket.get();
+    sockets[index] = std::move(socket);
+  }
+  return send_descriptor_numbers(channel, numbers);
+}
+
 Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, int channel) {
   TOCSIN_ASSIGN_OR_RETURN(diagnostics, open_socket_diagnostics(spec.protocol));
   TOCSIN_ASSIGN_OR_RETURN(stubs, StubServer::create(spec.settings.backend_stubs));
@@ -86,16 +99,25 @@ Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, i
   TOCSIN_RETURN_IF_ERROR(policy.install());
   const ScratchSpace scratch(spec);
   const ProgramInvocation invocation = make_invocation(spec);
+  std::array<FileDescriptor, kDescriptorCount> client_sockets;
   while (true) {
-    TOCSIN_RETURN_IF_ERROR(receive_exactly(channel, 1));
+    TOCSIN_ASSIGN_OR_RETURN(request, receive_exactly(channel, 1));
+    if (request == kTcpSocketRequest || request == kUdpSocketRequest) {
+      const Protocol protocol = request == kTcpSocketRequest ? Protocol::Tcp : Protocol::Udp;
+      TOCSIN_RETURN_IF_ERROR(send_client_sockets(channel, protocol, client_sockets));
+      stubs.serve_until_readable(channel);
+      continue;
+    }
     kill_all_children();
     stubs.close_connections();
     if (has_system_v_objects()) return make_error("a replica left System V IPC objects");
     TOCSIN_RETURN_IF_ERROR(scratch.restore_content());
     TOCSIN_RETURN_IF_ERROR(reset_output(output.get()));
     TOCSIN_ASSIGN_OR_RETURN(client, create_replay_client(spec.protocol));
-    TOCSIN_ASSIGN_OR_RETURN(
-        probe, spec.protocol == Protocol::Udp ? reserve_port(Protocol::Udp, 0) : FileDescriptor());
+    TOCSIN_ASSIGN_OR_RETURN(probe,
+                            spec.protocol == Protocol::Udp || !spec.settings.extra_listeners.empty()
+                                ? reserve_port(Protocol::Udp, 0)
+                                : FileDescriptor());
     TOCSIN_RETURN_IF_ERROR(send_descriptor_numbers(
         channel, {client.get(), diagnostics.get(), probe.get(), output.get()}));
     TOCSIN_RETURN_IF_ERROR(spawn_program(invocation));
@@ -138,8 +160,26 @@ Result<ReplayDescriptors> receive_replay_descriptors(int channel, int init_proce
       return receive_replay_descriptors(channel, init_process_id);
     return make_system_error("cannot duplicate descriptor={} of the init process", number);
   }
-  return ReplayDescriptors{std::move(copies[0]), std::move(copies[1]), std::move(copies[2]),
-                           std::move(copies[3])};
+  return ReplayDescriptors{std::move(copies[0]),
+                           std::move(copies[1]),
+                           std::move(copies[2]),
+                           std::move(copies[3]),
+                           channel,
+                           init_process_id};
+}
+
+Result<std::vector<FileDescriptor>> request_client_sockets(int channel, int init_process_id,
+                                                           Protocol protocol) {
+  TOCSIN_RETURN_IF_ERROR(
+      send_all(channel, protocol == Protocol::Tcp ? kTcpSocketRequest : kUdpSocketRequest));
+  // The init process is traced, so the exit of an orphan can stop it before it answers.
+  while (!wait_until_readable(channel, std::chrono::milliseconds(1))) resume_task(init_process_id);
+  TOCSIN_ASSIGN_OR_RETURN(copies, receive_replay_descriptors(channel, init_process_id));
+  std::vector<FileDescriptor> sockets;
+  for (FileDescriptor* socket :
+       {&copies.client, &copies.diagnostics, &copies.delivery_probe, &copies.output})
+    sockets.push_back(std::move(*socket));
+  return sockets;
 }
 
 }  // namespace tocsin

@@ -17,6 +17,8 @@ struct ReplayDescriptors {
   FileDescriptor diagnostics;
   FileDescriptor delivery_probe;  // UDP only: a socket that is connected to itself.
   FileDescriptor output;          // The service's stdout and stderr.
+  int init_channel = -1;          // These two are for request_client_sockets.
+  int init_process_id = 0;
 };
 
 // Runs in a new PID 1, and exits when `channel` closes. `enter_sandbox` must leave it in the
@@ -31,5 +33,9 @@ struct ReplayDescriptors {
 // Blocks for the answer, which precedes the replica's start. An error is final for the sandbox.
 [[nodiscard]] Result<ReplayDescriptors> receive_replay_descriptors(int channel,
                                                                    int init_process_id);
+// Blocks for a few more sockets like ReplayDescriptors::client, while a replica runs.
+[[nodiscard]] Result<std::vector<FileDescriptor>> request_client_sockets(int channel,
+                                                                         int init_process_id,
+                                                                         Protocol protocol);
 
 }  // namespace tocsin

@@ -1,7 +1,6 @@
 #include "sandbox/linux/replay/input_feeder.h"
 
 #include "platform/linux/network/replica_network.h"
-#include "platform/linux/process/cpu_affinity.h"
 
 namespace tocsin {
 
@@ -10,98 +9,111 @@ InputFeeder::InputFeeder(const ReplayDescriptors& sockets, const ReplicaSpec& sp
     : sockets_(sockets),
       spec_(spec),
       server_(std::move(server)),
-      session_(script.messages),
-      has_half_close_step_(half_close && spec.protocol == Protocol::Tcp),
-      replies_(std::max<std::size_t>(session_.size(), 1)) {}
+      binder_(script, spec.settings.login),
+      ends_with_half_close_(half_close),
+      replies_(std::max<std::size_t>(get_script().messages.size(), 1)) {}
+
+// The init process may still hold a socket, so closing it would not end its connection.
+InputFeeder::~InputFeeder() {
+  for (const FileDescriptor& socket : extra_sockets_) std::ignore = disconnect_socket(socket.get());
+}
 
 Result<> InputFeeder::start_first_step() {
-  if (spec_.protocol == Protocol::Tcp) unsent_data_ = spec_.settings.connection_preamble;
+  TOCSIN_RETURN_IF_ERROR(binder_.check_login());
+  for (const MessageRoute& route : get_script().layout.routes) {
+    if (const std::size_t count = spec_.settings.extra_listeners.size() + 1;
+        route.listener_index >= count) {
+      return make_error("the alert needs listener_index={}, and the service has listener_count={}",
+                        route.listener_index, count);
+    }
+  }
+  if (get_script().messages.empty()) {
+    TOCSIN_RETURN_IF_ERROR(open_connection(0));
+    if (spec_.protocol == Protocol::Tcp) connections_.front().send_message({});
+    is_half_close_due_ = ends_with_half_close_ && spec_.protocol == Protocol::Tcp;
+  }
   std::ignore = start_next_step();
-  if (is_reset_)
+  TOCSIN_RETURN_IF_ERROR(status_);
+  if (connections_.front().is_reset()) {
     return make_error("the replica refused a connection to endpoint={}", to_string(server_));
+  }
+  return {};
+}
+
+Result<> InputFeeder::open_connection(std::size_t listener_index) {
+  const PrivateListener listener = list_replica_listeners(spec_).at(listener_index);
+  const Endpoint server{server_.address, listener.port};
+  const bool is_tcp = listener.protocol == Protocol::Tcp;
+  int socket = sockets_.client.get();
+  if (!connections_.empty() || listener_index != 0) {
+    // An unused connection would occupy a service that serves one client at a time.
+    if (connections_.empty() && spec_.protocol == Protocol::Tcp)
+      std::ignore = disconnect_socket(socket);
+    TOCSIN_ASSIGN_OR_RETURN(
+        sockets,
+        request_client_sockets(sockets_.init_channel, sockets_.init_process_id, listener.protocol));
+    socket = extra_sockets_.emplace_back(std::move(sockets.front())).get();
+    TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket, server));
+  }
+  connections_.emplace_back(
+      sockets_, socket, server, listener,
+      is_tcp || listener_index == 0 ? spec_.settings.connection_preamble : "");
+  last_message_indices_.push_back(0);
   return {};
 }
 
 bool InputFeeder::has_next_step() const {
-  return !is_reset_ && (sent_message_count_ < session_.size() || has_half_close_step_);
+  const ReplayScript& script = get_script();
+  const std::size_t last_index =
+      script.layout.routes.empty() ? 0 : script.layout.routes.back().connection_index;
+  if (last_index < connections_.size() && connections_[last_index].is_reset()) return false;
+  return sent_message_count_ < script.messages.size() || is_half_close_due_;
 }
 
 bool InputFeeder::start_next_step() {
   if (!has_next_step()) return false;
+  if (std::exchange(is_half_close_due_, false)) {
+    connections_[current_index_].end_output();
+    return true;
+  }
   is_step_answered_ = false;
-  if (sent_message_count_ == session_.size()) {
-    has_half_close_step_ = false;
-    is_half_close_unsent_ = true;
-  } else if (spec_.protocol == Protocol::Tcp) {
-    unsent_data_ += session_[sent_message_count_++];
-  } else {
-    // A datagram that cannot be sent, for example an oversized one, could not reach the live
-    // service either. The kernel may defer loopback delivery, but keeps the order of one CPU.
-    const CpuPinning pinning({});
-    send_available(sockets_.client.get(),
-                   spec_.settings.connection_preamble + session_[sent_message_count_++]);
-    is_probe_in_flight_ = send_available(sockets_.delivery_probe.get(), "+") == 1;
-  }
-  send_stream_data();
+  const std::size_t message_index = sent_message_count_++;
+  const MessageRoute route = get_script().layout.get_route(message_index);
+  current_index_ = route.connection_index;
+  if (current_index_ == connections_.size()) status_ = open_connection(route.listener_index);
+  if (!status_) return false;
+  ReplayConnection& connection = connections_.at(current_index_);
+  last_message_indices_[current_index_] = message_index;
+  connection.send_message(binder_.prepare_message(message_index, replies_));
+  const bool is_last = sent_message_count_ == get_script().messages.size();
+  is_half_close_due_ = connection.get_protocol() == Protocol::Tcp &&
+                       (is_last ? ends_with_half_close_ : route.closes_connection);
   return true;
-}
-
-bool InputFeeder::send_stream_data() {
-  const std::uint64_t previous_bytes = sent_sequence_bytes_;
-  if (!unsent_data_.empty()) {
-    const auto sent_bytes = send_available(sockets_.client.get(), unsent_data_);
-    is_reset_ = !sent_bytes;
-    unsent_data_.erase(0, sent_bytes.value_or(Bytes::npos));
-    sent_sequence_bytes_ += sent_bytes.value_or(0);
-  }
-  if (is_half_close_unsent_ && unsent_data_.empty() && send_end_of_stream(sockets_.client.get())) {
-    is_half_close_unsent_ = false;
-    ++sent_sequence_bytes_;
-  }
-  return sent_sequence_bytes_ != previous_bytes;
 }
 
 bool InputFeeder::transfer_data() {
-  const bool has_sent = send_stream_data();
-  if (has_reply_stream_ended_) return has_sent;
-  const AvailableData reply = receive_available(sockets_.client.get(), spec_.protocol);
-  has_reply_stream_ended_ = reply.is_end_of_stream;
-  if (reply.data.empty()) return has_sent || reply.is_end_of_stream;
-  is_step_answered_ = true;
-  const ByteView kept =
-      ByteView(reply.data).substr(0, kMaxSessionBytes - std::min(reply_bytes_, kMaxSessionBytes));
-  replies_[std::max<std::size_t>(sent_message_count_, 1) - 1] += kept;
-  reply_bytes_ += reply.data.size();
-  return true;
+  bool has_moved_data = false;
+  for (std::size_t index = 0; index < connections_.size(); ++index) {
+    Bytes reply;
+    has_moved_data |= connections_[index].transfer_data(reply);
+    is_step_answered_ |= index == current_index_ && !reply.empty();
+    reply.resize(std::min(reply.size(), kMaxSessionBytes - reply_bytes_));
+    reply_bytes_ += reply.size();
+    replies_[last_message_indices_[index]] += reply;
+  }
+  return has_moved_data;
 }
 
 std::optional<InputFeeder::DeliveryState> InputFeeder::read_delivery_state() {
-  if (is_probe_in_flight_) {
-    if (receive_available(sockets_.delivery_probe.get(), Protocol::Udp).data.empty()) {
-      return std::nullopt;
-    }
-    is_probe_in_flight_ = false;
+  std::uint64_t total_unread_bytes = 0;
+  for (ReplayConnection& connection : connections_) {
+    const auto unread_bytes = connection.count_unread_bytes();
+    if (!unread_bytes) return std::nullopt;
+    total_unread_bytes += *unread_bytes;
   }
-  const auto server = query_server_socket(sockets_.diagnostics.get(), sockets_.client.get(),
-                                          server_, spec_.protocol);
-  const bool is_undelivered =
-      !unsent_data_.empty() || is_half_close_unsent_ ||
-      (server && (server->is_in_handshake || server->received_bytes < sent_sequence_bytes_));
-  // Input that the service leaves unread can close the window on the rest for good.
-  if (server && server->unread_bytes > 0) return {{InputProgress::Unread, server->unread_bytes}};
-  const bool is_reply_undelivered =
-      server && (server->unsent_bytes > 0 ||
-                 (server->has_unacknowledged_segment && server->sent_bytes > reply_bytes_));
-  if (is_undelivered || is_reply_undelivered) return std::nullopt;
+  if (total_unread_bytes > 0) return {{InputProgress::Unread, total_unread_bytes}};
   const bool is_answered = is_step_answered_ && has_next_step();
   return {{is_answered ? InputProgress::Answered : InputProgress::Unanswered}};
-}
-
-pollfd InputFeeder::get_poll_entry() const {
-  const bool has_unsent = !unsent_data_.empty() || is_half_close_unsent_;
-  const auto events =
-      static_cast<short>((has_reply_stream_ended_ ? 0 : POLLIN) | (has_unsent ? POLLOUT : 0));
-  return {events == 0 ? -1 : sockets_.client.get(), events, 0};
 }
 
 }  // namespace tocsin

@@ -56,6 +56,8 @@ class Replay final : public InputSource {
         (outcome_->end != ReplayEnd::Completed || unread_bytes_ > 0)) {
       checkpoint->invalidate();
     }
+    TOCSIN_RETURN_IF_ERROR(feeder_.get_status());
+    outcome_->ambiguous_match_count = feeder_.get_ambiguous_match_count();
     outcome_->sent_script = feeder_.take_sent_script();
     outcome_->replies = feeder_.take_replies();
     outcome_->sent_message_count = feeder_.get_sent_message_count();

@@ -1,8 +1,19 @@
 #include "sandbox/linux/spec/replica_spec.h"
 
 #include "sandbox/linux/spec/spec_builder.h"
+#include "sandbox/linux/spec/tls_substitution.h"
 
 namespace tocsin {
+
+std::vector<PrivateListener> list_replica_listeners(const ReplicaSpec& spec) {
+  std::vector<PrivateListener> listeners = {
+      {spec.protocol, spec.port, spec.settings.tls.has_value()}};
+  for (PrivateListener listener : spec.settings.extra_listeners) {
+    if (listener.port == 0) listener.port = spec.port;
+    listeners.push_back(listener);
+  }
+  return listeners;
+}
 
 std::vector<std::string> substitute_port(std::vector<std::string> arguments, std::uint16_t port) {
   constexpr std::string_view kPlaceholder = "{port}";
@@ -36,7 +47,7 @@ Result<ReplicaSpec> add_command_files(const ReplicaSpec& spec,
       builder.add_runtime_directory(library / "file");
     }
   }
-  return builder.get_spec();
+  return substitute_tls_files(builder.get_spec());
 }
 
 }  // namespace tocsin

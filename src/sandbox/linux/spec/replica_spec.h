@@ -65,6 +65,9 @@ struct ReplicaSpec {
   ReplicaSettings settings;
 };
 
+// By listener index. No port is 0.
+[[nodiscard]] std::vector<PrivateListener> list_replica_listeners(const ReplicaSpec& spec);
+
 // Returns `arguments` with every "{port}" replaced.
 [[nodiscard]] std::vector<std::string> substitute_port(std::vector<std::string> arguments,
                                                        std::uint16_t port);

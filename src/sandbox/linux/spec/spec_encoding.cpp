@@ -82,6 +82,8 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
   if (settings.tls) {
     message.set_tls_certificate(settings.tls->certificate);
     message.set_tls_key(settings.tls->key);
+    message.set_replica_certificate(settings.tls->replica_certificate);
+    message.set_replica_key(settings.tls->replica_key);
   }
   for (const PrivateListener& listener : settings.extra_listeners) {
     sandbox_wire::PrivateListener& entry = *message.add_extra_listeners();
@@ -110,7 +112,10 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
     settings.backend_stubs.push_back({endpoint, stub.greeting(), stub.reply()});
   }
   decode_strings(message.login(), settings.login);
-  if (!message.tls_key().empty()) settings.tls = {message.tls_certificate(), message.tls_key()};
+  if (!message.tls_key().empty()) {
+    settings.tls = {message.tls_certificate(), message.tls_key(), message.replica_certificate(),
+                    message.replica_key()};
+  }
   for (const sandbox_wire::PrivateListener& entry : message.extra_listeners()) {
     settings.extra_listeners.push_back({entry.is_udp() ? Protocol::Udp : Protocol::Tcp,
                                         static_cast<std::uint16_t>(entry.port()),

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <poll.h>
+
+#include <optional>
+
+#include "sandbox/linux/confinement/sandbox_init.h"
+#include "tls/stream.h"
+
+namespace tocsin {
+
+// The client's end of one connection or UDP flow to a replica. It never blocks.
+class ReplayConnection {
+ public:
+  // `socket` is connected or connecting to `server`. It and `sockets` must outlive
+  // this object. The preamble precedes a stream, or each datagram.
+  ReplayConnection(const ReplayDescriptors& sockets, int socket, Endpoint server,
+                   const PrivateListener& listener, Bytes preamble);
+
+  void send_message(ByteView message);
+  // TCP only: sends FIN after the messages.
+  void end_output();
+  // Continues to send, and appends what the service has sent. Returns true if any data moved.
+  bool transfer_data(Bytes& reply);
+
+  // Returns std::nullopt while data is on its way between the two sockets.
+  [[nodiscard]] std::optional<std::uint64_t> count_unread_bytes();
+  [[nodiscard]] pollfd get_poll_entry() const;
+  [[nodiscard]] Protocol get_protocol() const { return listener_.protocol; }
+  [[nodiscard]] bool is_reset() const { return is_reset_; }
+
+ private:
+  bool send_stream_data();
+
+  const ReplayDescriptors& sockets_;
+  int socket_;
+  Endpoint server_;
+  PrivateListener listener_;
+  Bytes preamble_;
+  std::optional<tls::Stream> tls_;
+
+  Bytes unsent_data_;
+  std::uint64_t sent_sequence_bytes_ = 0;  // FIN counts as one byte.
+  std::uint64_t received_bytes_ = 0;
+  bool is_half_close_unsent_ = false;
+  bool is_probe_in_flight_ = false;
+  bool is_reset_ = false;
+  bool has_reply_stream_ended_ = false;
+};
+
+}  // namespace tocsin

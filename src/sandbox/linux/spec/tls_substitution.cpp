@@ -1,0 +1,50 @@
+#include "sandbox/linux/spec/tls_substitution.h"
+
+#include "sandbox/linux/spec/spec_builder.h"
+
+namespace tocsin {
+namespace {
+
+// Returns the base64 text of the private key in a PEM file, or an empty string.
+Bytes read_key_text(const Path& path) {
+  constexpr ByteView kEndOfHeader = "PRIVATE KEY-----";
+  const Bytes content = read_file(path, kMaxTlsFileBytes).value_or("");
+  const std::size_t header_offset = content.find(kEndOfHeader);
+  if (header_offset == Bytes::npos) return {};
+  const std::size_t begin = header_offset + kEndOfHeader.size();
+  return content.substr(begin, content.find("-----", begin) - begin);
+}
+
+void replace_content(ReplicaFile& file, const Bytes& content) {
+  if (file.role != FileRole::Seed) file.role = FileRole::Support;
+  file.descriptor = nullptr;
+  file.content = content;
+}
+
+}  // namespace
+
+ReplicaSpec substitute_tls_files(ReplicaSpec spec) {
+  if (!spec.settings.tls) return spec;
+  const TlsFiles files = *spec.settings.tls;
+  ReplicaSpecBuilder builder(std::move(spec));
+  // This records their modes. Files that the caller cannot read are substituted all the same.
+  for (const std::string& path : {files.certificate, files.key}) {
+    std::ignore = builder.add_file(path, FileRole::Support);
+  }
+  const Path certificate_path = builder.add_symlinks(files.certificate);
+  const Path key_path = builder.add_symlinks(files.key);
+  spec = builder.get_spec();
+
+  // Some services read both from one file.
+  const Bytes pair = files.replica_key + files.replica_certificate;
+  replace_content(spec.files[certificate_path], files.replica_certificate);
+  replace_content(spec.files[key_path], key_path == certificate_path ? pair : files.replica_key);
+  const Bytes key_text = read_key_text(key_path);
+  for (auto& [path, file] : spec.files) {
+    if (!key_text.empty() && file.content.find(key_text) != Bytes::npos)
+      replace_content(file, pair);
+  }
+  return spec;
+}
+
+}  // namespace tocsin

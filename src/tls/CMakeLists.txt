@@ -1,0 +1,1 @@
+tocsin_add_library(tls DEPENDS tocsin_common OpenSSL::SSL)

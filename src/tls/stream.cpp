@@ -1,0 +1,228 @@
+#include "tls/stream.h"
+
+#include <openssl/buffer.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+
+namespace tocsin::tls {
+namespace {
+
+constexpr std::size_t kMaxIdleBufferBytes = 8192;
+
+using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+
+Bio open_text(ByteView text) {
+  return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free};
+}
+
+// OpenSSL would otherwise prompt on the terminal.
+int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*argument*/) {
+  return -1;
+}
+
+// OpenSSL has checked that `offered` is a list of length-prefixed names, and is not empty.
+int select_protocol(SSL* /*connection*/, const unsigned char** selected, unsigned char* length,
+                    const unsigned char* offered, unsigned offered_bytes, void* /*argument*/) {
+  const unsigned char* choice = offered;
+  for (const unsigned char* entry = offered; entry < offered + offered_bytes; entry += *entry + 1) {
+    if (ByteView(reinterpret_cast<const char*>(entry + 1), *entry) == "http/1.1") choice = entry;
+  }
+  *selected = choice + 1;
+  *length = *choice;
+  return SSL_TLSEXT_ERR_OK;
+}
+
+Context create_context(const SSL_METHOD* method) {
+  Context context(SSL_CTX_new(method), SSL_CTX_free);
+  if (!context) return context;
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
+  // Clients still resume with tickets, which take no memory here.
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  return context;
+}
+
+SSL_CTX* get_client_context() {
+  static const Context context = [] {
+    Context result = create_context(TLS_client_method());
+    if (result) {
+      SSL_CTX_set_cert_verify_callback(
+          result.get(), [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+    }
+    return result;
+  }();
+  return context.get();
+}
+
+Result<> use_certificate_chain(SSL_CTX* context, ByteView text) {
+  const Bio bio = open_text(text);
+  const auto read_certificate = [&] {
+    return Certificate(PEM_read_bio_X509(bio.get(), nullptr, refuse_passphrase, nullptr),
+                       X509_free);
+  };
+  Certificate certificate = read_certificate();
+  bool is_valid = certificate && SSL_CTX_use_certificate(context, certificate.get()) == 1;
+  while (is_valid && (certificate = read_certificate())) {
+    is_valid = SSL_CTX_add1_chain_cert(context, certificate.get()) == 1;
+  }
+  if (!is_valid || ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) {
+    return make_error("expected a chain of PEM certificates: {}", take_openssl_error());
+  }
+  ERR_clear_error();
+  return {};
+}
+
+// A memory BIO never shrinks, and most connections are idle.
+void release_large_buffer(BIO* bio) {
+  if (BIO_ctrl_pending(bio) != 0) return;
+  BUF_MEM* buffer = nullptr;
+  BIO_get_mem_ptr(bio, &buffer);
+  if (buffer->max <= kMaxIdleBufferBytes) return;
+  if (BUF_MEM* empty_buffer = BUF_MEM_new()) BIO_set_mem_buf(bio, empty_buffer, BIO_CLOSE);
+}
+
+}  // namespace
+
+Result<Context> create_server_context(const Identity& identity) {
+  ERR_clear_error();
+  Context context = create_context(TLS_server_method());
+  if (!context) return make_error("cannot configure TLS: {}", take_openssl_error());
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_alpn_select_cb(context.get(), select_protocol, nullptr);
+  TOCSIN_RETURN_IF_ERROR(use_certificate_chain(context.get(), identity.certificate));
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      PEM_read_bio_PrivateKey(open_text(identity.key).get(), nullptr, refuse_passphrase, nullptr),
+      EVP_PKEY_free);
+  if (!key) return make_error("expected an unencrypted PEM key: {}", take_openssl_error());
+  if (SSL_CTX_use_PrivateKey(context.get(), key.get()) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return make_error("the key does not belong to the certificate: {}", take_openssl_error());
+  }
+  return context;
+}
+
+ClientRequest infer_client_request(ByteView first_message) {
+  return {.application_protocol = first_message.starts_with("PRI * HTTP/2.0") ? "h2" : ""};
+}
+
+Stream::Stream(SSL_CTX* context) : connection_(SSL_new(context), SSL_free) {
+  Bio input(BIO_new(BIO_s_mem()), BIO_free);
+  Bio output(BIO_new(BIO_s_mem()), BIO_free);
+  if (connection_ && input && output) {
+    SSL_set_bio(connection_.get(), input.release(), output.release());
+  } else {
+    connection_.reset();
+    error_ = take_openssl_error();
+  }
+}
+
+Stream Stream::accept(const Context& context) {
+  Stream stream(context.get());
+  if (stream.connection_) SSL_set_accept_state(stream.connection_.get());
+  return stream;
+}
+
+Stream Stream::connect(const ClientRequest& request) {
+  Stream stream(get_client_context());
+  SSL* const connection = stream.connection_.get();
+  if (connection == nullptr) return stream;
+  if (!request.server_name.empty())
+    SSL_set_tlsext_host_name(connection, request.server_name.c_str());
+  if (const Bytes& name = request.application_protocol; !name.empty()) {
+    const Bytes list = static_cast<char>(name.size()) + name;
+    SSL_set_alpn_protos(connection, reinterpret_cast<const unsigned char*>(list.data()),
+                        list.size());
+  }
+  SSL_set_connect_state(connection);
+  stream.advance_handshake();
+  return stream;
+}
+
+void Stream::add_ciphertext(ByteView ciphertext) {
+  if (!error_.empty() || has_received_close_notify_ || ciphertext.empty()) return;
+  if (BIO_write_ex(SSL_get_rbio(connection_.get()), ciphertext.data(), ciphertext.size(),
+                   nullptr) != 1) {
+    error_ = take_openssl_error();
+  }
+}
+
+std::size_t Stream::read_plaintext(std::span<char> buffer) {
+  advance_handshake();
+  if (!is_established_ || !error_.empty()) return 0;
+  std::size_t total_bytes = 0;
+  for (std::size_t length = 0; total_bytes < buffer.size(); total_bytes += length) {
+    if (SSL_read_ex(connection_.get(), &buffer[total_bytes], buffer.size() - total_bytes,
+                    &length) != 1) {
+      handle_failed_call(0);
+      break;
+    }
+  }
+  release_large_buffer(SSL_get_rbio(connection_.get()));
+  return total_bytes;
+}
+
+Bytes Stream::decrypt(ByteView ciphertext) {
+  add_ciphertext(ciphertext);
+  Bytes plaintext;
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> buffer;
+  for (std::size_t length = buffer.size(); length == buffer.size();) {
+    length = read_plaintext(buffer);
+    plaintext.append(buffer.data(), length);
+  }
+  return plaintext;
+}
+
+void Stream::write_plaintext(ByteView plaintext) {
+  if (!error_.empty() || plaintext.empty()) return;
+  if (!is_established_) {
+    unsent_plaintext_ += plaintext;
+  } else if (std::size_t length = 0;
+             SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &length) != 1) {
+    error_ = take_openssl_error();
+  }
+}
+
+void Stream::end_output() {
+  if (is_established_ && error_.empty() && SSL_shutdown(connection_.get()) < 0) ERR_clear_error();
+}
+
+Bytes Stream::take_ciphertext() {
+  if (!connection_) return {};
+  BIO* const output = SSL_get_wbio(connection_.get());
+  Bytes ciphertext(BIO_ctrl_pending(output), '\0');
+  if (ciphertext.empty()) return ciphertext;
+  BIO_read(output, ciphertext.data(), static_cast<int>(ciphertext.size()));
+  release_large_buffer(output);
+  return ciphertext;
+}
+
+ClientRequest Stream::get_client_request() const {
+  const char* name = SSL_get_servername(connection_.get(), TLSEXT_NAMETYPE_host_name);
+  const unsigned char* protocol = nullptr;
+  unsigned length = 0;
+  SSL_get0_alpn_selected(connection_.get(), &protocol, &length);
+  return {name == nullptr ? "" : name, Bytes(protocol, protocol + length)};
+}
+
+void Stream::advance_handshake() {
+  if (is_established_ || !error_.empty()) return;
+  ERR_clear_error();  // SSL_get_error would take an earlier error for this stream's.
+  if (const int result = SSL_do_handshake(connection_.get()); result != 1) {
+    return handle_failed_call(result);
+  }
+  is_established_ = true;
+  write_plaintext(std::exchange(unsent_plaintext_, {}));
+}
+
+void Stream::handle_failed_call(int result) {
+  const int code = SSL_get_error(connection_.get(), result);
+  if (code == SSL_ERROR_ZERO_RETURN) {
+    has_received_close_notify_ = true;
+  } else if (code != SSL_ERROR_WANT_READ) {
+    error_ = take_openssl_error();
+  }
+}
+
+}  // namespace tocsin::tls

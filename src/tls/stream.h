@@ -1,0 +1,63 @@
+#pragma once
+
+#include <span>
+
+#include "tls/identity.h"
+
+// TLS between a service and its clients, without I/O. Peer links use src/transport.
+namespace tocsin::tls {
+
+// Copies share the context. A stream keeps its context alive.
+using Context = std::shared_ptr<SSL_CTX>;
+
+// Accepts TLS 1.2 and later, and requests no client certificate. Of the application protocols that
+// a client offers it selects HTTP/1.1, whose text the guard can frame and bind, or else the first.
+[[nodiscard]] Result<Context> create_server_context(const Identity& identity);
+
+// What a client asks for. Empty members are not sent.
+struct ClientRequest {
+  std::string server_name;
+  Bytes application_protocol;
+};
+
+// The request of a client whose first plain text is first_message.
+[[nodiscard]] ClientRequest infer_client_request(ByteView first_message);
+
+// One end of a connection. After each call, send what take_ciphertext returns. Not thread-safe.
+class Stream {
+ public:
+  [[nodiscard]] static Stream accept(const Context& context);
+  // Does not authenticate the server, so it is only for private ports of this host.
+  [[nodiscard]] static Stream connect(const ClientRequest& request);
+
+  void add_ciphertext(ByteView ciphertext);
+  // Advances the handshake and decrypts. More may be available only if the buffer was filled.
+  [[nodiscard]] std::size_t read_plaintext(std::span<char> buffer);
+  // add_ciphertext, and then all the plain text that is available.
+  [[nodiscard]] Bytes decrypt(ByteView ciphertext);
+  // Plain text waits for the end of the handshake.
+  void write_plaintext(ByteView plaintext);
+  // Sends close_notify, if the handshake is complete. Input can still be read.
+  void end_output();
+  [[nodiscard]] Bytes take_ciphertext();
+
+  [[nodiscard]] bool is_established() const { return is_established_; }
+  [[nodiscard]] bool has_received_close_notify() const { return has_received_close_notify_; }
+  // Not empty once the stream has failed. It then transfers no more plain text.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
+  // For an established stream from accept().
+  [[nodiscard]] ClientRequest get_client_request() const;
+
+ private:
+  explicit Stream(SSL_CTX* context);
+  void advance_handshake();
+  void handle_failed_call(int result);
+
+  std::unique_ptr<SSL, void (*)(SSL*)> connection_;
+  Bytes unsent_plaintext_;
+  std::string error_;
+  bool is_established_ = false;
+  bool has_received_close_notify_ = false;
+};
+
+}  // namespace tocsin::tls
