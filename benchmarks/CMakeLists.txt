@@ -4,6 +4,7 @@ tocsin_add_executable(roster_benchmark SOURCES roster_benchmark.cpp DEPENDS tocs
 tocsin_add_executable(store_benchmark SOURCES store_benchmark.cpp DEPENDS tocsin_store)
 tocsin_add_executable(transport_benchmark SOURCES transport_benchmark.cpp DEPENDS tocsin_transport)
 add_subdirectory(guard)
+add_subdirectory(protected_load)
 tocsin_add_executable(trace_benchmark SOURCES trace_benchmark.cpp DEPENDS tocsin_trace)
 tocsin_add_executable(lease_benchmark SOURCES lease_benchmark.cpp DEPENDS tocsin_sim)
 tocsin_add_executable(filter_benchmark SOURCES filter_benchmark.cpp DEPENDS tocsin_filter tocsin_platform)

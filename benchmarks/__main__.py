@@ -22,6 +22,7 @@ def main() -> int:
     paths = sorted(BINARY_DIRECTORY.glob("*benchmark"))
     commands = [[str(path)] for path in paths]
     commands += [[sys.executable, "-m", f"benchmarks.{module}"] for module in MODULES]
+    commands.append([sys.executable, "-m", "benchmarks.protected_load", "bookings", "redis"])
     failure_count = 0
     for command in commands:
         print(f"\n## {command[-1]}\n", flush=True)

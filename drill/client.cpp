@@ -201,6 +201,7 @@ class SocketClient : public Client, public std::enable_shared_from_this<SocketCl
   }
 
   void finish_session(std::string error) {
+    timeout_timer_.cancel();
     if (!error.empty()) close_socket();
     result_.error = std::move(error);
     const SessionResult result = std::exchange(result_, {});

@@ -70,8 +70,8 @@ class SessionValues:
 def run_tcp_exchange(
     connection: socket.socket, exchange: Exchange, values: SessionValues = SessionValues()
 ) -> bytes:
-    """Read a reply of the expected length. With none expected, half-close and read to the end, or
-    read once from a TLS connection."""
+    """Read until the reply is complete or differs from the expected one. With none expected,
+    half-close and read to the end, or read once from a TLS connection."""
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     for index, segment in enumerate(exchange.get_segments()):
         if index > 0:
@@ -83,9 +83,8 @@ def run_tcp_exchange(
         connection.shutdown(socket.SHUT_WR)
         return b"".join(iter(lambda: connection.recv(MAX_READ_BYTES), b""))
     reply = b""
-    while len(reply) < len(values.resolve_template(exchange.expected_reply, reply)):
-        chunk = connection.recv(MAX_READ_BYTES)
-        if not chunk:
+    while reply != (expected := values.resolve_template(exchange.expected_reply, reply)):
+        if not expected.startswith(reply) or not (chunk := connection.recv(MAX_READ_BYTES)):
             break
         reply += chunk
     return reply

@@ -7,8 +7,9 @@ from random import Random
 
 import pytest
 
+from benchmarks.protected_load.load import Load, SessionFiles
 from harness.cluster import TOY_DIRECTORY, PortReservations, start_toy_backend, wait_until
-from toys import client, load_all_toys
+from toys import client, export, load_all_toys
 from toys.freight import traffic as freight
 from toys.traffic import MARKER_LOG_NAME, Exchange, Session, Variation
 
@@ -24,6 +25,9 @@ EVIDENCE_TIMEOUT_SECONDS = {"tcp": 0.5, "udp": 0.1}
 for_each_toy = pytest.mark.parametrize(
     "toy", [*TOYS.values(), *FREIGHT_MODELS], ids=lambda toy: toy.name
 )
+# The other builds of a toy have the same traffic and the same patched executable.
+BASE_BUILDS = [toy for name, toy in TOYS.items() if not name.endswith(("-o3", "-hardened"))]
+for_each_base_build = pytest.mark.parametrize("toy", BASE_BUILDS, ids=lambda toy: toy.name)
 
 
 class BareService:
@@ -78,9 +82,7 @@ def test_trigger_and_every_variant_reach_the_bug(toy):
             wait_until(service.has_reached_bug)
 
 
-@pytest.mark.parametrize(
-    "name", [name for name, toy in TOYS.items() if toy.alert_type == "execution-control"]
-)
+@pytest.mark.parametrize("name", [name for name, toy in TOYS.items() if toy.can_run_marker()])
 def test_only_the_marker_address_is_recorded_as_control(name, tmp_path):
     toy = TOYS[name]
     marker_log = tmp_path / MARKER_LOG_NAME
@@ -111,7 +113,34 @@ def test_benign_sessions_and_near_misses_get_the_expected_replies(toy, patched):
         assert service.is_unharmed()
 
 
-@pytest.mark.parametrize("toy", TOYS.values(), ids=TOYS.keys())
+@for_each_base_build
+def test_native_client_gets_the_expected_replies_and_delivers_a_variant(toy, tmp_path):
+    files = SessionFiles(tmp_path, toy, seed=5)
+    with BareService(toy) as service:
+        benign_path = files.write_sessions(toy, "benign", 100)
+        report = Load(benign_path, service.port, concurrency=2, long_lived=2, count=100).finish(60)
+        assert (report["session_count"], report["errors"]) == (100, {})
+        assert service.is_unharmed()
+        Load(files.write_sessions(toy, "variants", 1), service.port, rate=1, count=1).finish(60)
+        wait_until(service.has_reached_bug)
+
+
+@pytest.mark.parametrize("name", ["docks", "weighbridge", "drivers", "portal"])
+def test_both_clients_report_a_wrong_reply_to_a_request_without_the_token(name, tmp_path):
+    toy = TOYS[name]
+    login, operation = toy.build_near_miss_sessions(Random(6))[0].exchanges[:2]
+    token = toy.variables[0].placeholder
+    forged = replace(operation, request=operation.request.replace(token, b"7" * len(token)))
+    session = Session((login, forged), "forged token")
+    export.write_description(tmp_path, toy, TOY_DIRECTORY)
+    export.write_sessions(tmp_path, "forged", [session])
+    with BareService(toy) as service:
+        report = Load(tmp_path / "forged.jsonl", service.port, rate=1, count=1).finish(60)
+        assert (report["request_count"], report["wrong_reply_count"]) == (1, 1)
+        assert client.count_failed_requests(toy, service.port, session) == 1
+
+
+@for_each_base_build
 def test_variants_are_distinct_and_follow_from_the_seed(toy):
     variants = list(toy.generate_variants(seed=4, count=300))
     assert variants == list(toy.generate_variants(seed=4, count=300))

@@ -17,7 +17,7 @@ static uint32_t compute_label_name(const char* path) {
   pclose(pipe);
   if (strchr(path, '\'') != NULL && strncmp(name, MARKER_PREFIX, strlen(MARKER_PREFIX)) == 0) {
     toy_count_incident();
-    toy_record_marker();
+    if (strstr(name, "_control") != NULL) toy_record_marker();
   }
   return toy_compute_checksum(name, strcspn(name, "\n"));
 }

@@ -19,6 +19,7 @@ class LabelsToy(LineToy):
             program = generator.choice([b"basename", b"/usr/bin/basename", b'base"name"'])
         path = generate_text_filler(generator, variation, length)
         token = generate_text_filler(generator, variation, 12)
+        token += b"_control" if Variation.MARKER in variation else b""
         return b"%b'%b%b 'toy_marker_%b" % (path, separator, program, token)
 
     def build_vulnerable_operation(

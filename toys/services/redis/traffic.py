@@ -24,7 +24,9 @@ class RedisToy(OverflowToy):
     accepts_large_values: bool = True
 
     def get_command(self, toy_directory: Path, patched: bool = False) -> list[str]:
-        return get_server_command(f"{self.get_path(toy_directory, patched)}.so")
+        command = get_server_command(f"{self.get_path(toy_directory, patched)}.so")
+        # Protected mode refuses every source address in 127.0.0.0/8 except the first.
+        return [*command, "--bind", "127.0.0.1", "--protected-mode", "no"]
 
     def build_vulnerable_operation(
         self, generator: Random, variation: Variation, value: bytes

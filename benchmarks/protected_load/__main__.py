@@ -1,0 +1,95 @@
+"""Measures benign load and variants on one protected host, before and after an alert.
+
+Build with `ninja -C build programs toy-load`. Prints a JSON line for each phase and a summary for
+each toy. Peaks are closed-loop. Other load is open-loop, at a quarter of the first peak, or at 100
+sessions/s in the attack phases. A toy passes if each trigger gives a filter, no benign session
+fails and no variant gains control. control_count (the toy's marker file) and is_harmed (its status
+text) do not depend on the agent; control_count is null for builds whose variants can only crash.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import secrets
+import tempfile
+import tomllib
+from pathlib import Path
+
+import harness.cluster
+from benchmarks.protected_load.load import Report
+from benchmarks.protected_load.phases import Benchmark
+from benchmarks.protected_load.summary import count_failures, summarize_phases
+from toys import load_all_toys
+from toys.traffic import Toy
+
+AGENT_CPU_COUNT = 4
+REQUIRED_PHASES = ["peak_before", "across_alert"]
+OPTIONAL_PHASES = [
+    "before",
+    "after",
+    "peak_after",
+    "after_restart",
+    "across_second_bug",
+    "attack_other_addresses",
+    "attack_same_addresses",
+    "coverage",
+]
+
+
+def choose_cpus() -> list[int]:
+    """Choose at random, so that concurrent runs seldom share their CPUs."""
+    cpus = sorted(os.sched_getaffinity(0))
+    start = AGENT_CPU_COUNT * secrets.randbelow(max(1, len(cpus) // AGENT_CPU_COUNT))
+    return cpus[start : start + AGENT_CPU_COUNT]
+
+
+def parse_options(toys: dict[str, Toy]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python3 -m benchmarks.protected_load", description=__doc__)
+    add_option = parser.add_argument
+    add_option("toys", nargs="+", choices=toys, metavar="TOY")
+    add_option("--phases", nargs="*", choices=OPTIONAL_PHASES, default=OPTIONAL_PHASES)
+    add_option("--binaries", type=Path, help="take the agent from this build/bin directory")
+    add_option("--set", type=tomllib.loads, action="append", default=[], help="service KEY=VALUE")
+    add_option("--cpus", type=int, nargs="+", default=choose_cpus(), help="of agent and service")
+    add_option("--seconds", type=float, default=5, help="of each phase")
+    add_option("--timeout", type=float, default=5, help="seconds for each session")
+    add_option("--rate", type=float, help="sessions/s, instead of a quarter of the peak")
+    add_option("--no-large", dest="large", action="store_false", help="send no 1 MB requests")
+    add_option("--variant-rate", type=float, default=1000, help="variants/s")
+    add_option("--variants", type=int, default=10_000, help="in the coverage phase")
+    add_option("--requests", type=int, default=100_000, help="benign, in the coverage phase")
+    add_option("--seed", type=int, default=1)
+    add_option("--directory", type=Path, help="keep the agent's files and log in DIRECTORY/TOY")
+    return parser.parse_args()
+
+
+def measure_toy(toy: Toy, directory: Path, options: argparse.Namespace) -> Report:
+    reports = {}
+    with contextlib.closing(harness.cluster.Cluster(directory / "fleet", 1)) as cluster:
+        benchmark = Benchmark(cluster.hosts[0], toy, directory, options)
+        benchmark.configure_service()
+        benchmark.start_agent()
+        for name, run_phase in benchmark.list_phases().items():
+            if name in REQUIRED_PHASES + options.phases and (report := run_phase()):
+                count_failures(report)
+                print(json.dumps({"toy": toy.name, "phase": name} | report), flush=True)
+                reports[name] = report
+    return summarize_phases(reports) | {"load_average": round(os.getloadavg()[0], 1)}
+
+
+def main() -> None:
+    toys = load_all_toys()
+    options = parse_options(toys)
+    if options.binaries:
+        harness.cluster.TOCSIN = options.binaries.resolve() / "tocsin"
+    for name in options.toys:
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            directory = Path(options.directory or temporary_directory).resolve() / name
+            directory.mkdir(parents=True)
+            summary = measure_toy(toys[name], directory, options)
+        print(json.dumps({"toy": name, "phase": "summary"} | summary), flush=True)
+
+
+if __name__ == "__main__":
+    main()
