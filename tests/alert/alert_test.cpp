@@ -21,6 +21,71 @@ TEST(Alert, encodes_format_version_1) {
             "00000003636465");
 }
 
+Alert make_bound_alert() {
+  Alert alert = make_alert();
+  alert.layout = {
+      {{0, 0, true}, {1, 2}},
+      {{{1, 1, 2}, 0, {3, 0xabcd, 4, 0, ValueExtent::Digits}, ValueTransform::EncodeHex}}};
+  return alert;
+}
+
+TEST(Alert, encodes_a_layout_as_format_version_2) {
+  const Bytes encoded = encode_alert(make_bound_alert());
+  EXPECT_EQ(encode_hex(encoded),
+            "545343410201086d616e6966657374"
+            "000000000000000100000003"
+            "0000000200000002616200000003636465"
+            "00020000010001020000"
+            "0001000100000001000200000003abcd00040000010100");
+  EXPECT_EQ(decode_alert(encoded), make_bound_alert());
+}
+
+TEST(Alert, rejects_version_2_without_a_layout) {
+  Bytes encoded = encode_alert(make_alert()) + Bytes(4, '\0');
+  encoded[4] = 2;
+  EXPECT_TRUE(has_error(decode_alert(encoded), "version=2 has an empty layout"));
+}
+
+TEST(Alert, rejects_invalid_layouts) {
+  using Change = void (*)(ScriptLayout&);
+  const std::vector<std::pair<Change, const char*>> cases = {
+      {[](auto& layout) { layout.routes.pop_back(); }, "route_count=1"},
+      {[](auto& layout) { layout.routes[1].connection_index = 4; }, "connection_index=4"},
+      {[](auto& layout) { layout.routes[1].connection_index = 2; }, "not canonical"},
+      {[](auto& layout) { layout.routes[1].connection_index = 0; }, "not canonical"},
+      {[](auto& layout) { layout.routes[1].listener_index = 8; }, "listener_index=8"},
+      {[](auto& layout) { layout.routes[0].login_number = 1; }, "login_number=1"},
+      {[](auto& layout) { layout.bindings[0].target.length = 3; }, "outside its message"},
+      {[](auto& layout) { layout.bindings[0].target.offset = UINT32_MAX; }, "outside its message"},
+      {[](auto& layout) { layout.bindings.resize(2, layout.bindings[0]); }, "out of order"},
+      {[](auto& layout) { layout.bindings.resize(1025); }, "binding_count=1025"},
+      {[](auto& layout) { layout.bindings[0].source_message_index = 1; }, "invalid source"},
+      {[](auto& layout) { layout.bindings[0].source = {.length = 4097}; }, "invalid source"},
+      {[](auto& layout) { layout.bindings[0].transform = ValueTransform{11}; }, "invalid source"}};
+  for (const auto& [change_layout, expected_error] : cases) {
+    Alert alert = make_bound_alert();
+    change_layout(alert.layout);
+    EXPECT_TRUE(has_error(decode_alert(encode_alert(alert)), expected_error));
+  }
+}
+
+TEST(ReplayScript, becomes_plain_when_the_other_connection_is_dropped) {
+  ReplayScript script = to_script(make_bound_alert());
+  script.layout.routes[1].listener_index = 0;
+  EXPECT_EQ(select_messages(script, {false, true}), ReplayScript{{"cde"}});
+}
+
+TEST(ReplayScript, keeps_bindings_and_closes_when_messages_change) {
+  const ValueLocator source{.length = 2};
+  ReplayScript script{{"a", "b", "c", "xxID"},
+                      {{{}, {}, {0, 0, true}, {1}}, {{{3, 2, 2}, 1, source}}}};
+  script = select_messages(script, {false, true, false, true});
+  replace_bytes(script, 1, 0, 2, "y");
+  EXPECT_EQ(script, (ReplayScript{{"b", "yID"}, {{{0, 0, true}, {1}}, {{{1, 1, 2}, 0, source}}}}));
+  replace_bytes(script, 1, 2, 1, "z");
+  EXPECT_FALSE(is_bound(script.layout, 1, 0, 3));
+}
+
 TEST(Alert, rejects_every_truncation_and_trailing_bytes) {
   const Bytes encoded = encode_alert(make_alert());
   for (std::size_t length = 0; length < encoded.size(); ++length) {

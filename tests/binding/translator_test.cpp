@@ -1,0 +1,73 @@
+#include "binding/translator.h"
+
+#include <gtest/gtest.h>
+
+#include "common/digest.h"
+
+namespace tocsin::binding {
+namespace {
+
+using namespace std::string_literals;
+
+Bytes make_token(std::uint64_t number) { return compute_sha256(std::to_string(number)).to_hex(); }
+
+TEST(Translator, request_ids_do_not_displace_a_cookie) {
+  Translator translator(std::size_t{64} << 10);
+  translator.add_replies({1, 1}, "sid=" + make_token(0), "sid=" + make_token(1));
+  for (std::uint64_t number = 2; number < 10000; number += 2) {
+    translator.add_replies({2, 2}, "id=" + make_token(number), "id=" + make_token(number + 1));
+  }
+  EXPECT_EQ(translator.translate_request({3, 3}, make_token(0)), make_token(1));
+  EXPECT_EQ(translator.translate_request({2, 2}, make_token(9998)), make_token(9999));
+  EXPECT_EQ(translator.translate_request({2, 2}, make_token(2)), std::nullopt);
+}
+
+TEST(Translator, keeps_a_cookie_that_is_in_use) {
+  Translator translator(std::size_t{64} << 10);
+  for (std::uint64_t number = 0; number < 10000; number += 2) {
+    translator.add_replies({1, 1}, "sid=" + make_token(number), "sid=" + make_token(number + 1));
+    ASSERT_EQ(translator.translate_request({1, 1}, make_token(0)), make_token(1));
+  }
+}
+
+TEST(Translator, short_value_applies_only_to_its_client) {
+  Translator translator;
+  translator.add_replies({1, 1}, "TICKET 48213\n", "TICKET 6\n");
+  EXPECT_EQ(translator.translate_request({1, 2}, "WEIGH 48213\n"), "WEIGH 6\n");
+  EXPECT_EQ(translator.translate_request({2, 3}, "WEIGH 48213\n"), std::nullopt);
+}
+
+TEST(Translator, stored_data_cannot_turn_a_short_value_into_a_long_one) {
+  Translator translator;
+  translator.add_replies({1, 1}, "VALUE container1\n", "VALUE " + Bytes(200, '7') + "\n");
+  EXPECT_EQ(translator.translate_request({2, 2}, "PUT container1\n"), std::nullopt);
+}
+
+TEST(Translator, learns_which_small_numbers_are_handles) {
+  Translator translator;
+  int divergence_count = 0;
+  for (std::uint64_t handle = 20; handle < 60; ++handle) {
+    const Scope scope{1, handle};
+    translator.add_replies(scope, fmt::format("HANDLE {}\n", handle), "HANDLE 1\n");
+    EXPECT_EQ(translator.translate_request(scope, fmt::format("COUNT {}\n", handle)), std::nullopt);
+    translator.add_replies(scope, "OK\n", "OK\n");
+    const bool is_valid =
+        translator.translate_request(scope, fmt::format("READ {}\n", handle)) == "READ 1\n";
+    translator.add_replies(scope, "OK\n", is_valid ? "OK\n" : "ERROR\n");
+    divergence_count += is_valid ? 0 : 1;
+  }
+  EXPECT_EQ(divergence_count, 1);
+}
+
+TEST(ReplyShape, differs_when_the_result_differs) {
+  EXPECT_TRUE(have_same_shape("HTTP/1.1 200 OK\r\n\r\n[1]", "HTTP/1.1 200 OK\r\n\r\n[]"));
+  EXPECT_TRUE(have_same_shape(":120\r\n", ":1\r\n"));
+  EXPECT_FALSE(have_same_shape("HTTP/1.1 200 \r\n", "HTTP/1.1 401 \r\n"));
+  EXPECT_FALSE(have_same_shape("250 done\r\n", "550 done\r\n"));
+  EXPECT_FALSE(have_same_shape(R"({"status":"accepted"})", R"({"status":"rejected"})"));
+  EXPECT_FALSE(have_same_shape("\0\4data"s, "\0\1E"s));
+  EXPECT_FALSE(have_same_shape("OK\n", ""));
+}
+
+}  // namespace
+}  // namespace tocsin::binding
