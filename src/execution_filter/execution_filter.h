@@ -74,6 +74,14 @@ enum class EnforcementMode : std::uint8_t {
   Screening,  // A hit skips the write or the call where it can, so that the process survives.
 };
 
+// How control gets from a hooked instruction to its check.
+enum class HookEntry : std::uint8_t {
+  Jump,
+  // Off: each hook then costs two context switches instead of some nanoseconds. It changes one byte
+  // for each hook, and serves for comparison and tests. See journal/execution-filters.md.
+  Breakpoint,
+};
+
 enum class HitAction : std::uint8_t { EndedProcess, FailedCall, Skipped };
 
 struct ExecutionFilterHit {

@@ -6,7 +6,7 @@
 #include <queue>
 #include <utility>
 
-#include "filter/hash.h"
+#include "common/hash.h"
 
 namespace tocsin {
 namespace {

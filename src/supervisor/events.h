@@ -21,6 +21,8 @@ struct RunningService {
   int process_id = 0;
   // Cleared once the service may run another build; see BuildFlag. May be null.
   std::shared_ptr<const SharedFlag> build_flag;
+  // False under a supervisor of version 0.3.0, which can outlive the upgrade of its agent.
+  bool accepts_filter_updates = true;
 };
 
 // A task of the live service faulted or aborted. A fault from which its handler recovers is not

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "execution_filter/execution_filter.h"
 #include "platform/files.h"
 #include "supervisor/events.h"
 #include "supervisor/settings.h"
@@ -30,6 +31,10 @@ class ServiceMonitor {
     std::function<void(const ServiceExec&)> on_exec;
     // The service ended or failed to start, or its supervisor was lost. It restarts by itself.
     std::function<void(const std::string& reason)> on_stopped;
+    // An execution filter has acted. A process that it ends is not reported through on_crash.
+    std::function<void(const ExecutionFilterHit&)> on_filter_hit;
+    // The result of get_filter_failures may have changed.
+    std::function<void()> on_filter_report;
   };
 
   // With settings.command: spawns the supervisor, and again if it dies. Destruction of the client,
@@ -45,6 +50,12 @@ class ServiceMonitor {
   // If is_forced, the service is killed at once, for example because an exploit reached it.
   virtual void restart_service(bool is_forced) = 0;
   void restart_service() { restart_service(/*is_forced=*/false); }
+
+  // Replaces the execution filters of the running service and of its later runs. Under
+  // `tocsin exec` they stay in force while the agent is away.
+  virtual void set_execution_filters(const ExecutionFilterSet& filters) = 0;
+  // Null until the service cannot run without those filters. Then: the exceptions, with reasons.
+  [[nodiscard]] virtual const std::map<BugId, std::string>* get_filter_failures() const = 0;
 };
 
 [[nodiscard]] Path get_supervisor_socket_path(const Path& socket_directory,

@@ -24,7 +24,8 @@ struct EnforcerResponse {
 // Invariant: after set_filters, no task runs an instruction before its process has the filters.
 class ExecutionFilterEnforcer {
  public:
-  [[nodiscard]] static std::unique_ptr<ExecutionFilterEnforcer> create(EnforcementMode mode);
+  [[nodiscard]] static std::unique_ptr<ExecutionFilterEnforcer> create(
+      EnforcementMode mode, HookEntry entry = HookEntry::Jump);
   virtual ~ExecutionFilterEnforcer() = default;
 
   // Replaces the filters. Code is read from the files of `build`. It interrupts task_ids, which are

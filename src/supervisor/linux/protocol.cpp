@@ -67,6 +67,7 @@ struct EventEncoder {
     *ready.mutable_spec() = encode_replica_spec(service.replica_spec, descriptors);
     ready.set_backend_address(service.backend.address);
     ready.set_backend_port(service.backend.port);
+    ready.set_accepts_filter_updates(service.accepts_filter_updates);
     ready.set_carries_build_flag(service.build_flag != nullptr);
     if (service.build_flag) descriptors.push_back(service.build_flag->get_descriptor()->get());
   }
@@ -94,6 +95,21 @@ struct EventEncoder {
 
   void operator()(const ServiceStop& stop) { message.set_stop_reason(stop.reason); }
 
+  void operator()(const FilterReport& report) {
+    message.mutable_filter_report()->set_update_id(report.update_id);
+    for (const auto& [bug_id, reason] : report.failures) {
+      wire::FilterReport::Failure& failure = *message.mutable_filter_report()->add_failures();
+      failure.set_bug_id(Bytes(bug_id.as_bytes()));
+      failure.set_reason(reason);
+    }
+  }
+
+  void operator()(const ExecutionFilterHit& hit) {
+    message.set_process_id(hit.process_id);
+    message.mutable_filter_hit()->set_bug_id(Bytes(hit.bug_id.as_bytes()));
+    message.mutable_filter_hit()->set_has_ended_process(hit.action == HitAction::EndedProcess);
+  }
+
   wire::SupervisorMessage message;
   std::vector<int> descriptors;
 };
@@ -111,7 +127,8 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
   TOCSIN_ASSIGN_OR_RETURN(
       backend, parse_endpoint(to_string(Endpoint{
                    ready.backend_address(), static_cast<std::uint16_t>(ready.backend_port())})));
-  return RunningService{build_id, std::move(spec), backend, process_id, build_flag};
+  return RunningService{build_id,   std::move(spec), backend,
+                        process_id, build_flag,      ready.accepts_filter_updates()};
 }
 
 Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash) {
@@ -126,6 +143,15 @@ Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash
   return crash;
 }
 
+Result<ServiceEvent> decode_filter_report(const wire::FilterReport& message) {
+  FilterReport report{message.update_id()};
+  for (const wire::FilterReport::Failure& failure : message.failures()) {
+    TOCSIN_ASSIGN_OR_RETURN(bug_id, BugId::from_bytes(failure.bug_id()));
+    report.failures[bug_id] = escape_bytes(failure.reason());
+  }
+  return report;
+}
+
 }  // namespace
 
 Result<> send_agent_request(int socket, const AgentRequest& request) {
@@ -135,6 +161,9 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
     encode_settings(*settings, *message.mutable_settings());
   } else if (const auto* refusal = std::get_if<SupervisorRefusal>(&request)) {
     message.set_refusal(refusal->reason);
+  } else if (const auto* update = std::get_if<FilterUpdate>(&request)) {
+    message.mutable_filter_update()->set_update_id(update->update_id);
+    message.mutable_filter_update()->set_filters(encode_execution_filter_set(update->filters));
   } else {
     message.set_restart(std::get<RestartRequest>(request).is_forced);
   }
@@ -147,6 +176,11 @@ Result<AgentRequest> receive_agent_request(int socket) {
   if (message.has_settings()) return decode_settings(message.settings());
   if (message.has_refusal()) return SupervisorRefusal{message.refusal()};
   if (message.has_restart()) return RestartRequest{message.restart()};
+  if (message.has_filter_update()) {
+    TOCSIN_ASSIGN_OR_RETURN(filters,
+                            decode_execution_filter_set(message.filter_update().filters()));
+    return FilterUpdate{message.filter_update().update_id(), std::move(filters)};
+  }
   return make_error("the agent's message has no known body");
 }
 
@@ -169,6 +203,13 @@ Result<ServiceEvent> decode_service_event(DescriptorMessage received) {
   }
   if (message.has_crash()) return decode_crash(message.crash(), {time, message.process_id()});
   if (message.has_stop_reason()) return ServiceStop{message.stop_reason()};
+  if (message.has_filter_report()) return decode_filter_report(message.filter_report());
+  if (message.has_filter_hit()) {
+    TOCSIN_ASSIGN_OR_RETURN(bug_id, BugId::from_bytes(message.filter_hit().bug_id()));
+    const bool has_ended = message.filter_hit().has_ended_process();
+    return ExecutionFilterHit{bug_id, has_ended ? HitAction::EndedProcess : HitAction::FailedCall,
+                              message.process_id()};
+  }
   if (!message.has_exec()) return make_error("the supervisor's message has no known body");
   const auto& arguments = message.exec().arguments();
   return ServiceExec{

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "execution_filter/execution_filter.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/shared_flag.h"
 #include "sandbox/linux/spec/replica_spec.h"
@@ -17,12 +18,24 @@ struct SupervisorRefusal {
 struct RestartRequest {
   bool is_forced = false;
 };
-using AgentRequest = std::variant<SupervisorSettings, SupervisorRefusal, RestartRequest>;
+// Replaces the execution filters, also for later runs of the service.
+struct FilterUpdate {
+  std::uint64_t update_id = 0;
+  ExecutionFilterSet filters;
+};
+using AgentRequest =
+    std::variant<SupervisorSettings, SupervisorRefusal, RestartRequest, FilterUpdate>;
 
 struct ServiceStop {
   std::string reason;
 };
-using ServiceEvent = std::variant<RunningService, ServiceCrash, ServiceExec, ServiceStop>;
+// The service runs no further instruction without the update's filters, except the failed ones.
+struct FilterReport {
+  std::uint64_t update_id = 0;
+  std::map<BugId, std::string> failures;
+};
+using ServiceEvent = std::variant<RunningService, ServiceCrash, ServiceExec, ServiceStop,
+                                  FilterReport, ExecutionFilterHit>;
 
 [[nodiscard]] Result<> send_agent_request(int socket, const AgentRequest& request);
 [[nodiscard]] Result<AgentRequest> receive_agent_request(int socket);

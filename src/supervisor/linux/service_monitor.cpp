@@ -12,6 +12,7 @@
 #include "platform/linux/network/replica_network.h"
 #include "platform/linux/process/child_process.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/random.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "supervisor/linux/authentication.h"
 #include "supervisor/linux/protocol.h"
@@ -68,7 +69,8 @@ class Client final : public ServiceMonitor {
         handlers_(std::make_shared<const Handlers>(std::move(handlers))),
         listener_(io_context),
         channel_(io_context),
-        retry_timer_(io_context) {}
+        retry_timer_(io_context),
+        update_timer_(io_context) {}
 
   ~Client() override {
     channel_.close();  // A spawned supervisor then stops the service.
@@ -81,6 +83,16 @@ class Client final : public ServiceMonitor {
   void restart_service(bool is_forced) override {
     if (channel_.is_open())
       std::ignore = send_agent_request(channel_.native_handle(), RestartRequest{is_forced});
+  }
+
+  void set_execution_filters(const ExecutionFilterSet& filters) override {
+    if (filter_update_ && filter_update_->filters == filters) return;
+    filter_update_ = {.filters = filters};
+    send_filter_update();
+  }
+
+  [[nodiscard]] const std::map<BugId, std::string>* get_filter_failures() const override {
+    return filter_report_ ? &filter_report_->failures : nullptr;
   }
 
   Result<> spawn_supervisor() {
@@ -152,6 +164,22 @@ class Client final : public ServiceMonitor {
     call_when_readable(channel_, &Client::receive_event);
   }
 
+  void send_filter_update() {
+    filter_report_.reset();
+    if (!filter_update_ || !accepts_filter_updates_.has_value()) return;
+    filter_update_->update_id = generate_random_uint64();
+    if (!*accepts_filter_updates_) {
+      filter_report_.emplace();
+      for (const auto& [bug_id, filter] : filter_update_->filters.filters) {
+        filter_report_->failures[bug_id] =
+            "its supervisor is of version 0.3.0; restart the service";
+      }
+    } else if (!send_agent_request(channel_.native_handle(), *filter_update_)) {
+      update_timer_.expires_after(kRetryDelay);
+      update_timer_.async_wait(bind_method(&Client::send_filter_update));
+    }
+  }
+
   void receive_event() {
     if (!wait_until_readable(channel_.native_handle(), Duration::zero())) {
       return call_when_readable(channel_, &Client::receive_event);
@@ -161,6 +189,12 @@ class Client final : public ServiceMonitor {
     if (auto* service = std::get_if<RunningService>(&*event)) {
       service->replica_spec =
           remove_private_directories(service->replica_spec, settings_.private_paths);
+      if (!std::exchange(accepts_filter_updates_, service->accepts_filter_updates).has_value())
+        send_filter_update();
+    }
+    if (const auto* report = std::get_if<FilterReport>(&*event)) {
+      if (filter_update_ && report->update_id == filter_update_->update_id)
+        filter_report_ = *report;
     }
     call_when_readable(channel_, &Client::receive_event);
     dispatch_event(*event);
@@ -169,6 +203,8 @@ class Client final : public ServiceMonitor {
   void handle_loss(const Error& error) {
     channel_.close();
     process_.reset();
+    accepts_filter_updates_.reset();
+    filter_report_.reset();
     if (!settings_.command.empty()) call_after_delay(&Client::respawn_supervisor);
     dispatch_event(ServiceStop{"the service's supervisor was lost: " + error.message});
   }
@@ -188,6 +224,9 @@ class Client final : public ServiceMonitor {
     call_handler(handlers->on_crash, std::get_if<ServiceCrash>(&event));
     call_handler(handlers->on_exec, std::get_if<ServiceExec>(&event));
     call_handler(handlers->on_stopped, stop ? &stop->reason : nullptr);
+    call_handler(handlers->on_filter_hit, std::get_if<ExecutionFilterHit>(&event));
+    if (handlers->on_filter_report && std::holds_alternative<FilterReport>(event))
+      handlers->on_filter_report();
   }
 
   const SupervisorSettings settings_;
@@ -196,6 +235,10 @@ class Client final : public ServiceMonitor {
   asio::posix::stream_descriptor listener_;
   asio::posix::stream_descriptor channel_;
   asio::steady_timer retry_timer_;
+  asio::steady_timer update_timer_;
+  std::optional<FilterUpdate> filter_update_;
+  std::optional<FilterReport> filter_report_;   // Of filter_update_, from the connected supervisor.
+  std::optional<bool> accepts_filter_updates_;  // Known once that supervisor has reported a start.
   std::optional<ChildProcess> process_;
   std::optional<std::uint32_t> service_user_id_;
   TimePoint next_warning_time_;

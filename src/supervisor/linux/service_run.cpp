@@ -27,7 +27,8 @@ constexpr int kMaxEventBatchCount = 256;
 constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
 
 bool is_input_syscall(int task_id, const Registers& registers, PrivatePort& port) {
-  constexpr std::array<std::uint64_t, 5> kNumbers = {SYS_accept, SYS_accept4, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg};
+  constexpr std::array<std::uint64_t, 5> kNumbers = {SYS_accept, SYS_accept4, SYS_recvfrom,
+                                                     SYS_recvmsg, SYS_recvmmsg};
   if (std::ranges::find(kNumbers, registers.orig_rax) == kNumbers.end()) return false;
   const FileDescriptor socket = duplicate_task_descriptor(
       task_id, read_status_number(task_id, "Tgid"), static_cast<int>(registers.rdi));
@@ -78,7 +79,9 @@ void ServiceRun::process_events() {
     const auto event = poll_task_event(0);
     has_pending_events_ = event.has_value();
     if (event) handle_event(*event);
+    if (const auto deferred = filters_.take_deferred_event()) handle_service_event(*deferred);
   }
+  filters_.report_progress();
   timeout_keeper_.expire_calls();
   if (startup_deadline_ && get_current_time() >= *startup_deadline_) {
     startup_deadline_.reset();
@@ -93,7 +96,8 @@ void ServiceRun::process_events() {
 
 Duration ServiceRun::get_poll_timeout() const {
   if (has_pending_events_ || end_) return Duration::zero();
-  return std::min(get_report_timeout(), timeout_keeper_.get_poll_timeout());
+  return std::min(
+      {get_report_timeout(), timeout_keeper_.get_poll_timeout(), filters_.get_poll_timeout()});
 }
 
 Duration ServiceRun::get_report_timeout() const {
@@ -145,6 +149,7 @@ void ServiceRun::handle_event(const TaskEvent& event) {
   // A new task's events can precede its parent's, so it may already have been reaped.
   if (event.is_task_creation() && is_unreaped_task(event.value)) task_ids_.insert(event.value);
   if (event.task_id == init_process_id_) return handle_init_event(event);
+  if (filters_.defer_event(event)) return;
   if (!early_events_) return handle_service_event(event);
   (*early_events_)[event.task_id] = event;
 }
@@ -159,6 +164,7 @@ void ServiceRun::handle_init_event(const TaskEvent& event) {
 
 void ServiceRun::handle_service_event(const TaskEvent& event) {
   task_ids_.insert(event.task_id);
+  if (filters_.handle_event(event)) return;
   if (event.kind == TaskEventKind::Signal) {
     handle_signal(event);
   } else if (event.kind == TaskEventKind::Exec) {
@@ -179,10 +185,12 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
 void ServiceRun::handle_termination(const TaskEvent& event) {
   const bool is_init = event.task_id == init_process_id_;
   if (is_init) init_process_id_ = 0;
+  filters_.handle_event(event);
   if (early_events_) early_events_->erase(event.task_id);
   if (task_ids_.erase(event.task_id) == 0 && !is_init) return;
   if (const auto crash = crash_monitor_.observe_termination(event.task_id)) report_crash(*crash);
-  const bool has_faulted = crash_monitor_.remove_process(event.task_id);
+  const bool has_hit_filter = filters_.remove_process(event.task_id);
+  const bool has_faulted = crash_monitor_.remove_process(event.task_id) || has_hit_filter;
   exec_calls_by_task_.erase(event.task_id);
   const int exit_status = get_exit_status(event);
   const bool is_main = event.task_id == main_process_id_;
@@ -272,8 +280,7 @@ void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   if (!is_ready_ && recorder_.is_complete()) return report_build();  // listen has returned.
   if (is_syscall_entry(registers)) {
     // The start must end before any input is read, or a client could influence the build.
-    if (!is_ready_ && port_.is_listening() &&
-        is_input_syscall(task_id, registers, port_)) {
+    if (!is_ready_ && port_.is_listening() && is_input_syscall(task_id, registers, port_)) {
       report_build();
     }
   } else if (!is_ready_) {
@@ -292,6 +299,7 @@ void ServiceRun::report_build() {
   build_report_time_.reset();
   recorder_.mark_complete();
   ReplicaSpec spec = recorder_.get_spec();
+  filters_.set_build(spec);
   const BuildId build_id = hasher_.compute_build_id(spec);
   report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), main_process_id_,
                                build_flag_.set_build(build_id)});

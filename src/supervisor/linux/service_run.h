@@ -11,6 +11,7 @@
 #include "supervisor/linux/build_identity.h"
 #include "supervisor/linux/build_recorder.h"
 #include "supervisor/linux/crash_monitor.h"
+#include "supervisor/linux/live_filters.h"
 #include "supervisor/linux/protocol.h"
 #include "supervisor/linux/service_launcher.h"
 #include "supervisor/linux/timeout_keeper.h"
@@ -44,6 +45,7 @@ class ServiceRun {
   // The longest time that may pass before the next process_events if no SIGCHLD arrives.
   [[nodiscard]] Duration get_poll_timeout() const;
   void apply_settings(const ReplicaSettings& settings);
+  void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
   // Signals the processes whose parent is not part of the service.
   void forward_signal(int signal_number) const;
   // Sends SIGTERM to those processes, and to each one that loses its parent from now on, because a
@@ -89,6 +91,7 @@ class ServiceRun {
   EventSink report_event_;
   CrashMonitor crash_monitor_;
   TimeoutKeeper timeout_keeper_;
+  LiveFilters filters_{task_ids_, report_event_};
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.
   bool is_ready_ = false;

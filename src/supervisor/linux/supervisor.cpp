@@ -133,6 +133,12 @@ class Supervisor {
     stop_service();
   }
 
+  void handle_request(FilterUpdate& update) {
+    filter_update_ = std::move(update);
+    if (run_) return run_->set_filters(filter_update_);
+    link_.report_event(FilterReport{filter_update_.update_id});
+  }
+
   void handle_end(ServiceEnd end) {
     if (run_) previous_recorder_ = run_->get_recorder();
     run_.reset();
@@ -206,6 +212,7 @@ class Supervisor {
                  PrivatePort(settings.protocol, endpoint, settings.replica.extra_listeners),
                  std::move(recorder), hasher_, build_flag_,
                  [this](const ServiceEvent& event) { link_.report_event(event); });
+    run_->set_filters(filter_update_);
     return {};
   }
 
@@ -219,6 +226,7 @@ class Supervisor {
   bool is_isolated_ = true;  // A service with a user of its own is kept apart by file permissions.
   FileDescriptor lock_;
   std::array<FileDescriptor, 2> port_reservations_;  // TCP and UDP.
+  FilterUpdate filter_update_;
   BuildHasher hasher_;
   BuildFlag build_flag_;
   std::optional<BuildRecorder> previous_recorder_;

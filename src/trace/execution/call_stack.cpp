@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "filter/hash.h"
+#include "common/hash.h"
 
 namespace tocsin {
 namespace {

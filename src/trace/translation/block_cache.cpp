@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "filter/hash.h"
+#include "common/hash.h"
 #include "trace/translation/block_compiler.h"
 
 namespace tocsin {

@@ -36,6 +36,13 @@ std::uint64_t parse_number(std::string_view text, int base) {
   return value;
 }
 
+// Fields are numbered as in proc(5). The second is the name, which may contain spaces.
+std::uint64_t parse_stat_field(std::string_view text, int field_number) {
+  text.remove_prefix(std::min(text.size(), text.rfind(')')));
+  for (int number = 2; number < field_number; ++number) take_field(text);
+  return parse_number(take_field(text), 10);
+}
+
 std::string remove_deleted_suffix(std::string_view path) {
   constexpr std::string_view kSuffix = " (deleted)";
   if (path.ends_with(kSuffix)) path.remove_suffix(kSuffix.size());
@@ -87,6 +94,11 @@ char read_task_state(int task_id) {
   const std::string content = read_task_file(task_id, "stat");
   const std::size_t name_end = content.rfind(") ");  // The name may itself contain ") ".
   return name_end == std::string::npos ? 'X' : content[name_end + 2];
+}
+
+std::uint64_t read_heap_start(int task_id) {
+  constexpr int kStartBreakField = 47;
+  return parse_stat_field(read_task_file(task_id, "stat"), kStartBreakField);
 }
 
 std::optional<BlockedSyscall> read_blocked_syscall(int task_id) {

@@ -43,6 +43,8 @@ struct BlockedSyscall {
 
 // Returns the state letter of proc(5), such as 'R' or 'S', or 'X' if the task does not exist.
 [[nodiscard]] char read_task_state(int task_id);
+// Returns the initial program break, or 0.
+[[nodiscard]] std::uint64_t read_heap_start(int task_id);
 // Returns std::nullopt unless the task sleeps or is stopped inside a syscall.
 [[nodiscard]] std::optional<BlockedSyscall> read_blocked_syscall(int task_id);
 // Returns the value of a field of /proc/ID/status, such as "TracerPid".

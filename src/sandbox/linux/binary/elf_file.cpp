@@ -45,6 +45,11 @@ ByteView ElfFile::get_content(std::uint64_t file_offset, std::uint64_t length) c
   return ByteView(content, file_bytes).substr(file_offset, length);
 }
 
+ByteView ElfFile::get_section_content(std::string_view name) const {
+  const GElf_Shdr section = find_section(name).value_or(GElf_Shdr{});
+  return get_content(section.sh_offset, section.sh_size);
+}
+
 std::string ElfFile::read_interpreter() const {
   const auto segment = find_segment(PT_INTERP);
   if (!segment) return {};

@@ -21,6 +21,7 @@ class ElfFile {
   [[nodiscard]] std::optional<GElf_Shdr> find_section(std::string_view name) const;
   // Returns the part of the range that the file holds.
   [[nodiscard]] ByteView get_content(std::uint64_t file_offset, std::uint64_t length) const;
+  [[nodiscard]] ByteView get_section_content(std::string_view name) const;
   // Returns the dynamic loader's path, which is empty for a static executable or a library.
   [[nodiscard]] std::string read_interpreter() const;
 

@@ -1,0 +1,157 @@
+#include "execution_filter/linux/check_selection.h"
+
+#include <algorithm>
+#include <span>
+
+#include "execution_filter/linux/code/function_code.h"
+
+namespace tocsin {
+namespace {
+
+using Frames = std::span<const CallFrame>;
+
+constexpr std::size_t kMaxLibraryFrameCount = 3;
+constexpr std::size_t kMaxWriterCount = 24;
+// A helper that runs commands, and its caller.
+constexpr std::size_t kCriticalCallerCount = 2;
+// A static executable does not show where libc ends. These frames precede the service's own.
+constexpr std::size_t kStaticSpawnFrameCount = 3;
+constexpr std::size_t kStaticReportFrameCount = 3;
+
+std::size_t find_service_frame(Frames frames) {
+  return std::ranges::find(frames, false, &CallFrame::is_runtime_library) - frames.begin();
+}
+
+class CheckSelector {
+ public:
+  CheckSelector(const Violation& violation, BuildImages& images)
+      : violation_(violation), images_(images) {}
+
+  Result<std::vector<ExecutionCheck>> select_checks() {
+    TOCSIN_RETURN_IF_ERROR(add_checks());
+    return std::move(checks_);
+  }
+
+ private:
+  Result<> add_checks() {
+    if (violation_.type == ViolationType::FunctionArgument) return add_critical_call();
+    if (const auto& write = violation_.write) {
+      if (write->slot.kind == SlotKind::HeapBoundary) {
+        return add_writers(write->call_stack, CheckKind::HeapCopies, CheckKind::HeapStores);
+      }
+      if (write->slot.kind != SlotKind::CodePointer) return add_stack_overflow(*write);
+    }
+    if (violation_.type == ViolationType::BufferOverflow) return add_reported_overflow();
+    if (violation_.branch_kind == BranchKind::Return) return add_frame(violation_.branch);
+    TOCSIN_RETURN_IF_ERROR(add_check(CheckKind::Transfer, violation_.branch));
+    if (violation_.type != ViolationType::CodeExecution || !violation_.write) return {};
+    TOCSIN_RETURN_IF_ERROR(add_check(CheckKind::CodeEntry, violation_.branch));
+    const Frames frames = violation_.write->call_stack;
+    return add_check(CheckKind::CodeData, find_instruction(frames, find_service_frame(frames)));
+  }
+
+  Result<> add_check(CheckKind kind, const CodeAddress& location) {
+    const ModuleImage* const image = images_.find_module(location.module);
+    if (image == nullptr || image->get_frame_table().find_function(location.offset).second == 0) {
+      return make_error("the {} check needs a function with call frame information, and has {}",
+                        to_string(kind), to_string(location));
+    }
+    const auto is_equivalent = [&](const ExecutionCheck& check) {
+      return check.kind == kind && check.code_hash == hash_function_code(*image, location.offset);
+    };
+    if (std::ranges::none_of(checks_, is_equivalent)) {
+      checks_.push_back({kind, location, hash_function_code(*image, location.offset)});
+    }
+    return {};
+  }
+
+  // Returns the call or store that a frame is running. The frame's address follows it, unless it is
+  // an unfinished `rep` instruction.
+  CodeAddress find_instruction(Frames frames, std::size_t index) {
+    if (index >= frames.size()) return {};
+    CodeAddress location = frames[index].address;
+    const ModuleImage* const image = images_.find_module(location.module);
+    if (image == nullptr) return location;
+    const std::uint64_t frame_offset = location.offset;
+    for (const Instruction& instruction :
+         decode_fragment(*image, frame_offset - 1).value_or(CodeFragment())) {
+      const bool is_unfinished = index == 0 && instruction.offset == frame_offset &&
+                                 instruction.store &&
+                                 instruction.store->length == runtime::WriteLength::Counted;
+      if (instruction.offset < frame_offset || is_unfinished) location.offset = instruction.offset;
+    }
+    return location;
+  }
+
+  Result<> add_frame(const CodeAddress& location) {
+    TOCSIN_RETURN_IF_ERROR(add_check(CheckKind::Frame, location));
+    return add_check(CheckKind::StackCopies, location);
+  }
+
+  Result<> add_stack_overflow(const SlotWrite& write) {
+    const std::size_t owner_index = write.slot.owner_frame_index;
+    TOCSIN_RETURN_IF_ERROR(add_frame(find_instruction(write.call_stack, owner_index)));
+    // The Frame check covers the bug. These only let a screening replica survive it.
+    std::ignore = add_writers(Frames(write.call_stack).first(owner_index + 1),
+                              CheckKind::StackCopies, CheckKind::StackStores);
+    return {};
+  }
+
+  // Adds the outermost function first.
+  Result<> add_writers(Frames frames, CheckKind copies, CheckKind stores) {
+    const std::size_t first = find_service_frame(frames);
+    std::size_t end = first;
+    while (end < frames.size() && frames[end].address.module == frames[first].address.module) ++end;
+    // A library such as zlib spreads the stores of one call over several functions.
+    const bool is_in_library = end < frames.size() && !frames[end].is_runtime_library;
+    if (!is_in_library)
+      return add_check(first == 0 ? stores : copies, find_instruction(frames, first));
+    end = std::min(end, first + kMaxLibraryFrameCount);
+    for (std::size_t index = end; index-- > first;) {
+      const CodeAddress location = find_instruction(frames, index);
+      TOCSIN_RETURN_IF_ERROR(add_check(stores, location));
+      for (const auto& callee :
+           list_local_callees(*images_.find_module(location.module), location.offset)) {
+        if (checks_.size() < kMaxWriterCount) {
+          TOCSIN_RETURN_IF_ERROR(add_check(stores, {location.module, callee.first}));
+        }
+      }
+    }
+    return {};
+  }
+
+  // The binary's own check ends the process. The filter tells that from a new crash.
+  Result<> add_reported_overflow() {
+    const Frames frames = violation_.call_stack;
+    const std::size_t index = find_service_frame(frames);
+    const CodeAddress location =
+        find_instruction(frames, index == 0 ? kStaticReportFrameCount : index);
+    TOCSIN_RETURN_IF_ERROR(add_frame(location));
+    return add_check(CheckKind::StackStores, location);
+  }
+
+  Result<> add_critical_call() {
+    const Frames frames = violation_.call_stack;
+    std::size_t index = find_service_frame(frames);
+    const std::size_t count = kCriticalCallerCount + (index == 0 ? kStaticSpawnFrameCount : 0);
+    // The innermost frame of a vfork has no call frame information.
+    index = std::max<std::size_t>(index, 1);
+    TOCSIN_RETURN_IF_ERROR(add_check(CheckKind::CriticalCall, find_instruction(frames, index)));
+    while (++index < frames.size() && checks_.size() < count && !frames[index].is_runtime_library) {
+      std::ignore = add_check(CheckKind::CriticalCall, find_instruction(frames, index));
+    }
+    return {};
+  }
+
+  const Violation& violation_;
+  BuildImages& images_;
+  std::vector<ExecutionCheck> checks_;
+};
+
+}  // namespace
+
+Result<std::vector<ExecutionCheck>> select_checks(const Violation& violation, BuildImages& images) {
+  return CheckSelector(violation, images).select_checks();
+}
+
+}  // namespace tocsin

@@ -1,0 +1,103 @@
+#include "execution_filter/linux/code/function_code.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/hash.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::uint64_t kFunctionAlignment = 16;
+constexpr std::size_t kMaxFragmentCount = 16;
+constexpr ByteView kBranchTargetMarker = "\xf3\x0f\x1e\xfa";  // endbr64
+
+}  // namespace
+
+Result<CodeFragment> decode_fragment(const ModuleImage& image, std::uint64_t offset) {
+  const auto [begin, end] = image.get_frame_table().find_function(offset);
+  if (begin == end) return make_error("offset={:#x} has no call frame information", offset);
+  if (end - begin > kMaxFunctionBytes) {
+    return make_error("function_bytes={} exceeds the limit {}", end - begin, kMaxFunctionBytes);
+  }
+  CodeFragment fragment;
+  std::uint64_t position = begin;
+  for (; position < end; position = fragment.back().get_end()) {
+    const auto instruction = decode_instruction(image.get_code(position, end - position), position);
+    if (!instruction) return make_error("offset={:#x} is not a valid instruction", position);
+    fragment.push_back(*instruction);
+  }
+  for (; image.get_frame_table().find_function(position).second == 0;
+       position = fragment.back().get_end()) {
+    const auto instruction =
+        decode_instruction(image.get_code(position, -position % kFunctionAlignment), position);
+    if (!instruction || !instruction->is_padding) break;
+    fragment.push_back(*instruction);
+  }
+  return fragment;
+}
+
+Result<std::vector<CodeFragment>> decode_function(const ModuleImage& image, std::uint64_t offset) {
+  std::vector<CodeFragment> fragments;
+  std::vector<FrameTable::FunctionRange> ranges = {image.get_frame_table().find_function(offset)};
+  while (fragments.size() < ranges.size()) {
+    if (ranges.size() > kMaxFragmentCount) {
+      return make_error("fragment_count={} exceeds the limit {}", ranges.size(), kMaxFragmentCount);
+    }
+    const auto [begin, end] = ranges[fragments.size()];
+    TOCSIN_ASSIGN_OR_RETURN(fragment, decode_fragment(image, fragments.empty() ? offset : begin));
+    for (const Instruction& instruction : fragment) {
+      const std::uint64_t target = instruction.direct_target.value_or(begin);
+      // A jump that takes the frame along stays in the function; any other is a tail call.
+      if (instruction.flow == ControlFlow::Call || (begin <= target && target < end) ||
+          is_frameless(image.find_frame_rule(instruction.offset))) {
+        continue;
+      }
+      const FrameTable::FunctionRange range = image.get_frame_table().find_function(target);
+      if (range.second != 0 && std::ranges::count(ranges, range) == 0 &&
+          !is_frameless(image.find_frame_rule(target))) {
+        ranges.push_back(range);
+      }
+    }
+    fragments.push_back(std::move(fragment));
+  }
+  return fragments;
+}
+
+std::uint64_t hash_function_code(const ModuleImage& image, std::uint64_t offset) {
+  const auto [begin, end] = image.get_frame_table().find_function(offset);
+  return hash_values(begin, hash_bytes(image.get_code(begin, end - begin)));
+}
+
+bool is_frameless(const runtime::FrameRule& rule) {
+  return rule.frame_address.base == runtime::kRsp && rule.frame_address.displacement == 8;
+}
+
+std::string_view find_imported_callee(const ModuleImage& image, const Instruction& instruction) {
+  if (instruction.flow != ControlFlow::Call && instruction.flow != ControlFlow::Jump) return {};
+  if (instruction.relative_reference) return image.find_import(*instruction.relative_reference);
+  if (!instruction.direct_target) return {};
+  std::uint64_t offset = *instruction.direct_target;
+  if (image.get_code(offset, kBranchTargetMarker.size()) == kBranchTargetMarker) {
+    offset += kBranchTargetMarker.size();
+  }
+  const auto stub = decode_instruction(image.get_code(offset, kFunctionAlignment), offset);
+  if (!stub || stub->flow != ControlFlow::Jump || !stub->relative_reference) return {};
+  return image.find_import(*stub->relative_reference);
+}
+
+std::vector<FrameTable::FunctionRange> list_local_callees(const ModuleImage& image,
+                                                          std::uint64_t offset) {
+  std::set<FrameTable::FunctionRange> callees;
+  for (const Instruction& instruction : decode_fragment(image, offset).value_or(CodeFragment())) {
+    if (instruction.flow != ControlFlow::Call || !instruction.direct_target) continue;
+    const auto range = image.get_frame_table().find_function(*instruction.direct_target);
+    if (range.first == instruction.direct_target &&
+        find_imported_callee(image, instruction).empty()) {
+      callees.insert(range);
+    }
+  }
+  return {callees.begin(), callees.end()};
+}
+
+}  // namespace tocsin

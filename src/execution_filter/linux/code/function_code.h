@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "execution_filter/linux/code/instruction.h"
+#include "execution_filter/linux/code/module_image.h"
+
+namespace tocsin {
+
+inline constexpr std::uint64_t kMaxFunctionBytes = 256 << 10;
+
+// Consecutive instructions: those of one frame description entry, and the padding after them.
+using CodeFragment = std::vector<Instruction>;
+
+// Decodes from the start of the entry that contains `offset`, so every instruction is a real one.
+[[nodiscard]] Result<CodeFragment> decode_fragment(const ModuleImage& image, std::uint64_t offset);
+// Returns that fragment, followed by those to which the compiler moved its rarely run blocks.
+[[nodiscard]] Result<std::vector<CodeFragment>> decode_function(const ModuleImage& image,
+                                                                std::uint64_t offset);
+// The value of ExecutionCheck::code_hash. It is stored, so the algorithm must not change.
+[[nodiscard]] std::uint64_t hash_function_code(const ModuleImage& image, std::uint64_t offset);
+
+// Whether the stack pointer is at the return address, as at a function's entry and exits.
+[[nodiscard]] bool is_frameless(const runtime::FrameRule& rule);
+// Returns the name of the imported function that a call or jump reaches, or an empty string.
+[[nodiscard]] std::string_view find_imported_callee(const ModuleImage& image,
+                                                    const Instruction& instruction);
+// Returns the functions of the same module that the one at `offset` calls directly.
+[[nodiscard]] std::vector<FrameTable::FunctionRange> list_local_callees(const ModuleImage& image,
+                                                                        std::uint64_t offset);
+
+}  // namespace tocsin

@@ -1,0 +1,225 @@
+#include "execution_filter/linux/code/module_image.h"
+
+#include <dwarf.h>
+
+#include <algorithm>
+#include <cstring>
+#include <span>
+
+#include "sandbox/linux/binary/module_map.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxCachedAddressCount = 65536;
+// runtime::Register for each DWARF register number of the System V x86-64 ABI.
+constexpr std::array<runtime::Register, 16> kRegisters = {0, 2, 1,  3,  6,  7,  5,  4,
+                                                          8, 9, 10, 11, 12, 13, 14, 15};
+
+template <typename Value>
+Value load_value(ByteView content, std::size_t position) {
+  Value value{};
+  std::memcpy(&value, content.data() + position, sizeof(value));
+  return value;
+}
+
+template <typename Entry>
+std::vector<Entry> read_table(const ElfFile& file, std::string_view section_name) {
+  const ByteView content = file.get_section_content(section_name);
+  std::vector<Entry> entries(content.size() / sizeof(Entry));
+  content.copy(reinterpret_cast<char*>(entries.data()), entries.size() * sizeof(Entry));
+  return entries;
+}
+
+// Accepts a register plus an offset, and the word at that address, which realigned frames use.
+runtime::Operand convert_frame_address(std::span<const Dwarf_Op> operations) {
+  if (operations.size() == 1 && operations[0].atom == DW_OP_bregx &&
+      operations[0].number < kRegisters.size()) {
+    return {static_cast<std::int64_t>(operations[0].number2), kRegisters[operations[0].number]};
+  }
+  if (operations.size() == 2 && operations[0].atom == DW_OP_breg6 &&
+      operations[1].atom == DW_OP_deref) {
+    return {.displacement = static_cast<std::int64_t>(operations[0].number),
+            .base = runtime::kRbp,
+            .is_indirect = true};
+  }
+  return {};
+}
+
+}  // namespace
+
+ModuleImage::ModuleImage(ElfFile file) : frames_(std::move(file)) {
+  GElf_Phdr segment{};
+  for (int index = 0; gelf_getphdr(frames_.get_file().get_handle(), index, &segment); ++index) {
+    if (segment.p_type == PT_LOAD) segments_.push_back(segment);
+  }
+}
+
+const GElf_Phdr* ModuleImage::find_segment(std::uint64_t offset) const {
+  const auto segment = std::ranges::find_if(segments_, [&](const GElf_Phdr& candidate) {
+    return frames_.get_link_address() + offset - candidate.p_vaddr < candidate.p_filesz;
+  });
+  return segment == segments_.end() ? nullptr : &*segment;
+}
+
+ByteView ModuleImage::get_bytes(std::uint64_t offset, std::uint64_t length) const {
+  const GElf_Phdr* const segment = find_segment(offset);
+  if (segment == nullptr) return {};
+  const std::uint64_t position = frames_.get_link_address() + offset - segment->p_vaddr;
+  return frames_.get_file().get_content(segment->p_offset + position,
+                                        std::min(length, segment->p_filesz - position));
+}
+
+ByteView ModuleImage::get_code(std::uint64_t offset, std::uint64_t length) const {
+  const GElf_Phdr* const segment = find_segment(offset);
+  return segment != nullptr && (segment->p_flags & PF_X) != 0 ? get_bytes(offset, length) : "";
+}
+
+std::map<std::uint64_t, ByteView> ModuleImage::list_constant_sections() const {
+  std::map<std::uint64_t, ByteView> sections;
+  for (const std::string_view name : {".rodata", ".data"}) {
+    if (const auto section = frames_.get_file().find_section(name)) {
+      sections[section->sh_addr - frames_.get_link_address()] =
+          frames_.get_file().get_section_content(name);
+    }
+  }
+  return sections;
+}
+
+runtime::FrameRule ModuleImage::find_frame_rule(std::uint64_t offset) const {
+  const FrameTable::Rules rules = frames_.find_rules(offset);
+  Dwarf_Op* operations = nullptr;
+  std::size_t count = 0;
+  if (!rules || dwarf_frame_cfa(rules.get(), &operations, &count) != 0) return {};
+  runtime::FrameRule rule{convert_frame_address({operations, count})};
+  const bool is_realigned = rule.frame_address.is_indirect;
+  rule.first_saved_offset =
+      is_realigned ? static_cast<std::int32_t>(rule.frame_address.displacement) : -8;
+  for (std::size_t index = 0; index < rule.saved_offsets.size() && !is_realigned; ++index) {
+    std::array<Dwarf_Op, 3> storage{};
+    const auto number =
+        std::ranges::find(kRegisters, runtime::kCalleeSavedRegisters[index]) - kRegisters.begin();
+    if (dwarf_frame_register(rules.get(), static_cast<int>(number), storage.data(), &operations,
+                             &count) == 0 &&
+        count == 2 && operations[0].atom == DW_OP_call_frame_cfa &&
+        operations[1].atom == DW_OP_plus_uconst) {
+      rule.saved_offsets[index] = static_cast<std::int32_t>(operations[1].number);
+    }
+  }
+  while (std::ranges::count(rule.saved_offsets, rule.first_saved_offset - 8) != 0) {
+    rule.first_saved_offset -= 8;
+  }
+  return rule;
+}
+
+const ModuleImage::Symbols& ModuleImage::get_symbols() const {
+  if (symbols_) return *symbols_;
+  symbols_.emplace();
+  const ElfFile& file = frames_.get_file();
+  const auto table = read_table<Elf64_Sym>(file, ".dynsym");
+  const auto get_name = [names = file.get_section_content(".dynstr")](const Elf64_Sym& symbol) {
+    const ByteView tail = names.substr(std::min<std::size_t>(symbol.st_name, names.size()));
+    return tail.substr(0, tail.find('\0'));
+  };
+  for (const Elf64_Sym& symbol : table) {
+    // An undefined symbol has a value if its PLT entry is the function's canonical address.
+    if (symbol.st_value == 0) continue;
+    symbols_->exports.emplace_back(get_name(symbol), symbol.st_value - frames_.get_link_address());
+  }
+  for (const std::string_view section_name : {".rela.plt", ".rela.dyn"}) {
+    for (const Elf64_Rela& relocation : read_table<Elf64_Rela>(file, section_name)) {
+      const std::uint64_t type = ELF64_R_TYPE(relocation.r_info);
+      const std::uint64_t symbol_index = ELF64_R_SYM(relocation.r_info);
+      if ((type == R_X86_64_JUMP_SLOT || type == R_X86_64_GLOB_DAT) &&
+          symbol_index < table.size()) {
+        symbols_->imports[relocation.r_offset - frames_.get_link_address()] =
+            get_name(table[symbol_index]);
+      }
+    }
+  }
+  return *symbols_;
+}
+
+std::string_view ModuleImage::find_import(std::uint64_t offset) const {
+  const auto entry = get_symbols().imports.find(offset);
+  return entry == get_symbols().imports.end() ? "" : entry->second;
+}
+
+std::optional<std::uint64_t> ModuleImage::find_export(std::string_view name) const {
+  for (const auto& [export_name, offset] : get_symbols().exports) {
+    if (export_name == name) return offset;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string_view> ModuleImage::list_export_names(std::uint64_t offset) const {
+  std::vector<std::string_view> names;
+  for (const auto& [name, export_offset] : get_symbols().exports) {
+    if (export_offset == offset) names.push_back(name);
+  }
+  return names;
+}
+
+bool ModuleImage::is_address_in_code(const GElf_Phdr& segment, std::uint64_t address) const {
+  const ByteView code = frames_.get_file().get_content(segment.p_offset, segment.p_filesz);
+  const ByteView immediate(reinterpret_cast<const char*>(&address), sizeof(std::uint32_t));
+  if (frames_.get_link_address() != 0 && code.find(immediate) != ByteView::npos) return true;
+  // lea with a RIP-relative operand: the opcode, ModRM and a 32-bit displacement.
+  constexpr std::size_t kLeaBytes = 6;
+  for (std::size_t index = code.find('\x8d');
+       index != ByteView::npos && index + kLeaBytes <= code.size();
+       index = code.find('\x8d', index + 1)) {
+    if ((code[index + 1] & 0xc7) == 0x05 &&
+        segment.p_vaddr + index + kLeaBytes + load_value<std::int32_t>(code, index + 2) ==
+            address) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool ModuleImage::is_address_taken(std::uint64_t offset) const {
+  if (taken_addresses_.size() == kMaxCachedAddressCount) taken_addresses_.clear();
+  const auto [entry, is_new] = taken_addresses_.try_emplace(offset);
+  if (!is_new) return entry->second;
+  const std::uint64_t address = frames_.get_link_address() + offset;
+  const GElf_Shdr symbols = frames_.get_file().find_section(".dynsym").value_or(GElf_Shdr{});
+  entry->second = std::ranges::any_of(segments_, [&](const GElf_Phdr& segment) {
+    const ByteView content = frames_.get_file().get_content(segment.p_offset, segment.p_filesz);
+    for (std::size_t index = -segment.p_vaddr % 8; index + 8 <= content.size(); index += 8) {
+      if (load_value<std::uint64_t>(content, index) == address &&
+          segment.p_offset + index - symbols.sh_offset >= symbols.sh_size) {
+        return true;
+      }
+    }
+    return (segment.p_flags & PF_X) != 0 && is_address_in_code(segment, address);
+  });
+  return entry->second;
+}
+
+BuildImages::BuildImages(const ReplicaSpec& build) : texts_(build.arguments) {
+  for (const std::string& variable : build.environment) {
+    // Whatever starts the service sets these two.
+    if (!variable.starts_with("SHELL=") && !variable.starts_with("_=")) texts_.push_back(variable);
+  }
+  for (const auto& [path, file] : build.files) {
+    if (file.descriptor) descriptors_.emplace(get_module_name({.path = path}), file.descriptor);
+    if (file.role != FileRole::Configuration) continue;
+    texts_.push_back(path);
+    if (!file.content.starts_with(ELFMAG)) texts_.push_back(file.content);
+  }
+}
+
+const ModuleImage* BuildImages::find_module(const std::string& module) {
+  const auto descriptor = descriptors_.find(module);
+  if (descriptor == descriptors_.end()) return nullptr;
+  const auto [entry, is_new] = images_.try_emplace(module);
+  if (is_new) {
+    if (auto file = ElfFile::open(fmt::format("/proc/self/fd/{}", descriptor->second->get()))) {
+      entry->second = std::make_unique<ModuleImage>(std::move(*file));
+    }
+  }
+  return entry->second.get();
+}
+
+}  // namespace tocsin

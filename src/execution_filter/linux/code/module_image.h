@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "execution_filter/linux/runtime/interface.h"
+#include "sandbox/linux/binary/frame_table.h"
+#include "sandbox/linux/spec/replica_spec.h"
+
+namespace tocsin {
+
+inline constexpr std::string_view kLibcModule = "libc.so.6";
+
+// One executable or library of a build, read from its file. Offsets count from its lowest mapping.
+class ModuleImage {
+ public:
+  explicit ModuleImage(ElfFile file);
+
+  [[nodiscard]] const FrameTable& get_frame_table() const { return frames_; }
+  // Both return the part of the range that lies in the segment at `offset`.
+  [[nodiscard]] ByteView get_bytes(std::uint64_t offset, std::uint64_t length) const;
+  [[nodiscard]] ByteView get_code(std::uint64_t offset, std::uint64_t length) const;
+  // The sections that hold string literals and initialised arrays, by offset.
+  [[nodiscard]] std::map<std::uint64_t, ByteView> list_constant_sections() const;
+
+  [[nodiscard]] runtime::FrameRule find_frame_rule(std::uint64_t offset) const;
+  // Returns the symbol whose address the loader stores at `offset`, or an empty string.
+  [[nodiscard]] std::string_view find_import(std::uint64_t offset) const;
+  [[nodiscard]] std::optional<std::uint64_t> find_export(std::string_view name) const;
+  [[nodiscard]] std::vector<std::string_view> list_export_names(std::uint64_t offset) const;
+  // Whether an instruction, a relocation or a data word has the address. Exports do not count. It
+  // scans the whole file, and may err towards true.
+  [[nodiscard]] bool is_address_taken(std::uint64_t offset) const;
+
+ private:
+  struct Symbols {
+    std::map<std::uint64_t, std::string_view> imports;
+    std::vector<std::pair<std::string_view, std::uint64_t>> exports;
+  };
+
+  [[nodiscard]] const GElf_Phdr* find_segment(std::uint64_t offset) const;
+  [[nodiscard]] const Symbols& get_symbols() const;
+  [[nodiscard]] bool is_address_in_code(const GElf_Phdr& segment, std::uint64_t address) const;
+
+  FrameTable frames_;
+  std::vector<GElf_Phdr> segments_;
+  mutable std::optional<Symbols> symbols_;
+  mutable std::map<std::uint64_t, bool> taken_addresses_;
+};
+
+// Opens the modules of one build on demand, from the descriptors that hold the running build.
+class BuildImages {
+ public:
+  explicit BuildImages(const ReplicaSpec& build);
+
+  // `module` is a file name, as in CodeAddress. Returns null if the build has no such ELF file.
+  [[nodiscard]] const ModuleImage* find_module(const std::string& module);
+  // The arguments, the environment, the listed paths and the configuration files.
+  [[nodiscard]] const std::vector<Bytes>& get_configuration_texts() const { return texts_; }
+
+ private:
+  std::map<std::string, std::shared_ptr<const FileDescriptor>> descriptors_;
+  std::map<std::string, std::unique_ptr<ModuleImage>> images_;
+  std::vector<Bytes> texts_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,223 @@
+#include "execution_filter/linux/enforcer.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "execution_filter/linux/stop_analysis.h"
+#include "platform/linux/process/process_control.h"
+
+namespace tocsin {
+namespace {
+
+struct AddressSpace {
+  PatchedProcess patches;
+  bool is_outdated = false;
+  bool is_uncertain = false;  // It was copied while its parent was being changed.
+  std::uint64_t update_count = 0;
+};
+
+struct Task {
+  int process_id = 0;
+  std::shared_ptr<AddressSpace> space;
+  std::uint64_t seen_update_count = 0;  // AddressSpace::update_count at the task's last stop.
+  bool is_loading_module = false;
+  bool is_group_stopped = false;
+  std::optional<Registers> vfork_registers;
+
+  [[nodiscard]] bool needs_update() const { return space->is_outdated || is_loading_module; }
+};
+
+class Enforcer final : public ExecutionFilterEnforcer {
+ public:
+  explicit Enforcer(PlanOptions options) : options_(options) {}
+
+  void set_filters(const ExecutionFilterSet& filters, const ReplicaSpec& build,
+                   const std::vector<int>& task_ids) override {
+    if (!plans_.images && filters.filters.empty()) return;
+    FilterPlans plans =
+        plan_filters(filters, std::make_shared<BuildImages>(build), options_, plans_);
+    const bool is_changed =
+        plans.functions != plans_.functions || plans.failures != plans_.failures;
+    plans_ = std::move(plans);
+    for (const int task_id : task_ids) get_task(task_id);
+    if (!is_changed) return;
+    for (const auto& [task_id, task] : tasks_) task.space->is_outdated = true;
+    std::ranges::for_each(task_ids, interrupt_task);
+  }
+
+  EnforcerResponse handle_event(const TaskEvent& event) override {
+    if (!plans_.images) return {};
+    if (event.is_termination()) {
+      tasks_.erase(event.task_id);
+      return {};
+    }
+    Task& task = get_task(event.task_id);
+    EnforcerResponse response;
+    if (event.kind == TaskEventKind::Interrupted && task.needs_update()) {
+      update_process(event.task_id, task);
+    } else if (event.is_task_creation()) {
+      add_child(event, task);
+    } else if (event.kind == TaskEventKind::Exec) {
+      if (event.value != event.task_id) tasks_.erase(event.value);
+      task = {task.process_id, std::make_shared<AddressSpace>()};
+      task.is_loading_module = is_checked_module(event.task_id, task, "exe");
+    } else if (event.kind == TaskEventKind::Seccomp) {
+      response = handle_syscall(event.task_id, task);
+    } else if (event.kind == TaskEventKind::Signal) {
+      response = handle_signal(event, task);
+    }
+    task.seen_update_count = task.space->update_count;
+    task.is_group_stopped = event.kind == TaskEventKind::GroupStop;
+    // Any stop cancels an interrupt. A group-stop ends with an Interrupted event by itself.
+    if (task.needs_update() && !task.is_group_stopped) interrupt_task(event.task_id);
+    return response;
+  }
+
+  [[nodiscard]] bool is_update_pending() const override {
+    return std::ranges::any_of(tasks_, [](const auto& entry) {
+      const auto& [task_id, task] = entry;
+      // The parent of a vfork, or a task in disk I/O, stops before it runs again.
+      return task.space->is_outdated && !task.is_group_stopped && read_task_state(task_id) != 'D';
+    });
+  }
+
+  [[nodiscard]] const std::map<BugId, std::string>& get_failures() const override {
+    return plans_.failures;
+  }
+
+ private:
+  Task& get_task(int task_id) {
+    if (const auto known = tasks_.find(task_id); known != tasks_.end()) return known->second;
+    // Threads usually have neighbouring IDs, which saves reading /proc for each of them.
+    auto sibling = tasks_.lower_bound(task_id);
+    if (sibling == tasks_.begin() ||
+        !is_thread_of_process(task_id, (--sibling)->second.process_id)) {
+      const int process_id = read_status_number(task_id, "Tgid");
+      sibling = std::ranges::find_if(
+          tasks_, [&](const auto& entry) { return entry.second.process_id == process_id; });
+      if (sibling == tasks_.end()) {
+        const AddressSpace space{.is_outdated = !plans_.functions.empty()};
+        return tasks_[task_id] = {process_id, std::make_shared<AddressSpace>(space)};
+      }
+    }
+    return tasks_[task_id] = {sibling->second.process_id, sibling->second.space};
+  }
+
+  void add_child(const TaskEvent& event, const Task& parent) {
+    // A child that is older than the first filter may have run already.
+    if (tasks_.contains(event.value) || !is_unreaped_task(event.value)) return;
+    Task child{parent.process_id, parent.space};
+    if (event.kind == TaskEventKind::NewVforkTask) {
+      child.process_id = event.value;
+      child.vfork_registers = read_registers(event.task_id);
+    } else if (!is_thread_of_process(event.value, parent.process_id)) {
+      child = {event.value, std::make_shared<AddressSpace>(*parent.space)};
+      child.space->is_uncertain |= parent.seen_update_count != parent.space->update_count;
+      child.space->is_outdated |= child.space->is_uncertain;
+    }
+    tasks_[event.value] = std::move(child);
+  }
+
+  void update_process(int task_id, Task& task) {
+    AddressSpace& space = *task.space;
+    if (std::exchange(space.is_uncertain, false)) space.patches.remove_everything(task_id);
+    space.patches.apply_plans(task_id, plans_.functions, *plans_.images,
+                              [&](const FunctionPlan& plan, const Error& error) {
+                                if (!read_registers(task_id))
+                                  return;  // The process has been killed.
+                                for (const BugCheck& entry : plan.checks)
+                                  plans_.failures[entry.bug_id] = error.message;
+                              });
+    ++space.update_count;
+    space.is_outdated = task.is_loading_module = false;
+  }
+
+  [[nodiscard]] bool is_checked_module(int task_id, const Task& task,
+                                       std::string_view link_name) const {
+    const std::string module = get_module_name({.path = read_task_link(task_id, link_name)});
+    if (module == kLibcModule && task.space->patches.get_runtime_address() != 0) return true;
+    return std::ranges::any_of(plans_.functions, [&](const auto& plan) {
+      return module.starts_with(plan->get_module());  // " (deleted)" may follow.
+    });
+  }
+
+  EnforcerResponse handle_syscall(int task_id, Task& task) {
+    const std::optional<Registers> registers = read_registers(task_id);
+    if (!registers) return {};
+    if (registers->orig_rax == SYS_mmap && (registers->rdx & PROT_EXEC) != 0) {
+      task.is_loading_module |=
+          is_checked_module(task_id, task, fmt::format("fd/{}", static_cast<int>(registers->r8)));
+    }
+    const std::optional<BugId> bug_id =
+        classify_exec_call(plans_, task_id, *registers, task.vfork_registers.value_or(*registers));
+    if (!bug_id) return {};
+    skip_syscall(task_id, *registers, -EPERM);
+    return {true, {{*bug_id, HitAction::FailedCall, task.process_id, task_id}}};
+  }
+
+  EnforcerResponse handle_signal(const TaskEvent& event, Task& task) {
+    const PatchedProcess& patches = task.space->patches;
+    const int number = event.value;
+    const bool is_memory_fault = number == SIGSEGV || number == SIGBUS;
+    if (patches.get_runtime_address() == 0 ||
+        (!is_memory_fault && number != SIGTRAP && number != SIGILL && number != SIGFPE)) {
+      return {};
+    }
+    const int code = read_signal_info(event.task_id).code;
+    std::optional<Registers> registers = read_registers(event.task_id);
+    if (!registers || code <= 0 || (number == SIGTRAP && code != SI_KERNEL)) return {};
+    const auto continue_at = [&](std::uint64_t address) {
+      registers->rip = address;
+      write_registers(event.task_id, *registers);
+      return EnforcerResponse{true};
+    };
+    const std::uint64_t address = registers->rip - (number == SIGTRAP ? 1 : 0);
+    if (address - patches.get_runtime_address() < runtime::kStateOffset) {
+      if (number == SIGTRAP) return handle_request(event.task_id, task, *registers);
+      return continue_at(patches.get_runtime_address() + runtime::kRecoveryOffset);
+    }
+    if (const auto moved_address = patches.find_trampoline_address(address)) {
+      return continue_at(*moved_address);
+    }
+    // The service's handler and the crash monitor see the fault where it would have happened.
+    if (const auto original = patches.find_original_address(address)) {
+      continue_at(*original + registers->rip - address);
+    }
+    const auto bug_id =
+        is_memory_fault ? classify_fault(plans_, patches, event.task_id, *registers) : std::nullopt;
+    return bug_id ? end_process(*bug_id, event.task_id, task) : EnforcerResponse{};
+  }
+
+  EnforcerResponse handle_request(int task_id, const Task& task, Registers registers) {
+    const auto hit = answer_runtime_request(plans_, task.space->patches, task_id, registers);
+    if (!hit) return {true};
+    if (options_.mode == EnforcementMode::Live || !hit->can_skip) {
+      return end_process(hit->bug_id, task_id, task);
+    }
+    registers.rax = 1;
+    write_registers(task_id, registers);
+    return {true, {{hit->bug_id, HitAction::Skipped, task.process_id, task_id}}};
+  }
+
+  // No handler of the service runs on its corrupted state.
+  static EnforcerResponse end_process(const BugId& bug_id, int task_id, const Task& task) {
+    signal_process(task_id, SIGKILL);
+    return {true, {{bug_id, HitAction::EndedProcess, task.process_id, task_id}}};
+  }
+
+  PlanOptions options_;
+  FilterPlans plans_;  // It has no images until there has been a filter.
+  std::map<int, Task> tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<ExecutionFilterEnforcer> ExecutionFilterEnforcer::create(EnforcementMode mode,
+                                                                         HookEntry entry) {
+  return std::make_unique<Enforcer>(PlanOptions{mode, entry});
+}
+
+}  // namespace tocsin

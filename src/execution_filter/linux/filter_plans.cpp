@@ -1,0 +1,91 @@
+#include "execution_filter/linux/filter_plans.h"
+
+#include <algorithm>
+
+namespace tocsin {
+namespace {
+
+// Each takes a mapping and at least one page in every process.
+constexpr std::size_t kMaxFunctionCount = 1024;
+
+using FunctionKey = std::pair<std::string, std::uint64_t>;
+using ChecksByFunction = std::map<FunctionKey, std::vector<BugCheck>>;
+
+Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPlans& plans,
+                    ChecksByFunction& checks_by_function) {
+  const bool has_persistent_code =
+      std::ranges::count(filter.checks, CheckKind::CodeOverwrite, &ExecutionCheck::kind) != 0;
+  bool has_writer = false;
+  for (const ExecutionCheck& check : filter.checks) {
+    const auto& [module, offset] = check.location;
+    const ModuleImage* const image = plans.images->find_module(module);
+    if (image == nullptr || hash_function_code(*image, offset) != check.code_hash) {
+      return make_error("the build does not have the code at {}", to_string(check.location));
+    }
+    const std::uint64_t begin = image->get_frame_table().find_function(offset).first;
+    if (check.kind == CheckKind::CriticalCall) {
+      plans.critical_calls[bug_id].push_back({module, begin});
+      continue;
+    }
+    const bool is_writer =
+        check.kind >= CheckKind::StackCopies && check.kind <= CheckKind::HeapStores;
+    checks_by_function[{module, begin}].push_back(
+        {bug_id, check, is_writer && !std::exchange(has_writer, true), has_persistent_code});
+  }
+  return {};
+}
+
+// Returns false after adding a failure, which may change other functions' checks.
+bool plan_functions(ChecksByFunction& checks_by_function, PlanOptions options,
+                    FunctionPlans& known_plans, FilterPlans& plans) {
+  plans.functions.clear();
+  for (auto& [key, checks] : checks_by_function) {
+    std::erase_if(checks,
+                  [&](const BugCheck& entry) { return plans.failures.contains(entry.bug_id); });
+    if (checks.empty()) continue;
+    if (plans.functions.size() == kMaxFunctionCount) {
+      for (const BugCheck& entry : checks) {
+        plans.failures[entry.bug_id] =
+            fmt::format("max_function_count={} is reached", kMaxFunctionCount);
+      }
+      continue;
+    }
+    auto known = std::ranges::find(known_plans, checks, &FunctionPlan::checks);
+    if (known == known_plans.end()) {
+      FunctionPlan plan{plans.images, plans.next_function_id++, checks};
+      if (auto failure = plan_function(*plans.images->find_module(key.first), options, plan)) {
+        plans.failures.emplace(failure->bug_id, std::move(failure->reason));
+        return false;
+      }
+      known = known_plans.insert(known, std::make_shared<const FunctionPlan>(std::move(plan)));
+    }
+    plans.functions.push_back(*known);
+  }
+  return true;
+}
+
+}  // namespace
+
+const FunctionPlan* FilterPlans::find_function(std::uint64_t function_id) const {
+  const auto plan = std::ranges::find(functions, function_id, &FunctionPlan::function_id);
+  return plan == functions.end() ? nullptr : plan->get();
+}
+
+FilterPlans plan_filters(const ExecutionFilterSet& filters, std::shared_ptr<BuildImages> images,
+                         PlanOptions options, const FilterPlans& previous) {
+  FilterPlans plans{.images = std::move(images),
+                    .allowed_programs = filters.allowed_programs,
+                    .next_function_id = previous.next_function_id};
+  ChecksByFunction checks_by_function;
+  for (const auto& [bug_id, filter] : filters.filters) {
+    const Result<> added = add_filter(bug_id, filter, plans, checks_by_function);
+    if (!added) plans.failures[bug_id] = added.error().message;
+  }
+  FunctionPlans known_plans = previous.functions;
+  while (!plan_functions(checks_by_function, options, known_plans, plans)) {
+  }
+  for (const auto& [bug_id, reason] : plans.failures) plans.critical_calls.erase(bug_id);
+  return plans;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,221 @@
+#include "execution_filter/linux/patching/function_plan.h"
+
+#include <algorithm>
+
+#include "execution_filter/linux/code/library_copies.h"
+#include "execution_filter/linux/patching/patch_windows.h"
+
+namespace tocsin {
+namespace {
+
+using runtime::Step;
+using Position = CodeFragment::const_iterator;
+
+constexpr int kMaxLoadDistance = 8;
+
+// Whether the store copies or converts a value from memory, as opposed to emitting a constant.
+bool is_data_store(const CodeFragment& fragment, Position store) {
+  if (store->reads_memory) return true;
+  auto position = store;
+  for (int distance = 0; distance < kMaxLoadDistance && position != fragment.begin(); ++distance) {
+    if (!(--position)->falls_through() || store->stored_register == 0) break;
+    if (position->written_register != store->stored_register) continue;
+    if (position->reads_memory) return true;
+    if (position->immediate.size() >= 4 || position->relative_reference) break;
+  }
+  return false;
+}
+
+class HookSelector {
+ public:
+  HookSelector(const ModuleImage& image, const std::vector<CodeFragment>& fragments,
+               const PlanOptions& options, FunctionPlan& plan)
+      : image_(image), fragments_(fragments), options_(options), plan_(plan) {}
+
+  Result<> add_check(const BugCheck& bug_check) {
+    current_ = &bug_check;
+    const ExecutionCheck& check = bug_check.check;
+    if (check.kind == CheckKind::Frame) TOCSIN_RETURN_IF_ERROR(add_frame_entry());
+    bool is_location_found = false;
+    for (const CodeFragment& fragment : fragments_) {
+      for (auto position = fragment.begin(); position != fragment.end(); ++position) {
+        is_location_found |= position->offset == check.location.offset;
+        TOCSIN_RETURN_IF_ERROR(select_hooks(fragment, position));
+      }
+    }
+    if (!is_location_found) return make_error("no instruction starts there");
+    return {};
+  }
+
+ private:
+  Result<> select_hooks(const CodeFragment& fragment, Position position) {
+    switch (current_->check.kind) {
+      case CheckKind::Frame:
+        return add_frame_exit(*position);
+      case CheckKind::Transfer:
+      case CheckKind::CodeEntry:
+        return add_branch(*position);
+      case CheckKind::CodeData:
+      case CheckKind::CodeOverwrite:
+        add_code_write(fragment, position);
+        return {};
+      default:
+        add_limited_write(fragment, position);
+        return {};
+    }
+  }
+
+  runtime::Hook& add_step(const Instruction& instruction, Step step) {
+    const auto [entry, is_new] = plan_.hooks.try_emplace(instruction.offset);
+    auto& [hook, bugs_by_step] = entry->second;
+    if (is_new) {
+      hook = {0, plan_.function_id, instruction.offset, instruction.flow == ControlFlow::Jump,
+              has_canary_};
+      if (frame_check_ != plan_.checks.end()) {
+        hook.frame = image_.find_frame_rule(instruction.offset);
+        bugs_by_step[runtime::kRecordFrame] = frame_check_->bug_id;
+      }
+    }
+    hook.steps |= step;
+    // Of several bugs in one function, a hit belongs to the one that was proven at its instruction.
+    if (!bugs_by_step.contains(step) || instruction.offset == current_->check.location.offset) {
+      bugs_by_step[step] = current_->bug_id;
+    }
+    return hook;
+  }
+
+  Result<> add_frame_entry() {
+    if (!is_frameless(add_step(fragments_.front().front(), runtime::kRecordFrame).frame)) {
+      return make_error("the code is not the start of a function");
+    }
+    return {};
+  }
+
+  Result<> add_frame_exit(const Instruction& instruction) {
+    const auto is_target_inside = [&](const CodeFragment& fragment) {
+      return instruction.direct_target >= fragment.front().offset &&
+             instruction.direct_target < fragment.back().get_end();
+    };
+    const ControlFlow flow = instruction.flow;
+    if (flow == ControlFlow::Next || flow == ControlFlow::Trap) return {};
+    if (flow != ControlFlow::Call && flow != ControlFlow::Return &&
+        (std::ranges::any_of(fragments_, is_target_inside) ||
+         !is_frameless(image_.find_frame_rule(instruction.offset)))) {
+      return {};
+    }
+    const runtime::FrameRule& rule = add_step(instruction, runtime::kVerifyFrame).frame;
+    if (rule.frame_address.base == runtime::kNoRegister ||
+        (flow == ControlFlow::Return && !is_frameless(rule))) {
+      return make_error("the frame at offset={:#x} has an unsupported rule", instruction.offset);
+    }
+    if (flow == ControlFlow::Return || (flow == ControlFlow::Jump && instruction.direct_target)) {
+      add_step(instruction, runtime::kReleaseFrame);
+    }
+    if (has_canary_ && find_imported_callee(image_, instruction) == "__stack_chk_fail") {
+      add_step(instruction, runtime::kFailFrame);
+    }
+    return {};
+  }
+
+  Result<> add_branch(const Instruction& instruction) {
+    if (instruction.offset != current_->check.location.offset) return {};
+    if (!instruction.indirect_target) return make_error("it is not an indirect call or jump");
+    const bool is_transfer = current_->check.kind == CheckKind::Transfer;
+    runtime::Hook& hook =
+        add_step(instruction, is_transfer ? runtime::kVerifyTarget : runtime::kVerifyCode);
+    hook.target = *instruction.indirect_target;
+    hook.may_enter_unmarked_code |= current_->has_persistent_code;
+    return {};
+  }
+
+  [[nodiscard]] std::optional<runtime::WriteRule> find_write(const Instruction& instruction) const {
+    if (!instruction.store) return find_library_copy(find_imported_callee(image_, instruction));
+    // A constant offset in the frame is within the compiler's own bounds.
+    const runtime::Operand& destination = instruction.store->destination;
+    const bool is_local =
+        destination.index == runtime::kNoRegister &&
+        (destination.base == runtime::kRsp ||
+         (destination.base == runtime::kRbp &&
+          image_.find_frame_rule(instruction.offset).frame_address.base == runtime::kRbp));
+    return is_local ? std::nullopt : instruction.store;
+  }
+
+  void add_limited_write(const CodeFragment& fragment, Position position) {
+    const CheckKind kind = current_->check.kind;
+    const bool is_heap = kind == CheckKind::HeapCopies || kind == CheckKind::HeapStores;
+    const std::optional<runtime::WriteRule> write = find_write(*position);
+    // A copy is often followed by the store of a terminator.
+    if (!write || (write->element_bytes > 1 && kind != CheckKind::StackStores &&
+                   kind != CheckKind::HeapStores)) {
+      return;
+    }
+    if (write->object_size != runtime::kNoRegister) {
+      add_step(*position, runtime::kLimitToObjectSize).write = *write;
+    }
+    // In the live service the Frame check ends a stack overflow before it has an effect, at a
+    // constant cost. A check in another function would rely on a frame that may have been unwound.
+    const bool is_live = options_.mode == EnforcementMode::Live;
+    if (is_live && !is_heap && (!write->is_call || frame_check_ == plan_.checks.end())) return;
+    if (write->length == runtime::WriteLength::Input) {
+      if (position->flow != ControlFlow::Call || position + 1 == fragment.end()) return;
+      add_step(position[1], runtime::kVerifyInput);
+    }
+    add_step(*position, is_heap ? runtime::kLimitToAllocation : runtime::kLimitToFrame).write =
+        *write;
+    const Instruction& entry = fragments_.front().front();
+    if (is_heap) add_step(entry, runtime::kEnterWriter);
+    if (!is_live && current_->is_outermost_writer) add_step(entry, runtime::kEndSkipping);
+  }
+
+  void add_code_write(const CodeFragment& fragment, Position position) {
+    const std::optional<runtime::WriteRule> write = find_write(*position);
+    if (!write || write->length == runtime::WriteLength::Input) return;
+    const bool is_data = position->offset == current_->check.location.offset ||
+                         (!write->is_call && is_data_store(fragment, position));
+    add_step(*position, is_data ? runtime::kMarkData : runtime::kMarkEmitted).write = *write;
+    if (is_data && current_->check.kind == CheckKind::CodeOverwrite) {
+      add_step(*position, runtime::kProtectCode);
+    }
+  }
+
+  const ModuleImage& image_;
+  const std::vector<CodeFragment>& fragments_;
+  const PlanOptions& options_;
+  FunctionPlan& plan_;
+  const BugCheck* current_ = nullptr;
+  const bool has_canary_ = std::ranges::any_of(fragments_.front(), &Instruction::reads_canary);
+  const std::vector<BugCheck>::iterator frame_check_ = std::ranges::find_if(
+      plan_.checks, [](const BugCheck& entry) { return entry.check.kind == CheckKind::Frame; });
+};
+
+}  // namespace
+
+std::optional<PlanFailure> plan_function(const ModuleImage& image, const PlanOptions& options,
+                                         FunctionPlan& plan) {
+  const auto describe_failure = [](const BugCheck& failed, const Error& error) {
+    return PlanFailure{failed.bug_id,
+                       fmt::format("the {} check does not fit {}: {}", to_string(failed.check.kind),
+                                   to_string(failed.check.location), error.message)};
+  };
+  const auto function = decode_function(image, plan.checks.front().check.location.offset);
+  if (!function) return describe_failure(plan.checks.front(), function.error());
+  const std::vector<CodeFragment>& fragments = *function;
+  HookSelector selector(image, fragments, options, plan);
+  for (const BugCheck& bug_check : plan.checks) {
+    if (const Result<> added = selector.add_check(bug_check); !added) {
+      return describe_failure(bug_check, added.error());
+    }
+  }
+  std::set<std::uint64_t> hook_offsets;
+  for (const auto& [offset, hook] : plan.hooks) hook_offsets.insert(hook_offsets.end(), offset);
+  for (const CodeFragment& fragment : fragments) {
+    auto windows = choose_patch_windows(fragments, fragment, hook_offsets, options.entry);
+    const std::uint64_t begin = fragment.front().offset;
+    if (windows.empty()) continue;
+    plan.fragments.push_back(
+        {begin, image.get_code(begin, fragment.back().get_end() - begin), std::move(windows)});
+  }
+  return {};
+}
+
+}  // namespace tocsin

@@ -1,0 +1,254 @@
+#include "execution_filter/linux/patching/patched_process.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "platform/linux/process/ptrace_injection.h"
+#include "sandbox/pages.h"
+
+namespace tocsin {
+namespace {
+
+constexpr char kRuntimeImage[] = {
+#include "execution_filter/runtime_image.inc"
+};
+
+constexpr std::uint64_t kLowestAddress = 1 << 20;
+constexpr std::uint64_t kHighestAddress = (std::uint64_t{1} << 47) - kLowestAddress;
+// Kept free below the main thread's stack: twice its default limit.
+constexpr std::uint64_t kStackGrowthBytes = 16 << 20;
+
+// Returns the address of the module if its code at `offset` is mapped.
+std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const std::string& module,
+                                              std::uint64_t offset) {
+  for (const MemoryMapping& mapping : modules.get_mappings()) {
+    if (mapping.file_offset != 0 || mapping.inode == 0 || get_module_name(mapping) != module)
+      continue;
+    const MemoryMapping* const code = modules.find_mapping(mapping.start + offset);
+    if (code != nullptr && code->is_executable && code->inode == mapping.inode)
+      return mapping.start;
+  }
+  return std::nullopt;
+}
+
+std::uint64_t find_vsnprintf(const ModuleMap& modules, BuildImages& images) {
+  const std::string libc(kLibcModule);
+  const ModuleImage* const image = images.find_module(libc);
+  const auto offset = image == nullptr ? std::nullopt : image->find_export("vsnprintf");
+  const auto base = offset ? find_module_base(modules, libc, *offset) : std::nullopt;
+  return base ? *base + *offset : 0;
+}
+
+// A child that shares its parent's memory may have patched the windows already.
+bool has_planned_code(int task_id, const FragmentPlan& fragment, std::uint64_t module_base) {
+  Bytes code = read_task_memory(task_id, module_base + fragment.begin, fragment.code.size());
+  code.resize(fragment.code.size());
+  for (const PatchWindow& window : fragment.windows) {
+    for (const Instruction& instruction : window.instructions) {
+      code.replace(instruction.offset - fragment.begin, instruction.bytes.size(),
+                   instruction.bytes);
+    }
+  }
+  return code == fragment.code;
+}
+
+}  // namespace
+
+// Maps and writes the memory of one stopped task.
+class PatchedProcess::Mapper {
+ public:
+  explicit Mapper(int task_id) : task_id_(task_id), modules_(task_id) {}
+
+  [[nodiscard]] int get_task_id() const { return task_id_; }
+  [[nodiscard]] const ModuleMap& get_modules() const { return modules_; }
+
+  [[nodiscard]] bool is_free(std::uint64_t begin, std::uint64_t end) const {
+    const auto next =
+        std::ranges::upper_bound(modules_.get_mappings(), begin, {}, &MemoryMapping::end);
+    if (begin < kLowestAddress || begin >= end || end > kHighestAddress) return false;
+    return next == modules_.get_mappings().end() ||
+           end + (next->path == "[stack]" ? kStackGrowthBytes : 0) <= next->start;
+  }
+
+  Result<std::uint64_t> map_memory(std::uint64_t address, std::uint64_t length, unsigned protection,
+                                   unsigned flags) {
+    if (!injector_) injector_.emplace(task_id_, find_syscall_instruction());
+    const std::int64_t result = injector_->run_syscall(
+        {SYS_mmap,
+         {address, length, protection, flags | MAP_PRIVATE | MAP_ANONYMOUS, UINT64_MAX, 0}});
+    if (result < 0) {
+      errno = static_cast<int>(-result);
+      return make_system_error("cannot map length={} in task_id={}", length, task_id_);
+    }
+    modules_.set_anonymous_range(result, result + length, (protection & PROT_WRITE) != 0);
+    return result;
+  }
+
+  // Sparse tables must not become resident in units of 2 MiB.
+  void disable_huge_pages(std::uint64_t address, std::uint64_t length) {
+    std::ignore = injector_->run_syscall({SYS_madvise, {address, length, MADV_NOHUGEPAGE}});
+  }
+
+  Result<> write_memory(std::uint64_t address, ByteView content) const {
+    if (overwrite_task_memory(task_id_, address, content)) return {};
+    return make_system_error("cannot write address={:#x} of task_id={}", address, task_id_);
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t find_syscall_instruction() const {
+    const std::vector<MemoryMapping>& mappings = modules_.get_mappings();
+    for (auto mapping = mappings.rbegin(); mapping != mappings.rend(); ++mapping) {
+      if (!mapping->is_executable || mapping->path.empty()) continue;
+      for (std::uint64_t page = mapping->end; page > mapping->start;) {
+        page -= kPageSize;
+        const std::size_t index =
+            read_task_memory(task_id_, page, kPageSize).find(kSyscallInstruction);
+        if (index != Bytes::npos) return page + index;
+      }
+    }
+    return 0;
+  }
+
+  int task_id_;
+  ModuleMap modules_;
+  std::optional<SyscallInjector> injector_;
+};
+
+void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
+                                 const FailureHandler& handle_failure) {
+  if (plans.empty() && patches_.empty()) return;
+  Mapper mapper(task_id);
+  for (InstalledPatch& patch : patches_) {
+    const auto& [address, replacement] = *patch.code->windows.begin();
+    // The module may have been unloaded, and loaded again.
+    patch.is_active =
+        patch.is_active && read_task_memory(task_id, address, replacement.size()) == replacement;
+    if (patch.is_active && std::ranges::count(plans, patch.plan) == 0) {
+      restore_code(task_id, patch);
+      patch.is_active = false;
+    }
+  }
+  for (const auto& plan : plans) {
+    const bool is_installed = std::ranges::any_of(patches_, [&](const InstalledPatch& patch) {
+      return patch.is_active && patch.plan == plan;
+    });
+    if (is_installed || plan->fragments.empty()) continue;
+    const auto module_base =
+        find_module_base(mapper.get_modules(), plan->get_module(), plan->fragments.front().begin);
+    if (!module_base) continue;
+    const Result<> installed =
+        install_runtime(mapper).and_then([&] { return install_plan(mapper, plan, *module_base); });
+    if (!installed) handle_failure(*plan, installed.error());
+  }
+  if (runtime_address_ == 0) return;
+  const std::uint64_t function = find_vsnprintf(mapper.get_modules(), images);
+  std::ignore = mapper.write_memory(
+      runtime_address_ + runtime::kStateOffset + offsetof(runtime::State, vsnprintf_address),
+      {reinterpret_cast<const char*>(&function), sizeof(function)});
+}
+
+Result<> PatchedProcess::install_runtime(Mapper& mapper) {
+  if (runtime_address_ != 0) return {};
+  constexpr std::uint64_t kLength =
+      runtime::kStateOffset + round_up_to_page(sizeof(runtime::State));
+  TOCSIN_ASSIGN_OR_RETURN(address,
+                          mapper.map_memory(0, kLength, PROT_READ | PROT_WRITE, MAP_NORESERVE));
+  mapper.disable_huge_pages(address, kLength);
+  // No page is ever both writable and executable, which MemoryDenyWriteExecute would refuse.
+  TOCSIN_RETURN_IF_ERROR(
+      mapper.map_memory(address, runtime::kStateOffset, PROT_READ | PROT_EXEC, MAP_FIXED));
+  TOCSIN_RETURN_IF_ERROR(mapper.write_memory(address, {kRuntimeImage, sizeof(kRuntimeImage)}));
+  runtime_address_ = address;
+  return {};
+}
+
+Result<FragmentPatch> PatchedProcess::map_patch(Mapper& mapper, const FunctionPlan& plan,
+                                                const FragmentPlan& fragment,
+                                                std::uint64_t module_base) const {
+  PatchAddresses addresses{module_base, 0, runtime_address_};
+  TOCSIN_ASSIGN_OR_RETURN(layout, assemble_patch(plan, fragment, addresses));
+  // The three high bytes of the displacement vary. The first choices are negative or large, and so
+  // leave room for the heap that follows an executable.
+  constexpr std::size_t kBase = kTrapOpcodes.size();
+  for (std::size_t choice = 0; choice < kBase * kBase * kBase; ++choice) {
+    const std::array bytes = {kTrapOpcodes[0], kTrapOpcodes[choice % kBase],
+                              kTrapOpcodes[choice / kBase % kBase],
+                              kTrapOpcodes[choice / kBase / kBase]};
+    addresses.mirror_displacement = std::bit_cast<std::int32_t>(bytes);
+    const std::uint64_t code_address = layout.code_address + addresses.mirror_displacement;
+    const std::uint64_t begin = code_address & -kPageSize;
+    const std::uint64_t end = round_up_to_page(code_address + layout.code.size());
+    if (!mapper.is_free(begin, end)) continue;
+    auto patch = assemble_patch(plan, fragment, addresses);
+    if (!patch) continue;
+    const auto mapped =
+        mapper.map_memory(begin, end - begin, PROT_READ | PROT_EXEC, MAP_FIXED_NOREPLACE);
+    if (!mapped && errno == EEXIST) continue;
+    TOCSIN_RETURN_IF_ERROR(mapped);
+    TOCSIN_RETURN_IF_ERROR(mapper.write_memory(code_address, std::exchange(patch->code, {})));
+    return patch;
+  }
+  return make_error("no address near module={} is free", plan.get_module());
+}
+
+Result<> PatchedProcess::install_plan(Mapper& mapper,
+                                      const std::shared_ptr<const FunctionPlan>& plan,
+                                      std::uint64_t module_base) {
+  std::vector<InstalledPatch> mapped_patches;
+  for (const FragmentPlan& fragment : plan->fragments) {
+    if (!has_planned_code(mapper.get_task_id(), fragment, module_base)) {
+      return make_error("task_id={} runs other code at {}", mapper.get_task_id(),
+                        to_string(CodeAddress{plan->get_module(), fragment.begin}));
+    }
+    TOCSIN_ASSIGN_OR_RETURN(code, map_patch(mapper, *plan, fragment, module_base));
+    mapped_patches.push_back(
+        {plan, &fragment, module_base, std::make_shared<const FragmentPatch>(std::move(code))});
+  }
+  for (const InstalledPatch& patch : mapped_patches) {
+    patches_.push_back(patch);
+    for (const auto& [address, replacement] : patch.code->windows) {
+      TOCSIN_RETURN_IF_ERROR(mapper.write_memory(address, replacement));
+    }
+  }
+  return {};
+}
+
+void PatchedProcess::restore_code(int task_id, const InstalledPatch& patch) {
+  for (const auto& [address, replacement] : patch.code->windows) {
+    const std::uint64_t index = address - patch.module_base - patch.fragment->begin;
+    std::ignore = overwrite_task_memory(task_id, address,
+                                        patch.fragment->code.substr(index, replacement.size()));
+  }
+}
+
+void PatchedProcess::remove_everything(int task_id) {
+  const ModuleMap modules(task_id);
+  for (const InstalledPatch& patch : std::exchange(patches_, {})) {
+    if (find_module_base(modules, patch.plan->get_module(), patch.fragment->begin) ==
+        patch.module_base) {
+      restore_code(task_id, patch);
+    }
+  }
+  runtime_address_ = 0;
+}
+
+std::optional<std::uint64_t> PatchedProcess::find_trampoline_address(std::uint64_t address) const {
+  // A trap that was raised just before its patch was removed arrives afterwards.
+  for (auto patch = patches_.rbegin(); patch != patches_.rend(); ++patch) {
+    const auto entry = patch->code->trampoline_addresses.find(address);
+    if (entry != patch->code->trampoline_addresses.end()) return entry->second;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::uint64_t> PatchedProcess::find_original_address(std::uint64_t address) const {
+  for (const InstalledPatch& patch : patches_) {
+    const auto entry = patch.code->original_addresses.find(address);
+    if (entry != patch.code->original_addresses.end()) return entry->second;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "execution_filter/linux/patching/trampolines.h"
+#include "sandbox/linux/binary/module_map.h"
+
+namespace tocsin {
+
+using FunctionPlans = std::vector<std::shared_ptr<const FunctionPlan>>;
+
+// The runtime and the patches in one address space. A copy describes a forked child.
+// Trampolines are never unmapped, because a thread may be inside one.
+class PatchedProcess {
+ public:
+  using FailureHandler = std::function<void(const FunctionPlan&, const Error&)>;
+
+  // Removes the patches of other plans, and installs `plans` in the modules that are loaded. The
+  // task is in an Interrupted stop, and no other task can run the code that changes.
+  void apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
+                   const FailureHandler& handle_failure);
+  // For a child that was forked during apply_plans: restores all code, whatever its state.
+  void remove_everything(int task_id);
+
+  // 0 until the first patch.
+  [[nodiscard]] std::uint64_t get_runtime_address() const { return runtime_address_; }
+  // Where the instruction at `address` has moved to, and where a moved instruction came from.
+  [[nodiscard]] std::optional<std::uint64_t> find_trampoline_address(std::uint64_t address) const;
+  [[nodiscard]] std::optional<std::uint64_t> find_original_address(std::uint64_t address) const;
+
+ private:
+  class Mapper;
+  struct InstalledPatch {
+    std::shared_ptr<const FunctionPlan> plan;
+    const FragmentPlan* fragment = nullptr;
+    std::uint64_t module_base = 0;
+    std::shared_ptr<const FragmentPatch> code;
+    bool is_active = true;
+  };
+
+  [[nodiscard]] Result<> install_runtime(Mapper& mapper);
+  [[nodiscard]] Result<> install_plan(Mapper& mapper,
+                                      const std::shared_ptr<const FunctionPlan>& plan,
+                                      std::uint64_t module_base);
+  [[nodiscard]] Result<FragmentPatch> map_patch(Mapper& mapper, const FunctionPlan& plan,
+                                                const FragmentPlan& fragment,
+                                                std::uint64_t module_base) const;
+  static void restore_code(int task_id, const InstalledPatch& patch);
+
+  std::uint64_t runtime_address_ = 0;
+  std::vector<InstalledPatch> patches_;  // Oldest first.
+};
+
+}  // namespace tocsin

@@ -1,0 +1,82 @@
+// A shadow copy of the return address and the callee-saved registers of one function. Records are
+// keyed by stack address, so threads, coroutines, exceptions and longjmp need no special handling:
+// a record that was never released is replaced when its address is used again.
+#include "execution_filter/linux/runtime/support.h"
+
+namespace tocsin::runtime {
+namespace {
+
+constexpr std::uint64_t kWordBytes = 8;
+// The padding of a realigned frame can separate the canary from the saved registers.
+constexpr std::uint64_t kMaxCanaryDistance = 128;
+
+std::uint64_t get_saved_register(const Context& context, const ActiveFrame& frame,
+                                 std::size_t index) {
+  const std::int32_t offset = frame.hook->frame.saved_offsets[index];
+  if (offset == 0) return context.registers[kCalleeSavedRegisters[index]];
+  return access_memory(frame.return_slot + kWordBytes + offset);
+}
+
+void add_record(const Context& context, const ActiveFrame& frame) {
+  FrameRecord* const record = find_or_add_value(runtime_state.frames, frame.return_slot);
+  if (record == nullptr) return;
+  record->function_id = frame.hook->function_id;
+  record->return_address = access_memory(frame.return_slot);
+  for (std::size_t index = 0; index < kCalleeSavedRegisters.size(); ++index) {
+    record->saved_registers[index] = get_saved_register(context, frame, index);
+  }
+}
+
+}  // namespace
+
+ActiveFrame locate_frame(const Context& context, const Hook& hook) {
+  const Operand& operand = hook.frame.frame_address;
+  const std::uint64_t frame_address = evaluate_operand(context, operand);
+  const std::uint64_t origin =
+      operand.is_indirect ? context.registers[operand.base] : frame_address;
+  return {frame_address - kWordBytes, origin + hook.frame.first_saved_offset, &hook};
+}
+
+void record_frame(const Context& context, const Hook& hook) {
+  add_record(context, locate_frame(context, hook));
+}
+
+void verify_frame(const Context& context, const Hook& hook, ThreadRecord& thread) {
+  const ActiveFrame frame = thread.frame = locate_frame(context, hook);
+  const FrameRecord* const record = find_value(runtime_state.frames, frame.return_slot);
+  if (record == nullptr || record->function_id != hook.function_id) {
+    call_tracer(Request::AdoptFrame, hook, frame.return_slot);
+    return add_record(context, frame);
+  }
+  bool is_intact = access_memory(frame.return_slot) == record->return_address;
+  for (std::size_t index = 0; index < kCalleeSavedRegisters.size(); ++index) {
+    is_intact &= hook.frame.saved_offsets[index] == 0 ||
+                 get_saved_register(context, frame, index) == record->saved_registers[index];
+  }
+  if (!is_intact) call_tracer(Request::ReportHit, hook, kVerifyFrame);
+}
+
+void release_frame(const Context& context, ThreadRecord& thread) {
+  thread.frame.return_slot = 0;
+  if (const FrameRecord* const record = find_value(runtime_state.frames, context.registers[kRsp])) {
+    remove_value(runtime_state.frames, *record);
+  }
+}
+
+std::uint64_t find_frame_limit(const ActiveFrame& frame, std::uint64_t begin, std::uint64_t end) {
+  std::uint64_t limit = frame.first_saved_slot;
+  if (begin >= frame.return_slot + kWordBytes || end <= limit - kMaxCanaryDistance) return kNoLimit;
+  if (frame.hook->has_canary) {
+    std::uint64_t canary = 0;
+    asm("mov %%fs:0x28, %0" : "=r"(canary));
+    // The highest copy is the canary or lies above it, so the limit is never inside a buffer.
+    std::uint64_t distance = kWordBytes;
+    while (distance <= kMaxCanaryDistance && access_memory(limit - distance) != canary) {
+      distance += kWordBytes;
+    }
+    if (distance <= kMaxCanaryDistance) limit -= distance;
+  }
+  return limit < end ? limit : kNoLimit;
+}
+
+}  // namespace tocsin::runtime

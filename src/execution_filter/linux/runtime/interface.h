@@ -1,0 +1,174 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+// The runtime is the fixed, freestanding code that runs the checks inside a service's process. This
+// is what it shares with the tracer. It makes no system call and takes no lock, so it is safe in
+// any thread, in a signal handler and under the service's own seccomp policy. What it cannot
+// decide, it asks the tracer through a trap.
+namespace tocsin::runtime {
+
+// Offsets from the runtime's address; runtime.ld has the same values.
+inline constexpr std::uint64_t kRecoveryOffset = 0;  // Abandons a check that has faulted.
+inline constexpr std::uint64_t kEntryOffset = 16;
+inline constexpr std::uint64_t kStateOffset = 0x4000;
+
+// General registers are numbered as in instruction encodings.
+using Register = std::uint8_t;
+inline constexpr Register kRax = 0, kRcx = 1, kRdx = 2, kRbx = 3, kRsp = 4, kRbp = 5, kRsi = 6,
+                          kRdi = 7, kNoRegister = 16;
+inline constexpr std::array<Register, 6> kArgumentRegisters = {kRdi, kRsi, kRdx, kRcx, 8, 9};
+inline constexpr std::array<Register, 6> kCalleeSavedRegisters = {kRbx, kRbp, 12, 13, 14, 15};
+
+// What a hook does, in this order.
+enum Step : std::uint32_t {
+  kVerifyInput = 1U << 0,  // Follows a call with WriteLength::Input.
+  kRecordFrame = 1U << 1,
+  kEnterWriter = 1U << 2,
+  kEndSkipping = 1U << 3,
+  kVerifyFrame = 1U << 4,
+  kFailFrame = 1U << 5,  // The stack protector has found the overflow.
+  kLimitToObjectSize = 1U << 6,
+  kLimitToFrame = 1U << 7,
+  kLimitToAllocation = 1U << 8,
+  kProtectCode = 1U << 9,
+  kMarkData = 1U << 10,
+  kMarkEmitted = 1U << 11,
+  kVerifyTarget = 1U << 12,
+  kVerifyCode = 1U << 13,
+  kReleaseFrame = 1U << 14,
+};
+
+// base + index * scale + displacement, or the word at that address.
+struct Operand {
+  std::int64_t displacement = 0;
+  Register base = kNoRegister;
+  Register index = kNoRegister;
+  std::uint8_t scale = 0;
+  bool is_indirect = false;
+};
+
+struct FrameRule {
+  Operand frame_address;  // The address after the return address. No base: the rule is unknown.
+  // From the frame address, for kCalleeSavedRegisters; 0 for one that is not saved there.
+  std::array<std::int32_t, 6> saved_offsets{};
+  // The lowest of the saved words that adjoin the return address. If frame_address is indirect, it
+  // counts from the base register.
+  std::int32_t first_saved_offset = 0;
+};
+
+enum class WriteLength : std::uint8_t {
+  Fixed,          // element_bytes.
+  Masked,         // Up to the last element that mask_register selects.
+  Counted,        // `count` elements.
+  Input,          // Up to `count` elements; the call returns their number.
+  String,         // `source` and its terminator.
+  Concatenation,  // The destination's string, up to `count` bytes of `source`, and a terminator.
+  Format,         // The format `source` with the following arguments; at most `count` bytes.
+  FormatList,     // Likewise with a va_list.
+};
+
+// The bytes that one store or library call writes.
+struct WriteRule {
+  Operand destination;
+  WriteLength length = WriteLength::Fixed;
+  bool is_call = false;
+  std::uint16_t element_bytes = 1;
+  std::uint8_t mask_register = 0;
+  std::uint8_t lane_count = 0;
+  Register count = kNoRegister;
+  Register source = kNoRegister;
+  Register element_size = kNoRegister;  // Replaces element_bytes, as in fread.
+  Register object_size = kNoRegister;   // What the compiler passes to a fortified function.
+};
+
+struct Hook {
+  std::uint32_t steps = 0;
+  std::uint32_t function_id = 0;  // Never reused in a process.
+  std::uint64_t offset = 0;       // Of the instruction, in its module.
+  bool is_jump = false;
+  bool has_canary = false;
+  bool may_enter_unmarked_code = false;  // kVerifyCode: the code is older than the hooks.
+  FrameRule frame;                       // Known only in a function that has a Frame check.
+  WriteRule write;
+  Operand target;
+};
+
+// A trap passes the request in rdi, a function_id in rsi, a hook's offset in rdx and a value in
+// rcx. The tracer returns 1 in rax to have the instruction skipped.
+enum class Request : std::uint8_t {
+  ReportHit,      // The value is the Step that failed; kRecordFrame for a write into the frame.
+  AdoptFrame,     // The return slot at the value has no record, so it is older than the hooks.
+  VerifyTarget,   // The value is not among the known targets.
+  VerifyCode,     // The code at the value has changed. The tracer sets kExecuted.
+  DescribeRegion  // The value is in no Region. The tracer adds one.
+};
+
+// A set-associative table. A key is only ever used by one thread at a time.
+template <typename Value, std::size_t SetCount>
+struct Table {
+  static constexpr std::size_t kWayCount = 8;
+  [[nodiscard]] static constexpr std::size_t get_first_index(std::uint64_t key) {
+    return (key * 0x9e3779b97f4a7c15 >> 48) * SetCount / 65536 * kWayCount;
+  }
+
+  std::array<std::uint64_t, SetCount * kWayCount> keys;  // 0: free.
+  std::array<Value, SetCount * kWayCount> values;
+};
+
+// What a function found at its entry. The key is the address of its return address.
+struct alignas(64) FrameRecord {
+  std::uint64_t function_id;
+  std::uint64_t return_address;
+  std::array<std::uint64_t, 6> saved_registers;
+};
+
+struct ActiveFrame {
+  std::uint64_t return_slot;
+  std::uint64_t first_saved_slot;
+  const Hook* hook;
+};
+
+// The key is the thread pointer.
+struct alignas(128) ThreadRecord {
+  ActiveFrame frame;  // The last one that made a call.
+  std::uint64_t allocation_begin, allocation_end, allocation_header;
+  std::uint64_t skip_begin, skip_end;  // What has been skipped of an overflow.
+  // A call with WriteLength::Input that may overflow.
+  const Hook* input_hook;
+  std::uint64_t input_stack_pointer, input_max_count, input_limit, input_saved_word, input_step;
+};
+
+struct Region {
+  std::uint64_t begin, end;
+  std::uint64_t first_size_word;  // 0 unless the region is a heap of glibc's allocator.
+};
+
+// A chunk that an earlier walk passed.
+struct HeapAnchor {
+  std::uint64_t size_word, size;
+};
+
+// The origin of each byte of a page that a code generator writes. The key is the page's address.
+enum ByteMark : std::uint8_t { kData = 1, kEmitted = 2, kExecuted = 4 };
+struct MarkedPage {
+  std::array<std::uint8_t, 4096> marks;
+  std::uint64_t verified_entry, verified_version;
+};
+
+// Zero is the initial value. Pages that are never touched take no memory.
+struct State {
+  std::uint64_t vsnprintf_address;
+  std::uint64_t code_version;  // Counts writes to executed bytes.
+  std::uint64_t region_count;
+  std::array<Region, 512> regions;
+  Table<bool, 256> known_targets;
+  Table<ThreadRecord, 1024> threads;
+  Table<FrameRecord, 4096> frames;
+  std::array<HeapAnchor, 16384> heap_anchors;
+  Table<MarkedPage, 256> marked_pages;
+};
+
+}  // namespace tocsin::runtime

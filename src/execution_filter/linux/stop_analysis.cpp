@@ -1,0 +1,137 @@
+#include "execution_filter/linux/stop_analysis.h"
+
+#include <algorithm>
+
+#include "execution_filter/linux/patching/runtime_state.h"
+#include "execution_filter/linux/policy/program_policy.h"
+#include "execution_filter/linux/policy/target_policy.h"
+#include "sandbox/linux/replay/call_analysis.h"
+
+namespace tocsin {
+namespace {
+
+using runtime::Request;
+
+// A realigned frame keeps the address of its return slot in the frame, within this distance.
+constexpr std::uint64_t kMaxRealignmentBytes = 4096 + 32;
+
+std::vector<StackFrame> list_live_frames(BuildImages& images, int task_id,
+                                         const Registers& registers, const ModuleMap& modules) {
+  StackUnwinder unwinder([&](const std::string& path) {
+    const ModuleImage* const image = images.find_module(get_module_name({.path = path}));
+    return image == nullptr ? nullptr : &image->get_frame_table();
+  });
+  return unwinder.list_frames(task_id, registers, modules, kMaxCallStackDepth);
+}
+
+CodeAddress find_function_start(BuildImages& images, CodeAddress address) {
+  const ModuleImage* const image = images.find_module(address.module);
+  address.offset =
+      image == nullptr ? 0 : image->get_frame_table().find_function(address.offset).first;
+  return address;
+}
+
+bool is_frame_plausible(BuildImages& images, int task_id, const Registers& registers,
+                        const runtime::Hook& hook) {
+  const std::uint64_t return_slot = registers.rcx;
+  const auto return_address = read_task_word(task_id, return_slot);
+  if (hook.frame.frame_address.is_indirect) {
+    // r15 points to the saved registers, and a copy of the return address follows the saved rbp.
+    const std::uint64_t base =
+        read_task_word(task_id, registers.r15 + 8 * runtime::kRbp).value_or(0);
+    if (return_slot - base - 16 > kMaxRealignmentBytes ||
+        read_task_word(task_id, base + 8) != return_address) {
+      return false;
+    }
+  }
+  return return_address &&
+         is_valid_return_address(task_id, ModuleMap(task_id), images, *return_address);
+}
+
+// Returns the step that has failed, or 0.
+std::uint64_t run_request(const FilterPlans& plans, const RuntimeState& state, int task_id,
+                          const Registers& registers, const CodeAddress& location,
+                          const runtime::Hook& hook) {
+  const std::uint64_t value = registers.rcx;
+  switch (static_cast<Request>(registers.rdi)) {
+    case Request::ReportHit:
+      return value;
+    case Request::AdoptFrame:
+      return is_frame_plausible(*plans.images, task_id, registers, hook) ? 0
+                                                                         : +runtime::kVerifyFrame;
+    case Request::VerifyTarget:
+      return is_valid_branch_target(ModuleMap(task_id), *plans.images, location, hook.is_jump,
+                                    value)
+                 ? 0
+                 : +runtime::kVerifyTarget;
+    case Request::VerifyCode:
+      return state.verify_generated_code(value) ? 0 : +runtime::kVerifyCode;
+    case Request::DescribeRegion:
+      state.add_region(value);
+  }
+  return 0;
+}
+
+}  // namespace
+
+std::optional<RuntimeHit> answer_runtime_request(const FilterPlans& plans,
+                                                 const PatchedProcess& process, int task_id,
+                                                 const Registers& registers) {
+  const FunctionPlan* const plan = plans.find_function(registers.rsi);
+  if (plan == nullptr || !plan->hooks.contains(registers.rdx)) return std::nullopt;
+  const auto& [hook, bugs_by_step] = plan->hooks.at(registers.rdx);
+  const auto failed_step = static_cast<runtime::Step>(
+      run_request(plans, {task_id, process.get_runtime_address()}, task_id, registers,
+                  {plan->get_module(), hook.offset}, hook));
+  const auto bug = bugs_by_step.find(failed_step);
+  if (bug == bugs_by_step.end()) return std::nullopt;
+  return RuntimeHit{bug->second, failed_step != runtime::kVerifyFrame};
+}
+
+std::optional<BugId> classify_exec_call(const FilterPlans& plans, int task_id,
+                                        const Registers& registers,
+                                        const Registers& caller_registers) {
+  const auto call =
+      plans.critical_calls.empty() ? std::nullopt : read_exec_call(task_id, registers);
+  if (!call) return std::nullopt;
+  const ModuleMap modules(task_id);
+  std::vector<CodeAddress> callers;
+  std::vector<CodeAddress> functions;
+  for (const StackFrame& frame :
+       list_live_frames(*plans.images, task_id, caller_registers, modules)) {
+    if (modules.is_runtime_library(frame.address)) continue;
+    callers.push_back(modules.to_code_address(frame.address));
+    functions.push_back(
+        find_function_start(*plans.images, modules.to_code_address(frame.address - 1)));
+  }
+  const auto is_on_stack = [&](const CodeAddress& function) {
+    return std::ranges::count(functions, function) != 0;
+  };
+  for (const auto& [bug_id, required_functions] : plans.critical_calls) {
+    if (!std::ranges::all_of(required_functions, is_on_stack)) continue;
+    if (!has_client_chosen_program(*call, callers, *plans.images, plans.allowed_programs)) break;
+    return bug_id;
+  }
+  return std::nullopt;
+}
+
+std::optional<BugId> classify_fault(const FilterPlans& plans, const PatchedProcess& process,
+                                    int task_id, const Registers& registers) {
+  const ModuleMap modules(task_id);
+  const RuntimeState state(task_id, process.get_runtime_address());
+  for (const StackFrame& frame : list_live_frames(*plans.images, task_id, registers, modules)) {
+    const CodeAddress function =
+        find_function_start(*plans.images, modules.to_code_address(frame.address - 1));
+    for (const auto& plan : plans.functions) {
+      const auto entry = plan->hooks.find(function.offset);
+      if (entry != plan->hooks.end() && plan->get_module() == function.module &&
+          (entry->second.hook.steps & runtime::kRecordFrame) != 0 &&
+          state.is_return_address_changed(plan->function_id, frame.return_slot)) {
+        return entry->second.bugs_by_step.at(runtime::kRecordFrame);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tocsin

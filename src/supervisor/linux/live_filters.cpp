@@ -1,0 +1,79 @@
+#include "supervisor/linux/live_filters.h"
+
+#include <algorithm>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kMaxAnnouncementDelay = std::chrono::seconds(2);
+// A task can enter an uninterruptible sleep, which completes an update, without any event.
+constexpr Duration kProgressInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void LiveFilters::set_filters(const FilterUpdate& update) {
+  update_ = update;
+  apply_filters();
+}
+
+void LiveFilters::set_build(const ReplicaSpec& build) {
+  build_ = build;
+  std::erase_if(build_->files, [](const auto& entry) {
+    return entry.second.role != FileRole::Code && entry.second.role != FileRole::Configuration;
+  });
+  apply_filters();
+}
+
+void LiveFilters::apply_filters() {
+  if (build_) {
+    has_had_filters_ |= !update_.filters.filters.empty();
+    enforcer_->set_filters(update_.filters, *build_, {task_ids_.begin(), task_ids_.end()});
+  }
+  report_progress();
+}
+
+void LiveFilters::report_progress() {
+  const bool is_reported = last_report_.update_id == update_.update_id &&
+                           last_report_.failures == enforcer_->get_failures();
+  if (is_reported || enforcer_->is_update_pending()) return;
+  last_report_ = {update_.update_id, enforcer_->get_failures()};
+  report_event_(last_report_);
+}
+
+bool LiveFilters::defer_event(const TaskEvent& event) {
+  if (!has_had_filters_ || event.kind != TaskEventKind::Interrupted ||
+      task_ids_.contains(event.task_id)) {
+    return false;
+  }
+  deferred_events_.emplace_back(event, get_current_time() + kMaxAnnouncementDelay);
+  return true;
+}
+
+std::optional<TaskEvent> LiveFilters::take_deferred_event() {
+  const auto entry = std::ranges::find_if(deferred_events_, [&](const auto& deferred) {
+    return task_ids_.contains(deferred.first.task_id) || get_current_time() >= deferred.second;
+  });
+  if (entry == deferred_events_.end()) return std::nullopt;
+  const TaskEvent event = entry->first;
+  deferred_events_.erase(entry);
+  return event;
+}
+
+Duration LiveFilters::get_poll_timeout() const {
+  const bool is_waiting = !deferred_events_.empty() || last_report_.update_id != update_.update_id;
+  return is_waiting ? kProgressInterval : Duration::max();
+}
+
+bool LiveFilters::handle_event(const TaskEvent& event) {
+  std::erase_if(deferred_events_,
+                [&](const auto& deferred) { return deferred.first.task_id == event.task_id; });
+  const auto [is_consumed, hit] = enforcer_->handle_event(event);
+  if (hit && hit->action == HitAction::EndedProcess) ended_process_ids_.insert(hit->process_id);
+  if (hit) report_event_(*hit);
+  if (is_consumed) resume_task(event.task_id);
+  return is_consumed;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "execution_filter/linux/enforcer.h"
+#include "supervisor/linux/protocol.h"
+
+namespace tocsin {
+
+// The execution filters of one run of a live service. They apply from its first build report on,
+// which precedes its first input.
+class LiveFilters {
+ public:
+  using EventSink = std::function<void(const ServiceEvent&)>;
+
+  // task_ids is the run's set of tasks, and must outlive this object.
+  LiveFilters(const std::set<int>& task_ids, EventSink report_event)
+      : task_ids_(task_ids), report_event_(std::move(report_event)) {}
+
+  void set_filters(const FilterUpdate& update);
+  void set_build(const ReplicaSpec& build);
+  // Reports that an update is complete, or that the failures have changed since.
+  void report_progress();
+
+  // A child's checks depend on its parent's, so its first stop waits for the parent's event.
+  // Returns true if `event` now waits.
+  [[nodiscard]] bool defer_event(const TaskEvent& event);
+  // Returns a waiting event whose task has been announced, or whose parent was killed before that.
+  [[nodiscard]] std::optional<TaskEvent> take_deferred_event();
+  [[nodiscard]] Duration get_poll_timeout() const;
+
+  // Returns true if the stop belonged to a check, and the task has been resumed.
+  bool handle_event(const TaskEvent& event);
+  // Forgets a process that has ended. Returns true if a hit ended it.
+  bool remove_process(int process_id) { return ended_process_ids_.erase(process_id) != 0; }
+
+ private:
+  void apply_filters();
+
+  const std::set<int>& task_ids_;
+  EventSink report_event_;
+  std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
+      ExecutionFilterEnforcer::create(EnforcementMode::Live);
+  FilterUpdate update_;
+  FilterReport last_report_;
+  std::optional<ReplicaSpec> build_;
+  bool has_had_filters_ = false;
+  std::vector<std::pair<TaskEvent, TimePoint>> deferred_events_;  // With their deadlines.
+  std::set<int> ended_process_ids_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,353 @@
+#include <fmt/ranges.h>
+
+#include <atomic>
+#include <random>
+
+#include "execution_filter/linux/code/function_code.h"
+#include "sandbox/linux/binary/module_map.h"
+#include "tests/execution_filter/checked_process.h"
+#include "tests/support/result_matchers.h"
+
+namespace tocsin {
+namespace {
+
+using enum CheckKind;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::size_t kCapacity = 200;
+const auto kBuilds = testing::Values("o0", "os", "o2", "o3", "v4", "hardened");
+
+bool can_run_build(std::string_view build) {
+  return build != "v4" ||
+         (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"));
+}
+
+// Letters only, so that every overwritten pointer is an unmapped address.
+Bytes make_text(std::size_t length) {
+  std::minstd_rand generator(length);
+  Bytes text;
+  while (text.size() < length)
+    text.append(1 + generator() % 5, static_cast<char>('B' + generator() % 20));
+  text.resize(length);
+  return text;
+}
+
+Bytes encode_word(std::int64_t value) { return {reinterpret_cast<char*>(&value), sizeof(value)}; }
+
+Bytes repeat_word(std::int64_t value, std::size_t length) {
+  Bytes text;
+  while (text.size() < length) text += encode_word(value);
+  return text;
+}
+
+std::vector<ExecutionCheck> make_overflow_checks(CheckedProcess& process, const std::string& region,
+                                                 const std::string& writer) {
+  const std::string command = region + "_" + writer;
+  const CheckKind stores = region == "heap" ? HeapStores : StackStores;
+  std::vector checks = {process.make_check(stores, command)};
+  if (region == "stack") checks.push_back(process.make_check(Frame, command));
+  if (writer == "decoder") checks.push_back(process.make_check(stores, "decode_shared"));
+  if (writer == "helper") checks.push_back(process.make_check(stores, "copy_shared"));
+  if (writer != "zlib") return checks;
+  const CodeAddress inflate = checks.emplace_back(process.make_check(stores, "inflate")).location;
+  const ModuleImage& image = *process.get_images().find_module(inflate.module);
+  for (const auto& [begin, end] : list_local_callees(image, inflate.offset)) {
+    checks.push_back({stores, {inflate.module, begin}, hash_function_code(image, begin)});
+  }
+  return checks;
+}
+
+class OverflowTest
+    : public testing::TestWithParam<std::tuple<const char*, const char*, const char*>> {
+ protected:
+  void SetUp() override {
+    if (!can_run_build(build_)) GTEST_SKIP() << "the processor lacks AVX-512";
+  }
+
+  std::vector<std::int64_t> run_benign_requests(CheckedProcess& process) {
+    return process.run_client([&] {
+      std::vector<std::int64_t> replies;
+      for (std::size_t length = 8; length < kCapacity; length += length < 190 ? 13 : 1) {
+        replies.push_back(process.get_client().run_command(command_, make_text(length)).value());
+      }
+      return replies;
+    });
+  }
+
+  const std::string build_ = std::get<0>(GetParam());
+  const std::string region_ = std::get<1>(GetParam());
+  const std::string writer_ = std::get<2>(GetParam());
+  const std::string command_ = region_ + "_" + writer_;
+  // The first one passes the limit by little, and the last one passes the end of the stack.
+  const std::vector<std::size_t> overflow_lengths_ = {kCapacity + (region_ == "heap" ? 1 : 250),
+                                                      1000, 60000};
+};
+
+TEST_P(OverflowTest, ends_live_process_and_changes_no_benign_reply) {
+  for (const std::size_t length : overflow_lengths_) {
+    CheckedProcess process(build_, EnforcementMode::Live);
+    const auto expected_replies = run_benign_requests(process);
+    process.set_checks(make_overflow_checks(process, region_, writer_));
+    ASSERT_THAT(process.get_enforcer().get_failures(), IsEmpty());
+    EXPECT_EQ(run_benign_requests(process), expected_replies);
+    EXPECT_EQ(process.run_command(command_, make_text(length)), std::nullopt) << length;
+    EXPECT_THAT(process.hits, ElementsAre(HitAction::EndedProcess)) << length;
+    EXPECT_THAT(process.faults, IsEmpty());
+  }
+}
+
+TEST_P(OverflowTest, skips_write_in_screening_and_keeps_serving) {
+  CheckedProcess process(build_, EnforcementMode::Screening);
+  const auto expected_replies = run_benign_requests(process);
+  process.set_checks(make_overflow_checks(process, region_, writer_));
+  for (const std::size_t length : overflow_lengths_) {
+    ASSERT_TRUE(process.run_command(command_, make_text(length))) << length;
+    EXPECT_THAT(std::exchange(process.hits, {}), ElementsAre(HitAction::Skipped)) << length;
+    EXPECT_EQ(run_benign_requests(process), expected_replies);
+    EXPECT_THAT(process.hits, IsEmpty());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Writers, OverflowTest,
+    testing::Combine(kBuilds, testing::Values("stack", "heap"),
+                     testing::Values("memcpy", "strcpy", "strcat", "sprintf", "snprintf", "recv",
+                                     "loop", "masked", "movs", "decoder", "helper", "zlib")),
+    [](const auto& test) { return fmt::to_string(fmt::join(test.param, "_")); });
+
+class BuildTest : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    if (!can_run_build(GetParam())) GTEST_SKIP() << "the processor lacks AVX-512";
+  }
+};
+
+TEST_P(BuildTest, frame_check_alone_stops_return_to_marker) {
+  for (const char* const command : {"stack_helper", "stack_zlib", "stack_realigned"}) {
+    CheckedProcess process(GetParam(), EnforcementMode::Live);
+    const auto expected_reply = process.run_command(command, make_text(kCapacity));
+    process.set_checks({process.make_check(Frame, command)});
+    EXPECT_EQ(process.run_command(command, make_text(kCapacity)), expected_reply);
+    const std::int64_t marker = process.run_command("get_marker_address", "").value();
+    EXPECT_EQ(process.run_command(command, repeat_word(marker, 512)), std::nullopt);
+    EXPECT_THAT(process.hits, ElementsAre(HitAction::EndedProcess)) << command;
+  }
+}
+
+TEST_P(BuildTest, ends_screening_process_after_write_of_unknown_function) {
+  CheckedProcess process(GetParam(), EnforcementMode::Screening);
+  process.set_checks(make_overflow_checks(process, "stack", "sscanf"));
+  EXPECT_EQ(process.run_command("stack_sscanf", make_text(400)), std::nullopt);
+  EXPECT_THAT(process.hits, ElementsAre(HitAction::EndedProcess));
+}
+
+TEST_P(BuildTest, checks_frame_that_is_older_than_filter) {
+  for (const bool is_benign : {true, false}) {
+    CheckedProcess process(GetParam(), EnforcementMode::Live);
+    const std::int64_t marker = process.run_command("get_marker_address", "").value();
+    ASSERT_EQ(process.run_command("stack_session", ""), 0);
+    process.set_checks({process.make_check(Frame, "stack_session")});
+    const Bytes input = repeat_word(marker, is_benign ? kCapacity : 512);
+    EXPECT_EQ(
+        process.run_client([&] { return process.get_client().exchange_bytes(input); }).has_value(),
+        is_benign);
+    EXPECT_EQ(process.hits.size(), is_benign ? 0 : 1);
+  }
+}
+
+TEST_P(BuildTest, leaves_other_callers_of_shared_helpers_alone) {
+  for (const EnforcementMode mode : {EnforcementMode::Live, EnforcementMode::Screening}) {
+    CheckedProcess process(GetParam(), mode);
+    // The second text imitates the size words of a chain of heap chunks.
+    const std::array texts = {make_text(8000), repeat_word(0x21, 4000)};
+    const auto run_requests = [&] {
+      std::ignore = process.run_command("stack_helper", make_text(10));
+      return std::pair(process.run_command("use_large_buffers", texts[0]).value(),
+                       process.run_command("use_large_buffers", texts[1]).value());
+    };
+    const auto expected_replies = run_requests();
+    std::vector<ExecutionCheck> checks;
+    for (const char* const region : {"stack", "heap"}) {
+      for (const char* const writer : {"decoder", "helper", "zlib"}) {
+        std::ranges::copy(make_overflow_checks(process, region, writer), back_inserter(checks));
+      }
+    }
+    process.set_checks(checks);
+    ASSERT_THAT(process.get_enforcer().get_failures(), IsEmpty());
+    EXPECT_EQ(run_requests(), expected_replies);
+    EXPECT_THAT(process.hits, IsEmpty());
+  }
+}
+
+TEST_P(BuildTest, lets_exceptions_unwind_recursive_checked_frames) {
+  for (const HookEntry entry : {HookEntry::Jump, HookEntry::Breakpoint}) {
+    CheckedProcess process(GetParam(), EnforcementMode::Live, entry);
+    const auto run_requests = [&] {
+      return std::array{process.run_command("recurse", "ab?cde!").value(),
+                        process.run_command("recurse", "abcdefghij").value(),
+                        process.run_command("recurse", "?a?b!").value()};
+    };
+    const auto expected_replies = run_requests();
+    process.set_checks(
+        {process.make_check(Frame, "recurse"), process.make_check(HeapStores, "recurse")});
+    ASSERT_THAT(process.get_enforcer().get_failures(), IsEmpty());
+    EXPECT_EQ(run_requests(), expected_replies);
+  }
+}
+
+TEST_P(BuildTest, allows_only_branch_targets_that_program_uses) {
+  for (const char* const command : {"call_pointer", "jump_to_pointer"}) {
+    CheckedProcess process(GetParam(), EnforcementMode::Screening);
+    const auto run_requests = [&] {
+      return std::array{process.run_command(command, "sum"), process.run_command(command, "count"),
+                        process.run_command(command, "libc")};
+    };
+    const auto expected_replies = run_requests();
+    const std::int64_t marker = process.run_command("get_marker_address", "").value();
+    ASSERT_LE(process.run_command(command, repeat_word(marker, 24)).value(), 0);
+    process.set_checks({process.make_check(Transfer, command)});
+    for (const std::int64_t target :
+         {marker, process.run_command("get_symbol_address", "getppid").value(),
+          process.run_command("get_symbol_address", "get_symbol_address").value() + 1,
+          std::int64_t{0x414243444546}, std::int64_t{0x4142434445464748}}) {
+      EXPECT_EQ(run_requests(), expected_replies);
+      ASSERT_TRUE(process.run_command(command, repeat_word(target, 24)));
+      EXPECT_THAT(std::exchange(process.hits, {}), ElementsAre(HitAction::Skipped)) << target;
+    }
+  }
+}
+
+TEST_P(BuildTest, fails_execve_only_if_client_adds_shell_command) {
+  CheckedProcess process(GetParam(), EnforcementMode::Live);
+  process.set_checks({process.make_check(CriticalCall, "run_pipeline")}, {"sleep"});
+  for (const char* const text :
+       {"text", "pipe", "and", "p; true | cat $(true) `true`\ntrue", "x' 'y", "x'; sleep '0"}) {
+    EXPECT_EQ(process.run_command("run_pipeline", text), 0) << text;
+    EXPECT_THAT(std::exchange(process.hits, {}), IsEmpty()) << text;
+  }
+  for (const char* const text : {"x'; marker_token '", "x';true '", "p'\ntrue '", "x'$(true)'",
+                                 "a'`true`'", "x'||cat '", "x'&tr''ue '"}) {
+    EXPECT_EQ(process.run_command("run_pipeline", text), 1) << text;
+    EXPECT_THAT(std::exchange(process.hits, {}), ElementsAre(HitAction::FailedCall)) << text;
+  }
+  EXPECT_EQ(process.run_command("run_program", make_text(16) + "/marker_token"), ENOENT);
+}
+
+TEST_P(BuildTest, fails_execve_only_if_client_replaces_program) {
+  CheckedProcess process(GetParam(), EnforcementMode::Live);
+  process.set_checks({process.make_check(CriticalCall, "run_program")});
+  EXPECT_EQ(process.run_command("run_program", "/bin/false"), 0);
+  for (const char* const program : {"/bin/false", "/marker_token", "/bin/../bin/false", "q"}) {
+    EXPECT_EQ(process.run_command("run_program", make_text(16) + program), EPERM) << program;
+  }
+  process.set_checks({});
+  EXPECT_EQ(process.run_command("run_program", make_text(16) + "/marker_token"), ENOENT);
+}
+
+TEST_P(BuildTest, applies_and_removes_checks_while_threads_run_and_fork) {
+  CheckedProcess process(GetParam(), EnforcementMode::Screening);
+  const Bytes text = make_text(kCapacity);
+  std::vector<ExecutionCheck> checks;
+  for (const char* const writer : {"memcpy", "helper", "loop"}) {
+    std::ranges::copy(make_overflow_checks(process, "stack", writer), back_inserter(checks));
+  }
+  std::atomic<bool> is_running = true;
+  std::vector<std::future<void>> clients;
+  for (const char* const command :
+       {"fork_and_copy", "stack_loop", "stack_helper", "time_command"}) {
+    const bool is_timed = std::string_view(command) == "time_command";
+    const Bytes request = is_timed ? "stack_loop 2000 " + make_text(150) : text;
+    const auto expected_reply = process.run_command(command, request);
+    clients.push_back(std::async(std::launch::async, [=, &process, &is_running] {
+      FixtureClient client(process.get_endpoint());
+      while (is_running) {
+        const auto reply = client.run_command(command, request);
+        ASSERT_TRUE(reply && (is_timed || reply == expected_reply)) << command;
+      }
+    }));
+  }
+  for (int round = 0; round <= 60; ++round) {
+    process.set_checks(round % 2 == 0 ? checks : std::vector<ExecutionCheck>());
+    EXPECT_THAT(process.get_enforcer().get_failures(), IsEmpty());
+    for (int count = 0; count < 10; ++count) process.handle_events();
+  }
+  is_running = false;
+  process.run_client([&] { std::ranges::for_each(clients, &std::future<void>::get); });
+  EXPECT_THAT(process.hits, IsEmpty());
+  EXPECT_TRUE(WIFEXITED(process.run_command("fork_and_copy", make_text(1000)).value()));
+  EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped, HitAction::Skipped));
+  EXPECT_THAT(process.faults, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Builds, BuildTest, kBuilds, [](const auto& test) { return test.param; });
+
+TEST(EnforcerTest, runs_benign_requests_without_traps) {
+  CheckedProcess process("o3", EnforcementMode::Screening);
+  for (const std::string writer : {"sprintf", "loop", "helper"}) {
+    process.set_checks(make_overflow_checks(process, "stack", writer));
+    EXPECT_TRUE(process.run_command("stack_" + writer, make_text(199)));
+  }
+  EXPECT_EQ(process.trap_count, 0);
+}
+
+TEST(EnforcerTest, restores_original_code_on_removal) {
+  CheckedProcess process("o2", EnforcementMode::Screening);
+  const std::int64_t address = process.run_command("get_symbol_address", "stack_loop").value();
+  const auto read_code = [&] { return read_task_memory(process.get_process_id(), address, 512); };
+  const Bytes original_code = read_code();
+  process.set_checks(make_overflow_checks(process, "stack", "loop"));
+  EXPECT_NE(read_code(), original_code);
+  for (const MemoryMapping& mapping : read_memory_mappings(process.get_process_id())) {
+    EXPECT_FALSE(mapping.is_writable && mapping.is_executable);
+  }
+  process.set_checks({});
+  EXPECT_EQ(read_code(), original_code);
+}
+
+TEST(EnforcerTest, finds_allocation_limit_in_large_heap) {
+  CheckedProcess process("o2", EnforcementMode::Screening);
+  process.set_checks(make_overflow_checks(process, "heap", "memcpy"));
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_TRUE(process.run_command("heap_memcpy", make_text(kCapacity)));
+    EXPECT_EQ(process.hits.size(), round);
+    EXPECT_TRUE(process.run_command("heap_memcpy", make_text(kCapacity + 17)));
+    EXPECT_EQ(process.hits.size(), round + 1);
+    EXPECT_TRUE(process.run_command("grow_heap", ""));
+  }
+}
+
+TEST(EnforcerTest, reports_other_crash_at_its_original_instruction) {
+  CheckedProcess process("o2", EnforcementMode::Live);
+  const ExecutionCheck check = process.make_check(HeapStores, "decode_shared");
+  process.set_checks({check, process.make_check(Frame, "store_at_null")});
+  EXPECT_EQ(process.run_command("store_at_null", make_text(20)), std::nullopt);
+  EXPECT_THAT(process.hits, IsEmpty());
+  ASSERT_EQ(process.faults.size(), 1);
+  EXPECT_EQ(process.faults[0].module, check.location.module);
+  EXPECT_LT(process.faults[0].offset - check.location.offset, 64);
+}
+
+TEST(EnforcerTest, refuses_checks_that_do_not_match_code) {
+  CheckedProcess process("o3", EnforcementMode::Live);
+  const auto [kind, location, hash] = process.make_check(Frame, "stack_memcpy");
+  const auto& [module, offset] = location;
+  const std::vector<std::pair<ExecutionCheck, std::string>> cases = {
+      {{kind, location, hash + 1}, "does not have the code"},
+      {{kind, {"../" + module, offset}, hash}, "does not have the code"},
+      {{kind, {module, offset + 1}, hash}, "no instruction starts there"},
+      {{kind, {module, 0}, hash_function_code(*process.get_images().find_module(module), 0)},
+       "no call frame information"},
+      {{Transfer, location, hash}, "not an indirect call or jump"}};
+  const std::size_t mapping_count = read_memory_mappings(process.get_process_id()).size();
+  for (const auto& [check, expected_reason] : cases) {
+    process.set_checks({process.make_check(Frame, "stack_strcpy"), check});
+    EXPECT_THAT(process.get_enforcer().get_failures(),
+                ElementsAre(testing::Pair(BugId(), HasSubstr(expected_reason))));
+    EXPECT_EQ(read_memory_mappings(process.get_process_id()).size(), mapping_count);
+  }
+}
+
+}  // namespace
+}  // namespace tocsin

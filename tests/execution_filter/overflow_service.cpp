@@ -1,0 +1,286 @@
+// A service with one planted bug for each way of writing memory: `overflow_service PORT`.
+// A request is "COMMAND LENGTH\n" and LENGTH bytes, and a reply is one line. COMMAND names one of
+// the exported functions below. Each connection has a thread.
+#include <dlfcn.h>
+#include <immintrin.h>
+#include <netinet/in.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include <zlib.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <stdexcept>
+#include <string>
+#include <thread>
+#include <vector>
+
+// NOLINTBEGIN(clang-analyzer-*,bugprone-*): the bugs are planted.
+#define EXPORTED extern "C" __attribute__((visibility("default"), noipa))
+
+struct Request {
+  const char* text;
+  size_t length;
+};
+using Command = long (*)(Request);
+
+constexpr size_t kCapacity = 200;
+
+EXPORTED long sum_bytes(const char* bytes, size_t length) {
+  long sum = 0;
+  for (size_t index = 0; index < length && index < kCapacity; ++index)
+    sum = sum * 3 % 1000003 + bytes[index];
+  return sum;
+}
+
+EXPORTED void decode_shared(char* buffer, Request request) {
+  for (size_t index = 0; index < request.length; ++index) buffer[index] = request.text[index] ^ 1;
+}
+
+EXPORTED void copy_shared(char* buffer, Request request) {
+  memcpy(buffer, request.text, request.length);
+}
+
+EXPORTED void inflate_shared(char* buffer, Request request) {
+  std::vector<Bytef> compressed(compressBound(request.length));
+  uLongf length = compressed.size();
+  compress(compressed.data(), &length, reinterpret_cast<const Bytef*>(request.text),
+           request.length);
+  uLongf capacity = 1 << 24;
+  uncompress(reinterpret_cast<Bytef*>(buffer), &capacity, compressed.data(), length);
+}
+
+EXPORTED int open_input(Request request) {
+  int descriptors[2];
+  socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors);
+  send(descriptors[0], request.text, request.length, MSG_DONTWAIT);
+  close(descriptors[0]);
+  return descriptors[1];
+}
+
+#ifdef __OPTIMIZE__
+#define INLINE_COPY                 \
+  char* volatile opaque = buffer;   \
+  char* const destination = opaque; \
+  for (size_t index = 0; index < length; ++index) destination[index] = text[index] ^ 1
+#else
+// Variables in the frame would be overwritten, and end the overflow early.
+#define INLINE_COPY                       \
+  static thread_local char* cursor;       \
+  static thread_local const char* source; \
+  for (cursor = buffer, source = text; *source != 0;) *cursor++ = *source++ ^ 1
+#endif
+
+#ifdef __AVX512BW__
+#define MASKED_COPY                                                                             \
+  for (size_t index = 0; index < length; index += 64) {                                         \
+    const __mmask64 mask = length - index >= 64 ? ~0ULL : (1ULL << (length - index)) - 1;       \
+    _mm512_mask_storeu_epi8(buffer + index, mask, _mm512_maskz_loadu_epi8(mask, text + index)); \
+  }
+#else
+#define MASKED_COPY memmove(buffer, text, length)
+#endif
+
+// Defines stack_NAME and heap_NAME. The heap buffer is the end of a larger allocation.
+#define DEFINE_OVERFLOWS(name, ...)                                         \
+  EXPORTED long stack_##name(Request request) {                             \
+    [[maybe_unused]] const auto [text, length] = request;                   \
+    char buffer[kCapacity];                                                 \
+    __VA_ARGS__;                                                            \
+    return sum_bytes(buffer, length);                                       \
+  }                                                                         \
+  EXPORTED long heap_##name(Request request) {                              \
+    [[maybe_unused]] const auto [text, length] = request;                   \
+    char* volatile allocation = static_cast<char*>(malloc(48 + kCapacity)); \
+    char* const buffer = allocation + 48;                                   \
+    __VA_ARGS__;                                                            \
+    const long sum = sum_bytes(buffer, length);                             \
+    free(allocation);                                                       \
+    return sum;                                                             \
+  }
+
+volatile size_t excessive_capacity = 1 << 20;
+
+DEFINE_OVERFLOWS(memcpy, memcpy(buffer, text, length))
+DEFINE_OVERFLOWS(strcpy, strcpy(buffer, text))
+DEFINE_OVERFLOWS(strcat, copy_shared(buffer, {"ab", 3}); strcat(buffer, text + 2))
+DEFINE_OVERFLOWS(sprintf, sprintf(buffer, "%d%d%d%d%.1f%s", 1, 2, 3, 4, 0.5, text + 7))
+DEFINE_OVERFLOWS(snprintf, snprintf(buffer, length + 1, "%.1f%s", 2.5, text + 3))
+DEFINE_OVERFLOWS(recv, const int input = open_input(request); char* volatile destination = buffer;
+                 recv(input, destination, excessive_capacity, 0); close(input))
+DEFINE_OVERFLOWS(loop, INLINE_COPY)
+DEFINE_OVERFLOWS(masked, MASKED_COPY)
+DEFINE_OVERFLOWS(movs, char* destination = buffer; const char* source = text; size_t count = length;
+                 asm volatile("rep movsb"
+                              : "+D"(destination), "+S"(source), "+c"(count)
+                              :
+                              : "memory"))
+DEFINE_OVERFLOWS(decoder, decode_shared(buffer, request))
+DEFINE_OVERFLOWS(helper, copy_shared(buffer, request))
+DEFINE_OVERFLOWS(zlib, inflate_shared(buffer, request))
+DEFINE_OVERFLOWS(sscanf, sscanf(text, "%s", buffer))
+
+// Its frame address is saved in the frame itself.
+EXPORTED long stack_realigned(Request request) {
+  alignas(64) char buffer[kCapacity];
+  auto* const scratch = static_cast<char*>(alloca(request.length % 8 + 1));
+  copy_shared(scratch, {"a", 1});
+  copy_shared(buffer, request);
+  return sum_bytes(buffer, request.length) + sum_bytes(scratch, 1);
+}
+
+// Correct callers of the shared helpers, with larger buffers.
+EXPORTED long use_large_buffers(Request request) {
+  char stack_buffer[8192];
+  static thread_local char static_buffer[sizeof(stack_buffer)];
+  std::vector<char> heap_buffer(request.length);
+  long sum = 0;
+  for (char* const buffer : {stack_buffer, static_buffer, heap_buffer.data()}) {
+    for (const auto write : {copy_shared, inflate_shared, decode_shared}) {
+      write(buffer, request);
+      sum += sum_bytes(buffer + request.length - 8, 8);
+    }
+  }
+  return sum;
+}
+
+// Keeps 60 MB of small allocations, including all free ones of the size that overflows.
+EXPORTED long grow_heap(Request /*request*/) {
+  for (int count = 0; count < 400000; ++count)
+    copy_shared(new char[24 + count % 15 * 16], {"a", 1});
+  return 0;
+}
+
+// Recurses once for each byte, and unwinds with an exception from '!' to the closest '?'.
+EXPORTED long recurse(Request request) {
+  if (request.length == 0) return 0;
+  const std::string prefix(request.text, 1);
+  if (prefix == "!") throw std::runtime_error("planted");
+  try {
+    return prefix[0] + 2 * recurse({request.text + 1, request.length - 1});
+  } catch (const std::runtime_error&) {
+    if (prefix != "?") throw;
+  }
+  return sum_bytes(request.text, request.length);
+}
+
+// Waits for input, so its frame can be older than its check.
+EXPORTED long stack_session(int connection) {
+  char buffer[kCapacity];
+  char* volatile destination = buffer;
+  send(connection, "0\n", 2, 0);
+  return sum_bytes(buffer, recv(connection, destination, excessive_capacity, 0));
+}
+
+extern "C" [[gnu::used]] long run_marker(const char* /*bytes*/, size_t /*length*/) { return -1; }
+static long count_bytes(const char* /*bytes*/, size_t length) { return length; }
+
+// Computes the address without a relocation or an instruction that has it.
+EXPORTED long get_marker_address(Request /*request*/) {
+  const int* distance = nullptr;
+  asm(".pushsection .rodata\n 1: .long run_marker - .\n .popsection\n lea 1b(%%rip), %0"
+      : "=r"(distance));
+  return reinterpret_cast<long>(distance) + *distance;
+}
+
+EXPORTED long get_symbol_address(Request request) {
+  return reinterpret_cast<long>(dlsym(RTLD_DEFAULT, request.text));
+}
+
+struct Record {
+  char name[16];
+  long (*volatile describe)(const char*, size_t);
+};
+
+EXPORTED long call_pointer(Request request) {
+  static Record record;
+  record.describe = request.text[0] == 's' ? sum_bytes
+                    : request.text[0] == 'c'
+                        ? count_bytes
+                        : reinterpret_cast<long (*)(const char*, size_t)>(strnlen);
+  copy_shared(record.name, request);
+  return 1 + record.describe(record.name, request.length);
+}
+
+EXPORTED long jump_to_pointer(Request request) {
+  static thread_local auto* const record = new Record;
+  record->describe = count_bytes;
+  copy_shared(record->name, request);
+  return record->describe(record->name, request.length);
+}
+
+EXPORTED long run_shell(const std::string& command) { return system(command.c_str()); }
+
+EXPORTED long run_pipeline(Request request) {
+  std::string command = "true '" + std::string(request.text) + "'";
+  if (request.text[0] == 'p') command += " | cat";
+  if (request.text[0] == 'a') command.append(" && ").append("test 1");
+  return run_shell(command) == 0 ? 0 : 1;
+}
+
+EXPORTED long run_program(Request request) {
+  struct {
+    char label[16];
+    char program[64] = "/bin/true";
+  } job;
+  copy_shared(job.label, {request.text, request.length + 1});
+  char* arguments[] = {job.program, job.label, nullptr};
+  pid_t child = 0;
+  const int error = posix_spawn(&child, job.program, nullptr, nullptr, arguments, environ);
+  if (error == 0) waitpid(child, nullptr, 0);
+  return error;
+}
+
+// Returns the wait status.
+EXPORTED long fork_and_copy(Request request) {
+  const pid_t child = fork();
+  if (child == 0) _exit(stack_memcpy(request) == stack_helper(request) ? 0 : 1);
+  int status = 0;
+  waitpid(child, &status, 0);
+  return status;
+}
+
+EXPORTED long store_at_null(Request request) {
+  decode_shared(nullptr, request);
+  return 0;
+}
+
+// The text is "COMMAND COUNT ". Returns the nanoseconds of one call with the whole text.
+EXPORTED long time_command(Request request) {
+  char name[64];
+  long count = 0;
+  sscanf(request.text, "%63s %ld", name, &count);
+  const auto command = reinterpret_cast<Command>(dlsym(RTLD_DEFAULT, name));
+  const auto start_time = std::chrono::steady_clock::now();
+  for (long index = 0; index < count; ++index) command(request);
+  return (std::chrono::steady_clock::now() - start_time).count() / count;
+}
+
+static void serve_connection(int connection) {
+  FILE* const input = fdopen(connection, "r");
+  char name[64];
+  size_t length = 0;
+  while (fscanf(input, "%63s %zu%*c", name, &length) == 2) {
+    std::string text(length, '\0');
+    if (fread(text.data(), 1, length, input) != length) break;
+    const auto command = reinterpret_cast<Command>(dlsym(RTLD_DEFAULT, name));
+    const bool is_session = strcmp(name, "stack_session") == 0;
+    dprintf(connection, "%ld\n",
+            is_session ? stack_session(connection) : command({text.c_str(), length}));
+  }
+  fclose(input);
+}
+
+int main(int /*argument_count*/, char** arguments) {
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const int is_enabled = 1;
+  setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  const sockaddr_in address{AF_INET, htons(atoi(arguments[1])), {htonl(INADDR_LOOPBACK)}, {}};
+  if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) return 1;
+  listen(listener, SOMAXCONN);
+  while (true)
+    std::thread(serve_connection, accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)).detach();
+}
+// NOLINTEND(clang-analyzer-*,bugprone-*)
