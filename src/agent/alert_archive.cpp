@@ -19,22 +19,42 @@ void AlertArchive::save_proof(const FilterKey& key, EncodedAlert alert,
                   .alert_id = alert.id,
                   .key = key,
                   .first_seen_unix_ms = get_unix_time_ms()};
-  StoreTransaction transaction{StoredAlert{proof->entry, std::move(alert.encoding)}};
-  if (encoded_filter) {
-    proof->filter = StoredFilter{key, alert.id, std::move(*encoded_filter)};
-    transaction.emplace_back(*proof->filter);
+  if (encoded_filter) proof->filter = StoredFilter{key, alert.id, std::move(*encoded_filter)};
+  proof->handler = handler;
+  proof->unsubmitted_alert = std::move(alert.encoding);
+  if (const Result<> submission = submit_proofs(); !submission) handler(submission);
+}
+
+Result<> AlertArchive::submit_proofs() {
+  Result<> submission;
+  for (auto proof = unsaved_proofs_.begin(); proof != unsaved_proofs_.end() && submission;
+       ++proof) {
+    if (!proof->unsubmitted_alert) continue;
+    StoreTransaction transaction{StoredAlert{proof->entry, *proof->unsubmitted_alert}};
+    if (proof->filter) transaction.emplace_back(*proof->filter);
+    submission = store_.submit_transaction(
+        std::move(transaction), [this, proof, handler = proof->handler](const Result<>& commit) {
+          if (commit) unsaved_proofs_.erase(proof);
+          handler(commit);
+        });
+    if (submission) proof->unsubmitted_alert.reset();
   }
-  const Result<> submission = store_.submit_transaction(
-      std::move(transaction), [this, proof, handler](const Result<>& commit) {
-        if (commit) unsaved_proofs_.erase(proof);
-        handler(commit);
-      });
-  if (!submission) handler(submission);
+  if (submission || std::exchange(is_waiting_for_store_, true)) return submission;
+  // An empty transaction always fits, and completes when the store has saved all that precedes it.
+  std::ignore = store_.submit_transaction({}, [this](const Result<>& commit) {
+    if (!commit) return;
+    is_waiting_for_store_ = false;
+    std::ignore = submit_proofs();
+  });
+  return submission;
 }
 
 std::optional<Bytes> AlertArchive::find_encoded_alert(const AlertId& alert_id) {
   for (const EncodedAlert& alert : remembered_alerts_) {
     if (alert.id == alert_id) return alert.encoding;
+  }
+  for (const UnsavedProof& proof : unsaved_proofs_) {
+    if (proof.entry.alert_id == alert_id && proof.unsubmitted_alert) return proof.unsubmitted_alert;
   }
   auto record = store_.find_alert(alert_id);
   if (!record) spdlog::error("cannot read alert={}: {}", alert_id.to_hex(), record.error().message);
@@ -49,8 +69,8 @@ Result<Alert> AlertArchive::load_alert(const AlertId& alert_id) {
 }
 
 std::optional<Bytes> AlertArchive::find_encoded_filter(const FilterKey& key) {
-  for (const UnsavedProof& proof : unsaved_proofs_) {
-    if (proof.filter && proof.filter->key == key) return proof.filter->encoded_filter;
+  for (auto proof = unsaved_proofs_.rbegin(); proof != unsaved_proofs_.rend(); ++proof) {
+    if (proof->filter && proof->filter->key == key) return proof->filter->encoded_filter;
   }
   auto record = store_.get_reader().find_filter(key);
   if (!record)
@@ -74,11 +94,12 @@ Result<std::vector<AlertLogEntry>> AlertArchive::list_entries() {
 Result<> AlertArchive::visit_filters(
     std::string_view service,
     const std::function<void(const StoredFilter&, bool is_saved)>& visitor) {
+  TOCSIN_RETURN_IF_ERROR(store_.get_reader().visit_filters(
+      service, [&](const StoredFilter& filter) { visitor(filter, true); }));
   for (const UnsavedProof& proof : unsaved_proofs_) {
     if (proof.filter && proof.filter->key.service == service) visitor(*proof.filter, false);
   }
-  return store_.get_reader().visit_filters(
-      service, [&](const StoredFilter& filter) { visitor(filter, true); });
+  return {};
 }
 
 }  // namespace tocsin

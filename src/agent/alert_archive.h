@@ -33,7 +33,9 @@ class AlertArchive {
   void remember_alert(EncodedAlert alert);
 
   // Commits the alert, and the filter if there is one, in one transaction. `handler` is called as
-  // by AsyncStore::submit_transaction, or at once if the store refuses the transaction.
+  // by AsyncStore::submit_transaction. If the store has no room for the transaction, it is
+  // also called at once with the error, and the transaction waits here. Proofs are few: one for
+  // each bug and build, and for each improvement of a filter.
   void save_proof(const FilterKey& key, EncodedAlert alert, std::optional<Bytes> encoded_filter,
                   const AsyncStore::CommitHandler& handler);
 
@@ -43,7 +45,7 @@ class AlertArchive {
 
   // Oldest first. An alert has one entry for each build on which it was proved.
   [[nodiscard]] Result<std::vector<AlertLogEntry>> list_entries();
-  // Visits the filters of every build. An unsaved filter may be visited twice.
+  // Visits the filters of every build. A filter may be visited again, in a later version.
   [[nodiscard]] Result<> visit_filters(
       std::string_view service,
       const std::function<void(const StoredFilter&, bool is_saved)>& visitor);
@@ -52,11 +54,16 @@ class AlertArchive {
   struct UnsavedProof {
     AlertLogEntry entry;
     std::optional<StoredFilter> filter;
+    AsyncStore::CommitHandler handler;
+    std::optional<Bytes> unsubmitted_alert;  // Until the store has accepted the transaction.
   };
+
+  [[nodiscard]] Result<> submit_proofs();
 
   AsyncStore& store_;
   std::deque<EncodedAlert> remembered_alerts_;
-  std::list<UnsavedProof> unsaved_proofs_;
+  std::list<UnsavedProof> unsaved_proofs_;  // Oldest first, which is the order of submission.
+  bool is_waiting_for_store_ = false;
 };
 
 }  // namespace tocsin

@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <asio/io_context.hpp>
 
+#include "filter/filter_improvement.h"
 #include "platform/clock.h"
 
 namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxRecentFilterCount = 256;
+constexpr std::uint8_t kMaxRecheckCount = 0;
+constexpr Duration kResendInterval = std::chrono::milliseconds(500);
 
 // In the guard a demoted filter needs an ID that no filter of the running build has.
 BugId get_demoted_filter_id(const AlertId& alert_id) { return {alert_id.bytes}; }
@@ -63,6 +66,7 @@ Result<> FilterCatalog::load_build(const BuildId& build_id,
       context_.guard.remove_filter(service_, get_demoted_filter_id(alert_id));
     }
   }
+  update_live_filters();
   return result;
 }
 
@@ -71,6 +75,8 @@ void FilterCatalog::unload_build() {
   recent_filters_ = {};
   records_.clear();
   demoted_filters_.clear();
+  underived_bugs_.clear();
+  refused_filter_ids_.clear();
 }
 
 Result<> FilterCatalog::load_disablements() {
@@ -119,25 +125,26 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
     const bool needs_sync = is_saved && !context_.store.is_synced();
     records_[bug_id] = {stored.alert_id, bug, take_first_seen_time(bug_id), is_saved && !needs_sync,
                         /*is_enforced=*/true};
+    set_execution_filter(bug_id, filter->execution);
     if (needs_sync) mark_saved_after_sync(stored.key);
     add_recent_filter(bug_id, std::move(*filter));
     return;
   }
-  demoted_filters_[stored.alert_id] = {stored.key, bug};
+  demoted_filters_[stored.alert_id] = {
+      stored.key, bug, filter ? demote_to_screening(*filter).execution : ExecutionFilter()};
 }
 
 // A pass of its own keeps the short-lived requests apart from the records on the heap.
 Result<> FilterCatalog::send_loaded_filters() {
   for (const auto& [alert_id, demoted] : demoted_filters_) {
     if (is_disabled(demoted.key.bug_id)) continue;
-    context_.guard.add_filter(service_, get_demoted_filter_id(alert_id),
-                              encode_demoted_filter(demoted.bug));
+    send_guard_filter(get_demoted_filter_id(alert_id), encode_demoted_filter(demoted.bug));
   }
   return context_.archive.visit_filters(
       service_, [&](const StoredFilter& stored, bool /*is_saved*/) {
         const BugId& bug_id = stored.key.bug_id;
         if (stored.key.build_id == build_id_ && records_.contains(bug_id) && !is_disabled(bug_id))
-          context_.guard.add_filter(service_, bug_id, stored.encoded_filter);
+          send_guard_filter(bug_id, stored.encoded_filter);
       });
 }
 
@@ -156,55 +163,174 @@ void FilterCatalog::report_unsaved_filter(const FilterKey& key, const Error& err
 
 void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
   const FilterKey key = make_key(compute_bug_id(filter.type, filter.site));
-  const auto report_enforced = [this, key] {
+  update_suspension(key.bug_id);
+  // Version 0.3.0 may have given the same alert's bug another identity.
+  if (const auto old = underived_bugs_.find(alert.id);
+      old != underived_bugs_.end() && old->second != key.bug_id) {
+    improve_record(make_key(old->second), alert, {.execution = filter.execution});
+  }
+  if (!records_.contains(key.bug_id)) {
+    records_[key.bug_id] = {alert.id, {filter.type, filter.site}, take_first_seen_time(key.bug_id)};
+    write_filter_event("filter_derived", key.bug_id, {{"alert_id", alert.id.to_hex()}});
+    return save_and_enforce(key, std::move(alert), std::move(filter));
+  }
+  // The log entry records that this stored alert needs no further check on this build.
+  if (demoted_filters_.contains(alert.id)) {
+    context_.archive.save_proof(key, alert, std::nullopt, [](const Result<>& /*commit*/) {});
+  }
+  improve_record(key, std::move(alert), filter);
+  if (records_.at(key.bug_id).is_enforced) {
     context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id},
                                          get_current_time());
-  };
-  update_suspension(key.bug_id);
-  const AlertId alert_id = alert.id;
-  const auto [entry, is_new] = records_.try_emplace(
-      key.bug_id,
-      FilterRecord{alert_id, {filter.type, filter.site}, take_first_seen_time(key.bug_id)});
-  if (!is_new) {
-    // The log entry records that this stored alert needs no further check on this build.
-    if (demoted_filters_.contains(alert_id)) {
-      context_.archive.save_proof(key, std::move(alert), std::nullopt,
-                                  [](const Result<>& /*commit*/) {});
-    }
-    if (entry->second.is_enforced) report_enforced();
-    return;
   }
+}
 
-  const auto handle_acknowledgement = [this, key, report_enforced](const Result<>& result) {
-    if (!result) {
-      return spdlog::error("the guard refused filter={}: {}", key.bug_id.to_hex(),
-                           result.error().message);
-    }
-    write_filter_event("filter_enforced", key.bug_id);
-    mark_progress(key, &FilterRecord::is_enforced);
-    report_enforced();
-  };
-  write_filter_event("filter_derived", key.bug_id, {{"alert_id", alert_id.to_hex()}});
+void FilterCatalog::improve_record(const FilterKey& key, EncodedAlert alert,
+                                   const Filter& candidate) {
+  FilterRecord& record = records_.at(key.bug_id);
+  if (underived_bugs_.contains(record.alert_id) && ++record.recheck_count == kMaxRecheckCount)
+    underived_bugs_.erase(record.alert_id);
+  const Result<Filter> current =
+      decode_filter(context_.archive.find_encoded_filter(key).value_or(""));
+  std::optional<Filter> improved = current ? improve_filter(*current, candidate) : std::nullopt;
+  if (!improved) return;
+  underived_bugs_.erase(std::exchange(record.alert_id, alert.id));
+  write_filter_event("filter_replaced", key.bug_id, {{"alert_id", alert.id.to_hex()}});
+  save_and_enforce(key, std::move(alert), std::move(*improved));
+}
+
+void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, Filter filter) {
   Bytes encoded_filter = encode_filter(filter);
   context_.archive.save_proof(key, std::move(alert), encoded_filter,
                               [this, key](const Result<>& commit) {
                                 if (commit) return mark_progress(key, &FilterRecord::is_saved);
                                 report_unsaved_filter(key, commit.error());
                               });
+  send_guard_filter(key.bug_id, std::move(encoded_filter));
+  set_execution_filter(key.bug_id, filter.execution);
+  update_live_filters();
   add_recent_filter(key.bug_id, std::move(filter));
-  if (is_disabled(key.bug_id)) {
-    context_.guard.remove_filter(service_, key.bug_id, handle_acknowledgement);
+}
+
+void FilterCatalog::set_execution_filter(const BugId& bug_id, ExecutionFilter execution) {
+  FilterRecord& record = records_.at(bug_id);
+  record.execution = std::move(execution);
+  if (record.execution.is_derived() || record.recheck_count == kMaxRecheckCount) {
+    underived_bugs_.erase(record.alert_id);
   } else {
-    context_.guard.add_filter(service_, key.bug_id, std::move(encoded_filter),
-                              handle_acknowledgement);
+    underived_bugs_[record.alert_id] = bug_id;
   }
+}
+
+void FilterCatalog::send_guard_filter(const BugId& filter_id, Bytes encoded_filter) {
+  auto handler = std::bind_front(&FilterCatalog::handle_guard_result, this, make_key(filter_id));
+  if (is_disabled(filter_id))
+    return context_.guard.remove_filter(service_, filter_id, std::move(handler));
+  context_.guard.add_filter(service_, filter_id, std::move(encoded_filter), std::move(handler));
+}
+
+void FilterCatalog::handle_guard_result(const FilterKey& key, const Result<>& result) {
+  if (key.build_id != build_id_) return;
+  const auto entry = records_.find(key.bug_id);
+  if (!result) {
+    if (entry != records_.end()) entry->second.is_enforced = false;
+    if (refused_filter_ids_.insert(key.bug_id).second) {
+      spdlog::error("the guard refused filter={}: {}", key.bug_id.to_hex(), result.error().message);
+    }
+    resend_timer_.expires_after(kResendInterval);
+    return resend_timer_.async_wait([this](std::error_code error) {
+      if (!error) resend_refused_filters();
+    });
+  }
+  refused_filter_ids_.erase(key.bug_id);
+  if (entry == records_.end() || entry->second.is_enforced) return;
+  const auto mark_enforced = [this, key] { mark_progress(key, &FilterRecord::is_enforced); };
+  if (entry->second.execution.checks.empty()) {
+    mark_enforced();
+  } else {
+    live_.call_when_current(mark_enforced);
+  }
+  context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id}, get_current_time());
+}
+
+void FilterCatalog::resend_refused_filters() {
+  std::erase_if(refused_filter_ids_, [this](const BugId& filter_id) {
+    const auto demoted = demoted_filters_.find(AlertId{filter_id.bytes});
+    return !records_.contains(filter_id) &&
+           (demoted == demoted_filters_.end() || is_disabled(demoted->second.key.bug_id));
+  });
+  for (const BugId& filter_id : refused_filter_ids_)
+    send_guard_filter(filter_id, load_guard_filter(filter_id));
+}
+
+void FilterCatalog::set_live_service(std::weak_ptr<ServiceMonitor> monitor,
+                                     const ServiceConfig& config) {
+  live_.set_monitor(std::move(monitor));
+  is_observed_ = config.guard.mode == GuardMode::Observe;
+  allowed_programs_ = config.call_policy.allowed_programs;
+  update_live_filters();
+}
+
+// Without a loaded build a supervisor keeps the filters that it has.
+void FilterCatalog::update_live_filters() {
+  if (build_id_ == BuildId()) return;
+  live_.set_filters(is_observed_ ? ExecutionFilterSet() : get_execution_filters());
+  if (change_handler_) change_handler_();
+}
+
+void FilterCatalog::handle_filter_report() {
+  live_.handle_report();
+  if (change_handler_) change_handler_();
+}
+
+ExecutionFilterSet FilterCatalog::get_execution_filters() const {
+  ExecutionFilterSet set{.allowed_programs = allowed_programs_};
+  const auto add_filter = [&](const BugId& bug_id, const ExecutionFilter& filter) {
+    if (!filter.checks.empty() && !is_disabled(bug_id)) set.filters.emplace(bug_id, filter);
+  };
+  for (const auto& [bug_id, record] : records_) add_filter(bug_id, record.execution);
+  for (const auto& [alert_id, demoted] : demoted_filters_)
+    add_filter(demoted.key.bug_id, demoted.execution);
+  return set;
+}
+
+std::string_view FilterCatalog::find_coverage_gap(const BugId& bug_id) const {
+  const auto entry = records_.find(bug_id);
+  if (is_disabled(bug_id)) return "the filter is disabled";
+  if (entry == records_.end() || !entry->second.execution.is_derived())
+    return "none has been derived on this build yet";
+  if (!entry->second.execution.covers_bug) return entry->second.execution.limitation;
+  if (is_observed_) return "the service is in observe mode";
+  if (const std::string* failure = live_.find_failure(bug_id)) return *failure;
+  return live_.is_current() ? "" : "the supervisor has not confirmed it yet";
+}
+
+bool FilterCatalog::are_all_bugs_covered() const {
+  const auto is_covered = [this](const auto& entry) {
+    return is_disabled(entry.first) || find_coverage_gap(entry.first).empty();
+  };
+  const auto is_exempt = [this](const auto& entry) { return is_disabled(entry.second.key.bug_id); };
+  return std::ranges::all_of(records_, is_covered) &&
+         std::ranges::all_of(demoted_filters_, is_exempt);
+}
+
+std::optional<AlertId> FilterCatalog::find_unchecked_alert(const AlertId& previous_id) const {
+  std::optional<AlertId> next_id;
+  const auto search_map = [&](const auto& entries) {
+    const auto entry = entries.upper_bound(previous_id);
+    if (entry != entries.end() && (!next_id || entry->first < *next_id)) next_id = entry->first;
+  };
+  search_map(demoted_filters_);
+  search_map(underived_bugs_);
+  return next_id;
 }
 
 void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag) {
   const auto entry = records_.find(key.bug_id);
   if (key.build_id != build_id_ || entry == records_.end()) return;
   FilterRecord& record = entry->second;
-  record.*flag = true;
+  if (std::exchange(record.*flag, true)) return;
+  if (flag == &FilterRecord::is_enforced) write_filter_event("filter_enforced", key.bug_id);
   if (record.is_saved && record.is_enforced) {
     write_filter_event("filter_saved", key.bug_id, {{"alert_id", record.alert_id.to_hex()}});
     spdlog::info("service={} has a saved filter for {} at {}", service_, to_string(record.bug.type),
@@ -214,6 +340,10 @@ void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag
 
 void FilterCatalog::resolve_demoted_filter(const AlertId& alert_id,
                                            const std::optional<Bug>& proven_bug) {
+  if (!proven_bug && underived_bugs_.contains(alert_id)) {
+    set_execution_filter(BugId(underived_bugs_.at(alert_id)),
+                         {.limitation = "its stored alert no longer reproduces"});
+  }
   const auto demoted = demoted_filters_.extract(alert_id);
   if (demoted.empty()) return;
   const BugId& previous_bug_id = demoted.mapped().key.bug_id;
@@ -228,6 +358,7 @@ void FilterCatalog::resolve_demoted_filter(const AlertId& alert_id,
     disablement.bug_id = compute_bug_id(proven_bug->type, proven_bug->site);
     submission = apply_disablement(disablement, {});
   }
+  update_live_filters();
   if (!submission) spdlog::warn("service={}: {}", service_, submission.error().message);
 }
 
@@ -246,6 +377,7 @@ Result<> FilterCatalog::apply_disablement(const DisabledFilter& disablement,
   TOCSIN_RETURN_IF_ERROR(context_.store.submit_transaction({disablement}, std::move(handler)));
   disablements_[disablement.bug_id] = disablement;
   withdraw_guard_filters(disablement.bug_id, disablement.reason);
+  update_live_filters();
   schedule_expiry();
   return {};
 }
@@ -264,6 +396,7 @@ void FilterCatalog::set_suspension_rule(std::function<bool(const BugId&)> rule) 
   suspension_rule_ = std::move(rule);
   for (const auto& [bug_id, record] : records_) update_suspension(bug_id);
   for (const auto& [alert_id, demoted] : demoted_filters_) update_suspension(demoted.key.bug_id);
+  update_live_filters();
 }
 
 void FilterCatalog::update_suspension(const BugId& bug_id) {
@@ -275,9 +408,11 @@ void FilterCatalog::update_suspension(const BugId& bug_id) {
 }
 
 Result<> FilterCatalog::enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler) {
+  TOCSIN_RETURN_IF_ERROR(
+      context_.store.submit_transaction({FilterEnablement{service_, bug_id}}, std::move(handler)));
   if (disablements_.erase(bug_id) != 0) restore_guard_filters(bug_id);
-  return context_.store.submit_transaction({FilterEnablement{service_, bug_id}},
-                                           std::move(handler));
+  update_live_filters();
+  return {};
 }
 
 void FilterCatalog::add_recent_filter(const BugId& bug_id, Filter filter) {
@@ -303,12 +438,10 @@ Bytes FilterCatalog::load_guard_filter(const BugId& filter_id) const {
 
 void FilterCatalog::restore_guard_filters(const BugId& bug_id) {
   if (is_disabled(bug_id)) return;
-  if (records_.contains(bug_id))
-    context_.guard.add_filter(service_, bug_id, load_guard_filter(bug_id));
+  if (records_.contains(bug_id)) send_guard_filter(bug_id, load_guard_filter(bug_id));
   for (const auto& [alert_id, demoted] : demoted_filters_) {
     if (demoted.key.bug_id == bug_id) {
-      context_.guard.add_filter(service_, get_demoted_filter_id(alert_id),
-                                encode_demoted_filter(demoted.bug));
+      send_guard_filter(get_demoted_filter_id(alert_id), encode_demoted_filter(demoted.bug));
     }
   }
   write_filter_event("filter_enabled", bug_id);
@@ -329,7 +462,9 @@ void FilterCatalog::schedule_expiry() {
   expiry_timer_.expires_at(
       asio::system_timer::time_point(std::chrono::milliseconds(*next_expiry_ms)));
   expiry_timer_.async_wait([this](std::error_code error) {
-    if (!error) schedule_expiry();
+    if (error) return;
+    schedule_expiry();
+    update_live_filters();
   });
 }
 
@@ -355,6 +490,7 @@ FilterCounts FilterCatalog::get_counts() const {
   for (const auto& [bug_id, record] : records_) {
     ++(record.is_saved && record.is_enforced ? counts.saved_count : counts.unsaved_count);
     counts.disabled_count += is_disabled(bug_id) ? 1 : 0;
+    counts.covered_count += find_coverage_gap(bug_id).empty() ? 1 : 0;
   }
   return counts;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <asio/steady_timer.hpp>
 #include <asio/system_timer.hpp>
 #include <map>
 #include <optional>
@@ -7,6 +8,8 @@
 #include <string>
 
 #include "agent/host_context.h"
+#include "agent/live_enforcement.h"
+#include "config/config.h"
 #include "filter/filter_set.h"
 #include "verifier/verdict.h"
 
@@ -16,14 +19,18 @@ struct FilterRecord {
   AlertId alert_id;  // The alert that the filter was derived from.
   Bug bug;
   std::int64_t first_seen_unix_ms = 0;
-  bool is_saved = false;     // Durable in the store.
-  bool is_enforced = false;  // Acknowledged by the guard, or sent before the guard could serve.
+  bool is_saved = false;  // Durable in the store.
+  // Acknowledged by the guard and the supervisor, or sent before the service could be served.
+  bool is_enforced = false;
+  std::uint8_t recheck_count = 0;  // Checks of its alert that have given no execution filter.
+  ExecutionFilter execution;
 };
 
 // A filter of another build, which screens until its alert is checked on the running build.
 struct DemotedFilter {
   FilterKey key;
   Bug bug;
+  ExecutionFilter execution;  // Still applied where the code is unchanged.
 };
 
 struct FilterCounts {
@@ -31,12 +38,14 @@ struct FilterCounts {
   std::size_t unsaved_count = 0;
   std::size_t disabled_count = 0;
   std::size_t demoted_count = 0;
+  std::size_t covered_count = 0;  // Enabled, with an applied execution filter that covers the bug.
 };
 
-// The filters of one service, kept consistent between the store and the guard. Not thread-safe.
-// Invariants:
+// The filters of one service, kept consistent between the store, the guard and the live service.
+// Not thread-safe. Invariants:
 // - There is at most one filter for each bug of the loaded build.
-// - The guard has every filter and every demoted filter whose bug is not disabled.
+// - The guard has every filter and every demoted filter whose bug is not disabled, and the live
+//   service has their execution filters unless it is only observed.
 // Store and guard handlers refer to the catalog, so it must live as long as the event loop runs.
 class FilterCatalog {
  public:
@@ -51,13 +60,29 @@ class FilterCatalog {
   // Call it when the guard has dropped the service, and with it the filters.
   void unload_build();
 
-  // Saves a proof, and enforces its filter unless the bug already has one. Then calls
+  // Saves a proof and enforces its filter, or improves the bug's filter with it. Then calls
   // overlay::Node::handle_filter_enforced.
   void install_filter(EncodedAlert alert, Filter filter);
 
   // Ends the screening for a demoted filter. `proven_bug` is what its alert proves on the loaded
   // build; its filter must already be installed.
   void resolve_demoted_filter(const AlertId& alert_id, const std::optional<Bug>& proven_bug);
+
+  // Returns the next stored alert that must be checked on the loaded build: that of a demoted
+  // filter, or of a filter that has no execution filter yet.
+  [[nodiscard]] std::optional<AlertId> find_unchecked_alert(const AlertId& previous_id) const;
+
+  // Call it for each new monitor and configuration.
+  void set_live_service(std::weak_ptr<ServiceMonitor> monitor, const ServiceConfig& config);
+  void handle_filter_report();
+  [[nodiscard]] LiveEnforcement& get_live_enforcement() { return live_; }
+  // `handler` runs whenever the result of one of the next two functions may have changed.
+  void set_change_handler(std::function<void()> handler) { change_handler_ = std::move(handler); }
+  // Those of the enabled bugs, also in observe mode.
+  [[nodiscard]] ExecutionFilterSet get_execution_filters() const;
+  [[nodiscard]] bool are_all_bugs_covered() const;
+  // Returns why no execution filter stops the bug in the live service, or an empty string.
+  [[nodiscard]] std::string_view find_coverage_gap(const BugId& bug_id) const;
 
   // Both take effect at once. `handler` reports whether the change is durable.
   [[nodiscard]] Result<> disable_filter(const BugId& bug_id, std::optional<Duration> duration,
@@ -103,6 +128,13 @@ class FilterCatalog {
       const std::vector<AlertLogEntry>& entries) const;
   void load_filter(const StoredFilter& stored, bool is_saved);
   Result<> send_loaded_filters();
+  void improve_record(const FilterKey& key, EncodedAlert alert, const Filter& candidate);
+  void save_and_enforce(const FilterKey& key, EncodedAlert alert, Filter filter);
+  void set_execution_filter(const BugId& bug_id, ExecutionFilter execution);
+  void send_guard_filter(const BugId& filter_id, Bytes encoded_filter);
+  void handle_guard_result(const FilterKey& key, const Result<>& result);
+  void resend_refused_filters();
+  void update_live_filters();
   void mark_saved_after_sync(const FilterKey& key);
   void report_unsaved_filter(const FilterKey& key, const Error& error);
   void add_recent_filter(const BugId& bug_id, Filter filter);
@@ -126,6 +158,13 @@ class FilterCatalog {
   std::set<BugId> suspended_bugs_;
   bool has_loaded_disablements_ = false;
   asio::system_timer expiry_timer_;
+  std::set<BugId> refused_filter_ids_;
+  asio::steady_timer resend_timer_{context_.io_context};
+  std::map<AlertId, BugId> underived_bugs_;  // The records without an execution filter.
+  LiveEnforcement live_{context_.events, service_};
+  bool is_observed_ = false;
+  std::vector<std::string> allowed_programs_;
+  std::function<void()> change_handler_;
 };
 
 }  // namespace tocsin

@@ -50,6 +50,12 @@ Json describe_listed_filter(const ListedFilter& filter) {
                    {"alert_id", filter.record.alert_id.to_hex()},
                    {"saved", filter.record.is_saved},
                    {"state", filter.is_demoted ? "demoted" : "enforced"}};
+  const BugId& bug_id = filter.key.bug_id;
+  const auto& hit_counts = filter.catalog->get_live_enforcement().get_hit_counts();
+  const std::string_view coverage_gap = filter.catalog->find_coverage_gap(bug_id);
+  description["covered"] = coverage_gap.empty();
+  if (!coverage_gap.empty()) description["coverage_gap"] = coverage_gap;
+  description["execution_hit_count"] = hit_counts.contains(bug_id) ? hit_counts.at(bug_id) : 0;
   if (const DisabledFilter* disablement = filter.catalog->find_disablement(filter.key.bug_id)) {
     description["state"] = "disabled";
     description["disabled_reason"] = disablement->reason;
@@ -130,6 +136,11 @@ Result<> handle_filter_show_request(Agent& agent, const Json& request,
       filter, decode_filter(agent.get_context().archive.find_encoded_filter(key).value_or("")));
   Json reply = describe_listed_filter(listed);
   reply["build_id"] = key.build_id.to_hex();
+  reply["execution_checks"] = Json::array();
+  for (const ExecutionCheck& check : filter.execution.checks) {
+    reply["execution_checks"].push_back(
+        {{"kind", to_string(check.kind)}, {"location", to_string(check.location)}});
+  }
   reply["condition"] = describe_filter(listed.is_demoted ? demote_to_screening(filter) : filter);
   agent.get_context().guard.get_filter_hits(
       key.service, [reply, bug_id = key.bug_id,

@@ -104,12 +104,22 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
           [this](const ServiceExec& exec) {
             if (detector_) detector_->report_exec(exec.call.path, exec.call.arguments);
           },
-      .on_stopped = [this](const std::string& reason) { handle_stopped(reason); }};
+      .on_stopped = [this](const std::string& reason) { handle_stopped(reason); },
+      .on_filter_hit =
+          [this](const ExecutionFilterHit& hit) {
+            catalog_.get_live_enforcement().handle_hit(hit);
+          },
+      .on_filter_report =
+          [this] {
+            catalog_.handle_filter_report();
+            open_pending_backend();
+          }};
   TOCSIN_ASSIGN_OR_RETURN(
       supervisor,
       ServiceMonitor::create(context_.io_context, std::move(settings),
                              host_config.supervisor_socket_directory, std::move(handlers)));
   supervisor_ = std::move(supervisor);
+  catalog_.set_live_service(supervisor_, config_);
   return {};
 }
 
@@ -117,6 +127,7 @@ void ProtectedService::update_config(ServiceConfig config) {
   const bool is_changed = config != config_;
   config_ = std::move(config);
   if (is_changed) record_config();
+  catalog_.set_live_service(supervisor_, config_);
   if (is_changed && pool_) {
     abandon_checks();
     start_pool();
@@ -127,6 +138,7 @@ void ProtectedService::update_config(ServiceConfig config) {
 void ProtectedService::handle_ready(RunningService service) {
   service.build_id = compute_policy_build_id(service.build_id, config_.call_policy);
   deferred_start_.reset();
+  is_backend_pending_ = false;
   // A crash can restart the service into a newly installed build. Its analysis needs the old one.
   if (detector_ && detector_->is_investigating() && last_start_->build_id != service.build_id) {
     context_.guard.set_backend(config_.name, std::nullopt);
@@ -148,6 +160,15 @@ void ProtectedService::serve_build(const RunningService& service) {
     start_pool();
     on_build_changed_();
   }
+  is_backend_pending_ = true;
+  open_pending_backend();
+}
+
+void ProtectedService::open_pending_backend() {
+  if (!catalog_.get_live_enforcement().is_current() || !std::exchange(is_backend_pending_, false))
+    return;
+  const RunningService& service = *last_start_;
+  catalog_.handle_filter_report();  // A supervisor of version 0.3.0 sends none.
   stop_reason_.clear();
   context_.guard.set_backend(config_.name, service.backend, service.build_flag);
   context_.events.write_event("service_started", {{"service", config_.name},
@@ -170,6 +191,7 @@ void ProtectedService::serve_deferred_build() {
 
 void ProtectedService::handle_stopped(const std::string& reason) {
   deferred_start_.reset();
+  is_backend_pending_ = false;
   context_.guard.set_backend(config_.name, std::nullopt);
   if (reason == stop_reason_) return;
   stop_reason_ = reason;
@@ -326,22 +348,22 @@ void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
 }
 
 void ProtectedService::schedule_reverification(Duration delay) {
-  if (catalog_.get_demoted_filters().empty()) return;
+  if (!catalog_.find_unchecked_alert({})) return;
   reverification_timer_.expires_after(delay);
   reverification_timer_.async_wait([this, pool = std::weak_ptr(pool_)](std::error_code error) {
     if (!error && !pool.expired()) reverify_next_alert();
   });
 }
 
-// Checks the alerts of demoted filters one at a time, so that peers' alerts never wait behind them.
+// Checks stored alerts again, one at a time, so that peers' alerts never wait behind them.
 // Those that are inconclusive stay demoted until the next pass.
 void ProtectedService::reverify_next_alert() {
-  const auto entry = catalog_.get_demoted_filters().upper_bound(last_reverified_id_);
-  if (entry == catalog_.get_demoted_filters().end()) {
+  const std::optional<AlertId> alert_id = catalog_.find_unchecked_alert(last_reverified_id_);
+  if (!alert_id) {
     last_reverified_id_ = {};
     return schedule_reverification(kReverificationRetryDelay);
   }
-  last_reverified_id_ = entry->first;
+  last_reverified_id_ = *alert_id;
   const Result<Alert> alert = context_.archive.load_alert(last_reverified_id_);
   if (!alert) return schedule_reverification(kReverificationRetryDelay);
   submit_alert(*alert, ClaimMatching::AnyViolation,

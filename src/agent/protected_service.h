@@ -90,6 +90,7 @@ class ProtectedService {
 
   void handle_ready(RunningService service);
   void serve_build(const RunningService& service);
+  void open_pending_backend();
   void defer_build(RunningService service, Duration delay);
   void serve_deferred_build();
   void start_check(PendingCheck pending_check, ClaimMatching matching,
@@ -122,7 +123,8 @@ class ProtectedService {
   AlertId last_reverified_id_;
   asio::steady_timer reverification_timer_;
   std::shared_ptr<DeferredStart> deferred_start_;  // Resetting it cancels its timer.
-  std::unique_ptr<ServiceMonitor> supervisor_;
+  bool is_backend_pending_ = false;  // The last start waits for its execution filters.
+  std::shared_ptr<ServiceMonitor> supervisor_;
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;
 };

@@ -23,6 +23,9 @@ void print_filter(const nlohmann::json& filter) {
                         {"Disabled until", "disabled_until_unix_ms"},
                         {"Reason", "disabled_reason"},
                         {"Saved", "saved"},
+                        {"Covered", "covered"},
+                        {"Coverage gap", "coverage_gap"},
+                        {"Execution hits", "execution_hit_count"},
                         {"Alert", "alert_id"},
                         {"Build", "build_id"},
                         {"Hits", "hit_count"},
@@ -37,7 +40,8 @@ Result<> list_filters(const AgentCommandOptions& options) {
                                               {"STATE", "state"},
                                               {"SAVED", "saved"},
                                               {"TYPE", "type"},
-                                              {"SITE", "site"}});
+                                              {"SITE", "site"},
+                                              {"COVERED", "covered"}});
                       });
 }
 

@@ -44,6 +44,8 @@ constexpr auto kServiceMetrics = std::to_array<MetricDefinition>({
     {"filters", "/filter_count", "Saved filters."},
     {"unsaved_filters", "/unsaved_filter_count", "Enforced filters that are not yet on disk."},
     {"disabled_filters", "/disabled_filter_count", "Filters that an operator has disabled."},
+    {"covered_filters", "/covered_filter_count", "Bugs that an applied execution filter covers."},
+    {"execution_hits_total", "/execution_hit_count", "Exploits stopped inside the live service."},
     {"verified_checks_total", "/verified_check_count", "Alert checks that ended in proof."},
     {"refuted_checks_total", "/refuted_check_count", "Alert checks that ended without proof."},
     {"inconclusive_checks_total", "/inconclusive_check_count", "Alert checks without a verdict."},

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "agent/event_log.h"
+#include "common/token_bucket.h"
+#include "supervisor/service_monitor.h"
+
+namespace tocsin {
+
+// The agent's view of the execution filters in one live service: whether they are applied, and
+// their hits. It outlives the service's monitors. Not thread-safe.
+class LiveEnforcement {
+ public:
+  LiveEnforcement(EventLog& events, std::string service)
+      : events_(events), service_(std::move(service)) {}
+
+  void set_monitor(std::weak_ptr<ServiceMonitor> monitor) { monitor_ = std::move(monitor); }
+  void set_filters(const ExecutionFilterSet& filters);
+  // For ServiceMonitor::Handlers.
+  void handle_report();
+  void handle_hit(const ExecutionFilterHit& hit);
+
+  // The service cannot run without the latest filters, except those for which there is a failure.
+  [[nodiscard]] bool is_current() const;
+  // Calls `handler` once is_current, possibly at once.
+  void call_when_current(std::function<void()> handler);
+  [[nodiscard]] const std::string* find_failure(const BugId& bug_id) const;
+
+  // Since the agent's start.
+  [[nodiscard]] const std::map<BugId, std::uint64_t>& get_hit_counts() const { return hit_counts_; }
+  [[nodiscard]] std::uint64_t get_total_hit_count() const { return total_hit_count_; }
+
+ private:
+  EventLog& events_;
+  std::string service_;
+  std::weak_ptr<ServiceMonitor> monitor_;
+  std::map<BugId, std::string> failures_;
+  std::vector<std::function<void()>> waiting_handlers_;
+  std::map<BugId, std::uint64_t> hit_counts_;
+  std::uint64_t total_hit_count_ = 0;
+  std::uint64_t suppressed_event_count_ = 0;
+  TokenBucket<20, 500> event_budget_;
+};
+
+}  // namespace tocsin
