@@ -259,7 +259,7 @@ class Outbreak {
       totals["dial_count"] += counters.dial_count;
       totals["gate_closure_count"] += counters.lease_lapse_count;
       totals["message_count"] += counters.sent_message_count;
-      totals["sample_round_count"] += counters.sample_round_count;
+      totals["statement_round_count"] += counters.statement_round_count;
     }
     if (!has_scan_traffic()) {
       totals["largest_site_wan_bytes"] = fleet_.get_world().get_uplink(0).wan_byte_count;

@@ -12,7 +12,6 @@ using overlay::Record;
 using overlay::RecordBatch;
 
 constexpr Duration kAttackInterval = 250ms;
-constexpr Duration kLiePeriod = 4s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
 // Starts the last message of every forgery. A random suffix makes each one unique.
 constexpr std::string_view kForgeryMarker = "inert-forgery-";
@@ -25,8 +24,8 @@ Adversary::Adversary(std::shared_ptr<const AttackInputs> inputs, std::uint64_t r
 
 void Adversary::activate(Behaviour behaviour, TimePoint current_time) {
   behaviour_ = behaviour;
-  initial_link_count_ = victims_.size();
-  activation_time_ = attack_time_ = current_time_ = current_time;
+  lease_attacker_ = std::make_unique<LeaseAttacker>(behaviour, random_.draw_integer(), network_);
+  attack_time_ = current_time_ = current_time;
   set_timer(node_deadline_);
 }
 
@@ -59,6 +58,9 @@ void Adversary::handle_message(overlay::Node& node, HostIndex peer, ByteView enc
 void Adversary::handle_datagram(overlay::Node& node, std::optional<HostIndex> sender,
                                 ByteView payload, TimePoint current_time) {
   current_time_ = current_time;
+  if (lease_attacker_ && overlay::lease::is_lease_datagram(payload)) {
+    lease_attacker_->observe_datagram(payload);
+  }
   node.handle_datagram(sender, payload, current_time);
 }
 
@@ -86,6 +88,9 @@ void Adversary::send_message(HostIndex peer, ByteView encoding) {
 }
 
 void Adversary::send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) {
+  if (lease_attacker_ && overlay::lease::is_lease_datagram(payload)) {
+    return lease_attacker_->send_datagram(peer, payload, current_time_);
+  }
   if (behaviour_ != Behaviour::Silent) network_.send_datagram(peer, payload, security);
 }
 
@@ -117,51 +122,17 @@ void Adversary::answer_sync_request(HostIndex peer, const overlay::SyncRequest& 
 }
 
 bool Adversary::rewrite_message(HostIndex peer, overlay::Message& message) {
-  if (auto* ping = std::get_if<overlay::Ping>(&message)) {
-    ping->quorum_report = make_quorum_report();
-    return true;
-  }
-  if (auto* pong = std::get_if<overlay::Pong>(&message)) {
-    pong->quorum_report = make_quorum_report();
-    pong->heads = {victims_[peer], 0};
-    return true;
-  }
-  auto* hello = std::get_if<overlay::Hello>(&message);
-  auto* state = hello != nullptr ? &hello->link_state : std::get_if<overlay::LinkState>(&message);
-  if (state == nullptr || behaviour_ != Behaviour::Lie) return false;
-  state->is_closed = !state->is_closed;
-  return true;
-}
-
-// Liars first postpone every honest poll with a quorum of age zero, and then withhold it together.
-// A liar that is cut off keeps reporting it, to hide the partition.
-std::optional<overlay::QuorumReport> Adversary::make_quorum_report() const {
-  if (behaviour_ != Behaviour::Lie ||
-      ((current_time_ - activation_time_) / kLiePeriod % 2 == 1 && !is_cut_off_)) {
-    return std::nullopt;
-  }
-  return overlay::QuorumReport{.pong_age = overlay::QuorumReport::Age::max()};
-}
-
-// A liar writes to every link four times per second, so a cut link is always stalled.
-bool Adversary::detect_partition() const {
-  const std::size_t live_count = std::ranges::count_if(
-      victims_, [&](const auto& victim) { return !network_.is_delivery_stalled(victim.first); });
-  return 3 * live_count < 2 * initial_link_count_;
+  auto* pong = std::get_if<overlay::Pong>(&message);
+  if (pong != nullptr) pong->heads = {victims_[peer], 0};
+  return pong != nullptr;
 }
 
 void Adversary::run_attack(overlay::Node& node) {
+  lease_attacker_->run_attack(current_time_);
   const std::optional<Record> record = make_attack_record();
-  Bytes false_state;
-  if (behaviour_ == Behaviour::Lie) {
-    const bool is_open = node.get_status(current_time_).lease_state == overlay::LeaseState::Open;
-    is_cut_off_ = detect_partition();
-    false_state = overlay::encode_message(overlay::LinkState{overlay::Interest::Flood, is_open});
-  }
   for (const auto& [peer, head] : victims_) {
     if (record) send_record(peer, *record);
     if (behaviour_ == Behaviour::Garble) send_garbled_record(peer);
-    if (behaviour_ == Behaviour::Lie) network_.send_message(peer, false_state);
   }
   if (behaviour_ == Behaviour::Reconnect) reconnect_to_victim(node);
 }

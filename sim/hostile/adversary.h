@@ -11,6 +11,7 @@
 #include "overlay/protocol/messages.h"
 #include "overlay/types.h"
 #include "sim/hostile/behaviour.h"
+#include "sim/hostile/lease_attacker.h"
 
 namespace tocsin::hostile {
 
@@ -52,8 +53,6 @@ class Adversary : public overlay::NetworkEnvironment {
   void answer_sync_request(overlay::HostIndex peer, const overlay::SyncRequest& request);
   // Returns whether the message may have changed.
   bool rewrite_message(overlay::HostIndex peer, overlay::Message& message);
-  [[nodiscard]] std::optional<overlay::QuorumReport> make_quorum_report() const;
-  [[nodiscard]] bool detect_partition() const;
   void run_attack(overlay::Node& node);
   void reconnect_to_victim(overlay::Node& node);
   void send_garbled_record(overlay::HostIndex peer);
@@ -66,15 +65,13 @@ class Adversary : public overlay::NetworkEnvironment {
   overlay::RandomGenerator random_;
   overlay::NetworkEnvironment& network_;
   std::optional<Behaviour> behaviour_;
+  std::unique_ptr<LeaseAttacker> lease_attacker_;
   // For each connected peer, the head of the log that it is told about.
   std::map<overlay::HostIndex, std::uint64_t> victims_;
   std::optional<overlay::Record> observed_record_;  // The newest alert that no adversary made.
   BugId first_bug_id_;
   TokenBucket<2, 1000> race_budget_;  // Attacks made at once, to overtake a new alert.
   TimePoint current_time_;
-  TimePoint activation_time_;
-  std::size_t initial_link_count_ = 0;
-  bool is_cut_off_ = false;
   TimePoint node_deadline_ = overlay::kNever;
   TimePoint attack_time_ = overlay::kNever;
 };

@@ -9,9 +9,9 @@ namespace tocsin::hostile {
 namespace {
 
 // In the order of the enumerators.
-constexpr std::array<std::string_view, 11> kNames{
+constexpr std::array<std::string_view, 12> kNames{
     "silent",         "withhold", "garble",    "forge", "forge-hanging", "forge-relayed",
-    "flood-variants", "trickle",  "reconnect", "lie",   "collude"};
+    "flood-variants", "trickle",  "reconnect", "lie",   "collude", "flood-lease"};
 
 }  // namespace
 
@@ -26,7 +26,7 @@ Result<std::vector<Behaviour>> parse_behaviours(std::string_view text) {
     start += name.size() + 1;
     const std::size_t previous_count = behaviours.size();
     for (std::size_t index = 0; index < kNames.size(); ++index) {
-      const bool is_mixed = name == "mixed" && Behaviour(index) != Behaviour::Collude;
+      const bool is_mixed = name == "mixed" && Behaviour(index) < Behaviour::Collude;
       if (is_mixed || name == kNames[index]) behaviours.push_back(Behaviour(index));
     }
     if (behaviours.size() == previous_count) {

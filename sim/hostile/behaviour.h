@@ -13,7 +13,7 @@
 namespace tocsin::hostile {
 
 // What a hostile peer does once it is activated. Each one also withholds every true alert
-// and quorum report.
+// and other hosts' evidence for the lease.
 enum class Behaviour : std::uint8_t {
   Silent,         // Keeps its links and sends nothing.
   Withhold,       // Answers heartbeats.
@@ -24,14 +24,15 @@ enum class Behaviour : std::uint8_t {
   FloodVariants,  // Streams valid variants, once it has seen an honest alert.
   Trickle,        // Answers heartbeats, while its network sends frames one byte at a time.
   Reconnect,      // Forges, and reconnects after each forgery to reset its budget.
-  Lie,            // Offers alerts that it never delivers, and reports false lease states.
+  Lie,            // Offers alerts that it never delivers, falsifies its digest and replays evidence.
   Collude,        // Streams the same hanging alerts as every other colluder.
+  FloodLease,     // Demands statements and boosts that it does not need.
 };
 
 inline constexpr Duration kTrickleByteInterval = std::chrono::milliseconds(50);
 
 [[nodiscard]] std::string_view to_string(Behaviour behaviour);
-// Parses a comma-separated list of names, or "mixed" for every behaviour but Collude.
+// Parses a comma-separated list of names, or "mixed" for every behaviour before Collude.
 [[nodiscard]] Result<std::vector<Behaviour>> parse_behaviours(std::string_view text);
 
 // The inert inputs that hostile peers share.

@@ -1,4 +1,5 @@
 #include "agent/control_requests.h"
+#include "agent/lease_status.h"
 #include "agent/listener_health.h"
 #include "platform/clock.h"
 
@@ -127,11 +128,8 @@ std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeSt
   };
   for (const auto& [name, service] : agent.get_services())
     std::ranges::move(list_service_warnings(*service), std::back_inserter(warnings));
-  if (node.lease_state == overlay::LeaseState::NoQuorum) {
-    add_warning("this host is cut off from the fleet",
-                fmt::format("{} of {} sampled peers answer", node.responsive_sampled_peer_count,
-                            node.sampled_peer_count));
-  }
+  std::ranges::move(list_lease_warnings(node, *agent.get_network().get_identity().roster),
+                    std::back_inserter(warnings));
   add_warning("the store cannot save", agent.get_context().store.get_status().last_error);
   add_warning("the last reload was refused", agent.get_reload_error());
   for (const std::string& warning : transport.recent_warnings) add_warning("peer link", warning);
@@ -152,12 +150,7 @@ Json describe_host(const Agent& agent,
               {"peer_count", node.peer_count},
               {"key_cloned", transport.is_key_cloned},
               {"store_failure_count", agent.get_context().store.get_status().failed_commit_count},
-              {"lease",
-               {{"state", to_string(node.lease_state)},
-                {"remaining_ms", get_remaining_ms(node.lease_deadline)},
-                {"sampled_peer_count", node.sampled_peer_count},
-                {"responsive_peer_count", node.responsive_sampled_peer_count},
-                {"lapse_count", node.counters.lease_lapse_count}}},
+              {"lease", describe_lease(node, *identity.roster, identity.index, get_current_time())},
               {"overlay", describe_overlay(node, transport, *identity.roster)},
               {"warnings", list_warnings(agent, node, transport)}};
   status["directives"] = agent.get_directives().describe_directives(host.site);

@@ -15,7 +15,7 @@
 
 namespace tocsin::overlay {
 
-// The interval of lease rounds and link maintenance.
+// The interval of pings and link maintenance.
 inline constexpr Duration kRoundInterval = std::chrono::milliseconds(1500);
 // Bulk data is sent only while a link has fewer unsent bytes than this.
 inline constexpr std::size_t kSendWatermarkBytes = std::size_t{256} << 10;
@@ -48,10 +48,9 @@ struct Context {
   std::unordered_map<HostId, Account> accounts;  // At most one per enrolled host.
   PerLog<AlertLog> logs;
   Counters counters;
-  // These three are written by the lease.
+  // These two are written by the lease.
   bool is_lease_open = false;
   TimePoint lease_close_time = kDistantPast;
-  TimePoint shared_quorum_time = kDistantPast;  // What pings and pongs report.
 
   [[nodiscard]] HostId get_host_id(HostIndex index) const {
     return membership->get_member(index).host_id;

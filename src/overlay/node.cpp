@@ -9,6 +9,7 @@
 #include "overlay/flood/log_receiver.h"
 #include "overlay/lease/lease.h"
 #include "overlay/topology/roster_exchange.h"
+#include "overlay/topology/topology.h"
 
 namespace tocsin::overlay {
 namespace {
@@ -16,7 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTopologyDelay = 100ms;  // Coalesces link changes.
-constexpr Duration kLateTimerThreshold = 100ms;
 
 }  // namespace
 
@@ -33,7 +33,6 @@ class Node::Components {
   template <typename Handler>
   void process_event(TimePoint current_time, const Handler& handle_event) {
     context.current_time = current_time;
-    if (timer_deadline_ < current_time - kLateTimerThreshold) pacer.handle_overload();
     handle_event();
     const std::array<Component*, 10> components{&directives, &checks, &relay, &receiver, &sender,
                                                 &roster,     &query,  &lease, &topology, &links};
@@ -77,6 +76,7 @@ class Node::Components {
   void handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
     if (sender && DirectiveExchange::is_own_datagram(payload))
       return directives.handle_datagram(*sender, payload);
+    if (lease::is_lease_datagram(payload) && lease.handle_datagram(sender, payload)) return;
     ++context.counters.malformed_message_count;
   }
 
@@ -88,12 +88,12 @@ class Node::Components {
   void handle_link_loss(const Peer& peer) {
     query.handle_disconnected(peer);
     topology.schedule_run(kTopologyDelay);
-    lease.handle_evidence_change();
+    lease.handle_catch_up_progress();
   }
 
   void handle_check_progress() {
     receiver.schedule_run();
-    if (!context.is_lease_open) lease.handle_evidence_change();
+    lease.handle_catch_up_progress();
   }
 
   // Returns whether a name or build is new.
@@ -136,8 +136,7 @@ class Node::Components {
   }
 
   Context context;
-  DialPacer pacer{context};
-  LinkManager links{context, pacer};
+  LinkManager links{context};
   CohortDirectory cohorts{context};
   Topology topology{context, links, cohorts};
   CheckScheduler checks;
@@ -145,7 +144,8 @@ class Node::Components {
   RelayQueue relay{context, sender};
   AlertRouter router{context, checks, relay, sender};
   LogReceiver receiver{context, router, checks};
-  Lease lease{context, links, pacer, topology, checks};
+  lease::CatchUpMonitor catch_up_monitor{context, links, checks};
+  lease::Lease lease{context, catch_up_monitor};
   RosterExchange roster{context};
   DirectiveExchange directives{context};
   FleetQuery query{context, links};
@@ -171,12 +171,10 @@ class Node::Components {
     } else if (const auto* ping = std::get_if<Ping>(&message)) {
       sender.handle_ping(peer);
       links.handle_ping(peer, ping->nonce);
-      if (ping->quorum_report) lease.handle_quorum_report(peer, *ping->quorum_report);
     } else if (const auto* pong = std::get_if<Pong>(&message)) {
       links.handle_pong(peer, pong->nonce);
       receiver.handle_heads(peer, pong->heads);
-      if (pong->quorum_report) lease.handle_quorum_report(peer, *pong->quorum_report);
-      lease.handle_evidence_change();
+      lease.handle_catch_up_progress();
     } else if (auto* request = std::get_if<SyncRequest>(&message)) {
       sender.handle_sync_request(peer, std::move(*request));
     } else {
@@ -197,8 +195,6 @@ class Node::Components {
       roster.handle_chunk(peer, *chunk);
     } else if (std::holds_alternative<ReportRequest>(message)) {
       query.handle_request(peer);
-    } else if (std::holds_alternative<RedialHint>(message)) {
-      links.handle_redial_hint(peer);
     } else if (auto* report = std::get_if<Report>(&message)) {
       query.handle_report(peer, std::move(report->content));
     }
@@ -235,7 +231,7 @@ void Node::start(std::vector<ServiceBuild> services,
     for (const VerifiedAlert& alert : stored_alerts) node.router.add_stored_alert(alert);
     node.links.set_start_time(current_time + max_dial_delay);
     node.topology.reset_candidates();
-    node.lease.close_lease();
+    node.lease.start(max_dial_delay);
   });
 }
 

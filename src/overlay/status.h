@@ -13,8 +13,8 @@
 namespace tocsin::overlay {
 
 enum class LeaseState : std::uint8_t {
-  NoQuorum,    // Closed: too few sampled peers answer.
-  CatchingUp,  // Closed: enough peers answer, and their alerts are being processed.
+  NoQuorum,    // Closed: too few witnesses are heard.
+  CatchingUp,  // Closed: enough are heard, and their alerts are being processed.
   Open,
 };
 
@@ -34,15 +34,18 @@ struct Counters {
   std::uint64_t relayed_alert_count = 0;
   std::uint64_t check_count = 0;
   std::uint64_t penalty_count = 0;
-  std::uint64_t sample_round_count = 0;  // Polls of the whole sample.
+  std::uint64_t statement_round_count = 0;  // As a relay of the lease.
   std::uint64_t lease_lapse_count = 0;
 };
 
 struct NodeStatus {
   LeaseState lease_state = LeaseState::NoQuorum;
   TimePoint lease_deadline;
-  std::size_t sampled_peer_count = 0;
-  std::size_t responsive_sampled_peer_count = 0;
+  std::uint8_t epoch = 0;  // How often the committee of witnesses was replaced.
+  std::size_t witness_quorum = 0;
+  std::vector<HostIndex> heard_witnesses;  // Their evidence is younger than a lease.
+  std::vector<HostIndex> unheard_witnesses;
+  std::vector<HostIndex> udp_blocked_peers;  // Those of them that answer on a link.
   std::size_t peer_count = 0;  // Established links.
   std::size_t flood_peer_count = 0;
   std::size_t queued_alert_count = 0;

@@ -9,13 +9,12 @@ inline Record make_record() {
 }
 
 inline std::vector<Message> list_example_messages() {
-  return {Hello{3, {{1, 2}, {3, 4}}, {Interest::Repair, true}, 1},
+  return {Hello{3, {{1, 2}, {3, 4}}, {Interest::Repair}, 1},
           LinkState{},
-          LinkState{Interest::Flood, true},
+          LinkState{Interest::Flood},
           Ping{0},
-          Ping{1, QuorumReport{}},
+          Ping{1},
           Pong{5, {6, 7}},
-          Pong{5, {6, 7}, QuorumReport{QuorumReport::Age(8), QuorumReport::Age::max()}},
           RecordBatch{LogKind::Relayed, 1, 2, 3, true, {make_record(), make_record()}, {4, 5}},
           SyncRequest{LogKind::Relayed, 1, 2, {3, 4}},
           FetchRequest{LogKind::Verified, {1, 2}},
@@ -24,7 +23,6 @@ inline std::vector<Message> list_example_messages() {
           RosterRequest{0},
           RosterChunk{2, 10, 14, "data"},
           ReportRequest{},
-          RedialHint{},
           Report{},
           Report{"\xff"}};
 }

@@ -16,8 +16,8 @@ std::vector<Member> make_members(std::size_t count) {
   return members;
 }
 
-std::set<HostIndex> list_sample(const Membership& membership, HostIndex host, std::size_t count) {
-  CandidateList candidates(membership, host, CandidateList::Scope::CountedFleet);
+std::set<HostIndex> list_candidates(const Membership& membership, HostIndex host, std::size_t count) {
+  CandidateList candidates(membership, host);
   const auto prefix = candidates.get_prefix(count);
   return {prefix.begin(), prefix.end()};
 }
@@ -32,28 +32,26 @@ TEST(Membership, scanning_and_indexing_agree_and_adjacency_is_mutual) {
         ASSERT_EQ(adjacent, indexed.find_adjacent_in_site(host, ring));
         ASSERT_EQ(scanned.find_adjacent_in_site(adjacent[0], ring)[1], host);
         ASSERT_TRUE(scanned.is_same_site(host, adjacent[0]));
-        ASSERT_EQ(scanned.find_adjacent_in_fleet(host, 3 * ring),
-                  indexed.find_adjacent_in_fleet(host, 3 * ring));
       }
     }
   }
 }
 
-TEST(Membership, largest_sample_of_a_small_fleet_has_every_other_counted_host) {
+TEST(Membership, candidates_in_a_small_site_are_all_of_its_other_hosts) {
   const Membership membership(1, make_members(150));
   std::set<HostIndex> expected;
   for (HostIndex host = 1; host < 150; ++host) {
-    if (membership.get_member(host).is_counted) expected.insert(host);
+    if (membership.is_same_site(0, host)) expected.insert(host);
   }
-  EXPECT_EQ(list_sample(membership, 0, 1000), expected);
+  EXPECT_EQ(list_candidates(membership, 0, 1000), expected);
 }
 
-TEST(Membership, adding_a_host_changes_few_samples) {
+TEST(Membership, adding_a_host_changes_few_candidate_lists) {
   const Membership before(1, make_members(500));
   const Membership after(2, make_members(501));
   std::size_t changed_count = 0;
   for (HostIndex host = 0; host < 500; ++host) {
-    if (list_sample(before, host, 32) != list_sample(after, host, 32)) ++changed_count;
+    if (list_candidates(before, host, 32) != list_candidates(after, host, 32)) ++changed_count;
   }
   EXPECT_NEAR(changed_count, 32, 6);
 }

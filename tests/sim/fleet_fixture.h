@@ -99,7 +99,7 @@ class FleetFixture : public testing::TestWithParam<std::uint64_t> {
 
   void isolate_hosts(const IndexPredicate& is_isolated, Duration duration) {
     fleet_->cut_links(duration, [is_isolated](HostIndex source, HostIndex destination) {
-      return is_isolated(source) && !is_isolated(destination);
+      return is_isolated(source) != is_isolated(destination);
     });
   }
 

@@ -3,216 +3,247 @@
 #include <algorithm>
 #include <utility>
 
-#include "overlay/flood/log_receiver.h"
-
-namespace tocsin::overlay {
+namespace tocsin::overlay::lease {
 namespace {
 
-using namespace std::chrono_literals;
+// Once a quorum is caught up, other sources of alerts may delay opening by this much.
+constexpr Duration kCatchUpGracePeriod = 500ms;
+// A bare quorum may consist of hosts that were cut off too, and of hostile ones. The host waits this
+// long for more statements, or for the alerts of those that it has.
+constexpr Duration kStatementGracePeriod = 2s;
+constexpr Duration kFetchGracePeriod = 5s;
+constexpr Duration kCatchUpPollInterval = 50ms;
 
-constexpr Duration kEvaluationDelay = 20ms;  // Coalesces the pongs of one poll.
+// Periodic rounds have found a restarted witness by then.
+constexpr Duration kMaxDiscoveryDelay = 1min;
 
-constexpr Duration kPollInterval = 150ms;
-constexpr Duration kMaxOpeningEvidenceAge = 1700ms;
-// Once a quorum is caught up, other peers and pending dials may delay opening by this much.
-constexpr Duration kCatchUpGracePeriod = 700ms;
-constexpr Duration kDialGracePeriod = 400ms;
-constexpr Duration kClosedPingInterval = 15s;
-constexpr Duration kIdlePingInterval = 5min;
-constexpr Duration kMinExtension = 50ms;  // Each one is a message to the guard.
+// Each extension is a message to the guard, so small ones wait until they are needed.
+constexpr Duration kMinExtension = 100ms;
+constexpr Duration kMinEarlyExtension = 2 * kTick;
 
 }  // namespace
 
-Lease::Lease(Context& context, LinkManager& links, DialPacer& pacer, Topology& topology,
-             const CheckScheduler& checks)
-    : Component(context),
-      links_(links),
-      pacer_(pacer),
-      topology_(topology),
-      checks_(checks),
-      sample_(context, topology, pacer, checks),
-      probes_(context, links, topology),
-      quorum_(context, links, topology, sample_),
-      round_phase_(context.random.draw_duration(kRoundInterval)) {}
-
-void Lease::handle_evidence_change() {
-  if (is_round_pending_) {
-    schedule_run();  // On an overloaded host, a timer would add a wait for the CPU.
-  } else if (!context_.is_lease_open || quorum_.is_polling()) {
-    schedule_run(kEvaluationDelay);
-  }
-}
-
-void Lease::handle_quorum_report(const Peer& peer, const QuorumReport& report) {
-  quorum_.handle_report(peer, report);
-  if (quorum_.has_unforwarded_quorum()) schedule_run();
-  // After a pause the lease may have ended, although run() has not closed it yet.
-  if (get_time() < deadline_) extend_lease();
+void Lease::start(Duration delay) {
+  // A signature that is never sent is as secret as the host's key.
+  Bytes seed = "tocsin lease secret 1\n";
+  append_big_endian(seed, context_.random.draw_integer());
+  state_.secret = compute_sha256(context_.network.sign_statement(seed)).as_bytes();
+  state_.clock_origin = get_time() - context_.random.draw_duration(kTick);
+  tick_time_ = state_.get_next_tick_time();
+  handle_membership_change();
+  close_lease();
+  context_.lease_close_time += delay;
 }
 
 void Lease::handle_membership_change() {
-  // A round refers to peers by their old indexes, and a smaller fleet may no longer share polls.
-  if (context_.is_lease_open) next_round_time_ = get_time();
+  state_.set_epoch(0);
+  survey_.reset_relays();
+  election_.reset_votes();
+  relay_.reset_rounds();
+  witness_.reset_destinations();
+  witness_.release_heartbeat();
+  client_.reset_backoff();
+  evaluation_time_ = get_time();
+  schedule_run();
+}
+
+bool Lease::handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
+  Result<Datagram> datagram = decode_datagram(payload);
+  if (!datagram || (!sender && get_security(*datagram) == DatagramSecurity::Sealed)) return false;
+  // After a pause, datagrams may be delivered before the timer.
+  detect_lapse();
+  dispatch_datagram(sender.value_or(context_.self), *datagram);
+  schedule_run();
+  return true;
+}
+
+void Lease::handle_catch_up_progress() {
+  if (context_.is_lease_open) return;
+  evaluation_time_ = get_time();
   schedule_run();
 }
 
 void Lease::close_lease() {
   if (deadline_ > get_time()) set_deadline(get_time());
-  context_.is_lease_open = is_round_pending_ = false;
-  context_.lease_close_time = next_round_time_ = next_refresh_time_ = get_time();
-  pacer_.handle_lease_closed();
-  if (!pacer_.is_wan_congested()) refresh_count_ = 0;
+  context_.is_lease_open = false;
+  context_.lease_close_time = get_time();
+  catch_up_.handle_lease_closed();
   caught_up_time_ = kNever;
-  links_.schedule_run();
+  for (WitnessEntry& entry : state_.table.get_entries()) entry.attestation = {};
+  client_.reset_backoff();
+  evaluation_time_ = get_time();
   schedule_run();
 }
 
 void Lease::fill_status(NodeStatus& status, TimePoint current_time) const {
+  const WitnessTable& table = state_.table;
+  if (table.get_committees().empty()) return;
   if (context_.is_lease_open) {
     status.lease_state = current_time < deadline_ ? LeaseState::Open : LeaseState::NoQuorum;
-  } else {
-    status.lease_state = has_contact_ ? LeaseState::CatchingUp : LeaseState::NoQuorum;
+  } else if (current_time < table.compute_deadline()) {
+    status.lease_state = LeaseState::CatchingUp;
   }
   status.lease_deadline = deadline_;
-  status.sampled_peer_count = topology_.get_sample().size();
-  for (const Peer* peer : topology_.get_sample()) {
-    if (peer->is_ready() && !peer->is_unresponsive(current_time, kUnresponsiveTimeout)) {
-      ++status.responsive_sampled_peer_count;
+  status.epoch = state_.epoch;
+  const WitnessTable::CommitteeView& committee = table.get_committees().front();
+  status.witness_quorum = committee.quorum;
+  for (const WitnessEntry& entry : table.get_entries()) {
+    if ((entry.committee_mask & committee.mask) == 0) continue;
+    if (table.is_fresh(entry)) {
+      status.heard_witnesses.push_back(entry.host);
+      continue;
+    }
+    status.unheard_witnesses.push_back(entry.host);
+    const Peer* peer = context_.peers.find_peer(entry.host);
+    if (peer == nullptr) continue;
+    const TimePoint unheard_time = std::max(peer->attempt_time, get_time() - table.get_age(entry));
+    if (peer->link.answered_ping_time >
+        unheard_time + (context_.is_lease_open ? kMaxDiscoveryDelay : kLeaseDuration)) {
+      status.udp_blocked_peers.push_back(entry.host);
     }
   }
 }
 
 void Lease::run() {
-  if (context_.is_lease_open && get_time() >= deadline_) {
-    ++context_.counters.lease_lapse_count;
-    close_lease();
+  detect_lapse();
+  if (get_time() >= tick_time_) run_tick();
+  const std::array<Component*, 3> roles{&client_, &relay_, &witness_};
+  do {
+    for (auto& queue = state_.local_datagrams; !queue.empty(); queue.pop_front()) {
+      dispatch_datagram(context_.self, queue.front());
+    }
+  } while (std::ranges::any_of(roles, std::mem_fn(&Component::run_if_due)));
+  if (get_time() >= evaluation_time_) {
+    evaluation_time_ = kNever;
+    context_.is_lease_open ? update_deadline() : try_open_lease();
   }
-  // A host whose events run late needs more of its lease for a round.
-  if (context_.is_lease_open && !is_round_pending_ && pacer_.is_overloaded()) {
-    next_round_time_ = std::min(next_round_time_, contact_time_ + kRoundInterval / 2);
-  }
-  if (get_time() >= next_round_time_) start_round();
-  if (!context_.is_lease_open) run_closed();
-  if (is_round_pending_) run_round();
-  schedule_run(quorum_.run());
-  if (context_.is_lease_open) extend_lease();
-  schedule_run(context_.is_lease_open ? std::min(next_round_time_, deadline_) : next_round_time_);
+  schedule_run(std::min({tick_time_, evaluation_time_, context_.is_lease_open ? deadline_ : kNever}));
+  for (const Component* role : roles) schedule_run(role->get_due_time());
 }
 
-void Lease::run_closed() {
-  // Opening would wait for a peer that has not answered since the closure.
-  if (!pacer_.is_wan_congested()) ping_needed_peers(context_.lease_close_time);
-  const TimePoint oldest_time =
-      std::max(context_.lease_close_time, get_time() - kMaxOpeningEvidenceAge);
-  has_contact_ = sample_.has_quorum([&](const Peer& peer) {
-    return peer.is_ready() && !peer.is_unresponsive(get_time(), kUnresponsiveTimeout);
-  });
-  TimePoint evidence_time = get_time();
-  const bool is_quorum_caught_up = has_contact_ && sample_.has_quorum([&](const Peer& peer) {
-    if (peer.link.evidence_time < oldest_time || !sample_.is_caught_up(peer)) return false;
-    evidence_time = std::min(evidence_time, peer.link.evidence_time);
-    return true;
-  });
-  if (!is_quorum_caught_up) {
-    if (!has_contact_) caught_up_time_ = kNever;
-    refresh_evidence();
-    sample_.widen_sample();
-    if (context_.peers.count_peers(std::mem_fn(&Peer::is_ready)) > 0) schedule_run(kPollInterval);
+void Lease::run_tick() {
+  state_.lateness = std::clamp<Duration>(get_time() - tick_time_, state_.lateness * 7 / 8, 2 * kTick);
+  tick_time_ = state_.get_next_tick_time();
+  evaluation_time_ = get_time();
+  is_list_awaited_ = true;
+  state_.table.advance_handover();
+  witness_.release_heartbeat();
+  survey_.run_tick();
+  exchange_.run_tick();
+  client_.demand_statements();
+  relay_.maintain_boost();
+  election_.run_tick();
+}
+
+void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
+  // A relay may get hundreds of heartbeats per tick, which can wait while the lease is long.
+  if (context_.is_lease_open &&
+      (deadline_ < get_time() + kUrgentRemainder ||
+       (std::holds_alternative<HeartbeatList>(datagram) && std::exchange(is_list_awaited_, false)))) {
+    evaluation_time_ = get_time();
+  }
+  if (const auto* bundle = std::get_if<HeartbeatBundle>(&datagram)) {
+    exchange_.receive_heartbeats(bundle->heartbeats);
+  } else if (const auto* forwarded = std::get_if<ForwardedHeartbeats>(&datagram)) {
+    state_.table.add_heartbeats(forwarded->heartbeats, false);
+  } else if (const auto* reply = std::get_if<StatementReply>(&datagram)) {
+    relay_.handle_reply(*reply);
+  } else if (const auto* request = std::get_if<StatementRequest>(&datagram)) {
+    if (witness_.admit_request(sender)) {
+      witness_.send_statement(sender, *request, catch_up_.get_alert_digest());
+    }
+  } else if (std::holds_alternative<BoostRequest>(datagram)) {
+    witness_.handle_boost_request(sender);
+  } else if (const auto* votes = std::get_if<EpochVotes>(&datagram)) {
+    election_.handle_votes(sender, *votes);
+  } else if (const auto* notice = std::get_if<EpochNotice>(&datagram)) {
+    election_.handle_notice(sender, *notice);
+  } else if (context_.membership->is_same_site(context_.self, sender)) {
+    dispatch_site_datagram(sender, datagram);
+  }
+}
+
+void Lease::dispatch_site_datagram(HostIndex sender, Datagram& datagram) {
+  if (const auto* poll = std::get_if<HeartbeatPoll>(&datagram)) {
+    exchange_.handle_poll(sender, *poll);
+    election_.observe_epoch(sender, poll->epoch);
+  } else if (const auto* list = std::get_if<HeartbeatList>(&datagram)) {
+    exchange_.handle_list(sender, *list);
+    survey_.handle_answer(sender);
+    election_.observe_epoch(sender, list->epoch);
+  } else if (const auto* call = std::get_if<RoundCall>(&datagram)) {
+    client_.handle_call(sender, *call);
+  } else if (auto* demand = std::get_if<StatementDemand>(&datagram)) {
+    relay_.handle_demand(sender, std::move(*demand));
+  } else if (const auto* batch = std::get_if<StatementBatch>(&datagram)) {
+    client_.handle_batch(sender, *batch);
+    evaluation_time_ = get_time();
+  }
+}
+
+void Lease::detect_lapse() {
+  if (!context_.is_lease_open || get_time() < deadline_) return;
+  ++context_.counters.lease_lapse_count;
+  close_lease();
+}
+
+void Lease::try_open_lease() {
+  bool has_pending_witness = false;
+  for (WitnessEntry& entry : state_.table.get_entries()) {
+    Attestation& attestation = entry.attestation;
+    if (attestation.is_caught_up || !state_.table.is_attested(entry)) continue;
+    attestation.is_caught_up = catch_up_.catch_up_with(entry.host, attestation.alert_digest);
+    has_pending_witness |= !attestation.is_caught_up;
+  }
+  Assurance assurance = Assurance::None;
+  for (const auto& committee : state_.table.get_committees()) {
+    assurance = std::max(assurance, assess_committee(committee));
+  }
+  if (assurance == Assurance::None) {
+    caught_up_time_ = kNever;
+    if (has_pending_witness) evaluation_time_ = get_time() + kCatchUpPollInterval;
     return;
   }
   caught_up_time_ = std::min(caught_up_time_, get_time());
-  // The honest peers of a quorum may lack an alert, if they are patched or have just returned too.
-  const TimePoint grace_end_time = caught_up_time_ + kCatchUpGracePeriod;
-  if (checks_.has_unenforced_proof() || checks_.has_credible_alert(grace_end_time) ||
-      (get_time() < grace_end_time && has_catch_up_work())) {
-    schedule_run(kPollInterval / 3);
+  Duration delay = has_pending_witness ? kFetchGracePeriod : kStatementGracePeriod;
+  if (assurance == Assurance::MainPart) {
+    // An alert whose origin has gone may be known to few hosts.
+    delay = has_pending_witness || catch_up_.has_optional_work() ? kCatchUpGracePeriod : 0ms;
+  }
+  if (get_time() < caught_up_time_ + delay ||
+      catch_up_.has_required_work(caught_up_time_ + std::max(delay, kCatchUpGracePeriod))) {
+    evaluation_time_ = get_time() + kCatchUpPollInterval;
     return;
   }
   context_.is_lease_open = true;
-  pacer_.handle_lease_opened();
-  quorum_.add_own_quorum(evidence_time);
-  finish_round(evidence_time);
-  links_.schedule_run();
+  set_deadline(state_.table.compute_deadline());
 }
 
-// Pings only if the answers could open the lease, and backs off while they fail to: a whole site
-// that pinged its samples every second would keep a thin WAN link congested.
-void Lease::refresh_evidence() {
-  const auto could_count = [&](const Peer& peer) {
-    return peer.is_ready() && peer.link.ping_time == kNever && sample_.is_caught_up(peer);
+Lease::Assurance Lease::assess_committee(const WitnessTable::CommitteeView& committee) const {
+  const auto count_caught_up = [&](bool must_be_serving) {
+    return state_.table.count_witnesses(committee, [&](const WitnessEntry& entry) {
+      return entry.host == context_.self ||
+             (entry.attestation.is_caught_up && state_.table.is_attested(entry) &&
+              (entry.attestation.is_serving || !must_be_serving));
+    });
   };
-  if (pacer_.is_wan_congested() || get_time() < next_refresh_time_ ||
-      !sample_.has_quorum(could_count))
-    return;
-  const Duration backoff =
-      compute_backoff(500ms, refresh_count_++, pacer_.get_max_refresh_interval());
-  next_refresh_time_ = get_time() + backoff / 2 + context_.random.draw_duration(backoff);
-  ping_needed_peers(std::max(context_.lease_close_time, get_time() - kMaxOpeningEvidenceAge / 2));
+  const std::size_t count = count_caught_up(false);
+  if (count < committee.quorum) return Assurance::None;
+  // A cut-off third and the hostile hosts outside it are 53%. Of those, only the hostile 30% can
+  // claim to be serving.
+  return count >= committee.witness_count * 5 / 8 ||
+                 2 * count_caught_up(true) >= committee.witness_count
+             ? Assurance::MainPart
+             : Assurance::Quorum;
 }
 
-void Lease::ping_needed_peers(TimePoint min_evidence_time) {
-  for (const auto& peer : context_.peers) {
-    if (peer->is_needed() && peer->link.evidence_time < min_evidence_time) links_.send_ping(*peer);
+void Lease::update_deadline() {
+  const TimePoint deadline = state_.table.compute_deadline();
+  const bool is_early = deadline_ > get_time() + kLeaseDuration / 2;
+  if (deadline < deadline_ ||
+      deadline >= deadline_ + (is_early ? kMinEarlyExtension : kMinExtension)) {
+    set_deadline(std::max(deadline, get_time()));
   }
-}
-
-// A quorum contains an honest peer, but only some other peer may hold an alert for a rare build.
-bool Lease::has_catch_up_work() const {
-  const bool awaits_answers =
-      get_time() <
-      std::max(context_.lease_close_time, pacer_.get_last_burst_time()) + kDialGracePeriod;
-  const auto has_work = [&](const Peer& peer) {
-    const bool has_failed =
-        peer.phase == LinkPhase::Down && peer.has_failed && !peer.is_redial_deferred;
-    if (peer.interest == Interest::None || has_failed) return false;
-    if (peer.get_stall_duration(get_time()) >= kUnresponsiveTimeout) return false;
-    if (peer.link.evidence_time < context_.lease_close_time) return awaits_answers;
-    return !sample_.is_caught_up(peer) ||
-           (peer.interest >= Interest::Repair && !is_fully_received(peer.link.sync.relayed));
-  };
-  return checks_.has_runnable_alerts() || context_.peers.count_peers(has_work) > 0;
-}
-
-void Lease::start_round() {
-  topology_.schedule_run();
-  next_round_time_ = get_time() + kRoundInterval;
-  if (!context_.is_lease_open) {
-    ping_needed_peers(get_time() - kClosedPingInterval);
-    for (Peer* peer : topology_.get_sample()) {
-      if (!peer->is_remote) links_.send_ping(*peer);
-    }
-    return;
-  }
-  sample_.adapt_sample_size();
-  // If the sample is the whole fleet, every host polls it in every round.
-  ping_needed_peers(sample_.is_whole_fleet() ? get_time() : get_time() - kIdlePingInterval);
-  probes_.start_round();
-  is_round_pending_ = true;
-}
-
-// Answers are evaluated first, so that a host which runs late sends no needless ping.
-void Lease::run_round() {
-  if (sample_.has_quorum([&](const Peer& peer) { return probes_.has_answered(peer); })) {
-    ++context_.counters.sample_round_count;
-    quorum_.add_own_quorum(probes_.get_start_time());
-  } else if (sample_.is_whole_fleet() || !probes_.has_contact() || sample_.suggests_small_side()) {
-    schedule_run(probes_.send_due_pings());
-    return;
-  }
-  finish_round(probes_.get_start_time());
-}
-
-void Lease::finish_round(TimePoint evidence_time) {
-  is_round_pending_ = false;
-  contact_time_ = evidence_time;
-  next_round_time_ = evidence_time + kRoundInterval -
-                     (evidence_time.time_since_epoch() + round_phase_) % kRoundInterval;
-  if (pacer_.is_overloaded()) schedule_run();
-}
-
-void Lease::extend_lease() {
-  const TimePoint deadline = std::min(contact_time_, quorum_.get_quorum_time()) + kLeaseDuration;
-  if (deadline >= deadline_ + kMinExtension) set_deadline(deadline);
 }
 
 void Lease::set_deadline(TimePoint deadline) {
@@ -220,4 +251,4 @@ void Lease::set_deadline(TimePoint deadline) {
   context_.host.set_lease_deadline(deadline);
 }
 
-}  // namespace tocsin::overlay
+}  // namespace tocsin::overlay::lease

@@ -1,63 +1,61 @@
 #pragma once
 
-#include "overlay/lease/probe_sequence.h"
-#include "overlay/lease/quorum_monitor.h"
+#include "overlay/lease/catch_up_monitor.h"
+#include "overlay/lease/committee_election.h"
+#include "overlay/lease/heartbeat_exchange.h"
+#include "overlay/lease/relay.h"
+#include "overlay/lease/relay_survey.h"
+#include "overlay/lease/statement_client.h"
+#include "overlay/lease/witness.h"
 
-namespace tocsin::overlay {
+namespace tocsin::overlay::lease {
 
-// Decides until when the guard may serve. Evidence is an answered ping, dated when it was sent.
-//
-// A closed lease opens when a quorum is caught up. Pinging a quorum every round would exceed the
-// idle WAN budget, so an open lease also runs from the older of two cheaper kinds of evidence:
-// - this host's own contact with its site and with another (ProbeSequence), which liars in a
-//   cut-off site cannot supply;
-// - any host's quorum (QuorumMonitor), which a cut-off third of the fleet lacks.
-// Evidence only extends the lease. No message shortens it.
+// Decides until when the guard may serve (docs/lease.md), and runs this host's roles in the protocol.
 class Lease : public Component {
  public:
-  Lease(Context& context, LinkManager& links, DialPacer& pacer, Topology& topology,
-        const CheckScheduler& checks);
+  Lease(Context& context, CatchUpMonitor& catch_up)
+      : Component(context), catch_up_(catch_up), state_(context) {}
 
-  // Reports a pong, a lost link or catch-up progress.
-  void handle_evidence_change();
-  void handle_quorum_report(const Peer& peer, const QuorumReport& report);
+  // Must be the first call. Statements are not requested for `delay`, or until close_lease().
+  void start(Duration delay);
   void handle_membership_change();
+  // Requires is_lease_datagram(payload). Returns false if it is malformed.
+  [[nodiscard]] bool handle_datagram(std::optional<HostIndex> sender, ByteView payload);
+  // Reports catch-up progress, or a change of the links that it waits for.
+  void handle_catch_up_progress();
   // Closes the lease until catch-up has been repeated with new evidence.
   void close_lease();
 
   void fill_status(NodeStatus& status, TimePoint current_time) const;
 
  private:
-  void run() override;
-  void run_closed();
-  void refresh_evidence();
-  void ping_needed_peers(TimePoint min_evidence_time);
-  [[nodiscard]] bool has_catch_up_work() const;
+  // How well the witnesses that this host has caught up with represent the fleet.
+  enum class Assurance : std::uint8_t { None, Quorum, MainPart };
 
-  void start_round();
-  void run_round();
-  void finish_round(TimePoint evidence_time);
-  void extend_lease();
+  void run() override;
+  void run_tick();
+  void dispatch_datagram(HostIndex sender, Datagram& datagram);
+  void dispatch_site_datagram(HostIndex sender, Datagram& datagram);
+  void detect_lapse();
+  void try_open_lease();
+  [[nodiscard]] Assurance assess_committee(const WitnessTable::CommitteeView& committee) const;
+  void update_deadline();
   void set_deadline(TimePoint deadline);
 
-  LinkManager& links_;
-  DialPacer& pacer_;
-  Topology& topology_;
-  const CheckScheduler& checks_;
-  PeerSample sample_;
-  ProbeSequence probes_;
-  QuorumMonitor quorum_;
-  // Hosts that open together must not send their WAN pings together.
-  Duration round_phase_;
+  CatchUpMonitor& catch_up_;
+  SharedState state_;
+  Witness witness_{state_};
+  Relay relay_{state_};
+  StatementClient client_{state_};
+  HeartbeatExchange exchange_{state_};
+  RelaySurvey survey_{state_};
+  CommitteeElection election_{state_};
 
-  TimePoint deadline_;
-  TimePoint contact_time_ = kDistantPast;
-  bool is_round_pending_ = false;
-  TimePoint next_round_time_ = kDistantPast;
-  TimePoint next_refresh_time_;
-  std::uint32_t refresh_count_ = 0;
-  bool has_contact_ = false;           // While closed: a quorum answers.
+  TimePoint deadline_;  // The guard's.
+  TimePoint tick_time_;
+  TimePoint evaluation_time_ = kNever;
+  bool is_list_awaited_ = false;  // No HeartbeatList has arrived in this tick.
   TimePoint caught_up_time_ = kNever;  // While closed: since when a quorum is caught up.
 };
 
-}  // namespace tocsin::overlay
+}  // namespace tocsin::overlay::lease

@@ -30,13 +30,7 @@ Result<std::vector<std::uint64_t>> read_integers(
 Result<LinkState> read_link_state(const wire::LinkState& input) {
   TOCSIN_RETURN_IF_ERROR(
       check_limit("interest", input.interest(), static_cast<std::uint64_t>(Interest::Flood)));
-  return LinkState{static_cast<Interest>(input.interest()), input.is_closed()};
-}
-
-std::optional<QuorumReport> read_quorum_report(const wire::Message& input) {
-  if (!input.has_quorum_report()) return std::nullopt;
-  return QuorumReport{QuorumReport::Age(input.quorum_report().quorum_age_ms()),
-                      QuorumReport::Age(input.quorum_report().pong_age_ms())};
+  return LinkState{static_cast<Interest>(input.interest())};
 }
 
 Result<Message> read_hello(const wire::Hello& input) {
@@ -136,11 +130,10 @@ Result<Message> decode_message(ByteView encoding) {
     case wire::Message::kLinkState:
       return read_link_state(input.link_state());
     case wire::Message::kPingNonce:
-      return Ping{input.ping_nonce(), read_quorum_report(input)};
+      return Ping{input.ping_nonce()};
     case wire::Message::kPong:
       return Pong{input.pong().nonce(),
-                  {input.pong().verified_head(), input.pong().relayed_head()},
-                  read_quorum_report(input)};
+                  {input.pong().verified_head(), input.pong().relayed_head()}};
     case wire::Message::kRecordBatch:
       return read_record_batch(input.record_batch());
     case wire::Message::kSyncRequest:
@@ -157,8 +150,6 @@ Result<Message> decode_message(ByteView encoding) {
       return read_roster_chunk(input.roster_chunk());
     case wire::Message::kReportRequest:
       return ReportRequest{};
-    case wire::Message::kRedialHint:
-      return RedialHint{};
     case wire::Message::kReport:
       TOCSIN_RETURN_IF_ERROR(check_limit("report_bytes", input.report().size(), kMaxReportBytes));
       return Report{input.report()};

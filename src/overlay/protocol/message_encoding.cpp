@@ -6,13 +6,6 @@ namespace {
 
 void write_link_state(const LinkState& state, wire::LinkState& output) {
   output.set_interest(static_cast<std::uint32_t>(state.interest));
-  output.set_is_closed(state.is_closed);
-}
-
-void write_quorum_report(const std::optional<QuorumReport>& report, wire::Message& output) {
-  if (!report) return;
-  output.mutable_quorum_report()->set_quorum_age_ms(report->quorum_age.count());
-  output.mutable_quorum_report()->set_pong_age_ms(report->pong_age.count());
 }
 
 void append_record(const Record& record, wire::RecordBatch& batch) {
@@ -54,7 +47,6 @@ struct MessageWriter {
 
   void operator()(const Ping& ping) const {
     message.set_ping_nonce(ping.nonce);
-    write_quorum_report(ping.quorum_report, message);
   }
 
   void operator()(const Pong& pong) const {
@@ -62,7 +54,6 @@ struct MessageWriter {
     output.set_nonce(pong.nonce);
     output.set_verified_head(pong.heads.verified);
     output.set_relayed_head(pong.heads.relayed);
-    write_quorum_report(pong.quorum_report, message);
   }
 
   void operator()(const RecordBatch& batch) const {
@@ -114,8 +105,6 @@ struct MessageWriter {
   void operator()(const ReportRequest& /*request*/) const { message.set_report_request(true); }
 
   void operator()(const Report& report) const { message.set_report(report.content); }
-
-  void operator()(const RedialHint& /*hint*/) const { message.set_redial_hint(true); }
 };
 
 }  // namespace

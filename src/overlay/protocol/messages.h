@@ -13,7 +13,7 @@
 
 namespace tocsin::overlay {
 
-inline constexpr std::uint32_t kProtocolVersion = 1;
+inline constexpr std::uint32_t kProtocolVersion = 2;
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{2} << 20;
 inline constexpr std::size_t kMaxBatchRecordCount = 64;
 inline constexpr std::size_t kMaxBucketCount = 512;
@@ -31,7 +31,6 @@ enum class Interest : std::uint8_t {
 
 struct LinkState {
   Interest interest = Interest::None;
-  bool is_closed = false;  // The sender's lease.
 
   bool operator==(const LinkState&) const = default;
 };
@@ -46,19 +45,8 @@ struct Hello {
   bool operator==(const Hello&) const = default;
 };
 
-// The sender's quorum time, in a form that needs no common clock.
-struct QuorumReport {
-  using Age = std::chrono::duration<std::uint32_t, std::milli>;
-
-  Age quorum_age{};  // Rounded up.
-  Age pong_age{};    // Of the sender's last pong on this link, rounded down.
-
-  bool operator==(const QuorumReport&) const = default;
-};
-
 struct Ping {
   std::uint32_t nonce = 0;
-  std::optional<QuorumReport> quorum_report;
 
   bool operator==(const Ping&) const = default;
 };
@@ -66,7 +54,6 @@ struct Ping {
 struct Pong {
   std::uint32_t nonce = 0;
   PerLog<std::uint64_t> heads;  // The newest sequence of each log.
-  std::optional<QuorumReport> quorum_report;
 
   bool operator==(const Pong&) const = default;
 };
@@ -141,15 +128,10 @@ struct Report {
   bool operator==(const Report&) const = default;
 };
 
-// Tells closed neighbours that a host of the site has reached another site again.
-struct RedialHint {
-  bool operator==(const RedialHint&) const = default;
-};
-
 // std::monostate is a message type from a later release, which receivers ignore.
 using Message = std::variant<std::monostate, Hello, LinkState, Ping, Pong, RecordBatch, SyncRequest,
                              FetchRequest, CohortRequest, CohortReply, RosterRequest, RosterChunk,
-                             ReportRequest, Report, RedialHint>;
+                             ReportRequest, Report>;
 
 [[nodiscard]] Bytes encode_message(const Message& message);
 // Validates untrusted bytes, with memory use proportional to their size. It does not decode the

@@ -12,12 +12,10 @@ namespace tocsin::overlay {
 // prefix is a uniform sample, and two hosts list each other at about the same position.
 class CandidateList {
  public:
-  enum class Scope : std::uint8_t { Site, CountedFleet };
-
   // `membership` must outlive the list.
-  CandidateList(const Membership& membership, HostIndex self, Scope scope);
+  CandidateList(const Membership& membership, HostIndex self);
 
-  // The number of other hosts in the scope.
+  // The number of other hosts in the site.
   [[nodiscard]] std::size_t get_population() const { return population_; }
   // The population, up to two hosts per ring.
   [[nodiscard]] std::size_t get_max_size() const;
@@ -25,12 +23,10 @@ class CandidateList {
   [[nodiscard]] std::span<const HostIndex> get_prefix(std::size_t count);
 
  private:
-  [[nodiscard]] std::size_t get_ring_count() const;
   void add_candidate(HostIndex host);
 
   const Membership* membership_;
   HostIndex self_;
-  Scope scope_;
   std::size_t population_;
   std::size_t next_ring_ = 0;
   std::vector<HostIndex> hosts_;

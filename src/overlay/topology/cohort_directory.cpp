@@ -25,7 +25,6 @@ void CohortDirectory::request_referrals(std::uint64_t build_key, std::size_t cou
   search.next_attempt_time =
       current_time + compute_backoff(500ms, search.attempt_count.add_event(current_time), 5min);
 
-  // A peer's neighbours are mostly in its site, so random peers give referrals in every site.
   auto peers = context_.peers.select_peers(
       [](const Peer& peer) { return peer.is_ready() && peer.interest != Interest::None; });
   search.asked_peers.clear();
@@ -52,7 +51,7 @@ void CohortDirectory::handle_reply(const Peer& peer, const CohortReply& reply) {
   if (search == searches_.end() || std::erase(search->second.asked_peers, peer.index) == 0) return;
   const auto host = context_.membership->find_host(reply.host_id);
   auto& referrals = search->second.referrals;
-  if (host && *host != context_.self &&
+  if (host && *host != context_.self && context_.membership->is_same_site(context_.self, *host) &&
       std::count(referrals.begin(), referrals.end(), *host) == 0) {
     referrals.push_back(*host);
   }

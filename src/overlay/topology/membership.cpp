@@ -12,32 +12,21 @@ namespace tocsin::overlay {
 HostId compute_host_id(ByteView public_key) { return load_big_endian<HostId>(public_key); }
 
 Membership::Membership(std::uint64_t version, std::vector<Member> members, RingLookup lookup)
-    : version_(version), members_(std::move(members)) {
+    : version_(version), members_(std::move(members)), layout_(members_) {
   assert(!members_.empty());
   for (HostIndex host = 0; host < members_.size(); ++host) {
     const Member& member = members_[host];
     if (member.site_index >= hosts_by_site_.size()) hosts_by_site_.resize(member.site_index + 1);
     hosts_by_site_[member.site_index].push_back(host);
-    if (member.is_counted) counted_hosts_.push_back(host);
     hosts_by_id_.push_back(host);
-  }
-  for (const auto& site_hosts : hosts_by_site_) {
-    const std::size_t counted_count = std::ranges::count_if(
-        site_hosts, [&](HostIndex host) { return members_[host].is_counted; });
-    if (2 * counted_count > counted_hosts_.size()) {
-      majority_site_index_ = members_[site_hosts.front()].site_index;
-    }
   }
   std::sort(hosts_by_id_.begin(), hosts_by_id_.end(), [&](HostIndex first, HostIndex second) {
     return members_[first].host_id < members_[second].host_id;
   });
   if (lookup == RingLookup::Scan) return;
-  ring_index_.resize(members_.size() * kRingCount);
+  ring_index_.resize(members_.size() * kSiteRingCount);
   for (std::size_t ring = 0; ring < kSiteRingCount; ++ring) {
     for (const auto& site_hosts : hosts_by_site_) index_ring(site_hosts, ring);
-  }
-  for (std::size_t ring = kSiteRingCount; ring < kRingCount; ++ring) {
-    index_ring(counted_hosts_, ring);
   }
 }
 
@@ -55,22 +44,12 @@ std::optional<HostIndex> Membership::find_host(HostId host_id) const {
 
 Membership::AdjacentHosts Membership::find_adjacent_in_site(HostIndex host,
                                                             std::size_t ring) const {
-  if (!ring_index_.empty()) return ring_index_[host * kRingCount + ring];
+  if (!ring_index_.empty()) return ring_index_[host * kSiteRingCount + ring];
   return scan_ring(hosts_by_site_[members_[host].site_index], host, ring);
 }
 
-Membership::AdjacentHosts Membership::find_adjacent_in_fleet(HostIndex host,
-                                                             std::size_t ring) const {
-  if (!ring_index_.empty() && members_[host].is_counted) {
-    return ring_index_[host * kRingCount + kSiteRingCount + ring];
-  }
-  return scan_ring(counted_hosts_, host, kSiteRingCount + ring);
-}
-
 std::uint64_t Membership::get_ring_position(HostIndex host, std::size_t ring) const {
-  // Site ring N and fleet ring N share one order, so a single-site fleet uses each link for both.
-  const std::size_t order = ring < kSiteRingCount ? ring : ring - kSiteRingCount;
-  return mix_bits(members_[host].host_id ^ mix_bits(order + 1));
+  return mix_bits(members_[host].host_id ^ mix_bits(ring + 1));
 }
 
 Membership::AdjacentHosts Membership::scan_ring(const std::vector<HostIndex>& hosts, HostIndex host,
@@ -100,7 +79,7 @@ void Membership::index_ring(const std::vector<HostIndex>& hosts, std::size_t rin
   for (const HostIndex host : hosts) order.emplace_back(get_ring_position(host, ring), host);
   std::sort(order.begin(), order.end());
   for (std::size_t index = 0; index < order.size(); ++index) {
-    ring_index_[order[index].second * kRingCount + ring] = {
+    ring_index_[order[index].second * kSiteRingCount + ring] = {
         order[(index + 1) % order.size()].second,
         order[(index + order.size() - 1) % order.size()].second};
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "overlay/topology/fleet_layout.h"
 #include "overlay/types.h"
 
 namespace tocsin::overlay {
@@ -24,15 +25,14 @@ struct Member {
 };
 
 inline constexpr std::size_t kSiteRingCount = 32;
-inline constexpr std::size_t kFleetRingCount = 96;
 
-// The overlay's view of one roster version: pseudorandom rings over each site and over the counted
-// hosts. Adding or removing a host changes only that host's adjacencies, and no host can choose
-// its own once it is enrolled. Immutable and thread-safe. Uses 28 bytes per host.
+// The overlay's view of one roster version: pseudorandom rings over each site, and the roles in the
+// lease. Adding or removing a host changes only that host's adjacencies, and no host can choose its
+// own once it is enrolled. Immutable and thread-safe. Uses 36 bytes per host.
 class Membership {
  public:
   // Scanning costs one pass over a ring's hosts per query, which suits one agent. Indexing sorts
-  // every ring in advance (1 KiB per host), which suits a process that runs every host.
+  // every ring in advance (256 bytes per host), which suits a process that runs every host.
   enum class RingLookup : std::uint8_t { Scan, Index };
   // Successor and predecessor. Both equal the queried host if the ring has no other host.
   using AdjacentHosts = std::array<HostIndex, 2>;
@@ -43,7 +43,7 @@ class Membership {
 
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   [[nodiscard]] std::size_t get_host_count() const { return members_.size(); }
-  [[nodiscard]] std::size_t get_counted_host_count() const { return counted_hosts_.size(); }
+  [[nodiscard]] const FleetLayout& get_layout() const { return layout_; }
   [[nodiscard]] const Member& get_member(HostIndex host) const { return members_[host]; }
   [[nodiscard]] std::size_t get_site_count() const { return hosts_by_site_.size(); }
   [[nodiscard]] const std::vector<HostIndex>& get_site_hosts(std::size_t site_index) const {
@@ -51,10 +51,6 @@ class Membership {
   }
   // The number of hosts in the site of `host`.
   [[nodiscard]] std::size_t get_site_size(HostIndex host) const;
-  // True if the site of `host` has more than half of the counted hosts.
-  [[nodiscard]] bool is_in_majority_site(HostIndex host) const {
-    return members_[host].site_index == majority_site_index_;
-  }
   [[nodiscard]] bool is_same_site(HostIndex first, HostIndex second) const {
     return members_[first].site_index == members_[second].site_index;
   }
@@ -62,13 +58,8 @@ class Membership {
 
   // Requires ring < kSiteRingCount.
   [[nodiscard]] AdjacentHosts find_adjacent_in_site(HostIndex host, std::size_t ring) const;
-  // Returns counted hosts, also for a `host` that is not counted. Requires ring < kFleetRingCount.
-  [[nodiscard]] AdjacentHosts find_adjacent_in_fleet(HostIndex host, std::size_t ring) const;
 
  private:
-  // Fleet rings are numbered after site rings.
-  static constexpr std::size_t kRingCount = kSiteRingCount + kFleetRingCount;
-
   [[nodiscard]] std::uint64_t get_ring_position(HostIndex host, std::size_t ring) const;
   [[nodiscard]] AdjacentHosts scan_ring(const std::vector<HostIndex>& hosts, HostIndex host,
                                         std::size_t ring) const;
@@ -77,10 +68,9 @@ class Membership {
   std::uint64_t version_;
   std::vector<Member> members_;
   std::vector<std::vector<HostIndex>> hosts_by_site_;
-  std::vector<HostIndex> counted_hosts_;
-  std::optional<std::uint16_t> majority_site_index_;
+  FleetLayout layout_;
   std::vector<HostIndex> hosts_by_id_;
-  std::vector<AdjacentHosts> ring_index_;  // At host * kRingCount + ring. Empty when scanning.
+  std::vector<AdjacentHosts> ring_index_;  // At host * kSiteRingCount + ring. Empty when scanning.
 };
 
 }  // namespace tocsin::overlay

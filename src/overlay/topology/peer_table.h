@@ -39,13 +39,9 @@ struct Link {
   LinkState remote_state;
   LinkState sent_state;
   std::uint32_t nonce = 0;
-  bool is_ping_deferred = false;           // The ping waits for its turn on the WAN.
   TimePoint ping_time = kNever;            // When the unanswered ping, if any, was sent.
-  TimePoint evidence_time = kDistantPast;  // When the newest answered ping was sent.
-  TimePoint sent_pong_time = kNever;
-  TimePoint slow_pong_time = kDistantPast;
+  TimePoint answered_ping_time = kDistantPast;  // When the newest answered ping was sent.
   TimePoint repair_time = kNever;  // When the peer is offered the records that it was not sent.
-  Duration min_round_trip = Duration::max();
   std::uint64_t roster_version = 0;
   std::vector<ServiceKeys> services;
   PerLog<SyncState> sync;
@@ -62,14 +58,12 @@ struct Peer {
   Interest interest = Interest::None;     // Chosen by the topology.
   bool is_queried = false;                // A fleet query needs the link.
   bool has_failed = false;                // An attempt or link failed after the last answered ping.
-  bool is_probe_dial = false;             // Success suggests that a partition has healed.
-  bool is_redial_deferred = false;        // The dial waits for its turn on the WAN.
+  std::uint32_t failure_count = 0;  // Consecutive failed attempts.
   Account* account = nullptr;             // Cached by the Context.
   TimePoint attempt_time = kDistantPast;  // Start of the newest attempt or inbound connection.
   Link link;
 
   [[nodiscard]] bool is_ready() const { return phase == LinkPhase::Ready; }
-  [[nodiscard]] bool is_open() const { return is_ready() && !link.remote_state.is_closed; }
   [[nodiscard]] bool is_needed() const { return interest != Interest::None || is_queried; }
   [[nodiscard]] bool is_flooding() const {
     return is_ready() &&

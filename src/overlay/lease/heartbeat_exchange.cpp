@@ -1,0 +1,140 @@
+#include "overlay/lease/heartbeat_exchange.h"
+
+#include <utility>
+
+namespace tocsin::overlay::lease {
+namespace {
+
+// Thresholds of the remaining lease. With more than this, a host skips its poll.
+constexpr Duration kAmpleRemainder = 2100ms;
+// The tree keeps an inner node above this on a path with a 300 ms round trip. A leaf is one poll
+// further from the source.
+constexpr Duration kLowRemainder = 1650ms;
+// Leaves time for three polls of every relay.
+constexpr Duration kCriticalRemainder = 3 * kTick;
+
+constexpr Duration kRedundancyRetention = 10s;
+
+}  // namespace
+
+void HeartbeatExchange::run_tick() {
+  const TimePoint current_time = context_.current_time;
+  const Duration remainder = state_.table.compute_deadline() - current_time;
+  const bool is_low = remainder < (is_inner_node() ? kLowRemainder : kLowRemainder - kTick);
+  if (!context_.is_lease_open) last_closed_time_ = current_time;
+  // A lease starts with a bare quorum, which says nothing about the path.
+  if (is_low && current_time > last_closed_time_ + 1s) state_.low_lease_time = current_time;
+  // A cell that asks this witness for a boost also depends on the heartbeats that it repeats.
+  is_redundant_ = is_low || !context_.is_lease_open || current_time < state_.boost_end_time ||
+                  current_time < state_.low_lease_time + kRedundancyRetention;
+
+  const std::size_t relay_count = state_.relays.size();
+  if (std::exchange(is_parent_awaited_, false) || parent_index_ >= relay_count) {
+    parent_index_ = is_inner_node() ? (parent_index_ + 1) % relay_count
+                                    : context_.random.draw_index(relay_count);
+  }
+  const bool sends_bundles = state_.plans.size() > 1 && state_.table.find_own_entry() != nullptr;
+  if (remainder < kAmpleRemainder || sends_bundles || has_unpushed_heartbeats_) poll_parent();
+  if (is_redundant_) broadcast_heartbeats();
+  state_.send_datagram(select_poll_targets(remainder), HeartbeatPoll{state_.epoch});
+}
+
+void HeartbeatExchange::receive_heartbeats(std::span<const Heartbeat> heartbeats) {
+  if (heartbeats.empty()) return;
+  state_.table.add_heartbeats(heartbeats, true);
+  has_unpushed_heartbeats_ = true;
+  if (is_redundant_) broadcast_heartbeats();
+}
+
+void HeartbeatExchange::handle_poll(HostIndex host, const HeartbeatPoll& poll) {
+  receive_heartbeats(poll.heartbeats);
+  const auto entries = state_.table.get_entries();
+  // One datagram per committee holds far more than a quorum, and the omitted witnesses vary.
+  std::size_t datagram_count = entries.size() > kMaxWitnessCount ? 2 : 1;
+  HeartbeatList list{state_.epoch};
+  list.heartbeats.reserve(kMaxHeartbeatCount);
+  const std::size_t first_index = context_.random.draw_index(entries.size() + 1);
+  for (std::size_t offset = 0; offset < entries.size(); ++offset) {
+    const WitnessEntry& entry = entries[(first_index + offset) % entries.size()];
+    if (!state_.table.is_fresh(entry)) continue;
+    if (list.heartbeats.size() == kMaxHeartbeatCount) {
+      if (--datagram_count == 0) break;
+      state_.send_datagram(host, std::exchange(list, {state_.epoch}));
+    }
+    list.heartbeats.push_back(entry.get_heartbeat());
+  }
+  state_.send_datagram(host, std::move(list));
+}
+
+void HeartbeatExchange::handle_list(HostIndex host, const HeartbeatList& list) {
+  const std::size_t index = std::ranges::find(state_.relays, host) - state_.relays.begin();
+  const bool is_other_relay = index != parent_index_ && index < state_.relays.size();
+  const TimePoint previous_deadline = is_other_relay ? state_.table.compute_deadline() : kNever;
+  state_.table.add_heartbeats(list.heartbeats, false);
+  if (is_other_relay && (is_inner_node() ? index < parent_index_
+                                         : state_.table.compute_deadline() >=
+                                               previous_deadline + 2 * kTick)) {
+    parent_index_ = index;
+  }
+  if (index == parent_index_) is_parent_awaited_ = false;
+}
+
+bool HeartbeatExchange::is_inner_node() const {
+  return state_.table.find_own_entry() != nullptr || state_.is_relay(context_.self);
+}
+
+// Random hosts matter because hostile relays could starve the honest ones while they keep all other
+// hosts, which receive the bundles, relying on the tree.
+std::vector<HostIndex> HeartbeatExchange::select_poll_targets(Duration remainder) {
+  std::vector<HostIndex> targets;
+  std::size_t random_host_count = 0;
+  if (context_.is_lease_open && remainder < kCriticalRemainder + 2 * state_.lateness &&
+      remainder < kLowRemainder - kTick) {
+    targets = state_.relays;
+    random_host_count = kRelayCount / 2;
+  } else if (is_redundant_) {
+    targets.push_back(state_.draw_host(state_.relays));
+    random_host_count = is_inner_node() ? 3 : 1;
+  } else if (is_inner_node() && parent_index_ > 0 && context_.random.draw_index(8) == 0) {
+    targets.push_back(state_.draw_host(std::span(state_.relays).first(parent_index_)));
+  }
+  while (random_host_count-- > 0) targets.push_back(state_.draw_host(state_.get_cell_hosts()));
+  std::ranges::sort(targets);
+  targets.erase(std::unique(targets.begin(), targets.end()), targets.end());
+  std::erase(targets, context_.self);
+  if (is_parent_awaited_) std::erase(targets, state_.relays[parent_index_]);
+  return targets;
+}
+
+void HeartbeatExchange::poll_parent() {
+  has_unpushed_heartbeats_ = false;
+  const HostIndex parent = state_.relays[parent_index_];
+  if (parent == context_.self) return;
+  HeartbeatPoll poll{state_.epoch};
+  for (WitnessEntry& entry : state_.table.get_entries()) {
+    if (poll.heartbeats.size() < kMaxHeartbeatCount && std::exchange(entry.needs_push, false)) {
+      poll.heartbeats.push_back(entry.get_heartbeat());
+    }
+  }
+  is_parent_awaited_ = true;
+  state_.send_datagram(parent, std::move(poll));
+}
+
+void HeartbeatExchange::broadcast_heartbeats() {
+  // A host of a large cell is rarely the first to get a witness's heartbeat. A hostile host that
+  // sends it more must not have them multiplied.
+  const Duration min_interval = static_cast<Duration::rep>(state_.get_cell_hosts().size()) * 4ms;
+  ForwardedHeartbeats forwarded;
+  for (WitnessEntry& entry : state_.table.get_entries()) {
+    if (forwarded.heartbeats.size() < kMaxHeartbeatCount &&
+        std::exchange(entry.needs_broadcast, false) &&
+        entry.received_element == entry.position.element &&
+        (entry.host == context_.self ||
+         entry.broadcast_limiter.try_add_cost(context_.current_time, min_interval, min_interval))) {
+      forwarded.heartbeats.push_back(entry.get_heartbeat());
+    }
+  }
+  if (!forwarded.heartbeats.empty()) state_.send_datagram(state_.relays, std::move(forwarded));
+}
+
+}  // namespace tocsin::overlay::lease

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "overlay/lease/shared_state.h"
+
+namespace tocsin::overlay::lease {
+
+// Spreads heartbeats inside the cell, with an effort that depends on the remaining lease.
+//
+// Normally the cell is a tree: a host polls one relay, and relays and witnesses poll the first
+// relay that answers. A poll carries new heartbeats up, and its answer carries all of them down.
+// Nothing detects a hostile parent. It makes the lease run low, as loss and delay do, and then the
+// host passes heartbeats to every relay at once and polls random hosts too.
+class HeartbeatExchange {
+ public:
+  explicit HeartbeatExchange(SharedState& state) : state_(state), context_(state.context) {}
+
+  void run_tick();
+  // For heartbeats that may be new to the cell.
+  void receive_heartbeats(std::span<const Heartbeat> heartbeats);
+  void handle_poll(HostIndex host, const HeartbeatPoll& poll);
+  void handle_list(HostIndex host, const HeartbeatList& list);
+
+ private:
+  [[nodiscard]] bool is_inner_node() const;
+  [[nodiscard]] std::vector<HostIndex> select_poll_targets(Duration remainder);
+  void poll_parent();
+  void broadcast_heartbeats();
+
+  SharedState& state_;
+  Context& context_;
+  std::size_t parent_index_ = SIZE_MAX;  // In SharedState::relays.
+  bool is_parent_awaited_ = false;
+  bool has_unpushed_heartbeats_ = false;  // Of other witnesses.
+  bool is_redundant_ = true;              // The tree is not relied on.
+  TimePoint last_closed_time_;
+};
+
+}  // namespace tocsin::overlay::lease

@@ -1,0 +1,245 @@
+#include "overlay/lease/relay.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "overlay/lease/witness.h"
+
+namespace tocsin::overlay::lease {
+namespace {
+
+// The time that hosts have to answer a call. It adds to the age of all their evidence.
+constexpr Duration kCallWindow = 50ms;
+// A host that runs too late for that window sends demands unasked.
+constexpr Duration kMaxDemandAge = 750ms;
+
+// In each cell. These rounds renew old statements and find witnesses that have restarted.
+constexpr Duration kPeriodicRoundInterval = 4s;
+// One in this many offers every statement, in case a hostile relay delayed the hosts' last nonces.
+constexpr std::uint64_t kRefreshDivisor = 4;
+
+// A boost hides the loss that called for it, so it is kept for a while.
+constexpr Duration kBoostRetention = 5min;
+// Each partial batch costs one datagram per host, so a larger round waits longer for a full one.
+constexpr Duration kMinDeliveryDelay = 2ms;
+constexpr Duration kDeliveryDelayPerHost = 100us;
+
+}  // namespace
+
+void Relay::reset_rounds() {
+  demands_.clear();
+  rounds_.clear();
+  request_time_ = kNever;
+  boost_time_ = kDistantPast;
+  periodic_round_time_ = get_time() + kPeriodicRoundInterval / 2 +
+                         context_.random.draw_duration(scale_interval(kPeriodicRoundInterval));
+  schedule_run(periodic_round_time_);
+}
+
+void Relay::handle_demand(HostIndex host, StatementDemand demand) {
+  if (!state_.is_relay(context_.self) ||
+      (demands_.size() >= kMaxRoundHostCount && !demands_.contains(host))) {
+    return;
+  }
+  if (demand.is_urgent) {
+    urgent_demand_time_ = get_time();
+    schedule_turn();
+  }
+  std::ranges::sort(demand.witness_tags);
+  const Demand previous = std::exchange(demands_[host], {std::move(demand), get_time()});
+  if (previous.is_called && --awaited_count_ == 0) {
+    request_time_ = get_time();
+    schedule_run();
+  }
+}
+
+void Relay::handle_reply(const StatementReply& reply) {
+  for (Round& round : rounds_) {
+    const auto pending = round.pending_witnesses.extract(reply.cookie);
+    if (!pending) continue;
+    // Hosts stop checking the statements of a relay that delivers invalid ones.
+    if (context_.network.verify_statement(
+            pending.mapped(),
+            encode_signed_statement(round.tree.get_root(), reply.statement.content),
+            view_bytes(reply.statement.signature))) {
+      round.undelivered_entries.push_back(
+          {static_cast<std::uint32_t>(context_.get_host_id(pending.mapped())), reply.statement});
+    }
+    if (round.undelivered_entries.size() == kMaxBatchEntryCount ||
+        round.pending_witnesses.empty()) {
+      return deliver_statements(round);
+    }
+    const auto host_count = static_cast<Duration::rep>(round.demands.size());
+    round.delivery_time = std::min(
+        round.delivery_time, get_time() + kMinDeliveryDelay + host_count * kDeliveryDelayPerHost);
+    return schedule_run(round.delivery_time);
+  }
+}
+
+void Relay::maintain_boost() {
+  if (is_boost_due()) schedule_turn();
+}
+
+void Relay::run() {
+  if (request_time_ == kNever && get_time() >= turn_time_) take_turn();
+  if (request_time_ == kNever && get_time() >= periodic_round_time_) start_periodic_round();
+  if (get_time() >= request_time_) send_requests();
+  schedule_run(request_time_ == kNever ? std::min(turn_time_, periodic_round_time_)
+                                       : request_time_);
+  for (Round& round : rounds_) {
+    if (await_time(round.delivery_time)) deliver_statements(round);
+  }
+  while (!rounds_.empty() && await_time(rounds_.front().start_time + kLeaseDuration)) {
+    rounds_.pop_front();
+  }
+}
+
+void Relay::schedule_turn() {
+  if (turn_time_ != kNever) return;
+  const Duration interval = state_.get_plan().round_interval;
+  const auto rank =
+      static_cast<Duration::rep>(state_.get_layout().get_rank(context_.self) % kRelayCount);
+  turn_time_ = std::max(get_time() + rank * interval, used_turn_time_ + scale_interval(interval));
+  schedule_run(turn_time_);
+}
+
+void Relay::take_turn() {
+  const Duration period = scale_interval(state_.get_plan().round_interval);
+  // Turns keep their phase until every relay's share has recovered.
+  turn_time_ = get_time() > urgent_demand_time_ + 2 * period
+                   ? kNever
+                   : std::max(turn_time_ + period, get_time() + period / 2);
+  if (!state_.is_relay(context_.self)) return demands_.clear();
+  if (is_boost_due()) return send_boost_requests();
+
+  std::erase_if(demands_, [](const auto& demand) { return !demand.second.content.is_urgent; });
+  if (demands_.empty()) return;
+  // One hostile host can demand rounds without end. It gets every second one.
+  if (!demands_.contains(context_.self) &&
+      !courtesy_limiter_.try_add_cost(get_time(), 8 * period, 8 * period) &&
+      context_.random.draw_index(2) == 0) {
+    return;
+  }
+  std::vector<HostIndex> called_hosts;
+  for (auto& [host, demand] : demands_) {
+    demand.is_called = demand.arrival_time < get_time() - kMinRoundInterval;
+    if (demand.is_called) called_hosts.push_back(host);
+  }
+  is_refresh_ = false;
+  awaited_count_ = called_hosts.size();
+  request_time_ = called_hosts.empty() ? get_time() : get_time() + kCallWindow;
+  state_.send_datagram(called_hosts, RoundCall{});
+}
+
+void Relay::start_periodic_round() {
+  periodic_round_time_ = get_time() + scale_interval(kPeriodicRoundInterval);
+  if (!state_.is_relay(context_.self)) return;
+  is_refresh_ = context_.is_lease_open && context_.random.draw_index(kRefreshDivisor) == 0;
+  request_time_ = get_time() + kCallWindow;
+  state_.send_datagram(state_.get_cell_hosts(), RoundCall{is_refresh_});
+}
+
+void Relay::send_requests() {
+  request_time_ = kNever;
+  std::vector<std::pair<HostIndex, StatementDemand>> demands;
+  std::vector<Nonce> nonces;
+  std::vector<bool> is_tag_needed(std::size_t{1} << 8 * sizeof(WitnessTag), is_refresh_);
+  for (const auto& [host, demand] : demands_) {
+    if (demand.arrival_time < get_time() - kMaxDemandAge ||
+        (demand.content.witness_tags.empty() && !is_refresh_)) {
+      continue;
+    }
+    demands.emplace_back(host, demand.content);
+    nonces.push_back(demand.content.nonce);
+    for (const WitnessTag tag : demand.content.witness_tags) is_tag_needed[tag] = true;
+    if (demand.content.is_urgent) used_turn_time_ = get_time();
+  }
+  std::erase_if(demands_, [](const auto& demand) {
+    return demand.second.is_called || !demand.second.content.is_urgent;
+  });
+  if (demands.empty()) return;
+
+  ++context_.counters.statement_round_count;
+  Round& round =
+      rounds_.emplace_back(Round{get_time(), is_refresh_, std::move(demands), NonceTree(nonces)});
+  std::vector<WitnessEntry*> witnesses;
+  std::size_t remote_count = 0;
+  for (WitnessEntry& entry : state_.table.get_entries()) {
+    if (!is_tag_needed[entry.get_tag()]) continue;
+    witnesses.push_back(&entry);
+    std::swap(witnesses.back(), witnesses[context_.random.draw_index(witnesses.size())]);
+    remote_count += entry.cell != state_.get_cell() ? 1 : 0;
+  }
+  // A closed relay spends the rest of the round's budget on second copies, against packet loss.
+  std::size_t budget = state_.get_plan().round_request_count;
+  for (WitnessEntry* entry : witnesses) {
+    std::size_t count = 1;
+    if (entry->cell != state_.get_cell()) {
+      const bool has_spare_budget = budget > remote_count-- && !context_.is_lease_open;
+      count = take_requests(*entry, has_spare_budget ? 2 : std::min<std::size_t>(budget, 1));
+      budget -= count;
+    }
+    if (count == 0) continue;
+    const auto cookie =
+        static_cast<std::uint32_t>(derive_secret_value(state_.secret, "cookie", ++cookie_count_));
+    round.pending_witnesses[cookie] = entry->host;
+    state_.send_datagram(std::vector(count, entry->host),
+                         StatementRequest{cookie, round.tree.get_root()});
+  }
+}
+
+std::size_t Relay::take_requests(WitnessEntry& entry, std::size_t max_count) {
+  const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell);
+  // Relays that start together must not all spend a long interval's request at once.
+  if (entry.request_limiter.is_unused()) {
+    entry.request_limiter.add_cost(get_time(), context_.random.draw_duration(interval));
+  }
+  const Duration period = scale_interval(state_.get_plan().round_interval);
+  std::size_t count = 0;
+  while (count < max_count && entry.request_limiter.try_add_cost(get_time(), interval, period)) {
+    ++count;
+  }
+  return count;
+}
+
+void Relay::deliver_statements(Round& round) {
+  for (std::size_t leaf_index = 0; leaf_index < round.demands.size(); ++leaf_index) {
+    const auto& [host, demand] = round.demands[leaf_index];
+    StatementBatch batch{demand.nonce, static_cast<std::uint16_t>(leaf_index)};
+    for (const StatementBatch::Entry& entry : round.undelivered_entries) {
+      const auto tag = static_cast<WitnessTag>(entry.witness_id);
+      if (round.is_refresh || std::ranges::binary_search(demand.witness_tags, tag)) {
+        batch.entries.push_back(entry);
+      }
+    }
+    if (batch.entries.empty()) continue;
+    batch.path = round.tree.get_path(leaf_index);
+    state_.send_datagram(host, std::move(batch));
+  }
+  round.undelivered_entries.clear();
+  round.delivery_time = kNever;
+}
+
+bool Relay::is_boost_due() const {
+  return context_.is_lease_open && state_.plans.size() > 1 &&
+         get_time() < state_.low_lease_time + kBoostRetention &&
+         get_time() >= boost_time_ + kBoostDuration / 2 && state_.is_relay(context_.self);
+}
+
+void Relay::send_boost_requests() {
+  boost_time_ = used_turn_time_ = get_time();
+  for (const WitnessEntry& entry : state_.table.get_entries()) {
+    if (entry.cell == state_.get_cell()) continue;
+    // Like statement requests, they are thinned out to what the witness's cell can receive.
+    const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell);
+    if (context_.random.draw_duration(interval) < kBoostDuration / 4) {
+      state_.send_datagram(entry.host, BoostRequest{});
+    }
+  }
+}
+
+Duration Relay::scale_interval(Duration cell_interval) const {
+  return cell_interval * static_cast<Duration::rep>(state_.get_plan().relay_count);
+}
+
+}  // namespace tocsin::overlay::lease

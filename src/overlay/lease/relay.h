@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "overlay/lease/nonce_tree.h"
+#include "overlay/lease/shared_state.h"
+
+namespace tocsin::overlay::lease {
+
+// Fetches statements for the hosts of its cell, while this host is one of the cell's relays.
+//
+// In a round it calls hosts for new nonces, sends their root to the witnesses that they need, and
+// hands out the answers. Relays do not coordinate, because most may be hostile: each has a fixed
+// share of the cell's rounds. An urgent demand reaches all of them at once, so a delay by rank
+// spreads their turns evenly.
+class Relay : public Role {
+ public:
+  using Role::Role;
+
+  // Required at start, and after Context::membership changes.
+  void reset_rounds();
+  void handle_demand(HostIndex host, StatementDemand demand);
+  void handle_reply(const StatementReply& reply);
+  // Asks the witnesses for a boost at this relay's next turn, if one is due.
+  void maintain_boost();
+
+ private:
+  struct Demand {
+    StatementDemand content;  // Its tags are sorted.
+    TimePoint arrival_time;
+    bool is_called = false;
+  };
+  struct Round {
+    TimePoint start_time;
+    bool is_refresh = false;
+    std::vector<std::pair<HostIndex, StatementDemand>> demands;  // In the order of the leaves.
+    NonceTree tree;
+    std::map<std::uint32_t, HostIndex> pending_witnesses;  // By cookie.
+    std::vector<StatementBatch::Entry> undelivered_entries;
+    TimePoint delivery_time = kNever;
+  };
+
+  void run() override;
+  void schedule_turn();
+  void take_turn();
+  void start_periodic_round();
+  void send_requests();
+  // Returns how many requests the witness's budget allows now, up to `max_count`.
+  [[nodiscard]] std::size_t take_requests(WitnessEntry& entry, std::size_t max_count);
+  void deliver_statements(Round& round);
+  [[nodiscard]] bool is_boost_due() const;
+  void send_boost_requests();
+  // The interval of one relay's share of what the cell does every `cell_interval`.
+  [[nodiscard]] Duration scale_interval(Duration cell_interval) const;
+
+  std::map<HostIndex, Demand> demands_;
+  std::deque<Round> rounds_;
+  std::uint64_t cookie_count_ = 0;
+
+  TimePoint turn_time_ = kNever;
+  TimePoint used_turn_time_ = kDistantPast;
+  TimePoint urgent_demand_time_ = kDistantPast;
+  RateLimiter courtesy_limiter_;  // Turns that only other hosts need.
+  TimePoint periodic_round_time_ = kNever;
+  TimePoint boost_time_ = kDistantPast;
+
+  // While hosts answer a call:
+  TimePoint request_time_ = kNever;
+  std::size_t awaited_count_ = 0;
+  bool is_refresh_ = false;
+};
+
+}  // namespace tocsin::overlay::lease

@@ -1,0 +1,64 @@
+#include "overlay/lease/relay_survey.h"
+
+namespace tocsin::overlay::lease {
+namespace {
+
+constexpr std::size_t kMinAnsweringCount = kRelayCount / 4;
+constexpr Duration kClosedSurveyInterval = 4s;
+constexpr Duration kSubstituteSurveyInterval = 30s;
+
+}  // namespace
+
+void RelaySurvey::reset_relays() {
+  // Hosts that are not counted are often all absent.
+  is_outdated_ = state_.relays.size() > kRelayCount ||
+                 state_.get_layout().get_counted_hosts(state_.get_cell()).empty();
+  answering_ranks_.clear();
+  if (is_outdated_) answering_ranks_.insert(state_.get_layout().get_rank(context_.self));
+  select_relays();
+}
+
+void RelaySurvey::run_tick() {
+  const TimePoint current_time = context_.current_time;
+  if (polled_count_ == 0) {
+    const bool is_due =
+        context_.is_lease_open
+            ? state_.relays.size() > kRelayCount && current_time > end_time_ + kSubstituteSurveyInterval
+            : current_time > std::max(context_.lease_close_time + 2 * kTick,
+                                      end_time_ + kClosedSurveyInterval);
+    if (state_.get_cell_hosts().size() <= kRelayCount || (!is_due && !is_outdated_)) return;
+    is_outdated_ = false;
+    answering_ranks_.clear();
+  }
+  const auto unpolled_hosts = state_.get_cell_hosts().subspan(polled_count_);
+  if (answering_ranks_.size() >= kMinAnsweringCount || unpolled_hosts.empty()) {
+    end_time_ = current_time;
+    return select_relays();
+  }
+  const auto hosts = unpolled_hosts.first(std::min(unpolled_hosts.size(), kRelayCount));
+  polled_count_ += hosts.size();
+  state_.send_datagram(hosts, HeartbeatPoll{state_.epoch});
+}
+
+void RelaySurvey::handle_answer(HostIndex host) {
+  if (state_.get_layout().get_cell(host) != state_.get_cell()) return;
+  const std::size_t rank = state_.get_layout().get_rank(host);
+  if (rank < polled_count_) {
+    answering_ranks_.insert(rank);
+  } else if (state_.relays.size() > kRelayCount && rank < kRelayCount) {
+    is_outdated_ |= !answering_ranks_.contains(rank);
+  }
+}
+
+void RelaySurvey::select_relays() {
+  polled_count_ = 0;
+  const auto hosts = state_.get_cell_hosts();
+  const auto ranked_relays = hosts.first(std::min(hosts.size(), kRelayCount));
+  state_.relays.assign(ranked_relays.begin(), ranked_relays.end());
+  std::size_t count = 0;
+  for (const std::size_t rank : answering_ranks_) {
+    if (++count <= kMinAnsweringCount && rank >= kRelayCount) state_.relays.push_back(hosts[rank]);
+  }
+}
+
+}  // namespace tocsin::overlay::lease

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+
+#include "overlay/lease/shared_state.h"
+
+namespace tocsin::overlay::lease {
+
+// Chooses SharedState::relays: the first kRelayCount hosts of the cell by rank, and, if fewer than
+// 8 of them answer, the next hosts that do. Honest hosts answer everybody, so they reach the same
+// list without agreeing on it, and at most 8 of them act as substitutes.
+class RelaySurvey {
+ public:
+  explicit RelaySurvey(SharedState& state) : state_(state), context_(state.context) {}
+
+  // Required at start, and after Context::membership changes.
+  void reset_relays();
+  void run_tick();
+  void handle_answer(HostIndex host);
+
+ private:
+  void select_relays();
+
+  SharedState& state_;
+  Context& context_;
+  std::set<std::size_t> answering_ranks_;
+  std::size_t polled_count_ = 0;  // Zero between surveys.
+  TimePoint end_time_ = kDistantPast;
+  bool is_outdated_ = false;
+};
+
+}  // namespace tocsin::overlay::lease

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "overlay/lease/witness_table.h"
+
+namespace tocsin::overlay::lease {
+
+// The state that the parts of one host's lease share.
+struct SharedState {
+  explicit SharedState(Context& node_context) : context(node_context), table(node_context) {}
+
+  Context& context;
+  WitnessTable table;
+  Bytes secret;  // New in each process. Chains, nonces and cookies are derived from it.
+  // Ticks fall on multiples of kTick after it, and a witness's clock counts from it.
+  TimePoint clock_origin;
+  Epoch epoch = 0;
+  std::vector<CellPlan> plans;
+  std::vector<HostIndex> relays;  // Of this host's cell, in rank order. Never empty.
+  // The longest recent delay of a timer. A late host must act while more of its lease remains.
+  Duration lateness{};
+  TimePoint low_lease_time = kDistantPast;  // When the open lease last ran low.
+  TimePoint boost_end_time = kDistantPast;  // Until when any cell has a boost from this witness.
+  // One host may have several roles. What they send each other waits here.
+  std::deque<Datagram> local_datagrams;
+
+  // Starts a handover to the committee of `new_epoch` in the current roster.
+  void set_epoch(Epoch new_epoch);
+
+  [[nodiscard]] const FleetLayout& get_layout() const { return context.membership->get_layout(); }
+  [[nodiscard]] CellIndex get_cell() const { return get_layout().get_cell(context.self); }
+  [[nodiscard]] std::span<const HostIndex> get_cell_hosts() const {
+    return get_layout().get_cell_hosts(get_cell());
+  }
+  [[nodiscard]] const CellPlan& get_plan() const { return plans[get_cell()]; }
+  [[nodiscard]] bool is_relay(HostIndex host) const {
+    return std::ranges::find(relays, host) != relays.end();
+  }
+  [[nodiscard]] TimePoint get_next_tick_time() const {
+    return context.current_time + kTick - (context.current_time - clock_origin) % kTick;
+  }
+  // The shortest mean interval between one relay's requests to one witness.
+  [[nodiscard]] Duration get_request_interval(CellIndex relay_cell, CellIndex witness_cell) const;
+  // Requires that `hosts` is not empty.
+  [[nodiscard]] HostIndex draw_host(std::span<const HostIndex> hosts) {
+    return hosts[context.random.draw_index(hosts.size())];
+  }
+
+  void send_datagram(std::span<const HostIndex> hosts, const Datagram& datagram);
+  void send_datagram(HostIndex host, const Datagram& datagram) {
+    send_datagram({&host, 1}, datagram);
+  }
+};
+
+// A part of the lease.
+class Role : public Component {
+ public:
+  explicit Role(SharedState& state) : Component(state.context), state_(state) {}
+
+ protected:
+  SharedState& state_;
+};
+
+}  // namespace tocsin::overlay::lease

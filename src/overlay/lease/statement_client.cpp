@@ -1,0 +1,104 @@
+#include "overlay/lease/statement_client.h"
+
+#include "overlay/lease/nonce_tree.h"
+
+namespace tocsin::overlay::lease {
+namespace {
+
+// A relay remembers an urgent host, so repetition only repairs a loss or a restart.
+constexpr Duration kMaxDemandInterval = 4s;
+// A host that is later than this misses the relays' calls.
+constexpr Duration kMaxCallLateness = 40ms;
+constexpr Duration kLateDemandInterval = 450ms;
+constexpr std::int64_t kInvalidSignatureCost = kMaxWitnessCount;
+
+}  // namespace
+
+void StatementClient::demand_statements() {
+  if (!is_urgent()) {
+    if (get_time() > demand_time_ + kMaxDemandInterval) demand_count_ = 0;
+    return;
+  }
+  const Duration max_interval =
+      state_.lateness > kMaxCallLateness ? kLateDemandInterval : kMaxDemandInterval;
+  if (demand_count_ > 0 &&
+      get_time() < demand_time_ + compute_backoff(kTick / 2, demand_count_, max_interval)) {
+    return;
+  }
+  ++demand_count_;
+  demand_time_ = get_time();
+  state_.send_datagram(state_.relays, make_demand());
+}
+
+void StatementClient::reset_backoff() {
+  demand_count_ = 0;
+  schedule_run();
+}
+
+void StatementClient::handle_call(HostIndex relay, const RoundCall& call) {
+  if (!state_.is_relay(relay)) return;
+  const StatementDemand demand = make_demand();
+  // An empty demand cancels a recent one.
+  if (call.is_refresh || !demand.witness_tags.empty() || demand_count_ > 0) {
+    state_.send_datagram(relay, demand);
+  }
+}
+
+void StatementClient::handle_batch(HostIndex relay, const StatementBatch& batch) {
+  if (!state_.is_relay(relay) || batch.nonce.code != make_nonce(batch.nonce.time).code) return;
+  const TimePoint nonce_time = state_.clock_origin + Duration(batch.nonce.time);
+  if (get_time() >= nonce_time + kLeaseDuration) return;
+  const ShortHash root = compute_root(batch.nonce, batch.leaf_index, batch.path);
+  auto& budget = check_budgets_[relay];
+  for (const auto& [witness_id, statement] : batch.entries) {
+    for (WitnessEntry& entry : state_.table.find_entries(static_cast<WitnessTag>(witness_id))) {
+      if (static_cast<std::uint32_t>(entry.host_id) != witness_id ||
+          !state_.table.is_useful(entry, statement.content, nonce_time)) {
+        continue;
+      }
+      // As a relay, this host has checked the signature already.
+      if (relay != context_.self) {
+        if (!budget.try_take_tokens(get_time())) return;
+        if (!context_.network.verify_statement(entry.host,
+                                               encode_signed_statement(root, statement.content),
+                                               view_bytes(statement.signature))) {
+          return budget.take_tokens(get_time(), kInvalidSignatureCost);
+        }
+      }
+      state_.table.add_statement(entry, statement.content, nonce_time);
+    }
+  }
+}
+
+bool StatementClient::is_urgent() const {
+  const WitnessTable& table = state_.table;
+  if (get_time() < context_.lease_close_time) return false;
+  if (!context_.is_lease_open || table.compute_deadline() < get_time() + kUrgentRemainder) {
+    return true;
+  }
+  // Periodic rounds have failed to renew an eighth of the statements, which will soon expire.
+  std::size_t fresh_count = 0;
+  std::size_t expiring_count = 0;
+  for (const WitnessEntry& entry : table.get_entries()) {
+    if (!entry.record.has_statement() || !table.is_fresh(entry)) continue;
+    ++fresh_count;
+    if (get_time() > entry.record.get_nonce_time() + kMaxStatementAge * 3 / 4) ++expiring_count;
+  }
+  return 8 * expiring_count > fresh_count;
+}
+
+StatementDemand StatementClient::make_demand() const {
+  StatementDemand demand{make_nonce((get_time() - state_.clock_origin).count()), is_urgent()};
+  for (const WitnessEntry& entry : state_.table.get_entries()) {
+    if (state_.table.needs_statement(entry) && demand.witness_tags.size() < UINT8_MAX) {
+      demand.witness_tags.push_back(entry.get_tag());
+    }
+  }
+  return demand;
+}
+
+Nonce StatementClient::make_nonce(std::uint64_t time) const {
+  return {time, derive_secret_value(state_.secret, "nonce", time)};
+}
+
+}  // namespace tocsin::overlay::lease

@@ -1,0 +1,200 @@
+#include "overlay/lease/witness_table.h"
+
+#include <algorithm>
+
+namespace tocsin::overlay::lease {
+namespace {
+
+constexpr std::uint8_t kCurrentMask = 1;
+constexpr std::uint8_t kPreviousMask = 2;
+// The previous witnesses serve for this long, because a roster takes time to cross thin links.
+constexpr Duration kHandoverDuration = 2min;
+// They stop counting on a host where the new ones have given a quorum for this long.
+constexpr Duration kHandoverConfirmation = 10s;
+
+// After a longer gap in a chain, a statement is cheaper than the hashes that forgeries could cost.
+constexpr std::uint8_t kMaxChainDistance = 64;
+// A gap of up to one lease is always checked, so hostile witnesses cannot use up this budget of a
+// datagram at the expense of honest ones.
+constexpr std::size_t kMaxWastedHashCount = 256;
+constexpr std::uint8_t kLeaseChainDistance = kLeaseDuration / kTick + 1;
+
+// A witness's alerts change, so catch-up with an old digest may never finish.
+constexpr Duration kAttestationRetryInterval = 2s;
+// Keeps arithmetic on a hostile witness's clock far from overflow. It is 35 years.
+constexpr std::uint64_t kMaxClockMilliseconds = std::uint64_t{1} << 40;
+constexpr Duration kMinUsefulGain = 50ms;
+
+Duration get_clock(const StatementContent& content) {
+  return std::chrono::milliseconds(content.clock_ms);
+}
+
+}  // namespace
+
+void WitnessTable::set_committee(const Committee& committee) {
+  const Membership& membership = *context_.membership;
+  // Of two earlier committees, the one that supports the lease is kept.
+  CommitteeView kept;
+  if (!committees_.empty()) {
+    kept = std::ranges::max(committees_, {},
+                            [&](const CommitteeView& view) { return compute_deadline(view); });
+  }
+  for (WitnessEntry& entry : entries_) {
+    const auto host = membership.find_host(entry.host_id);
+    entry.committee_mask = host && (entry.committee_mask & kept.mask) != 0 ? kPreviousMask : 0;
+    entry.host = host.value_or(0);
+  }
+  for (const HostIndex host : committee.witnesses) {
+    const HostId host_id = context_.get_host_id(host);
+    auto entry = std::ranges::find(entries_, host_id, &WitnessEntry::host_id);
+    if (entry == entries_.end()) entry = entries_.insert(entry, {.host = host, .host_id = host_id});
+    entry->committee_mask |= kCurrentMask;
+  }
+  committees_ = {{kCurrentMask, committee.witnesses.size(), committee.quorum}};
+  if (kept.mask != 0) {
+    committees_.push_back({kPreviousMask, kept.witness_count, kept.quorum});
+    handover_end_time_ = context_.current_time + kHandoverDuration;
+    no_quorum_time_ = context_.current_time;
+  }
+  index_entries();
+}
+
+void WitnessTable::advance_handover() {
+  if (handover_end_time_ == kNever) return;
+  const TimePoint current_time = context_.current_time;
+  if (compute_deadline(committees_.front()) < current_time + kUrgentRemainder) {
+    no_quorum_time_ = current_time;
+  }
+  if (current_time >= std::min(no_quorum_time_ + kHandoverConfirmation, handover_end_time_)) {
+    committees_.resize(1);
+  }
+  if (current_time < handover_end_time_) return;
+  handover_end_time_ = kNever;
+  for (WitnessEntry& entry : entries_) entry.committee_mask &= kCurrentMask;
+  index_entries();
+}
+
+void WitnessTable::index_entries() {
+  std::erase_if(entries_, [](const WitnessEntry& entry) { return entry.committee_mask == 0; });
+  std::ranges::stable_sort(entries_, {}, &WitnessEntry::get_tag);
+  entries_.shrink_to_fit();
+  tags_.clear();
+  first_indexes_.fill(entries_.size());
+  own_entry_ = nullptr;
+  for (WitnessEntry& entry : entries_) {
+    std::uint16_t& first_index = first_indexes_[entry.get_tag() >> 8];
+    first_index = std::min<std::uint16_t>(first_index, tags_.size());
+    tags_.push_back(entry.get_tag());
+    entry.cell = context_.membership->get_layout().get_cell(entry.host);
+    if (entry.host == context_.self) own_entry_ = &entry;
+  }
+}
+
+std::span<WitnessEntry> WitnessTable::find_entries(WitnessTag tag) {
+  std::size_t first = first_indexes_[tag >> 8];
+  while (first < tags_.size() && tags_[first] < tag) ++first;
+  std::size_t last = first;
+  while (last < tags_.size() && tags_[last] == tag) ++last;
+  return get_entries().subspan(first, last - first);
+}
+
+std::size_t WitnessTable::count_witnesses(const CommitteeView& committee,
+                                          const Predicate& predicate) const {
+  return std::ranges::count_if(entries_, [&](const WitnessEntry& entry) {
+    return (entry.committee_mask & committee.mask) != 0 && predicate(entry);
+  });
+}
+
+void WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on) {
+  std::size_t wasted_hash_count = 0;
+  const auto add_heartbeat = [&](WitnessEntry& entry, const Heartbeat& heartbeat) {
+    const auto distance = static_cast<std::uint8_t>(heartbeat.index - entry.position.index);
+    if (distance == 0) return heartbeat.element == entry.position.element;
+    const bool has_budget = wasted_hash_count < kMaxWastedHashCount;
+    if (distance > (has_budget ? kMaxChainDistance : kLeaseChainDistance)) return false;
+    if (!entry.position.try_advance(distance, heartbeat.element)) {
+      wasted_hash_count += distance;
+      return false;
+    }
+    entry.record.add_heartbeat(static_cast<Duration::rep>(entry.position.index) * kTick,
+                               context_.current_time);
+    return true;
+  };
+  for (const Heartbeat& heartbeat : heartbeats) {
+    for (WitnessEntry& entry : find_entries(heartbeat.witness_tag)) {
+      if (entry.record.has_statement() && add_heartbeat(entry, heartbeat) && must_pass_on &&
+          entry.received_element != heartbeat.element) {
+        entry.received_element = heartbeat.element;
+        entry.needs_push = entry.needs_broadcast = true;
+      }
+    }
+  }
+}
+
+bool WitnessTable::is_useful(const WitnessEntry& entry, const StatementContent& content,
+                             TimePoint nonce_time) const {
+  if (&entry == own_entry_ || content.clock_ms > kMaxClockMilliseconds) return false;
+  const bool is_newest = nonce_time > entry.record.get_nonce_time();
+  if (!entry.record.has_chain(content.chain_id)) return is_newest;
+  return (is_newest && needs_statement(entry)) ||
+         entry.record.compute_gain(get_clock(content), nonce_time) >= kMinUsefulGain;
+}
+
+void WitnessTable::add_statement(WitnessEntry& entry, const StatementContent& content,
+                                 TimePoint nonce_time) {
+  const ChainPosition position{content.chain_id,
+                               static_cast<std::uint64_t>(get_clock(content) / kTick),
+                               content.element, content.next_commitment};
+  if (!entry.record.has_chain(content.chain_id) || position.index >= entry.position.index) {
+    entry.position = position;
+  } else if (position.index / kSegmentLength == entry.position.index / kSegmentLength) {
+    entry.position.next_commitment = position.next_commitment;
+  }
+  entry.record.add_statement(content.chain_id, get_clock(content), nonce_time,
+                             context_.current_time);
+  if (needs_attestation(entry) && nonce_time >= context_.lease_close_time) {
+    entry.attestation = {context_.current_time, content.alert_digest, content.is_serving};
+    entry.record.clear_slip();
+  }
+}
+
+bool WitnessTable::is_attested(const WitnessEntry& entry) const {
+  const TimePoint arrival_time = entry.attestation.arrival_time;
+  return arrival_time != kDistantPast &&
+         entry.record.is_continuous_since(arrival_time, context_.current_time);
+}
+
+bool WitnessTable::needs_attestation(const WitnessEntry& entry) const {
+  if (context_.is_lease_open) return false;
+  return !is_attested(entry) ||
+         (!entry.attestation.is_caught_up &&
+          context_.current_time >= entry.attestation.arrival_time + kAttestationRetryInterval);
+}
+
+bool WitnessTable::needs_statement(const WitnessEntry& entry) const {
+  return &entry != own_entry_ && context_.current_time >= context_.lease_close_time &&
+         (needs_attestation(entry) || get_age(entry) > kLeaseDuration - kUrgentRemainder ||
+          context_.current_time > entry.record.get_nonce_time() + kMaxStatementAge / 2);
+}
+
+TimePoint WitnessTable::compute_deadline() const {
+  TimePoint deadline = kDistantPast;
+  for (const CommitteeView& committee : committees_) {
+    deadline = std::max(deadline, compute_deadline(committee));
+  }
+  return deadline;
+}
+
+TimePoint WitnessTable::compute_deadline(const CommitteeView& committee) const {
+  // A roster without counted hosts has no main part to be cut off from.
+  if (committee.quorum == 0) return context_.current_time + kLeaseDuration;
+  std::array<TimePoint, kMaxWitnessCount> dates;
+  std::size_t date_count = 0;
+  for (const WitnessEntry& entry : entries_) {
+    if ((entry.committee_mask & committee.mask) == 0) continue;
+    dates[date_count++] = context_.current_time - get_age(entry);
+  }
+  return lease::compute_deadline(std::span(dates).first(date_count), committee.quorum);
+}
+
+}  // namespace tocsin::overlay::lease

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "overlay/context.h"
+#include "overlay/lease/datagrams.h"
+#include "overlay/lease/hash_chain.h"
+#include "overlay/lease/traffic_plan.h"
+#include "overlay/lease/witness_record.h"
+
+namespace tocsin::overlay::lease {
+
+// What a witness stated about its alerts after this host's gate closed.
+struct Attestation {
+  TimePoint arrival_time = kDistantPast;
+  ShortHash alert_digest{};
+  bool is_serving = false;
+  bool is_caught_up = false;  // This host has processed those alerts.
+};
+
+// This host's state for one witness.
+struct WitnessEntry {
+  HostIndex host = 0;
+  CellIndex cell = 0;
+  HostId host_id = 0;
+  std::uint8_t committee_mask = 0;  // Bit 0 is the current committee, and bit 1 the previous one.
+
+  WitnessRecord record;
+  ChainPosition position;  // The newest checked element, if record.has_statement().
+  Attestation attestation;
+
+  // Of the newest heartbeat that this host must pass on in its cell.
+  std::uint64_t received_element = 0;
+  bool needs_push = false;
+  bool needs_broadcast = false;
+  RateLimiter broadcast_limiter;
+  RateLimiter request_limiter;  // As a relay.
+
+  [[nodiscard]] WitnessTag get_tag() const { return static_cast<WitnessTag>(host_id); }
+  [[nodiscard]] Heartbeat get_heartbeat() const {
+    return {get_tag(), static_cast<std::uint8_t>(position.index), position.element};
+  }
+};
+
+// The checked evidence of the current committee, and of the previous one during a handover. A
+// quorum must come from one committee.
+class WitnessTable {
+ public:
+  struct CommitteeView {
+    std::uint8_t mask = 0;
+    std::size_t witness_count = 0;
+    std::size_t quorum = 0;
+  };
+  using Predicate = std::function<bool(const WitnessEntry&)>;
+
+  explicit WitnessTable(const Context& context) : context_(context) {}
+
+  // Starts a handover. Required at start, and after Context::membership changes.
+  void set_committee(const Committee& committee);
+  // Ends the handover when it is due. Invalidates references to entries.
+  void advance_handover();
+
+  [[nodiscard]] std::span<WitnessEntry> get_entries() { return entries_; }
+  [[nodiscard]] std::span<const WitnessEntry> get_entries() const { return entries_; }
+  [[nodiscard]] std::span<WitnessEntry> find_entries(WitnessTag tag);
+  // Null unless this host is a witness.
+  [[nodiscard]] WitnessEntry* find_own_entry() const { return own_entry_; }
+  // The committees that count, starting with the current one.
+  [[nodiscard]] std::span<const CommitteeView> get_committees() const { return committees_; }
+  [[nodiscard]] std::size_t count_witnesses(const CommitteeView& committee,
+                                            const Predicate& predicate) const;
+
+  // Checks untrusted heartbeats, with a bounded number of hashes. If `must_pass_on` is set, marks
+  // the entries for which they are the newest.
+  void add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on);
+  // Whether the statement would change enough to be worth a signature check.
+  [[nodiscard]] bool is_useful(const WitnessEntry& entry, const StatementContent& content,
+                               TimePoint nonce_time) const;
+  // Requires is_useful(), and a valid signature over a nonce of this host.
+  void add_statement(WitnessEntry& entry, const StatementContent& content, TimePoint nonce_time);
+
+  [[nodiscard]] Duration get_age(const WitnessEntry& entry) const {
+    if (&entry == own_entry_) return {};
+    return context_.current_time - entry.record.get_date(context_.current_time);
+  }
+  [[nodiscard]] bool is_fresh(const WitnessEntry& entry) const {
+    return get_age(entry) < kLeaseDuration;
+  }
+  // True if the attestation is from this closure, and contact has lasted since.
+  [[nodiscard]] bool is_attested(const WitnessEntry& entry) const;
+  [[nodiscard]] bool needs_statement(const WitnessEntry& entry) const;
+  // The end of the lease that the evidence supports, whether or not the gate is open.
+  [[nodiscard]] TimePoint compute_deadline() const;
+
+ private:
+  [[nodiscard]] TimePoint compute_deadline(const CommitteeView& committee) const;
+  [[nodiscard]] bool needs_attestation(const WitnessEntry& entry) const;
+  // Removes entries without a committee, and restores the order by tag.
+  void index_entries();
+
+  const Context& context_;
+  std::vector<WitnessEntry> entries_;
+  std::vector<WitnessTag> tags_;  // Parallel to entries_.
+  std::array<std::uint16_t, 256> first_indexes_{};  // Into those, by the high byte of the tag.
+  WitnessEntry* own_entry_ = nullptr;
+  std::vector<CommitteeView> committees_;
+  TimePoint handover_end_time_ = kNever;
+  TimePoint no_quorum_time_;  // When the current committee last lacked a quorum in the handover.
+};
+
+}  // namespace tocsin::overlay::lease

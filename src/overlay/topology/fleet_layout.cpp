@@ -1,0 +1,123 @@
+#include "overlay/topology/fleet_layout.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <numeric>
+
+#include "overlay/hashing.h"
+#include "overlay/topology/membership.h"
+
+namespace tocsin::overlay {
+namespace {
+
+// Bounds the hosts that one relay serves.
+constexpr std::size_t kMaxMeanCellSize = 1536;
+// 1% of this many hosts is 25, and a committee that is 30% hostile can spare 34 more witnesses.
+constexpr std::size_t kHostsPerStandbyCommittee = 2500;
+constexpr std::size_t kMaxCommitteeCount = 16;
+// Between the 43 witnesses of a third of the fleet and the 90 of its honest 70%.
+constexpr std::size_t kLargeFleetQuorum = 56;
+
+using SiteCandidates = std::vector<std::vector<HostIndex>>;
+
+// The largest remainder method.
+std::vector<std::size_t> apportion_witnesses(const SiteCandidates& sites, std::size_t host_count,
+                                             std::size_t witness_count) {
+  std::vector<std::size_t> counts;
+  for (const auto& hosts : sites) counts.push_back(hosts.size() * witness_count / host_count);
+  std::vector<std::size_t> order(sites.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater{}, [&](std::size_t site) {
+    return sites[site].size() * witness_count % host_count;
+  });
+  order.resize(witness_count - std::reduce(counts.begin(), counts.end()));
+  for (const std::size_t site : order) ++counts[site];
+  return counts;
+}
+
+// The most witnesses in any group of sites with up to a third of the hosts: a knapsack problem.
+std::size_t count_max_witnesses_in_third(const SiteCandidates& sites, std::size_t host_count,
+                                         const std::vector<std::size_t>& witness_counts) {
+  std::vector<std::size_t> min_host_counts(kMaxWitnessCount + 1, host_count);
+  min_host_counts[0] = 0;
+  std::size_t max_count = 0;
+  for (std::size_t site = 0; site < sites.size(); ++site) {
+    const std::size_t count = witness_counts[site];
+    for (std::size_t total = kMaxWitnessCount; count > 0 && total >= count; --total) {
+      min_host_counts[total] =
+          std::min(min_host_counts[total], min_host_counts[total - count] + sites[site].size());
+      if (3 * min_host_counts[total] <= host_count) max_count = std::max(max_count, total);
+    }
+  }
+  return max_count;
+}
+
+std::size_t compute_quorum(std::size_t witness_count, std::size_t max_count_in_third) {
+  const std::size_t half = (witness_count + 1) / 2;
+  // A quorum includes this host, and its other members must not all be hostile.
+  const std::size_t min_quorum = std::min(witness_count, witness_count * 3 / 10 + 2);
+  return std::max(min_quorum, std::min(half, std::max(kLargeFleetQuorum, max_count_in_third + 1)));
+}
+
+}  // namespace
+
+FleetLayout::FleetLayout(const std::vector<Member>& members) : positions_(members.size()) {
+  std::map<std::uint16_t, std::vector<HostIndex>> hosts_by_site;
+  for (HostIndex host = 0; host < members.size(); ++host) {
+    hosts_by_site[members[host].site_index].push_back(host);
+  }
+  SiteCandidates sites;
+  std::size_t host_count = 0;
+  for (auto& [site_index, hosts] : hosts_by_site) {
+    add_cells(members, hosts);
+    std::erase_if(hosts, [&](HostIndex host) { return !members[host].is_counted; });
+    host_count += hosts.size();
+    if (!hosts.empty()) sites.push_back(std::move(hosts));
+  }
+
+  const std::size_t witness_count = std::min(host_count, kMaxWitnessCount);
+  const auto counts = apportion_witnesses(sites, host_count, witness_count);
+  committees_.assign(
+      std::min(kMaxCommitteeCount, 1 + host_count / kHostsPerStandbyCommittee),
+      {.quorum =
+           compute_quorum(witness_count, count_max_witnesses_in_third(sites, host_count, counts)),
+       .witness_counts = std::vector<std::uint8_t>(cells_.size())});
+  for (std::size_t index = 0; index < committees_.size(); ++index) {
+    const std::uint64_t salt = mix_bits(~index);
+    for (std::size_t site = 0; site < sites.size(); ++site) {
+      std::vector<HostIndex> selected(counts[site]);
+      const auto get_hash = [&](HostIndex host) {
+        return std::pair(mix_bits(members[host].host_id ^ salt), host);
+      };
+      std::ranges::partial_sort_copy(sites[site], selected, {}, get_hash, get_hash);
+      for (const HostIndex host : selected) {
+        committees_[index].witnesses.push_back(host);
+        ++committees_[index].witness_counts[get_cell(host)];
+      }
+    }
+  }
+}
+
+void FleetLayout::add_cells(const std::vector<Member>& members,
+                            const std::vector<HostIndex>& site_hosts) {
+  // With a power of two, a growing site splits each cell and keeps its relays.
+  std::vector<Cell> cells(std::bit_ceil((site_hosts.size() - 1) / kMaxMeanCellSize + 1));
+  for (const HostIndex host : site_hosts) {
+    Cell& cell = cells[mix_bits(members[host].host_id) % cells.size()];
+    cell.hosts.push_back(host);
+    cell.counted_count += members[host].is_counted ? 1 : 0;
+  }
+  for (Cell& cell : cells) {
+    if (cell.hosts.empty()) continue;
+    std::ranges::sort(cell.hosts, {}, [&](HostIndex host) {
+      return std::pair(!members[host].is_counted, mix_bits(members[host].host_id));
+    });
+    for (std::uint32_t rank = 0; rank < cell.hosts.size(); ++rank) {
+      positions_[cell.hosts[rank]] = {static_cast<CellIndex>(cells_.size()), rank};
+    }
+    cells_.push_back(std::move(cell));
+  }
+}
+
+}  // namespace tocsin::overlay

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "overlay/types.h"
+
+namespace tocsin::overlay {
+
+struct Member;
+
+using CellIndex = std::uint32_t;
+// Selects a committee. It starts at zero with each roster version, and only rises.
+using Epoch = std::uint8_t;
+
+inline constexpr std::size_t kMaxWitnessCount = 128;
+
+// The hosts whose evidence makes a lease.
+struct Committee {
+  std::vector<HostIndex> witnesses;
+  std::size_t quorum = 0;
+  std::vector<std::uint8_t> witness_counts;  // By CellIndex.
+};
+
+// The roles that one roster version gives its hosts (docs/lease.md). All choices are by hash of the
+// host's key, so a small roster change moves few roles. Immutable.
+class FleetLayout {
+ public:
+  explicit FleetLayout(const std::vector<Member>& members);
+
+  // A cell is a site, or a part of a site that is too large for one set of relays.
+  [[nodiscard]] std::size_t get_cell_count() const { return cells_.size(); }
+  [[nodiscard]] CellIndex get_cell(HostIndex host) const { return positions_[host].cell; }
+  // In rank order: counted hosts first, and then by hash.
+  [[nodiscard]] std::span<const HostIndex> get_cell_hosts(CellIndex cell) const {
+    return cells_[cell].hosts;
+  }
+  [[nodiscard]] std::span<const HostIndex> get_counted_hosts(CellIndex cell) const {
+    return get_cell_hosts(cell).first(cells_[cell].counted_count);
+  }
+  // The index of `host` in get_cell_hosts().
+  [[nodiscard]] std::size_t get_rank(HostIndex host) const { return positions_[host].rank; }
+
+  // There are too many for 1% of the hosts to deprive each of its quorum.
+  [[nodiscard]] std::size_t get_committee_count() const { return committees_.size(); }
+  [[nodiscard]] const Committee& get_committee(Epoch epoch) const {
+    return committees_[epoch % committees_.size()];
+  }
+
+ private:
+  struct Cell {
+    std::vector<HostIndex> hosts;
+    std::size_t counted_count = 0;
+  };
+  struct Position {
+    CellIndex cell = 0;
+    std::uint32_t rank = 0;
+  };
+
+  void add_cells(const std::vector<Member>& members, const std::vector<HostIndex>& site_hosts);
+
+  std::vector<Cell> cells_;
+  std::vector<Position> positions_;
+  std::vector<Committee> committees_;
+};
+
+}  // namespace tocsin::overlay
