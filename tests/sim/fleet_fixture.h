@@ -13,10 +13,16 @@ namespace tocsin::sim {
 using namespace std::chrono_literals;
 using overlay::Counters;
 
-// Each test runs once per seed. TOCSIN_SEED_COUNT raises their number.
-inline auto list_seeds() {
-  const char* text = std::getenv("TOCSIN_SEED_COUNT");
-  return testing::Range<std::uint64_t>(0, text == nullptr ? 5 : std::stoull(text));
+inline std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+// Each test runs once per seed. TOCSIN_FIRST_SEED and TOCSIN_SEED_COUNT choose other seeds.
+inline auto list_seeds(std::uint64_t default_count = 5) {
+  const std::uint64_t first_seed = read_environment_integer("TOCSIN_FIRST_SEED", 0);
+  return testing::Range(first_seed,
+                        first_seed + read_environment_integer("TOCSIN_SEED_COUNT", default_count));
 }
 
 inline std::vector<HostSpec> make_sites(const std::vector<std::size_t>& sizes) {
@@ -86,9 +92,13 @@ class FleetFixture : public testing::TestWithParam<std::uint64_t> {
   void turn_hostile(
       std::string_view behaviour_names,
       const IndexPredicate& is_eligible = [](HostIndex host) { return host > 1; }) {
+    turn_hosts_hostile(fleet_->get_hosts().size() * 3 / 10, behaviour_names, is_eligible);
+  }
+
+  void turn_hosts_hostile(std::size_t hostile_count, std::string_view behaviour_names,
+                          const IndexPredicate& is_eligible) {
     const auto behaviours = hostile::parse_behaviours(behaviour_names).value();
     std::vector<HostIndex> hosts(fleet_->get_hosts().size());
-    const std::size_t hostile_count = hosts.size() * 3 / 10;
     std::iota(hosts.begin(), hosts.end(), 0);
     std::erase_if(hosts, std::not_fn(is_eligible));
     std::size_t rank = 0;

@@ -5,13 +5,13 @@ namespace {
 
 class Lease : public FleetFixture {
  protected:
-  void expect_only_isolated_hosts_close(const IndexPredicate& is_isolated, Duration timeout = 3s) {
+  void expect_only_isolated_hosts_close(const IndexPredicate& is_isolated) {
     isolate_hosts(is_isolated, 1h);
     EXPECT_TRUE(wait_until_all(
         [&](const SimulatedHost& host) {
           return !is_isolated(host.get_index()) || !host.is_serving();
         },
-        timeout));
+        3s));
     fleet_->run_for(5s);
     EXPECT_EQ(count_serving(is_isolated), 0);
     EXPECT_EQ(fleet_->count_hosts([&](const SimulatedHost& host) {
@@ -111,13 +111,13 @@ TEST_P(Lease, two_of_twenty_sites_close_despite_liars) {
   start_fleet(make_sites(std::vector<std::size_t>(20, 6)));
   for (HostIndex host = 0; host < 12; host += 4)
     get_host(host).turn_hostile(hostile::Behaviour::Lie);
-  expect_only_isolated_hosts_close([](HostIndex host) { return host < 12; }, 30s);
+  expect_only_isolated_hosts_close([](HostIndex host) { return host < 12; });
 }
 
 TEST_P(Lease, two_of_eight_sites_close_despite_a_liar) {
   start_fleet(make_sites(std::vector<std::size_t>(8, 50)));
   get_host(0).turn_hostile(hostile::Behaviour::Lie);
-  expect_only_isolated_hosts_close([](HostIndex host) { return host < 100; }, 30s);
+  expect_only_isolated_hosts_close([](HostIndex host) { return host < 100; });
 }
 
 TEST_P(Lease, three_fifths_of_the_fleet_keep_serving) {

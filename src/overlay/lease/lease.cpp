@@ -126,7 +126,7 @@ void Lease::run_tick() {
   tick_time_ = state_.get_next_tick_time();
   evaluation_time_ = get_time();
   is_list_awaited_ = true;
-  state_.table.advance_handover();
+  if (state_.table.advance_handover()) state_.update_plans();
   witness_.release_heartbeat();
   survey_.run_tick();
   exchange_.run_tick();

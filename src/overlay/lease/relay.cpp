@@ -170,13 +170,13 @@ void Relay::send_requests() {
     std::swap(witnesses.back(), witnesses[context_.random.draw_index(witnesses.size())]);
     remote_count += entry.cell != state_.get_cell() ? 1 : 0;
   }
-  // A closed relay spends the rest of the round's budget on second copies, against packet loss.
-  std::size_t budget = state_.get_plan().round_request_count;
+  // Few cells need statements from a closed cell's witnesses, which leaves room for more requests.
+  std::size_t budget = state_.get_plan().round_request_count * (context_.is_lease_open ? 2 : 3) / 2;
   for (WitnessEntry* entry : witnesses) {
     std::size_t count = 1;
     if (entry->cell != state_.get_cell()) {
       const bool has_spare_budget = budget > remote_count-- && !context_.is_lease_open;
-      count = take_requests(*entry, has_spare_budget ? 2 : std::min<std::size_t>(budget, 1));
+      count = take_requests(*entry, has_spare_budget ? kClosedCopyCount : std::min<std::size_t>(budget, 1));
       budget -= count;
     }
     if (count == 0) continue;
@@ -189,7 +189,8 @@ void Relay::send_requests() {
 }
 
 std::size_t Relay::take_requests(WitnessEntry& entry, std::size_t max_count) {
-  const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell);
+  const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell) /
+                            (context_.is_lease_open ? 1 : kClosedCopyCount);
   // Relays that start together must not all spend a long interval's request at once.
   if (entry.request_limiter.is_unused()) {
     entry.request_limiter.add_cost(get_time(), context_.random.draw_duration(interval));

@@ -4,9 +4,14 @@ namespace tocsin::overlay::lease {
 
 void SharedState::set_epoch(Epoch new_epoch) {
   epoch = new_epoch;
-  const Committee& committee = get_layout().get_committee(epoch);
-  table.set_committee(committee);
-  plans = compute_traffic_plan(get_layout(), committee);
+  table.set_committee(get_layout().get_committee(epoch));
+  update_plans();
+}
+
+void SharedState::update_plans() {
+  std::vector<std::size_t> witness_counts(get_layout().get_cell_count());
+  for (const WitnessEntry& entry : table.get_entries()) ++witness_counts[entry.cell];
+  plans = compute_traffic_plan(get_layout(), witness_counts);
 }
 
 Duration SharedState::get_request_interval(CellIndex relay_cell, CellIndex witness_cell) const {

@@ -27,6 +27,8 @@ struct SharedState {
 
   // Starts a handover to the committee of `new_epoch` in the current roster.
   void set_epoch(Epoch new_epoch);
+  // During a handover, both committees share the budget of one.
+  void update_plans();
 
   [[nodiscard]] const FleetLayout& get_layout() const { return context.membership->get_layout(); }
   [[nodiscard]] CellIndex get_cell() const { return get_layout().get_cell(context.self); }

@@ -1,6 +1,7 @@
 #include "overlay/lease/traffic_plan.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "overlay/lease/datagrams.h"
 
@@ -37,37 +38,47 @@ double count_bundle_bytes(std::size_t heartbeat_count) {
                              std::min(heartbeat_count, kMaxHeartbeatCount) * kHeartbeatBytes);
 }
 
-CellPlan compute_cell_plan(const FleetLayout& layout, const Committee& committee, CellIndex cell,
-                           std::size_t piggyback_count) {
-  const std::size_t host_count = layout.get_cell_hosts(cell).size();
-  // During a handover, a cell may have a witness of the previous committee only.
-  const std::size_t witness_count = std::max<std::size_t>(1, committee.witness_counts[cell]);
-  const auto witnesses = static_cast<double>(witness_count);
-  const auto destinations = static_cast<double>(std::max<std::size_t>(1, layout.get_cell_count() - 1));
-  const double share = std::max(1.0, static_cast<double>(host_count) / kReferenceCellSize) / witnesses;
+struct CellLoad {
+  std::size_t host_count = 0;
+  std::size_t witness_count = 0;
+  std::size_t fleet_witness_count = 0;
+  std::size_t other_cell_count = 0;
+  std::size_t piggyback_count = 0;
+  double max_bundle_byte_rate = kMaxBundleByteRate;
+};
 
-  const double bundle_bytes = count_bundle_bytes(witness_count + piggyback_count);
+double to_positive(std::size_t count) { return static_cast<double>(std::max<std::size_t>(1, count)); }
+
+CellPlan compute_cell_plan(const CellLoad& load) {
+  const double witnesses = to_positive(load.witness_count);
+  const double fleet_witnesses = to_positive(load.fleet_witness_count);
+  // Of the cell's budget, for one witness, and for that witness and one destination.
+  const double witness_share =
+      std::max(1.0, to_positive(load.host_count) / kReferenceCellSize) / witnesses;
+  const double pair_share = witness_share / to_positive(load.other_cell_count);
+
+  const double heartbeat_byte_rate =
+      kHeartbeatByteRate * std::min(1.0, kMaxWitnessCount / fleet_witnesses);
+  const double bundle_bytes = count_bundle_bytes(load.witness_count + load.piggyback_count);
   const double bundle_rate =
-      std::min({kHeartbeatByteRate / count_bundle_bytes(witness_count), kMaxBundleRate / witnesses,
-                kMaxBundleByteRate * share / destinations / bundle_bytes});
-  const double spare_byte_rate =
-      kWitnessByteRate * share / destinations - bundle_rate * bundle_bytes;
+      std::min({heartbeat_byte_rate / count_bundle_bytes(load.witness_count),
+                kMaxBundleRate / witnesses, load.max_bundle_byte_rate * pair_share / bundle_bytes});
+  const double spare_byte_rate = kWitnessByteRate * pair_share - bundle_rate * bundle_bytes;
   const double statement_rate =
-      std::min(kReceivedRequestRate * share / destinations,
+      std::min(kReceivedRequestRate * pair_share,
                spare_byte_rate / static_cast<double>(count_wire_bytes(StatementReply{})));
 
-  const std::size_t remote_count = committee.witnesses.size() - committee.witness_counts[cell];
-  const double round_rate = std::min(
-      kSentRequestRate / static_cast<double>(remote_count + 1),
-      kDeliveredStatementRate / static_cast<double>(host_count * committee.witnesses.size() + 1));
+  const double round_rate =
+      std::min(kSentRequestRate / to_positive(load.fleet_witness_count - load.witness_count),
+               kDeliveredStatementRate / to_positive(load.host_count) / fleet_witnesses);
   const Duration round_interval =
       std::max(kMinRoundInterval, to_interval(std::max(kMinRoundRate, round_rate)));
   return {.bundle_interval = to_interval(bundle_rate),
-          .piggyback_count = piggyback_count,
+          .piggyback_count = load.piggyback_count,
           .statement_interval = to_interval(statement_rate),
-          .byte_interval = to_interval(kWitnessByteRate * share),
-          .is_overloaded = bundle_rate * witnesses < kMinBundleRate,
-          .relay_count = std::min(host_count, kRelayCount),
+          .byte_interval = to_interval(kWitnessByteRate * witness_share),
+          .is_overloaded = bundle_rate * witnesses < kMinBundleRate && load.piggyback_count == 0,
+          .relay_count = std::min(load.host_count, kRelayCount),
           .round_interval = round_interval,
           .round_request_count =
               static_cast<std::size_t>(round_interval / to_interval(kSentRequestRate))};
@@ -75,22 +86,31 @@ CellPlan compute_cell_plan(const FleetLayout& layout, const Committee& committee
 
 }  // namespace
 
-std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout, const Committee& committee) {
+std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout,
+                                           std::span<const std::size_t> witness_counts) {
+  const std::size_t fleet_count = std::reduce(witness_counts.begin(), witness_counts.end());
+  std::vector<CellLoad> loads;
   std::vector<CellPlan> plans;
   std::size_t overloaded_count = 0;
   for (CellIndex cell = 0; cell < layout.get_cell_count(); ++cell) {
-    plans.push_back(compute_cell_plan(layout, committee, cell, 0));
-    if (plans.back().is_overloaded) overloaded_count += committee.witness_counts[cell];
+    loads.push_back({layout.get_cell_hosts(cell).size(), witness_counts[cell], fleet_count,
+                     layout.get_cell_count() - 1});
+    plans.push_back(compute_cell_plan(loads.back()));
+    if (plans.back().is_overloaded) overloaded_count += witness_counts[cell];
   }
-  const std::size_t carrier_count = committee.witnesses.size() - overloaded_count;
+  const std::size_t carrier_count = fleet_count - overloaded_count;
   if (overloaded_count == 0 || carrier_count == 0) return plans;
-  // The other witnesses repeat each of those heartbeats about as often as their own.
+  // The other witnesses repeat each of those heartbeats about as often as their own, which frees
+  // half of an overloaded cell's bundle budget for statements.
   for (CellIndex cell = 0; cell < plans.size(); ++cell) {
-    if (plans[cell].is_overloaded) continue;
-    const std::size_t count = committee.witness_counts[cell] * overloaded_count;
-    plans[cell] =
-        compute_cell_plan(layout, committee, cell, (count + carrier_count - 1) / carrier_count);
-    plans[cell].is_overloaded = false;
+    CellLoad& load = loads[cell];
+    if (plans[cell].is_overloaded) {
+      load.max_bundle_byte_rate /= 2;
+    } else {
+      load.piggyback_count =
+          (load.witness_count * overloaded_count + carrier_count - 1) / carrier_count;
+    }
+    plans[cell] = compute_cell_plan(load);
   }
   return plans;
 }

@@ -27,9 +27,13 @@ struct CellPlan {
 // The shortest CellPlan::round_interval.
 inline constexpr Duration kMinRoundInterval = 25ms;
 
-// Indexed by CellIndex.
+// A closed relay may request this many copies of what the plan allows, against packet loss. The
+// witness's byte budget still applies.
+inline constexpr int kClosedCopyCount = 2;
+
+// `witness_counts` and the result are indexed by CellIndex.
 [[nodiscard]] std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout,
-                                                         const Committee& committee);
+                                                         std::span<const std::size_t> witness_counts);
 
 // A token bucket whose rate is not a constant. Costs and capacity are times.
 class RateLimiter {

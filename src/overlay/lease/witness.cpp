@@ -42,7 +42,7 @@ bool Witness::admit_request(HostIndex relay) {
   const Duration interval = state_.get_request_interval(cell, state_.get_cell());
   const bool is_within_share =
       state_.get_layout().get_rank(relay) < kRelayCount
-          ? relay_limiters_[relay].try_add_cost(get_time(), interval, 2 * interval)
+          ? relay_limiters_[relay].try_add_cost(get_time(), interval / kClosedCopyCount, 2 * interval)
           : get_destination(cell).substitute_limiter.try_add_cost(
                 get_time(), interval * kSubstituteShareDivisor / kRelayCount, interval);
   if (!is_within_share || cell == state_.get_cell()) return is_within_share;
@@ -111,7 +111,8 @@ std::size_t Witness::count_due_bundles(Destination& destination) {
   Duration interval = state_.get_plan().bundle_interval;
   if (get_time() < destination.boost_end_time) {
     // A small committee has fewer witnesses to spare, and more of the receiver's budget.
-    interval /= 2 * state_.table.get_entries().size() > kMaxWitnessCount ? 2 : 4;
+    const bool is_small = 2 * state_.table.get_entries().size() <= kMaxWitnessCount;
+    interval /= is_small || state_.get_plan().is_overloaded ? 4 : 2;
   }
   TimePoint& next_time = destination.next_bundle_time;
   if (next_time > get_time() + interval || next_time < get_time() - 3 * kTick) {

@@ -59,8 +59,8 @@ void WitnessTable::set_committee(const Committee& committee) {
   index_entries();
 }
 
-void WitnessTable::advance_handover() {
-  if (handover_end_time_ == kNever) return;
+bool WitnessTable::advance_handover() {
+  if (handover_end_time_ == kNever) return false;
   const TimePoint current_time = context_.current_time;
   if (compute_deadline(committees_.front()) < current_time + kUrgentRemainder) {
     no_quorum_time_ = current_time;
@@ -68,10 +68,11 @@ void WitnessTable::advance_handover() {
   if (current_time >= std::min(no_quorum_time_ + kHandoverConfirmation, handover_end_time_)) {
     committees_.resize(1);
   }
-  if (current_time < handover_end_time_) return;
+  if (current_time < handover_end_time_) return false;
   handover_end_time_ = kNever;
   for (WitnessEntry& entry : entries_) entry.committee_mask &= kCurrentMask;
   index_entries();
+  return true;
 }
 
 void WitnessTable::index_entries() {

@@ -59,8 +59,8 @@ class WitnessTable {
 
   // Starts a handover. Required at start, and after Context::membership changes.
   void set_committee(const Committee& committee);
-  // Ends the handover when it is due. Invalidates references to entries.
-  void advance_handover();
+  // Ends the handover when it is due. Returns whether entries were removed.
+  bool advance_handover();
 
   [[nodiscard]] std::span<WitnessEntry> get_entries() { return entries_; }
   [[nodiscard]] std::span<const WitnessEntry> get_entries() const { return entries_; }

@@ -1,0 +1,277 @@
+// The lease on the worst link that it must survive. TOCSIN_HOST_COUNT=40000 runs these tests on a
+// full fleet, and they print what they measure.
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "tests/sim/fleet_fixture.h"
+
+namespace tocsin::sim {
+namespace {
+
+constexpr double kCeilingMegabits = 1;
+
+// The first site is the one under test. The others are uneven, and some are tiny.
+std::vector<std::size_t> list_site_sizes(std::size_t min_host_count = 0) {
+  const std::size_t host_count =
+      std::max(min_host_count, read_environment_integer("TOCSIN_HOST_COUNT", 300));
+  std::vector<std::size_t> sizes{std::min<std::size_t>(700, host_count / 4), 3, 12};
+  const std::size_t other_count = std::clamp<std::size_t>(host_count / 700, 4, 57);
+  const std::size_t unit = (host_count - sizes[0] - 15) * 2 / other_count;
+  for (std::size_t site = 1; site < other_count; ++site) {
+    sizes.push_back(unit * site / (other_count + 1));
+  }
+  sizes.push_back(host_count - std::reduce(sizes.begin(), sizes.end()));
+  return sizes;
+}
+
+Duration get_soak_duration() { return read_environment_integer("TOCSIN_SOAK_SECONDS", 15) * 1s; }
+
+class LeaseRequirement : public FleetFixture {
+ protected:
+  // A 280 ms round trip with 200 ms of queueing each way.
+  void start_congested_fleet(double loss,
+                             const std::vector<std::size_t>& site_sizes = list_site_sizes()) {
+    settings_.network.wan_round_trip = 680ms;
+    settings_.network.wan_megabits_per_second = 2;
+    settings_.network.wan_loss = loss;
+    start_sites(site_sizes);
+  }
+
+  void start_sites(const std::vector<std::size_t>& site_sizes) {
+    site_sizes_ = site_sizes;
+    const auto hosts = make_sites(site_sizes);
+    if (hosts.size() > 2000) settings_.thread_count = std::min(8U, std::thread::hardware_concurrency());
+    start_fleet(hosts);
+  }
+
+  [[nodiscard]] const overlay::Membership& get_membership() const {
+    return *fleet_->get_world().get_membership();
+  }
+
+  [[nodiscard]] IndexPredicate select_first_site() const {
+    return [size = site_sizes_[0]](HostIndex host) { return host < size; };
+  }
+
+  // The first site, and random others while they stay within a third of the fleet.
+  [[nodiscard]] IndexPredicate select_third() {
+    std::vector<std::size_t> sites(site_sizes_.size() - 1);
+    std::iota(sites.begin(), sites.end(), 1);
+    std::vector<bool> is_selected(site_sizes_.size());
+    is_selected[0] = true;
+    std::size_t host_count = site_sizes_[0];
+    for (const std::size_t site : random_.draw_sample(sites, sites.size())) {
+      is_selected[site] = 3 * (host_count + site_sizes_[site]) <= fleet_->get_hosts().size();
+      if (is_selected[site]) host_count += site_sizes_[site];
+    }
+    return [this, is_selected](HostIndex host) {
+      return is_selected[get_membership().get_member(host).site_index];
+    };
+  }
+
+  // Turns `percent` of the selected hosts hostile, and others up to 30% of the fleet.
+  void turn_hostile_in(const IndexPredicate& is_selected, std::size_t percent,
+                       std::string_view behaviours, std::string_view other_behaviours) {
+    const std::size_t count = percent * fleet_->count_hosts([&](const SimulatedHost& host) {
+      return is_selected(host.get_index());
+    }) / 100;
+    turn_hosts_hostile(count, behaviours, is_selected);
+    turn_hosts_hostile(fleet_->get_hosts().size() * 3 / 10 - count, other_behaviours,
+                       std::not_fn(is_selected));
+  }
+
+  void expect_no_closure(Duration duration) {
+    const std::uint64_t lapse_count = fleet_->sum_counter(&Counters::lease_lapse_count);
+    expect_traffic_below(kCeilingMegabits, duration);
+    EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), lapse_count);
+    EXPECT_EQ(fleet_->count_hosts(std::not_fn(&SimulatedHost::is_serving)), 0);
+  }
+
+  // Checks the first site's WAN traffic in every 5 s.
+  void expect_traffic_below(double megabits_per_second, Duration duration) {
+    double peak = 0;
+    for (; duration > 0s; duration -= 5s) {
+      const std::uint64_t byte_count = fleet_->get_world().get_uplink(0).wan_byte_count;
+      fleet_->run_for(5s);
+      const auto added_count = fleet_->get_world().get_uplink(0).wan_byte_count - byte_count;
+      peak = std::max(peak, static_cast<double>(added_count) * 8 / 5e6);
+    }
+    fmt::print("peak_megabits_per_second={:.3f}\n", peak);
+    EXPECT_LT(peak, megabits_per_second);
+  }
+
+  void expect_closure(const IndexPredicate& is_isolated) {
+    const TimePoint start_time = fleet_->get_time();
+    EXPECT_TRUE(wait_until_all(
+        [&](const SimulatedHost& host) {
+          return !is_isolated(host.get_index()) || !host.is_serving();
+        },
+        3s));
+    fmt::print("closure_ms={}\n", to_milliseconds(fleet_->get_time() - start_time));
+  }
+
+  // Returns when each site served, counted from now.
+  std::vector<Duration> measure_openings() {
+    std::vector<Duration> durations(site_sizes_.size());
+    for (Duration elapsed = 50ms; elapsed <= 30s; elapsed += 50ms) {
+      bool is_any_closed = false;
+      for (const SimulatedHost& host : fleet_->get_hosts()) {
+        if (!host.is_honest() || host.is_serving()) continue;
+        durations[get_membership().get_member(host.get_index()).site_index] = elapsed;
+        is_any_closed = true;
+      }
+      if (!is_any_closed) break;
+      fleet_->run_for(50ms);
+    }
+    return durations;
+  }
+
+  void expect_opening_after_heal(double loss, Duration timeout) {
+    start_congested_fleet(loss);
+    turn_hostile_in(select_first_site(), 30, "silent", "silent");
+    const Duration duration = 4s + random_.draw_index(12'000) * 1ms;
+    isolate_hosts(select_first_site(), duration);
+    fleet_->run_for(duration);
+    ASSERT_EQ(count_serving(select_first_site()), 0);
+    const Duration opening = measure_openings().front();
+    fmt::print("opening_ms={}\n", to_milliseconds(opening));
+    EXPECT_LE(opening, timeout);
+  }
+
+  std::vector<std::size_t> site_sizes_;
+};
+
+TEST_P(LeaseRequirement, cut_off_third_closes_and_stays_closed_despite_liars) {
+  start_congested_fleet(0.15);
+  const IndexPredicate is_isolated = select_third();
+  turn_hostile_in(is_isolated, 30, "lie", "lie");
+  fleet_->run_for(4s);
+  isolate_hosts(is_isolated, 1h);
+  expect_closure(is_isolated);
+  const std::uint64_t lapse_count = fleet_->sum_counter(&Counters::lease_lapse_count);
+  expect_traffic_below(kCeilingMegabits, 25s);
+  EXPECT_EQ(count_serving(is_isolated), 0);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), lapse_count);
+}
+
+TEST_P(LeaseRequirement, sites_that_cannot_receive_close) {
+  start_congested_fleet(0);
+  const IndexPredicate is_isolated = select_third();
+  fleet_->cut_links(1h, [=](HostIndex source, HostIndex destination) {
+    return !is_isolated(source) && is_isolated(destination);
+  });
+  expect_closure(is_isolated);
+}
+
+TEST_P(LeaseRequirement, site_that_cannot_send_gets_alerts) {
+  start_congested_fleet(0.15);
+  fleet_->cut_links(1h, [is_isolated = select_first_site()](HostIndex source, HostIndex destination) {
+    return is_isolated(source) && !is_isolated(destination);
+  });
+  fleet_->run_for(4s);
+  fleet_->get_hosts().back().send_trigger({});
+  EXPECT_TRUE(wait_until_protected());
+}
+
+TEST_P(LeaseRequirement, half_of_all_packets_lost_closes_no_gate) {
+  start_congested_fleet(0.5);
+  fleet_->run_for(10s);
+  turn_hostile_in(select_first_site(), 30, "silent", "silent");
+  expect_no_closure(get_soak_duration());
+}
+
+TEST_P(LeaseRequirement, site_that_is_three_quarters_hostile_closes_no_gate) {
+  start_congested_fleet(0.15);
+  turn_hostile_in(select_first_site(), 75, "silent,withhold,garble,lie,flood-lease", "silent");
+  expect_no_closure(get_soak_duration());
+}
+
+TEST_P(LeaseRequirement, agents_that_run_every_half_second_close_no_gate) {
+  start_congested_fleet(0.15);
+  constexpr HostIndex kPhaseCount = 50;
+  for (HostIndex step = 0; step < 30 * kPhaseCount; ++step) {
+    for (HostIndex host = step % kPhaseCount; host < site_sizes_[0]; host += kPhaseCount) {
+      get_host(host).pause_host(500ms - 100us);
+    }
+    fleet_->run_for(500ms / kPhaseCount);
+  }
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+}
+
+TEST_P(LeaseRequirement, site_serves_within_three_seconds_of_a_heal_at_15_percent_loss) {
+  expect_opening_after_heal(0.15, 3s);
+}
+
+TEST_P(LeaseRequirement, site_serves_within_five_seconds_of_a_heal_at_50_percent_loss) {
+  expect_opening_after_heal(0.5, 5s);
+}
+
+TEST_P(LeaseRequirement, sites_serve_within_ten_seconds_of_a_fleet_restart) {
+  start_congested_fleet(GetParam() % 2 == 0 ? 0.15 : 0.5);
+  turn_hostile_in(select_first_site(), 30, "silent", "silent");
+  for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
+  fleet_->start_agents(100ms);
+  std::vector<Duration> openings = measure_openings();
+  std::ranges::sort(openings);
+  fmt::print("median_opening_ms={} max_opening_ms={}\n",
+             to_milliseconds(openings[openings.size() / 2]), to_milliseconds(openings.back()));
+  EXPECT_LE(openings.back(), 10s);
+}
+
+TEST_P(LeaseRequirement, traffic_stays_below_the_ceiling_in_every_state) {
+  settings_.network.wan_round_trip = 280ms;
+  start_sites(list_site_sizes());
+  fleet_->run_for(5s);
+  expect_traffic_below(kCeilingMegabits / 2, 10s);
+  for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
+  fleet_->start_agents(100ms);
+  expect_traffic_below(kCeilingMegabits, 5s);
+  turn_hostile("flood-lease", std::not_fn(select_first_site()));
+  turn_hosts_hostile(1, "flood-lease", select_first_site());
+  expect_no_closure(20s);
+}
+
+TEST_P(LeaseRequirement, large_site_with_many_tiny_sites_stays_below_the_ceiling) {
+  std::vector<std::size_t> site_sizes(60, 2);
+  site_sizes[0] = 280;
+  settings_.network.wan_megabits_per_second = 2;
+  settings_.network.wan_round_trip = 280ms;
+  settings_.network.wan_loss = 0.15;
+  start_sites(site_sizes);
+  fleet_->run_for(20s);
+  turn_hosts_hostile(84, "silent", select_first_site());
+  expect_no_closure(15s);
+}
+
+TEST_P(LeaseRequirement, site_reopens_without_its_relays) {
+  start_sites(list_site_sizes());
+  const auto hosts = get_membership().get_layout().get_cell_hosts(0);
+  for (const HostIndex host : hosts.first(std::min<std::size_t>(400, hosts.size() * 2 / 3))) {
+    get_host(host).cut_power();
+  }
+  fleet_->run_for(3s);
+  EXPECT_TRUE(wait_until_serving(20s));
+  fleet_->run_for(10s);
+  expect_no_closure(10s);
+}
+
+// The attacker spends 1% of the fleet, or enough for one committee, on the first committees.
+TEST_P(LeaseRequirement, fleet_reopens_without_its_witnesses) {
+  start_sites(list_site_sizes(2500));
+  const std::size_t host_count = fleet_->get_hosts().size();
+  std::size_t remaining_count = std::max<std::size_t>(host_count / 100, 80);
+  overlay::Epoch epoch = 0;
+  for (; remaining_count >= 80; remaining_count -= 80) {
+    const auto& witnesses = get_membership().get_layout().get_committee(epoch++).witnesses;
+    for (const HostIndex host : random_.draw_sample(witnesses, 80)) get_host(host).cut_power();
+  }
+  expect_closure([](HostIndex /*host*/) { return true; });
+  expect_traffic_below(kCeilingMegabits, epoch * 10s);
+  EXPECT_TRUE(wait_until_serving(15s));
+  expect_no_closure(5s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, LeaseRequirement, list_seeds(1));
+
+}  // namespace
+}  // namespace tocsin::sim
