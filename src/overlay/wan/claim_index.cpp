@@ -1,0 +1,146 @@
+#include "overlay/wan/claim_index.h"
+
+#include <utility>
+
+namespace tocsin::overlay::wan {
+namespace {
+
+constexpr std::size_t kMaxLeafEntryCount = 64;
+
+auto get_sort_key(const IndexNode::Entry& entry) { return std::pair(entry.group, entry.claim_key); }
+
+// Hexadecimal digit `index` of the group followed by the claim key.
+std::uint64_t get_digit(const IndexNode::Entry& entry, int index) {
+  return (index < 8 ? entry.group >> (28 - 4 * index) : entry.claim_key >> (92 - 4 * index)) & 15;
+}
+
+std::uint64_t hash_claim_set(std::vector<IndexNode::Entry> entries) {
+  std::ranges::sort(entries, {}, &IndexNode::Entry::claim_key);
+  Bytes encoding;
+  std::optional<std::uint64_t> previous_key;
+  for (const IndexNode::Entry& entry : entries) {
+    if (std::exchange(previous_key, entry.claim_key) != entry.claim_key) {
+      append_big_endian(encoding, entry.claim_key);
+    }
+  }
+  return compute_key(encoding);
+}
+
+}  // namespace
+
+std::uint32_t compute_group(LogKind log, const ServiceKeys& keys) {
+  return log == LogKind::Relayed ? static_cast<std::uint32_t>(keys.build_key) | kRelayedGroupBit
+                                 : static_cast<std::uint32_t>(keys.service_key) & ~kRelayedGroupBit;
+}
+
+std::uint64_t get_claim_set_hash(const AlertDigest& digest) {
+  return load_big_endian<std::uint64_t>(view_bytes(digest));
+}
+
+std::uint64_t get_root_hash(const AlertDigest& digest) {
+  return load_big_endian<std::uint64_t>(view_bytes(digest).substr(sizeof(std::uint64_t)));
+}
+
+const AlertDigest& ClaimIndex::get_digest() {
+  update_nodes();
+  return digest_;
+}
+
+std::span<const ClaimIndex::IndexedRecord> ClaimIndex::get_records(LogKind log) {
+  update_records(log);
+  return records_[log];
+}
+
+std::span<const ClaimIndex::IndexedRecord> ClaimIndex::find_records(LogKind log,
+                                                                    std::uint64_t claim_key) {
+  const auto records = get_records(log);
+  return {std::ranges::lower_bound(records, claim_key, {}, &IndexedRecord::claim_key),
+          std::ranges::upper_bound(records, claim_key, {}, &IndexedRecord::claim_key)};
+}
+
+bool ClaimIndex::has_own_node(std::uint64_t hash) {
+  update_nodes();
+  return own_nodes_.contains(hash);
+}
+
+std::shared_ptr<const IndexNode> ClaimIndex::find_node(std::uint64_t hash) {
+  return has_own_node(hash) ? own_nodes_.at(hash) : other_nodes_.get_value(hash);
+}
+
+void ClaimIndex::add_foreign_node(std::uint64_t hash, IndexNode node) {
+  other_nodes_[hash] = std::make_shared<IndexNode>(std::move(node));
+}
+
+// A log evicts records only when it appends one.
+void ClaimIndex::update_records(LogKind log) {
+  const AlertLog& source = log == LogKind::Verified ? context_.logs.verified : context_.logs.relayed;
+  const std::uint64_t previous_head = std::exchange(indexed_heads_[log], source.get_head());
+  if (previous_head == source.get_head()) return;
+  std::vector<IndexedRecord>& records = records_[log];
+  std::erase_if(records, [&](const IndexedRecord& record) {
+    return log == LogKind::Relayed &&
+           !std::ranges::binary_search(source.get_entries(), record.sequence, {},
+                                       &AlertLog::Entry::sequence);
+  });
+  const auto sorted_count = std::ssize(records);
+  for (const AlertLog::Entry& entry : source.get_entries()) {
+    if (entry.sequence <= previous_head) continue;
+    const auto& [service, build_id] = *entry.build;
+    const ServiceKeys keys = compute_service_keys(service, build_id);
+    records.push_back(
+        {compute_claim_key({service, build_id, entry.bug_id}),
+         entry.sequence,
+         {compute_group(LogKind::Verified, keys), compute_group(LogKind::Relayed, keys)}});
+  }
+  const auto middle = records.begin() + sorted_count;
+  std::ranges::stable_sort(middle, records.end(), {}, &IndexedRecord::claim_key);
+  std::ranges::inplace_merge(records, middle, {}, &IndexedRecord::claim_key);
+}
+
+void ClaimIndex::update_nodes() {
+  update_records(LogKind::Verified);
+  update_records(LogKind::Relayed);
+  if (std::exchange(hashed_heads_, indexed_heads_) == indexed_heads_) return;
+  std::vector<IndexNode::Entry> entries;
+  for (const LogKind log : {LogKind::Verified, LogKind::Relayed}) {
+    for (IndexedRecord& record : records_[log]) {
+      const IndexNode::Entry entry{record.groups[log], record.claim_key};
+      if (entries.empty() || get_sort_key(entries.back()) != get_sort_key(entry)) {
+        entries.push_back(entry);
+      }
+    }
+  }
+  std::ranges::sort(entries, {}, get_sort_key);
+  const NodeMap previous_nodes = std::exchange(own_nodes_, {});
+  Bytes digest;
+  append_big_endian(digest, hash_claim_set(entries));
+  append_big_endian(digest, build_node(entries));
+  digest_ = copy_to_array<AlertDigest>(digest);
+  for (const auto& [hash, node] : previous_nodes) {
+    if (!own_nodes_.contains(hash)) other_nodes_[hash] = node;
+  }
+}
+
+std::uint64_t ClaimIndex::build_node(std::span<const IndexNode::Entry> entries) {
+  IndexNode node;
+  if (entries.size() <= kMaxLeafEntryCount) {
+    node.entries.assign(entries.begin(), entries.end());
+  } else {
+    int digit_index = 0;
+    const auto has_first_digit = [&](const IndexNode::Entry& entry) {
+      return get_digit(entry, digit_index) == get_digit(entries.front(), digit_index);
+    };
+    while (has_first_digit(entries.back())) ++digit_index;
+    while (!entries.empty()) {
+      const auto part =
+          entries.first(std::ranges::partition_point(entries, has_first_digit) - entries.begin());
+      node.children.push_back({part.front().group, part.back().group, build_node(part)});
+      entries = entries.subspan(part.size());
+    }
+  }
+  const std::uint64_t hash = compute_key(encode_datagram(node));
+  own_nodes_[hash] = std::make_shared<IndexNode>(std::move(node));
+  return hash;
+}
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <span>
+#include <unordered_map>
+
+#include "overlay/bounded_map.h"
+#include "overlay/wan/datagrams.h"
+
+namespace tocsin::overlay::wan {
+
+// Groups with this bit hold the relayed claims of one build, and others the verified claims of one
+// service. A host can therefore skip what does not concern it, such as forged builds.
+inline constexpr std::uint32_t kRelayedGroupBit = 1U << 31;
+
+[[nodiscard]] std::uint32_t compute_group(LogKind log, const ServiceKeys& keys);
+// Both are zero for a host without alerts.
+[[nodiscard]] std::uint64_t get_claim_set_hash(const AlertDigest& digest);
+[[nodiscard]] std::uint64_t get_root_hash(const AlertDigest& digest);
+
+// A hash trie of the claims in both logs, ordered by group and claim key. Its shape depends only on
+// its content, so two hosts find their difference in time proportional to it, and any host can
+// supply a node of another's index. Every function first catches up with the logs.
+class ClaimIndex {
+ public:
+  struct IndexedRecord {
+    std::uint64_t claim_key = 0;
+    std::uint64_t sequence = 0;
+    PerLog<std::uint32_t> groups;
+  };
+
+  explicit ClaimIndex(const Context& context) : context_(context) {}
+
+  [[nodiscard]] const AlertDigest& get_digest();
+  // Ordered by claim key. Both are valid until a log changes.
+  [[nodiscard]] std::span<const IndexedRecord> get_records(LogKind log);
+  [[nodiscard]] std::span<const IndexedRecord> find_records(LogKind log, std::uint64_t claim_key);
+
+  [[nodiscard]] bool has_own_node(std::uint64_t hash);
+  // Also finds the newest 1,024 nodes that were replaced, or that came from other hosts.
+  [[nodiscard]] std::shared_ptr<const IndexNode> find_node(std::uint64_t hash);
+  void add_foreign_node(std::uint64_t hash, IndexNode node);
+
+ private:
+  using NodeMap = std::unordered_map<std::uint64_t, std::shared_ptr<const IndexNode>>;
+
+  void update_records(LogKind log);
+  void update_nodes();
+  // Requires sorted, distinct entries. Returns the hash.
+  std::uint64_t build_node(std::span<const IndexNode::Entry> entries);
+
+  const Context& context_;
+  PerLog<std::vector<IndexedRecord>> records_;
+  PerLog<std::uint64_t> indexed_heads_;
+  PerLog<std::uint64_t> hashed_heads_;
+  AlertDigest digest_{};
+  NodeMap own_nodes_;
+  BoundedMap<std::uint64_t, std::shared_ptr<const IndexNode>, 1024> other_nodes_;
+};
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "overlay/context.h"
+#include "overlay/protocol/field_codec.h"
+
+// The wire format of alerts between sites. A datagram is 0x40 plus its index in `Datagram` as one
+// byte, and then its fields (field_codec.h). All are sealed, except an IndexNode on the LAN.
+namespace tocsin::overlay::wan {
+
+// Leaves room for the longest record header.
+inline constexpr std::size_t kChunkBytes = 928;
+inline constexpr std::size_t kMaxRequestedChunkCount = 128;
+
+[[nodiscard]] constexpr std::size_t count_chunks(std::size_t alert_bytes) {
+  return (alert_bytes + kChunkBytes - 1) / kChunkBytes;
+}
+
+// The hash of a host's set of claims, and then the hash of the root of its ClaimIndex.
+using AlertDigest = std::array<std::uint8_t, 16>;
+
+// A record and one part of its alert. Without data it is an offer.
+struct RecordChunk {
+  bool is_relayed = false;
+  Record record;
+  std::uint16_t request_id = 0;  // Of the ChunkRequest that it answers, or zero.
+  std::uint16_t chunk_index = 0;
+  Bytes data;
+  TOCSIN_WIRE_FIELDS(is_relayed, record.sequence, record.alert_id.bytes, record.claim.service,
+                     record.claim.build_id.bytes, record.claim.bug_id.bytes, record.is_contested,
+                     record.origin_id, record.signature, record.alert_bytes, request_id,
+                     chunk_index, data);
+
+  [[nodiscard]] LogKind get_log() const { return to_log_kind(is_relayed); }
+};
+
+struct ChunkRequest {
+  bool is_relayed = false;
+  std::uint64_t sequence = 0;
+  std::uint16_t request_id = 0;  // Not zero. A repetition is ignored.
+  std::vector<std::uint16_t> chunk_indexes;
+  TOCSIN_WIRE_FIELDS(is_relayed, sequence, request_id, chunk_indexes);
+};
+
+// The sender's state. The receiver replies with its own if they differ, or if is_introduction.
+struct Summary {
+  AlertDigest alert_digest{};
+  std::uint64_t roster_version = 0;
+  bool is_reply = false;
+  bool is_introduction = false;  // The sender has had no Summary from this partner.
+  std::vector<std::uint32_t> build_tags;  // The low bits of its build keys.
+  TOCSIN_WIRE_FIELDS(alert_digest, roster_version, is_reply, is_introduction, build_tags);
+};
+
+struct NodeRequest {
+  std::vector<std::uint64_t> hashes;
+  TOCSIN_WIRE_FIELDS(hashes);
+};
+
+// A node of a ClaimIndex. Its hash is compute_key() of this datagram.
+struct IndexNode {
+  struct Entry {
+    std::uint32_t group = 0;
+    std::uint64_t claim_key = 0;
+    TOCSIN_WIRE_FIELDS(group, claim_key);
+  };
+  struct Child {
+    std::uint32_t first_group = 0;
+    std::uint32_t last_group = 0;
+    std::uint64_t hash = 0;
+    TOCSIN_WIRE_FIELDS(first_group, last_group, hash);
+  };
+
+  std::vector<Entry> entries;
+  std::vector<Child> children;
+  TOCSIN_WIRE_FIELDS(entries, children);
+};
+
+// Requests the first RecordChunk of an alert with a claim, unless it exceeds max_alert_bytes.
+struct ClaimRequest {
+  std::uint64_t claim_key = 0;
+  std::uint32_t max_alert_bytes = 0;
+  TOCSIN_WIRE_FIELDS(claim_key, max_alert_bytes);
+};
+
+// The requested alert was evicted or is unreadable.
+struct ClaimAbsence {
+  std::uint64_t claim_key = 0;
+  TOCSIN_WIRE_FIELDS(claim_key);
+};
+
+using Datagram = std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode,
+                              ClaimRequest, ClaimAbsence>;
+
+[[nodiscard]] bool is_wan_datagram(ByteView payload);
+[[nodiscard]] Bytes encode_datagram(const Datagram& datagram);
+// Validates untrusted bytes.
+[[nodiscard]] Result<Datagram> decode_datagram(ByteView payload);
+// Returns the datagram's size at the IP layer.
+std::size_t send_datagram(Context& context, HostIndex peer, const Datagram& datagram,
+                          DatagramSecurity security = DatagramSecurity::Sealed);
+
+}  // namespace tocsin::overlay::wan

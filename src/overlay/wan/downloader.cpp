@@ -1,0 +1,155 @@
+#include "overlay/wan/downloader.h"
+
+#include <utility>
+
+namespace tocsin::overlay::wan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kInitialWindowChunkCount = 16;
+constexpr std::size_t kWindowIncrement = 4;
+constexpr int kMaxFruitlessRequestCount = 8;
+constexpr Duration kMinRequestTimeout = 300ms;
+// A sender's chunks leave together, so after this silence the others are probably lost.
+constexpr Duration kChunkGapTimeout = 40ms;
+constexpr Duration kSiteDownloadInterval = 60ms;
+constexpr std::ptrdiff_t kMaxSenderDownloadCount = 2;
+constexpr std::size_t kMaxDownloadCount = 64;
+constexpr std::size_t kMaxStoredChunkCount = count_chunks(std::size_t{8} << 20);
+
+}  // namespace
+
+void Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
+  Record& record = chunk.record;
+  // The datagram authenticates the origin of a verified record.
+  if (!chunk.is_relayed) record.origin_id = context_.get_host_id(sender);
+  if (Partner* partner = partners_.find_partner(sender)) {
+    partner->received_alert_key = std::hash<AlertId>{}(record.alert_id);
+    if (!chunk.is_relayed) partner->received_claim_key = compute_claim_key(record.claim);
+  }
+  Bytes data = std::exchange(chunk.data, {});
+  if (data.size() == record.alert_bytes) return route_alert(sender, chunk, std::move(data));
+  if (!needs_record(sender, chunk)) return;
+  Download* download = find_or_add_download(sender, chunk);
+  if (download == nullptr) return;
+  if (!data.empty()) add_chunk(*download, chunk, std::move(data));
+  schedule_run(download->next_request_time);
+  if (download->chunks.size() < count_chunks(record.alert_bytes)) return enforce_memory_limit();
+  Bytes encoded_alert;
+  for (const auto& [index, part] : download->chunks) encoded_alert += part;
+  route_alert(sender, chunk, std::move(encoded_alert));
+}
+
+void Downloader::run() {
+  std::erase_if(downloads_, [&](const Download& download) {
+    return download.next_request_time <= get_time() &&
+           (download.fruitless_request_count == kMaxFruitlessRequestCount ||
+            !needs_record(download.sender, download.offer));
+  });
+  for (Download& download : downloads_) {
+    if (await_time(download.next_request_time)) request_chunks(download);
+  }
+}
+
+bool Downloader::needs_record(HostIndex sender, const RecordChunk& offer) {
+  const bool is_needed =
+      router_.needs_alert(offer.get_log(), offer.record, compute_record_key(offer.record));
+  if (!is_needed) on_completion_(sender, offer.record);
+  return is_needed;
+}
+
+Downloader::Download* Downloader::find_or_add_download(HostIndex sender, const RecordChunk& offer) {
+  for (Download& download : downloads_) {
+    if (download.sender == sender && download.offer.record.alert_id == offer.record.alert_id &&
+        download.offer.record.alert_bytes == offer.record.alert_bytes) {
+      return &download;
+    }
+  }
+  Partner* partner = partners_.find_partner(sender);
+  if (std::ranges::count(downloads_, sender, &Download::sender) == kMaxSenderDownloadCount ||
+      router_.has_queued_record(offer.record) ||
+      (partner != nullptr &&
+       !partners_.try_charge_budget(partner->download_budget, kSiteDownloadInterval))) {
+    return nullptr;
+  }
+  return &downloads_.emplace_back(Download{sender, offer, {}, get_time()});
+}
+
+void Downloader::add_chunk(Download& download, const RecordChunk& chunk, Bytes data) {
+  if (download.chunks.emplace(chunk.chunk_index, std::move(data)).second) {
+    download.fruitless_request_count = 0;
+  }
+  download.next_request_time = get_time() + kChunkGapTimeout;
+  if (chunk.request_id == 0) return;
+  download.round_trip =
+      std::min<Duration>(1ms * static_cast<std::uint16_t>(make_request_id() - chunk.request_id), 2s);
+  if (++download.received_count == download.requested_count) {
+    download.next_request_time = get_time();
+  }
+}
+
+void Downloader::request_chunks(Download& download) {
+  const std::size_t chunk_count = count_chunks(download.offer.record.alert_bytes);
+  const bool is_first = download.requested_count == 0;
+  const bool has_seen_loss =
+      is_first ? !download.chunks.empty() : download.received_count < download.requested_count;
+  const std::size_t copy_count = has_seen_loss ? 2 : 1;
+  std::size_t window = download.received_count * 3 / 2 + kWindowIncrement;
+  if (download.received_count == 0) {
+    window = is_first ? kInitialWindowChunkCount : download.requested_count / 2 + kWindowIncrement;
+  }
+  window = std::min(
+      {window, kMaxRequestedChunkCount, copy_count * (chunk_count - download.chunks.size())});
+
+  ChunkRequest request{download.offer.is_relayed, download.offer.record.sequence,
+                       make_request_id()};
+  for (auto& index = download.next_chunk_index; request.chunk_indexes.size() < window;
+       index = (index + 1) % chunk_count) {
+    if (!download.chunks.contains(index)) request.chunk_indexes.push_back(index);
+  }
+  for (std::size_t copy = 0; copy < copy_count; ++copy) {
+    send_datagram(context_, download.sender, request);
+  }
+  ++download.fruitless_request_count;
+  download.requested_count = window;
+  download.received_count = 0;
+  download.next_request_time =
+      get_time() + std::max(kMinRequestTimeout, download.round_trip * 5 / 4);
+  schedule_run(download.next_request_time);
+}
+
+void Downloader::route_alert(HostIndex sender, RecordChunk offer, Bytes encoded_alert) {
+  Record& record = offer.record;
+  std::erase_if(downloads_, [&](const Download& download) {
+    return download.sender == sender && download.offer.record.alert_id == record.alert_id;
+  });
+  record.encoded_alert = std::move(encoded_alert);
+  const AlertSource source =
+      partners_.find_partner(sender) != nullptr ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
+  const Result<bool> is_accepted =
+      router_.has_queued_record(record) ? true : router_.route_record(source, offer.get_log(), record);
+  if (!is_accepted) {
+    ++context_.counters.malformed_message_count;
+    context_.penalise_host(context_.get_host_id(sender));
+  } else if (*is_accepted) {
+    on_completion_(sender, record);
+  }
+}
+
+void Downloader::enforce_memory_limit() {
+  std::size_t chunk_count = 0;
+  for (const Download& download : downloads_) chunk_count += download.chunks.size();
+  if (chunk_count <= kMaxStoredChunkCount && downloads_.size() <= kMaxDownloadCount) return;
+  // Any host of the site can start a download, so those of partners go last.
+  const auto other = std::ranges::find_if(downloads_, [&](const Download& download) {
+    return partners_.find_partner(download.sender) == nullptr;
+  });
+  downloads_.erase(other == downloads_.end() ? downloads_.begin() : other);
+}
+
+std::uint16_t Downloader::make_request_id() const {
+  return static_cast<std::uint16_t>(get_time().time_since_epoch() / 1ms) | 1U;
+}
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,94 @@
+#include "overlay/wan/gap_finder.h"
+
+namespace tocsin::overlay::wan {
+namespace {
+
+constexpr std::size_t kMaxGapCount = 32;
+// These two bound the work on a hostile host's index.
+constexpr std::size_t kMaxVisitedNodeCount = 1024;
+constexpr int kMaxDepth = 24;
+
+// Hashed, so that one host cannot choose a claim key that answers for another.
+std::uint64_t compute_answer_key(HostId owner_id, std::uint64_t claim_key) {
+  Bytes encoding;
+  append_big_endian(encoding, owner_id);
+  append_big_endian(encoding, claim_key);
+  return compute_key(encoding);
+}
+
+}  // namespace
+
+Gaps GapFinder::find_gaps(HostIndex owner, const AlertDigest& digest, Scope scope) {
+  const auto is_unprocessed = [&](const ClaimIndex::IndexedRecord& record) {
+    return is_in_scope(record.groups.verified, record.groups.verified, Scope::Verified) &&
+           !is_processed(record.claim_key);
+  };
+  if (get_root_hash(digest) == 0 ||
+      (get_claim_set_hash(digest) == get_claim_set_hash(index_.get_digest()) &&
+       std::ranges::none_of(index_.get_records(LogKind::Relayed), is_unprocessed))) {
+    return {};
+  }
+  Search search{context_.get_host_id(owner), scope};
+  visit_node(get_root_hash(digest), 0, search);
+  return std::move(search.gaps);
+}
+
+void GapFinder::record_answer(HostIndex owner, std::uint64_t claim_key, const AlertId& alert_id) {
+  answers_[compute_answer_key(context_.get_host_id(owner), claim_key)] = alert_id;
+}
+
+void GapFinder::visit_node(std::uint64_t hash, int depth, Search& search) {
+  Gaps& gaps = search.gaps;
+  if (gaps.node_hashes.size() + gaps.claim_keys.size() >= kMaxGapCount) return;
+  if (++search.visited_count > kMaxVisitedNodeCount || depth > kMaxDepth) {
+    gaps.is_waiting = true;
+    return;
+  }
+  const auto node = index_.find_node(hash);
+  if (!node) return gaps.node_hashes.push_back(hash);
+  for (const IndexNode::Entry& entry : node->entries) visit_entry(entry, search);
+  // Each host starts at another child, so the hosts of a site fetch different alerts.
+  const std::size_t offset = context_.get_host_id(context_.self) % 16;
+  for (std::size_t index = 0; index < node->children.size(); ++index) {
+    const IndexNode::Child& child = node->children[(offset + index) % node->children.size()];
+    const bool is_verified_here =
+        child.last_group < kRelayedGroupBit && index_.has_own_node(child.hash);
+    if (!is_verified_here && is_in_scope(child.first_group, child.last_group, search.scope)) {
+      visit_node(child.hash, depth + 1, search);
+    }
+  }
+}
+
+void GapFinder::visit_entry(const IndexNode::Entry& entry, Search& search) {
+  if (!is_in_scope(entry.group, entry.group, search.scope) || is_processed(entry.claim_key) ||
+      (search.scope == Scope::All &&
+       !index_.find_records(LogKind::Relayed, entry.claim_key).empty())) {
+    return;
+  }
+  if (const auto alert_id =
+          answers_.get_value(compute_answer_key(search.owner_id, entry.claim_key))) {
+    search.gaps.is_waiting |= checks_.is_queued(*alert_id);
+  } else {
+    search.gaps.claim_keys.push_back(entry.claim_key);
+  }
+}
+
+bool GapFinder::is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
+                            Scope scope) const {
+  const auto contains_group = [&](LogKind log, const LocalService& service) {
+    const std::uint32_t group = compute_group(log, service.keys);
+    return first_group <= group && group <= last_group;
+  };
+  return scope == Scope::All ||
+         std::ranges::any_of(context_.services, [&](const LocalService& service) {
+           return contains_group(LogKind::Verified, service) ||
+                  (scope == Scope::Needed && contains_group(LogKind::Relayed, service));
+         });
+}
+
+bool GapFinder::is_processed(std::uint64_t claim_key) {
+  return !index_.find_records(LogKind::Verified, claim_key).empty() ||
+         checks_.has_processed_other_build(claim_key);
+}
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "overlay/checks/check_scheduler.h"
+#include "overlay/wan/claim_index.h"
+
+namespace tocsin::overlay::wan {
+
+// A sample of what this host lacks of another host's index.
+struct Gaps {
+  std::vector<std::uint64_t> node_hashes;
+  std::vector<std::uint64_t> claim_keys;
+  bool is_waiting = false;  // For the check of an alert that has arrived.
+
+  [[nodiscard]] bool needs_request() const { return !node_hashes.empty() || !claim_keys.empty(); }
+};
+
+// Compares another host's index with what this host has processed.
+//
+// A claim for the running build is processed once this host has proved it, or has checked the alert
+// that the index's owner sent for it. Nobody else's alert counts, because it may be forged. For
+// another build, where a forgery cannot be recognised, any alert counts.
+class GapFinder {
+ public:
+  enum class Scope : std::uint8_t {
+    Verified,  // Verified claims for this host's services.
+    Needed,    // Also relayed claims for its builds.
+    All,       // Also what it would only relay.
+  };
+
+  GapFinder(Context& context, ClaimIndex& index, const CheckScheduler& checks)
+      : context_(context), index_(index), checks_(checks) {}
+
+  [[nodiscard]] Gaps find_gaps(HostIndex owner, const AlertDigest& digest, Scope scope);
+  // `owner` answered a claim with this alert, or with a zero ID if it has none.
+  void record_answer(HostIndex owner, std::uint64_t claim_key, const AlertId& alert_id);
+  void clear_answers() { answers_ = {}; }
+
+ private:
+  struct Search {
+    HostId owner_id = 0;
+    Scope scope = Scope::Needed;
+    std::size_t visited_count = 0;
+    Gaps gaps;
+  };
+
+  void visit_node(std::uint64_t hash, int depth, Search& search);
+  void visit_entry(const IndexNode::Entry& entry, Search& search);
+  [[nodiscard]] bool is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
+                                 Scope scope) const;
+  [[nodiscard]] bool is_processed(std::uint64_t claim_key);
+
+  Context& context_;
+  ClaimIndex& index_;
+  const CheckScheduler& checks_;
+  BoundedMap<std::uint64_t, std::optional<AlertId>, 4096> answers_;  // By owner and claim.
+};
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,142 @@
+#include "overlay/wan/partner_table.h"
+
+#include <numeric>
+#include <utility>
+
+namespace tocsin::overlay::wan {
+namespace {
+
+constexpr std::size_t kPairsPerFloodLink = 8;
+constexpr std::int64_t kBudgetBurstCount = 6;
+constexpr Duration kPreviousRosterRetention = std::chrono::minutes(10);
+
+// Each cell has numbered ports, which its hosts hold in turn. Consecutive ports lead to one cell.
+class PairGraph {
+ public:
+  PairGraph(const Membership& membership, const Settings& settings)
+      : membership_(membership), layout_(membership.get_layout()) {
+    for (CellIndex cell = 0; cell < layout_.get_cell_count(); ++cell) {
+      total_port_count_ += port_counts_.emplace_back(count_ports(layout_, cell, settings));
+    }
+  }
+
+  static std::size_t count_ports(const FleetLayout& layout, CellIndex cell,
+                                 const Settings& settings) {
+    return std::clamp(settings.neighbour_count * layout.get_counted_hosts(cell).size(),
+                      std::min(settings.neighbour_count * layout.get_cell_hosts(cell).size(),
+                               settings.site_wan_link_count),
+                      kPairsPerFloodLink * settings.site_wan_link_count);
+  }
+
+  [[nodiscard]] std::vector<Partner> list_partners(HostIndex self) const {
+    std::vector<Partner> partners;
+    const CellIndex own_cell = layout_.get_cell(self);
+    std::size_t first_port = 0;
+    for (CellIndex cell = 0; cell < layout_.get_cell_count(); ++cell) {
+      const std::size_t pair_count = count_pairs(own_cell, cell);
+      for (std::size_t pair = 0; pair < pair_count; ++pair) {
+        if (find_holder({own_cell, cell}, first_port, pair) != self) continue;
+        const Direction reverse{cell, own_cell};
+        partners.push_back(
+            {find_holder(reverse, find_first_port(reverse), pair),
+             static_cast<double>(std::min(port_counts_[own_cell], port_counts_[cell]))});
+      }
+      first_port += pair_count;
+    }
+    return partners;
+  }
+
+ private:
+  struct Direction {
+    CellIndex source;
+    CellIndex destination;
+  };
+
+  [[nodiscard]] std::span<const HostIndex> get_holders(CellIndex cell) const {
+    const auto counted_hosts = layout_.get_counted_hosts(cell);
+    return counted_hosts.empty() ? layout_.get_cell_hosts(cell) : counted_hosts;
+  }
+
+  // Proportional to the ports of both cells, and rounded by hash.
+  [[nodiscard]] std::size_t count_pairs(CellIndex first, CellIndex second) const {
+    if (membership_.is_same_site(get_holders(first).front(), get_holders(second).front())) return 0;
+    const std::size_t divisor =
+        total_port_count_ - std::min(port_counts_[first], port_counts_[second]);
+    const std::size_t rounding = mix_bits(mix_bits(first + 1) + mix_bits(second + 1)) % divisor;
+    return std::min((port_counts_[first] * port_counts_[second] + rounding) / divisor,
+                    get_holders(first).size() * get_holders(second).size());
+  }
+
+  [[nodiscard]] std::size_t find_first_port(Direction direction) const {
+    std::size_t port = 0;
+    for (CellIndex cell = 0; cell < direction.destination; ++cell) {
+      port += count_pairs(direction.source, cell);
+    }
+    return port;
+  }
+
+  [[nodiscard]] HostIndex find_holder(Direction direction, std::size_t first_port,
+                                      std::size_t pair) const {
+    const auto hosts = get_holders(direction.source);
+    // One side skips a host whenever the pairs would otherwise repeat.
+    const std::size_t period = std::lcm(hosts.size(), get_holders(direction.destination).size());
+    const std::size_t skipped_count = direction.source < direction.destination ? pair / period : 0;
+    return hosts[(first_port + pair + skipped_count) % hosts.size()];
+  }
+
+  const Membership& membership_;
+  const FleetLayout& layout_;
+  std::vector<std::size_t> port_counts_;
+  std::size_t total_port_count_ = 0;
+};
+
+}  // namespace
+
+bool Partner::runs_build(std::uint64_t build_key) const {
+  return build_tags && std::ranges::count(*build_tags, static_cast<std::uint32_t>(build_key)) > 0;
+}
+
+std::vector<Partner> list_partners(const Membership& membership, HostIndex self,
+                                   const Settings& settings) {
+  return PairGraph(membership, settings).list_partners(self);
+}
+
+PartnerTable::PartnerTable(const Context& context)
+    : context_(context),
+      partners_(list_partners(*context.membership, context.self, context.settings)) {}
+
+void PartnerTable::handle_membership_change(const Membership& previous_membership) {
+  for (Partner& previous : std::exchange(
+           partners_, list_partners(*context_.membership, context_.self, context_.settings))) {
+    const auto host =
+        context_.membership->find_host(previous_membership.get_member(previous.host).host_id);
+    if (!host || previous.expiry_time != kNever || find_partner(*host) != nullptr) continue;
+    previous.host = *host;
+    previous.expiry_time = context_.current_time + kPreviousRosterRetention;
+    partners_.push_back(std::move(previous));
+  }
+}
+
+void PartnerTable::remove_expired_partners() {
+  std::erase_if(partners_, [&](const Partner& partner) {
+    return partner.expiry_time <= context_.current_time;
+  });
+}
+
+Partner* PartnerTable::find_partner(HostIndex host) {
+  const auto found = std::ranges::find(partners_, host, &Partner::host);
+  return found == partners_.end() ? nullptr : &*found;
+}
+
+std::int64_t PartnerTable::get_site_pair_count() const {
+  const FleetLayout& layout = context_.membership->get_layout();
+  return static_cast<std::int64_t>(
+      PairGraph::count_ports(layout, layout.get_cell(context_.self), context_.settings));
+}
+
+bool PartnerTable::try_charge_budget(RateLimiter& budget, Duration site_interval) const {
+  const Duration cost = site_interval * get_site_pair_count();
+  return budget.try_add_cost(context_.current_time, cost, (kBudgetBurstCount - 1) * cost);
+}
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "overlay/context.h"
+
+namespace tocsin::overlay::wan {
+
+// A host of another site that this one exchanges alerts with.
+struct Partner {
+  HostIndex host = 0;
+  // The pairs of the smaller of the two sites. Something that each pair does with probability
+  // N / pair_count happens about N times for that site.
+  double pair_count = 1;
+  TimePoint expiry_time = kNever;  // Set if only the previous roster pairs the two hosts.
+
+  std::optional<std::vector<std::uint32_t>> build_tags;  // From its newest Summary.
+  // Of its newest verified record and of its newest record, which need not be sent back.
+  std::uint64_t received_claim_key = 0;
+  std::uint64_t received_alert_key = 0;
+
+  // This pair's shares of the site's WAN budgets.
+  RateLimiter reply_budget;
+  RateLimiter request_budget;
+  RateLimiter download_budget;
+
+  [[nodiscard]] bool runs_build(std::uint64_t build_key) const;
+};
+
+// The partners of `self`. The relation is symmetric and follows from the roster, so a hostile host
+// cannot choose its victims. A site has about 8 * site_wan_link_count pairs, spread evenly over its
+// counted hosts and over the other sites, and a host has about neighbour_count at most.
+[[nodiscard]] std::vector<Partner> list_partners(const Membership& membership, HostIndex self,
+                                                 const Settings& settings);
+
+// This host's partners. Those of the previous roster stay for ten minutes, for hosts that lag.
+class PartnerTable {
+ public:
+  explicit PartnerTable(const Context& context);
+
+  void handle_membership_change(const Membership& previous_membership);
+  void remove_expired_partners();
+
+  [[nodiscard]] std::vector<Partner>& get_partners() { return partners_; }
+  [[nodiscard]] Partner* find_partner(HostIndex host);
+  [[nodiscard]] std::int64_t get_site_pair_count() const;
+  // Takes one event from a partner's budget, of which the whole site gets one per `site_interval`.
+  [[nodiscard]] bool try_charge_budget(RateLimiter& budget, Duration site_interval) const;
+
+ private:
+  const Context& context_;
+  std::vector<Partner> partners_;
+};
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,206 @@
+#include "overlay/wan/reconciler.h"
+
+#include <set>
+#include <utility>
+
+namespace tocsin::overlay::wan {
+namespace {
+
+using namespace std::chrono_literals;
+using Scope = GapFinder::Scope;
+
+constexpr Duration kTick = 50ms;
+// For all closed hosts of a site. The second is the size of the downloads that they start.
+constexpr double kSiteRequestsPerTick = 10;
+constexpr double kSiteBytesPerTick = 10'000;
+constexpr double kClaimRequestCost = 4;
+constexpr Duration kCatchUpRetention = 1s;
+constexpr Duration kRepairRetention = 3s;
+constexpr Duration kRequestTimeout = 300ms;
+constexpr Duration kSiteRepairInterval = 30ms;
+// Forgers can fill witnesses' relayed logs. Once one is seen, those are awaited only this long.
+constexpr Duration kContestedRelayTimeout = 1s;
+// A host that carries this many alerts for others fetches only those that it needs itself.
+constexpr std::size_t kMaxRepairedRelayCount = 256;
+constexpr std::size_t kMaxRequestedNodeCount = 64;
+
+bool is_neighbour(const Peer& peer) { return peer.is_ready() && !peer.is_remote; }
+bool is_closed_neighbour(const Peer& peer) {
+  return is_neighbour(peer) && peer.link.remote_state.is_closed;
+}
+
+}  // namespace
+
+bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
+  if (catch_ups_.empty()) {
+    progress_ = {.start_time = get_time(),
+                 .next_tick_time = get_time() + context_.random.draw_duration(kTick),
+                 .request_credit = -context_.random.draw_fraction(),
+                 .verified_head = context_.logs.verified.get_head()};
+  }
+  const bool skips_relayed =
+      checks_.has_seen_forgery() && get_time() >= progress_.start_time + kContestedRelayTimeout;
+  Gaps gaps = find_gaps(witness, digest, skips_relayed ? Scope::Verified : Scope::Needed);
+  if (!gaps.needs_request() && !gaps.is_waiting) {
+    catch_ups_.erase(witness);
+    return true;
+  }
+  Goal& goal = catch_ups_[witness];
+  goal = {digest, get_time() + kCatchUpRetention, goal.next_request_time, std::move(gaps)};
+  schedule_run(progress_.next_tick_time);
+  return false;
+}
+
+void Reconciler::repair_from(HostIndex host, const AlertDigest& digest) {
+  if (get_root_hash(digest) == 0 || digest == index_.get_digest()) return;
+  if (partners_.find_partner(host) == nullptr && !site_repair_budget_.try_take_tokens(get_time())) {
+    return;
+  }
+  if (repairs_.try_emplace(host, Goal{digest, get_time() + kRepairRetention}).second) {
+    schedule_run();
+  }
+}
+
+void Reconciler::reset_goals() {
+  catch_ups_.clear();
+  repairs_.clear();
+  gap_finder_.clear_answers();
+}
+
+void Reconciler::handle_node(std::optional<HostIndex> sender, std::uint64_t hash, IndexNode node) {
+  if (!missing_nodes_.get_value(hash)) return;
+  missing_nodes_[hash] = false;
+  if (!catch_ups_.empty()) {
+    const bool is_fetched = sender && !context_.membership->is_same_site(context_.self, *sender);
+    ++(is_fetched ? progress_.fetched_node_count : progress_.shared_node_count);
+    for (const Peer* peer : context_.peers.select_peers(is_closed_neighbour)) {
+      send_datagram(context_, peer->index, node, DatagramSecurity::Plain);
+    }
+  }
+  index_.add_foreign_node(hash, std::move(node));
+  for (auto* goals : {&catch_ups_, &repairs_}) {
+    for (auto& [host, goal] : *goals) {
+      if (std::erase(goal.gaps.node_hashes, hash) > 0) goal.next_request_time = get_time();
+    }
+  }
+  schedule_run();
+}
+
+void Reconciler::handle_answer(HostIndex sender, std::uint64_t claim_key, const AlertId& alert_id) {
+  for (auto* goals : {&catch_ups_, &repairs_}) {
+    const auto found = goals->find(sender);
+    if (found == goals->end() || std::erase(found->second.gaps.claim_keys, claim_key) == 0) continue;
+    gap_finder_.record_answer(sender, claim_key, alert_id);
+    found->second.next_request_time = get_time();
+    schedule_run();
+  }
+}
+
+void Reconciler::run() {
+  const auto is_expired = [&](const auto& entry) { return entry.second.expiry_time <= get_time(); };
+  std::erase_if(catch_ups_, is_expired);
+  std::erase_if(repairs_, is_expired);
+  for (auto& [host, goal] : repairs_) {
+    if (await_time(goal.next_request_time)) run_repair(host, goal);
+  }
+  std::erase_if(repairs_, is_expired);
+  if (!catch_ups_.empty() && await_time(progress_.next_tick_time)) run_catch_up();
+}
+
+void Reconciler::run_repair(HostIndex host, Goal& goal) {
+  goal.gaps = find_gaps(host, goal.digest, Scope::Needed);
+  if (!goal.gaps.needs_request() &&
+      context_.logs.relayed.get_entries().size() < kMaxRepairedRelayCount) {
+    goal.gaps = find_gaps(host, goal.digest, Scope::All);
+  }
+  Partner* partner = partners_.find_partner(host);
+  if (goal.gaps.needs_request() &&
+      (partner != nullptr ? partners_.try_charge_budget(partner->request_budget, kSiteRepairInterval)
+                          : site_repair_budget_.try_take_tokens(get_time()))) {
+    send_request(host, goal, kMaxEncodedAlertBytes);
+    schedule_run(goal.next_request_time);
+  } else {
+    goal.expiry_time = get_time();
+  }
+}
+
+void Reconciler::run_catch_up() {
+  progress_.next_tick_time = get_time() + kTick;
+  schedule_run(progress_.next_tick_time);
+  request_nodes_from_neighbour();
+  // While the LAN keeps bringing alerts, it probably has the others too.
+  const std::uint64_t head = context_.logs.verified.get_head();
+  if (std::exchange(progress_.verified_head, head) != head && checks_.has_runnable_alerts()) return;
+
+  std::vector<HostIndex> due_hosts;
+  for (const auto& [host, goal] : catch_ups_) {
+    if (goal.gaps.needs_request() && goal.next_request_time <= get_time()) due_hosts.push_back(host);
+  }
+  const double share = estimate_request_share();
+  progress_.byte_credit += share * kSiteBytesPerTick;
+  if (!due_hosts.empty()) {
+    progress_.request_credit =
+        std::min(progress_.request_credit, 0.0) + share * kSiteRequestsPerTick;
+  }
+  for (; progress_.request_credit > 0 && !due_hosts.empty(); due_hosts.pop_back()) {
+    std::swap(due_hosts[context_.random.draw_index(due_hosts.size())], due_hosts.back());
+    // A download of any size then starts with probability byte_credit / size.
+    const double max_alert_bytes =
+        std::exchange(progress_.byte_credit, 0) / (1 - context_.random.draw_fraction());
+    progress_.request_credit -=
+        send_request(due_hosts.back(), catch_ups_.at(due_hosts.back()), max_alert_bytes);
+  }
+}
+
+void Reconciler::request_nodes_from_neighbour() {
+  std::set<std::uint64_t> hashes;
+  for (const auto& [host, goal] : catch_ups_) {
+    hashes.insert(goal.gaps.node_hashes.begin(), goal.gaps.node_hashes.end());
+  }
+  const auto neighbours = context_.peers.select_peers(is_neighbour);
+  if (hashes.empty() || neighbours.empty()) return;
+  NodeRequest request{{hashes.begin(), hashes.end()}};
+  for (auto& list = request.hashes; list.size() > kMaxRequestedNodeCount; list.pop_back()) {
+    std::swap(list[context_.random.draw_index(list.size())], list.back());
+  }
+  send_datagram(context_, neighbours[context_.random.draw_index(neighbours.size())]->index,
+                std::move(request));
+}
+
+double Reconciler::send_request(HostIndex host, Goal& goal, double max_alert_bytes) {
+  const auto draw_key = [&](const auto& keys) {
+    return keys[context_.random.draw_index(keys.size())];
+  };
+  goal.next_request_time = get_time() + kRequestTimeout;
+  if (goal.gaps.claim_keys.empty()) {
+    send_datagram(context_, host, NodeRequest{{draw_key(goal.gaps.node_hashes)}});
+    return 1;
+  }
+  send_datagram(context_, host,
+                ClaimRequest{draw_key(goal.gaps.claim_keys),
+                             static_cast<std::uint32_t>(std::clamp<double>(
+                                 max_alert_bytes, kSmallAlertBytes, kMaxEncodedAlertBytes))});
+  return kClaimRequestCost;
+}
+
+double Reconciler::estimate_request_share() const {
+  const auto neighbour_count = static_cast<double>(context_.peers.count_peers(is_neighbour));
+  const auto closed_count = static_cast<double>(context_.peers.count_peers(is_closed_neighbour));
+  const double closed_share = neighbour_count > 0 ? closed_count / neighbour_count : 1;
+  const auto site_size = static_cast<double>(context_.membership->get_site_size(context_.self));
+  const double share = 1 / (1 + closed_share * (site_size - 1));
+  if (closed_share >= 0.5) return share;
+  // A minority may be lying. If they were closed too, most nodes would arrive over the LAN.
+  constexpr double kPriorSharedCount = 8;
+  return std::max(share, progress_.fetched_node_count /
+                             (progress_.fetched_node_count + progress_.shared_node_count +
+                              kPriorSharedCount));
+}
+
+Gaps Reconciler::find_gaps(HostIndex host, const AlertDigest& digest, Scope scope) {
+  Gaps gaps = gap_finder_.find_gaps(host, digest, scope);
+  for (const std::uint64_t hash : gaps.node_hashes) missing_nodes_[hash] = true;
+  return gaps;
+}
+
+}  // namespace tocsin::overlay::wan

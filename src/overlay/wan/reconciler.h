@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+
+#include "overlay/wan/gap_finder.h"
+#include "overlay/wan/uploader.h"
+
+namespace tocsin::overlay::wan {
+
+// Fetches what another host's digest covers and this host lacks: first the nodes of its index, and
+// then the alerts. It serves catch-up with witnesses, and repair with partners and the own site.
+//
+// The closed hosts of a site need the same things, so together they send witnesses 200 requests per
+// second. Each takes its share from how many of its neighbours are closed. A node proves itself by
+// its hash and is passed on over the LAN, where a fetched alert floods like any other.
+class Reconciler : public Component {
+ public:
+  Reconciler(Context& context, PartnerTable& partners, ClaimIndex& index,
+             const CheckScheduler& checks)
+      : Component(context),
+        partners_(partners),
+        index_(index),
+        checks_(checks),
+        gap_finder_(context, index, checks) {}
+
+  // Returns whether everything is processed. Fetching continues for a second after each call.
+  [[nodiscard]] bool catch_up_with(HostIndex witness, const AlertDigest& digest);
+  // `host` is a partner or is in this site.
+  void repair_from(HostIndex host, const AlertDigest& digest);
+  [[nodiscard]] bool is_catching_up_with(HostIndex host) const { return catch_ups_.contains(host); }
+  // Required when the roster or a build changes.
+  void reset_goals();
+
+  void handle_node(std::optional<HostIndex> sender, std::uint64_t hash, IndexNode node);
+  void handle_answer(HostIndex sender, std::uint64_t claim_key, const AlertId& alert_id);
+
+ private:
+  struct Goal {
+    AlertDigest digest{};
+    TimePoint expiry_time;
+    TimePoint next_request_time = kDistantPast;
+    Gaps gaps;
+  };
+
+  void run() override;
+  void run_repair(HostIndex host, Goal& goal);
+  void run_catch_up();
+  void request_nodes_from_neighbour();
+  // Returns the request's cost, relative to that for a node.
+  double send_request(HostIndex host, Goal& goal, double max_alert_bytes);
+  [[nodiscard]] double estimate_request_share() const;
+  [[nodiscard]] Gaps find_gaps(HostIndex host, const AlertDigest& digest, GapFinder::Scope scope);
+
+  PartnerTable& partners_;
+  ClaimIndex& index_;
+  const CheckScheduler& checks_;
+  GapFinder gap_finder_;
+  std::map<HostIndex, Goal> catch_ups_;
+  std::map<HostIndex, Goal> repairs_;
+  BoundedMap<std::uint64_t, bool, 4096> missing_nodes_;
+  TokenBucket<16, 100> site_repair_budget_;
+
+  // Of the current catch-up:
+  struct Progress {
+    TimePoint start_time;
+    TimePoint next_tick_time;
+    double request_credit = 0;
+    double byte_credit = 0;
+    double fetched_node_count = 0;
+    double shared_node_count = 0;
+    std::uint64_t verified_head = 0;
+  } progress_;
+};
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,139 @@
+#include "overlay/wan/spreader.h"
+
+namespace tocsin::overlay::wan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array<Duration, 7> kRoundIntervals{100ms, 150ms, 250ms, 400ms, 600ms, 700ms, 1s};
+constexpr std::size_t kDrawCount = 3;
+constexpr Duration kRedrawByteInterval = 20us;  // The first downloads have this long to end.
+constexpr double kLaterCopyShare = 0.25;
+constexpr double kOfferedBytes = 384'000;  // If every offer leads to a download.
+constexpr double kMinOfferingPairCount = 12;
+// Of a record that is probably old news: the host is closed, or proves many in a row.
+constexpr double kCatchUpWeight = 0.125;
+constexpr double kMaxRareBuildWeight = 8;
+constexpr std::size_t kMaxSpreadCount = 32;
+
+double count_offering_pairs(const Record& record, const Partner& partner) {
+  return std::min(std::max(kOfferedBytes / record.alert_bytes, kMinOfferingPairCount),
+                  partner.pair_count);
+}
+
+}  // namespace
+
+void Spreader::spread_newest_record(LogKind log, const Bytes& encoded_alert, bool is_origin) {
+  if (partners_.get_partners().empty()) return;
+  Record record = context_.logs[log].find_record(context_.logs[log].get_head()).value();
+  record.encoded_alert = {};
+  if (spreads_.size() == kMaxSpreadCount) {
+    spreads_.erase(std::ranges::min_element(spreads_, {}, &Spread::matching_weight));
+  }
+  Spread& spread = spreads_.emplace_back(
+      Spread{.offer = {log == LogKind::Relayed, record},
+             .claim_key = compute_claim_key(record.claim),
+             .build_key = compute_build_key(record.claim.service, record.claim.build_id),
+             .is_origin = is_origin});
+  if (encoded_alert.size() <= context_.settings.max_wan_push_bytes) {
+    spread.pushed_alert = encoded_alert;
+  }
+  assign_weights(spread);
+  run_round(spread);
+}
+
+void Spreader::handle_membership_change() {
+  for (Spread& spread : spreads_) spread.step_index -= spread.step_index % kRoundIntervals.size();
+}
+
+void Spreader::run() {
+  for (Spread& spread : spreads_) {
+    if (await_time(spread.next_time)) run_round(spread);
+  }
+  std::erase_if(spreads_, [](const Spread& spread) {
+    const bool is_small = spread.offer.record.alert_bytes <= kSmallAlertBytes;
+    return spread.step_index == kRoundIntervals.size() * (is_small ? 1 : kDrawCount);
+  });
+}
+
+void Spreader::assign_weights(Spread& spread) {
+  const auto runs_build = [&](const auto& host) { return host.runs_build(spread.build_key); };
+  if (spread.offer.is_relayed) {
+    // It may be forged. Any number of forged builds cost as much as 1.6 alerts, and N forgeries for
+    // a true build as much as ln(N). The Reconciler delivers what these weights leave out.
+    const double rank = 1 + relay_count_.add_event(get_time());
+    spread.matching_weight = spread.other_weight = 1 / (rank * rank);
+    if (std::ranges::any_of(partners_.get_partners(), runs_build)) {
+      spread.matching_weight = 1.0 / (1 + matching_relay_count_.add_event(get_time()));
+    }
+    return;
+  }
+  // The hosts of a rare build send the whole site's copies.
+  double weight = std::min(
+      static_cast<double>(1 + context_.peers.count_peers(std::mem_fn(&Peer::is_ready))) /
+          static_cast<double>(1 + context_.peers.count_peers(runs_build)),
+      kMaxRareBuildWeight);
+  if (!verified_budget_.try_take_tokens(get_time())) weight *= kCatchUpWeight;
+  if (!context_.is_lease_open) weight *= kCatchUpWeight;
+  spread.matching_weight = spread.other_weight = weight;
+}
+
+void Spreader::run_round(Spread& spread) {
+  const Record& record = spread.offer.record;
+  const std::size_t round_index = spread.step_index % kRoundIntervals.size();
+  if (round_index == 0) {
+    spread.targets.clear();
+    for (const Partner& partner : partners_.get_partners()) {
+      const double pair_count =
+          count_offering_pairs(record, partner) * std::max(spread.matching_weight, 1.0);
+      if (spread.is_origin || context_.random.draw_fraction() * partner.pair_count < pair_count) {
+        spread.targets.push_back({partner.host});
+      }
+    }
+  }
+  for (Target& target : spread.targets) send_to_target(spread, target);
+
+  Duration interval = kRoundIntervals[round_index];
+  if (++spread.step_index % kRoundIntervals.size() == 0) {
+    interval += kRedrawByteInterval * record.alert_bytes;
+    spread.pushed_alert = {};
+  }
+  spread.next_time = get_time() + interval / 2 + context_.random.draw_duration(interval);
+  schedule_run(spread.next_time);
+}
+
+void Spreader::send_to_target(Spread& spread, Target& target) {
+  Record& record = spread.offer.record;
+  const Partner* partner = partners_.find_partner(target.host);
+  // An origin's variant may matter to another build, even if the partner has proved the claim.
+  if (partner == nullptr || context_.is_muted(target.host) ||
+      partner->received_alert_key == std::hash<AlertId>{}(record.alert_id) ||
+      (partner->received_claim_key == spread.claim_key && !spread.is_origin)) {
+    return;
+  }
+  const bool runs_build = partner->runs_build(spread.build_key);
+  const std::size_t chunk_count = count_chunks(spread.pushed_alert.size());
+  const auto contact_count = static_cast<double>(context_.settings.site_wan_link_count);
+  // The pair's random rank among those of the site. The lowest push, and the next ones offer. An
+  // origin may be the only honest host of its site, so it counts on no other.
+  const double pair_count = spread.is_origin ? static_cast<double>(spread.targets.size())
+                                             : count_offering_pairs(record, *partner);
+  const double rank = context_.random.draw_fraction() * pair_count /
+                      (runs_build ? spread.matching_weight : spread.other_weight);
+  if (rank >= contact_count) return;
+
+  if (spread.is_origin || !runs_build || context_.settings.forwards_before_verifying) {
+    context_.sign_record(spread.offer.get_log(), record);
+  }
+  if (!std::exchange(target.has_credit, true)) uploader_.grant_credit(target.host, spread.offer);
+  if (chunk_count == 0 || rank * static_cast<double>(chunk_count) >=
+                              contact_count * (spread.step_index == 0 ? 1 : kLaterCopyShare)) {
+    send_datagram(context_, target.host, spread.offer);
+    return;
+  }
+  for (std::size_t index = 0; index < chunk_count; ++index) {
+    uploader_.send_chunk(target.host, spread.offer, spread.pushed_alert, index);
+  }
+}
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <list>
+
+#include "overlay/wan/uploader.h"
+
+namespace tocsin::overlay::wan {
+
+// Sends each new record to partners, in seven rounds over 2.2 s. It needs no reply, so it also
+// reaches a site that can receive but not send.
+//
+// Every host draws independently, such that its site sends 64 copies of a small alert at once, and
+// 16 copies and 48 offers in each later round. A site at 50% loss that is 75% hostile misses all
+// copies with probability 4e-7. A larger alert has proportionally fewer copies, and is offered by
+// as few as 12 pairs, which are drawn three times in all.
+class Spreader : public Component {
+ public:
+  Spreader(Context& context, PartnerTable& partners, Uploader& uploader)
+      : Component(context), partners_(partners), uploader_(uploader) {}
+
+  // `is_origin` means that the alert did not come from a peer.
+  void spread_newest_record(LogKind log, const Bytes& encoded_alert, bool is_origin);
+  void handle_membership_change();
+
+ private:
+  struct Target {
+    HostIndex host = 0;
+    bool has_credit = false;
+  };
+  struct Spread {
+    RecordChunk offer;
+    Bytes pushed_alert;  // Empty if the alert is only offered.
+    std::uint64_t claim_key = 0;
+    std::uint64_t build_key = 0;
+    bool is_origin = false;
+    // Factors on the probability of sending to a partner that runs the build, and to another.
+    double matching_weight = 1;
+    double other_weight = 1;
+    std::vector<Target> targets;
+    std::size_t step_index = 0;  // Counts the rounds of all draws.
+    TimePoint next_time;
+  };
+
+  void run() override;
+  void assign_weights(Spread& spread);
+  void run_round(Spread& spread);
+  void send_to_target(Spread& spread, Target& target);
+
+  PartnerTable& partners_;
+  Uploader& uploader_;
+  std::list<Spread> spreads_;
+  TokenBucket<3, 1500> verified_budget_;
+  RecentCount matching_relay_count_;
+  RecentCount relay_count_;
+};
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,104 @@
+#include "overlay/wan/summary_exchange.h"
+
+namespace tocsin::overlay::wan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSiteSummaryInterval = 125ms;
+constexpr Duration kSiteAnnouncementInterval = 4ms;
+constexpr Duration kMinPartnerInterval = 250ms;
+constexpr Duration kLanInterval = 2s;
+constexpr Duration kUrgentLanDelay = 500ms;  // The flood is usually over by then.
+constexpr Duration kUrgentLanInterval = 100ms;
+constexpr std::size_t kUrgentLanCount = 16;
+constexpr std::size_t kMaxBuildTagCount = 32;
+
+}  // namespace
+
+void SummaryExchange::announce_state() {
+  urgent_partner_count_ = partners_.get_partners().size();
+  partner_cursor_ = context_.random.draw_integer() >> 1;
+  next_partner_time_ =
+      get_time() + context_.random.draw_duration(scale_interval(kSiteAnnouncementInterval));
+  next_site_time_ = get_time() + context_.random.draw_duration(kLanInterval);
+  schedule_run();
+}
+
+void SummaryExchange::announce_alert() {
+  if (urgent_site_count_ == 0) next_site_time_ = get_time() + kUrgentLanDelay;
+  urgent_site_count_ = kUrgentLanCount;
+  schedule_run(next_site_time_);
+}
+
+void SummaryExchange::handle_summary(HostIndex sender, Summary summary) {
+  Partner* partner = partners_.find_partner(sender);
+  const bool is_expected =
+      partner != nullptr || context_.membership->is_same_site(context_.self, sender);
+  const std::uint64_t roster_version = context_.membership->get_version();
+  if (partner != nullptr) partner->build_tags = std::move(summary.build_tags);
+  if (is_expected) reconciler_.repair_from(sender, summary.alert_digest);
+  if (summary.roster_version > roster_version) roster_.handle_remote_version(sender);
+
+  const bool has_other_alerts =
+      get_claim_set_hash(summary.alert_digest) != get_claim_set_hash(index_.get_digest());
+  if (!summary.is_reply && (summary.roster_version < roster_version ||
+                            (is_expected && (has_other_alerts || summary.is_introduction)))) {
+    Summary reply = make_summary();
+    reply.is_reply = true;
+    uploader_.send_reply(sender, reply);
+  }
+}
+
+void SummaryExchange::run() {
+  if (await_time(next_partner_time_)) contact_next_partner();
+  if (await_time(next_site_time_)) contact_site_host();
+  schedule_run(std::min(next_partner_time_, next_site_time_));
+}
+
+void SummaryExchange::contact_next_partner() {
+  partners_.remove_expired_partners();
+  const std::vector<Partner>& partners = partners_.get_partners();
+  next_partner_time_ = kNever;
+  if (partners.empty()) return;
+  const Partner& partner = partners[partner_cursor_++ % partners.size()];
+  Summary summary = make_summary();
+  summary.is_introduction = !partner.build_tags;
+  send_datagram(context_, partner.host, summary);
+
+  const Duration interval = std::max(scale_interval(kSiteSummaryInterval), kMinPartnerInterval);
+  Duration delay = interval;
+  if (urgent_partner_count_ > 0) {
+    delay = --urgent_partner_count_ > 0 ? scale_interval(kSiteAnnouncementInterval)
+                                        : 1ms + context_.random.draw_duration(interval);
+  }
+  next_partner_time_ = get_time() + delay;
+}
+
+void SummaryExchange::contact_site_host() {
+  const FleetLayout& layout = context_.membership->get_layout();
+  const auto hosts = layout.get_cell_hosts(layout.get_cell(context_.self));
+  next_site_time_ = kNever;
+  if (hosts.size() <= context_.settings.neighbour_count + 1) return;
+  const std::size_t offset = 1 + context_.random.draw_index(hosts.size() - 1);
+  send_datagram(context_, hosts[(layout.get_rank(context_.self) + offset) % hosts.size()],
+                make_summary());
+  if (urgent_site_count_ > 0) --urgent_site_count_;
+  next_site_time_ = get_time() + (urgent_site_count_ > 0 ? kUrgentLanInterval : kLanInterval);
+}
+
+Summary SummaryExchange::make_summary() {
+  Summary summary{index_.get_digest(), context_.membership->get_version()};
+  for (const LocalService& service : context_.services) {
+    if (summary.build_tags.size() == kMaxBuildTagCount) break;
+    summary.build_tags.push_back(static_cast<std::uint32_t>(service.keys.build_key));
+  }
+  return summary;
+}
+
+Duration SummaryExchange::scale_interval(Duration site_interval) {
+  return site_interval * partners_.get_site_pair_count() /
+         std::max<std::int64_t>(std::ssize(partners_.get_partners()), 1);
+}
+
+}  // namespace tocsin::overlay::wan

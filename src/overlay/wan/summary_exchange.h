@@ -1,0 +1,49 @@
+#pragma once
+
+#include "overlay/topology/roster_exchange.h"
+#include "overlay/wan/reconciler.h"
+
+namespace tocsin::overlay::wan {
+
+// Compares this host's alerts and roster with those of others, to repair what a flood missed. The
+// hosts of a site together send their partners 8 summaries per second. Each also sends one to a
+// random host of its own site every 2 s, in case all its neighbours are hostile.
+class SummaryExchange : public Component {
+ public:
+  SummaryExchange(Context& context, PartnerTable& partners, ClaimIndex& index, Uploader& uploader,
+                  Reconciler& reconciler, RosterExchange& roster)
+      : Component(context),
+        partners_(partners),
+        index_(index),
+        uploader_(uploader),
+        reconciler_(reconciler),
+        roster_(roster) {}
+
+  // Sends every partner a summary, at 256 per second for the site: the builds or roster changed.
+  void announce_state();
+  // Sends 16 hosts of the site a summary within about 2 s: this host has proved an alert.
+  void announce_alert();
+  void handle_summary(HostIndex sender, Summary summary);
+
+ private:
+  void run() override;
+  void contact_next_partner();
+  void contact_site_host();
+  [[nodiscard]] Summary make_summary();
+  // The time until this host's next summary if the site sends one per `site_interval`.
+  [[nodiscard]] Duration scale_interval(Duration site_interval);
+
+  PartnerTable& partners_;
+  ClaimIndex& index_;
+  Uploader& uploader_;
+  Reconciler& reconciler_;
+  RosterExchange& roster_;
+  std::size_t partner_cursor_ = 0;
+  // The summaries that are still to be sent at the higher rate.
+  std::size_t urgent_partner_count_ = 0;
+  std::size_t urgent_site_count_ = 0;
+  TimePoint next_partner_time_ = kNever;
+  TimePoint next_site_time_ = kNever;
+};
+
+}  // namespace tocsin::overlay::wan

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "overlay/wan/claim_index.h"
+#include "overlay/wan/partner_table.h"
+
+namespace tocsin::overlay::wan {
+
+// A ClaimRequest for a larger alert is answered only now and then.
+inline constexpr std::size_t kSmallAlertBytes = 4096;
+
+// Sends alerts and index nodes, and bounds what other hosts can make this site send.
+//
+// Requests for chunks are answered from a credit, which this host grants for one alert and one
+// host. Other replies are paid from the requester's budget: all partners of a site together get
+// 8 kB/s. Other sites' hosts get nothing, except 32 kB/s from all witnesses of a site together.
+class Uploader {
+ public:
+  Uploader(Context& context, PartnerTable& partners, ClaimIndex& index)
+      : context_(context), partners_(partners), index_(index) {}
+
+  // This host has put its digest into a statement, so any host may need what it covers.
+  void mark_as_witness() { witness_time_ = context_.current_time; }
+
+  // Lets `host` request each chunk of `offer` four times.
+  void grant_credit(HostIndex host, const RecordChunk& offer);
+  // Returns the bytes sent.
+  std::size_t send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
+                         std::size_t chunk_index);
+  // Does nothing if the requester's budget is empty.
+  void send_reply(HostIndex requester, const Datagram& datagram);
+
+  void handle_chunk_request(HostIndex requester, const ChunkRequest& request);
+  void handle_claim_request(HostIndex requester, const ClaimRequest& request);
+  void handle_node_request(HostIndex requester, const NodeRequest& request);
+
+ private:
+  struct Credit {
+    std::size_t chunk_count = 0;
+    std::uint16_t last_request_id = 0;
+  };
+  struct Budget {
+    RateLimiter& limiter;
+    Duration byte_interval;
+    Duration capacity;
+  };
+
+  [[nodiscard]] Budget select_budget(HostIndex requester);
+  // Returns false, without a charge, if the budget is empty.
+  bool charge_bytes(HostIndex requester, std::size_t byte_count);
+  [[nodiscard]] bool is_witness() const;
+  [[nodiscard]] bool may_request(HostIndex requester);
+  [[nodiscard]] bool admit_large_upload(HostIndex requester, std::size_t alert_bytes);
+
+  Context& context_;
+  PartnerTable& partners_;
+  ClaimIndex& index_;
+  BoundedMap<std::uint64_t, Credit, 1024> credits_;
+  TimePoint witness_time_ = kDistantPast;
+  RateLimiter site_budget_;
+  RateLimiter fleet_budget_;
+  RateLimiter large_upload_budget_;
+};
+
+}  // namespace tocsin::overlay::wan

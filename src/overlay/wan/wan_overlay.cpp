@@ -1,0 +1,74 @@
+#include "overlay/wan/wan_overlay.h"
+
+namespace tocsin::overlay::wan {
+
+WanOverlay::WanOverlay(Context& context, AlertRouter& router, const CheckScheduler& checks,
+                       RosterExchange& roster)
+    : context_(context),
+      reconciler(context, partners_, index_, checks),
+      downloader(context, partners_, router,
+                 [this](HostIndex sender, const Record& record) {
+                   reconciler.handle_answer(sender, compute_claim_key(record.claim),
+                                            record.alert_id);
+                 }),
+      summaries(context, partners_, index_, uploader_, reconciler, roster) {}
+
+void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
+  if (sender && context_.is_muted(*sender)) return;
+  Result<Datagram> datagram = decode_datagram(payload);
+  if (!datagram || (!sender && !std::holds_alternative<IndexNode>(*datagram))) {
+    ++context_.counters.malformed_message_count;
+  } else if (auto* summary = std::get_if<Summary>(&*datagram)) {
+    if (!context_.settings.is_flooding_enabled) summary->alert_digest = {};
+    summaries.handle_summary(*sender, std::move(*summary));
+  } else if (auto* node = std::get_if<IndexNode>(&*datagram)) {
+    reconciler.handle_node(sender, compute_key(payload), std::move(*node));
+  } else if (auto* chunk = std::get_if<RecordChunk>(&*datagram)) {
+    if (admit_chunk(*sender)) downloader.handle_chunk(*sender, std::move(*chunk));
+  } else if (const auto* absence = std::get_if<ClaimAbsence>(&*datagram)) {
+    reconciler.handle_answer(*sender, absence->claim_key, {});
+  } else if (const auto* chunk_request = std::get_if<ChunkRequest>(&*datagram)) {
+    uploader_.handle_chunk_request(*sender, *chunk_request);
+  } else if (const auto* claim_request = std::get_if<ClaimRequest>(&*datagram)) {
+    uploader_.handle_claim_request(*sender, *claim_request);
+  } else {
+    uploader_.handle_node_request(*sender, std::get<NodeRequest>(*datagram));
+  }
+}
+
+void WanOverlay::spread_newest_record(LogKind log, const Bytes& encoded_alert, bool is_origin) {
+  spreader.spread_newest_record(log, encoded_alert, is_origin);
+  if (log == LogKind::Verified) summaries.announce_alert();
+}
+
+void WanOverlay::handle_service_change() {
+  reconciler.reset_goals();
+  summaries.announce_state();
+}
+
+void WanOverlay::handle_membership_change(const Membership& previous_membership) {
+  partners_.handle_membership_change(previous_membership);
+  spreader.handle_membership_change();
+  downloader.cancel_downloads();
+  handle_service_change();
+}
+
+AlertDigest WanOverlay::attest_alerts() {
+  uploader_.mark_as_witness();
+  return index_.get_digest();
+}
+
+bool WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& digest) {
+  return !context_.settings.is_flooding_enabled || witness == context_.self ||
+         reconciler.catch_up_with(witness, digest);
+}
+
+bool WanOverlay::admit_chunk(HostIndex sender) {
+  return context_.settings.is_flooding_enabled &&
+         (partners_.find_partner(sender) != nullptr || reconciler.is_catching_up_with(sender) ||
+          context_.membership->is_same_site(context_.self, sender)) &&
+         context_.get_account(context_.get_host_id(sender))
+             .message_budget.try_take_tokens(context_.current_time);
+}
+
+}  // namespace tocsin::overlay::wan
