@@ -61,6 +61,10 @@ void Adversary::handle_datagram(overlay::Node& node, std::optional<HostIndex> se
   if (lease_attacker_ && overlay::lease::is_lease_datagram(payload)) {
     lease_attacker_->observe_datagram(payload);
   }
+  if (behaviour_ && overlay::wan::is_wan_datagram(payload)) {
+    if (auto record = WanAttacker::extract_record(payload)) observe_records({.records = {*record}});
+    return;
+  }
   node.handle_datagram(sender, payload, current_time);
 }
 
@@ -88,6 +92,9 @@ void Adversary::send_message(HostIndex peer, ByteView encoding) {
 }
 
 void Adversary::send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) {
+  if (overlay::wan::is_wan_datagram(payload)) {
+    return wan_attacker_.send_datagram(peer, payload, security, behaviour_);
+  }
   if (lease_attacker_ && overlay::lease::is_lease_datagram(payload)) {
     return lease_attacker_->send_datagram(peer, payload, current_time_);
   }
@@ -130,6 +137,7 @@ bool Adversary::rewrite_message(HostIndex peer, overlay::Message& message) {
 void Adversary::run_attack(overlay::Node& node) {
   lease_attacker_->run_attack(current_time_);
   const std::optional<Record> record = make_attack_record();
+  if (record) wan_attacker_.send_record(*record);
   for (const auto& [peer, head] : victims_) {
     if (record) send_record(peer, *record);
     if (behaviour_ == Behaviour::Garble) send_garbled_record(peer);

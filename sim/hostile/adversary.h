@@ -12,6 +12,7 @@
 #include "overlay/types.h"
 #include "sim/hostile/behaviour.h"
 #include "sim/hostile/lease_attacker.h"
+#include "sim/hostile/wan_attacker.h"
 
 namespace tocsin::hostile {
 
@@ -66,6 +67,7 @@ class Adversary : public overlay::NetworkEnvironment {
   overlay::NetworkEnvironment& network_;
   std::optional<Behaviour> behaviour_;
   std::unique_ptr<LeaseAttacker> lease_attacker_;
+  WanAttacker wan_attacker_{random_.draw_integer(), network_};
   // For each connected peer, the head of the log that it is told about.
   std::map<overlay::HostIndex, std::uint64_t> victims_;
   std::optional<overlay::Record> observed_record_;  // The newest alert that no adversary made.

@@ -5,6 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using namespace overlay::lease;
+using overlay::copy_to_array;
 
 constexpr Duration kMaxReplayDelay = 4s;
 
@@ -58,7 +59,8 @@ void LeaseAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
   }
   if (behaviour_ == Behaviour::FloodLease && (std::holds_alternative<HeartbeatPoll>(datagram) ||
                                               std::holds_alternative<StatementDemand>(datagram))) {
-    transmit_datagram(peer, StatementDemand{{}, true, {witness_tags_.begin(), witness_tags_.end()}});
+    transmit_datagram(peer,
+                      StatementDemand{{}, true, {witness_tags_.begin(), witness_tags_.end()}});
     if (std::holds_alternative<StatementDemand>(datagram)) return;
   }
   if (behaviour_ == Behaviour::FloodLease && std::holds_alternative<StatementRequest>(datagram)) {

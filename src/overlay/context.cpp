@@ -27,6 +27,11 @@ bool Context::is_muted(const Peer& peer) const {
   return counters.penalty_count > 0 && peer.account->mute_end_time > current_time;
 }
 
+bool Context::is_muted(HostIndex index) const {
+  const auto account = accounts.find(get_host_id(index));
+  return account != accounts.end() && account->second.mute_end_time > current_time;
+}
+
 void Context::expire_accounts() {
   // By then every budget of an account is full and every count has expired.
   constexpr Duration kRetention = 20min;
@@ -54,6 +59,24 @@ const LocalService* Context::find_service(std::string_view name) const {
 bool Context::runs_claimed_build(const Claim& claim) const {
   const LocalService* service = find_service(claim.service);
   return service != nullptr && service->build.build_id == claim.build_id;
+}
+
+std::optional<Record> Context::load_record(LogKind log, std::uint64_t sequence) {
+  std::optional<Record> record = logs[log].find_record(sequence);
+  if (!record || log == LogKind::Relayed) return record;
+  std::optional<Bytes> encoded_alert = host.load_alert(record->alert_id);
+  if (!encoded_alert) return std::nullopt;
+  record->alert_bytes = encoded_alert->size();
+  record->encoded_alert = std::move(*encoded_alert);
+  return record;
+}
+
+void Context::sign_record(LogKind log, Record& record) {
+  if (!record.signature.empty()) return;
+  record.signature = logs[log].find_record(record.sequence).value().signature;
+  if (!record.signature.empty()) return;
+  record.signature = network.sign_statement(encode_statement(record));
+  logs[log].set_signature(record.sequence, record.signature);
 }
 
 void Context::send_message(const Peer& peer, const Message& message) {

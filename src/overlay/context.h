@@ -60,11 +60,17 @@ struct Context {
   Account& get_account(HostId host_id);
   void expire_accounts();
   [[nodiscard]] bool is_muted(const Peer& peer) const;
+  [[nodiscard]] bool is_muted(HostIndex index) const;
   // Mutes a host for 2 s, and four times longer after each repetition, up to 2 minutes.
   void penalise_host(HostId host_id);
 
   [[nodiscard]] const LocalService* find_service(std::string_view name) const;
   [[nodiscard]] bool runs_claimed_build(const Claim& claim) const;
+
+  // A record with its alert, unless it has left the log or the alert is unreadable.
+  [[nodiscard]] std::optional<Record> load_record(LogKind log, std::uint64_t sequence);
+  // Gives a record of a log its signature. A verified one is signed on first use.
+  void sign_record(LogKind log, Record& record);
 
   void send_message(const Peer& peer, const Message& message);
   void send_encoded_message(const Peer& peer, ByteView encoding);

@@ -34,8 +34,9 @@ class Node::Components {
   void process_event(TimePoint current_time, const Handler& handle_event) {
     context.current_time = current_time;
     handle_event();
-    const std::array<Component*, 10> components{&directives, &checks, &relay, &receiver, &sender,
-                                                &roster,     &query,  &lease, &topology, &links};
+    const auto components = std::to_array<Component*>(
+        {&directives, &checks, &relay, &receiver, &sender, &wan.downloader, &wan.spreader, &wan.reconciler,
+         &wan.summaries, &roster, &query, &lease, &topology, &links});
     while (std::any_of(components.begin(), components.end(), std::mem_fn(&Component::run_if_due))) {
     }
     TimePoint deadline = kNever;
@@ -76,8 +77,15 @@ class Node::Components {
   void handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
     if (sender && DirectiveExchange::is_own_datagram(payload))
       return directives.handle_datagram(*sender, payload);
+    if (wan::is_wan_datagram(payload)) return wan.handle_datagram(sender, payload);
     if (lease::is_lease_datagram(payload) && lease.handle_datagram(sender, payload)) return;
     ++context.counters.malformed_message_count;
+  }
+
+  void publish_record(const Record& record, bool is_origin) {
+    if (router.publish_record(record)) {
+      wan.spread_newest_record(LogKind::Verified, record.encoded_alert, is_origin);
+    }
   }
 
   void reject_peer(Peer& peer) {
@@ -132,6 +140,7 @@ class Node::Components {
     topology.reset_candidates();
     links.broadcast_hello();
     roster.handle_membership_change();
+    wan.handle_membership_change(*previous_membership);
     lease.handle_membership_change();
   }
 
@@ -141,12 +150,15 @@ class Node::Components {
   Topology topology{context, links, cohorts};
   CheckScheduler checks;
   LogSender sender{context};
-  RelayQueue relay{context, sender};
+  RelayQueue relay{context, sender, [this](const Bytes& encoded_alert) {
+                     wan.spread_newest_record(LogKind::Relayed, encoded_alert);
+                   }};
   AlertRouter router{context, checks, relay, sender};
   LogReceiver receiver{context, router, checks};
-  lease::CatchUpMonitor catch_up_monitor{context, links, checks};
+  RosterExchange roster{context, links};
+  wan::WanOverlay wan{context, router, checks, roster};
+  lease::CatchUpMonitor catch_up_monitor{context, links, checks, wan};
   lease::Lease lease{context, catch_up_monitor};
-  RosterExchange roster{context};
   DirectiveExchange directives{context};
   FleetQuery query{context, links};
 
@@ -231,6 +243,7 @@ void Node::start(std::vector<ServiceBuild> services,
     for (const VerifiedAlert& alert : stored_alerts) node.router.add_stored_alert(alert);
     node.links.set_start_time(current_time + max_dial_delay);
     node.topology.reset_candidates();
+    node.wan.handle_service_change();
     node.lease.start(max_dial_delay);
   });
 }
@@ -242,6 +255,7 @@ void Node::set_services(std::vector<ServiceBuild> services, TimePoint current_ti
       node.lease.close_lease();
       node.router.handle_build_change();
       node.receiver.reset_cursors();
+      node.wan.handle_service_change();
       node.links.set_start_time(current_time);
     }
     node.cohorts.clear_referrals();
@@ -299,7 +313,7 @@ void Node::handle_check_result(CheckId check_id, CheckVerdict verdict, const Bug
   Components& node = *components_;
   node.process_event(current_time, [&] {
     if (auto record = node.checks.finish_check(check_id, verdict, bug_id)) {
-      node.router.publish_record(std::move(*record));
+      node.publish_record(*record, false);
     }
   });
 }
@@ -309,8 +323,8 @@ void Node::publish_alert(const Claim& claim, Bytes encoded_alert, TimePoint curr
   node.process_event(current_time, [&] {
     node.sender.include_other_builds(compute_service_keys(claim.service, claim.build_id));
     const AlertId alert_id = compute_alert_id(encoded_alert);
-    node.router.publish_record(
-        {.alert_id = alert_id, .claim = claim, .encoded_alert = std::move(encoded_alert)});
+    node.publish_record(
+        {.alert_id = alert_id, .claim = claim, .encoded_alert = std::move(encoded_alert)}, true);
   });
 }
 
@@ -334,7 +348,7 @@ NodeStatus Node::get_status(TimePoint current_time) const {
   const Context& context = components_->context;
   NodeStatus status{.peer_count = context.peers.count_peers(std::mem_fn(&Peer::is_ready)),
                     .flood_peer_count = context.peers.count_peers(std::mem_fn(&Peer::is_flooding)),
-                    .queued_alert_count = components_->checks.get_queued_count(),
+                    .queued_alert_count = components_->checks.get_queue().size(),
                     .counters = context.counters};
   components_->lease.fill_status(status, current_time);
   for (const auto& [host_id, account] : context.accounts) {

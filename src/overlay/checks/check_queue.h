@@ -52,6 +52,10 @@ class CheckQueue {
     const auto entry = copy_counts_.find(alert_id);
     return entry == copy_counts_.end() ? 0 : entry->second.size();
   }
+  [[nodiscard]] bool has_copy(const AlertId& alert_id, HostId origin_id) const {
+    const auto entry = copy_counts_.find(alert_id);
+    return entry != copy_counts_.end() && entry->second.contains(origin_id);
+  }
 
   [[nodiscard]] Iterator begin() { return entries_.begin(); }
   [[nodiscard]] Iterator end() { return entries_.end(); }

@@ -52,9 +52,8 @@ bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource
                     context_.random.draw_integer(),
                     get_time()};
   const Disposition disposition = classify_alert(entry);
-  if (disposition == Disposition::Drop) return true;
-  if (disposition == Disposition::Defer) {
-    defer_alert(std::move(entry));
+  if (disposition != Disposition::Check) {
+    retire_alert(std::move(entry), disposition);
     return true;
   }
 
@@ -136,6 +135,7 @@ void CheckScheduler::add_enforced_filter(const Claim& claim) {
 void CheckScheduler::handle_build_change(std::string_view service) {
   histories_ = {};
   other_build_check_counts_ = {};
+  processed_other_builds_ = {};
   enforced_claim_keys_.erase(std::string(service));
   std::erase_if(unenforced_proofs_,
                 [&](const auto& proof) { return proof.second.service == service; });
@@ -195,7 +195,7 @@ void CheckScheduler::remove_resolved_alerts() {
       account.inconclusive_count = {};
       account.next_check_time = kDistantPast;
     }
-    if (disposition == Disposition::Defer) defer_alert(std::move(removed));
+    retire_alert(std::move(removed), disposition);
   }
   if (queue_.size() != previous_size) handlers_.on_progress();
 }
@@ -237,6 +237,14 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   const bool is_claim_checked =
       other_build_check_counts_.get_value(entry.claim_key).get_count(get_time()) > 0;
   return is_claim_checked ? Disposition::Defer : Disposition::Check;
+}
+
+void CheckScheduler::retire_alert(QueuedAlert entry, Disposition disposition) {
+  const Claim& claim = entry.record.claim;
+  if (context_.find_service(claim.service) != nullptr && !context_.runs_claimed_build(claim)) {
+    processed_other_builds_[entry.claim_key] = true;
+  }
+  if (disposition == Disposition::Defer) defer_alert(std::move(entry));
 }
 
 void CheckScheduler::defer_alert(QueuedAlert entry) {

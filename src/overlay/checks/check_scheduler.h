@@ -65,7 +65,11 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool is_first_attempt_running(const AlertId& alert_id) const;
   [[nodiscard]] bool has_unenforced_proof() const { return !unenforced_proofs_.empty(); }
   [[nodiscard]] bool has_seen_forgery() const { return forgery_count_.get_count(get_time()) > 0; }
-  [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
+  // True if the claim is for another build, and an alert with it was checked, covered or deferred.
+  [[nodiscard]] bool has_processed_other_build(std::uint64_t claim_key) const {
+    return processed_other_builds_.get_value(claim_key);
+  }
+  [[nodiscard]] const CheckQueue& get_queue() const { return queue_; }
 
  private:
   struct AlertHistory {
@@ -90,6 +94,8 @@ class CheckScheduler : public Component {
   void remove_resolved_alerts();
   [[nodiscard]] bool is_backlogged(const QueuedAlert& entry) const;
   [[nodiscard]] Disposition classify_alert(QueuedAlert& entry);
+  // Takes an alert that needs no check now.
+  void retire_alert(QueuedAlert entry, Disposition disposition);
   void defer_alert(QueuedAlert entry);
   void resume_deferred_alert();
   [[nodiscard]] bool start_next_check();
@@ -117,6 +123,7 @@ class CheckScheduler : public Component {
   std::uint64_t filter_generation_ = 1;
   BoundedMap<AlertId, AlertHistory, 16384> histories_;
   BoundedMap<std::uint64_t, RecentCount, 4096> other_build_check_counts_;  // By claim key.
+  BoundedMap<std::uint64_t, bool, 16384> processed_other_builds_;          // By claim key.
   RecentCount forgery_count_;  // Includes inconclusive checks.
   RecentCount false_claim_count_;
   TimePoint uncorroborated_start_time_ = kDistantPast;

@@ -17,12 +17,6 @@ Result<Alert> decode_record_alert(const Record& record) {
   return alert;
 }
 
-AlertSource classify_peer(const Peer& peer, const Claim& claim) {
-  const bool is_chosen = peer.interest >= Interest::Repair &&
-                         peer.runs_build(compute_build_key(claim.service, claim.build_id));
-  return is_chosen ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
-}
-
 }  // namespace
 
 bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t record_key) {
@@ -35,9 +29,9 @@ bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t re
          (should_relay(offer) && relay_.needs_record(offer, record_key));
 }
 
-Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Record& record) {
+Result<bool> AlertRouter::route_record(AlertSource sender, LogKind log, const Record& record) {
   const bool is_relayed = log == LogKind::Relayed;
-  const AlertSource source = is_relayed ? AlertSource::Relay : classify_peer(peer, record.claim);
+  const AlertSource source = is_relayed ? AlertSource::Relay : sender;
   if (!is_relayed && checks_.is_suspended(record.origin_id, source)) return false;
   const bool is_relayable = !record.signature.empty() && should_relay(record);
   const std::uint64_t record_key = is_relayed || is_relayable ? compute_record_key(record) : 0;
@@ -50,7 +44,7 @@ Result<bool> AlertRouter::route_record(const Peer& peer, LogKind log, const Reco
   if ((is_relayed || needs_relay) && !has_valid_signature(record)) {
     return make_error("alert_id={} has an invalid signature", record.alert_id.to_hex());
   }
-  if (needs_relay) relay_.submit_record(record, record_key);
+  if (needs_relay) relay_.submit_record(record, record_key, source == AlertSource::ChosenPeer);
   if (is_relayed) submitted_statements_[record_key ^ record.origin_id] = true;
   const bool is_accepted = checks_.submit_alert(record, std::move(alert), source,
                                                 is_relayable && relay_.has_record(record_key));
@@ -86,15 +80,15 @@ void AlertRouter::add_stored_alert(const VerifiedAlert& alert) {
   append_verified_record({.alert_id = alert.alert_id, .claim = alert.claim}, claim_key);
 }
 
-void AlertRouter::publish_record(Record record) {
+bool AlertRouter::publish_record(Record record) {
   checks_.add_proof(record.alert_id, record.claim);
   const Bytes encoded_alert = std::exchange(record.encoded_alert, {});
   record.alert_bytes = encoded_alert.size();
   record.is_contested = checks_.has_seen_forgery();
   const std::uint64_t claim_key = compute_claim_key(record.claim);
-  if (append_verified_record(std::move(record), claim_key)) {
-    sender_.push_newest_record(LogKind::Verified, encoded_alert);
-  }
+  if (!append_verified_record(std::move(record), claim_key)) return false;
+  sender_.push_newest_record(LogKind::Verified, encoded_alert);
+  return true;
 }
 
 bool AlertRouter::append_verified_record(Record record, std::uint64_t claim_key) {

@@ -15,8 +15,12 @@ class AlertRouter {
   // Whether the alert of an offer is worth fetching. `record_key` is compute_record_key(offer).
   [[nodiscard]] bool needs_alert(LogKind log, const Record& offer, std::uint64_t record_key);
   // Returns false if a queue is full and the record should be requested again later. An error
-  // proves that `peer` is at fault.
-  [[nodiscard]] Result<bool> route_record(const Peer& peer, LogKind log, const Record& record);
+  // proves that the sender is at fault.
+  [[nodiscard]] Result<bool> route_record(AlertSource sender, LogKind log, const Record& record);
+  // True if this origin's copy of the alert already awaits a check.
+  [[nodiscard]] bool has_queued_record(const Record& record) const {
+    return checks_.get_queue().has_copy(record.alert_id, record.origin_id);
+  }
   // Relays an alert that a local filter covers, if it may matter to another build.
   void relay_covered_record(const Record& record);
 
@@ -24,8 +28,8 @@ class AlertRouter {
   void handle_build_change();
 
   void add_stored_alert(const VerifiedAlert& alert);
-  // Requires alert_id, claim and encoded_alert.
-  void publish_record(Record record);
+  // Requires alert_id, claim and encoded_alert. Returns false if the log already has the record.
+  [[nodiscard]] bool publish_record(Record record);
 
  private:
   // Returns false if the log already has the record.

@@ -15,6 +15,12 @@ void remove_offer(SyncState& sync, std::uint64_t sequence) {
   std::erase_if(sync.offers, [&](const Offer& offer) { return offer.record.sequence == sequence; });
 }
 
+AlertSource classify_peer(const Peer& peer, const Claim& claim) {
+  const bool is_chosen = peer.interest >= Interest::Repair &&
+                         peer.runs_build(compute_build_key(claim.service, claim.build_id));
+  return is_chosen ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
+}
+
 }  // namespace
 
 void LogReceiver::handle_heads(Peer& peer, const PerLog<std::uint64_t>& heads) {
@@ -72,7 +78,7 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
   if (!record.encoded_alert.empty()) {
     remove_offer(sync, record.sequence);
     record.alert_bytes = record.encoded_alert.size();
-    return router_.route_record(peer, log, record);
+    return router_.route_record(classify_peer(peer, record.claim), log, record);
   }
   const std::uint64_t record_key = compute_record_key(record);
   const bool is_listed =

@@ -40,7 +40,7 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
     };
     if (!bridged_services_.empty() || context_.settings.forwards_before_verifying ||
         context_.peers.count_peers(may_relay) > 0) {
-      sign_record(log, record);
+      context_.sign_record(log, record);
     }
   }
   RecordBatch batch{log, head - 1, head, head, false, {record}};
@@ -215,31 +215,19 @@ RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
   for (; sequence != sequences.end() && byte_count < kSendWatermarkBytes &&
          batch.records.size() + batch.missing_sequences.size() < kMaxBatchRecordCount;
        ++sequence) {
-    std::optional<Record> record = context_.logs[log].find_record(*sequence);
-    std::optional<Bytes> encoded_alert;
-    if (record) {
-      encoded_alert = log == LogKind::Verified ? context_.host.load_alert(record->alert_id)
-                                               : record->encoded_alert;
-    }
-    if (!record || !encoded_alert) {
+    std::optional<Record> record = context_.load_record(log, *sequence);
+    if (!record) {
       batch.missing_sequences.push_back(*sequence);
       continue;
     }
     const std::uint64_t build_key =
         compute_build_key(record->claim.service, record->claim.build_id);
-    if (!peer.runs_build(build_key)) sign_record(log, *record);
-    byte_count += encoded_alert->size();
-    batch.records.emplace_back(*record).encoded_alert = std::move(*encoded_alert);
+    if (!peer.runs_build(build_key)) context_.sign_record(log, *record);
+    byte_count += record->encoded_alert.size();
+    batch.records.push_back(std::move(*record));
   }
   sequences.erase(sequences.begin(), sequence);
   return batch;
-}
-
-void LogSender::sign_record(LogKind log, Record& record) {
-  if (record.signature.empty()) {
-    record.signature = context_.network.sign_statement(encode_statement(record));
-    context_.logs[log].set_signature(record.sequence, record.signature);
-  }
 }
 
 }  // namespace tocsin::overlay

@@ -37,7 +37,6 @@ class LogSender : public Component {
   void answer_requests(Peer& peer, LogKind log);
   [[nodiscard]] RecordBatch load_requested_records(const Peer& peer, LogKind log,
                                                    std::vector<std::uint64_t>& sequences);
-  void sign_record(LogKind log, Record& record);
 
   TimePoint repair_time_ = kNever;
   std::vector<ServiceKeys> bridged_services_;

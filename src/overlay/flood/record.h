@@ -14,6 +14,10 @@ namespace tocsin::overlay {
 // Each host has two logs: alerts that it proved, and alerts that it carries for other builds.
 enum class LogKind : std::uint8_t { Verified, Relayed };
 
+[[nodiscard]] constexpr LogKind to_log_kind(bool is_relayed) {
+  return is_relayed ? LogKind::Relayed : LogKind::Verified;
+}
+
 template <typename Value>
 struct PerLog {
   Value verified{};

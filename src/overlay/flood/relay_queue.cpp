@@ -58,9 +58,11 @@ bool RelayQueue::has_record(std::uint64_t record_key) const {
                      [&](const Entry& entry) { return entry.record_key == record_key; });
 }
 
-void RelayQueue::submit_record(const Record& record, std::uint64_t record_key) {
+void RelayQueue::submit_record(const Record& record, std::uint64_t record_key, bool is_direct) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.record_key == record_key; });
-  entries_.push_back({record, record_key, compute_rank(record)});
+  const std::uint32_t rank = compute_rank(record);
+  entries_.push_back({record, record_key, rank, !is_direct || rank > 0});
+  if (!entries_.back().is_rate_limited) schedule_run();
   Account& account = context_.get_account(record.origin_id);
   account.relay_budget.take_tokens(get_time());
   account.relay_count.add_event(get_time());
@@ -84,10 +86,12 @@ void RelayQueue::submit_record(const Record& record, std::uint64_t record_key) {
 void RelayQueue::run() {
   bool has_unannounced_records = false;
   while (!entries_.empty()) {
-    const auto best = std::min_element(
-        entries_.begin(), entries_.end(),
-        [](const Entry& first, const Entry& second) { return first.rank < second.rank; });
-    if (!take_token(best->rank)) break;
+    const auto best = std::min_element(entries_.begin(), entries_.end(),
+                                       [](const Entry& first, const Entry& second) {
+                                         return std::pair(first.rank, first.is_rate_limited) <
+                                                std::pair(second.rank, second.is_rate_limited);
+                                       });
+    if (best->is_rate_limited && !take_token(best->rank)) break;
     relayed_keys_[best->record_key] = true;
     const Record& record = best->record;
     context_.logs.relayed.append_record(record, best->record_key);
@@ -97,6 +101,7 @@ void RelayQueue::run() {
     } else {
       has_unannounced_records = true;
     }
+    on_relay_(record.encoded_alert);
     entries_.erase(best);
   }
   trim_log();

@@ -17,19 +17,25 @@ namespace tocsin::overlay {
 // 4 MiB, and evict from the origin that uses the most.
 class RelayQueue : public Component {
  public:
-  RelayQueue(Context& context, LogSender& sender) : Component(context), sender_(sender) {}
+  // Called with the alert of each record that enters the log.
+  using RelayHandler = std::function<void(const Bytes& encoded_alert)>;
+
+  RelayQueue(Context& context, LogSender& sender, RelayHandler on_relay)
+      : Component(context), sender_(sender), on_relay_(std::move(on_relay)) {}
 
   // `record_key` is compute_record_key(record), and the origin must be in the roster.
   [[nodiscard]] bool needs_record(const Record& record, std::uint64_t record_key);
   [[nodiscard]] bool has_record(std::uint64_t record_key) const;
-  // Requires needs_record(), a valid signature and the encoded alert.
-  void submit_record(const Record& record, std::uint64_t record_key);
+  // Requires needs_record(), a valid signature and the encoded alert. `is_direct` means that the
+  // origin is a chosen peer and sent it itself. Those are few, so their first alerts do not wait.
+  void submit_record(const Record& record, std::uint64_t record_key, bool is_direct = false);
 
  private:
   struct Entry {
     Record record;
     std::uint64_t record_key = 0;
     std::uint32_t rank = 0;  // The origin's earlier relays, or kVariantRank.
+    bool is_rate_limited = true;
   };
 
   void run() override;
@@ -38,6 +44,7 @@ class RelayQueue : public Component {
   void trim_log();
 
   LogSender& sender_;
+  RelayHandler on_relay_;
   std::vector<Entry> entries_;
   BoundedMap<std::uint64_t, bool, 8192> relayed_keys_;         // Outlasts eviction from the log.
   BoundedMap<std::uint64_t, RecentCount, 4096> claim_counts_;  // By claim key.

@@ -3,20 +3,24 @@
 #include "overlay/checks/check_scheduler.h"
 #include "overlay/lease/datagrams.h"
 #include "overlay/topology/link_manager.h"
+#include "overlay/wan/wan_overlay.h"
 
 namespace tocsin::overlay::lease {
 
 // What a closed lease needs to know of this host's alerts.
 class CatchUpMonitor {
  public:
-  CatchUpMonitor(const Context& context, LinkManager& links, const CheckScheduler& checks)
-      : context_(context), links_(links), checks_(checks) {}
+  CatchUpMonitor(const Context& context, LinkManager& links, const CheckScheduler& checks,
+                 wan::WanOverlay& wan)
+      : context_(context), links_(links), checks_(checks), wan_(wan) {}
 
   void handle_lease_closed() { links_.schedule_run(); }
 
-  [[nodiscard]] ShortHash get_alert_digest() { return {}; }
+  [[nodiscard]] ShortHash get_alert_digest() { return wan_.attest_alerts(); }
   // Fetches the alerts that `witness` held under `alert_digest`. Returns whether all are processed.
-  [[nodiscard]] bool catch_up_with(HostIndex, const ShortHash&) { return true; }
+  [[nodiscard]] bool catch_up_with(HostIndex witness, const ShortHash& alert_digest) {
+    return wan_.catch_up_with(witness, alert_digest);
+  }
   // True while other sources, which may be hostile, could still bring an alert.
   [[nodiscard]] bool has_optional_work() const;
   // True while a proof lacks its filter, or an alert that arrived by `max_arrival_time` is likely
@@ -27,6 +31,7 @@ class CatchUpMonitor {
   const Context& context_;
   LinkManager& links_;
   const CheckScheduler& checks_;
+  wan::WanOverlay& wan_;
 };
 
 }  // namespace tocsin::overlay::lease

@@ -6,8 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "common/bytes.h"
-#include "common/datagram.h"
+#include "overlay/protocol/field_codec.h"
 #include "overlay/topology/fleet_layout.h"
 
 // The wire format of the lease. A datagram is its index in `Datagram` as one byte, and then its
@@ -20,12 +19,6 @@ using Signature = std::array<std::uint8_t, 64>;
 // The low bits of a witness's HostId, which hosts with different rosters agree on. It may be
 // ambiguous, and then the receiver tries each witness that has it.
 using WitnessTag = std::uint16_t;
-
-// Lists the fields of a struct for encoding and decoding.
-#define TOCSIN_WIRE_FIELDS(...)                                           \
-  [[nodiscard]] auto tie_fields() { return std::tie(__VA_ARGS__); }       \
-  [[nodiscard]] auto tie_fields() const { return std::tie(__VA_ARGS__); } \
-  static_assert(true)
 
 struct Heartbeat {
   WitnessTag witness_tag = 0;
@@ -157,8 +150,6 @@ struct EpochNotice {
   TOCSIN_WIRE_FIELDS(epoch);
 };
 
-#undef TOCSIN_WIRE_FIELDS
-
 using Datagram = std::variant<HeartbeatBundle, ForwardedHeartbeats, HeartbeatPoll, HeartbeatList,
                               RoundCall, StatementDemand, StatementRequest, StatementReply,
                               StatementBatch, BoostRequest, EpochVotes, EpochNotice>;
@@ -177,18 +168,5 @@ using Datagram = std::variant<HeartbeatBundle, ForwardedHeartbeats, HeartbeatPol
 [[nodiscard]] Bytes encode_signed_statement(const ShortHash& nonce_root,
                                             const StatementContent& content);
 [[nodiscard]] Bytes encode_signed_vote(std::uint64_t roster_version, Epoch epoch);
-
-template <std::size_t Size>
-[[nodiscard]] ByteView view_bytes(const std::array<std::uint8_t, Size>& array) {
-  return {reinterpret_cast<const char*>(array.data()), Size};
-}
-
-// Truncates `bytes`, or pads them with zeros.
-template <typename Array>
-[[nodiscard]] Array copy_to_array(ByteView bytes) {
-  Array array{};
-  bytes.copy(reinterpret_cast<char*>(array.data()), array.size());
-  return array;
-}
 
 }  // namespace tocsin::overlay::lease

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "overlay/lease/parameters.h"
+#include "overlay/rate_limiter.h"
 #include "overlay/topology/fleet_layout.h"
 
 namespace tocsin::overlay::lease {
@@ -34,23 +35,5 @@ inline constexpr int kClosedCopyCount = 2;
 // `witness_counts` and the result are indexed by CellIndex.
 [[nodiscard]] std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout,
                                                          std::span<const std::size_t> witness_counts);
-
-// A token bucket whose rate is not a constant. Costs and capacity are times.
-class RateLimiter {
- public:
-  void add_cost(TimePoint current_time, Duration cost) {
-    idle_time_ = std::max(idle_time_, current_time) + cost;
-  }
-  // Succeeds if earlier costs are repaid within `capacity`.
-  [[nodiscard]] bool try_add_cost(TimePoint current_time, Duration cost, Duration capacity) {
-    if (idle_time_ > current_time + capacity) return false;
-    add_cost(current_time, cost);
-    return true;
-  }
-  [[nodiscard]] bool is_unused() const { return idle_time_ == kDistantPast; }
-
- private:
-  TimePoint idle_time_ = kDistantPast;
-};
 
 }  // namespace tocsin::overlay::lease

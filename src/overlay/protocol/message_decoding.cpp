@@ -18,8 +18,6 @@ Result<> parse_protobuf(ByteView encoding, google::protobuf::MessageLite& output
   return {};
 }
 
-LogKind read_log_kind(bool is_relayed) { return is_relayed ? LogKind::Relayed : LogKind::Verified; }
-
 Result<std::vector<std::uint64_t>> read_integers(
     std::string_view parameter, const google::protobuf::RepeatedField<std::uint64_t>& input,
     std::size_t max_count) {
@@ -79,7 +77,7 @@ Result<Message> read_record_batch(const wire::RecordBatch& input) {
       check_limit("record_count", input.record_lengths_size(), kMaxBatchRecordCount));
   TOCSIN_ASSIGN_OR_RETURN(missing, read_integers("missing_sequence_count",
                                                  input.missing_sequences(), kMaxBatchRecordCount));
-  RecordBatch batch{.log = read_log_kind(input.is_relayed()),
+  RecordBatch batch{.log = to_log_kind(input.is_relayed()),
                     .after_sequence = input.after_sequence(),
                     .through_sequence = input.through_sequence(),
                     .head = input.head(),
@@ -97,14 +95,14 @@ Result<Message> read_record_batch(const wire::RecordBatch& input) {
 Result<Message> read_sync_request(const wire::SyncRequest& input) {
   TOCSIN_ASSIGN_OR_RETURN(digests,
                           read_integers("bucket_count", input.bucket_digests(), kMaxBucketCount));
-  return SyncRequest{read_log_kind(input.is_relayed()), input.after_sequence(), input.salt(),
+  return SyncRequest{to_log_kind(input.is_relayed()), input.after_sequence(), input.salt(),
                      std::move(digests)};
 }
 
 Result<Message> read_fetch_request(const wire::FetchRequest& input) {
   TOCSIN_ASSIGN_OR_RETURN(sequences,
                           read_integers("sequence_count", input.sequences(), kMaxBatchRecordCount));
-  return FetchRequest{read_log_kind(input.is_relayed()), std::move(sequences)};
+  return FetchRequest{to_log_kind(input.is_relayed()), std::move(sequences)};
 }
 
 Result<Message> read_roster_chunk(const wire::RosterChunk& input) {

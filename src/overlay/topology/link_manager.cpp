@@ -20,7 +20,7 @@ constexpr Duration kMaxShortLinkRedialDelay = 1min;
 constexpr std::size_t kRoundPingCount = 2;
 
 LinkState get_link_state(const Peer& peer) {
-  return {peer.is_queried ? std::max(peer.interest, Interest::Link) : peer.interest};
+  return {peer.has_temporary_use() ? std::max(peer.interest, Interest::Link) : peer.interest};
 }
 
 bool can_ping(const Peer& peer) {
@@ -106,7 +106,7 @@ void LinkManager::run() {
     const Account& account = *peer->account;
     if (peer->phase != LinkPhase::Down) {
       maintain_link(*peer);
-    } else if ((peer->is_queried && !peer->has_failed) ||
+    } else if ((peer->has_temporary_use() && !peer->has_failed) ||
                (peer->interest != Interest::None &&
                 await_time(std::max(account.redial_time, account.mute_end_time)))) {
       peer->phase = LinkPhase::Dialing;
@@ -141,7 +141,8 @@ void LinkManager::maintain_link(Peer& peer) {
 
 void LinkManager::ping_next_peers() {
   std::vector<Peer*> peers = context_.peers.select_peers(can_ping);
-  std::ranges::stable_sort(peers, {}, [](const Peer* peer) { return peer->link.answered_ping_time; });
+  std::ranges::stable_sort(peers, {},
+                           [](const Peer* peer) { return peer->link.answered_ping_time; });
   peers.resize(std::min(peers.size(), kRoundPingCount));
   for (Peer* peer : peers) send_ping(*peer);
 }

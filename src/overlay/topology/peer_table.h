@@ -39,9 +39,10 @@ struct Link {
   LinkState remote_state;
   LinkState sent_state;
   std::uint32_t nonce = 0;
-  TimePoint ping_time = kNever;            // When the unanswered ping, if any, was sent.
+  TimePoint ping_time = kNever;                 // When the unanswered ping, if any, was sent.
   TimePoint answered_ping_time = kDistantPast;  // When the newest answered ping was sent.
   TimePoint repair_time = kNever;  // When the peer is offered the records that it was not sent.
+  TimePoint catch_up_notice_time = kDistantPast;
   std::uint64_t roster_version = 0;
   std::vector<ServiceKeys> services;
   PerLog<SyncState> sync;
@@ -57,14 +58,16 @@ struct Peer {
   LinkPhase phase = LinkPhase::Down;
   Interest interest = Interest::None;     // Chosen by the topology.
   bool is_queried = false;                // A fleet query needs the link.
+  bool is_roster_source = false;          // A roster download needs the link.
   bool has_failed = false;                // An attempt or link failed after the last answered ping.
-  std::uint32_t failure_count = 0;  // Consecutive failed attempts.
+  std::uint32_t failure_count = 0;        // Consecutive failed attempts.
   Account* account = nullptr;             // Cached by the Context.
   TimePoint attempt_time = kDistantPast;  // Start of the newest attempt or inbound connection.
   Link link;
 
   [[nodiscard]] bool is_ready() const { return phase == LinkPhase::Ready; }
-  [[nodiscard]] bool is_needed() const { return interest != Interest::None || is_queried; }
+  [[nodiscard]] bool has_temporary_use() const { return is_queried || is_roster_source; }
+  [[nodiscard]] bool is_needed() const { return interest != Interest::None || has_temporary_use(); }
   [[nodiscard]] bool is_flooding() const {
     return is_ready() &&
            (interest == Interest::Flood || link.remote_state.interest == Interest::Flood);

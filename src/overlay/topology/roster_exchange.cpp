@@ -9,11 +9,24 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLocalChunkTimeout = 1500ms;
-constexpr Duration kRemoteChunkTimeout = 5s;
+constexpr Duration kRemoteChunkTimeout = 30s;
+constexpr Duration kRemoteHelloTimeout = 8s;
 constexpr Duration kInstallTimeout = 500ms;
-constexpr Duration kRemoteDelayPerSiteHost = 100ms;
+constexpr Duration kRemoteDelayPerSiteHost = 1s;
 
 }  // namespace
+
+// Liars can thus make a site dial twice per second, which costs it 60 kbit/s.
+void RosterExchange::handle_remote_version(HostIndex host) {
+  if (remote_release_time_ != kNever) return;
+  remote_host_ = host;
+  if (remote_dial_time_ != kNever) return;
+  const bool is_large = context_.host.get_roster_encoding().size() > 4 * kRosterChunkBytes;
+  const auto other_count = static_cast<int>(context_.membership->get_site_size(context_.self)) - 1;
+  remote_dial_time_ = get_time() + context_.random.draw_duration(kRemoteDelayPerSiteHost *
+                                                                 other_count * (is_large ? 20 : 1));
+  schedule_run(remote_dial_time_);
+}
 
 void RosterExchange::handle_hello(const Peer& peer) {
   if (peer.link.roster_version > context_.membership->get_version()) schedule_run();
@@ -50,7 +63,7 @@ void RosterExchange::handle_chunk(const Peer& peer, const RosterChunk& chunk) {
 void RosterExchange::handle_membership_change() {
   download_.reset();
   histories_.clear();
-  remote_start_time_.reset();
+  remote_dial_time_ = remote_release_time_ = kNever;
   schedule_run();
 }
 
@@ -60,19 +73,9 @@ void RosterExchange::run() {
   auto sources = context_.peers.select_peers([&](const Peer& peer) {
     return peer.link.roster_version > context_.membership->get_version();
   });
-  if (!sources.empty() && !remote_start_time_) {
-    // On average a site starts a WAN download every 100 ms, or every 2 s for a large roster.
-    const bool is_large = context_.host.get_roster_encoding().size() > kRosterChunkBytes;
-    const auto site_size = static_cast<int>(context_.membership->get_site_size(context_.self));
-    remote_start_time_ =
-        get_time() + context_.random.draw_duration(kRemoteDelayPerSiteHost *
-                                                   (is_large ? 20 * site_size : site_size));
-  }
-  std::erase_if(sources, [&](const Peer* peer) {
-    return !await_time(std::max(histories_[peer->index].retry_time,
-                                peer->is_remote ? *remote_start_time_ : kDistantPast));
-  });
-  if (sources.empty()) return;
+  std::erase_if(sources,
+                [&](const Peer* peer) { return !await_time(histories_[peer->index].retry_time); });
+  if (sources.empty()) return manage_remote_link();
   const auto get_rank = [&](const Peer* peer) {
     return std::tuple(histories_[peer->index].attempt_count, !peer->is_needed(), peer->is_remote);
   };
@@ -83,6 +86,16 @@ void RosterExchange::run() {
   history.retry_time = get_time() + compute_backoff(5s, history.attempt_count++, 10min);
   download_ = Download{source.index, source.link.roster_version};
   request_chunk(source);
+}
+
+void RosterExchange::manage_remote_link() {
+  const bool is_dial_due = await_time(remote_dial_time_);
+  if (!is_dial_due && !await_time(remote_release_time_)) return;
+  context_.get_peer(remote_host_).is_roster_source = is_dial_due;
+  links_.schedule_run();
+  remote_dial_time_ = kNever;
+  remote_release_time_ = is_dial_due ? get_time() + kRemoteHelloTimeout : kNever;
+  schedule_run(remote_release_time_);
 }
 
 void RosterExchange::request_chunk(const Peer& peer) {

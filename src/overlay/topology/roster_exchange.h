@@ -3,18 +3,20 @@
 #include <map>
 #include <optional>
 
-#include "overlay/context.h"
+#include "overlay/topology/link_manager.h"
 
 namespace tocsin::overlay {
 
 // Downloads the roster from a peer whose Hello reports a newer version, in chunks and from one peer
-// at a time. Peers in the same site come first; a remote one is used only after a random delay that
-// grows with the site, so few copies cross the WAN. A peer that stalls or supplies an unacceptable
-// roster goes to the back, with exponential backoff.
+// at a time. Peers in the same site come first; a remote one is dialled only after a random delay
+// that grows with the site, so few copies cross the WAN. A peer that stalls or supplies an
+// unacceptable roster goes to the back, with exponential backoff.
 class RosterExchange : public Component {
  public:
-  using Component::Component;
+  RosterExchange(Context& context, LinkManager& links) : Component(context), links_(links) {}
 
+  // A host without a link reports a newer version.
+  void handle_remote_version(HostIndex host);
   void handle_hello(const Peer& peer);
   void handle_request(const Peer& peer, const RosterRequest& request);
   void handle_chunk(const Peer& peer, const RosterChunk& chunk);
@@ -33,11 +35,15 @@ class RosterExchange : public Component {
   };
 
   void run() override;
+  void manage_remote_link();
   void request_chunk(const Peer& peer);
 
+  LinkManager& links_;
   std::optional<Download> download_;
   std::map<HostIndex, AttemptHistory> histories_;
-  std::optional<TimePoint> remote_start_time_;
+  HostIndex remote_host_ = 0;
+  TimePoint remote_dial_time_ = kNever;
+  TimePoint remote_release_time_ = kNever;
   TimePoint next_download_time_ = kDistantPast;
 };
 

@@ -49,8 +49,8 @@ struct Summary {
   AlertDigest alert_digest{};
   std::uint64_t roster_version = 0;
   bool is_reply = false;
-  bool is_introduction = false;  // The sender has had no Summary from this partner.
-  std::vector<std::uint32_t> build_tags;  // The low bits of its build keys.
+  bool is_introduction = false;           // The sender has had no Summary from this partner.
+  std::vector<std::uint32_t> build_tags;  // For a partner: the low bits of its build keys.
   TOCSIN_WIRE_FIELDS(alert_digest, roster_version, is_reply, is_introduction, build_tags);
 };
 
@@ -91,8 +91,13 @@ struct ClaimAbsence {
   TOCSIN_WIRE_FIELDS(claim_key);
 };
 
+// Tells a neighbour that the sender is fetching from witnesses.
+struct CatchUpNotice {
+  TOCSIN_WIRE_FIELDS();
+};
+
 using Datagram = std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode,
-                              ClaimRequest, ClaimAbsence>;
+                              ClaimRequest, ClaimAbsence, CatchUpNotice>;
 
 [[nodiscard]] bool is_wan_datagram(ByteView payload);
 [[nodiscard]] Bytes encode_datagram(const Datagram& datagram);

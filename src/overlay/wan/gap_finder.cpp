@@ -67,7 +67,7 @@ void GapFinder::visit_entry(const IndexNode::Entry& entry, Search& search) {
   }
   if (const auto alert_id =
           answers_.get_value(compute_answer_key(search.owner_id, entry.claim_key))) {
-    search.gaps.is_waiting |= checks_.is_queued(*alert_id);
+    search.gaps.is_waiting |= checks_.get_queue().count_origins(*alert_id) > 0;
   } else {
     search.gaps.claim_keys.push_back(entry.claim_key);
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "overlay/context.h"
+#include "overlay/rate_limiter.h"
 
 namespace tocsin::overlay::wan {
 

@@ -23,18 +23,18 @@ constexpr Duration kContestedRelayTimeout = 1s;
 // A host that carries this many alerts for others fetches only those that it needs itself.
 constexpr std::size_t kMaxRepairedRelayCount = 256;
 constexpr std::size_t kMaxRequestedNodeCount = 64;
+// Other hosts of the site may be catching up although no neighbour is.
+constexpr double kPriorClosedCount = 0.25;
+constexpr Duration kNoticeInterval = 500ms;
 
 bool is_neighbour(const Peer& peer) { return peer.is_ready() && !peer.is_remote; }
-bool is_closed_neighbour(const Peer& peer) {
-  return is_neighbour(peer) && peer.link.remote_state.is_closed;
-}
 
 }  // namespace
 
 bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
   if (catch_ups_.empty()) {
     progress_ = {.start_time = get_time(),
-                 .next_tick_time = get_time() + context_.random.draw_duration(kTick),
+                 .next_tick_time = get_time() + kTick / 2 + context_.random.draw_duration(kTick),
                  .request_credit = -context_.random.draw_fraction(),
                  .verified_head = context_.logs.verified.get_head()};
   }
@@ -45,6 +45,7 @@ bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
     catch_ups_.erase(witness);
     return true;
   }
+  notify_neighbours();
   Goal& goal = catch_ups_[witness];
   goal = {digest, get_time() + kCatchUpRetention, goal.next_request_time, std::move(gaps)};
   schedule_run(progress_.next_tick_time);
@@ -73,7 +74,7 @@ void Reconciler::handle_node(std::optional<HostIndex> sender, std::uint64_t hash
   if (!catch_ups_.empty()) {
     const bool is_fetched = sender && !context_.membership->is_same_site(context_.self, *sender);
     ++(is_fetched ? progress_.fetched_node_count : progress_.shared_node_count);
-    for (const Peer* peer : context_.peers.select_peers(is_closed_neighbour)) {
+    for (const Peer* peer : list_catching_up_neighbours()) {
       send_datagram(context_, peer->index, node, DatagramSecurity::Plain);
     }
   }
@@ -89,7 +90,8 @@ void Reconciler::handle_node(std::optional<HostIndex> sender, std::uint64_t hash
 void Reconciler::handle_answer(HostIndex sender, std::uint64_t claim_key, const AlertId& alert_id) {
   for (auto* goals : {&catch_ups_, &repairs_}) {
     const auto found = goals->find(sender);
-    if (found == goals->end() || std::erase(found->second.gaps.claim_keys, claim_key) == 0) continue;
+    if (found == goals->end() || std::erase(found->second.gaps.claim_keys, claim_key) == 0)
+      continue;
     gap_finder_.record_answer(sender, claim_key, alert_id);
     found->second.next_request_time = get_time();
     schedule_run();
@@ -115,8 +117,9 @@ void Reconciler::run_repair(HostIndex host, Goal& goal) {
   }
   Partner* partner = partners_.find_partner(host);
   if (goal.gaps.needs_request() &&
-      (partner != nullptr ? partners_.try_charge_budget(partner->request_budget, kSiteRepairInterval)
-                          : site_repair_budget_.try_take_tokens(get_time()))) {
+      (partner != nullptr
+           ? partners_.try_charge_budget(partner->request_budget, kSiteRepairInterval)
+           : site_repair_budget_.try_take_tokens(get_time()))) {
     send_request(host, goal, kMaxEncodedAlertBytes);
     schedule_run(goal.next_request_time);
   } else {
@@ -134,7 +137,8 @@ void Reconciler::run_catch_up() {
 
   std::vector<HostIndex> due_hosts;
   for (const auto& [host, goal] : catch_ups_) {
-    if (goal.gaps.needs_request() && goal.next_request_time <= get_time()) due_hosts.push_back(host);
+    if (goal.gaps.needs_request() && goal.next_request_time <= get_time())
+      due_hosts.push_back(host);
   }
   const double share = estimate_request_share();
   progress_.byte_credit += share * kSiteBytesPerTick;
@@ -150,6 +154,20 @@ void Reconciler::run_catch_up() {
     progress_.request_credit -=
         send_request(due_hosts.back(), catch_ups_.at(due_hosts.back()), max_alert_bytes);
   }
+}
+
+void Reconciler::notify_neighbours() {
+  if (get_time() < notice_time_ + kNoticeInterval) return;
+  notice_time_ = get_time();
+  for (const Peer* peer : context_.peers.select_peers(is_neighbour)) {
+    send_datagram(context_, peer->index, CatchUpNotice{});
+  }
+}
+
+std::vector<Peer*> Reconciler::list_catching_up_neighbours() const {
+  return context_.peers.select_peers([&](const Peer& peer) {
+    return is_neighbour(peer) && get_time() < peer.link.catch_up_notice_time + 2 * kNoticeInterval;
+  });
 }
 
 void Reconciler::request_nodes_from_neighbour() {
@@ -185,16 +203,17 @@ double Reconciler::send_request(HostIndex host, Goal& goal, double max_alert_byt
 
 double Reconciler::estimate_request_share() const {
   const auto neighbour_count = static_cast<double>(context_.peers.count_peers(is_neighbour));
-  const auto closed_count = static_cast<double>(context_.peers.count_peers(is_closed_neighbour));
-  const double closed_share = neighbour_count > 0 ? closed_count / neighbour_count : 1;
+  const auto closed_count = static_cast<double>(list_catching_up_neighbours().size());
+  const double closed_share =
+      (closed_count + kPriorClosedCount) / (neighbour_count + kPriorClosedCount);
   const auto site_size = static_cast<double>(context_.membership->get_site_size(context_.self));
   const double share = 1 / (1 + closed_share * (site_size - 1));
   if (closed_share >= 0.5) return share;
   // A minority may be lying. If they were closed too, most nodes would arrive over the LAN.
   constexpr double kPriorSharedCount = 8;
-  return std::max(share, progress_.fetched_node_count /
-                             (progress_.fetched_node_count + progress_.shared_node_count +
-                              kPriorSharedCount));
+  return std::max(
+      share, progress_.fetched_node_count /
+                 (progress_.fetched_node_count + progress_.shared_node_count + kPriorSharedCount));
 }
 
 Gaps Reconciler::find_gaps(HostIndex host, const AlertDigest& digest, Scope scope) {

@@ -11,7 +11,7 @@ namespace tocsin::overlay::wan {
 // then the alerts. It serves catch-up with witnesses, and repair with partners and the own site.
 //
 // The closed hosts of a site need the same things, so together they send witnesses 200 requests per
-// second. Each takes its share from how many of its neighbours are closed. A node proves itself by
+// second. Each takes its share from how many of its neighbours catch up. A node proves itself by
 // its hash and is passed on over the LAN, where a fetched alert floods like any other.
 class Reconciler : public Component {
  public:
@@ -45,6 +45,8 @@ class Reconciler : public Component {
   void run() override;
   void run_repair(HostIndex host, Goal& goal);
   void run_catch_up();
+  void notify_neighbours();
+  [[nodiscard]] std::vector<Peer*> list_catching_up_neighbours() const;
   void request_nodes_from_neighbour();
   // Returns the request's cost, relative to that for a node.
   double send_request(HostIndex host, Goal& goal, double max_alert_bytes);
@@ -59,6 +61,7 @@ class Reconciler : public Component {
   std::map<HostIndex, Goal> repairs_;
   BoundedMap<std::uint64_t, bool, 4096> missing_nodes_;
   TokenBucket<16, 100> site_repair_budget_;
+  TimePoint notice_time_ = kDistantPast;
 
   // Of the current catch-up:
   struct Progress {

@@ -82,7 +82,7 @@ void SummaryExchange::contact_site_host() {
   if (hosts.size() <= context_.settings.neighbour_count + 1) return;
   const std::size_t offset = 1 + context_.random.draw_index(hosts.size() - 1);
   send_datagram(context_, hosts[(layout.get_rank(context_.self) + offset) % hosts.size()],
-                make_summary());
+                Summary{index_.get_digest(), context_.membership->get_version()});
   if (urgent_site_count_ > 0) --urgent_site_count_;
   next_site_time_ = get_time() + (urgent_site_count_ > 0 ? kUrgentLanInterval : kLanInterval);
 }

@@ -31,8 +31,10 @@ void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView paylo
     uploader_.handle_chunk_request(*sender, *chunk_request);
   } else if (const auto* claim_request = std::get_if<ClaimRequest>(&*datagram)) {
     uploader_.handle_claim_request(*sender, *claim_request);
-  } else {
-    uploader_.handle_node_request(*sender, std::get<NodeRequest>(*datagram));
+  } else if (const auto* node_request = std::get_if<NodeRequest>(&*datagram)) {
+    uploader_.handle_node_request(*sender, *node_request);
+  } else if (Peer* peer = context_.peers.find_peer(*sender)) {
+    peer->link.catch_up_notice_time = context_.current_time;
   }
 }
 

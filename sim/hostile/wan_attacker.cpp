@@ -1,0 +1,45 @@
+#include "sim/hostile/wan_attacker.h"
+
+namespace tocsin::hostile {
+
+using namespace overlay::wan;
+
+void WanAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
+                                DatagramSecurity security, std::optional<Behaviour> behaviour) {
+  Datagram datagram = decode_datagram(payload).value();
+  auto* summary = std::get_if<Summary>(&datagram);
+  if (summary != nullptr && !summary->is_reply && !summary->build_tags.empty()) {
+    partners_.insert(peer);
+  }
+  if (!behaviour) return network_.send_datagram(peer, payload, security);
+  if (summary == nullptr || behaviour == Behaviour::Silent) return;
+  if (behaviour == Behaviour::Lie) {
+    summary->alert_digest =
+        overlay::copy_to_array<AlertDigest>(std::to_string(random_.draw_integer()));
+    ++summary->roster_version;
+  }
+  network_.send_datagram(peer, encode_datagram(datagram), security);
+}
+
+void WanAttacker::send_record(const overlay::Record& record) {
+  const ByteView encoded_alert = record.encoded_alert;
+  RecordChunk chunk{.record = record};
+  chunk.record.alert_bytes = std::max<std::size_t>(encoded_alert.size(), 1);
+  for (; chunk.chunk_index < count_chunks(chunk.record.alert_bytes); ++chunk.chunk_index) {
+    chunk.data = encoded_alert.substr(chunk.chunk_index * kChunkBytes, kChunkBytes);
+    const Bytes payload = encode_datagram(chunk);
+    for (const overlay::HostIndex partner : partners_) {
+      network_.send_datagram(partner, payload, DatagramSecurity::Sealed);
+    }
+  }
+}
+
+std::optional<overlay::Record> WanAttacker::extract_record(ByteView payload) {
+  Datagram datagram = decode_datagram(payload).value_or(Summary{});
+  auto* chunk = std::get_if<RecordChunk>(&datagram);
+  if (chunk == nullptr || chunk->data.size() != chunk->record.alert_bytes) return std::nullopt;
+  chunk->record.encoded_alert = std::move(chunk->data);
+  return std::move(chunk->record);
+}
+
+}  // namespace tocsin::hostile

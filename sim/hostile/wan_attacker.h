@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "overlay/wan/datagrams.h"
+#include "sim/hostile/behaviour.h"
+
+namespace tocsin::hostile {
+
+// The part of an Adversary that attacks the host's partners in other sites.
+class WanAttacker {
+ public:
+  WanAttacker(std::uint64_t random_seed, overlay::NetworkEnvironment& network)
+      : random_(random_seed), network_(network) {}
+
+  // Takes each WAN datagram of the Node, also before activation, to learn its partners.
+  void send_datagram(overlay::HostIndex peer, ByteView payload, DatagramSecurity security,
+                     std::optional<Behaviour> behaviour);
+  // Sends every partner the record with its alert, or an offer if it has none.
+  void send_record(const overlay::Record& record);
+
+  // The record of a datagram that holds a whole alert.
+  [[nodiscard]] static std::optional<overlay::Record> extract_record(ByteView payload);
+
+ private:
+  overlay::RandomGenerator random_;
+  overlay::NetworkEnvironment& network_;
+  std::set<overlay::HostIndex> partners_;
+};
+
+}  // namespace tocsin::hostile
