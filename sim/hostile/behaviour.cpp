@@ -11,7 +11,7 @@ namespace {
 // In the order of the enumerators.
 constexpr std::array<std::string_view, 12> kNames{
     "silent",         "withhold", "garble",    "forge", "forge-hanging", "forge-relayed",
-    "flood-variants", "trickle",  "reconnect", "lie",   "collude", "flood-lease"};
+    "flood-variants", "trickle",  "reconnect", "lie",   "collude",       "flood-lease"};
 
 }  // namespace
 

@@ -15,7 +15,8 @@ constexpr std::size_t kMaxListedNameCount = 8;
 std::vector<std::string> list_unheard_sites(const overlay::NodeStatus& node, const Roster& roster) {
   std::map<std::string, std::size_t> counts;
   for (const auto host : node.unheard_witnesses) ++counts[std::string(roster.get_host(host).site)];
-  for (const auto host : node.heard_witnesses) counts.erase(std::string(roster.get_host(host).site));
+  for (const auto host : node.heard_witnesses)
+    counts.erase(std::string(roster.get_host(host).site));
   std::vector<std::string> sites;
   for (const auto& [site, count] : counts) {
     if (count >= kMinUnheardSiteWitnessCount) sites.push_back(site);
@@ -33,18 +34,19 @@ std::string join_names(std::vector<std::string> names) {
 
 }  // namespace
 
-Json describe_lease(const overlay::NodeStatus& node, const Roster& roster, overlay::HostIndex self,
-                    TimePoint current_time) {
+nlohmann::json describe_lease(const overlay::NodeStatus& node, const Roster& roster,
+                              overlay::HostIndex self, TimePoint current_time) {
   const std::size_t heard_peer_count =
       node.heard_witnesses.size() - std::ranges::count(node.heard_witnesses, self);
-  return {{"state", to_string(node.lease_state)},
-          {"remaining_ms", to_milliseconds(std::max(node.lease_deadline, current_time) - current_time)},
-          {"sampled_peer_count", heard_peer_count + node.unheard_witnesses.size()},
-          {"responsive_peer_count", heard_peer_count},
-          {"quorum", node.witness_quorum},
-          {"epoch", node.epoch},
-          {"unheard_sites", list_unheard_sites(node, roster)},
-          {"lapse_count", node.counters.lease_lapse_count}};
+  return {
+      {"state", to_string(node.lease_state)},
+      {"remaining_ms", to_milliseconds(std::max(node.lease_deadline, current_time) - current_time)},
+      {"sampled_peer_count", heard_peer_count + node.unheard_witnesses.size()},
+      {"responsive_peer_count", heard_peer_count},
+      {"quorum", node.witness_quorum},
+      {"epoch", node.epoch},
+      {"unheard_sites", list_unheard_sites(node, roster)},
+      {"lapse_count", node.counters.lease_lapse_count}};
 }
 
 std::vector<std::string> list_lease_warnings(const overlay::NodeStatus& node,

@@ -35,8 +35,8 @@ class Node::Components {
     context.current_time = current_time;
     handle_event();
     const auto components = std::to_array<Component*>(
-        {&directives, &checks, &relay, &receiver, &sender, &wan.downloader, &wan.spreader, &wan.reconciler,
-         &wan.summaries, &roster, &query, &lease, &topology, &links});
+        {&directives, &checks, &relay, &receiver, &sender, &wan.downloader, &wan.spreader,
+         &wan.reconciler, &wan.summaries, &roster, &query, &lease, &topology, &links});
     while (std::any_of(components.begin(), components.end(), std::mem_fn(&Component::run_if_due))) {
     }
     TimePoint deadline = kNever;
@@ -216,6 +216,7 @@ class Node::Components {
     if (!peer.is_ready()) {
       sender.handle_link_ready(peer);
       query.handle_link_ready(peer);
+      lease.handle_link_ready(peer.index);
       directives.handle_link_ready(peer.index);
     }
     links.handle_hello(peer, std::move(hello));

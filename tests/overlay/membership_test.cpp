@@ -16,7 +16,8 @@ std::vector<Member> make_members(std::size_t count) {
   return members;
 }
 
-std::set<HostIndex> list_candidates(const Membership& membership, HostIndex host, std::size_t count) {
+std::set<HostIndex> list_candidates(const Membership& membership, HostIndex host,
+                                    std::size_t count) {
   CandidateList candidates(membership, host);
   const auto prefix = candidates.get_prefix(count);
   return {prefix.begin(), prefix.end()};

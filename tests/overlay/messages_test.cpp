@@ -42,8 +42,8 @@ TEST(Messages, rejects_values_over_their_limits_by_name) {
 
 TEST(Messages, ignores_a_later_message_type_and_rejects_a_later_protocol_version) {
   EXPECT_EQ(decode_message("\x78\x01").value().index(), 0);
-  EXPECT_THAT(decode_message("\x0a\x02\x08\x02").error().message,
-              testing::HasSubstr("protocol_version=2"));
+  EXPECT_THAT(decode_message("\x0a\x02\x08\x03").error().message,
+              testing::HasSubstr("protocol_version=3"));
 }
 
 RC_GTEST_PROP(Messages, corrupted_encoding_is_rejected_or_decodes_to_a_valid_message, ()) {

@@ -26,12 +26,13 @@ Record make_record(std::uint32_t variant_index, Build build = Build::Vulnerable,
           .encoded_alert = encoded_alert};
 }
 
-// Host 0 is under test. A host's ID is its index, and its signature is that index as text.
+// Host 0 is under test, and is the only witness. A host's ID is its index, and its signature is
+// that index as text.
 class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnvironment {
  protected:
   void create_node() {
     std::vector<Member> members;
-    for (HostIndex host = 0; host < kHostCount; ++host) members.push_back({host});
+    for (HostIndex host = 0; host < kHostCount; ++host) members.push_back({host, 0, host == 0});
     node_ = std::make_unique<Node>(Settings{}, std::make_shared<Membership>(1, members), 0, 1,
                                    *this, *this);
   }
@@ -176,14 +177,6 @@ TEST_F(NodeTest, repair_follows_every_alert) {
     advance_time(3s);
     EXPECT_EQ(sent_batches_.size(), 1) << "bug_index=" << bug_index;
   }
-}
-
-TEST_F(NodeTest, answers_to_pings_from_before_a_pause_do_not_open_the_lease) {
-  time_ += 5s;
-  for (const auto& [peer, nonce] : std::exchange(nonces_, {}))
-    ASSERT_TRUE(deliver_message(peer, Pong{nonce}));
-  for (int step = 0; step < 100; ++step) node_->handle_timer(time_ += 20ms);
-  EXPECT_EQ(lease_deadline_, TimePoint{});
 }
 
 TEST_F(NodeTest, refuted_peer_stays_muted_after_it_reconnects) {

@@ -41,7 +41,8 @@ class LeaseRequirement : public FleetFixture {
   void start_sites(const std::vector<std::size_t>& site_sizes) {
     site_sizes_ = site_sizes;
     const auto hosts = make_sites(site_sizes);
-    if (hosts.size() > 2000) settings_.thread_count = std::min(8U, std::thread::hardware_concurrency());
+    if (hosts.size() > 2000)
+      settings_.thread_count = std::min(8U, std::thread::hardware_concurrency());
     start_fleet(hosts);
   }
 
@@ -165,9 +166,10 @@ TEST_P(LeaseRequirement, sites_that_cannot_receive_close) {
 
 TEST_P(LeaseRequirement, site_that_cannot_send_gets_alerts) {
   start_congested_fleet(0.15);
-  fleet_->cut_links(1h, [is_isolated = select_first_site()](HostIndex source, HostIndex destination) {
-    return is_isolated(source) && !is_isolated(destination);
-  });
+  fleet_->cut_links(1h,
+                    [is_isolated = select_first_site()](HostIndex source, HostIndex destination) {
+                      return is_isolated(source) && !is_isolated(destination);
+                    });
   fleet_->run_for(4s);
   fleet_->get_hosts().back().send_trigger({});
   EXPECT_TRUE(wait_until_protected());

@@ -24,8 +24,9 @@ void CommitteeElection::run_tick() {
 }
 
 void CommitteeElection::observe_epoch(HostIndex host, Epoch epoch) {
-  if (epoch > state_.epoch && (context_.membership->is_same_site(context_.self, host) ||
-                               remote_request_limiter_.try_add_cost(context_.current_time, 5s, 10s))) {
+  if (epoch > state_.epoch &&
+      (context_.membership->is_same_site(context_.self, host) ||
+       remote_request_limiter_.try_add_cost(context_.current_time, 5s, 10s))) {
     state_.send_datagram(host, EpochNotice{state_.epoch});
   }
 }
@@ -90,8 +91,8 @@ void CommitteeElection::send_own_votes() {
     // An odd stride visits all 128, and spreads consecutive votes over sites.
     receivers.push_back(witnesses[(stalled_tick_count_ * count + offset) * 49 % witnesses.size()]);
   }
-  const Bytes signature =
-      context_.network.sign_statement(encode_signed_vote(context_.membership->get_version(), epoch));
+  const Bytes signature = context_.network.sign_statement(
+      encode_signed_vote(context_.membership->get_version(), epoch));
   state_.send_datagram(receivers,
                        EpochVotes{epoch,
                                   {{static_cast<std::uint8_t>(own_position - witnesses.begin()),

@@ -11,8 +11,8 @@ namespace tocsin::overlay::lease {
 //
 // While a host has no quorum, it tries the following epochs in turn, and signs a vote for each one
 // whose committee it is on. The votes of half of a committee prove that much more than a cut-off
-// third, or the hostile hosts, lost the lease. A host adopts the highest epoch for which it has such
-// a proof, so hosts need no agreement, and no message can move one back.
+// third, or the hostile hosts, lost the lease. A host adopts the highest epoch for which it has
+// such a proof, so hosts need no agreement, and no message can move one back.
 class CommitteeElection {
  public:
   explicit CommitteeElection(SharedState& state) : state_(state), context_(state.context) {}

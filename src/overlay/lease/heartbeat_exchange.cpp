@@ -71,9 +71,9 @@ void HeartbeatExchange::handle_list(HostIndex host, const HeartbeatList& list) {
   const bool is_other_relay = index != parent_index_ && index < state_.relays.size();
   const TimePoint previous_deadline = is_other_relay ? state_.table.compute_deadline() : kNever;
   state_.table.add_heartbeats(list.heartbeats, false);
-  if (is_other_relay && (is_inner_node() ? index < parent_index_
-                                         : state_.table.compute_deadline() >=
-                                               previous_deadline + 2 * kTick)) {
+  if (is_other_relay &&
+      (is_inner_node() ? index < parent_index_
+                       : state_.table.compute_deadline() >= previous_deadline + 2 * kTick)) {
     parent_index_ = index;
   }
   if (index == parent_index_) is_parent_awaited_ = false;

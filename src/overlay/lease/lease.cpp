@@ -8,8 +8,8 @@ namespace {
 
 // Once a quorum is caught up, other sources of alerts may delay opening by this much.
 constexpr Duration kCatchUpGracePeriod = 500ms;
-// A bare quorum may consist of hosts that were cut off too, and of hostile ones. The host waits this
-// long for more statements, or for the alerts of those that it has.
+// A bare quorum may consist of hosts that were cut off too, and of hostile ones. The host waits
+// this long for more statements, or for the alerts of those that it has.
 constexpr Duration kStatementGracePeriod = 2s;
 constexpr Duration kFetchGracePeriod = 5s;
 constexpr Duration kCatchUpPollInterval = 50ms;
@@ -117,12 +117,14 @@ void Lease::run() {
     evaluation_time_ = kNever;
     context_.is_lease_open ? update_deadline() : try_open_lease();
   }
-  schedule_run(std::min({tick_time_, evaluation_time_, context_.is_lease_open ? deadline_ : kNever}));
+  schedule_run(
+      std::min({tick_time_, evaluation_time_, context_.is_lease_open ? deadline_ : kNever}));
   for (const Component* role : roles) schedule_run(role->get_due_time());
 }
 
 void Lease::run_tick() {
-  state_.lateness = std::clamp<Duration>(get_time() - tick_time_, state_.lateness * 7 / 8, 2 * kTick);
+  state_.lateness =
+      std::clamp<Duration>(get_time() - tick_time_, state_.lateness * 7 / 8, 2 * kTick);
   tick_time_ = state_.get_next_tick_time();
   evaluation_time_ = get_time();
   is_list_awaited_ = true;
@@ -137,9 +139,9 @@ void Lease::run_tick() {
 
 void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
   // A relay may get hundreds of heartbeats per tick, which can wait while the lease is long.
-  if (context_.is_lease_open &&
-      (deadline_ < get_time() + kUrgentRemainder ||
-       (std::holds_alternative<HeartbeatList>(datagram) && std::exchange(is_list_awaited_, false)))) {
+  if (context_.is_lease_open && (deadline_ < get_time() + kUrgentRemainder ||
+                                 (std::holds_alternative<HeartbeatList>(datagram) &&
+                                  std::exchange(is_list_awaited_, false)))) {
     evaluation_time_ = get_time();
   }
   if (const auto* bundle = std::get_if<HeartbeatBundle>(&datagram)) {

@@ -10,7 +10,8 @@
 
 namespace tocsin::overlay::lease {
 
-// Decides until when the guard may serve (docs/lease.md), and runs this host's roles in the protocol.
+// Decides until when the guard may serve (docs/lease.md), and runs this host's roles in the
+// protocol.
 class Lease : public Component {
  public:
   Lease(Context& context, CatchUpMonitor& catch_up)
@@ -21,6 +22,8 @@ class Lease : public Component {
   void handle_membership_change();
   // Requires is_lease_datagram(payload). Returns false if it is malformed.
   [[nodiscard]] bool handle_datagram(std::optional<HostIndex> sender, ByteView payload);
+  // A relay that has just started knows of no earlier demand.
+  void handle_link_ready(HostIndex peer) { client_.handle_call(peer, {}); }
   // Reports catch-up progress, or a change of the links that it waits for.
   void handle_catch_up_progress();
   // Closes the lease until catch-up has been repeated with new evidence.
@@ -54,7 +57,7 @@ class Lease : public Component {
   TimePoint deadline_;  // The guard's.
   TimePoint tick_time_;
   TimePoint evaluation_time_ = kNever;
-  bool is_list_awaited_ = false;  // No HeartbeatList has arrived in this tick.
+  bool is_list_awaited_ = false;       // No HeartbeatList has arrived in this tick.
   TimePoint caught_up_time_ = kNever;  // While closed: since when a quorum is caught up.
 };
 

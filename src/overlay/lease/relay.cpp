@@ -176,7 +176,8 @@ void Relay::send_requests() {
     std::size_t count = 1;
     if (entry->cell != state_.get_cell()) {
       const bool has_spare_budget = budget > remote_count-- && !context_.is_lease_open;
-      count = take_requests(*entry, has_spare_budget ? kClosedCopyCount : std::min<std::size_t>(budget, 1));
+      count = take_requests(*entry,
+                            has_spare_budget ? kClosedCopyCount : std::min<std::size_t>(budget, 1));
       budget -= count;
     }
     if (count == 0) continue;

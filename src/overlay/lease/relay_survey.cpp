@@ -21,11 +21,11 @@ void RelaySurvey::reset_relays() {
 void RelaySurvey::run_tick() {
   const TimePoint current_time = context_.current_time;
   if (polled_count_ == 0) {
-    const bool is_due =
-        context_.is_lease_open
-            ? state_.relays.size() > kRelayCount && current_time > end_time_ + kSubstituteSurveyInterval
-            : current_time > std::max(context_.lease_close_time + 2 * kTick,
-                                      end_time_ + kClosedSurveyInterval);
+    const bool is_due = context_.is_lease_open
+                            ? state_.relays.size() > kRelayCount &&
+                                  current_time > end_time_ + kSubstituteSurveyInterval
+                            : current_time > std::max(context_.lease_close_time + 2 * kTick,
+                                                      end_time_ + kClosedSurveyInterval);
     if (state_.get_cell_hosts().size() <= kRelayCount || (!is_due && !is_outdated_)) return;
     is_outdated_ = false;
     answering_ranks_.clear();

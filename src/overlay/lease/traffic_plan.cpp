@@ -47,7 +47,9 @@ struct CellLoad {
   double max_bundle_byte_rate = kMaxBundleByteRate;
 };
 
-double to_positive(std::size_t count) { return static_cast<double>(std::max<std::size_t>(1, count)); }
+double to_positive(std::size_t count) {
+  return static_cast<double>(std::max<std::size_t>(1, count));
+}
 
 CellPlan compute_cell_plan(const CellLoad& load) {
   const double witnesses = to_positive(load.witness_count);

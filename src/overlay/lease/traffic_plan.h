@@ -33,7 +33,7 @@ inline constexpr Duration kMinRoundInterval = 25ms;
 inline constexpr int kClosedCopyCount = 2;
 
 // `witness_counts` and the result are indexed by CellIndex.
-[[nodiscard]] std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout,
-                                                         std::span<const std::size_t> witness_counts);
+[[nodiscard]] std::vector<CellPlan> compute_traffic_plan(
+    const FleetLayout& layout, std::span<const std::size_t> witness_counts);
 
 }  // namespace tocsin::overlay::lease

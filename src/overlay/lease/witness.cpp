@@ -42,7 +42,8 @@ bool Witness::admit_request(HostIndex relay) {
   const Duration interval = state_.get_request_interval(cell, state_.get_cell());
   const bool is_within_share =
       state_.get_layout().get_rank(relay) < kRelayCount
-          ? relay_limiters_[relay].try_add_cost(get_time(), interval / kClosedCopyCount, 2 * interval)
+          ? relay_limiters_[relay].try_add_cost(get_time(), interval / kClosedCopyCount,
+                                                2 * interval)
           : get_destination(cell).substitute_limiter.try_add_cost(
                 get_time(), interval * kSubstituteShareDivisor / kRelayCount, interval);
   if (!is_within_share || cell == state_.get_cell()) return is_within_share;

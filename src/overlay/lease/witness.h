@@ -10,8 +10,8 @@ namespace tocsin::overlay::lease {
 // Produces evidence while this host is on a committee: it signs statements for relays, and sends
 // heartbeats to every other cell. It does so whether or not its own gate is open.
 //
-// A bundle goes to a random host, so hostile receivers act as packet loss and cannot be targeted. It
-// also carries the heartbeats of the cell's other witnesses, which saves packet headers.
+// A bundle goes to a random host, so hostile receivers act as packet loss and cannot be targeted.
+// It also carries the heartbeats of the cell's other witnesses, which saves packet headers.
 class Witness : public Role {
  public:
   using Role::Role;

@@ -102,7 +102,7 @@ class WitnessTable {
 
   const Context& context_;
   std::vector<WitnessEntry> entries_;
-  std::vector<WitnessTag> tags_;  // Parallel to entries_.
+  std::vector<WitnessTag> tags_;                    // Parallel to entries_.
   std::array<std::uint16_t, 256> first_indexes_{};  // Into those, by the high byte of the tag.
   WitnessEntry* own_entry_ = nullptr;
   std::vector<CommitteeView> committees_;

@@ -45,9 +45,7 @@ struct MessageWriter {
     write_link_state(state, *message.mutable_link_state());
   }
 
-  void operator()(const Ping& ping) const {
-    message.set_ping_nonce(ping.nonce);
-  }
+  void operator()(const Ping& ping) const { message.set_ping_nonce(ping.nonce); }
 
   void operator()(const Pong& pong) const {
     auto& output = *message.mutable_pong();

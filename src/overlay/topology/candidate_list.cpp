@@ -16,7 +16,8 @@ std::size_t CandidateList::get_max_size() const {
 std::span<const HostIndex> CandidateList::get_prefix(std::size_t count) {
   count = std::min(count, get_max_size());
   for (; hosts_.size() < count && next_ring_ < kSiteRingCount; ++next_ring_) {
-    for (const HostIndex host : membership_->find_adjacent_in_site(self_, next_ring_)) add_candidate(host);
+    for (const HostIndex host : membership_->find_adjacent_in_site(self_, next_ring_))
+      add_candidate(host);
   }
   // Rings repeat hosts, so rejection sampling supplies the last few.
   RandomGenerator random(membership_->get_member(self_).host_id);

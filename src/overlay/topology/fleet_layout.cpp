@@ -78,11 +78,10 @@ FleetLayout::FleetLayout(const std::vector<Member>& members) : positions_(member
 
   const std::size_t witness_count = std::min(host_count, kMaxWitnessCount);
   const auto counts = apportion_witnesses(sites, host_count, witness_count);
-  committees_.assign(
-      std::min(kMaxCommitteeCount, 1 + host_count / kHostsPerStandbyCommittee),
-      {.quorum =
-           compute_quorum(witness_count, count_max_witnesses_in_third(sites, host_count, counts)),
-       .witness_counts = std::vector<std::uint8_t>(cells_.size())});
+  committees_.assign(std::min(kMaxCommitteeCount, 1 + host_count / kHostsPerStandbyCommittee),
+                     {.quorum = compute_quorum(
+                          witness_count, count_max_witnesses_in_third(sites, host_count, counts)),
+                      .witness_counts = std::vector<std::uint8_t>(cells_.size())});
   for (std::size_t index = 0; index < committees_.size(); ++index) {
     const std::uint64_t salt = mix_bits(~index);
     for (std::size_t site = 0; site < sites.size(); ++site) {

@@ -1,6 +1,7 @@
 #include "overlay/topology/topology.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tocsin::overlay {
 namespace {
@@ -34,6 +35,7 @@ void Topology::run() {
   for (const auto& peer : context_.peers) peer->interest = Interest::None;
   select_neighbours();
   select_repair_links();
+  select_counted_links();
   for (const LocalService& service : context_.services) select_cohort_links(service);
   links_.schedule_run();
   schedule_run(kRoundInterval);
@@ -69,15 +71,34 @@ void Topology::select_repair_links() {
   }
 }
 
+void Topology::select_counted_links() {
+  const Membership& membership = *context_.membership;
+  const FleetLayout& layout = membership.get_layout();
+  const auto hosts = layout.get_counted_hosts(layout.get_cell(context_.self));
+  std::size_t link_count = context_.peers.count_peers([&](const Peer& peer) {
+    return peer.interest == Interest::Flood && membership.get_member(peer.index).is_counted;
+  });
+  for (std::size_t offset = 0;
+       offset < hosts.size() && 2 * link_count < context_.settings.neighbour_count; ++offset) {
+    const HostIndex host = hosts[(context_.get_host_id(context_.self) + offset) % hosts.size()];
+    if (host != context_.self &&
+        std::exchange(context_.get_peer(host).interest, Interest::Flood) != Interest::Flood) {
+      ++link_count;
+    }
+  }
+}
+
 void Topology::select_cohort_links(const LocalService& service) {
   const std::uint64_t build_key = service.keys.build_key;
   std::size_t missing_count = context_.settings.cohort_link_count;
   for (const Interest interest : {Interest::Flood, Interest::Repair}) {
     for (const auto& peer : context_.peers) {
-      // A neighbour whose Hello has not arrived yet is assumed to match, which keeps start-up stable.
+      // A neighbour whose Hello has not arrived yet is assumed to match, which keeps start-up
+      // stable.
       const bool is_match =
           peer->is_ready() ? peer->runs_build(build_key) : interest == Interest::Flood;
-      if (missing_count == 0 || peer->interest != interest || !is_match || !is_usable(*peer)) continue;
+      if (missing_count == 0 || peer->interest != interest || !is_match || !is_usable(*peer))
+        continue;
       peer->interest = Interest::Flood;
       --missing_count;
     }

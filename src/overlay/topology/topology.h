@@ -9,6 +9,7 @@ namespace tocsin::overlay {
 // Decides which peers of its site this host needs links to, and for what (Peer::interest):
 // - neighbours, with later candidates in place of those that fail or are muted;
 // - the candidates after those, for repair;
+// - counted hosts, if most neighbours are intermittent or not installed;
 // - hosts with the same build as each local service.
 // Other sites are reached by datagrams.
 class Topology : public Component {
@@ -22,6 +23,7 @@ class Topology : public Component {
   void run() override;
   void select_neighbours();
   void select_repair_links();
+  void select_counted_links();
   void select_cohort_links(const LocalService& service);
   [[nodiscard]] bool is_usable(const Peer& peer) const;
 

@@ -73,7 +73,8 @@ void ClaimIndex::add_foreign_node(std::uint64_t hash, IndexNode node) {
 
 // A log evicts records only when it appends one.
 void ClaimIndex::update_records(LogKind log) {
-  const AlertLog& source = log == LogKind::Verified ? context_.logs.verified : context_.logs.relayed;
+  const AlertLog& source =
+      log == LogKind::Verified ? context_.logs.verified : context_.logs.relayed;
   const std::uint64_t previous_head = std::exchange(indexed_heads_[log], source.get_head());
   if (previous_head == source.get_head()) return;
   std::vector<IndexedRecord>& records = records_[log];

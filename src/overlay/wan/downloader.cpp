@@ -82,8 +82,8 @@ void Downloader::add_chunk(Download& download, const RecordChunk& chunk, Bytes d
   }
   download.next_request_time = get_time() + kChunkGapTimeout;
   if (chunk.request_id == 0) return;
-  download.round_trip =
-      std::min<Duration>(1ms * static_cast<std::uint16_t>(make_request_id() - chunk.request_id), 2s);
+  download.round_trip = std::min<Duration>(
+      1ms * static_cast<std::uint16_t>(make_request_id() - chunk.request_id), 2s);
   if (++download.received_count == download.requested_count) {
     download.next_request_time = get_time();
   }
@@ -127,8 +127,9 @@ void Downloader::route_alert(HostIndex sender, RecordChunk offer, Bytes encoded_
   record.encoded_alert = std::move(encoded_alert);
   const AlertSource source =
       partners_.find_partner(sender) != nullptr ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
-  const Result<bool> is_accepted =
-      router_.has_queued_record(record) ? true : router_.route_record(source, offer.get_log(), record);
+  const Result<bool> is_accepted = router_.has_queued_record(record)
+                                       ? true
+                                       : router_.route_record(source, offer.get_log(), record);
   if (!is_accepted) {
     ++context_.counters.malformed_message_count;
     context_.penalise_host(context_.get_host_id(sender));

@@ -69,10 +69,10 @@ void Spreader::assign_weights(Spread& spread) {
     return;
   }
   // The hosts of a rare build send the whole site's copies.
-  double weight = std::min(
-      static_cast<double>(1 + context_.peers.count_peers(std::mem_fn(&Peer::is_ready))) /
-          static_cast<double>(1 + context_.peers.count_peers(runs_build)),
-      kMaxRareBuildWeight);
+  double weight =
+      std::min(static_cast<double>(1 + context_.peers.count_peers(std::mem_fn(&Peer::is_ready))) /
+                   static_cast<double>(1 + context_.peers.count_peers(runs_build)),
+               kMaxRareBuildWeight);
   if (!verified_budget_.try_take_tokens(get_time())) weight *= kCatchUpWeight;
   if (!context_.is_lease_open) weight *= kCatchUpWeight;
   spread.matching_weight = spread.other_weight = weight;

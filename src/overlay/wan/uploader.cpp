@@ -136,7 +136,8 @@ bool Uploader::admit_large_upload(HostIndex requester, std::size_t alert_bytes) 
   }
   return (is_witness() || context_.membership->is_same_site(context_.self, requester)) &&
          large_upload_budget_.try_add_cost(
-             context_.current_time, std::min<Duration>(budget.byte_interval * alert_bytes, 1min), {});
+             context_.current_time, std::min<Duration>(budget.byte_interval * alert_bytes, 1min),
+             {});
 }
 
 }  // namespace tocsin::overlay::wan
