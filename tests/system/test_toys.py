@@ -94,7 +94,7 @@ def test_only_the_marker_address_is_recorded_as_control(name, tmp_path):
         assert marker_log.read_text() == expected_log
 
 
-@for_each_toy
+@pytest.mark.parametrize("toy", [*BASE_BUILDS, *FREIGHT_MODELS], ids=lambda toy: toy.name)
 def test_no_variant_harms_the_patched_build(toy):
     with BareService(toy, patched=True) as service:
         for session in toy.generate_variants(seed=2, count=VARIANT_COUNT):
@@ -102,14 +102,19 @@ def test_no_variant_harms_the_patched_build(toy):
             assert service.is_unharmed(), session.description
 
 
-@for_each_toy
-@pytest.mark.parametrize("patched", [False, True])
+@pytest.mark.parametrize(
+    "toy, patched",
+    [(toy, False) for toy in [*TOYS.values(), *FREIGHT_MODELS]]
+    + [(toy, True) for toy in [*BASE_BUILDS, *FREIGHT_MODELS]],
+    ids=lambda value: getattr(value, "name", None),
+)
 def test_benign_sessions_and_near_misses_get_the_expected_replies(toy, patched):
     sessions = [*toy.build_near_miss_sessions(Random(3)), *toy.generate_benign_sessions(3, 200)]
     sessions.append(Session(tuple(toy.build_large_exchanges(Random(3))), "large request"))
     with BareService(toy, patched) as service:
         for session in sessions:
-            assert client.count_failed_requests(toy, service.port, session) == 0, session.description
+            failed_count = client.count_failed_requests(toy, service.port, session)
+            assert failed_count == 0, session.description
         assert service.is_unharmed()
 
 
