@@ -137,3 +137,21 @@ def test_machine_that_restarts_mid_run_is_merged(start_drill, tmp_path):
     assert report["clock_error_ms"] > 0
     incomplete = run_tocsin("drill", "merge", *records[1:], check=False)
     assert incomplete.returncode == 1 and "3 of machine_count=4 finished" in incomplete.stdout
+
+
+def test_marker_of_an_exported_toy_infects_hosts_without_flooding():
+    options = "--toy customs --hosts 12 --no-flood --doubling-time 200ms --timeout 1s --json"
+    report = json.loads(run_tocsin("drill", *options.split(), check=False).stdout)
+    assert report["toy"] == "customs"
+    assert report["infected_count"] > 1
+    assert report["benign_sent_count"] > 0
+
+
+@pytest.mark.parametrize(
+    "options, message",
+    [("--toy missing", "choice: 'missing'"), ("--toy scans --second-bug 1s", "bug_count=1")],
+)
+def test_refuses_a_toy_or_bug_that_does_not_exist(options, message):
+    result = run_tocsin("drill", *options.split(), check=False)
+    assert result.returncode == 2
+    assert message in result.stderr
