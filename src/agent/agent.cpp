@@ -117,10 +117,14 @@ GuardClient::Handlers Agent::make_guard_handlers() {
     nlohmann::json fields = describe_block(block);
     fields["service"] = name;
     fields["first_seen_unix_ms"] = get_catalog(name).record_first_seen_time(block.bug_id);
-    events_.write_event("input_blocked", std::move(fields));
+    events_.write_event(block.is_forwarded ? "input_observed" : "input_blocked", std::move(fields));
   };
   handlers.load_filter = [this](const std::string& name, const BugId& filter_id) {
     return get_catalog(name).load_guard_filter(filter_id);
+  };
+  handlers.start_screener = [this](const std::string& name) -> Result<FileDescriptor> {
+    if (auto* service = find_service(name)) return service->start_screener();
+    return make_error("service={} is not configured", name);
   };
   handlers.on_guard_lost = [this](const Error& reason) {
     spdlog::error("the guard was lost: {}", reason.message);

@@ -9,7 +9,6 @@
 #include "config/local_fleet.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "platform/clock.h"
-#include "platform/system_load.h"
 
 namespace tocsin {
 namespace {
@@ -17,7 +16,7 @@ namespace {
 constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
 constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 constexpr Duration kReverificationRetryDelay = std::chrono::seconds(1);
-// A session that starts this soon after a filter is sent may have preceded it in the guard.
+// Input that is forwarded this soon after a filter is sent may have preceded it in the guard.
 constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
 
 void post_inconclusive_result(asio::io_context& io_context,
@@ -35,18 +34,6 @@ BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySetting
   Bytes input(build_id.as_bytes());
   for (const std::string& program : programs) input += program + '\0';
   return {compute_sha256(input).bytes};
-}
-
-// Just after a filter arrives, the alert is still flooding and the first benign requests are being
-// screened. Without a free core, blocking further exploits would delay both.
-std::chrono::milliseconds compute_exploit_backoff(Duration screening_duration,
-                                                  TimePoint filter_time) {
-  constexpr int kBackoffFactor = 16;
-  constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
-  constexpr Duration kBackoffPeriod = std::chrono::seconds(5);
-  if (get_current_time() > filter_time + kBackoffPeriod || !is_cpu_saturated()) return {};
-  return std::chrono::ceil<std::chrono::milliseconds>(
-      std::min(kBackoffFactor * screening_duration, kMaxBackoff));
 }
 
 }  // namespace
@@ -80,6 +67,7 @@ ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& ca
       catalog_(catalog),
       config_(std::move(config)),
       on_build_changed_(std::move(on_build_changed)),
+      screening_(context, catalog, config_.name),
       reverification_timer_(context.io_context) {
   record_config();
   set_gate_override({});  // A detached guard may still have one from the previous agent.
@@ -156,7 +144,7 @@ void ProtectedService::serve_build(const RunningService& service) {
       handle_stopped("cannot load the saved filters: " + result.error().message);
       return defer_build(service, kLoadRetryDelay);
     }
-    bypass_description_.clear();
+    screening_.set_bypass_description({});
     start_pool();
     on_build_changed_();
   }
@@ -307,11 +295,12 @@ void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSe
   const bool was_enforced = record != catalog_.get_records().end() && record->second.is_enforced &&
                             !catalog_.is_disabled(bug_id) &&
                             config_.guard.mode != GuardMode::Observe &&
-                            session.start_time > last_filter_time_ + kEnforcementMargin;
-  if (!was_enforced || !bypass_description_.empty()) return;
-  bypass_description_ =
-      fmt::format("input from client={} reached {}", to_string(session.client), bug.site);
-  spdlog::warn("service={} now screens all input: {}", config_.name, bypass_description_);
+                            session.last_input_time > last_filter_time_ + kEnforcementMargin;
+  if (!was_enforced || !screening_.get_bypass_description().empty()) return;
+  screening_.set_bypass_description(
+      fmt::format("input from client={} reached {}", to_string(session.client), bug.site));
+  spdlog::warn("service={} now screens all input: {}", config_.name,
+               screening_.get_bypass_description());
   context_.events.write_event("filter_bypassed", {{"service", config_.name},
                                                   {"filter_id", bug_id.to_hex()},
                                                   {"client", to_string(session.client)}});
@@ -375,21 +364,25 @@ void ProtectedService::reverify_next_alert() {
                });
 }
 
+Result<FileDescriptor> ProtectedService::start_screener() {
+  if (!last_start_) return make_error("service={} has not started", config_.name);
+  return screening_.start_screener(last_start_->replica_spec);
+}
+
 void ProtectedService::screen_session(ObservedSession session,
                                       GuardClient::VerdictSender send_verdict) {
   if (!detector_) return send_verdict({ScreeningOutcome::Inconclusive});
-  detector_->screen_session(
-      std::move(session), [this, send_verdict = std::move(send_verdict)](SessionResult result) {
-        if (result.check.verdict == Verdict::Inconclusive)
-          return send_verdict({ScreeningOutcome::Inconclusive});
-        if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});
-        if (result.check.verdict == Verdict::Refuted) return send_verdict({ScreeningOutcome::Pass});
-        const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.site);
-        const bool is_disabled = catalog_.find_disablement(bug_id) != nullptr;
-        // The replay stops at a violation, so it has not judged the input after a disabled bug's.
-        send_verdict({is_disabled ? ScreeningOutcome::EndedEarly : ScreeningOutcome::Block, bug_id,
-                      compute_exploit_backoff(result.duration, last_filter_time_)});
-      });
+  detector_->screen_session(std::move(session), [this, send_verdict = std::move(send_verdict)](
+                                                    SessionResult result) {
+    if (result.check.verdict == Verdict::Inconclusive)
+      return send_verdict({ScreeningOutcome::Inconclusive});
+    if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});
+    if (result.check.verdict == Verdict::Refuted) return send_verdict({ScreeningOutcome::Pass});
+    const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.site);
+    const bool is_disabled = catalog_.find_disablement(bug_id) != nullptr;
+    // The replay stops at a violation, so it has not judged the input after a disabled bug's.
+    send_verdict({is_disabled ? ScreeningOutcome::EndedEarly : ScreeningOutcome::Block, bug_id});
+  });
 }
 
 void ProtectedService::set_gate_override(TimePoint deadline) {

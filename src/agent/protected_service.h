@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "agent/filter_catalog.h"
+#include "agent/service_screening.h"
 #include "config/config.h"
 #include "detector/detector.h"
 #include "supervisor/service_monitor.h"
@@ -42,6 +43,7 @@ class ProtectedService {
   // Like check_alert, for an alert that did not come from a peer: a proof also floods it.
   void submit_alert(const Alert& alert, ClaimMatching matching, VerdictHandler handler);
 
+  [[nodiscard]] Result<FileDescriptor> start_screener();
   void screen_session(ObservedSession session, GuardClient::VerdictSender send_verdict);
   void submit_shadow_sample(ObservedSession session);
   void set_gate_override(TimePoint deadline);
@@ -61,8 +63,7 @@ class ProtectedService {
   [[nodiscard]] const std::optional<RunningService>& get_last_start() const { return last_start_; }
   // Empty while the service is running.
   [[nodiscard]] const std::string& get_stop_reason() const { return stop_reason_; }
-  // Not empty once a variant has passed the guard on this build. Then all input is screened.
-  [[nodiscard]] const std::string& get_bypass_description() const { return bypass_description_; }
+  [[nodiscard]] const ServiceScreening& get_screening() const { return screening_; }
   [[nodiscard]] std::uint64_t get_check_count(Verdict verdict) const {
     return check_counts_.at(static_cast<std::size_t>(verdict));
   }
@@ -119,7 +120,7 @@ class ProtectedService {
   std::list<PendingCheck> pending_checks_;
   TimePoint gate_override_;
   TimePoint last_filter_time_;  // When a filter was last sent to the guard.
-  std::string bypass_description_;
+  ServiceScreening screening_;
   AlertId last_reverified_id_;
   asio::steady_timer reverification_timer_;
   std::shared_ptr<DeferredStart> deferred_start_;  // Resetting it cancels its timer.

@@ -39,6 +39,8 @@ Json describe_guard(const GuardServiceStatus& guard) {
   Json description{{"open_session_count", guard.open_session_count},
                    {"waiting_session_count", guard.waiting_session_count},
                    {"screening_session_count", guard.screening_session_count},
+                   {"screener_count", guard.screener_count},
+                   {"divergent_share", guard.divergent_share},
                    {"session_log_bytes", guard.session_log_bytes}};
   for (const auto& [name, member] : kGuardCounterFields)
     description[std::string(name)] = guard.counters.*member;
@@ -168,6 +170,8 @@ Json describe_host(const Agent& agent,
   Json services = Json::array();
   for (const auto& [name, service] : agent.get_services()) {
     services.push_back(describe_service(*service, guard_by_name[name]));
+    for (std::string& warning : service->get_screening().list_warnings(guard_by_name[name]))
+      status["warnings"].push_back(std::move(warning));
     if (const std::string error = services.back().at("listener_error"); !error.empty())
       status["warnings"].push_back(fmt::format("service={} serves no client: {}", name, error));
   }
@@ -205,7 +209,7 @@ std::vector<std::string> list_service_warnings(const ProtectedService& service) 
   add_warning("is not running", service.get_stop_reason());
   add_warning("CANNOT BE VERIFIED, so no alert protects it", pool.error);
   add_warning("screens all input because a variant passed its filter",
-              service.get_bypass_description());
+              service.get_screening().get_bypass_description());
   add_warning("cannot be traced and uses exact-match filters", pool.tracing_error);
   return warnings;
 }

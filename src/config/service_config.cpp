@@ -74,6 +74,7 @@ void read_guard_settings(TableReader& reader, GuardServiceSettings& settings) {
   });
   reader.read_parsed("mode", settings.mode, parse_guard_mode);
   reader.read_parsed("gate_policy", settings.gate_policy, parse_gate_policy);
+  reader.read_parsed("skip_screening", settings.skip_screening, parse_screening_skip);
   reader.read_parsed("client_address", settings.client_address, parse_client_address_mode);
   reader.read_parsed_list("exempt_networks", settings.exempt_networks, parse_ip_network);
   reader.read_parsed_list("allow", settings.allow, parse_ip_network);

@@ -186,6 +186,7 @@ Filter derive_filter(const Trace& trace, const Session& session, ViolationType t
   if (trace.corrupting_write) {
     filter.write_location = describe_location(trace, trace.corrupting_write->caller);
   }
+  filter.depends_on_end_of_input = trace.violation && depends_on_end_of_input(trace);
   filter.can_block = !trace.nondeterministic_condition_count && !depends_on_end_of_input(trace);
   if (filter.specific && trace.violation && trace.violation->type == type) {
     SpecificFilterBuilder builder(trace.expressions, session);

@@ -107,6 +107,7 @@ Bytes encode_filter(const Filter& filter) {
   message.set_site(make_printable(filter.site));
   message.set_write_location(make_printable(filter.write_location));
   message.set_execution_filter(encode_execution_filter(filter.execution));
+  message.set_depends_on_end_of_input(filter.depends_on_end_of_input);
   if (const auto& specific = filter.specific) {
     message.mutable_message_lengths()->Assign(specific->message_lengths.begin(),
                                               specific->message_lengths.end());
@@ -132,6 +133,7 @@ Result<Filter> decode_filter(ByteView encoding) {
   }
   Filter filter{static_cast<ViolationType>(message.violation_type()), message.site(),
                 message.write_location()};
+  filter.depends_on_end_of_input = message.depends_on_end_of_input();
   for (const std::string& location : {filter.site, filter.write_location}) {
     if (location != make_printable(location)) {
       return make_error("filter location=\"{}\" is not at most {} bytes of printable ASCII",

@@ -26,6 +26,8 @@ struct Filter {
   // `specific` only describes the alert, and a match is screened.
   bool can_block = true;
   ExecutionFilter execution;
+  // The violation follows the end of the stream, so screening ends the stream after each frame.
+  bool depends_on_end_of_input = false;
 };
 
 // The fallback for a binary that cannot be traced: blocks exactly `session`.

@@ -5,5 +5,6 @@ file(GLOB llhttp_sources ${LLHTTP_SOURCE_DIRECTORY}/*.c)
 add_library(llhttp STATIC ${llhttp_sources})
 target_include_directories(llhttp SYSTEM PUBLIC ${LLHTTP_INCLUDE_DIRECTORY})
 
-tocsin_add_library(guard DEPENDS tocsin_binding tocsin_platform tocsin_tls tocsin_filter llhttp)
+tocsin_add_library(guard
+  DEPENDS tocsin_binding tocsin_screening_protocol tocsin_platform tocsin_tls tocsin_filter llhttp)
 tocsin_add_executable(tocsin-guard SOURCES main.cpp DEPENDS tocsin_guard)

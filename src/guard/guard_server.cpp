@@ -23,7 +23,7 @@ Result<> set_backend(ServiceContext& service, const Endpoint& endpoint, FileDesc
   }
   if (std::exchange(service.backend, backend) != backend) ++service.backend_generation;
   service.wake_waiting_sessions();
-  service.screening.schedule_dispatch();
+  service.screening.resume_screening();
   return {};
 }
 
@@ -38,7 +38,9 @@ void set_gate_deadline(ServiceContext& service, TimePoint Gate::*member, TimePoi
 Result<> install_filter(ServiceContext& service, const guard_wire::FilterEntry& entry) {
   TOCSIN_ASSIGN_OR_RETURN(filter_id, FilterId::from_bytes(entry.id()));
   TOCSIN_ASSIGN_OR_RETURN(filter, decode_filter(entry.encoding()));
+  const std::size_t previous_count = service.filters.size();
   service.filters.add_filter(filter_id, std::move(filter));
+  if (service.filters.size() != previous_count) service.screening.handle_filter_change();
   return {};
 }
 
@@ -50,10 +52,17 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
     case Command::kRemoveFilter:
       return FilterId::from_bytes(command.remove_filter()).map([&](const FilterId& filter_id) {
         service.filters.remove_filter(filter_id);
+        service.screening.handle_filter_change();
       });
     case Command::kDiscardVerdicts:
-      ++service.screening_generation;
+      service.screening.restart_screeners();
       return {};
+    case Command::kScreeningPolicy: {
+      const guard_wire::ScreeningPolicy& policy = command.screening_policy();
+      service.screening.set_policy(
+          {policy.is_covered(), policy.is_checked(), policy.has_live_hit()});
+      return {};
+    }
     case Command::kOverrideDeadline:
       set_gate_deadline(service, &Gate::override_deadline,
                         TimePoint(Duration(command.override_deadline())));
@@ -103,8 +112,7 @@ void GuardServer::accept_agent() {
 void GuardServer::handle_agent_close() {
   if (!agent_listener_.is_open()) return loop_.stop();
   agent_listener_.set_enabled(true);
-  services_.visit_services(
-      [](ServiceContext& service) { service.screening.abandon_outstanding_requests(); });
+  services_.visit_services([](ServiceContext& service) { service.screening.restart_screeners(); });
 }
 
 void GuardServer::handle_command(const Command& command) {
@@ -115,6 +123,7 @@ void GuardServer::handle_command(const Command& command) {
     services_.visit_services([](ServiceContext& service) {
       service.gate = {};
       service.filters.remove_all_filters();
+      service.screening.handle_filter_change();
     });
   }
   guard_wire::Report report;
@@ -139,12 +148,16 @@ Result<> GuardServer::execute_command(const Command& command, Response& response
     });
     return {};
   }
-  FileDescriptor flag_file =
-      command.carries_build_flag() ? agent_.take_descriptor() : FileDescriptor();
+  FileDescriptor descriptor =
+      command.carries_descriptor() ? agent_.take_descriptor() : FileDescriptor();
   ServiceContext* service = services_.find_service(command.service());
   if (service == nullptr) return make_error("service \"{}\" is not configured", command.service());
   if (command.has_backend())
-    return set_backend(*service, decode_message(command.backend()), std::move(flag_file));
+    return set_backend(*service, decode_message(command.backend()), std::move(descriptor));
+  if (command.has_screener()) {
+    service->screening.attach_screener(command.screener(), std::move(descriptor));
+    return {};
+  }
   return execute_service_command(*service, command, response);
 }
 

@@ -18,6 +18,7 @@ constexpr std::array<std::string_view, 5> kFramingNames = {"stream", "line", "le
                                                            "http", "datagram"};
 constexpr std::array<std::string_view, 2> kModeNames = {"enforce", "observe"};
 constexpr std::array<std::string_view, 2> kPolicyNames = {"hold", "screen"};
+constexpr std::array<std::string_view, 3> kSkipNames = {"never", "overload", "clean-clients"};
 constexpr std::array<std::string_view, 4> kClientAddressNames = {"none", "proxy-v1", "proxy-v2",
                                                                  "transparent"};
 
@@ -128,6 +129,10 @@ Result<GatePolicy> parse_gate_policy(std::string_view name) {
   return parse_name<GatePolicy>(name, kPolicyNames);
 }
 
+Result<ScreeningSkip> parse_screening_skip(std::string_view name) {
+  return parse_name<ScreeningSkip>(name, kSkipNames);
+}
+
 Result<ClientAddressMode> parse_client_address_mode(std::string_view name) {
   return parse_name<ClientAddressMode>(name, kClientAddressNames);
 }
@@ -140,6 +145,10 @@ std::string_view to_string(GuardMode mode) { return kModeNames.at(static_cast<st
 
 std::string_view to_string(GatePolicy policy) {
   return kPolicyNames.at(static_cast<std::size_t>(policy));
+}
+
+std::string_view to_string(ScreeningSkip skip) {
+  return kSkipNames.at(static_cast<std::size_t>(skip));
 }
 
 std::string_view to_string(ClientAddressMode mode) {

@@ -29,6 +29,12 @@ enum class GuardMode : std::uint8_t { Enforce, Observe };
 // What happens to client input without a valid lease: it waits, or is screened first.
 enum class GatePolicy : std::uint8_t { Hold, Screen };
 
+// When input may skip screening, if execution filters cover every proven bug. CleanClients serves
+// known addresses at full speed. It is off by default because the first variant from such an
+// address restarts the service; turn it on where CPU time matters more
+// (journal/native-screening.md).
+enum class ScreeningSkip : std::uint8_t { Never, Overload, CleanClients };
+
 // How the service learns the client's address. The PROXY protocol is for TCP only.
 enum class ClientAddressMode : std::uint8_t { None, ProxyV1, ProxyV2, Transparent };
 
@@ -67,6 +73,7 @@ struct GuardServiceSettings {
 
   GuardMode mode = GuardMode::Enforce;
   GatePolicy gate_policy = GatePolicy::Hold;
+  ScreeningSkip skip_screening = ScreeningSkip::Overload;
   ClientAddressMode client_address = ClientAddressMode::None;
   std::vector<IpNetwork> exempt_networks;  // Served without a lease; filters still apply.
   std::vector<IpNetwork> allow;            // Clients that may connect; empty allows all.
@@ -108,12 +115,15 @@ Result<> validate_guard_settings(const GuardServiceSettings& settings);
 Result<Framing> parse_framing(std::string_view name);  // stream line length-prefixed http datagram
 Result<GuardMode> parse_guard_mode(std::string_view name);    // enforce observe
 Result<GatePolicy> parse_gate_policy(std::string_view name);  // hold screen
+// never overload clean-clients
+Result<ScreeningSkip> parse_screening_skip(std::string_view name);
 // none proxy-v1 proxy-v2 transparent
 Result<ClientAddressMode> parse_client_address_mode(std::string_view name);
 
 std::string_view to_string(Framing framing);
 std::string_view to_string(GuardMode mode);
 std::string_view to_string(GatePolicy policy);
+std::string_view to_string(ScreeningSkip skip);
 std::string_view to_string(ClientAddressMode mode);
 
 }  // namespace tocsin

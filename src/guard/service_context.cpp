@@ -17,7 +17,11 @@ ServiceContext::ServiceContext(const GuardResources& shared_resources,
                                GuardServiceSettings initial_settings)
     : InspectionContext{std::move(initial_settings)},
       resources(shared_resources),
-      screening(resources.loop, resources.agent, *this),
+      screening(resources.loop, resources.agent, *this,
+                {[this](const BugId& bug_id, const SocketAddress& client, ByteView input) {
+                   report_block(bug_id, client, input, true);
+                 },
+                 [this] { return resources.get_session_limit(*this); }}),
       shadow_generator_(generate_random_uint64()),
       shadow_limiter_(kMaxShadowBytesPerSecond) {}
 
@@ -70,15 +74,16 @@ void ServiceContext::send_shadow_sample(const LoggedSession& session) {
 }
 
 GuardServiceStatus ServiceContext::get_status() const {
-  return {.name = settings.name,
-          .gate = gate.get_state(settings.gate_policy, get_current_time()),
-          .has_backend = backend.has_value(),
-          .listen_error = listen_error,
-          .open_session_count = open_session_count,
-          .waiting_session_count = waiting_sessions.size(),
-          .screening_session_count = screening.get_session_count(),
-          .session_log_bytes = log.get_allocated_bytes(),
-          .counters = counters};
+  GuardServiceStatus status{.name = settings.name,
+                            .gate = gate.get_state(settings.gate_policy, get_current_time()),
+                            .has_backend = backend.has_value(),
+                            .listen_error = listen_error,
+                            .open_session_count = open_session_count,
+                            .waiting_session_count = waiting_sessions.size(),
+                            .session_log_bytes = log.get_allocated_bytes(),
+                            .counters = counters};
+  screening.fill_status(status);
+  return status;
 }
 
 }  // namespace tocsin

@@ -8,8 +8,9 @@
 #include "guard/control/agent_channel.h"
 #include "guard/inspection/block_statistics.h"
 #include "guard/inspection/session_inspector.h"
-#include "guard/screening/screening_dispatcher.h"
+#include "guard/screening/screening_pipeline.h"
 #include "platform/linux/io/event_loop.h"
+#include "platform/linux/network/socket_diagnostics.h"
 #include "platform/linux/network/splice_pipe.h"
 
 namespace tocsin {
@@ -49,7 +50,8 @@ class ServiceContext : public InspectionContext {
   [[nodiscard]] GuardServiceStatus get_status() const;
 
   const GuardResources& resources;
-  ScreeningDispatcher screening;
+  ScreeningPipeline screening;
+  FileDescriptor diagnostics_socket = open_diagnostics_socket();
   BlockStatistics blocks;
   std::map<std::uint64_t, EventLoop::Timer*> waiting_sessions;
   tls::Context tls_context;  // Null without settings.tls.

@@ -1,5 +1,5 @@
 #include "guard/inspection/block_statistics.h"
-#include "guard/screening/screening_dispatcher.h"
+#include "guard/screening/screening_pipeline.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {
@@ -44,7 +44,7 @@ TEST_F(EnforcementTest, stops_the_last_segment_of_a_trigger_that_began_before_th
   EXPECT_EQ(service.receive_bytes(6), "..TRIG");
   add_exact_filter({"TRIGGER"});
   client.send_bytes("GER");
-  EXPECT_EQ(service.receive_until_end(), "");
+  EXPECT_EQ(service.receive_until_end(), "<reset>");
 }
 
 TEST_F(EnforcementTest, stops_a_trigger_that_begins_in_the_last_of_many_segments_before_a_reply) {
@@ -100,10 +100,10 @@ TEST_F(EnforcementTest, screens_pipelined_frames_as_one_batch) {
   start_manual_screening();
   auto [client, service] = open_connection();
   client.send_bytes("a\nb\nc\n");
-  const ScreeningCall call = take_screening_call();
-  EXPECT_EQ(call.session.messages, (Session{"a\n", "b\n", "c\n"}));
+  const ReplicaRun call = take_shared_run();
+  EXPECT_EQ(call.messages, Session{"a\nb\nc\n"});
   EXPECT_FALSE(service.has_input());
-  call.send_verdict({ScreeningOutcome::Pass});
+  call.send_result(make_run_result(screening_wire::CLEAN));
   EXPECT_EQ(service.receive_bytes(6), "a\nb\nc\n");
   EXPECT_EQ(get_status().counters.screening_count, 1U);
   EXPECT_EQ(get_status().counters.screened_frame_count, 3U);
@@ -113,24 +113,25 @@ TEST_F(EnforcementTest, does_not_apply_a_verdict_to_input_that_arrived_after_the
   start_manual_screening();
   auto [client, service] = open_connection();
   client.send_bytes("a\n");
-  const ScreeningCall call = take_screening_call();
+  const ReplicaRun call = take_shared_run();
   client.send_bytes("b\n");
-  call.send_verdict({ScreeningOutcome::Pass});
-  EXPECT_EQ(take_screening_call().session.messages, (Session{"a\n", "b\n"}));
+  call.send_result(make_run_result(screening_wire::CLEAN));
+  EXPECT_EQ(take_shared_run().messages, (Session{"a\n", "b\n"}));
   EXPECT_EQ(service.receive_bytes(2), "a\n");
   EXPECT_FALSE(service.has_input());
 }
 
-TEST_F(EnforcementTest, judges_a_passed_frame_by_a_filter_that_arrives_while_the_gate_holds_it) {
+TEST_F(EnforcementTest,
+       classifies_a_passed_frame_by_a_filter_that_arrives_while_the_gate_holds_it) {
   is_screening_automatic_ = false;
   start_guard();
   add_exact_filter({"other\n"});
   auto [client, service] = open_connection();
   client.send_bytes("TRIGGER\n");
   client.end_output();
-  const ScreeningCall call = take_screening_call();
+  const ReplicaRun call = take_shared_run();
   close_gate();
-  call.send_verdict({ScreeningOutcome::Pass});
+  call.send_result(make_run_result(screening_wire::CLEAN));
   add_exact_filter({"TRIGGER\n"});
   open_gate();
   EXPECT_EQ(service.receive_until_end(), "");
@@ -141,12 +142,12 @@ TEST_F(EnforcementTest, screens_a_frame_again_that_passed_on_the_previous_build)
   auto [client, service] = open_connection();
   client.send_bytes("TRIGGER\n");
   client.end_output();
-  const ScreeningCall call = take_screening_call();
+  const ReplicaRun call = take_shared_run();
   guard_->set_backend(settings_.name, std::nullopt);
   get_status();
   service.close();
   run_until([&] { return get_status().counters.connect_failure_count == 1; });
-  call.send_verdict({ScreeningOutcome::Pass});
+  call.send_result(make_run_result(screening_wire::CLEAN));
 
   is_screening_automatic_ = true;
   guard_->discard_verdicts(settings_.name);
@@ -158,130 +159,51 @@ TEST_F(EnforcementTest, forwards_a_frame_whose_proof_arrives_after_a_change_to_o
   start_manual_screening();
   auto [client, service] = open_connection();
   client.send_bytes("a\n");
-  const ScreeningCall call = take_screening_call();
+  const ReplicaRun call = take_shared_run();
   settings_.mode = GuardMode::Observe;
   require_value(configure_guard({settings_}));
-  call.send_verdict({ScreeningOutcome::Block, kTestBugId});
+  call.send_result(make_run_result(screening_wire::HIT));
   EXPECT_EQ(service.receive_bytes(2), "a\n");
-}
-
-TEST_F(EnforcementTest, keeps_the_delay_after_an_inconclusive_screening_despite_other_traffic) {
-  start_manual_screening();
-  auto [client, service] = open_connection();
-  client.send_bytes("a\n");
-  const ScreeningCall call = take_screening_call();
-  const TimePoint verdict_time = get_current_time();
-  call.send_verdict({ScreeningOutcome::Inconclusive});
-  get_status();
-  service.send_bytes("output");
-  take_screening_call();
-  EXPECT_GE(to_milliseconds(get_current_time() - verdict_time), 100);
 }
 
 TEST_F(EnforcementTest, returns_to_large_batches_after_a_series_of_halvings) {
   start_manual_screening();
+  is_screening_automatic_ = true;
+  replica_model_ = [](const ReplicaRun& run) {
+    return make_run_result(run.history_bytes == 0 ? screening_wire::CRASH : screening_wire::CLEAN);
+  };
   TestConnection connection = open_connection();
   connection.client.send_bytes(Bytes(1000, '\n'));
-  for (std::size_t count = kMaxScreeningBatchFrameCount; count > 1; count /= 2) {
-    take_screening_call().send_verdict({ScreeningOutcome::EndedEarly});
-  }
-  is_screening_automatic_ = true;
   EXPECT_EQ(connection.service.receive_bytes(1000), Bytes(1000, '\n'));
   EXPECT_LE(get_status().counters.screening_count, 24U);
 }
 
-TEST_F(EnforcementTest, serves_input_after_many_inconclusive_screenings) {
+TEST_F(EnforcementTest, serves_input_after_inconclusive_classifications_with_delays_between_them) {
   start_manual_screening();
-  auto [client, service] = open_connection();
-  client.send_bytes("a\n");
-  for (int attempt = 0; attempt < 4; ++attempt) {
-    take_screening_call();  // Discarding the call reports Inconclusive.
-  }
-  const ScreeningCall call = take_screening_call();
-  EXPECT_FALSE(service.has_input());
-  call.send_verdict({ScreeningOutcome::Pass});
-  EXPECT_EQ(service.receive_bytes(2), "a\n");
+  is_screening_automatic_ = true;
+  replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::CRASH); };
+  std::vector<TimePoint> call_times;
+  classifier_ = [&](const ObservedSession&) {
+    call_times.push_back(get_current_time());
+    return call_times.size() < 4 ? ScreeningVerdict() : ScreeningVerdict{ScreeningOutcome::Pass};
+  };
+  TestConnection connection = open_connection();
+  connection.exchange_messages();
+  ASSERT_EQ(call_times.size(), 4);
+  EXPECT_GE(to_milliseconds(call_times[1] - call_times[0]), 100);
 }
 
-TEST_F(EnforcementTest, never_forwards_input_whose_screening_is_inconclusive) {
+TEST_F(EnforcementTest, never_forwards_a_crashing_input_whose_classification_is_inconclusive) {
   settings_.hold_timeout = std::chrono::seconds(1);
   start_manual_screening();
+  is_screening_automatic_ = true;
+  replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::CRASH); };
+  classifier_ = [](const ObservedSession&) { return ScreeningVerdict(); };
   auto [client, service] = open_connection();
   client.send_bytes("a\n");
-  run_until([&] {
-    screening_calls_.clear();
-    return get_status().counters.hold_timeout_count == 1;
-  });
   EXPECT_EQ(service.receive_until_end(), "<reset>");
+  EXPECT_EQ(get_status().counters.hold_timeout_count, 1U);
   EXPECT_EQ(get_status().counters.blocked_count, 0U);
-}
-
-TEST_F(EnforcementTest, screens_a_request_at_once_during_a_flood_of_exploits_from_its_address) {
-  start_manual_screening();
-  std::vector<TestConnection> connections;
-  const auto send_request = [&](ByteView request) {
-    connections.push_back(open_connection());
-    connections.back().client.send_bytes(request);
-  };
-  send_request("a long TRIGGER\n");
-  take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId});
-  run_until([&] { return get_status().counters.blocked_count == 1; });
-  for (int index = 0; index < 10; ++index) send_request("a long TRIGGER\n");
-  run_until([&] { return get_status().screening_session_count == 10; });
-  send_request("a\n");
-  run_until([&] { return screening_calls_.size() == 2; });
-  EXPECT_EQ(screening_calls_.back().session.messages, Session{"a\n"});
-}
-
-TEST_F(EnforcementTest, screens_only_other_requests_during_the_backoff_after_an_exploit) {
-  start_manual_screening();
-  std::array connections{open_connection(), open_connection(), open_connection()};
-  connections[0].client.send_bytes("a long TRIGGER\n");
-  take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId, std::chrono::hours(1)});
-  run_until([&] { return get_status().counters.blocked_count == 1; });
-  connections[1].client.send_bytes("a long TRIGGER\n");
-  run_until([&] { return get_status().screening_session_count == 1; });
-  connections[2].client.send_bytes("a\n");
-  EXPECT_EQ(take_screening_call().session.messages, Session{"a\n"});
-}
-
-TEST_F(EnforcementTest, proof_about_a_batch_does_not_delay_frames_like_its_first) {
-  start_manual_screening();
-  TestConnection connection = open_connection();
-  connection.client.send_bytes("a\na long TRIGGER\n");
-  take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId, std::chrono::hours(1)});
-  EXPECT_EQ(take_screening_call().session.messages, Session{"a\n"});
-}
-
-TEST_F(EnforcementTest, screens_again_without_a_history_that_ends_the_replay_early) {
-  start_manual_screening();
-  auto [client, service] = open_connection();
-  client.send_bytes("a\nb\n");
-  const std::vector<std::pair<Session, ScreeningOutcome>> expected_calls = {
-      {{"a\n", "b\n"}, ScreeningOutcome::EndedEarly},
-      {{"a\n"}, ScreeningOutcome::Pass},
-      {{"a\n", "b\n"}, ScreeningOutcome::EndedEarly},
-      {{"b\n"}, ScreeningOutcome::Block}};
-  for (const auto& [expected_messages, outcome] : expected_calls) {
-    const ScreeningCall call = take_screening_call();
-    EXPECT_EQ(call.session.messages, expected_messages);
-    call.send_verdict({outcome});
-  }
-  EXPECT_EQ(service.receive_until_end(), "a\n");
-}
-
-TEST_F(EnforcementTest, bounds_outstanding_screening_and_serves_a_proven_attacker_last) {
-  start_manual_screening();
-  std::vector<TestConnection> connections;
-  for (int index = 0; index < 11; ++index) {
-    connections.push_back(open_connection(index < 10 ? "127.0.0.66" : "127.0.0.2"));
-    connections.back().client.send_bytes("input\n");
-    run_until([&] { return get_status().screening_session_count == connections.size(); });
-  }
-  ASSERT_EQ(screening_calls_.size(), ScreeningDispatcher::kMaxOutstandingCount);
-  take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId});
-  run_until([&] { return screening_calls_.size() == ScreeningDispatcher::kMaxOutstandingCount; });
-  EXPECT_EQ(screening_calls_.back().session.client.address, "127.0.0.2");
 }
 
 TEST_F(EnforcementTest, screens_the_head_and_tail_of_a_session_that_outgrew_the_log) {
@@ -295,13 +217,12 @@ TEST_F(EnforcementTest, screens_the_head_and_tail_of_a_session_that_outgrew_the_
   close_gate();
 
   connection.client.send_bytes("last\n");
-  const ScreeningCall call = take_screening_call();
-  const Session& messages = call.session.messages;
-  EXPECT_TRUE(call.session.is_truncated);
-  EXPECT_LT(messages.size(), 400U);
-  EXPECT_EQ(messages.front(), "login\n");
-  EXPECT_EQ(Session(messages.end() - 2, messages.end()), (Session{"get 4999\n", "last\n"}));
-  call.send_verdict({ScreeningOutcome::Pass});
+  const ReplicaRun call = take_shared_run();
+  const Bytes input = concatenate_messages(call.messages);
+  EXPECT_LT(input.size(), 4000U);
+  EXPECT_TRUE(input.starts_with("login\n"));
+  EXPECT_TRUE(input.ends_with("get 4999\nlast\n"));
+  call.send_result(make_run_result(screening_wire::CLEAN));
   EXPECT_EQ(connection.service.receive_bytes(5), "last\n");
 }
 
@@ -314,7 +235,7 @@ TEST_F(EnforcementTest, serves_a_session_whose_joined_head_and_tail_form_a_trigg
   connection.exchange_messages(Bytes(500, '.') + "TRIG");
   connection.exchange_messages(Bytes(500, '.'));
   for (int index = 0; index < 20; ++index) connection.exchange_messages("GER" + Bytes(500, '.'));
-  ASSERT_EQ(judge_by_marker(get_recent_sessions().at(0)).outcome, ScreeningOutcome::Block);
+  ASSERT_EQ(classify_by_marker(get_recent_sessions().at(0)).outcome, ScreeningOutcome::Block);
 
   add_exact_filter({"TRIGGER"});
   connection.exchange_messages();
@@ -363,16 +284,15 @@ TEST_F(EnforcementTest, counts_proofs_from_a_bounded_backlog_in_observe_mode) {
   is_screening_automatic_ = false;
   start_guard();
   add_exact_filter({"TRIGGER\n"});
-  constexpr std::size_t kCapacity =
-      ScreeningDispatcher::kMaxOutstandingCount + ScreeningDispatcher::kMaxBackgroundCount;
+  constexpr std::size_t kCapacity = ScreeningPipeline::kMaxBackgroundJobCount;
   for (std::size_t count = 0; count < kCapacity + 5; ++count) {
     open_connection().exchange_messages("variant TRIGGER\n");
   }
   EXPECT_EQ(get_status().screening_session_count, kCapacity);
   for (std::size_t count = 0; count < kCapacity; ++count) {
-    take_screening_call().send_verdict({ScreeningOutcome::Block, kTestBugId});
+    take_shared_run().send_result(make_run_result(screening_wire::HIT));
   }
-  EXPECT_EQ(get_status().counters.would_block_count, kCapacity);
+  run_until([&] { return get_status().counters.would_block_count == kCapacity; });
 }
 
 }  // namespace

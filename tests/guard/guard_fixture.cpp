@@ -8,6 +8,7 @@
 
 #include "filter/filter.h"
 #include "platform/linux/network/datagram_batch.h"
+#include "platform/linux/network/local_socket.h"
 
 namespace tocsin {
 namespace {
@@ -94,9 +95,9 @@ void GuardFixture::start_closed_guard() {
 
 void GuardFixture::create_agent() {
   GuardClient::Handlers handlers{
-      [this](const std::string&, ObservedSession session, GuardClient::VerdictSender send_verdict) {
-        if (is_screening_automatic_) return send_verdict(judge_by_marker(session));
-        screening_calls_.push_back({std::move(session), std::move(send_verdict)});
+      [this](const std::string&, const ObservedSession& session,
+             const GuardClient::VerdictSender& send_verdict) {
+        send_verdict(classifier_(session));
       },
       [this](const std::string&, ObservedSession session) {
         shadow_samples_.push_back(std::move(session));
@@ -104,6 +105,14 @@ void GuardFixture::create_agent() {
       [this](const std::string&, const BlockEvent& event) { block_events_.push_back(event); },
       [this](const Error& reason) { guard_losses_.push_back(reason); }};
   handlers.load_filter = [this](const std::string&, const BugId&) { return encoded_filter_; };
+  handlers.start_screener = [this](const std::string&) -> Result<FileDescriptor> {
+    auto [own_socket, guard_socket] = require_value(create_socket_pair());
+    screeners_.emplace_back(io_context_, std::move(own_socket), [this](ReplicaRun run) {
+      if (is_screening_automatic_ || !run.is_shared) return run.send_result(replica_model_(run));
+      shared_runs_.push_back(std::move(run));
+    });
+    return std::move(guard_socket);
+  };
   guard_.reset();
   guard_ = std::make_unique<GuardClient>(io_context_, options_, std::move(handlers));
 }
@@ -184,11 +193,11 @@ Bytes GuardFixture::echo_datagram(SocketAddress* peer) {
   return Bytes(datagrams[0].data);
 }
 
-ScreeningCall GuardFixture::take_screening_call() {
-  run_until([&] { return !screening_calls_.empty(); });
-  ScreeningCall call = std::move(screening_calls_.front());
-  screening_calls_.pop_front();
-  return call;
+ReplicaRun GuardFixture::take_shared_run() {
+  run_until([&] { return !shared_runs_.empty(); });
+  ReplicaRun run = std::move(shared_runs_.front());
+  shared_runs_.pop_front();
+  return run;
 }
 
 void GuardFixture::run_until(const std::function<bool()>& predicate) {
@@ -201,7 +210,26 @@ Endpoint GuardFixture::allocate_endpoint(Protocol protocol) {
   return to_endpoint(get_local_address(socket.get()));
 }
 
-ScreeningVerdict judge_by_marker(const ObservedSession& session) {
+screening_wire::Result make_run_result(screening_wire::Outcome outcome) {
+  screening_wire::Result result;
+  result.set_outcome(outcome);
+  result.set_has_reply(true);
+  result.set_has_replica_ended(outcome == screening_wire::CRASH ||
+                               outcome == screening_wire::TIMEOUT);
+  result.set_is_incomplete(result.has_replica_ended());
+  if (outcome == screening_wire::HIT) {
+    result.set_bug_id(Bytes(kTestBugId.as_bytes()));
+    result.set_hit_count(1);
+  }
+  return result;
+}
+
+screening_wire::Result run_marker_replica(const ReplicaRun& run) {
+  return make_run_result(run.completes_text("TRIGGER") ? screening_wire::HIT
+                                                       : screening_wire::CLEAN);
+}
+
+ScreeningVerdict classify_by_marker(const ObservedSession& session) {
   Bytes bytes;
   for (const Bytes& message : session.messages) bytes += message;
   if (bytes.find("TRIGGER") == Bytes::npos) return {ScreeningOutcome::Pass};

@@ -4,10 +4,12 @@
 
 #include <asio/io_context.hpp>
 #include <deque>
+#include <list>
 #include <memory>
 
 #include "guard/control/guard_client.h"
 #include "platform/linux/network/inet_socket.h"
+#include "tests/guard/fake_screener.h"
 #include "tests/support/result_matchers.h"
 #include "tests/support/wait_until.h"
 
@@ -43,17 +45,16 @@ struct TestConnection {
   void exchange_messages(ByteView request = "request\n", ByteView reply = "reply\n");
 };
 
-struct ScreeningCall {
-  ObservedSession session;
-  GuardClient::VerdictSender send_verdict;
-};
-
 inline const BugId kTestBugId{{1}};
 
 // Blocks a session whose bytes contain "TRIGGER", and passes any other.
-ScreeningVerdict judge_by_marker(const ObservedSession& session);
+ScreeningVerdict classify_by_marker(const ObservedSession& session);
+// The result of a replica that answers the input. A hit is one of kTestBugId.
+screening_wire::Result make_run_result(screening_wire::Outcome outcome);
+// Reports a hit for input that completes "TRIGGER".
+screening_wire::Result run_marker_replica(const ReplicaRun& run);
 
-// A real guard process. The test plays the agent, the clients and the service.
+// A real guard process. The test plays the agent, the screeners, the clients and the service.
 class GuardFixture : public testing::Test {
  protected:
   // Applies settings_, and sets the back end and a long lease.
@@ -74,7 +75,7 @@ class GuardFixture : public testing::Test {
   TestConnection open_connection(const std::string& source_address = "");
   // Receives one datagram as the service, and sends it back.
   Bytes echo_datagram(SocketAddress* peer = nullptr);
-  ScreeningCall take_screening_call();
+  ReplicaRun take_shared_run();
   // Throws after the timeout.
   void run_until(const std::function<bool()>& predicate);
 
@@ -87,8 +88,12 @@ class GuardFixture : public testing::Test {
   Endpoint backend_;
   FileDescriptor service_socket_;
   std::unique_ptr<GuardClient> guard_;
-  bool is_screening_automatic_ = true;  // Otherwise requests collect in screening_calls_.
-  std::deque<ScreeningCall> screening_calls_;
+  std::list<FakeScreener> screeners_;
+  std::function<screening_wire::Result(const ReplicaRun&)> replica_model_ = run_marker_replica;
+  std::function<ScreeningVerdict(const ObservedSession&)> classifier_ = classify_by_marker;
+  // Otherwise the shared replica's runs collect in shared_runs_.
+  bool is_screening_automatic_ = true;
+  std::deque<ReplicaRun> shared_runs_;
   std::vector<ObservedSession> shadow_samples_;
   std::vector<BlockEvent> block_events_;
   std::vector<Error> guard_losses_;

@@ -73,6 +73,7 @@ TEST(GuardSettingsTest, survives_the_wire_format) {
                                       {1, 2, false, -3},
                                       GuardMode::Observe,
                                       GatePolicy::Screen,
+                                      ScreeningSkip::Never,
                                       ClientAddressMode::ProxyV1,
                                       {*parse_ip_network("10.0.0.0/8")},
                                       {*parse_ip_network("fd00::/8")},

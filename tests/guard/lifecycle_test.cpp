@@ -96,14 +96,24 @@ TEST_F(LifecycleTest, repeats_a_screening_request_for_the_next_agent) {
   close_gate();
   auto [client, service] = open_connection();
   client.send_bytes("input");
-  const ScreeningCall stale_call = take_screening_call();
+  const ReplicaRun stale_call = take_shared_run();
 
   create_agent();
   require_value(configure_guard({settings_}));
   guard_->set_backend(settings_.name, backend_);
-  stale_call.send_verdict({ScreeningOutcome::Block});
-  take_screening_call().send_verdict({ScreeningOutcome::Pass});
+  stale_call.send_result(make_run_result(screening_wire::HIT));
+  is_screening_automatic_ = true;
   EXPECT_EQ(service.receive_bytes(5), "input");
+  EXPECT_EQ(get_status().counters.screened_frame_count, 1);
+}
+
+TEST_F(LifecycleTest, serves_under_the_screen_policy_while_no_agent_runs) {
+  const ChildProcess process = spawn_detached_guard();
+  settings_.gate_policy = GatePolicy::Screen;
+  start_guard();
+  close_gate();
+  guard_.reset();
+  open_connection().exchange_messages();
 }
 
 TEST_F(LifecycleTest, attaches_again_after_a_detached_guard_restarts) {

@@ -20,17 +20,17 @@ class ScreeningQueueTest : public testing::Test {
 
   void mark_attacker(unsigned screening_id) {
     const ScreeningEntry entry = make_entry(screening_id);
-    queue_.mark_attacker(entry.client, entry.frame_bytes, current_time_);
+    clients_.mark_attacker(entry.client, entry.frame_bytes, current_time_);
   }
 
-  std::vector<std::uint64_t> drain_queue(Suspicion max_suspicion = Suspicion::SameSize) {
+  std::vector<std::uint64_t> drain_queue() {
     std::vector<std::uint64_t> screening_ids;
-    while (const auto id = queue_.dequeue_entry(max_suspicion, current_time_))
-      screening_ids.push_back(*id);
+    while (const auto id = queue_.dequeue_entry(current_time_)) screening_ids.push_back(*id);
     return screening_ids;
   }
 
-  ScreeningQueue queue_;
+  ClientHistory clients_;
+  ScreeningQueue queue_{clients_};
   TimePoint current_time_;
 };
 
@@ -49,7 +49,7 @@ TEST_F(ScreeningQueueTest, serves_an_attacker_last_until_the_mark_expires) {
   enqueue_entries({11, 12, 21, 22});
   mark_attacker(11);
   EXPECT_THAT(drain_queue(), ElementsAre(21, 22, 11, 12));
-  current_time_ += ScreeningQueue::kAttackerExpiry;
+  current_time_ += ClientHistory::kAttackerExpiry;
   enqueue_entries({13, 23});
   EXPECT_THAT(drain_queue(), ElementsAre(13, 23));
 }
@@ -62,8 +62,7 @@ TEST_F(ScreeningQueueTest, alternates_between_the_size_classes_of_one_client) {
 TEST_F(ScreeningQueueTest, serves_other_sizes_from_an_attacker_address_before_the_exploit_size) {
   enqueue_entries({11, 12, 111, 112, 21});
   mark_attacker(11);
-  EXPECT_THAT(drain_queue(Suspicion::SameAddress), ElementsAre(21, 111, 112));
-  EXPECT_THAT(drain_queue(), ElementsAre(11, 12));
+  EXPECT_THAT(drain_queue(), ElementsAre(21, 111, 112, 11, 12));
 }
 
 TEST_F(ScreeningQueueTest, serves_every_entry_of_an_attacker_address_under_continuous_load) {
@@ -73,7 +72,7 @@ TEST_F(ScreeningQueueTest, serves_every_entry_of_an_attacker_address_under_conti
     std::set<std::uint64_t> served_ids;
     for (std::uint64_t turn = 0; turn < 2 * ScreeningQueue::kFairTurnPeriod; ++turn) {
       enqueue_entries({competing_id});
-      served_ids.insert(queue_.dequeue_entry(Suspicion::SameSize, current_time_).value());
+      served_ids.insert(queue_.dequeue_entry(current_time_).value());
     }
     EXPECT_THAT(served_ids, testing::UnorderedElementsAre(11, 111, competing_id));
     drain_queue();

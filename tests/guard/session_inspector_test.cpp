@@ -35,7 +35,12 @@ class InspectorModel : public SessionInspector::Delegate {
  private:
   void advance_screening() {
     if (request_) {
-      inspector_.apply_verdict(judge_by_marker(*std::exchange(request_, std::nullopt)));
+      ReplicaRun run{.messages = forwarded_, .history_bytes = count_session_bytes(forwarded_)};
+      run.messages.push_back(concatenate_messages(request_->messages));
+      const ScreeningAction failure =
+          request_->frame_count > 1 ? ScreeningAction::Split : ScreeningAction::Block;
+      inspector_.apply_decision({run.completes_text("TRIGGER") ? failure : ScreeningAction::Pass});
+      request_.reset();
     } else if (inspector_.get_state() == SessionInspector::State::NeedsScreening) {
       request_ = inspector_.start_screening({});
     } else {
@@ -48,11 +53,15 @@ class InspectorModel : public SessionInspector::Delegate {
     forwarded_.emplace_back(input);
   }
   void report_block(const BugId& /*bug_id*/, ByteView /*frame*/, bool /*is_screened*/) override {}
-  void report_unscreened_frame(ByteView /*frame*/) override { RC_FAIL("a frame was not screened"); }
+  bool should_skip_screening(Admission /*admission*/, TimePoint /*current_time*/) override {
+    return false;
+  }
+  void end_history() override {}
+  void report_unscreened_frame() override { RC_FAIL("a frame was not screened"); }
 
   InspectionContext context_;
   SessionInspector inspector_;
-  std::optional<ObservedSession> request_;
+  std::optional<ScreeningInput> request_;
   Session forwarded_;
 };
 

@@ -58,14 +58,9 @@ RC_GTEST_PROP(SessionRecordProperty, retains_the_latest_input_across_inferred_bo
       input += frame;
       record.append_frame(frame, index == 0, index == 0);
       const ByteView expected = ByteView(input).substr(expected_begin);
-      const SessionRecord* continuation = record.get_continuation();
-      const bool is_retained =
-          record.get_view().bytes.ends_with(expected) ||
-          (continuation != nullptr && continuation->get_view().bytes.ends_with(expected));
-      RC_ASSERT(is_retained);
+      RC_ASSERT(record.get_view().bytes.ends_with(expected));
       record.enforce_limits(kStreamLimits);
-      if (record.get_continuation() == nullptr) continue;
-      const SessionView view = record.get_continuation()->get_view();
+      const SessionView view = record.get_view();
       RC_ASSERT(view.bytes.size() <= kStreamLimits.max_bytes);
       RC_ASSERT(view.frames.size() <= SessionRecord::kMinRetainedWeight / 2);
     }

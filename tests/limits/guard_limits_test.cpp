@@ -134,7 +134,7 @@ TEST_F(GuardLimitTest, holds_little_for_clients_whose_tiny_frames_wait_for_scree
   for (int index = 0; index < 256; ++index)
     connections.emplace_back(open_connection()).client.send_bytes(lines);
   run_until([&] { return get_status().screening_session_count == connections.size(); });
-  EXPECT_LE(screening_calls_.size(), 4);
+  EXPECT_LE(shared_runs_.size(), 128);
   for (const TestConnection& connection : connections) EXPECT_FALSE(connection.service.has_input());
 }
 

@@ -149,6 +149,8 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
       handle_response(report.response());
     } else if (report.has_screening_request()) {
       handle_screening_request(report);
+    } else if (report.has_screener_request()) {
+      handle_screener_request(report);
     } else if (report.has_shadow_sample() && handlers_.on_shadow_sample) {
       handlers_.on_shadow_sample(report.service(), decode_message(report.shadow_sample()));
     } else if (report.has_block() && handlers_.on_block) {
@@ -208,6 +210,18 @@ class GuardClient::Implementation : public std::enable_shared_from_this<Implemen
     handlers_.on_screening_request(
         report.service(), decode_message(report.screening_request()),
         [pending](const ScreeningVerdict& verdict) { pending->send_verdict(verdict); });
+  }
+
+  void handle_screener_request(const Report& report) {
+    Command command = make_command(report.service());
+    command.set_screener(report.screener_request());
+    std::shared_ptr<const FileDescriptor> channel;
+    if (handlers_.start_screener) {
+      if (Result<FileDescriptor> result = handlers_.start_screener(report.service()))
+        channel = std::make_shared<const FileDescriptor>(std::move(*result));
+    }
+    command.set_carries_descriptor(channel != nullptr);
+    link_->send_command(command, std::move(channel));
   }
 
   void handle_close(const Error& reason) {
@@ -270,7 +284,7 @@ void GuardClient::set_backend(const std::string& service, const std::optional<En
                               const std::shared_ptr<const SharedFlag>& build_flag) {
   Command command = make_command(service);
   *command.mutable_backend() = encode_message(backend.value_or(Endpoint()));
-  command.set_carries_build_flag(build_flag != nullptr);
+  command.set_carries_descriptor(build_flag != nullptr);
   implementation_->send_gate_command(command, build_flag ? build_flag->get_descriptor() : nullptr);
 }
 
@@ -304,6 +318,15 @@ void GuardClient::discard_verdicts(const std::string& service) {
   Command command = make_command(service);
   command.mutable_discard_verdicts();
   implementation_->get_link().send_command(command);
+}
+
+void GuardClient::set_screening_policy(const std::string& service, const ScreeningPolicy& policy) {
+  Command command = make_command(service);
+  guard_wire::ScreeningPolicy& message = *command.mutable_screening_policy();
+  message.set_is_covered(policy.is_covered);
+  message.set_is_checked(policy.is_checked);
+  message.set_has_live_hit(policy.has_live_hit);
+  implementation_->send_gate_command(command);
 }
 
 void GuardClient::get_recent_sessions(const std::string& service,

@@ -56,6 +56,8 @@ class GuardClient {
     // Returns the encoding of an added filter for a restarted guard; the client keeps no copy.
     // Required by add_filter.
     std::function<Bytes(const std::string& service, const BugId& bug_id)> load_filter;
+    // Returns the guard's end of the channel to a new screener.
+    std::function<Result<FileDescriptor>(const std::string& service)> start_screener;
   };
 
   GuardClient(asio::io_context& io_context, GuardClientOptions options, Handlers handlers);
@@ -84,8 +86,11 @@ class GuardClient {
   void remove_filter(const std::string& service, const BugId& bug_id,
                      CompletionHandler handler = {});
 
-  // Call it when the build changes. Held input that has passed screening is screened again.
+  // Call it when the build or the replicas' checks change. The guard replaces its screeners, and
+  // screens held input again.
   void discard_verdicts(const std::string& service);
+  // Adding or removing a bug's filter revokes is_covered and is_checked until the next call.
+  void set_screening_policy(const std::string& service, const ScreeningPolicy& policy);
 
   // The sessions most likely to have caused an event just now come first. None on failure.
   void get_recent_sessions(const std::string& service,

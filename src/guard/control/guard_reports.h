@@ -44,6 +44,11 @@ struct GuardCounters {
   std::uint64_t would_block_count = 0;
   std::uint64_t would_screen_count = 0;
   std::uint64_t would_hold_count = 0;
+  std::uint64_t unscreened_frame_count = 0;  // Forwarded under execution filters alone.
+  std::uint64_t shed_count = 0;              // Input that could be neither screened nor forwarded.
+  std::uint64_t diverged_count = 0;  // Exchanges that the shared replica answered differently.
+  std::uint64_t unconfirmed_block_count =
+      0;  // Hits in a reused replica that no fresh one repeated.
 };
 
 struct GuardCounterField {
@@ -71,6 +76,10 @@ inline constexpr auto kGuardCounterFields = std::to_array<GuardCounterField>({
     {"would_block_count", &GuardCounters::would_block_count},
     {"would_screen_count", &GuardCounters::would_screen_count},
     {"would_hold_count", &GuardCounters::would_hold_count},
+    {"unscreened_frame_count", &GuardCounters::unscreened_frame_count},
+    {"shed_count", &GuardCounters::shed_count},
+    {"diverged_count", &GuardCounters::diverged_count},
+    {"unconfirmed_block_count", &GuardCounters::unconfirmed_block_count},
 });
 
 struct GuardServiceStatus {
@@ -83,6 +92,9 @@ struct GuardServiceStatus {
   std::uint64_t screening_session_count = 0;  // Queued or being screened.
   std::uint64_t session_log_bytes = 0;
   GuardCounters counters;
+  std::uint64_t screener_count = 0;
+  bool has_screener_failed = false;
+  double divergent_share = 0;  // Of the recent exchanges in the shared replica.
 };
 
 inline constexpr std::size_t kMaxBlockSampleBytes = 512;

@@ -74,6 +74,7 @@ guard_wire::ServiceSettings encode_message(const GuardServiceSettings& settings)
   }
   message.set_mode(std::string(to_string(settings.mode)));
   message.set_gate_policy(std::string(to_string(settings.gate_policy)));
+  message.set_skip_screening(std::string(to_string(settings.skip_screening)));
   message.set_client_address(std::string(to_string(settings.client_address)));
   encode_networks(settings.exempt_networks, message.mutable_exempt_networks());
   encode_networks(settings.allow, message.mutable_allow());
@@ -94,6 +95,7 @@ Result<GuardServiceSettings> decode_message(const guard_wire::ServiceSettings& m
   TOCSIN_ASSIGN_OR_RETURN(first_listener, decode_listener(message));
   TOCSIN_ASSIGN_OR_RETURN(mode, parse_guard_mode(message.mode()));
   TOCSIN_ASSIGN_OR_RETURN(gate_policy, parse_gate_policy(message.gate_policy()));
+  TOCSIN_ASSIGN_OR_RETURN(skip_screening, parse_screening_skip(message.skip_screening()));
   TOCSIN_ASSIGN_OR_RETURN(client_address, parse_client_address_mode(message.client_address()));
   TOCSIN_ASSIGN_OR_RETURN(exempt_networks, decode_networks(message.exempt_networks()));
   TOCSIN_ASSIGN_OR_RETURN(allow, decode_networks(message.allow()));
@@ -105,6 +107,7 @@ Result<GuardServiceSettings> decode_message(const guard_wire::ServiceSettings& m
                                 .length_prefix = first_listener.length_prefix,
                                 .mode = mode,
                                 .gate_policy = gate_policy,
+                                .skip_screening = skip_screening,
                                 .client_address = client_address,
                                 .exempt_networks = exempt_networks,
                                 .allow = allow,
@@ -133,14 +136,12 @@ guard_wire::ScreeningVerdict encode_message(const ScreeningVerdict& verdict) {
   guard_wire::ScreeningVerdict message;
   message.set_outcome(static_cast<std::uint32_t>(verdict.outcome));
   message.set_bug_id(Bytes(verdict.bug_id.as_bytes()));
-  message.set_backoff_ms(verdict.backoff.count());
   return message;
 }
 
 ScreeningVerdict decode_message(const guard_wire::ScreeningVerdict& message) {
   if (message.outcome() > static_cast<std::uint32_t>(ScreeningOutcome::EndedEarly)) return {};
-  return {static_cast<ScreeningOutcome>(message.outcome()), decode_bug_id(message.bug_id()),
-          std::chrono::milliseconds(message.backoff_ms())};
+  return {static_cast<ScreeningOutcome>(message.outcome()), decode_bug_id(message.bug_id())};
 }
 
 guard_wire::ObservedSession encode_message(const ObservedSession& session) {
@@ -193,6 +194,9 @@ guard_wire::ServiceStatus encode_message(const GuardServiceStatus& status) {
   message.set_waiting_session_count(status.waiting_session_count);
   message.set_screening_session_count(status.screening_session_count);
   message.set_session_log_bytes(status.session_log_bytes);
+  message.set_screener_count(status.screener_count);
+  message.set_has_screener_failed(status.has_screener_failed);
+  message.set_divergent_share(status.divergent_share);
   for (const auto& field : kGuardCounterFields) message.add_counters(status.counters.*field.member);
   return message;
 }
@@ -207,7 +211,10 @@ GuardServiceStatus decode_message(const guard_wire::ServiceStatus& message) {
                             .open_session_count = message.open_session_count(),
                             .waiting_session_count = message.waiting_session_count(),
                             .screening_session_count = message.screening_session_count(),
-                            .session_log_bytes = message.session_log_bytes()};
+                            .session_log_bytes = message.session_log_bytes(),
+                            .screener_count = message.screener_count(),
+                            .has_screener_failed = message.has_screener_failed(),
+                            .divergent_share = message.divergent_share()};
   const int counter_count = std::min<int>(message.counters_size(), kGuardCounterFields.size());
   for (int index = 0; index < counter_count; ++index) {
     status.counters.*kGuardCounterFields.at(index).member = message.counters(index);

@@ -12,7 +12,7 @@
 // returns a value that satisfies its type's invariants, whatever the other process sent.
 namespace tocsin {
 
-inline constexpr std::uint32_t kGuardProtocolVersion = 1;
+inline constexpr std::uint32_t kGuardProtocolVersion = 2;
 
 guard_wire::Endpoint encode_message(const Endpoint& endpoint);
 guard_wire::ServiceSettings encode_message(const GuardServiceSettings& settings);

@@ -9,8 +9,6 @@ namespace {
 constexpr std::size_t kMaxIdleFrameCapacity = 64;
 // A frame can need more memory than its bytes, so held input is split only this far ahead.
 constexpr std::size_t kMaxSplitFrameCount = 1024;
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -93,7 +91,7 @@ std::size_t SessionInspector::process_frames(ByteView input, TimePoint current_t
   for (; frame != held_frames_.end(); ++frame) {
     if (is_datagram() && !delegate_.reserve_capacity(frame->size)) break;
     const ByteView bytes = input.substr(length, frame->size);
-    const FilterAction action = admit_frame(bytes, frame->kind, admission);
+    const FilterAction action = admit_frame(bytes, frame->kind, admission, current_time);
     if (action == FilterAction::Screen || (action == FilterAction::Block && !is_datagram())) {
       state_ = action == FilterAction::Screen ? State::NeedsScreening : State::Terminated;
       break;
@@ -113,32 +111,34 @@ std::size_t SessionInspector::process_frames(ByteView input, TimePoint current_t
   return is_terminated ? input.size() : length;
 }
 
-FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admission admission) {
+FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admission admission,
+                                           TimePoint current_time) {
+  GuardCounters& counters = context_.counters;
+  const bool is_observed = context_.settings.mode == GuardMode::Observe;
   append_to_log(bytes, kind);
-  if (approved_frame_count_ > 0) {
-    --approved_frame_count_;
-    ++context_.counters.screened_frame_count;
-  } else if (context_.settings.mode == GuardMode::Observe) {
-    observe_last_frame(bytes, admission);
-    has_unscreened_history_ = true;
-  } else {
-    const FilterVerdict verdict = classify_last_frame(admission);
-    if (verdict.action != FilterAction::Pass) {
-      session_->record.remove_last_frame();
-      if (verdict.action == FilterAction::Block) {
-        delegate_.report_block(verdict.filter_id, bytes, false);
-      }
-      return verdict.action;
+  const auto [action, filter_id] = classify_last_frame(admission);
+  const bool is_approved = approved_frame_count_ > 0;
+  if (is_approved) --approved_frame_count_;
+  if (action == FilterAction::Block) delegate_.report_block(filter_id, bytes, false);
+  if (is_observed) {
+    if (admission == Admission::Hold) ++counters.would_hold_count;
+    if (action == FilterAction::Screen) {
+      ++counters.would_screen_count;
+      delegate_.report_unscreened_frame();
     }
-    has_unscreened_history_ = true;
+  } else if (action == FilterAction::Screen &&
+             (is_approved || delegate_.should_skip_screening(admission, current_time))) {
+    ++(is_approved && !is_batch_unscreened_ ? counters.screened_frame_count
+                                            : counters.unscreened_frame_count);
+  } else if (action != FilterAction::Pass) {
+    session_->record.remove_last_frame();
+    return action;
   }
   session_->is_answered = false;
   context_.log.enforce_limits(
       session_, {context_.settings.max_session_bytes, context_.settings.max_session_frame_count});
-  has_unscreened_history_ |= session_->record.is_truncated();
-  ++context_.counters.frame_count;
-  continuation_frame_count_ = 0;
-  context_.counters.input_bytes += bytes.size();
+  ++counters.frame_count;
+  counters.input_bytes += bytes.size();
   return FilterAction::Pass;
 }
 
@@ -157,125 +157,51 @@ FilterVerdict SessionInspector::classify_last_frame(Admission admission) const {
   return must_screen ? FilterVerdict{FilterAction::Screen} : verdict;
 }
 
-void SessionInspector::observe_last_frame(ByteView bytes, Admission admission) {
-  if (admission == Admission::Hold) ++context_.counters.would_hold_count;
-  const FilterVerdict verdict = classify_last_frame(admission);
-  if (verdict.action == FilterAction::Block) {
-    delegate_.report_block(verdict.filter_id, bytes, false);
-  } else if (verdict.action == FilterAction::Screen) {
-    ++context_.counters.would_screen_count;
-    delegate_.report_unscreened_frame(bytes);
-  }
+bool SessionInspector::is_screening_enforced(TimePoint current_time) const {
+  return context_.settings.mode == GuardMode::Enforce &&
+         (!context_.filters.empty() || get_admission(current_time) == Admission::Screen);
 }
 
-std::optional<ObservedSession> SessionInspector::start_screening(TimePoint current_time) {
-  // Filters may have arrived while the session was queued.
-  const Frame first_frame = held_frames_.front();
-  append_to_log(ByteView(held_bytes_).substr(0, first_frame.size), first_frame.kind);
-  const Admission admission = get_admission(current_time);
-  const FilterAction action = classify_last_frame(admission).action;
-  session_->record.remove_last_frame();
-  if (action != FilterAction::Screen) {
-    state_ = State::Idle;
-    return std::nullopt;
-  }
-
-  ObservedSession session = to_observed_session(*session_, select_history());
-  if (session.messages.empty()) approve_history();
-  std::size_t length = 0;
-  batch_frame_count_ = 0;
-  while (batch_frame_count_ < std::min(max_batch_frame_count_, held_frames_.size())) {
-    const std::size_t size = held_frames_[batch_frame_count_].size;
+ScreeningInput SessionInspector::start_screening(TimePoint current_time) {
+  ScreeningInput input{.is_cut_off = get_admission(current_time) == Admission::Screen};
+  for (std::size_t length = 0;
+       input.frame_count < std::min(max_batch_frame_count_, held_frames_.size());
+       ++input.frame_count) {
+    const std::size_t size = held_frames_[input.frame_count].size;
     if (length + size > kMaxScreeningBatchBytes) break;
-    session.messages.push_back(held_bytes_.substr(length, size));
-    session.follows_reply.push_back(std::exchange(session.is_answered, false) || is_datagram());
+    if (input.messages.empty() || is_datagram()) input.messages.emplace_back();
+    input.messages.back().append(held_bytes_, length, size);
     length += size;
-    ++batch_frame_count_;
   }
-  session.last_input_time = current_time;
-  if (batch_frame_count_ > 0)
-    session.history_bytes = count_session_bytes(session.messages) - length;
+  batch_frame_count_ = input.frame_count;
   screening_generation_ = context_.screening_generation;
   state_ = State::AwaitsVerdict;
-  return session;
+  return input;
 }
 
-const SessionRecord& SessionInspector::select_history() {
-  const SessionRecord* continuation = session_->record.get_continuation();
-  if (continuation_frame_count_ > 0 && screening_generation_ != context_.screening_generation) {
-    continuation_frame_count_ = 0;
-    has_unscreened_history_ = true;
-  }
-  if (continuation_frame_count_ > 0) {
-    max_batch_frame_count_ = std::min(max_batch_frame_count_, continuation_frame_count_);
-  }
-  is_screening_continuation_ = continuation != nullptr && continuation_frame_count_ == 0;
-  return is_screening_continuation_ ? *continuation : session_->record;
-}
-
-void SessionInspector::apply_verdict(const ScreeningVerdict& verdict) {
+void SessionInspector::apply_decision(const ScreeningDecision& decision) {
   state_ = State::Idle;
   if (context_.settings.mode == GuardMode::Observe) return;
-  if (is_screening_continuation_ && verdict.outcome == ScreeningOutcome::Pass &&
-      batch_frame_count_ > 0) {
-    continuation_frame_count_ = batch_frame_count_;
-    has_unscreened_history_ = true;  // The record itself is screened next.
-    retry_delay_ = {};
-    return;
-  }
-  const bool follows_pass =
-      std::exchange(has_previous_batch_passed_, verdict.outcome == ScreeningOutcome::Pass);
-  if (verdict.outcome == ScreeningOutcome::Inconclusive) {
-    // The cause is usually an overloaded host, on which a smaller batch may finish in time.
-    if (batch_frame_count_ > 1) max_batch_frame_count_ = batch_frame_count_ / 2;
-    retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-    return;
-  }
-  retry_delay_ = {};
-  if (verdict.outcome == ScreeningOutcome::Block) {
-    handle_proof(verdict.bug_id);
-  } else if (verdict.outcome == ScreeningOutcome::EndedEarly && batch_frame_count_ > 1) {
-    max_batch_frame_count_ = batch_frame_count_ / 2;
-  } else if (verdict.outcome == ScreeningOutcome::EndedEarly &&
-             (is_screening_continuation_ || !session_->record.get_view().frames.empty())) {
-    shorten_history();  // The live service has outlasted the replica, and will read the frame.
-  } else {
+  if (decision.discards_history) restart_history(session_->last_input_time);
+  const ScreeningAction action = decision.action;
+  const bool is_pass = action == ScreeningAction::Pass || action == ScreeningAction::PassUnscreened;
+  const bool follows_pass = std::exchange(has_previous_batch_passed_, is_pass);
+  if (is_pass) {
     approved_frame_count_ = batch_frame_count_;
+    is_batch_unscreened_ = action == ScreeningAction::PassUnscreened;
     if (batch_frame_count_ == held_frames_.size()) {
       max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
     } else if (follows_pass) {  // Both halves have passed, so the reason for halving has gone.
       max_batch_frame_count_ = std::min(2 * max_batch_frame_count_, kMaxScreeningBatchFrameCount);
     }
-    approve_history();
-  }
-}
-
-void SessionInspector::approve_history() {
-  has_unscreened_history_ = false;
-  max_batch_frame_count_ = std::max<std::size_t>(max_batch_frame_count_, 1);
-}
-
-// The history alone can commit a violation: a UDP flow outlives an exploit that it delivered
-// earlier, and joining the head and tail of a benign session can form one. In both cases a batch of
-// no frames is screened before a frame is blamed.
-void SessionInspector::handle_proof(const BugId& bug_id) {
-  if (batch_frame_count_ == 0) return shorten_history();
-  if (batch_frame_count_ > 1 ||
-      (has_unscreened_history_ && (is_datagram() || session_->record.is_truncated()))) {
+  } else if (action == ScreeningAction::Split) {
     max_batch_frame_count_ = batch_frame_count_ / 2;
-    return;
+  } else if (action != ScreeningAction::Retry) {
+    const std::size_t size = batch_frame_count_ == 0 ? 0 : held_frames_.front().size;
+    if (action == ScreeningAction::Block)
+      delegate_.report_block(decision.bug_id, ByteView(held_bytes_).substr(0, size), true);
+    reject_first_frame();
   }
-  delegate_.report_block(bug_id, ByteView(held_bytes_).substr(0, held_frames_.front().size), true);
-  reject_first_frame();
-}
-
-void SessionInspector::shorten_history() {
-  if (is_screening_continuation_) {
-    has_unscreened_history_ = true;
-    return session_->record.discard_continuation();
-  }
-  if (session_->record.is_truncated()) return session_->record.widen_gap();
-  restart_history(session_->last_input_time);
 }
 
 void SessionInspector::reject_first_frame() {
@@ -291,14 +217,12 @@ void SessionInspector::reject_first_frame() {
 }
 
 void SessionInspector::restart_history(TimePoint current_time) {
+  delegate_.end_history();
   context_.log.close_session(std::exchange(
       session_, context_.log.open_session(context_.next_session_id++, session_->client,
                                           current_time, session_->listener_index)));
-  has_unscreened_history_ = false;
-  approved_frame_count_ = continuation_frame_count_ = 0;
-  max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
-  // An outstanding verdict is about the old history, so it must neither approve nor blame a frame.
-  batch_frame_count_ = 0;
+  approved_frame_count_ = 0;
+  if (state_ == State::AwaitsVerdict) state_ = State::Idle;
 }
 
 }  // namespace tocsin

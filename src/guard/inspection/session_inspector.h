@@ -30,34 +30,38 @@ struct InspectionContext {
 // Decides which input of one client reaches the service. No I/O; not thread-safe.
 // Invariants, in enforce mode:
 // - Input is forwarded in order and in whole frames. A frame is forwarded only while the gate
-//   admits the client, and only if the filters pass it or screening has passed the session up to
-//   it.
-// - A TCP session forwards nothing after a blocked frame. A UDP flow loses only that datagram.
-// - Held frames are screened as one batch. After a proof the batch is halved until the responsible
+//   admits the client, and only if no input filter matches. While the service has a proven bug or
+//   the gate asks for it, the frame must also have passed or skipped screening.
+// - A TCP session forwards nothing after a blocked or shed frame. A UDP flow loses only that
+// datagram.
+// - Held frames are screened as one batch. After a failure the batch is halved until the
+// responsible
 //   frame is found, so the frames before it are still served.
-// - While the record has a continuation, a frame must pass with both histories. The continuation is
-//   screened first, and blocks a frame only by a proof.
 // - Input that passes at once is copied only into the session log.
 class SessionInspector {
  public:
   class Delegate {
    public:
     virtual ~Delegate() = default;
-    // If false, the datagram and those after it stay held, unjudged, until release_frames.
+    // If false, the datagram and those after it stay held until release_frames.
     virtual bool reserve_capacity(std::size_t /*datagram_bytes*/) { return true; }
     // `input` is one datagram, or consecutive frames of a stream.
     virtual void forward_input(ByteView input) = 0;
     virtual void report_block(const BugId& bug_id, ByteView frame, bool is_screened) = 0;
+    virtual bool should_skip_screening(Admission admission, TimePoint current_time) = 0;
     // Observe mode: the last frame in the log would have been screened.
-    virtual void report_unscreened_frame(ByteView frame) = 0;
+    virtual void report_unscreened_frame() = 0;
+    virtual void report_output(ByteView /*output*/) {}
+    // restart_history is about to replace the session.
+    virtual void end_history() = 0;
   };
 
   enum class State : std::uint8_t {
-    Idle,  // Nothing prevents release_frames from judging the next frame.
+    Idle,  // Nothing prevents release_frames from classifying the next frame.
     NeedsGate,
     NeedsScreening,
     AwaitsVerdict,
-    Terminated,  // TCP only: a frame was blocked.
+    Terminated,  // TCP only: a frame was blocked or shed.
   };
 
   SessionInspector(InspectionContext& context, Delegate& delegate, const SocketAddress& client,
@@ -68,20 +72,22 @@ class SessionInspector {
 
   // current_time must have been read after the input was received.
   void add_input(ByteView input, TimePoint current_time);
-  void add_output(ByteView output) { context_.log.add_output(session_, output); }
-  // Like add_input, but leaves the judgement to release_frames.
+  void add_output(ByteView output) {
+    context_.log.add_output(session_, output);
+    delegate_.report_output(output);
+  }
+  // Like add_input, but leaves the classification to release_frames.
   void hold_input(ByteView input);
-  // Judges the held frames again, after any change of the gate or the filters, or a verdict.
+  // Classifies the held frames again, after any change of the gate or the filters, or a verdict.
   void release_frames(TimePoint current_time);
   // Makes an incomplete request a frame; release_frames judges it.
   void flush_partial_frame();
+  // The end of the stream is then screened like a frame. Requires state Idle and no held input.
+  void hold_end_of_input() { state_ = State::NeedsScreening; }
 
-  // In state NeedsScreening: returns the session to replay, or std::nullopt if release_frames can
-  // now decide without it.
-  [[nodiscard]] std::optional<ObservedSession> start_screening(TimePoint current_time);
-  void apply_verdict(const ScreeningVerdict& verdict);
-  // The time to wait after a verdict. It doubles with each consecutive inconclusive one.
-  [[nodiscard]] Duration get_retry_delay() const { return retry_delay_; }
+  // Requires state NeedsScreening.
+  [[nodiscard]] ScreeningInput start_screening(TimePoint current_time);
+  void apply_decision(const ScreeningDecision& decision);
 
   // For a session whose earlier frames no longer describe the state of the service.
   void restart_history(TimePoint current_time);
@@ -93,8 +99,9 @@ class SessionInspector {
   [[nodiscard]] LoggedSession& get_session() const { return *session_; }
   [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_.size(); }
   [[nodiscard]] std::size_t get_held_frame_count() const { return held_frames_.size(); }
-  // Requires a held frame.
-  [[nodiscard]] std::size_t get_first_frame_bytes() const { return held_frames_.front().size; }
+  [[nodiscard]] bool has_approved_frame() const { return approved_frame_count_ > 0; }
+  // Whether input waits for screening, unless it may skip it.
+  [[nodiscard]] bool is_screening_enforced(TimePoint current_time) const;
 
  private:
   [[nodiscard]] bool is_datagram() const { return framer_.is_datagram(); }
@@ -106,15 +113,10 @@ class SessionInspector {
   // `input` starts with held_frames_. Returns the number of bytes forwarded or dropped.
   std::size_t process_frames(ByteView input, TimePoint current_time);
   // Returns Pass, with the frame in the log; or another action, with the log unchanged.
-  FilterAction admit_frame(ByteView bytes, FrameKind kind, Admission admission);
+  FilterAction admit_frame(ByteView bytes, FrameKind kind, Admission admission,
+                           TimePoint current_time);
   void append_to_log(ByteView bytes, FrameKind kind);
   [[nodiscard]] FilterVerdict classify_last_frame(Admission admission) const;
-  void observe_last_frame(ByteView bytes, Admission admission);
-  // Selects the history of the next screening request, and bounds its batch.
-  const SessionRecord& select_history();
-  void approve_history();
-  void handle_proof(const BugId& bug_id);
-  void shorten_history();
   void reject_first_frame();
 
   InspectionContext& context_;
@@ -126,16 +128,11 @@ class SessionInspector {
   std::vector<Frame> held_frames_;
   std::size_t approved_frame_count_ = 0;  // Leading held frames that screening has passed.
   std::size_t batch_frame_count_ = 0;     // Held frames in the outstanding screening request.
-  // Leading held frames that screening has passed with the continuation as their history.
-  std::size_t continuation_frame_count_ = 0;
   std::size_t max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
   std::uint64_t screening_generation_ = 0;  // Of the latest screening request.
-  Duration retry_delay_{};
   State state_ = State::Idle;
-  // No screening has passed the log as it is now.
-  bool has_unscreened_history_ = false;
+  bool is_batch_unscreened_ = false;
   bool has_previous_batch_passed_ = false;
-  bool is_screening_continuation_ = false;  // In the latest screening request.
 };
 
 }  // namespace tocsin

@@ -55,10 +55,7 @@ std::size_t count_reported_bytes(const ObservedSession& session) {
 }  // namespace
 
 ObservedSession to_observed_session(const LoggedSession& session) {
-  return to_observed_session(session, session.record);
-}
-
-ObservedSession to_observed_session(const LoggedSession& session, const SessionRecord& record) {
+  const SessionRecord& record = session.record;
   ObservedSession result{.session_id = session.session_id,
                          .listener_index = session.listener_index,
                          .is_closed = session.retention != Retention::Open,
@@ -113,7 +110,6 @@ void SessionLog::enforce_limits(Handle session, RetentionLimits limits) {
 
 void SessionLog::close_session(Handle session) {
   if (session->record.empty()) return erase_session(session);
-  session->record.discard_continuation();
   // A frame that was classified and not forwarded has enlarged the record without enforce_limits.
   if (session->record.get_allocated_bytes() > session->accounted_bytes)
     session->record.shrink_to_fit();
@@ -230,6 +226,22 @@ ObservedSession SessionLog::describe_session(const LoggedSession& session) const
   ObservedSession observed = to_observed_session(session);
   attach_sources(session, observed);
   return observed;
+}
+
+std::vector<const LoggedSession*> SessionLog::list_client_sessions(const LoggedSession& session,
+                                                                   std::size_t max_count) const {
+  std::vector<const LoggedSession*> result;
+  for (const Tier& tier : std::span(tiers_).first(2)) {
+    for (const LoggedSession& other : tier.sessions) {
+      if (other.session_id != session.session_id && !other.record.empty() &&
+          other.client.address() == session.client.address()) {
+        result.push_back(&other);
+      }
+    }
+  }
+  const auto end = result.begin() + static_cast<std::ptrdiff_t>(std::min(max_count, result.size()));
+  std::ranges::partial_sort(result, end, std::greater(), &LoggedSession::last_input_time);
+  return {std::make_reverse_iterator(end), result.rend()};
 }
 
 // A service usually fails before it answers, but a smashed return address is often used only after

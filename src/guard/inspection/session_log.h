@@ -35,12 +35,11 @@ struct LoggedSession {
   std::uint8_t indexed_output_count = 0;
   Retention retention = Retention::Open;
   bool is_token_repeated = false;
+  // The last shared replica that ran the session, and so has its tokens. Only screening uses it.
+  mutable std::uint64_t replica_number = 0;
 };
 
 [[nodiscard]] ObservedSession to_observed_session(const LoggedSession& session);
-// `record` is session.record or its continuation.
-[[nodiscard]] ObservedSession to_observed_session(const LoggedSession& session,
-                                                  const SessionRecord& record);
 
 // The open and the recently closed sessions of one service. No I/O.
 // Bounds: closed sessions use at most kMaxClosedBytes; the oldest go first. While open sessions
@@ -78,6 +77,9 @@ class SessionLog {
 
   // Orders sessions by how likely each is to have caused a crash or an exec at current_time.
   [[nodiscard]] std::vector<ObservedSession> get_recent_sessions(TimePoint current_time) const;
+  // Returns the latest other sessions of the session's client address, oldest first.
+  [[nodiscard]] std::vector<const LoggedSession*> list_client_sessions(const LoggedSession& session,
+                                                                       std::size_t max_count) const;
   [[nodiscard]] std::size_t get_allocated_bytes() const;
 
  private:

@@ -14,78 +14,27 @@ void erase_range(std::vector<Element>& elements, std::size_t begin, std::size_t 
 }  // namespace
 
 void SessionRecord::append_frame(ByteView bytes, bool starts_request, bool is_separate) {
-  if (starts_request && std::exchange(is_last_request_cut_, false)) {
-    if (has_inferred_boundaries_) fork_continuation(frames_.size());
+  if (starts_request && std::exchange(is_last_request_cut_, false) && !has_inferred_boundaries_)
     erase_frames(find_last_request(), frames_.size());
-  }
-  push_frame(bytes, starts_request, is_separate);
-  if (!continuation_) return;
-  continuation_->push_frame(bytes, false, is_separate);
-  joined_bytes_ += bytes.size();
-  joined_reply_count_ += is_separate ? 1 : 0;
-}
-
-void SessionRecord::remove_last_frame() {
-  if (continuation_) {
-    continuation_->pop_frame();
-    joined_bytes_ -= bytes_.size() - get_offset(frames_.size() - 1);
-    joined_reply_count_ -= frames_.back().is_separate ? 1 : 0;
-  }
-  pop_frame();
-}
-
-void SessionRecord::enforce_limits(const RetentionLimits& limits) {
-  truncate_to_limits(limits);
-  if (!continuation_) return;
-  if (8 * joined_bytes_ >= limits.max_bytes || 4 * joined_reply_count_ >= limits.max_frame_count) {
-    return discard_continuation();
-  }
-  continuation_->truncate_to_limits(limits);
-}
-
-void SessionRecord::fork_continuation(std::size_t tail_begin) {
-  continuation_ = std::make_unique<SessionRecord>();
-  SessionRecord& record = *continuation_;
-  record.bytes_ = bytes_;
-  record.frames_ = frames_;
-  record.starts_request_ = starts_request_;
-  std::ranges::fill(std::span(record.starts_request_).subspan(tail_begin), 0);
-  record.total_frame_count_ = total_frame_count_;
-  record.max_head_frame_count_ = max_head_frame_count_;
-  record.is_truncated_ = is_truncated_;
-  record.is_continuation_ = true;
-  joined_bytes_ = bytes_.size() - get_offset(tail_begin);
-  joined_reply_count_ = 0;
-}
-
-void SessionRecord::push_frame(ByteView bytes, bool starts_request, bool is_separate) {
   bytes_.append(bytes);
   frames_.push_back({static_cast<std::uint32_t>(bytes_.size()), is_separate});
   starts_request_.push_back(starts_request ? 1 : 0);
   ++total_frame_count_;
 }
 
-void SessionRecord::pop_frame() {
+void SessionRecord::remove_last_frame() {
   frames_.pop_back();
   starts_request_.pop_back();
   bytes_.resize(get_offset(frames_.size()));
   --total_frame_count_;
 }
 
-void SessionRecord::truncate_to_limits(const RetentionLimits& limits) {
+void SessionRecord::enforce_limits(const RetentionLimits& limits) {
   if (fits_limits(0, frames_.size(), limits, 8)) return;
   merge_old_fragments(limits);
   erase_middle_requests(limits);
   if (!fits_limits(find_last_request(), frames_.size(), limits, 6)) cut_last_request(limits);
   if (bytes_.capacity() > 4 * std::max(limits.max_bytes, bytes_.size())) bytes_.shrink_to_fit();
-}
-
-void SessionRecord::widen_gap() {
-  const std::size_t head_end = std::min(max_head_frame_count_, frames_.size());
-  std::size_t tail_begin = (head_end + frames_.size() + 1) / 2;
-  while (tail_begin < frames_.size() && starts_request_[tail_begin] == 0) ++tail_begin;
-  is_last_request_cut_ &= tail_begin < frames_.size();
-  erase_frames(head_end < tail_begin ? head_end : 0, tail_begin);
 }
 
 bool SessionRecord::fits_limits(std::size_t begin, std::size_t end, const RetentionLimits& limits,
@@ -129,14 +78,15 @@ void SessionRecord::erase_middle_requests(const RetentionLimits& limits) {
   }
   // A long request that does not fit leaves a short tail.
   if (has_inferred_boundaries_ && 8 * (bytes_.size() - get_offset(tail_begin)) < limits.max_bytes &&
-      2 * (bytes_.size() - get_offset(head_end)) > limits.max_bytes) {
-    fork_continuation(tail_begin);
+      8 * (bytes_.size() - get_offset(head_end)) >= limits.max_bytes) {
+    while (tail_begin > head_end && fits_limits(tail_begin - 1, frames_.size(), limits, 4))
+      --tail_begin;
   }
   erase_frames(head_end, tail_begin);
 }
 
 // A request in very many fragments loses its boundaries, and no bytes. The last request keeps its
-// latest boundaries, and a continuation keeps those at which the service replied.
+// latest boundaries.
 void SessionRecord::merge_old_fragments(const RetentionLimits& limits) {
   const std::size_t max_fragment_count = limits.max_frame_count / 4;
   std::size_t begin = is_truncated_ ? std::min(max_head_frame_count_, find_last_request()) : 0;
@@ -154,8 +104,7 @@ std::size_t SessionRecord::merge_frames(std::size_t begin, std::size_t end,
                                         const RetentionLimits& limits) {
   std::size_t target = begin;
   for (std::size_t index = begin + 1; index < end; ++index) {
-    if (frames_[index].end_offset - get_offset(target) <= limits.max_bytes / 8 &&
-        !(is_continuation_ && frames_[index].is_separate)) {
+    if (frames_[index].end_offset - get_offset(target) <= limits.max_bytes / 8) {
       frames_[target].end_offset = frames_[index].end_offset;
     } else {
       frames_[++target] = frames_[index];

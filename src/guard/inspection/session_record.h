@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <utility>
 #include <vector>
 
@@ -24,12 +23,8 @@ struct RetentionLimits {
 //   when the next one starts, because a replay would take the next one for its missing part.
 // max_frame_count bounds the time of a replay. It does not apply while frames and bytes number
 // under kMinRetainedWeight together, so sending an exploit byte by byte does not evict its start.
-//
-// Where the start of a request is only inferred from a reply, the input removed just before it may
-// hold the start of an exploit. The record then forks a continuation: a second record, within the
-// same limits, in which that request never ended. It lasts until 1/8 of max_bytes has followed, or
-// as many replies as 1/4 of max_frame_count. A cut request lacks over 1/4 of max_bytes, so in the
-// continuation an upload of declared length absorbs the later requests instead of misaligning them.
+// Where the start of a request is only inferred from a reply, the input before it may hold the
+// start of an exploit. There the tail may begin inside a request, and a cut request is not removed.
 class SessionRecord {
  public:
   static constexpr std::size_t kMinRetainedWeight = 3072;
@@ -40,13 +35,8 @@ class SessionRecord {
   // Undoes the append_frame call that came last; enforce_limits must not come between them.
   void remove_last_frame();
   void enforce_limits(const RetentionLimits& limits);
-  // Widens the gap of a truncated record by the older half of its tail, or else by its whole head.
-  void widen_gap();
   void shrink_to_fit() { bytes_.shrink_to_fit(); }
-  void discard_continuation() { continuation_.reset(); }
 
-  // Null if there is none. Its last frame is the one that was last appended to this record.
-  [[nodiscard]] SessionRecord* get_continuation() const { return continuation_.get(); }
   [[nodiscard]] SessionView get_view() const { return {bytes_, frames_, total_frame_count_}; }
   [[nodiscard]] bool empty() const { return total_frame_count_ == 0; }
   // The frames before the first gap.
@@ -54,14 +44,12 @@ class SessionRecord {
     return std::min(max_head_frame_count_, frames_.size());
   }
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
+  [[nodiscard]] bool is_last_request_cut() const { return is_last_request_cut_; }
   [[nodiscard]] std::size_t get_allocated_bytes() const {
-    return get_buffer_bytes() + (continuation_ ? continuation_->get_buffer_bytes() : 0);
+    return bytes_.capacity() + frames_.capacity() * (sizeof(FrameBoundary) + 1);
   }
 
  private:
-  [[nodiscard]] std::size_t get_buffer_bytes() const {
-    return bytes_.capacity() + frames_.capacity() * (sizeof(FrameBoundary) + 1);
-  }
   [[nodiscard]] std::size_t get_offset(std::size_t frame_index) const {
     return frame_index == 0 ? 0 : frames_[frame_index - 1].end_offset;
   }
@@ -69,11 +57,6 @@ class SessionRecord {
   [[nodiscard]] bool fits_limits(std::size_t begin, std::size_t end, const RetentionLimits& limits,
                                  std::size_t eighth_count) const;
   [[nodiscard]] std::size_t find_last_request() const;
-  void push_frame(ByteView bytes, bool starts_request, bool is_separate);
-  void pop_frame();
-  void truncate_to_limits(const RetentionLimits& limits);
-  // In the continuation, the frames from tail_begin on belong to the request before them.
-  void fork_continuation(std::size_t tail_begin);
   void erase_frames(std::size_t begin, std::size_t end);
   void erase_middle_requests(const RetentionLimits& limits);
   void merge_old_fragments(const RetentionLimits& limits);
@@ -86,11 +69,6 @@ class SessionRecord {
   std::vector<std::uint8_t> starts_request_;  // Parallel to frames_.
   std::uint64_t total_frame_count_ = 0;
   std::size_t max_head_frame_count_ = SIZE_MAX;  // The head never extends past the first gap.
-  std::unique_ptr<SessionRecord> continuation_;
-  // The input that continuation_ has joined to its last request.
-  std::size_t joined_bytes_ = 0;
-  std::size_t joined_reply_count_ = 0;
-  bool is_continuation_ = false;
   bool has_inferred_boundaries_ = false;
   bool is_truncated_ = false;
   bool is_last_request_cut_ = false;

@@ -31,14 +31,14 @@ ClientSession::ClientSession(ServiceContext& service, std::size_t listener_index
 ClientSession::~ClientSession() {
   if (shadow_timer_.is_pending()) send_shadow_sample();
   set_wait_reason(WaitReason::None);
+  end_history();
   --service_.open_session_count;
 }
 
 void ClientSession::set_wait_reason(WaitReason reason) {
-  if (reason == WaitReason::Screening && !screening_id_) {
+  if (reason == WaitReason::Screening &&
+      inspector_.get_state() == SessionInspector::State::NeedsScreening) {
     request_screening();
-  } else if (reason != WaitReason::Screening && screening_id_) {
-    service_.screening.cancel_request(*std::exchange(screening_id_, std::nullopt));
   }
   if (reason != WaitReason::None) hold_timer_.start_if_idle(service_.settings.hold_timeout);
   if (std::exchange(wait_reason_, reason) == reason) return;
@@ -95,42 +95,28 @@ void ClientSession::report_block(const BugId& bug_id, ByteView frame, bool is_sc
   service_.report_block(bug_id, inspector_.get_session().client, frame, is_screened);
 }
 
-void ClientSession::report_unscreened_frame(ByteView frame) {
-  const LoggedSession& session = inspector_.get_session();
-  service_.screening.enqueue_background_request(
-      session, frame.size(),
-      [&service = service_, client = session.client,
-       sample = Bytes(frame.substr(0, kMaxBlockSampleBytes))](const ScreeningVerdict& verdict) {
-        if (verdict.outcome == ScreeningOutcome::Block &&
-            service.settings.mode == GuardMode::Observe) {
-          service.report_block(verdict.bug_id, client, sample, true);
-        }
-      });
+bool ClientSession::should_skip_screening(Admission admission, TimePoint current_time) {
+  return service_.screening.should_skip(inspector_.get_session(), admission == Admission::Screen,
+                                        current_time);
 }
+
+void ClientSession::report_unscreened_frame() {
+  service_.screening.observe_frame(inspector_.get_session());
+}
+
+void ClientSession::report_output(ByteView output) {
+  service_.screening.add_live_reply(inspector_.get_session(), output);
+}
+
+void ClientSession::end_history() { service_.screening.end_session(inspector_.get_session()); }
 
 void ClientSession::request_screening() {
-  const Duration delay = retry_time_ - get_current_time();
-  if (delay > Duration::zero()) return resume_timer_.start_if_idle(delay);
-  screening_id_ = service_.screening.enqueue_request(
-      {inspector_.get_session().client.address(), inspector_.get_first_frame_bytes(),
-       [this] { return start_screening(); },
-       [this](const ScreeningVerdict& verdict) { handle_verdict(verdict); }});
-}
-
-std::optional<ObservedSession> ClientSession::start_screening() {
-  std::optional<ObservedSession> session = inspector_.start_screening(get_current_time());
-  if (!session) {
-    screening_id_.reset();
-    resume_timer_.start();
-  }
-  return session;
-}
-
-void ClientSession::handle_verdict(const ScreeningVerdict& verdict) {
-  screening_id_.reset();
-  inspector_.apply_verdict(verdict);
-  retry_time_ = get_current_time() + inspector_.get_retry_delay();
-  resume_timer_.start();
+  service_.screening.submit_input(inspector_.get_session(),
+                                  inspector_.start_screening(get_current_time()),
+                                  [this](const ScreeningDecision& decision) {
+                                    inspector_.apply_decision(decision);
+                                    resume_timer_.start();
+                                  });
 }
 
 void ClientSession::handle_hold_timeout() {

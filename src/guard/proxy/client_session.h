@@ -44,19 +44,18 @@ class ClientSession : private SessionInspector::Delegate {
  private:
   void forward_input(ByteView input) override;
   void report_block(const BugId& bug_id, ByteView frame, bool is_screened) override;
-  void report_unscreened_frame(ByteView frame) override;
+  bool should_skip_screening(Admission admission, TimePoint current_time) override;
+  void report_unscreened_frame() override;
+  void report_output(ByteView output) override;
+  void end_history() final;
 
   void request_screening();
-  [[nodiscard]] std::optional<ObservedSession> start_screening();
-  void handle_verdict(const ScreeningVerdict& verdict);
   void handle_hold_timeout();
   void send_shadow_sample();
 
   std::uint64_t wait_order_;  // The key in ServiceContext::waiting_sessions.
   std::uint64_t backend_generation_;
-  TimePoint retry_time_;  // No screening request is queued before it.
   WaitReason wait_reason_ = WaitReason::None;
-  std::optional<std::uint64_t> screening_id_;
   std::optional<Duration> shadow_delay_;  // Absent if the session is not sampled.
   EventLoop::Timer hold_timer_;
   EventLoop::Timer shadow_timer_;

@@ -56,6 +56,8 @@ class StreamSocket {
   }
   [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_.size() - state_.sent_offset; }
   [[nodiscard]] bool has_input_ended() const { return state_.has_input_ended; }
+  // Unlike has_input_ended, this does not wait until the input has been read.
+  [[nodiscard]] bool has_peer_closed() const { return state_.is_peer_shut_down || is_broken(); }
   [[nodiscard]] bool has_output_ended() const { return state_.has_output_ended; }
   // Input that arrived before the connection broke can still be read.
   [[nodiscard]] bool is_broken() const { return state_.is_broken; }

@@ -32,6 +32,9 @@ constexpr std::size_t kMinSpliceBytes = std::size_t{32} << 10;
 constexpr std::size_t kReadBudgetBytes = std::size_t{64} << 20;
 constexpr std::size_t kMinReadBytes = std::size_t{16} << 10;
 
+constexpr Duration kReadPollInterval = milliseconds(1);
+constexpr std::uint32_t kMaxReadPollCount = 5000;
+
 // Threads migrate, so the peers' CPUs are read again after this many replies.
 constexpr int kCpuSampleReplyCount = 16;
 
@@ -116,12 +119,13 @@ void TcpConnection::resume_transfer() {
   if (is_finished && client_.get_tls() == nullptr) return on_finish_();
   if (is_output_complete()) client_.end_output(backend_.has_received_close_notify());
   if (is_input_complete() && !is_terminated() && !backend_.has_output_ended()) {
-    backend_.end_output(client_.has_received_close_notify());
-    inspector_.get_session().last_input_time = get_current_time();  // Some bugs fire on this.
+    reason = relay_end_of_input();
   }
   if (is_finished && client_.is_flushed()) return on_finish_();
 
   set_wait_reason(reason);
+  if (reason == WaitReason::Screening && client_.has_peer_closed())
+    service_.screening.mark_client_gone(inspector_.get_session());
   update_idle_timer(reason != WaitReason::None);
 }
 
@@ -257,6 +261,10 @@ std::size_t TcpConnection::transfer_output() {
 TcpConnection::WaitReason TcpConnection::relay_input() {
   backend_.flush();
   if (!backend_.is_flushed()) return WaitReason::None;
+  if (inspector_.has_approved_frame() && must_await_service_read()) {
+    resume_timer_.start(kReadPollInterval);
+    return WaitReason::Backend;
+  }
   if (inspector_.get_held_frame_count() > 0) inspector_.release_frames(get_current_time());
 
   const auto can_read = [this] {
@@ -277,6 +285,33 @@ TcpConnection::WaitReason TcpConnection::relay_input() {
     inspector_.release_frames(get_current_time());
   }
   return get_inspector_wait_reason();
+}
+
+// The replica has read each batch by itself. Two harmless ones can be an exploit if the service
+// reads them together. A service that peeks at its input is not awaited for long.
+bool TcpConnection::must_await_service_read() {
+  const bool has_unread_input =
+      has_exchanged_data_ && service_.backend && !inspector_.get_session().record.empty() &&
+      (!inspector_.get_session().is_answered ||
+       service_.screening.must_screen_end(inspector_.get_session(), get_current_time())) &&
+      count_unread_tcp_bytes(service_.diagnostics_socket.get(), service_.backend->data(),
+                             get_local_address(backend_.get_descriptor()).data()) > 0;
+  read_poll_count_ = has_unread_input ? read_poll_count_ + 1 : 0;
+  return has_unread_input && read_poll_count_ <= kMaxReadPollCount;
+}
+
+TcpConnection::WaitReason TcpConnection::relay_end_of_input() {
+  LoggedSession& session = inspector_.get_session();
+  const TimePoint current_time = get_current_time();
+  if (!std::exchange(has_inspected_end_, true) && !session.record.empty() &&
+      !backend_.has_input_ended() && inspector_.is_screening_enforced(current_time) &&
+      service_.screening.must_screen_end(session, current_time)) {
+    inspector_.hold_end_of_input();
+  }
+  if (get_inspector_wait_reason() == WaitReason::Screening) return WaitReason::Screening;
+  backend_.end_output(client_.has_received_close_notify());
+  session.last_input_time = current_time;  // Some bugs fire on this.
+  return WaitReason::None;
 }
 
 void TcpConnection::send_to_backend(ByteView input) {
@@ -351,6 +386,11 @@ void TcpConnection::update_idle_timer(bool is_waiting) {
 void TcpConnection::run_idle_action() {
   const IdleAction action = std::exchange(idle_action_, IdleAction::None);
   if (action == IdleAction::EndInput) {
+    // A service that sees an error, not the end of the stream, usually discards a partial request.
+    if (!service_.screening.is_at_request_boundary(inspector_.get_session())) {
+      backend_.abort();
+      return on_finish_();
+    }
     backend_.end_output();
   } else if (action == IdleAction::FlushPartialFrame) {
     inspector_.flush_partial_frame();

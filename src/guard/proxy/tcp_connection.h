@@ -45,6 +45,8 @@ class TcpConnection final : public ClientSession {
   // Returns the number of bytes read from the service.
   [[nodiscard]] std::size_t transfer_output();
   [[nodiscard]] WaitReason relay_input();
+  [[nodiscard]] bool must_await_service_read();
+  [[nodiscard]] WaitReason relay_end_of_input();
   void discard_input();
   void forward_service_reset();
   [[nodiscard]] Duration increase_retry_delay();
@@ -69,10 +71,12 @@ class TcpConnection final : public ClientSession {
   IdleAction idle_action_ = IdleAction::None;
   Duration retry_delay_{};
   std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_service_reset.
+  std::uint32_t read_poll_count_ = 0;
   Phase phase_;
   std::uint8_t unused_connection_count_ = 0;  // That one run of the service accepted and closed.
   std::uint8_t reply_count_ = 0;              // Wraps around.
   bool has_exchanged_data_ = false;
+  bool has_inspected_end_ = false;
   bool is_output_bulk_ = false;
   bool has_moved_data_ = false;  // Since idle_timer_ was last updated.
 };

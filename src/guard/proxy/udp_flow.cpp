@@ -13,12 +13,6 @@ constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
 // Replies are read between batches, so that they do not overflow the flow's own socket.
 constexpr std::size_t kMaxReleaseBatchBytes = std::size_t{64} << 10;
 
-// An upper bound: the kernel rounds a datagram's allocation up to a power of two, and adds
-// metadata.
-constexpr std::size_t estimate_buffer_bytes(std::size_t datagram_bytes) {
-  return 2 * datagram_bytes + 1280;
-}
-
 }  // namespace
 
 UdpFlow::UdpFlow(ServiceContext& service, std::size_t listener_index, UdpFlowGroup& group,
@@ -77,11 +71,11 @@ bool UdpFlow::reserve_capacity(std::size_t datagram_bytes) {
   if (!batch_) return true;
   auto& [service_buffer, reserved_bytes, is_full] = *batch_;
   if (reserved_bytes == 0 && open_backend()) {
-    service_buffer = query_udp_receive_buffer(group_.diagnostics_socket.get(),
+    service_buffer = query_udp_receive_buffer(service_.diagnostics_socket.get(),
                                               get_local_address(backend_.get_descriptor()).data(),
                                               unmap_address(backend_address_).data());
   }
-  const std::size_t required_bytes = estimate_buffer_bytes(datagram_bytes);
+  const std::size_t required_bytes = estimate_datagram_buffer_bytes(datagram_bytes);
   is_full = reserved_bytes >= kMaxReleaseBatchBytes;
   if (service_buffer) {
     const std::size_t used_bytes = service_buffer->used_bytes + reserved_bytes;

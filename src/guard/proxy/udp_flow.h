@@ -16,7 +16,6 @@ struct UdpFlowGroup {
   std::size_t held_bytes = 0;
   std::function<void(const DatagramAddresses&)> destroy_flow;
   std::function<void(const Datagram&)> send_reply;
-  FileDescriptor diagnostics_socket = open_diagnostics_socket();
   // The resume timers of the flows that wait for the service to read. Only the first one polls.
   std::list<EventLoop::Timer*> release_queue;
 };

@@ -1,26 +1,57 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 
 #include "common/digest.h"
+#include "common/session.h"
 
 namespace tocsin {
 
+// The agent's classification of one session in a fresh replica.
 enum class ScreeningOutcome : std::uint8_t {
-  Inconclusive,  // The guard asks again, until hold_timeout.
+  Inconclusive,
   Pass,
   Block,
-  // The replica crashed or closed the connection before the last message, or reached a bug whose
-  // filter is disabled.
+  // The replay did not reach the last message, or reached a bug whose filter is disabled.
   EndedEarly,
 };
 
 struct ScreeningVerdict {
   ScreeningOutcome outcome = ScreeningOutcome::Inconclusive;
   BugId bug_id;  // For Block: the proven bug.
-  // For Block on a host that is short of CPU: how long the next probable exploit waits.
-  std::chrono::milliseconds backoff{};
+};
+
+// What the agent knows about the protection of a service's proven bugs.
+struct ScreeningPolicy {
+  bool is_covered = false;  // The live service has an execution filter for each of them.
+  // Replicas have a check for each of them. Otherwise a variant that does not crash is invisible.
+  bool is_checked = false;
+  bool has_live_hit = false;  // Forwarded input has reached one of them.
+
+  bool operator==(const ScreeningPolicy&) const = default;
+};
+
+// Held input of one session, which the service would receive at once.
+struct ScreeningInput {
+  Session messages;  // Datagrams, or one run of consecutive frames. Empty: the end of the stream.
+  std::size_t frame_count = 0;
+  bool is_cut_off = false;  // The gate admits the input only because it is screened.
+};
+
+enum class ScreeningAction : std::uint8_t {
+  Pass,
+  PassUnscreened,
+  Split,  // Screen fewer frames: one of them is responsible for a failure of the replica.
+  Block,
+  Shed,  // The input is unscreened and may not pass.
+  Retry,
+};
+
+struct ScreeningDecision {
+  ScreeningAction action = ScreeningAction::Retry;
+  BugId bug_id;  // For Block.
+  // The retained history ends a replica by itself, so it does not describe the live service.
+  bool discards_history = false;
 };
 
 }  // namespace tocsin

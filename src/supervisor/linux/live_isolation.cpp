@@ -15,8 +15,8 @@ namespace tocsin {
 
 LiveIsolation::LiveIsolation(std::vector<std::string> private_paths)
     : private_paths_(std::move(private_paths)) {
-  for (const char* name :
-       {"tocsin", "tocsin-guard", "tocsin-metrics", "tocsin-supervisor", "tocsin-worker"}) {
+  for (const char* name : {"tocsin", "tocsin-guard", "tocsin-metrics", "tocsin-screener",
+                           "tocsin-supervisor", "tocsin-worker"}) {
     std::error_code error;
     const Path path = std::filesystem::canonical(get_sibling_path(name), error);
     if (!error) executable_paths_.push_back(path);

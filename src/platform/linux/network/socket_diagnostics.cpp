@@ -76,4 +76,13 @@ std::optional<ReceiveBufferUsage> query_udp_receive_buffer(int diagnostics_socke
   return ReceiveBufferUsage{values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_RCVBUF]};
 }
 
+std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,
+                                   const sockaddr* client) {
+  DiagnosticsBuffer reply{};
+  if (!request_diagnostics(diagnostics_socket, Protocol::Tcp, server, client, reply)) return 0;
+  const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
+  // The lookup falls back to the listener.
+  return summary->id.idiag_dport == 0 ? 0 : summary->idiag_rqueue;
+}
+
 }  // namespace tocsin

@@ -14,12 +14,14 @@ namespace tocsin {
 namespace {
 
 // Reads a file that fits one read, which takes fewer syscalls than read_file.
-std::string read_task_file(int task_id, std::string_view name) {
-  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", task_id, name);
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+std::string read_short_file(const FileDescriptor& file) {
   std::array<char, 1024> buffer;
-  const ssize_t length = read(file.get(), buffer.data(), buffer.size());
+  const ssize_t length = pread(file.get(), buffer.data(), buffer.size(), 0);
   return length > 0 ? std::string(buffer.data(), length) : std::string();
+}
+
+std::string read_task_file(int task_id, std::string_view name) {
+  return read_short_file(open_task_file(task_id, name));
 }
 
 // Removes and returns the text before the first separator.
@@ -101,8 +103,17 @@ std::uint64_t read_heap_start(int task_id) {
   return parse_stat_field(read_task_file(task_id, "stat"), kStartBreakField);
 }
 
+FileDescriptor open_task_file(int task_id, std::string_view name) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", task_id, name);
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
 std::optional<BlockedSyscall> read_blocked_syscall(int task_id) {
-  const std::string content = read_task_file(task_id, "syscall");
+  return read_blocked_syscall(open_task_file(task_id, "syscall"));
+}
+
+std::optional<BlockedSyscall> read_blocked_syscall(const FileDescriptor& syscall_file) {
+  const std::string content = read_short_file(syscall_file);
   if (content.empty() || content.starts_with("running") || content.starts_with("-1")) {
     return std::nullopt;
   }

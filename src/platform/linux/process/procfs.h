@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "platform/file_descriptor.h"
 
 // Observes other processes through /proc. A process can exit at any moment, so each function has
 // an empty result.
@@ -47,6 +48,10 @@ struct BlockedSyscall {
 [[nodiscard]] std::uint64_t read_heap_start(int task_id);
 // Returns std::nullopt unless the task sleeps or is stopped inside a syscall.
 [[nodiscard]] std::optional<BlockedSyscall> read_blocked_syscall(int task_id);
+// For repeated reads: `syscall_file` is open_task_file(task_id, "syscall").
+[[nodiscard]] std::optional<BlockedSyscall> read_blocked_syscall(
+    const FileDescriptor& syscall_file);
+[[nodiscard]] FileDescriptor open_task_file(int task_id, std::string_view name);
 // Returns the value of a field of /proc/ID/status, such as "TracerPid".
 [[nodiscard]] std::string read_status_field(int task_id, std::string_view field_name);
 // Like read_status_field for a numeric field. Returns 0 if the task does not exist.

@@ -75,8 +75,6 @@ std::optional<Duration> read_syscall_timeout(int task_id, const BlockedSyscall& 
   }
 }
 
-namespace {
-
 bool is_sleep(const BlockedSyscall& blocked) {
   switch (blocked.number) {
     case SYS_poll:
@@ -96,7 +94,15 @@ Duration sum_cpu_times(const std::vector<int>& process_ids) {
   return total;
 }
 
-}  // namespace
+std::optional<TimedWait> describe_timed_wait(int task_id, const BlockedSyscall& blocked,
+                                             Duration max_timeout) {
+  const auto timeout = read_syscall_timeout(task_id, blocked);
+  if (!timeout || *timeout > max_timeout) return std::nullopt;
+  return TimedWait{{task_id, blocked.stack_pointer},
+                   *timeout,
+                   is_sleep(blocked),
+                   read_status_number(task_id, "voluntary_ctxt_switches")};
+}
 
 std::optional<std::vector<TimedWait>> scan_blocked_tasks(const std::vector<int>& task_ids,
                                                          const std::vector<int>& process_ids) {
@@ -110,12 +116,7 @@ std::optional<std::vector<TimedWait>> scan_blocked_tasks(const std::vector<int>&
     if (state == 'Z' && read_status_field(task_id, "Threads") != "1") continue;
     const auto blocked = state == 'S' ? read_blocked_syscall(task_id) : std::nullopt;
     if (!blocked) return std::nullopt;
-    if (const auto timeout = read_syscall_timeout(task_id, *blocked)) {
-      waits.push_back({{task_id, blocked->stack_pointer},
-                       *timeout,
-                       is_sleep(*blocked),
-                       read_status_number(task_id, "voluntary_ctxt_switches")});
-    }
+    if (const auto wait = describe_timed_wait(task_id, *blocked)) waits.push_back(*wait);
   }
   if (sum_cpu_times(process_ids) != initial_cpu_time) return std::nullopt;
   return waits;

@@ -24,6 +24,12 @@ struct TimedWait {
 // Returns the timeout in the arguments of a blocking syscall, if it has one.
 [[nodiscard]] std::optional<Duration> read_syscall_timeout(int task_id,
                                                            const BlockedSyscall& blocked);
+[[nodiscard]] bool is_sleep(const BlockedSyscall& blocked);
+// Returns std::nullopt unless the call has a timeout of at most max_timeout.
+[[nodiscard]] std::optional<TimedWait> describe_timed_wait(int task_id,
+                                                           const BlockedSyscall& blocked,
+                                                           Duration max_timeout = Duration::max());
+[[nodiscard]] Duration sum_cpu_times(const std::vector<int>& process_ids);
 
 // If there was an instant at which all the tasks were blocked, returns those of their waits that
 // have a timeout. process_ids must cover the tasks.

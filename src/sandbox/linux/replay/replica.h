@@ -100,6 +100,8 @@ class Replica {
   [[nodiscard]] Checkpoint* get_checkpoint() const;
   // Whether any task has called signalfd.
   [[nodiscard]] bool has_signal_descriptor() const;
+  // For a caller that runs the replica itself instead of calling replay.
+  [[nodiscard]] Sandbox& get_sandbox() const { return *sandbox_; }
 
  private:
   friend class ReplicaPool;

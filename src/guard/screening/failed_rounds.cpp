@@ -1,0 +1,107 @@
+#include <algorithm>
+
+#include "guard/screening/screening_pipeline.h"
+#include "platform/clock.h"
+
+namespace tocsin {
+
+// `job` is null if its session has ended. A batch of results has at most one round.
+void ScreeningPipeline::join_failed_round(ScreeningJob* job, const RunResult& result) {
+  if (!joinable_round_id_) {
+    joinable_round_id_ = ++last_id_;
+    failed_rounds_[last_id_] = {.outcome = result.outcome(),
+                                .unexplained_count = std::max(result.hit_count(), 1U),
+                                .follows_hit = has_shared_replica_hit_};
+    has_shared_replica_hit_ |= result.outcome() == screening_wire::HIT;
+    round_timer_.start_if_idle();
+  }
+  FailedRound& round = failed_rounds_.at(*joinable_round_id_);
+  round.has_lost_candidate |= job == nullptr;
+  if (job == nullptr) return;
+  job->round_id = *joinable_round_id_;
+  round.job_ids.push_back(job->entry.screening_id);
+  enter_stage(*job, ScreeningStage::Candidate);
+}
+
+void ScreeningPipeline::leave_failed_round(ScreeningJob& job, std::int64_t explained_count) {
+  if (job.round_id == 0) return;
+  FailedRound& round = failed_rounds_.at(std::exchange(job.round_id, 0));
+  std::erase(round.job_ids, job.entry.screening_id);
+  round.unexplained_count -= explained_count;
+  round.has_lost_candidate |= explained_count == 0;
+  round_timer_.start_if_idle();
+}
+
+void ScreeningPipeline::advance_failed_rounds() {
+  for (auto round = failed_rounds_.begin(); round != failed_rounds_.end();)
+    round = advance_failed_round(round->second) ? failed_rounds_.erase(round) : std::next(round);
+}
+
+// The cheapest runs come first. They usually explain the failure, and then the long-lived sessions
+// of the round never repeat their history.
+bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
+  using Phase = FailedRound::Phase;
+  std::vector<ScreeningJob*> candidates;
+  candidates.reserve(round.job_ids.size());
+  for (const std::uint64_t job_id : round.job_ids) candidates.push_back(&jobs_.at(job_id));
+  const auto is_in_isolation = [](const ScreeningJob* job) {
+    return job->stage == ScreeningStage::Attribution;
+  };
+  const Phase last_phase = round.outcome == screening_wire::HIT && !round.has_lost_candidate
+                               ? Phase::RecentSessions
+                               : Phase::LongSessions;
+  while (round.unexplained_count > 0) {
+    if (std::ranges::any_of(candidates, is_in_isolation)) return false;
+    if (round.phase >= last_phase) break;
+    round.phase = static_cast<Phase>(static_cast<int>(round.phase) + 1);
+    const bool has_recent_sessions = round.phase == Phase::RecentSessions;
+    for (ScreeningJob* job : candidates) {
+      if (has_recent_sessions || job->has_short_history() == (round.phase == Phase::ShortSessions))
+        enter_stage(*job, ScreeningStage::Attribution,
+                    {.has_recent_sessions = has_recent_sessions});
+    }
+  }
+  for (ScreeningJob* job : candidates) job->round_id = 0;
+  if (round.unexplained_count > 0 && !round.has_lost_candidate)
+    resolve_unexplained_round(round, candidates);
+  for (ScreeningJob* job : candidates) {
+    if (job->is_running || (is_in_isolation(job) && !job->has_complete_run)) continue;
+    if (is_in_isolation(job)) isolation_pool_.cancel_request(job->entry);
+    enter_stage(*job, job->has_complete_run ? ScreeningStage::Candidate : ScreeningStage::Shared);
+    if (job->has_complete_run) {
+      continue_after_clean_run(*job);
+    } else {
+      ++job->retry_count;
+    }
+  }
+  return true;
+}
+
+// The cause is either input that the guard no longer retains, or state that other clients' input
+// has left in the shared replica. Neither is proof against a session.
+void ScreeningPipeline::resolve_unexplained_round(const FailedRound& round,
+                                                  std::vector<ScreeningJob*>& candidates) {
+  if (round.outcome != screening_wire::HIT && round.outcome != screening_wire::CRASH) return;
+  const auto is_truncated = [](const ScreeningJob* job) {
+    return job->session->record.is_truncated();
+  };
+  const bool is_truncation_unique = std::ranges::count_if(candidates, is_truncated) == 1;
+  const auto must_shed = [&](const ScreeningJob* job) {
+    if (job->session->record.is_last_request_cut()) return true;
+    // A replica that has seen only forwarded input fails where the live service would.
+    return is_truncation_unique && is_truncated(job) && round.outcome == screening_wire::HIT &&
+           !sessions_.at(job->session->session_id).has_gap &&
+           (!round.follows_hit ||
+            !skip_policy_.may_pass_unscreened(job->entry.client, get_current_time()));
+  };
+  const auto shed_jobs = std::ranges::partition(candidates, std::not_fn(must_shed));
+  for (ScreeningJob* job : shed_jobs) finish_job(*job, ScreeningAction::Shed);
+  if (shed_jobs.empty() && round.follows_hit &&
+      replacement_budget_.try_take_tokens(get_current_time())) {
+    if (screening_wire::Request* request = shared_pool_.add_notification())
+      request->set_replaces_replica(true);
+  }
+  candidates.erase(shed_jobs.begin(), shed_jobs.end());
+}
+
+}  // namespace tocsin

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <list>
+#include <unordered_map>
+
+#include "guard/screening/screener_channel.h"
+#include "guard/screening/screening_queue.h"
+
+namespace tocsin {
+
+// The screeners of one role, and the requests that wait for them in the order of ScreeningQueue.
+// A screener starts when a request needs it, and stops after kIdleTimeout. Handlers run from the
+// event loop only.
+class ScreenerPool {
+ public:
+  static constexpr Duration kIdleTimeout = std::chrono::minutes(10);
+
+  struct Limits {
+    std::size_t max_screener_count = 1;
+    std::size_t max_outstanding_count = 1;  // For each screener.
+  };
+
+  struct Handlers {
+    // Asks the agent for a screener. Returns the ID for attach_screener, or 0 if there is no agent.
+    std::function<std::uint64_t()> request_screener;
+    // Called at the request's turn.
+    std::function<void(std::uint64_t request_id, screening_wire::Request&)> build_request;
+    // Receives one result for each request that was built. It is LOST if the screener has gone.
+    std::function<void(const screening_wire::ResultBatch&)> on_results;
+  };
+
+  ScreenerPool(EventLoop& loop, const ClientHistory& clients, Limits limits, Handlers handlers);
+
+  void submit_request(const ScreeningEntry& entry);
+  // Does nothing if the request has been built.
+  void cancel_request(const ScreeningEntry& entry);
+  // Returns a request that bypasses the queue and has no result, or null if no screener is ready.
+  [[nodiscard]] screening_wire::Request* add_notification();
+
+  // Takes the socket if this pool asked for the screener. An invalid one reports a failure.
+  void attach_screener(std::uint64_t screener_id, FileDescriptor& socket);
+  // Call it outside the handlers. Later requests start new screeners.
+  void stop_screeners();
+  void schedule_dispatch() { dispatch_timer_.start_if_idle(); }
+
+  [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
+  [[nodiscard]] std::size_t get_screener_count() const { return screeners_.size(); }
+  [[nodiscard]] bool is_ready() const { return !screeners_.empty() && screeners_.front().is_ready; }
+  // The last screener ended before it was ready.
+  [[nodiscard]] bool has_failed() const { return retry_delay_ > Duration::zero() && !is_ready(); }
+
+ private:
+  struct Screener {
+    Screener(ScreenerPool& pool, std::uint64_t id);
+
+    std::uint64_t screener_id;
+    ScreenerChannel channel;
+    std::unordered_map<std::uint64_t, std::size_t>
+        request_bytes;  // Of outstanding requests, by ID.
+    std::size_t outstanding_bytes = 0;
+    Duration silent_duration{};
+    bool is_ready = false;
+  };
+
+  void dispatch_requests();
+  [[nodiscard]] Screener* find_free_screener();
+  void start_needed_screener();
+  void handle_results(Screener& screener, const screening_wire::ResultBatch& batch);
+  void remove_screener(Screener& screener);
+  void check_screeners();
+
+  EventLoop& loop_;
+  Limits limits_;
+  Handlers handlers_;
+  ScreeningQueue queue_;
+  std::list<Screener> screeners_;
+  EventLoop::Timer dispatch_timer_;
+  EventLoop::Timer start_timer_;  // No screener starts while it is pending.
+  EventLoop::Timer check_timer_;
+  Duration retry_delay_{};
+  std::optional<TimePoint> backlog_start_time_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "guard/inspection/session_log.h"
+#include "guard/screening/screening_queue.h"
+#include "guard/screening/screening_verdict.h"
+#include "screening/screening.pb.h"
+
+namespace tocsin {
+
+// The runs that one input can need, in the order in which they can occur.
+enum class ScreeningStage : std::uint8_t {
+  Precheck,               // Isolated, to keep a probable exploit from ending the shared replica.
+  Shared,                 // In the shared replica. Most input needs no other run.
+  Candidate,              // No run: it waits for the runs of the other input of a failed round.
+  Attribution,            // Isolated, after a failed round.
+  NoHistory,              // Isolated, because the shared replica's history has a gap.
+  EndProbe,               // Isolated, and followed by the end of the stream.
+  Confirmation,           // In a fresh replica, after an isolated hit.
+  Classification,         // By the agent, after an isolated crash or a new program.
+  HistoryClassification,  // By the agent, without the input.
+};
+
+// What a run in an isolated or fresh replica contains besides the input.
+struct IsolationScope {
+  bool has_history = true;
+  bool has_recent_sessions = false;  // The client's latest other sessions.
+  bool has_end_of_input = false;
+};
+
+// One input on its way through screening.
+struct ScreeningJob {
+  ScreeningEntry entry;
+  const LoggedSession* session = nullptr;
+  std::unique_ptr<const LoggedSession> session_copy;  // Once the job has outlived the session.
+  Protocol protocol = Protocol::Tcp;
+  ScreeningInput input;
+  // The number of the session's frames before the input. In observe mode it has later ones too.
+  std::uint64_t frame_index = 0;
+  std::function<void(const ScreeningDecision&)> on_decision;  // Empty in observe mode.
+  TimePoint start_time;
+
+  ScreeningStage stage = ScreeningStage::Shared;
+  bool is_running = false;  // A screener has the stage's request.
+  IsolationScope scope;
+  std::uint64_t round_id = 0;  // The failed round of which it is a candidate, or 0.
+  std::uint64_t classification_id = 0;
+  std::size_t retry_count = 0;
+  bool has_complete_run = false;  // A replica has survived the whole input.
+  bool has_failed_alone = false;
+  bool has_reply = false;
+  bool discards_history = false;
+  BugId bug_id;
+  std::vector<Bytes> exec_signatures;  // Those that await classification.
+
+  // Whether an isolated run costs about as much as the input alone.
+  [[nodiscard]] bool has_short_history() const;
+  // Returns the retained frames before the input, and the sessions that they or the input depend
+  // on.
+  [[nodiscard]] ObservedSession describe_session(const SessionLog& log, bool includes_input) const;
+};
+
+// Returns a batch of the frames from frame_index on, and advances frame_index over those that are
+// no longer retained.
+[[nodiscard]] ScreeningInput copy_forwarded_frames(const LoggedSession& session, Protocol protocol,
+                                                   std::uint64_t& frame_index);
+
+void add_history_operations(screening_wire::Request& request, const ObservedSession& session,
+                            std::uint32_t connection_index);
+void add_input_operations(screening_wire::Request& request, const ScreeningJob& job);
+
+}  // namespace tocsin

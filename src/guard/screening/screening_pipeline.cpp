@@ -1,0 +1,365 @@
+#include "guard/screening/screening_pipeline.h"
+
+#include <cmath>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+// A larger round only delays its first input.
+constexpr ScreenerPool::Limits kSharedLimits{.max_screener_count = 1, .max_outstanding_count = 128};
+constexpr ScreenerPool::Limits kIsolationLimits{.max_screener_count = 3,
+                                                .max_outstanding_count = 2};
+constexpr Duration kReviewInterval = std::chrono::milliseconds(10);
+constexpr std::size_t kMaxBacklogCount = 8192;
+constexpr std::size_t kMaxLiveReplyBytes = 4096;
+// A client repeats a token of another session early, if at all.
+constexpr std::uint64_t kMaxSourceSearchFrameCount = 8;
+constexpr std::size_t kMaxRecentSessionCount = 3;
+// The weight of one exchange in divergent_share_.
+constexpr double kDivergenceWeight = 1.0 / 64;
+
+}  // namespace
+
+// IDs start from the clock, so a late answer for a removed service matches nothing of a later
+// service with the same name.
+ScreeningPipeline::ScreeningPipeline(EventLoop& loop, AgentChannel& agent,
+                                     InspectionContext& context, Handlers handlers)
+    : agent_(agent),
+      context_(context),
+      handlers_(std::move(handlers)),
+      skip_policy_(context.settings, clients_),
+      shared_pool_(loop, clients_, kSharedLimits, make_pool_handlers(shared_pool_)),
+      isolation_pool_(loop, clients_, kIsolationLimits, make_pool_handlers(isolation_pool_)),
+      confirmation_pool_(loop, clients_, {}, make_pool_handlers(confirmation_pool_)),
+      classifications_(loop, agent, context, clients_),
+      review_timer_(loop, [this] { review_backlog(); }),
+      round_timer_(loop, [this] { advance_failed_rounds(); }),
+      last_id_(get_current_time().time_since_epoch().count()) {}
+
+ScreenerPool::Handlers ScreeningPipeline::make_pool_handlers(const ScreenerPool& pool) {
+  return {[this] { return request_screener(); },
+          [this](std::uint64_t job_id, auto& request) { build_request(jobs_.at(job_id), request); },
+          [this, &pool](const auto& batch) { handle_results(pool, batch); }};
+}
+
+std::uint64_t ScreeningPipeline::request_screener() {
+  if (!agent_.is_open() || !context_.gate.has_filters) return 0;
+  guard_wire::Report report;
+  report.set_service(context_.settings.name);
+  report.set_screener_request(++last_id_);
+  agent_.send_report(report);
+  return last_id_;
+}
+
+void ScreeningPipeline::attach_screener(std::uint64_t screener_id, FileDescriptor socket) {
+  for (ScreenerPool* pool : {&shared_pool_, &isolation_pool_, &confirmation_pool_})
+    pool->attach_screener(screener_id, socket);
+}
+
+void ScreeningPipeline::set_policy(ScreeningPolicy policy) {
+  if (context_.filters.empty()) policy.is_covered = policy.is_checked = true;
+  skip_policy_.protection = policy;
+}
+
+void ScreeningPipeline::handle_filter_change() {
+  set_policy({.has_live_hit = skip_policy_.protection.has_live_hit});
+  restart_screeners();
+}
+
+void ScreeningPipeline::restart_screeners() {
+  ++context_.screening_generation;
+  permitted_exec_signatures_.clear();
+  for (ScreenerPool* pool : {&shared_pool_, &isolation_pool_, &confirmation_pool_})
+    pool->stop_screeners();
+  if (!agent_.is_open()) classifications_.abandon_outstanding_requests();
+  skip_policy_.set_replica_availability(agent_.is_open(), get_current_time());
+}
+
+void ScreeningPipeline::resume_screening() {
+  skip_policy_.set_replica_availability(true, get_current_time());
+  if (jobs_.empty()) return;
+  for (ScreenerPool* pool : {&shared_pool_, &isolation_pool_, &confirmation_pool_})
+    pool->schedule_dispatch();
+  classifications_.schedule_dispatch();
+}
+
+void ScreeningPipeline::mark_attacker(const asio::ip::address& client, std::size_t frame_bytes) {
+  clients_.mark_attacker(client, frame_bytes, get_current_time());
+}
+
+void ScreeningPipeline::fill_status(GuardServiceStatus& status) const {
+  status.screening_session_count = jobs_.size();
+  for (const ScreenerPool* pool : {&shared_pool_, &isolation_pool_, &confirmation_pool_})
+    status.screener_count += pool->get_screener_count();
+  status.has_screener_failed = shared_pool_.has_failed();
+  status.divergent_share = divergent_share_;
+}
+
+bool ScreeningPipeline::is_at_request_boundary(const LoggedSession& session) const {
+  if (session.is_answered || session.record.empty()) return true;
+  const auto state = sessions_.find(session.session_id);
+  return state != sessions_.end() &&
+         state->second.boundary_frame_count == session.record.get_view().total_frame_count;
+}
+
+bool ScreeningPipeline::must_screen_end(const LoggedSession& session,
+                                        TimePoint current_time) const {
+  return !is_at_request_boundary(session) || skip_policy_.protection.has_live_hit ||
+         !skip_policy_.may_pass_unscreened(session.client.address(), current_time);
+}
+
+void ScreeningPipeline::submit_input(const LoggedSession& session, ScreeningInput input,
+                                     DecisionHandler handler) {
+  start_job({.session = &session,
+             .input = std::move(input),
+             .frame_index = session.record.get_view().total_frame_count,
+             .on_decision = std::move(handler)});
+}
+
+void ScreeningPipeline::observe_frame(const LoggedSession& session) {
+  // A job that is in progress continues with the later frames.
+  if (jobs_.size() >= kMaxBackgroundJobCount || sessions_[session.session_id].job_id != 0) return;
+  ScreeningJob job{.session = &session,
+                   .frame_index = session.record.get_view().total_frame_count - 1};
+  job.input = copy_forwarded_frames(session, get_protocol(session), job.frame_index);
+  start_job(std::move(job));
+}
+
+void ScreeningPipeline::add_live_reply(const LoggedSession& session, ByteView reply) {
+  const auto entry = sessions_.find(session.session_id);
+  if (entry == sessions_.end()) return;
+  SessionState& state = entry->second;
+  if (state.replica_number != replica_number_ || state.reply_bytes >= kMaxLiveReplyBytes ||
+      state.followed_frame_count != session.record.get_view().total_frame_count) {
+    return;
+  }
+  if (screening_wire::Request* request = shared_pool_.add_notification()) {
+    reply = reply.substr(0, kMaxLiveReplyBytes - state.reply_bytes);
+    state.reply_bytes += reply.size();
+    request->set_session_id(session.session_id);
+    request->add_operations()->set_live_reply(reply.data(), reply.size());
+  }
+}
+
+void ScreeningPipeline::mark_client_gone(const LoggedSession& session) {
+  const auto state = sessions_.find(session.session_id);
+  if (state != sessions_.end()) state->second.has_client_gone = true;
+}
+
+void ScreeningPipeline::end_session(const LoggedSession& session) {
+  const auto state = sessions_.find(session.session_id);
+  if (state == sessions_.end()) return;
+  ScreeningJob* const job = find_job(state->second.job_id);
+  if (job != nullptr && !job->on_decision) {
+    job->session_copy = std::make_unique<LoggedSession>(session);
+    job->session = job->session_copy.get();
+    return;
+  }
+  if (job != nullptr) remove_job(*job);
+  forget_session(session.session_id);
+}
+
+void ScreeningPipeline::forget_session(std::uint64_t session_id) {
+  if (sessions_.extract(session_id).mapped().replica_number == 0) return;
+  if (screening_wire::Request* request = shared_pool_.add_notification()) {
+    request->set_session_id(session_id);
+    request->set_ends_session(true);
+  }
+}
+
+Protocol ScreeningPipeline::get_protocol(const LoggedSession& session) const {
+  const GuardServiceSettings& settings = context_.settings;
+  return session.listener_index == 0 || session.listener_index > settings.extra_listeners.size()
+             ? settings.protocol
+             : settings.get_listener(session.listener_index).protocol;
+}
+
+void ScreeningPipeline::start_job(ScreeningJob job) {
+  job.protocol = get_protocol(*job.session);
+  job.start_time = get_current_time();
+  job.entry = {++last_id_, job.session->client.address(), count_session_bytes(job.input.messages)};
+  sessions_[job.session->session_id].job_id = last_id_;
+  ++context_.counters.screening_count;
+  review_timer_.start_if_idle(kReviewInterval);
+  // A proven attacker's address may have benign clients too, whose frames have other sizes.
+  const auto is_probable_exploit = [&] {
+    const SizeClassSet classes = clients_.get_exploit_classes(job.entry.client, job.start_time);
+    return classes.any() ? classes[get_size_class(job.entry.frame_bytes)]
+                         : !clients_.is_clean(job.entry.client, job.start_time);
+  };
+  const bool needs_precheck =
+      job.start_time < precheck_end_time_ && job.has_short_history() && is_probable_exploit();
+  enter_stage(jobs_.emplace_hint(jobs_.end(), last_id_, std::move(job))->second,
+              needs_precheck ? ScreeningStage::Precheck : ScreeningStage::Shared);
+}
+
+ScreeningJob* ScreeningPipeline::find_job(std::uint64_t job_id) {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+ScreenerPool* ScreeningPipeline::find_pool(ScreeningStage stage) {
+  if (stage == ScreeningStage::Candidate || stage >= ScreeningStage::Classification) return nullptr;
+  if (stage == ScreeningStage::Shared) return &shared_pool_;
+  return stage == ScreeningStage::Confirmation ? &confirmation_pool_ : &isolation_pool_;
+}
+
+void ScreeningPipeline::enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope) {
+  job.stage = stage;
+  job.scope = scope;
+  job.is_running = false;
+  if (ScreenerPool* pool = find_pool(stage)) return pool->submit_request(job.entry);
+  if (stage == ScreeningStage::Candidate) return;
+  job.classification_id = classifications_.enqueue_request(
+      {job.entry.client, job.entry.frame_bytes,
+       [this, &job] {
+         return job.describe_session(context_.log, job.stage == ScreeningStage::Classification);
+       },
+       [this, &job](const ScreeningVerdict& verdict) {
+         job.classification_id = 0;
+         handle_classification(job, verdict);
+       }});
+}
+
+bool ScreeningPipeline::follow_session(const ScreeningJob& job) {
+  SessionState& state = sessions_.at(job.session->session_id);
+  bool needs_history =
+      state.replica_number != replica_number_ || state.followed_frame_count != job.frame_index;
+  if (!needs_history && job.frame_index < kMaxSourceSearchFrameCount &&
+      !job.input.messages.empty()) {
+    needs_history =
+        std::ranges::any_of(context_.log.find_sources(*job.session, job.input.messages.front()),
+                            [this](std::uint64_t session_id) {
+                              const LoggedSession* source = context_.log.find_session(session_id);
+                              return source != nullptr && source->replica_number != replica_number_;
+                            });
+  }
+  if (needs_history) state.has_gap = job.session->record.is_truncated();
+  state.replica_number = job.session->replica_number = replica_number_;
+  state.followed_frame_count = job.frame_index + job.input.frame_count;
+  state.reply_bytes = 0;
+  return needs_history;
+}
+
+void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request& request) {
+  const bool is_shared = job.stage == ScreeningStage::Shared;
+  job.is_running = true;
+  request.set_client_key(std::hash<asio::ip::address>()(job.entry.client));
+  request.set_replaces_replica(job.stage == ScreeningStage::Confirmation);
+  request.set_session_id(is_shared ? job.session->session_id : 0);
+  request.set_starts_session(!is_shared || follow_session(job));
+  if (request.starts_session()) {
+    const ObservedSession history = job.describe_session(context_.log, /*includes_input=*/false);
+    std::uint32_t connection_index = 0;
+    for (const ObservedSession& source : history.sources) {
+      const LoggedSession* logged = context_.log.find_session(source.session_id);
+      if (!is_shared || logged == nullptr ||
+          std::exchange(logged->replica_number, replica_number_) != replica_number_)
+        add_history_operations(request, source, ++connection_index);
+    }
+    if (job.scope.has_recent_sessions) {
+      for (const LoggedSession* other :
+           context_.log.list_client_sessions(*job.session, kMaxRecentSessionCount)) {
+        if (std::ranges::count(history.sources, other->session_id, &ObservedSession::session_id) ==
+            0)
+          add_history_operations(request, to_observed_session(*other), ++connection_index);
+      }
+    }
+    add_history_operations(request, history, 0);
+  }
+  add_input_operations(request, job);
+}
+
+void ScreeningPipeline::handle_results(const ScreenerPool& pool,
+                                       const screening_wire::ResultBatch& batch) {
+  const bool is_shared = &pool == &shared_pool_;
+  joinable_round_id_.reset();
+  for (const RunResult& result : batch.results()) {
+    ScreeningJob* const job = find_job(result.request_id());
+    if (job != nullptr && job->is_running && find_pool(job->stage) == &pool) {
+      handle_result(*job, result);
+    } else if (is_shared && result.outcome() != screening_wire::CLEAN &&
+               result.outcome() != screening_wire::LOST) {
+      join_failed_round(nullptr, result);
+    }
+  }
+  if (!is_shared) return;
+  if (batch.has_lost_sessions()) {
+    ++replica_number_;
+    has_shared_replica_hit_ = false;
+  }
+  skip_policy_.set_replica_availability(agent_.is_open() && !pool.has_failed(), get_current_time());
+  if (batch.compared_count() == 0) return;
+  const std::uint32_t diverged_count = std::min(batch.diverged_count(), batch.compared_count());
+  context_.counters.diverged_count += diverged_count;
+  divergent_share_ =
+      std::lerp(static_cast<double>(diverged_count) / batch.compared_count(), divergent_share_,
+                std::pow(1 - kDivergenceWeight, batch.compared_count()));
+}
+
+ScreeningJob ScreeningPipeline::remove_job(ScreeningJob& job) {
+  if (ScreenerPool* pool = find_pool(job.stage); pool != nullptr && !job.is_running)
+    pool->cancel_request(job.entry);
+  if (job.classification_id != 0) classifications_.cancel_request(job.classification_id);
+  leave_failed_round(job, 0);
+  sessions_.at(job.session->session_id).job_id = 0;
+  return std::move(jobs_.extract(job.entry.screening_id).mapped());
+}
+
+void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
+  ScreeningJob finished = remove_job(job);
+  const LoggedSession& session = *finished.session;
+  const std::uint64_t end_index = finished.frame_index + finished.input.frame_count;
+  if (action == ScreeningAction::Pass) {
+    clients_.record_pass(finished.entry.client);
+    if (finished.has_reply) sessions_.at(session.session_id).boundary_frame_count = end_index;
+  }
+  if (finished.on_decision) {
+    if (action == ScreeningAction::Shed) ++context_.counters.shed_count;
+    return finished.on_decision({action, finished.bug_id, finished.discards_history});
+  }
+  if (action == ScreeningAction::Block && context_.settings.mode == GuardMode::Observe)
+    handlers_.on_violation(finished.bug_id, session.client, finished.input.messages.back());
+  if (end_index < session.record.get_view().total_frame_count) {
+    ScreeningJob next{.session = &session,
+                      .session_copy = std::move(finished.session_copy),
+                      .frame_index = end_index};
+    next.input = copy_forwarded_frames(session, get_protocol(session), next.frame_index);
+    start_job(std::move(next));
+  } else if (finished.session_copy) {
+    forget_session(session.session_id);
+  }
+}
+
+void ScreeningPipeline::finish_unscreened(ScreeningJob& job) {
+  ++context_.counters.inconclusive_count;
+  const bool may_pass = skip_policy_.may_pass_unscreened(job.entry.client, get_current_time());
+  finish_job(job, may_pass ? ScreeningAction::PassUnscreened : ScreeningAction::Shed);
+}
+
+void ScreeningPipeline::review_backlog() {
+  const TimePoint current_time = get_current_time();
+  const std::size_t max_backlog_count = std::min(kMaxBacklogCount, handlers_.get_session_limit());
+  for (auto next = jobs_.begin(); next != jobs_.end();) {
+    ScreeningJob& job = (next++)->second;
+    const WaitingInput input{
+        .client = job.entry.client,
+        .wait_duration = current_time - job.start_time,
+        .backlog_count = jobs_.size(),
+        .max_backlog_count = max_backlog_count,
+        .is_untried =
+            job.stage == ScreeningStage::Shared && !job.is_running && job.retry_count == 0,
+        .is_cut_off = job.input.is_cut_off,
+        .has_failed_alone = job.has_failed_alone,
+        .has_client_gone = sessions_.at(job.session->session_id).has_client_gone};
+    if (input.wait_duration < SkipPolicy::kMinCleanClientWait) break;
+    if (job.is_running) continue;
+    const ScreeningAction action = skip_policy_.review_input(input, current_time);
+    if (action != ScreeningAction::Retry) finish_job(job, action);
+  }
+  if (!jobs_.empty()) review_timer_.start(kReviewInterval);
+}
+
+}  // namespace tocsin

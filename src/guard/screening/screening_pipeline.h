@@ -1,0 +1,162 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "common/token_bucket.h"
+#include "guard/screening/classification_queue.h"
+#include "guard/screening/screener_pool.h"
+#include "guard/screening/screening_job.h"
+#include "guard/screening/skip_policy.h"
+
+namespace tocsin {
+
+// Screens the input of one service. Input runs once in a shared replica, which follows every
+// session. If a round of that replica fails, its inputs run again in isolation until the failure is
+// explained, and the responsible one is confirmed in a fresh replica. See ScreeningStage.
+// Invariants:
+// - Input is blocked only after it has committed a violation in a run without other clients' input.
+// - A session has at most one job. Decisions are delivered from the event loop only.
+// - No screener runs until input needs one.
+class ScreeningPipeline {
+ public:
+  using DecisionHandler = std::function<void(const ScreeningDecision&)>;
+
+  struct Handlers {
+    // Observe mode: forwarded input would have been blocked.
+    std::function<void(const BugId&, const SocketAddress& client, ByteView input)> on_violation;
+    std::function<std::size_t()> get_session_limit;
+  };
+
+  static constexpr std::size_t kMaxBackgroundJobCount = 256;
+
+  ScreeningPipeline(EventLoop& loop, AgentChannel& agent, InspectionContext& context,
+                    Handlers handlers);
+
+  // For sessions. `session` must stay valid until end_session.
+  [[nodiscard]] bool should_skip(const LoggedSession& session, bool is_cut_off,
+                                 TimePoint current_time) const {
+    return skip_policy_.should_skip(session.client.address(), is_cut_off, current_time);
+  }
+  // Whether the service holds no input that could become an exploit when the stream ends.
+  [[nodiscard]] bool is_at_request_boundary(const LoggedSession& session) const;
+  [[nodiscard]] bool must_screen_end(const LoggedSession& session, TimePoint current_time) const;
+  void submit_input(const LoggedSession& session, ScreeningInput input, DecisionHandler handler);
+  // Observe mode: screens the session's last frame, which has been forwarded, unless too many wait.
+  void observe_frame(const LoggedSession& session);
+  void add_live_reply(const LoggedSession& session, ByteView reply);
+  void mark_client_gone(const LoggedSession& session);
+  // The session's DecisionHandler is not called afterwards.
+  void end_session(const LoggedSession& session);
+
+  // For the agent's commands.
+  void set_policy(ScreeningPolicy policy);
+  // Call it when the set of proven bugs has changed. It assumes the worst until set_policy.
+  void handle_filter_change();
+  // Call it when the build or the replicas' checks have changed, and when the agent has gone.
+  void restart_screeners();
+  // Call it when the agent has supplied a back end.
+  void resume_screening();
+  void attach_screener(std::uint64_t screener_id, FileDescriptor socket);
+  void apply_verdict(std::uint64_t classification_id, const ScreeningVerdict& verdict) {
+    classifications_.apply_verdict(classification_id, verdict);
+  }
+  void mark_attacker(const asio::ip::address& client, std::size_t frame_bytes);
+
+  void fill_status(GuardServiceStatus& status) const;
+
+ private:
+  using RunResult = screening_wire::Result;
+
+  struct SessionState {
+    std::uint64_t job_id = 0;
+    // The shared replica has the session's first followed_frame_count frames if replica_number is
+    // the current one.
+    std::uint64_t replica_number = 0;
+    std::optional<std::uint64_t> followed_frame_count;
+    bool has_gap = false;                               // That history was truncated.
+    std::size_t reply_bytes = 0;                        // Sent to it since the last input.
+    std::optional<std::uint64_t> boundary_frame_count;  // See is_at_request_boundary.
+    bool has_client_gone = false;
+  };
+
+  // A round of the shared replica that ended in a hit, a crash, a timeout or a new program.
+  struct FailedRound {
+    enum class Phase : std::uint8_t { New, ShortSessions, LongSessions, RecentSessions };
+
+    screening_wire::Outcome outcome = screening_wire::CLEAN;
+    std::int64_t unexplained_count = 0;
+    std::vector<std::uint64_t> job_ids;
+    Phase phase = Phase::New;
+    bool has_lost_candidate = false;  // Its session ended before it had run in isolation.
+    bool follows_hit = false;         // The replica had skipped a write before.
+  };
+
+  // screening_pipeline.cpp: jobs and screeners.
+  [[nodiscard]] ScreenerPool::Handlers make_pool_handlers(const ScreenerPool& pool);
+  [[nodiscard]] std::uint64_t request_screener();
+  [[nodiscard]] Protocol get_protocol(const LoggedSession& session) const;
+  // Returns whether the shared replica needs the job's history.
+  [[nodiscard]] bool follow_session(const ScreeningJob& job);
+  void start_job(ScreeningJob job);
+  [[nodiscard]] ScreeningJob* find_job(std::uint64_t job_id);
+  [[nodiscard]] ScreenerPool* find_pool(ScreeningStage stage);
+  void enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope = {});
+  void build_request(ScreeningJob& job, screening_wire::Request& request);
+  void handle_results(const ScreenerPool& pool, const screening_wire::ResultBatch& batch);
+  void finish_job(ScreeningJob& job, ScreeningAction action);
+  void finish_unscreened(ScreeningJob& job);
+  ScreeningJob remove_job(ScreeningJob& job);
+  void forget_session(std::uint64_t session_id);
+  void review_backlog();
+
+  // screening_stages.cpp: what follows each run.
+  [[nodiscard]] bool has_failed(const ScreeningJob& job, const RunResult& result) const;
+  void handle_result(ScreeningJob& job, const RunResult& result);
+  void handle_isolated_failure(ScreeningJob& job, const RunResult& result);
+  void continue_after_clean_run(ScreeningJob& job);
+  [[nodiscard]] bool should_confirm(const ScreeningJob& job);
+  void handle_classification(ScreeningJob& job, const ScreeningVerdict& verdict);
+
+  // failed_rounds.cpp: finding the responsible input.
+  void join_failed_round(ScreeningJob* job, const RunResult& result);
+  void leave_failed_round(ScreeningJob& job, std::int64_t explained_count);
+  void advance_failed_rounds();
+  // Returns true once the round needs no further run.
+  bool advance_failed_round(FailedRound& round);
+  void resolve_unexplained_round(const FailedRound& round, std::vector<ScreeningJob*>& candidates);
+
+  AgentChannel& agent_;
+  InspectionContext& context_;
+  Handlers handlers_;
+  ClientHistory clients_;
+  SkipPolicy skip_policy_;
+  ScreenerPool shared_pool_;
+  ScreenerPool isolation_pool_;
+  ScreenerPool confirmation_pool_;
+  ClassificationQueue classifications_;
+  EventLoop::Timer review_timer_;
+  EventLoop::Timer round_timer_;
+
+  std::uint64_t last_id_;                       // Of jobs and screeners.
+  std::map<std::uint64_t, ScreeningJob> jobs_;  // Oldest first.
+  std::unordered_map<std::uint64_t, SessionState> sessions_;
+  std::map<std::uint64_t, FailedRound> failed_rounds_;
+  std::optional<std::uint64_t> joinable_round_id_;  // While one batch of results is handled.
+
+  std::uint64_t replica_number_ = 1;  // Changes when the shared replica is replaced.
+  bool has_shared_replica_hit_ = false;
+  TimePoint precheck_end_time_;
+  bool has_hit_at_end_of_input_ = false;
+  // A fresh replica has refuted a hit of a reused one, so earlier input can cause hits.
+  bool has_refuted_hit_ = false;
+  std::set<Bytes> permitted_exec_signatures_;
+  // A fresh replica costs as much as hundreds of runs. Index 1 is for proven attackers.
+  std::array<TokenBucket<64, 100>, 2> confirmation_budgets_;
+  TokenBucket<256, 200> classification_budget_;  // For input that has not failed.
+  TokenBucket<1, 1000> replacement_budget_;
+  double divergent_share_ = 0;  // Of recent exchanges.
+};
+
+}  // namespace tocsin

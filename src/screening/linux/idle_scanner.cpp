@@ -1,0 +1,112 @@
+#include "screening/linux/idle_scanner.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "platform/clock.h"
+#include "sandbox/linux/replay/idle_policy.h"
+
+namespace tocsin {
+namespace {
+
+// A task that is off the CPU in one of these waits for an event. In another call it may instead be
+// waiting for a disk or a kernel lock, which only its state shows.
+constexpr std::array kEventSyscalls = {
+    SYS_futex,   SYS_epoll_wait, SYS_epoll_pwait, SYS_poll,           SYS_ppoll,
+    SYS_select,  SYS_pselect6,   SYS_recvfrom,    SYS_recvmsg,        SYS_accept,
+    SYS_accept4, SYS_wait4,      SYS_nanosleep,   SYS_clock_nanosleep};
+
+}  // namespace
+
+IdleScanner::IdleScanner(Sandbox& sandbox) : sandbox_(sandbox) {
+  for (const TimedWait& wait : sandbox.get_initial_waits()) {
+    if (wait.is_sleep || wait.timeout <= IdlePolicy::kMaxDeferral) periodic_keys_.insert(wait.key);
+  }
+}
+
+bool IdleScanner::scan_tasks() {
+  const TaskTable& tasks = sandbox_.get_tasks();
+  std::vector<int> task_ids = tasks.get_task_ids();
+  std::vector<int> process_ids = tasks.get_process_ids();
+  if (!sandbox_.get_context().spec.settings.backend_stubs.empty()) {
+    task_ids.push_back(tasks.get_init_process_id());
+    process_ids.push_back(tasks.get_init_process_id());
+  }
+  std::ranges::rotate(task_ids, std::ranges::find(task_ids, last_running_task_id_));
+  // A task could wake one that was already scanned and then block, but that takes CPU time.
+  if (task_ids.size() == 1) process_ids.clear();
+  const Duration initial_cpu_time = sum_cpu_times(process_ids);
+  blocked_tasks_.clear();
+  for (const int task_id : task_ids) {
+    if (scan_task(task_id)) continue;
+    last_running_task_id_ = task_id;
+    return false;
+  }
+  if (sum_cpu_times(process_ids) != initial_cpu_time) return false;
+  classify_sleeps();
+  timed_waits_.reset();
+  return true;
+}
+
+bool IdleScanner::scan_task(int task_id) {
+  FileDescriptor& file = syscall_files_[task_id];
+  if (!file.is_valid()) file = open_task_file(task_id, "syscall");
+  const std::optional<BlockedSyscall> call = read_blocked_syscall(file);
+  if (!call || std::ranges::count(kEventSyscalls, call->number) == 0) {
+    const auto& tasks = sandbox_.get_tasks().get_tasks();
+    const auto task = tasks.find(task_id);
+    const bool is_main_thread = task != tasks.end() && task->second.process_id == task_id;
+    if (!call && (!is_main_thread || tasks.size() == 1)) return false;
+    const char state = read_task_state(task_id);
+    // A main thread that called pthread_exit stays a zombie while its other threads run.
+    if (state == 'Z') return read_status_field(task_id, "Threads") != "1";
+    if (!call || state != 'S') return false;
+  }
+  blocked_tasks_.push_back({task_id, *call});
+  return true;
+}
+
+void IdleScanner::classify_sleeps() {
+  request_sleeps_.clear();
+  std::map<TimedWait::Key, TimePoint> deadlines;
+  for (const auto& [task_id, call] : blocked_tasks_) {
+    if (!is_sleep(call) || periodic_keys_.contains({task_id, call.stack_pointer})) continue;
+    const std::optional<TimedWait> wait = describe_timed_wait(task_id, call);
+    if (!wait) continue;
+    const TimePoint current_time = get_current_time();
+    const Duration limit =
+        std::clamp(wait->timeout + IdlePolicy::kMaxDeferral, IdlePolicy::kMaxSleepLoopTime,
+                   IdlePolicy::kMaxPollingInterval);
+    const TimePoint deadline =
+        sleep_deadlines_.try_emplace(wait->key, current_time + limit).first->second;
+    if (current_time < deadline && wait->timeout < limit) {
+      deadlines.emplace(wait->key, deadline);
+      request_sleeps_.push_back(*wait);
+    } else {
+      std::erase_if(periodic_keys_,
+                    [&](const TimedWait::Key& key) { return !syscall_files_.contains(key.first); });
+      periodic_keys_.insert(wait->key);
+    }
+  }
+  sleep_deadlines_ = std::move(deadlines);
+}
+
+const std::vector<TimedWait>& IdleScanner::list_timed_waits() {
+  if (timed_waits_) return *timed_waits_;
+  timed_waits_.emplace();
+  for (const auto& [task_id, call] : blocked_tasks_) {
+    if (const auto wait = describe_timed_wait(task_id, call, IdlePolicy::kMaxPollingInterval))
+      timed_waits_->push_back(*wait);
+  }
+  return *timed_waits_;
+}
+
+std::vector<TimedWait> IdleScanner::list_periodic_waits() const {
+  std::vector<TimedWait> waits;
+  waits.reserve(periodic_keys_.size());
+  for (const TimedWait::Key& key : periodic_keys_) waits.push_back({key});
+  return waits;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "platform/linux/process/procfs.h"
+#include "sandbox/linux/confinement/sandbox.h"
+
+namespace tocsin {
+
+// Finds the instants at which every task of a long-lived replica is blocked. Unlike
+// scan_blocked_tasks it keeps its /proc files open and usually makes one system call for each task,
+// because it runs between any two rounds of requests.
+class IdleScanner {
+ public:
+  // `sandbox` must outlive the scanner.
+  explicit IdleScanner(Sandbox& sandbox);
+
+  // Returns whether there was an instant at which every task was blocked.
+  [[nodiscard]] bool scan_tasks();
+  void forget_task(int task_id) { syscall_files_.erase(task_id); }
+
+  // These two describe the last successful scan.
+  // The sleeps that may be in the middle of a request: all but those of periodic jobs.
+  [[nodiscard]] const std::vector<TimedWait>& get_request_sleeps() const { return request_sleeps_; }
+  // Those, and the other waits whose timeout is short enough to be worth awaiting.
+  [[nodiscard]] const std::vector<TimedWait>& list_timed_waits();
+  // The waits that have been seen to repeat without input.
+  [[nodiscard]] std::vector<TimedWait> list_periodic_waits() const;
+
+ private:
+  struct BlockedTask {
+    int task_id = 0;
+    BlockedSyscall call;
+  };
+
+  [[nodiscard]] bool scan_task(int task_id);
+  void classify_sleeps();
+
+  Sandbox& sandbox_;
+  std::map<int, FileDescriptor> syscall_files_;
+  int last_running_task_id_ = 0;
+  std::vector<BlockedTask> blocked_tasks_;
+  std::vector<TimedWait> request_sleeps_;
+  std::optional<std::vector<TimedWait>> timed_waits_;
+  std::set<TimedWait::Key> periodic_keys_;
+  // When each of request_sleeps_ counts as periodic, unless a scan finds its task elsewhere.
+  std::map<TimedWait::Key, TimePoint> sleep_deadlines_;
+};
+
+}  // namespace tocsin

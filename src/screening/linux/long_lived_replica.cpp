@@ -1,0 +1,178 @@
+#include "screening/linux/long_lived_replica.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "platform/clock.h"
+#include "platform/linux/network/replica_network.h"
+#include "verifier/call_policy.h"
+
+namespace tocsin {
+namespace {
+
+// The service's soft limit is 1,024 descriptors.
+constexpr std::size_t kMaxOpenSocketCount = 768;
+constexpr Duration kSlowRoundDuration = std::chrono::milliseconds(10);
+constexpr Duration kStateCheckInterval = std::chrono::milliseconds(100);
+constexpr int kMaxEventBatchCount = 256;
+
+}  // namespace
+
+Result<std::unique_ptr<LongLivedReplica>> LongLivedReplica::start(
+    Replica replica, const ScreenerSettings& settings) {
+  auto result = std::make_unique<LongLivedReplica>(std::move(replica), settings);
+  // A sequential server would wait on the connection that the pool has prepared.
+  TOCSIN_RETURN_IF_ERROR(disconnect_socket(result->sandbox_.get_descriptors().client.get()));
+  result->enforcer_->set_filters(settings.filters, result->get_spec(), {});
+  for (const int task_id : result->sandbox_.take_frozen_tasks())
+    result->handle_event({task_id, TaskEventKind::Interrupted});
+  return result;
+}
+
+LongLivedReplica::LongLivedReplica(Replica replica, const ScreenerSettings& settings)
+    : replica_(std::move(replica)),
+      sandbox_(replica_.get_sandbox()),
+      settings_(settings),
+      limits_(settings.limits),
+      scanner_(sandbox_),
+      initial_process_ids_(sandbox_.get_tasks().get_process_ids()),
+      listeners_(list_replica_listeners(get_spec())) {
+  clear_round();
+}
+
+Result<FileDescriptor> LongLivedReplica::open_socket(const PrivateListener& listener) {
+  std::vector<FileDescriptor>& spares = spare_sockets_[listener.protocol];
+  if (spares.empty()) {
+    const ReplayDescriptors& descriptors = sandbox_.get_descriptors();
+    TOCSIN_ASSIGN_OR_RETURN(
+        sockets, request_client_sockets(descriptors.init_channel, descriptors.init_process_id,
+                                        listener.protocol));
+    spares = std::move(sockets);
+  }
+  FileDescriptor socket = std::move(spares.back());
+  spares.pop_back();
+  TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket.get(), get_endpoint(listener)));
+  ++open_socket_count_;
+  return socket;
+}
+
+void LongLivedReplica::release_socket(FileDescriptor socket, Protocol protocol) {
+  --open_socket_count_;
+  if (!disconnect_socket(socket.get())) return;
+  if (protocol == Protocol::Udp) std::ignore = receive_available(socket.get(), protocol);
+  spare_sockets_[protocol].push_back(std::move(socket));
+}
+
+bool LongLivedReplica::is_full() const {
+  return open_socket_count_ >= kMaxOpenSocketCount ||
+         4 * sandbox_.get_tasks().get_tasks().size() >= std::size_t{3} * limits_.max_task_count;
+}
+
+void LongLivedReplica::clear_round() {
+  if (has_ended()) return;
+  round_.Clear();
+  monitor_.emplace(sandbox_);
+}
+
+void LongLivedReplica::restart_limits() {
+  round_start_time_ = get_current_time();
+  round_initial_cpu_time_.reset();
+}
+
+bool LongLivedReplica::wait_for_activity(pollfd& entry, Duration timeout) {
+  sandbox_.get_context().wait_for_activity(entry, timeout);
+  return handle_events();
+}
+
+bool LongLivedReplica::handle_events() {
+  int count = 0;
+  for (; count < kMaxEventBatchCount && !has_ended(); ++count) {
+    const auto event = sandbox_.get_tasks().poll_event(sandbox_.get_context().event_generation);
+    if (!event) break;
+    handle_event(*event);
+  }
+  if (sandbox_.get_tasks().get_tasks().empty() && !has_ended())
+    record_failure(screening_wire::CRASH, true);
+  return count > 0;
+}
+
+void LongLivedReplica::handle_event(const TaskEvent& event) {
+  if (event.is_termination()) scanner_.forget_task(event.task_id);
+  const EnforcerResponse response = enforcer_->handle_event(event);
+  if (response.hit) record_hit(*response.hit);
+  if (response.is_consumed) return resume_task(event.task_id);
+  const std::optional<ReplayOutcome> outcome = monitor_->observe_event(event);
+  for (const ObservedExec& call : monitor_->take_exec_calls()) {
+    Bytes signature = get_exec_signature(call.path, call.arguments);
+    if (round_.exec_signatures_size() < kMaxExecSignatureCount &&
+        std::ranges::count(round_.exec_signatures(), signature) == 0) {
+      round_.add_exec_signatures(std::move(signature));
+    }
+  }
+  if (outcome && outcome->end == ReplayEnd::LimitExceeded) {
+    record_failure(screening_wire::TIMEOUT, true);
+  } else if (outcome) {
+    const int process_id =
+        event.is_termination() ? event.task_id : replica_.get_process_id(event.task_id);
+    record_failure(screening_wire::CRASH, is_initial_process(process_id));
+    if (!event.is_termination()) signal_process(process_id, SIGKILL);
+  }
+  if (!has_ended()) resume_replica_task(event);
+}
+
+// A forking service outlives any other process, such as the child that serves one connection.
+bool LongLivedReplica::is_initial_process(int process_id) const {
+  return std::ranges::count(initial_process_ids_, process_id) > 0;
+}
+
+void LongLivedReplica::record_hit(const ExecutionFilterHit& hit) {
+  if (hit.action == HitAction::EndedProcess)
+    record_failure(screening_wire::CRASH, is_initial_process(hit.process_id));
+  if (settings_.disabled_bug_ids.contains(hit.bug_id.as_bytes())) return;
+  if (round_.hit_count() == 0) round_.set_bug_id(Bytes(hit.bug_id.as_bytes()));
+  round_.set_outcome(screening_wire::HIT);
+  round_.set_hit_count(round_.hit_count() + 1);
+}
+
+// A hit explains any failure that follows it.
+void LongLivedReplica::record_failure(screening_wire::Outcome outcome, bool has_replica_ended) {
+  if (round_.outcome() == screening_wire::CLEAN) round_.set_outcome(outcome);
+  if (has_replica_ended) round_.set_has_replica_ended(true);
+}
+
+bool LongLivedReplica::check_idle() {
+  // A task in a ptrace stop also looks blocked, so events are read after the scan.
+  pollfd no_entry{.fd = -1};
+  const bool is_idle = scanner_.scan_tasks() && !wait_for_activity(no_entry, {});
+  if (!is_idle) check_round_limits();
+  check_accumulated_state();
+  return is_idle;
+}
+
+void LongLivedReplica::check_round_limits() {
+  const Duration duration = get_current_time() - round_start_time_;
+  if (duration < kSlowRoundDuration) return;
+  const Duration cpu_time = sum_cpu_times(sandbox_.get_tasks().get_process_ids());
+  if (!round_initial_cpu_time_) round_initial_cpu_time_ = cpu_time;
+  if (cpu_time - *round_initial_cpu_time_ > limits_.replay_cpu_limit ||
+      duration > limits_.replay_timeout) {
+    record_failure(screening_wire::TIMEOUT, true);
+  }
+}
+
+void LongLivedReplica::check_accumulated_state() {
+  const TimePoint current_time = get_current_time();
+  if (current_time < next_state_check_time_) return;
+  next_state_check_time_ = current_time + kStateCheckInterval;
+  // A service that logs each request would reach its limit on the size of a file.
+  std::ignore = ftruncate(sandbox_.get_descriptors().output.get(), 0);
+  // Each process counts alone: a sum would count the shared pages of every forked child.
+  for (const int process_id : sandbox_.get_tasks().get_process_ids()) {
+    if (read_resident_bytes(process_id) > limits_.max_memory_bytes)
+      record_failure(screening_wire::TIMEOUT, true);
+  }
+}
+
+}  // namespace tocsin

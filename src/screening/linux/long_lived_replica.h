@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "execution_filter/linux/enforcer.h"
+#include "sandbox/linux/replay/violation_monitor.h"
+#include "screening/linux/idle_scanner.h"
+#include "screening/screening.pb.h"
+
+namespace tocsin {
+
+struct ScreenerSettings {
+  ExecutionFilterSet filters;
+  std::set<Bytes, std::less<>> disabled_bug_ids;
+  ReplicaLimits limits;
+};
+
+// A running replica that serves many sessions under the service's execution filters. The caller
+// divides its life into rounds: it sends input, waits until the replica is idle, and takes the
+// round's result. The replica's limits on time and CPU apply to each round.
+class LongLivedReplica {
+ public:
+  static constexpr int kMaxExecSignatureCount = 64;
+
+  // `replica` is frozen. `settings` must outlive the result.
+  [[nodiscard]] static Result<std::unique_ptr<LongLivedReplica>> start(
+      Replica replica, const ScreenerSettings& settings);
+  LongLivedReplica(Replica replica, const ScreenerSettings& settings);
+
+  // Returns a socket that is connecting to the service.
+  [[nodiscard]] Result<FileDescriptor> open_socket(const PrivateListener& listener);
+  // Resets the connection and keeps the socket, because only the sandbox can create another.
+  void release_socket(FileDescriptor socket, Protocol protocol);
+
+  // Does nothing once the replica has ended.
+  void clear_round();
+  void restart_limits();
+  // Waits for `entry` or a task event, and handles the events. Returns whether there were any.
+  bool wait_for_activity(pollfd& entry, Duration timeout);
+  // Returns whether every task is blocked. Ends the replica if the round has exceeded a limit.
+  [[nodiscard]] bool check_idle();
+  // Returns what the replica has done since clear_round.
+  [[nodiscard]] const screening_wire::Result& get_round() const { return round_; }
+
+  [[nodiscard]] bool has_ended() const { return round_.has_replica_ended(); }
+  // Whether another connection could bring the service to its limit on tasks or descriptors.
+  [[nodiscard]] bool is_full() const;
+  [[nodiscard]] Sandbox& get_sandbox() const { return sandbox_; }
+  [[nodiscard]] const ReplicaSpec& get_spec() const { return replica_.get_spec(); }
+  [[nodiscard]] const PrivateListener& get_listener(std::size_t listener_index) const {
+    return listeners_[std::min(listener_index, listeners_.size() - 1)];
+  }
+  [[nodiscard]] Endpoint get_endpoint(const PrivateListener& listener) const {
+    return {sandbox_.get_server_endpoint().address, listener.port};
+  }
+  [[nodiscard]] IdleScanner& get_scanner() { return scanner_; }
+
+ private:
+  bool handle_events();
+  void handle_event(const TaskEvent& event);
+  void record_hit(const ExecutionFilterHit& hit);
+  [[nodiscard]] bool is_initial_process(int process_id) const;
+  void record_failure(screening_wire::Outcome outcome, bool has_replica_ended);
+  void check_round_limits();
+  void check_accumulated_state();
+
+  Replica replica_;
+  Sandbox& sandbox_;
+  const ScreenerSettings& settings_;
+  const ReplicaLimits& limits_;
+  std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
+      ExecutionFilterEnforcer::create(EnforcementMode::Screening);
+  IdleScanner scanner_;
+  std::vector<int> initial_process_ids_;
+  std::vector<PrivateListener> listeners_;
+  std::map<Protocol, std::vector<FileDescriptor>> spare_sockets_;
+  std::size_t open_socket_count_ = 0;
+  TimePoint next_state_check_time_;
+
+  std::optional<ViolationMonitor> monitor_;
+  screening_wire::Result round_;
+  TimePoint round_start_time_;
+  std::optional<Duration> round_initial_cpu_time_;  // Sampled only in a slow round.
+};
+
+}  // namespace tocsin

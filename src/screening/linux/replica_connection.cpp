@@ -1,0 +1,124 @@
+#include "screening/linux/replica_connection.h"
+
+#include <array>
+
+#include "platform/linux/network/inet_socket.h"
+#include "platform/linux/network/replica_network.h"
+
+namespace tocsin {
+namespace {
+
+// A shorter reply cannot have filled the socket buffers, so no writer was waiting for it to be
+// read.
+constexpr std::size_t kMinBlockingReplyBytes = std::size_t{16} << 10;
+constexpr int kMaxReadCount = 16;
+
+}  // namespace
+
+ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index)
+    : replica_(replica),
+      listener_(replica.get_listener(listener_index)),
+      protocol_(listener_.protocol) {
+  if (Result<FileDescriptor> socket = replica.open_socket(listener_)) socket_ = std::move(*socket);
+  is_closed_ = !has_socket();
+  if (protocol_ == Protocol::Tcp) unsent_ = replica.get_spec().settings.connection_preamble;
+}
+
+void ReplicaConnection::close() {
+  if (has_socket()) replica_.release_socket(std::exchange(socket_, {}), protocol_);
+  is_closed_ = true;
+}
+
+void ReplicaConnection::send_input(ByteView input) {
+  reply_.clear();
+  ++input_count_;
+  if (protocol_ == Protocol::Udp) {
+    send_available(socket_.get(), input);
+    return;
+  }
+  if (listener_.uses_tls && !tls_) tls_ = tls::Stream::connect(tls::infer_client_request(input));
+  if (tls_) {
+    tls_->write_plaintext(input);
+  } else {
+    unsent_ += input;
+  }
+  send_data();
+}
+
+void ReplicaConnection::end_input() {
+  reply_.clear();
+  if (tls_) tls_->end_output();
+  is_end_unsent_ = protocol_ == Protocol::Tcp;
+  send_data();
+}
+
+bool ReplicaConnection::transfer_data() {
+  if (is_closed_) return false;
+  const bool has_unblocked_writer = receive_data();
+  return send_data() || has_unblocked_writer;
+}
+
+bool ReplicaConnection::send_data() {
+  const std::uint64_t previous_bytes = sent_sequence_bytes_;
+  if (tls_) unsent_ += tls_->take_ciphertext();
+  if (!unsent_.empty()) {
+    const std::optional<std::size_t> sent_bytes = send_available(socket_.get(), unsent_);
+    is_closed_ |= !sent_bytes;
+    unsent_.erase(0, sent_bytes.value_or(Bytes::npos));
+    sent_sequence_bytes_ += sent_bytes.value_or(0);
+    if (unsent_.empty() && unsent_.capacity() > kMaxRetainedReplyBytes) unsent_.shrink_to_fit();
+  }
+  if (is_end_unsent_ && unsent_.empty() && send_end_of_stream(socket_.get())) {
+    is_end_unsent_ = false;
+    ++sent_sequence_bytes_;
+  }
+  return sent_sequence_bytes_ != previous_bytes;
+}
+
+bool ReplicaConnection::receive_data() {
+  std::array<char, 65536> buffer;
+  std::size_t total_bytes = 0;
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    const SocketResult<std::size_t> length = receive_some(socket_.get(), buffer);
+    const bool has_ended = length ? *length == 0 : length.error() != SocketError::WouldBlock;
+    is_closed_ |= has_ended && protocol_ == Protocol::Tcp;
+    if (!length) break;
+    retain_reply({buffer.data(), *length});
+    total_bytes += *length;
+    if (*length < buffer.size() && protocol_ == Protocol::Tcp) break;
+  }
+  return total_bytes >= kMinBlockingReplyBytes && protocol_ == Protocol::Tcp;
+}
+
+void ReplicaConnection::complete_reply() {
+  if (is_closed_) return;
+  const AvailableData rest = receive_available(socket_.get(), protocol_);
+  retain_reply(rest.data);
+  is_closed_ = rest.is_end_of_stream && protocol_ == Protocol::Tcp;
+}
+
+void ReplicaConnection::retain_reply(ByteView data) {
+  const Bytes plaintext = tls_ && !data.empty() ? tls_->decrypt(data) : Bytes();
+  reply_ += (tls_ ? plaintext : data).substr(0, kMaxRetainedReplyBytes - reply_.size());
+}
+
+std::optional<InputProgress> ReplicaConnection::read_progress() const {
+  // The first reply may be a greeting.
+  const bool is_reply_conclusive = input_count_ > 1 || protocol_ == Protocol::Udp;
+  if (is_closed_ || (is_settled() && is_reply_conclusive)) return InputProgress::Answered;
+  const Sandbox& sandbox = replica_.get_sandbox();
+  const auto server = query_server_socket(sandbox.get_descriptors().diagnostics.get(),
+                                          socket_.get(), sandbox.get_server_endpoint(), protocol_);
+  if (server && server->unread_bytes > 0) return InputProgress::Unread;
+  // The listen queue is full.
+  if (has_unsent() && (!server || server->is_in_handshake)) return InputProgress::Unread;
+  if (has_unsent() || (server && server->received_bytes < sent_sequence_bytes_))
+    return std::nullopt;
+  return has_reply() ? InputProgress::Answered : InputProgress::Unanswered;
+}
+
+pollfd ReplicaConnection::get_poll_entry() const {
+  return {socket_.get(), static_cast<short>(POLLIN | (has_unsent() ? POLLOUT : 0)), 0};
+}
+
+}  // namespace tocsin

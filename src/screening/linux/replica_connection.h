@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+
+#include "sandbox/linux/replay/idle_policy.h"
+#include "screening/linux/long_lived_replica.h"
+#include "tls/stream.h"
+
+namespace tocsin {
+
+// The client's end of one TCP connection or UDP flow to a long-lived replica. It never blocks.
+// Destruction resets the connection. The replica must outlive it.
+class ReplicaConnection {
+ public:
+  static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
+
+  // A connection that cannot be opened is closed from the start.
+  ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index);
+  ReplicaConnection(const ReplicaConnection&) = delete;
+  ReplicaConnection& operator=(const ReplicaConnection&) = delete;
+  ~ReplicaConnection() { close(); }
+
+  // These two start a new reply.
+  void send_input(ByteView input);
+  void end_input();
+  void close();
+
+  // Sends and receives what it can. Returns true if that may have woken a task of the replica.
+  bool transfer_data();
+  // Also obtains the part of the reply that Nagle's algorithm is holding back.
+  void complete_reply();
+  // For an idle replica. Returns std::nullopt while input is on its way to the service's socket.
+  [[nodiscard]] std::optional<InputProgress> read_progress() const;
+
+  // Whether the last input has been sent whole, and answered or rejected.
+  [[nodiscard]] bool is_settled() const { return is_closed_ || (has_reply() && !has_unsent()); }
+  [[nodiscard]] bool is_datagram() const { return protocol_ == Protocol::Udp; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool has_socket() const { return socket_.is_valid(); }
+  [[nodiscard]] bool has_reply() const { return !reply_.empty(); }
+  // The first kMaxRetainedReplyBytes since the last input.
+  [[nodiscard]] const Bytes& get_reply() const { return reply_; }
+  [[nodiscard]] pollfd get_poll_entry() const;
+
+ private:
+  [[nodiscard]] bool has_unsent() const { return !unsent_.empty() || is_end_unsent_; }
+  bool send_data();
+  bool receive_data();
+  void retain_reply(ByteView data);
+
+  LongLivedReplica& replica_;
+  const PrivateListener& listener_;
+  Protocol protocol_;
+  std::optional<tls::Stream> tls_;
+  FileDescriptor socket_;
+  Bytes unsent_;
+  Bytes reply_;
+  std::uint64_t sent_sequence_bytes_ = 0;  // FIN counts as one byte.
+  std::uint64_t input_count_ = 0;
+  bool is_end_unsent_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace tocsin

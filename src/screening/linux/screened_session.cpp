@@ -1,0 +1,209 @@
+#include "screening/linux/screened_session.h"
+
+#include <algorithm>
+
+#include "binding/reply_comparison.h"
+#include "platform/clock.h"
+#include "platform/linux/network/socket_diagnostics.h"
+
+namespace tocsin {
+
+using screening_wire::Operation;
+
+void ScreenedSession::add_request(screening_wire::Request request) {
+  requests_.push_back(std::move(request));
+}
+
+ScreenedSession::Connection* ScreenedSession::find_connection(std::uint32_t connection_index) {
+  const auto entry = connections_.find(connection_index);
+  return entry == connections_.end() ? nullptr : &entry->second;
+}
+
+ReplicaConnection* ScreenedSession::get_step_connection() const {
+  return step_ ? &step_->connection->socket : nullptr;
+}
+
+bool ScreenedSession::has_connection() const {
+  return std::ranges::any_of(connections_,
+                             [](const auto& entry) { return entry.second.socket.has_socket(); });
+}
+
+void ScreenedSession::prepare_step() {
+  while (!step_ && !requests_.empty()) {
+    const screening_wire::Request& request = requests_.front();
+    if (operation_index_ == 0 && request.starts_session()) close_connections();
+    if (operation_index_ == request.operations_size()) {
+      const bool is_isolated = request.session_id() == 0;
+      finish_request();
+      if (is_isolated) return;
+      continue;
+    }
+    const Operation& operation = request.operations(operation_index_);
+    if (operation.has_input() || operation.has_end_input()) return;
+    ++operation_index_;
+    if (Connection* connection = find_connection(operation.connection_index())) {
+      Bytes& reply = connection->live_reply;
+      reply.append(operation.live_reply(), 0,
+                   ReplicaConnection::kMaxRetainedReplyBytes - reply.size());
+      if (reply.size() > connection->socket.get_reply().size()) connection->socket.complete_reply();
+      context_.translator.add_replies(connection->scope, reply, connection->socket.get_reply());
+    }
+  }
+}
+
+bool ScreenedSession::start_step() {
+  if (step_ || requests_.empty() || context_.datagram_budget_bytes <= 0 ||
+      operation_index_ == requests_.front().operations_size()) {
+    return false;
+  }
+  const Operation& operation = requests_.front().operations(operation_index_);
+  Connection* const connection = prepare_connection(operation);
+  if (connection == nullptr) {
+    result_.set_outcome(screening_wire::LOST);
+    finish_request();
+    close_connections();
+    return false;
+  }
+  step_ = {connection, operation.is_history(), operation.has_end_input()};
+  last_round_id_ = context_.round_id;
+  if (operation.has_input()) {
+    send_inputs(*connection);
+  } else {
+    if (!connection->socket.is_closed()) connection->socket.end_input();
+    ++operation_index_;
+  }
+  return true;
+}
+
+ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation& operation) {
+  if (Connection* connection = find_connection(operation.connection_index())) {
+    connection->socket.complete_reply();
+    compare_replies(*connection);
+    // A service that has closed the connection does not see the end of the input.
+    if (!connection->socket.is_closed() ||
+        (!operation.has_input() && connection->socket.has_socket())) {
+      return connection;
+    }
+  }
+  // The guard repeats the request with its history. If the replica closes the connection even then,
+  // the rest is sent on a new one: the live service has read it, or may do so.
+  if (!requests_.front().starts_session()) return nullptr;
+  connections_.erase(operation.connection_index());
+  return &connections_
+              .try_emplace(operation.connection_index(), context_, requests_.front().client_key(),
+                           operation.listener_index())
+              .first->second;
+}
+
+// Consecutive datagrams that the live service has not seen share a step.
+void ScreenedSession::send_inputs(Connection& connection) {
+  const screening_wire::Request& request = requests_.front();
+  do {
+    const Bytes& input = request.operations(operation_index_++).input();
+    const std::optional<Bytes> translated =
+        context_.translator.translate_request(connection.scope, input);
+    connection.socket.send_input(translated ? *translated : input);
+    if (!connection.socket.is_datagram()) return;
+    context_.datagram_budget_bytes -=
+        static_cast<std::ptrdiff_t>(estimate_datagram_buffer_bytes(input.size()));
+  } while (!step_->is_history && context_.datagram_budget_bytes > 0 &&
+           operation_index_ < request.operations_size() &&
+           request.operations(operation_index_).has_input());
+}
+
+void ScreenedSession::compare_replies(Connection& connection) {
+  if (connection.live_reply.empty()) return;
+  screening_wire::ResultBatch& results = context_.results;
+  results.set_compared_count(results.compared_count() + 1);
+  if (!binding::have_same_shape(connection.live_reply, connection.socket.get_reply()))
+    results.set_diverged_count(results.diverged_count() + 1);
+  connection.live_reply.clear();
+}
+
+ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) {
+  const std::optional<InputProgress> progress = step_->connection->socket.read_progress();
+  if (!progress) return StepState::Waiting;
+  const StepState final_state =
+      progress == InputProgress::Unread ? StepState::Unread : StepState::Complete;
+  IdleScanner& scanner = context_.replica->get_scanner();
+  std::vector<TimedWait> waits = progress == InputProgress::Answered ? scanner.get_request_sleeps()
+                                                                     : scanner.list_timed_waits();
+  std::erase_if(waits, [&](const TimedWait& wait) {
+    return step_->wait_keys && !step_->wait_keys->contains(wait.key);
+  });
+  if (waits.empty()) return final_state;
+  step_->wait_keys.emplace();
+  for (const TimedWait& wait : waits) step_->wait_keys->insert(wait.key);
+  if (!step_->policy) step_->policy.emplace(scanner.list_periodic_waits());
+  // Unread input more probably waits for another connection than for a long timeout.
+  const bool may_be_queued = progress == InputProgress::Unread && !is_only_connection;
+  return step_->policy->is_idle(waits, may_be_queued ? InputProgress::Unanswered : *progress,
+                                get_current_time())
+             ? final_state
+             : StepState::Waiting;
+}
+
+void ScreenedSession::finish_step() {
+  if (!step_->is_end_of_input) result_.set_has_reply(step_->connection->socket.is_settled());
+  step_.reset();
+  prepare_step();
+}
+
+void ScreenedSession::record_round(const screening_wire::Result& round) {
+  if (!step_->is_history) {
+    for (const Bytes& signature : round.exec_signatures()) {
+      if (result_.exec_signatures_size() < LongLivedReplica::kMaxExecSignatureCount)
+        result_.add_exec_signatures(signature);
+    }
+  }
+  if (round.outcome() == screening_wire::CLEAN) return;
+  if (step_->is_history && !round.has_replica_ended()) return;
+  if (step_->is_history && requests_.front().session_id() == 0) {
+    result_.set_has_skipped_history(true);
+    step_.reset();
+    return;
+  }
+  result_.set_outcome(round.outcome());
+  result_.set_bug_id(round.bug_id());
+  result_.set_hit_count(round.hit_count());
+  result_.set_has_replica_ended(round.has_replica_ended());
+  result_.set_is_at_end_of_input(step_->is_end_of_input);
+  result_.set_has_reply(step_->connection->socket.is_settled());
+  step_.reset();
+  const bool is_incomplete = operation_index_ < requests_.front().operations_size();
+  result_.set_is_incomplete(is_incomplete || round.has_replica_ended());
+  finish_request();
+  if (is_incomplete) close_connections();
+}
+
+void ScreenedSession::finish_request() {
+  const screening_wire::Request& request = requests_.front();
+  if (request.request_id() != 0) {
+    result_.set_request_id(request.request_id());
+    *context_.results.add_results() = result_;
+  }
+  result_.Clear();
+  if (request.ends_session() || request.session_id() == 0) close_connections();
+  needs_replacement_ |= request.replaces_replica();
+  requests_.pop_front();
+  operation_index_ = 0;
+}
+
+bool ScreenedSession::close_idle_connection() {
+  // The session's own connection goes last.
+  for (auto entry = connections_.rbegin(); entry != connections_.rend(); ++entry) {
+    Connection& connection = entry->second;
+    if (!connection.socket.has_socket() || (step_ && step_->connection == &connection)) continue;
+    connection.socket.close();
+    return true;
+  }
+  return false;
+}
+
+void ScreenedSession::close_connections() {
+  for (auto& [index, connection] : connections_) compare_replies(connection);
+  step_.reset();
+  connections_.clear();
+}
+
+}  // namespace tocsin

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "binding/translator.h"
+#include "screening/linux/replica_connection.h"
+
+namespace tocsin {
+
+// What the sessions of one screener share.
+struct ScreenerContext {
+  std::unique_ptr<LongLivedReplica> replica;
+  binding::Translator translator;  // For this replica.
+  std::uint64_t last_connection_id = 0;
+  screening_wire::ResultBatch results;  // Unsent.
+  std::uint64_t round_id = 0;
+  // What the round may still add to the receive buffer of a UDP service.
+  std::ptrdiff_t datagram_budget_bytes = 0;
+};
+
+// Runs the requests of one session in the replica, one step in each round. A step is one input, or
+// the end of the input. It is complete once the replica is idle and has consumed it.
+class ScreenedSession {
+ public:
+  enum class StepState : std::uint8_t {
+    Complete,
+    Waiting,  // For a timeout of the replica, after which it may continue with the input.
+    Unread,   // Nothing in the replica is going to read the input.
+  };
+
+  explicit ScreenedSession(ScreenerContext& context) : context_(context) {}
+
+  void add_request(screening_wire::Request request);
+  // Applies the operations that precede the next step, and completes the requests that have none.
+  void prepare_step();
+  // Requires prepare_step. Returns false if no step has started.
+  bool start_step();
+  // Requires a step, and a replica that was idle at the last scan.
+  [[nodiscard]] StepState check_step(bool is_only_connection);
+  void finish_step();
+  // Call it after each round of a step. A failure ends the step and usually its request.
+  void record_round(const screening_wire::Result& round);
+
+  // Closes one connection that no step is using, or returns false.
+  bool close_idle_connection();
+  // Call it before the replica is destroyed.
+  void close_connections();
+
+  // Null unless a step is in progress.
+  [[nodiscard]] ReplicaConnection* get_step_connection() const;
+  [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
+  [[nodiscard]] bool has_connection() const;
+  [[nodiscard]] std::uint64_t get_last_round_id() const { return last_round_id_; }
+  // Whether a request has asked for another replica since the last call.
+  [[nodiscard]] bool take_replacement() { return std::exchange(needs_replacement_, false); }
+
+ private:
+  struct Connection {
+    Connection(ScreenerContext& context, std::uint64_t client_key, std::size_t listener_index)
+        : socket(*context.replica, listener_index),
+          scope{client_key, ++context.last_connection_id} {}
+
+    ReplicaConnection socket;
+    binding::Scope scope;
+    Bytes live_reply;
+  };
+
+  struct Step {
+    Connection* connection = nullptr;
+    bool is_history = false;
+    bool is_end_of_input = false;
+    // Both are absent until the first idle replica. A later wait belongs to other input.
+    std::optional<std::set<TimedWait::Key>> wait_keys;
+    std::optional<IdlePolicy> policy;
+  };
+
+  [[nodiscard]] Connection* find_connection(std::uint32_t connection_index);
+  // Returns null if the session is lost.
+  [[nodiscard]] Connection* prepare_connection(const screening_wire::Operation& operation);
+  void send_inputs(Connection& connection);
+  void compare_replies(Connection& connection);
+  void finish_request();
+
+  ScreenerContext& context_;
+  std::deque<screening_wire::Request> requests_;
+  std::map<std::uint32_t, Connection> connections_;  // By connection_index.
+  std::optional<Step> step_;
+  std::uint64_t last_round_id_ = 0;
+  bool needs_replacement_ = false;
+
+  // Of the first request.
+  screening_wire::Result result_;
+  int operation_index_ = 0;
+};
+
+}  // namespace tocsin

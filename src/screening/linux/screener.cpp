@@ -1,0 +1,218 @@
+#include "screening/linux/screener.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <array>
+
+#include "platform/clock.h"
+#include "platform/linux/network/inet_socket.h"
+#include "platform/message_framing.h"
+
+namespace tocsin {
+namespace {
+
+// Half of the default receive buffer of a UDP socket.
+constexpr std::ptrdiff_t kRoundDatagramBytes = 96 << 10;
+// A task that has just replied usually blocks as soon as it has the CPU again.
+constexpr int kMaxYieldCount = 4;
+// A full batch of task events leaves no signal pending.
+constexpr Duration kMaxReceiveTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+Result<> Screener::serve_requests() {
+  TOCSIN_RETURN_IF_ERROR(replace_replica());
+  if (!send_results()) return {};
+  while (receive_requests()) {
+    if (!context_.replica->has_ended()) start_steps();
+    if (!round_sessions_.empty()) wait_until_idle();
+    complete_steps();
+    if (!context_.results.results().empty() && !send_results()) break;
+    finish_round();
+    if (!needs_replacement_) continue;
+    context_.results.set_has_lost_sessions(true);
+    if (!send_results()) break;
+    TOCSIN_RETURN_IF_ERROR(replace_replica());
+  }
+  return {};
+}
+
+Result<> Screener::replace_replica() {
+  screening_wire::Result loss;
+  loss.set_outcome(screening_wire::LOST);
+  loss.set_has_replica_ended(true);
+  for (ScreenedSession* session : std::exchange(round_sessions_, {})) session->record_round(loss);
+  for (auto& [session_id, session] : sessions_) session.close_connections();
+  std::erase_if(sessions_, [](const auto& entry) { return !entry.second.has_requests(); });
+  std::erase_if(busy_session_ids_, [this](std::uint64_t id) { return !sessions_.contains(id); });
+  context_.replica.reset();
+  context_.translator = binding::Translator();
+  pool_.recycle_replicas();
+  TOCSIN_ASSIGN_OR_RETURN(frozen_replica, pool_.acquire());
+  TOCSIN_ASSIGN_OR_RETURN(replica, LongLivedReplica::start(std::move(frozen_replica), settings_));
+  context_.replica = std::move(replica);
+  needs_replacement_ = is_stalled_ = false;
+  wait_until_idle();
+  if (context_.replica->has_ended()) return make_error("the replica ended before its first input");
+  return {};
+}
+
+Duration Screener::get_receive_timeout() const {
+  if (is_stalled_) return get_scan_interval((get_current_time() - last_progress_time_) / 4);
+  const bool has_work = !busy_session_ids_.empty() || !context_.results.results().empty();
+  return has_work ? Duration() : kMaxReceiveTimeout;
+}
+
+bool Screener::receive_requests() {
+  pollfd entry{channel_, POLLIN, 0};
+  context_.replica->wait_for_activity(entry, get_receive_timeout());
+  if (entry.revents == 0) return true;
+  std::array<char, std::size_t{256} << 10> buffer;
+  const std::size_t length = receive_some(channel_, buffer).value_or(0);
+  input_.append(buffer.data(), length);
+  ByteView remaining = input_;
+  screening_wire::RequestBatch batch;
+  while (true) {
+    const auto payload = take_framed_message(remaining, kMaxLocalMessageBytes);
+    if (!payload) return false;
+    if (!*payload) break;
+    if (!batch.ParseFromArray((*payload)->data(), static_cast<int>((*payload)->size())))
+      return false;
+    for (screening_wire::Request& request : *batch.mutable_requests()) {
+      ScreenedSession& session =
+          sessions_.try_emplace(request.session_id(), context_).first->second;
+      if (!session.has_requests()) busy_session_ids_.push_back(request.session_id());
+      session.add_request(std::move(request));
+    }
+  }
+  input_.erase(0, input_.size() - remaining.size());
+  return length > 0;
+}
+
+bool Screener::send_results() {
+  const Result<> status = send_message(channel_, context_.results.SerializeAsString());
+  context_.results.Clear();
+  return status.has_value();
+}
+
+void Screener::start_steps() {
+  // What happened between two rounds is the work of the steps that are still waiting.
+  if (round_sessions_.empty()) context_.replica->clear_round();
+  ++context_.round_id;
+  context_.datagram_budget_bytes = kRoundDatagramBytes;
+  // An input may repeat a value from any session's reply, so all replies are applied first.
+  for (const std::uint64_t session_id : busy_session_ids_) sessions_.at(session_id).prepare_step();
+  for (const std::uint64_t session_id : busy_session_ids_) {
+    ScreenedSession& session = sessions_.at(session_id);
+    if (session.has_requests() && !session.has_connection() && context_.replica->is_full())
+      evict_connection(true);
+    if (!session.start_step()) continue;
+    round_sessions_.push_back(&session);
+    last_progress_time_ = get_current_time();
+  }
+}
+
+ReplicaConnection* Screener::find_unsettled_connection() const {
+  for (auto session = round_sessions_.rbegin(); session != round_sessions_.rend(); ++session) {
+    ReplicaConnection* const connection = (*session)->get_step_connection();
+    if ((*session)->get_last_round_id() == context_.round_id && !connection->is_settled())
+      return connection;
+  }
+  return nullptr;
+}
+
+// It sleeps on the input that was sent last, whose reply is usually the last one.
+void Screener::wait_until_idle() {
+  LongLivedReplica& replica = *context_.replica;
+  replica.restart_limits();
+  const auto transfer_data = [this](bool includes_settled) {
+    bool has_woken_task = false;
+    for (const ScreenedSession* session : round_sessions_) {
+      ReplicaConnection& connection = *session->get_step_connection();
+      if (!connection.is_settled() || includes_settled)
+        has_woken_task |= connection.transfer_data();
+    }
+    return has_woken_task;
+  };
+  TimePoint activity_time = get_current_time();
+  for (int yield_count = 0; !replica.has_ended();) {
+    const ReplicaConnection* const awaited = find_unsettled_connection();
+    if (awaited == nullptr && yield_count++ < kMaxYieldCount) {
+      if (yield_count > 1) sched_yield();
+    } else {
+      pollfd entry = awaited != nullptr ? awaited->get_poll_entry() : pollfd{.fd = -1};
+      const bool has_events =
+          replica.wait_for_activity(entry, get_scan_interval(get_current_time() - activity_time));
+      if (transfer_data(false) || has_events || entry.revents != 0)
+        activity_time = get_current_time();
+    }
+    if (!replica.check_idle()) continue;
+    if (!transfer_data(true)) return;
+    activity_time = get_current_time();
+    yield_count = 0;
+  }
+}
+
+void Screener::complete_steps() {
+  using StepState = ScreenedSession::StepState;
+  const std::size_t step_count = round_sessions_.size();
+  std::vector<ScreenedSession*> unread_sessions;
+  for (ScreenedSession* session : round_sessions_) {
+    session->record_round(context_.replica->get_round());
+    if (session->get_step_connection() == nullptr) continue;
+    const StepState state = session->check_step(sessions_.size() == 1);
+    if (state == StepState::Complete) session->finish_step();
+    if (state == StepState::Unread) unread_sessions.push_back(session);
+  }
+  context_.replica->clear_round();
+  const auto has_no_step = [](const ScreenedSession* session) {
+    return session->get_step_connection() == nullptr;
+  };
+  std::erase_if(round_sessions_, has_no_step);
+  is_stalled_ = step_count > 0 && round_sessions_.size() == step_count;
+  // A service with a fixed number of workers reads a connection only once another has closed.
+  const bool is_deadlocked = is_stalled_ && unread_sessions.size() == step_count;
+  for (std::size_t count = 0; count < unread_sessions.size() && evict_connection(true); ++count)
+    is_stalled_ = false;
+  if (is_deadlocked && std::exchange(is_stalled_, false) && !evict_connection(false)) {
+    unread_sessions.front()->finish_step();
+    std::erase_if(round_sessions_, has_no_step);
+  }
+}
+
+bool Screener::evict_connection(bool spares_busy_sessions) {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> candidates;
+  for (const auto& [session_id, session] : sessions_) {
+    if (session.has_connection() && !(spares_busy_sessions && session.has_requests()))
+      candidates.emplace_back(session.get_last_round_id(), session_id);
+  }
+  while (!candidates.empty()) {
+    const auto oldest = std::ranges::min_element(candidates);
+    ScreenedSession& session = sessions_.at(oldest->second);
+    if (session.close_idle_connection()) {
+      if (!session.has_connection() && std::ranges::count(busy_session_ids_, oldest->second) == 0)
+        sessions_.erase(oldest->second);
+      return true;
+    }
+    candidates.erase(oldest);
+  }
+  return false;
+}
+
+void Screener::finish_round() {
+  bool has_isolated_request_ended = false;
+  std::erase_if(busy_session_ids_, [&](std::uint64_t session_id) {
+    ScreenedSession& session = sessions_.at(session_id);
+    needs_replacement_ |= session.take_replacement();
+    has_isolated_request_ended |= session_id == 0 && !session.has_connection();
+    if (session.has_requests()) return false;
+    if (!session.has_connection()) sessions_.erase(session_id);
+    return true;
+  });
+  // The close of a connection must not count as the work of the next request.
+  if (has_isolated_request_ended && !needs_replacement_) wait_until_idle();
+  needs_replacement_ |= context_.replica->has_ended();
+}
+
+}  // namespace tocsin

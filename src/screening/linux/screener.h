@@ -1,0 +1,51 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "sandbox/linux/replay/replica_pool.h"
+#include "screening/linux/screened_session.h"
+
+namespace tocsin {
+
+// Runs the guard's requests in one long-lived replica, and replaces the replica when it ends.
+// It works in rounds: it starts the next step of every session that has one, waits until the
+// replica is idle, and reports. A reply does not end a step, because a service can reach its bug
+// afterwards. Rounds grow with the load, so the cost of finding the replica idle is shared.
+class Screener {
+ public:
+  // The references must outlive the screener.
+  Screener(ReplicaPool& pool, const ScreenerSettings& settings, int guard_channel)
+      : pool_(pool), settings_(settings), channel_(guard_channel) {}
+
+  // Returns when the guard closes the channel. Fails if a replica cannot start.
+  [[nodiscard]] Result<> serve_requests();
+
+ private:
+  [[nodiscard]] Result<> replace_replica();
+  // These two return false once the channel is unusable.
+  [[nodiscard]] bool receive_requests();
+  [[nodiscard]] bool send_results();
+  [[nodiscard]] Duration get_receive_timeout() const;
+  void start_steps();
+  void wait_until_idle();
+  [[nodiscard]] ReplicaConnection* find_unsettled_connection() const;
+  void complete_steps();
+  void finish_round();
+  // Closes the least recently used connection that no step is using, or returns false.
+  bool evict_connection(bool spares_busy_sessions);
+
+  ReplicaPool& pool_;
+  const ScreenerSettings& settings_;
+  int channel_;
+  Bytes input_;
+  ScreenerContext context_;
+  std::unordered_map<std::uint64_t, ScreenedSession> sessions_;
+  std::vector<std::uint64_t> busy_session_ids_;   // Those with requests, oldest first.
+  std::vector<ScreenedSession*> round_sessions_;  // Those with a step.
+  TimePoint last_progress_time_;
+  bool is_stalled_ = false;  // Every step of the last round is waiting for a timeout.
+  bool needs_replacement_ = true;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,51 @@
+#include "screening/screener_launcher.h"
+
+#include "platform/linux/network/local_socket.h"
+#include "platform/linux/process/child_process.h"
+#include "platform/message_channel.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxErrorBytes = 65536;
+constexpr std::size_t kMaxReportedErrorBytes = 1024;
+
+}  // namespace
+
+struct ScreenerLauncher::Process {
+  ChildProcess child;
+  std::unique_ptr<MessageChannel> channel;
+};
+
+ScreenerLauncher::ScreenerLauncher(asio::io_context& io_context) : io_context_(io_context) {}
+ScreenerLauncher::~ScreenerLauncher() = default;
+
+Result<FileDescriptor> ScreenerLauncher::start_screener(const OpaqueReplicaSpec& spec,
+                                                        const screening_wire::Setup& setup) {
+  Result<FileDescriptor> channel = spawn_process(spec, setup);
+  if (!channel) last_error_ = channel.error().message;
+  return channel;
+}
+
+Result<FileDescriptor> ScreenerLauncher::spawn_process(const OpaqueReplicaSpec& spec,
+                                                       const screening_wire::Setup& setup) {
+  if (processes_.size() == kMaxScreenerCount) processes_.pop_front();
+  TOCSIN_ASSIGN_OR_RETURN(agent_sockets, create_socket_pair());
+  TOCSIN_ASSIGN_OR_RETURN(guard_sockets, create_socket_pair());
+  TOCSIN_RETURN_IF_ERROR(spec.send_to_worker(agent_sockets.first.get()));
+  const SpawnOptions options{{get_sibling_path("tocsin-screener")},
+                             {{kChannelDescriptor, agent_sockets.second.get()},
+                              {kScreenerGuardDescriptor, guard_sockets.second.get()}}};
+  TOCSIN_ASSIGN_OR_RETURN(child, ChildProcess::spawn(options));
+  const auto entry =
+      processes_.insert(processes_.end(), std::make_unique<Process>(Process{std::move(child)}));
+  MessageChannel::Handlers handlers{
+      [this](ByteView error) { last_error_ = escape_bytes(error, kMaxReportedErrorBytes); },
+      [this, entry](const Error& /*reason*/) { processes_.erase(entry); }};
+  (*entry)->channel = std::make_unique<MessageChannel>(io_context_, std::move(agent_sockets.first),
+                                                       std::move(handlers), kMaxErrorBytes);
+  (*entry)->channel->send_message(setup.SerializeAsString());
+  return std::move(guard_sockets.first);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+
+#include "platform/file_descriptor.h"
+#include "sandbox/opaque_replica_spec.h"
+#include "screening/screening.pb.h"
+
+namespace asio {
+class io_context;  // NOLINT(readability-identifier-naming): Asio's name.
+}
+
+namespace tocsin {
+
+// The descriptor on which tocsin-screener finds its channel to the guard.
+inline constexpr int kScreenerGuardDescriptor = 4;
+
+// Starts and owns the tocsin-screener processes of one service. A screener exits when the guard
+// closes its channel, and destruction kills them all. Not thread-safe.
+class ScreenerLauncher {
+ public:
+  // Bounds what a faulty guard can start.
+  static constexpr std::size_t kMaxScreenerCount = 16;
+
+  explicit ScreenerLauncher(asio::io_context& io_context);
+  ScreenerLauncher(const ScreenerLauncher&) = delete;
+  ScreenerLauncher& operator=(const ScreenerLauncher&) = delete;
+  ~ScreenerLauncher();
+
+  // Returns the guard's end of the new screener's channel.
+  [[nodiscard]] Result<FileDescriptor> start_screener(const OpaqueReplicaSpec& spec,
+                                                      const screening_wire::Setup& setup);
+  // Why a screener last failed; empty if none has. Printable ASCII.
+  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
+
+ private:
+  struct Process;
+
+  [[nodiscard]] Result<FileDescriptor> spawn_process(const OpaqueReplicaSpec& spec,
+                                                     const screening_wire::Setup& setup);
+
+  asio::io_context& io_context_;
+  std::list<std::unique_ptr<Process>> processes_;
+  std::string last_error_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,231 @@
+#include "guard/screening/screening_pipeline.h"
+#include "tests/guard/guard_fixture.h"
+
+namespace tocsin {
+namespace {
+
+constexpr ScreeningPolicy kCovered{.is_covered = true, .is_checked = true};
+constexpr ScreeningPolicy kUncovered{.is_checked = true};
+constexpr std::size_t kUploadBytes = 600'000;
+
+class ScreeningTest : public GuardFixture {
+ protected:
+  void SetUp() override { start_guard(); }
+
+  void add_filter(const ScreeningPolicy& policy = kCovered) {
+    add_exact_filter({"alert"});
+    guard_->set_screening_policy(settings_.name, policy);
+    get_status();
+  }
+
+  // Returns what the service receives of a session that consists of `input`.
+  Bytes deliver_input(ByteView input, const std::string& source_address = "") {
+    auto [client, service] = open_connection(source_address);
+    client.send_bytes(input);
+    client.end_output();
+    return service.receive_until_end();
+  }
+
+  static void send_unanswered(TestConnection& connection, ByteView input,
+                              std::size_t segment_bytes = 50'000) {
+    for (std::size_t offset = 0; offset < input.size(); offset += segment_bytes) {
+      const ByteView segment = input.substr(offset, segment_bytes);
+      connection.client.send_bytes(segment);
+      ASSERT_EQ(connection.service.receive_bytes(segment.size()), segment);
+    }
+  }
+
+  static bool is_stopped(TestConnection& connection, ByteView input) {
+    connection.client.send_bytes(input);
+    return connection.service.receive_bytes(input.size()).empty();
+  }
+};
+
+TEST_F(ScreeningTest, starts_no_screener_until_input_needs_one) {
+  open_connection().exchange_messages();
+  get_status();
+  add_filter();
+  EXPECT_EQ(screeners_.size(), 0);
+  open_connection().exchange_messages();
+  EXPECT_EQ(screeners_.size(), 1);
+}
+
+TEST_F(ScreeningTest, runs_each_frame_of_a_long_session_once) {
+  std::size_t run_count = 0;
+  replica_model_ = [&](const ReplicaRun& run) {
+    EXPECT_EQ(run.messages.size(), ++run_count);
+    return make_run_result(screening_wire::CLEAN);
+  };
+  add_filter();
+  TestConnection connection = open_connection();
+  for (int index = 0; index < 1000; ++index) connection.exchange_messages();
+  EXPECT_EQ(run_count, 1000);
+}
+
+TEST_F(ScreeningTest, passes_input_that_hits_only_in_reused_replicas) {
+  replica_model_ = [](const ReplicaRun& run) {
+    return make_run_result(run.is_fresh ? screening_wire::CLEAN : screening_wire::HIT);
+  };
+  add_filter();
+  // More than the budget for confirmations.
+  for (int index = 0; index < 100; ++index) ASSERT_EQ(deliver_input("benign"), "benign");
+  EXPECT_EQ(get_status().counters.blocked_count, 0);
+}
+
+TEST_F(ScreeningTest, blocks_an_exploit_that_spans_two_connections_of_one_client) {
+  replica_model_ = [](const ReplicaRun& run) {
+    const bool is_armed = run.is_shared || run.other_input == "arm";
+    return make_run_result(is_armed && run.completes_text("fire") ? screening_wire::HIT
+                                                                  : screening_wire::CLEAN);
+  };
+  add_filter();
+  EXPECT_EQ(deliver_input("arm", "127.0.0.66"), "arm");
+  EXPECT_EQ(deliver_input("fire", "127.0.0.66"), "");
+  EXPECT_EQ(deliver_input("fire", "127.0.0.2"), "fire");
+}
+
+TEST_F(ScreeningTest, passes_a_timeout_only_if_covered_and_not_from_a_proven_attacker) {
+  replica_model_ = [](const ReplicaRun& run) {
+    return run.completes_text("slow") ? make_run_result(screening_wire::TIMEOUT)
+                                      : run_marker_replica(run);
+  };
+  add_filter(kUncovered);
+  EXPECT_EQ(deliver_input("slow"), "");
+  add_filter(kCovered);
+  EXPECT_EQ(deliver_input("slow"), "slow");
+  EXPECT_EQ(deliver_input("TRIGGER"), "");
+  EXPECT_EQ(deliver_input("slow"), "");
+  const GuardCounters counters = get_status().counters;
+  EXPECT_EQ(counters.shed_count, 2);
+  EXPECT_EQ(counters.unscreened_frame_count, 1);
+  EXPECT_EQ(counters.blocked_count, 1);
+}
+
+TEST_F(ScreeningTest, blocks_a_crash_only_if_the_agent_proves_a_violation) {
+  replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::CRASH); };
+  add_filter();
+  EXPECT_EQ(deliver_input("plain crash"), "plain crash");
+  EXPECT_EQ(deliver_input("TRIGGER"), "");
+}
+
+TEST_F(ScreeningTest, blocks_unanswered_input_that_is_an_exploit_once_the_stream_ends) {
+  replica_model_ = [](const ReplicaRun& run) {
+    return run.has_end_of_input ? run_marker_replica(run) : screening_wire::Result();
+  };
+  add_filter();
+  TestConnection connection = open_connection();
+  EXPECT_FALSE(is_stopped(connection, "TRIG"));
+  EXPECT_TRUE(is_stopped(connection, "GER"));
+}
+
+TEST_F(ScreeningTest, resets_instead_of_ending_a_stream_whose_earlier_input_is_an_exploit) {
+  replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::HIT); };
+  TestConnection connection = open_connection();
+  send_unanswered(connection, "unterminated");
+  add_filter();
+  connection.client.end_output();
+  EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
+}
+
+TEST_F(ScreeningTest, forwards_a_batch_only_after_the_service_has_read_the_previous_one) {
+  add_filter();
+  auto [client, service] = open_connection();
+  client.send_bytes("first");
+  run_until([&] { return get_status().counters.frame_count == 1; });
+  client.send_bytes("second");
+  run_until([&] { return get_status().waiting_session_count == 1; });
+  EXPECT_EQ(service.receive_datagram(), "first");
+  EXPECT_EQ(service.receive_datagram(), "second");
+}
+
+TEST_F(ScreeningTest, blocks_a_trigger_that_spans_replies_after_long_unanswered_input) {
+  std::vector<TestConnection> connections;
+  for (const std::size_t answered_bytes : {1, 150'000, 262'144}) {
+    for (const std::size_t total_bytes : {524'283, 524'284, 524'285, 524'286, 600'000, 3'000'000}) {
+      TestConnection& connection = connections.emplace_back(open_connection());
+      send_unanswered(connection, Bytes(answered_bytes - 1, '.'));
+      connection.exchange_messages(".");
+      send_unanswered(connection, Bytes(total_bytes - answered_bytes, '.') + "TR");
+      connection.exchange_messages("I");
+    }
+  }
+  add_filter();
+  for (TestConnection& connection : connections) {
+    for (const ByteView fragment : {"G", "G", "E"}) connection.exchange_messages(fragment);
+    EXPECT_TRUE(is_stopped(connection, "R"));
+  }
+  EXPECT_EQ(get_status().counters.blocked_count, connections.size());
+}
+
+TEST_F(ScreeningTest, blocks_a_trigger_whose_fragments_cross_max_session_bytes) {
+  const Bytes padding(6000, '-');
+  replica_model_ = [&](const ReplicaRun& run) {
+    return make_run_result(run.completes_text('<' + padding + '>') ? screening_wire::HIT
+                                                                   : screening_wire::CLEAN);
+  };
+  std::vector<TestConnection> connections;
+  for (const ByteView reply : {"", "reply"}) {
+    for (std::size_t free_bytes = 0; free_bytes < padding.size(); free_bytes += 1000) {
+      TestConnection& connection = connections.emplace_back(open_connection());
+      send_unanswered(connection, Bytes(524'287 - free_bytes, '.'));
+      reply.empty() ? send_unanswered(connection, "<") : connection.exchange_messages("<", reply);
+      send_unanswered(connection, padding, 20);
+    }
+  }
+  add_filter();
+  for (TestConnection& connection : connections) EXPECT_TRUE(is_stopped(connection, ">"));
+}
+
+// A service that ignores the kUploadBytes after "PUT", and is silent until it has them.
+screening_wire::Result run_upload_replica(const ReplicaRun& run) {
+  Bytes input = concatenate_messages(run.messages);
+  if (input.starts_with("PUT") && input.size() < 3 + kUploadBytes) return {};
+  if (input.starts_with("PUT")) input.erase(0, 3 + kUploadBytes);
+  return run_marker_replica({.messages = {input}});
+}
+
+TEST_F(ScreeningTest, classifies_the_request_after_an_upload_that_predates_the_filter) {
+  replica_model_ = run_upload_replica;
+  std::array connections{open_connection(), open_connection()};
+  for (TestConnection& connection : connections) {
+    send_unanswered(connection, "PUT" + Bytes(kUploadBytes - 4, '.'));
+    connection.exchange_messages("TRIG");
+  }
+  add_filter();
+  EXPECT_FALSE(is_stopped(connections[0], "GER"));
+  EXPECT_TRUE(is_stopped(connections[1], "TRIGGER"));
+}
+
+TEST_F(ScreeningTest, stops_a_trigger_in_a_request_that_exceeds_max_session_bytes) {
+  replica_model_ = run_upload_replica;
+  add_filter();
+  TestConnection connection = open_connection();
+  send_unanswered(connection, "PUT" + Bytes(kUploadBytes, '.'));
+  EXPECT_TRUE(is_stopped(connection, "TRIGGER"));
+}
+
+TEST_F(ScreeningTest, continues_a_session_after_its_screener_has_died) {
+  add_filter();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("TR");
+  screeners_.clear();
+  connection.exchange_messages("IG");
+  EXPECT_TRUE(is_stopped(connection, "GER"));
+}
+
+TEST_F(ScreeningTest, releases_waiting_sessions_whose_clients_have_gone) {
+  is_screening_automatic_ = false;
+  add_filter(kUncovered);
+  constexpr std::size_t kSessionCount = 400;
+  std::vector<TestSocket> services;
+  for (std::size_t index = 0; index < kSessionCount; ++index) {
+    auto [client, service] = open_connection();
+    client.send_bytes("input");
+    services.push_back(std::move(service));
+  }
+  EXPECT_EQ(services.back().receive_until_end(), "");
+  EXPECT_GE(get_status().counters.shed_count, kSessionCount - SkipPolicy::kMinShedBacklogCount);
+}
+
+}  // namespace
+}  // namespace tocsin
