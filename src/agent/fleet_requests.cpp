@@ -28,7 +28,7 @@ bool is_unknown_service(const std::vector<overlay::HostReport>& answers,
 void add_bug_reports(const Agent& agent, fleet_wire::SelfReport& report) {
   const auto& history = agent.get_incidents().get_bugs();
   std::vector<fleet_wire::BugReport> bugs(history.rbegin(), history.rend());
-  std::ranges::stable_partition(bugs, [](const auto& bug) { return bug.reach_time() != 0; });
+  std::stable_partition(bugs.begin(), bugs.end(), [](const auto& bug) { return bug.reach_time() != 0; });
   for (fleet_wire::BugReport& bug : bugs) {
     const ProtectedService* service = agent.find_service(bug.service());
     const Result<BugId> bug_id = BugId::from_bytes(bug.filter_id());

@@ -39,7 +39,8 @@ def test_filter_is_disabled_everywhere_and_the_directive_cannot_be_replayed(
     shutil.rmtree(absent.data_directory)
     prefix = first.query("filter", "list")[0]["id"][:8].upper()
     path = tmp_path / "directive"
-    issue_directive(cluster, "disable-filters", prefix, "--for", "1h", "--reason", "Köln", "-o", path)
+    options = ["--for", "1h", "--reason", "Köln", "-o", path]
+    issue_directive(cluster, "disable-filters", prefix, *options)
     second.run("fleet", "apply", path)
     wait_for_service(cluster.hosts[:-1], "disabled_filter_count", 1)
     assert "Köln" in first.run("status").stdout
