@@ -283,10 +283,11 @@ void FilterCatalog::handle_filter_report() {
   if (change_handler_) change_handler_();
 }
 
-ExecutionFilterSet FilterCatalog::get_execution_filters() const {
+ExecutionFilterSet FilterCatalog::get_execution_filters(bool includes_disabled) const {
   ExecutionFilterSet set{.allowed_programs = allowed_programs_};
   const auto add_filter = [&](const BugId& bug_id, const ExecutionFilter& filter) {
-    if (!filter.checks.empty() && !is_disabled(bug_id)) set.filters.emplace(bug_id, filter);
+    if (!filter.checks.empty() && (includes_disabled || !is_disabled(bug_id)))
+      set.filters.emplace(bug_id, filter);
   };
   for (const auto& [bug_id, record] : records_) add_filter(bug_id, record.execution);
   for (const auto& [alert_id, demoted] : demoted_filters_)
@@ -303,6 +304,16 @@ std::string_view FilterCatalog::find_coverage_gap(const BugId& bug_id) const {
   if (is_observed_) return "the service is in observe mode";
   if (const std::string* failure = live_.find_failure(bug_id)) return *failure;
   return live_.is_current() ? "" : "the supervisor has not confirmed it yet";
+}
+
+bool FilterCatalog::are_all_bugs_checked() const {
+  return std::ranges::all_of(records_,
+                             [this](const auto& entry) {
+                               return entry.second.execution.covers_bug || is_disabled(entry.first);
+                             }) &&
+         std::ranges::all_of(demoted_filters_, [this](const auto& entry) {
+           return is_disabled(entry.second.key.bug_id);
+         });
 }
 
 bool FilterCatalog::are_all_bugs_covered() const {

@@ -79,7 +79,9 @@ class FilterCatalog {
   // `handler` runs whenever the result of one of the next two functions may have changed.
   void set_change_handler(std::function<void()> handler) { change_handler_ = std::move(handler); }
   // Those of the enabled bugs, also in observe mode.
-  [[nodiscard]] ExecutionFilterSet get_execution_filters() const;
+  [[nodiscard]] ExecutionFilterSet get_execution_filters(bool includes_disabled = false) const;
+  // Whether each enabled bug has an execution filter that stopped its exploit in a replica.
+  [[nodiscard]] bool are_all_bugs_checked() const;
   [[nodiscard]] bool are_all_bugs_covered() const;
   // Returns why no execution filter stops the bug in the live service, or an empty string.
   [[nodiscard]] std::string_view find_coverage_gap(const BugId& bug_id) const;

@@ -96,6 +96,7 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
       .on_filter_hit =
           [this](const ExecutionFilterHit& hit) {
             catalog_.get_live_enforcement().handle_hit(hit);
+            report_bypass(hit.bug_id, "an execution filter stopped it in the live service", {});
           },
       .on_filter_report =
           [this] {
@@ -196,6 +197,7 @@ void ProtectedService::handle_crash(const ServiceCrash& crash) {
 }
 
 void ProtectedService::start_pool() {
+  context_.guard.discard_verdicts(config_.name);  // Its screeners have the previous settings.
   pool_ = std::make_shared<WorkerPool>(context_.io_context,
                                        make_pool_options(config_, last_start_->replica_spec));
   for (const auto& [bug_id, record] : catalog_.get_records()) pool_->add_known_bug(record.bug);
@@ -296,14 +298,20 @@ void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSe
                             !catalog_.is_disabled(bug_id) &&
                             config_.guard.mode != GuardMode::Observe &&
                             session.last_input_time > last_filter_time_ + kEnforcementMargin;
-  if (!was_enforced || !screening_.get_bypass_description().empty()) return;
-  screening_.set_bypass_description(
-      fmt::format("input from client={} reached {}", to_string(session.client), bug.site));
-  spdlog::warn("service={} now screens all input: {}", config_.name,
-               screening_.get_bypass_description());
-  context_.events.write_event("filter_bypassed", {{"service", config_.name},
-                                                  {"filter_id", bug_id.to_hex()},
-                                                  {"client", to_string(session.client)}});
+  if (!was_enforced) return;
+  report_bypass(bug_id,
+                fmt::format("input from client={} reached {}", to_string(session.client), bug.site),
+                {{"client", to_string(session.client)}});
+}
+
+void ProtectedService::report_bypass(const BugId& bug_id, std::string description,
+                                     nlohmann::json fields) {
+  if (!screening_.get_bypass_description().empty()) return;
+  spdlog::warn("service={} now screens all input: {}", config_.name, description);
+  screening_.set_bypass_description(std::move(description));
+  fields["service"] = config_.name;
+  fields["filter_id"] = bug_id.to_hex();
+  context_.events.write_event("filter_bypassed", std::move(fields));
 }
 
 ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const Bug& bug) {
@@ -366,7 +374,8 @@ void ProtectedService::reverify_next_alert() {
 
 Result<FileDescriptor> ProtectedService::start_screener() {
   if (!last_start_) return make_error("service={} has not started", config_.name);
-  return screening_.start_screener(last_start_->replica_spec);
+  return screening_.start_screener(
+      make_pool_options(config_, last_start_->replica_spec).replica_spec);
 }
 
 void ProtectedService::screen_session(ObservedSession session,

@@ -101,6 +101,7 @@ class ProtectedService {
   void handle_detection(Detection detection);
   void handle_known_bug_reached(const Bug& bug, const ObservedSession& session);
   void handle_verdict(std::list<PendingCheck>::iterator check, const CheckResult& result);
+  void report_bypass(const BugId& bug_id, std::string description, nlohmann::json fields);
   void record_config();
   void start_pool();
   void install_filter(EncodedAlert alert, Filter filter);

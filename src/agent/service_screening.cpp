@@ -2,26 +2,43 @@
 
 namespace tocsin {
 
-ServiceScreening::ServiceScreening(const HostContext& context, const FilterCatalog& catalog,
+ServiceScreening::ServiceScreening(const HostContext& context, FilterCatalog& catalog,
                                    std::string service)
     : guard_(context.guard),
       catalog_(catalog),
       service_(std::move(service)),
-      launcher_(context.io_context) {}
-
-Result<FileDescriptor> ServiceScreening::start_screener(const OpaqueReplicaSpec& spec) {
-  screening_wire::Setup setup;
-  setup.set_execution_filters(encode_execution_filter_set({}));
-  return launcher_.start_screener(spec, setup);
+      launcher_(context.io_context) {
+  catalog.set_change_handler([this, token = std::weak_ptr(lifetime_token_)] {
+    if (!token.expired()) update_guard();
+  });
 }
 
-void ServiceScreening::update_policy() {
-  guard_.set_screening_policy(service_, {.has_live_hit = !bypass_description_.empty()});
+Result<FileDescriptor> ServiceScreening::start_screener(const OpaqueReplicaSpec& spec) {
+  return launcher_.start_screener(spec, make_setup());
+}
+
+screening_wire::Setup ServiceScreening::make_setup() const {
+  const ExecutionFilterSet enabled = catalog_.get_execution_filters();
+  const ExecutionFilterSet all = catalog_.get_execution_filters(/*includes_disabled=*/true);
+  screening_wire::Setup setup;
+  setup.set_execution_filters(encode_execution_filter_set(all));
+  for (const auto& [bug_id, filter] : all.filters) {
+    if (!enabled.filters.contains(bug_id)) setup.add_disabled_bug_ids(Bytes(bug_id.as_bytes()));
+  }
+  return setup;
+}
+
+void ServiceScreening::update_guard() {
+  const Digest digest = compute_sha256(make_setup().SerializeAsString());
+  if (std::exchange(setup_digest_, digest) != digest) guard_.discard_verdicts(service_);
+  guard_.set_screening_policy(service_,
+                              {catalog_.are_all_bugs_covered(), catalog_.are_all_bugs_checked(),
+                               !bypass_description_.empty()});
 }
 
 void ServiceScreening::set_bypass_description(std::string description) {
   bypass_description_ = std::move(description);
-  update_policy();
+  update_guard();
 }
 
 std::vector<std::string> ServiceScreening::list_warnings(const GuardServiceStatus& status) const {

@@ -13,11 +13,9 @@ namespace tocsin {
 // through it. Not thread-safe.
 class ServiceScreening {
  public:
-  ServiceScreening(const HostContext& context, const FilterCatalog& catalog, std::string service);
+  ServiceScreening(const HostContext& context, FilterCatalog& catalog, std::string service);
 
   [[nodiscard]] Result<FileDescriptor> start_screener(const OpaqueReplicaSpec& spec);
-  // Call it after each change of the catalog or of the live service's execution filters.
-  void update_policy();
   // Forwarded input has reached a bug whose filter is enforced. An empty description clears that.
   void set_bypass_description(std::string description);
 
@@ -26,11 +24,16 @@ class ServiceScreening {
   [[nodiscard]] std::vector<std::string> list_warnings(const GuardServiceStatus& status) const;
 
  private:
+  [[nodiscard]] screening_wire::Setup make_setup() const;
+  void update_guard();
+
   GuardClient& guard_;
   const FilterCatalog& catalog_;
   std::string service_;
   ScreenerLauncher launcher_;
   std::string bypass_description_;
+  Digest setup_digest_;
+  std::shared_ptr<void> lifetime_token_ = std::make_shared<bool>();  // The catalog lives longer.
 };
 
 }  // namespace tocsin

@@ -96,12 +96,14 @@ void ScreeningPipeline::resolve_unexplained_round(const FailedRound& round,
   };
   const auto shed_jobs = std::ranges::partition(candidates, std::not_fn(must_shed));
   for (ScreeningJob* job : shed_jobs) finish_job(*job, ScreeningAction::Shed);
-  if (shed_jobs.empty() && round.follows_hit &&
-      replacement_budget_.try_take_tokens(get_current_time())) {
-    if (screening_wire::Request* request = shared_pool_.add_notification())
-      request->set_replaces_replica(true);
-  }
+  if (shed_jobs.empty() && round.follows_hit) replace_reused_replicas();
   candidates.erase(shed_jobs.begin(), shed_jobs.end());
+}
+
+void ScreeningPipeline::replace_reused_replicas() {
+  if (!replacement_budget_.try_take_tokens(get_current_time())) return;
+  shared_pool_.replace_replicas();
+  isolation_pool_.replace_replicas();
 }
 
 }  // namespace tocsin

@@ -132,6 +132,12 @@ void ScreenerPool::stop_screeners() {
   start_timer_.cancel();
 }
 
+void ScreenerPool::replace_replicas() {
+  for (Screener& screener : screeners_) {
+    if (screener.is_ready) screener.channel.add_request(true).set_replaces_replica(true);
+  }
+}
+
 void ScreenerPool::check_screeners() {
   for (auto next = screeners_.begin(); next != screeners_.end();) {
     Screener& screener = *next++;

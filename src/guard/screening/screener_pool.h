@@ -41,6 +41,7 @@ class ScreenerPool {
   void attach_screener(std::uint64_t screener_id, FileDescriptor& socket);
   // Call it outside the handlers. Later requests start new screeners.
   void stop_screeners();
+  void replace_replicas();
   void schedule_dispatch() { dispatch_timer_.start_if_idle(); }
 
   [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }

@@ -46,6 +46,7 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
   }
   if (job.stage == ScreeningStage::Confirmation) {
     has_refuted_hit_ = true;
+    replace_reused_replicas();
     return finish_job(job, ScreeningAction::Pass);
   }
   if (job.stage == ScreeningStage::Precheck) return enter_stage(job, ScreeningStage::Shared);
