@@ -130,7 +130,7 @@ def print_predictions(arguments: argparse.Namespace, factor: float) -> None:
     print_row(["Scenario", "Last host (ms)", "Median host (ms)", "Gate closures"])
     print_row(["---"] * 4)
     for scenario, reports in simulate_scenarios(arguments, arguments.predict, factor).items():
-        keys = ("last_host_ms", "median_host_ms", "gate_closure_count")
+        keys = ("last_host_ms", "median_host_ms", "connected_gate_closure_count")
         print_row([f"`{scenario}`", *(format_median_and_maximum(reports, key) for key in keys)])
 
 

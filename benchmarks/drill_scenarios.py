@@ -139,6 +139,12 @@ SCENARIOS = [
         "fleet-restart", "--fault crash:all:protected:protected+3s", ("faults.0.trigger_count > 0",)
     ),
     Scenario("scan-traffic", "--scan-load 1.25", (DROPS_PACKETS,)),
+    Scenario(
+        "thin-wan",
+        "--hostile 0.3 --behaviours withhold --wan-mbit 2 --wan-rtt 280ms --wan-loss 0.15 "
+        "--scan-load 1.25 --duration 5s",
+        (DROPS_PACKETS, "last_host_ms > 300", "idle_wan_mbit > 0", "idle_wan_mbit <= 1"),
+    ),
     Scenario("hostile-loss", "--hostile 0.3 --loss 0.15", (DROPS_PACKETS,)),
 ]
 

@@ -29,9 +29,9 @@ COLUMNS = {
     "All checks": "check_count",
     "Infected": "infected_count",
     "Infected after detection": "infected_after_detection_count",
-    "Gate closures": "gate_closure_count",
-    "Largest site's WAN (bytes)": "largest_site_wan_bytes",
-    "The same before the trigger (Mbit/s)": "idle_wan_mbit",
+    "Gate closures": "connected_gate_closure_count",
+    "Peak WAN rate of a site (Mbit/s)": "peak_wan_mbit",
+    "Mean before the trigger (Mbit/s)": "idle_wan_mbit",
     "Wall time (s)": "wall_seconds",
 }
 

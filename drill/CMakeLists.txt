@@ -2,7 +2,7 @@ add_subdirectory(scenario)
 add_subdirectory(trickle)
 
 tocsin_add_library(drill
-  DEPENDS tocsin_config tocsin_control tocsin_hostile tocsin_scenario nftables OpenSSL::SSL)
+  DEPENDS tocsin_config tocsin_control tocsin_hostile tocsin_scenario mnl nftables OpenSSL::SSL)
 tocsin_add_executable(tocsin-drill SOURCES main.cpp DEPENDS tocsin_drill)
 tocsin_add_executable(tocsin-hostile SOURCES hostile_main.cpp
   DEPENDS tocsin_drill tocsin_overlay_network tocsin_trickle)

@@ -10,6 +10,8 @@
 #include "drill/progress.h"
 #include "drill/require.h"
 #include "drill/resource_monitor.h"
+#include "drill/wan_links.h"
+#include "drill/wan_routing.h"
 #include "drill/worm_driver.h"
 #include "platform/linux/process/process_control.h"
 
@@ -67,7 +69,7 @@ Json describe_scenario(const DrillPlan& plan, const ServiceIdentity& identity) {
           {"variant_count", options.scenario.variant_count},
           {"flooding", !options.scenario.is_flooding_disabled},
           {"loss", options.loss_share},
-          {"scan_load", options.scan_load},
+          {"scan_load", options.wan.scan_load},
           {"deadline_ms", options.deadline ? Json(to_milliseconds(*options.deadline)) : Json()},
           {"origin", plan.layout.origin},
           {"build_id", identity.build_id},
@@ -81,13 +83,16 @@ class Controller {
 
   void run_phases() {
     start_clock_sync();
+    start_wan_links();
     const std::optional<UnixTime> interruption_time = context_.record.get_interruption_time();
     if (interruption_time) {
       context_.release_time = get_common_start_time();
     } else {
       prepare_fleet();
     }
-    LinkImpairment impairment(context_);
+    start_packet_loss(plan_);
+    if (wan_links_)
+      context_.loop.schedule_at(context_.release_time, [this] { wan_links_->start_outbreak(); });
     FaultInjector faults(context_);
     if (interruption_time) {
       faults.record_machine_restart(*interruption_time);
@@ -103,7 +108,10 @@ class Controller {
     benign.stop_traffic();
     faults.cancel_faults();
     audit_fleet(benign);
-    if (plan_.is_multi_machine()) context_.loop.run_until(get_earliest_audit_time() + kLingerTime);
+    if (!plan_.is_multi_machine()) return;
+    context_.loop.run_until(get_earliest_audit_time() + kLingerTime);
+    context_.record.add_event("machine_stopped");
+    require_success(context_.record.sync_events());
   }
 
  private:
@@ -114,6 +122,27 @@ class Controller {
       clock_sync_->send_request();
       return true;
     });
+  }
+
+  void start_wan_links() {
+    if (plan_.options.wan == scenario::WanOptions()) return;
+    wan_links_.emplace(plan_, require_success(divert_wan_packets(plan_)));
+    context_.loop.repeat_while(kPollInterval, [this] {
+      wan_meter_.add_sample(get_unix_time(), wan_links_->get_traffic());
+      return !is_finished_;
+    });
+  }
+
+  void record_network_usage() {
+    std::uint64_t dropped_count = wan_links_ ? wan_links_->get_dropped_count() : 0;
+    const bool has_rules = !plan_.faults.empty() || plan_.options.loss_share > 0;
+    if (has_rules) dropped_count += count_dropped_packets(plan_);
+    if (has_rules || wan_links_)
+      context_.record.add_event("packets_dropped", {{"packet_count", dropped_count}});
+    if (!wan_links_) return;
+    context_.record.add_event(
+        "wan_measured", {{"traffic", wan_meter_.describe_traffic(context_.release_time,
+                                                                 context_.get_detection_time())}});
   }
 
   // --start-time is on the reference machine's clock.
@@ -205,10 +234,7 @@ class Controller {
     record_agent_reports(context_);
     audit_hosts(context_, benign);
     context_.fleet.collect_exits(context_.record);
-    if (!plan_.faults.empty() || plan_.options.loss_share > 0 || plan_.options.scan_load > 0) {
-      context_.record.add_event("packets_dropped",
-                                {{"packet_count", count_dropped_packets(plan_)}});
-    }
+    record_network_usage();
     context_.record.add_event("drill_finished");
     poll_fleet(benign);
     is_finished_ = true;
@@ -219,6 +245,8 @@ class Controller {
   ResourceMonitor resources_;
   ProgressDisplay progress_;
   std::optional<ClockSync> clock_sync_;
+  std::optional<WanLinks> wan_links_;
+  scenario::WanMeter wan_meter_;
   bool is_finished_ = false;
 };
 

@@ -30,9 +30,8 @@ void add_run_options(CLI::App& parser, DrillOptions& options) {
       "Least time from the first caught trigger to the audit (default: 1s; 10s with --machines)");
   scenario::add_duration_option(parser, "--timeout", options.timeout,
                                 "Further time to wait for unprotected hosts");
-  scenario::add_duration_option(
-      parser, "--deadline", options.deadline,
-      "Also fail if protection or recovery takes longer, or if a connected host closes its gate");
+  scenario::add_duration_option(parser, "--deadline", options.deadline,
+                                "Also fail if protection or recovery takes longer");
   parser.add_option("--directory", options.directory,
                     "Keep the hosts' files and logs in this new directory");
   parser.add_option("--record", options.record_path,
@@ -41,10 +40,7 @@ void add_run_options(CLI::App& parser, DrillOptions& options) {
 
 void add_fault_options(CLI::App& parser, DrillOptions& options) {
   scenario::add_share_option(parser, "--loss", options.loss_share, "Peer packets that are dropped");
-  parser
-      .add_option("--scan-load", options.scan_load,
-                  "Scan traffic into each site, as a multiple of its link's capacity")
-      ->check(CLI::Range(0.0, 10.0));
+  scenario::add_wan_options(parser, options.wan);
   parser
       .add_option("--fault", options.faults,
                   "A fault; repeatable. KIND: partition, inbound-partition, outbound-partition,\n"
@@ -75,7 +71,7 @@ void add_machine_options(CLI::App& parser, DrillOptions& options) {
       ->capture_default_str()
       ->needs(machines);
   machines->needs("--machine-index", "--start-time", "--directory", "--record");
-  machines->excludes("--loss", "--scan-load", "--fault");
+  machines->excludes("--loss", "--wan-mbit", "--wan-rtt", "--wan-loss", "--scan-load", "--fault");
 }
 
 // Returns an error message, or an empty string.

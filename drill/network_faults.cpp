@@ -3,17 +3,13 @@
 #include <nftables/libnftables.h>
 
 #include <cassert>
+#include <memory>
+
+#include "drill/scenario/seeded_random.h"
 
 namespace tocsin::drill {
 namespace {
 
-using namespace std::chrono_literals;
-
-// The capacity of the link into a site under --scan-load: 60 Mbit/s of full Ethernet frames.
-constexpr int kLinkPacketsPerSecond = 5000;
-constexpr int kLinkBurstPacketCount = 100;
-constexpr Duration kScanInterval = 1ms;
-constexpr Duration kMaxScanBacklog = 50ms;
 constexpr int kLossResolution = 10'000;
 
 constexpr std::string_view kDrop = "counter name dropped drop";
@@ -74,26 +70,6 @@ std::vector<std::string> build_partition_rules(const DrillPlan& plan, const Faul
   return rules;
 }
 
-std::vector<std::string> build_impairment_rules(const DrillPlan& plan) {
-  std::vector<std::string> rules;
-  if (plan.options.loss_share > 0) {
-    rules.push_back(fmt::format("numgen random mod {} < {} {}", kLossResolution + 1,
-                                scenario::apply_share(plan.options.loss_share, kLossResolution),
-                                kDrop));
-  }
-  if (plan.options.scan_load > 0) {
-    for (std::size_t site = 0; site < plan.layout.site_count; ++site) {
-      rules.push_back(
-          fmt::format("ip saddr != {0} ip daddr {0} limit rate over {1}/second burst {2} packets "
-                      "meta mark set 1",
-                      get_site_network(site), kLinkPacketsPerSecond, kLinkBurstPacketCount));
-    }
-    rules.emplace_back("ip protocol udp drop");
-    rules.push_back(fmt::format("meta mark 1 {}", kDrop));
-  }
-  return rules;
-}
-
 }  // namespace
 
 void set_partition(const DrillPlan& plan, std::size_t fault_index, bool is_cut) {
@@ -120,37 +96,12 @@ std::uint64_t count_dropped_packets(const DrillPlan& plan) {
   return std::stoull(listing.substr(listing.find(kLabel) + kLabel.size()));
 }
 
-LinkImpairment::LinkImpairment(DrillContext& context)
-    : context_(context),
-      scan_socket_(context.loop.get_io_context()),
-      next_scan_time_(get_unix_time()) {
-  const DrillPlan& plan = context.plan;
-  if (plan.options.loss_share == 0 && plan.options.scan_load == 0) return;
-  replace_chain(plan, "impairment", build_impairment_rules(plan));
-  if (plan.options.scan_load == 0) return;
-  scan_socket_.open(asio::ip::udp::v4());
-  scan_targets_.resize(plan.layout.site_count);
-  for (const std::size_t host : plan.local_hosts) {
-    scan_targets_[plan.layout.hosts[host].site] = {
-        asio::ip::make_address(plan.placements[host].peer_endpoint.address), kPeerPort};
-  }
-  scan_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      send_scan_packets();
-      std::this_thread::sleep_for(kScanInterval);
-    }
-  });
-}
-
-// Sends empty datagrams, which use link capacity and are then dropped.
-void LinkImpairment::send_scan_packets() {
-  const auto packet_interval = std::chrono::ceil<Duration>(
-      1s / std::max(1.0, context_.plan.options.scan_load * kLinkPacketsPerSecond));
-  const UnixTime current_time = get_unix_time();
-  next_scan_time_ = std::max(next_scan_time_, current_time - kMaxScanBacklog);
-  for (; next_scan_time_ < current_time; next_scan_time_ += packet_interval) {
-    for (const auto& target : scan_targets_) scan_socket_.send_to(asio::const_buffer(), target);
-  }
+void start_packet_loss(const DrillPlan& plan) {
+  if (plan.options.loss_share == 0) return;
+  replace_chain(
+      plan, "loss",
+      {fmt::format("numgen random mod {} < {} {}", kLossResolution + 1,
+                   scenario::apply_share(plan.options.loss_share, kLossResolution), kDrop)});
 }
 
 }  // namespace tocsin::drill

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <asio/ip/udp.hpp>
-#include <thread>
-
-#include "drill/context.h"
+#include "drill/plan.h"
 
 // Faults of the drill's private network. They affect peer traffic only, so that the controller can
 // still send triggers and benign requests to a host that is cut off. Call enter_private_network
@@ -19,20 +16,7 @@ void drop_orphaned_data(const DrillPlan& plan);
 // The number of peer packets that all network faults have dropped: evidence that they took effect.
 [[nodiscard]] std::uint64_t count_dropped_packets(const DrillPlan& plan);
 
-// Applies --loss and --scan-load from construction until the end of the drill.
-class LinkImpairment {
- public:
-  explicit LinkImpairment(DrillContext& context);
-
- private:
-  void send_scan_packets();
-
-  DrillContext& context_;
-  asio::ip::udp::socket scan_socket_;
-  std::vector<asio::ip::udp::endpoint> scan_targets_;  // One host of each site.
-  UnixTime next_scan_time_;
-  // Scan traffic takes much of a core, which would delay the event loop's measurements.
-  std::jthread scan_thread_;
-};
+// Applies --loss until the end of the drill.
+void start_packet_loss(const DrillPlan& plan);
 
 }  // namespace tocsin::drill

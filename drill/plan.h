@@ -28,7 +28,7 @@ struct DrillOptions {
   std::string record_path;
 
   double loss_share = 0;
-  double scan_load = 0;
+  scenario::WanOptions wan;
   std::vector<std::string> faults;
 
   std::vector<std::string> machines;  // Empty for a single-machine drill.

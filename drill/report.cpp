@@ -111,15 +111,23 @@ Json describe_timing(const FleetHistory& history) {
     timing["second_bug_last_host_ms"] =
         encode_elapsed_ms(history.first_trigger_times[1], find_last_saved_time(history, 1, true));
   }
+  return timing;
+}
+
+// Once a machine has stopped its agents at the end of the drill, the others may lose their leases.
+std::size_t count_connected_closures(const FleetHistory& history) {
   const UnixTime release_time = get_release_time(history);
+  UnixTime stop_time = kNever;
+  for (const Json& event : history.get_events("machine_stopped")) {
+    stop_time = std::min(stop_time, get_event_time(event));
+  }
   std::size_t closure_count = 0;
   for (const HostHistory& host : history.hosts) {
-    for (const UnixTime time : host.gate_closure_times) {
-      closure_count += time >= release_time && !is_closed_by_fault(host, time) ? 1 : 0;
-    }
+    closure_count += std::ranges::count_if(host.gate_closure_times, [&](UnixTime time) {
+      return time >= release_time && time < stop_time && !is_closed_by_fault(host, time);
+    });
   }
-  timing["connected_gate_closure_count"] = closure_count;
-  return timing;
+  return closure_count;
 }
 
 Json describe_benign_traffic(const FleetHistory& history, scenario::Summary& summary) {
@@ -180,7 +188,6 @@ void add_deadline_failures(const Json& report, std::vector<std::string>& failure
   };
   check_limit(report, "last_connected_host_ms", deadline_ms);
   check_limit(report, "second_bug_last_host_ms", deadline_ms);
-  check_limit(report, "connected_gate_closure_count", 0);
   for (const Json& fault : report.at("faults")) check_limit(fault, "max_recovery_ms", deadline_ms);
 }
 
@@ -227,6 +234,7 @@ Json build_report(const FleetHistory& history) {
   report.update(describe_details(history));
   report["muted_honest_count"] = count_muted_honest_hosts(history);
   summary.max_sandbox_checks = report.at("max_per_host").value("verified_check_count", 0U);
+  summary.connected_gate_closure_count = count_connected_closures(history);
   add_failures(history, report, summary);
   report.update(scenario::encode_summary(summary));
   return report;

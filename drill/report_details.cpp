@@ -154,6 +154,7 @@ Json describe_details(const FleetHistory& history) {
   for (const Json& event : history.get_events("packets_dropped")) {
     details["dropped_packet_count"] = event.at("packet_count");
   }
+  for (const Json& event : history.get_events("wan_measured")) details.update(event.at("traffic"));
   for (const Json& event : history.get_events("alert_read")) details["alert"] = event.at("alert");
   for (const HostHistory& host : history.hosts) {
     keep_maxima(details["max_per_host"], host.status.value("counters", Json::object()));

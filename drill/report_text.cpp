@@ -32,6 +32,8 @@ std::string format_report(const Json& report) {
   text += format_section("Fleet", report,
                          {"origin_count", "last_connected_host_ms", "second_bug_last_host_ms",
                           "clock_error_ms", "connected_gate_closure_count"});
+  text += format_section("WAN traffic of the busiest site (Mbit/s)", report,
+                         {"start_peak_wan_mbit", "idle_wan_mbit", "peak_wan_mbit"});
   text += format_section("Benign traffic", report,
                          {"benign_lost_to_crash_count", "benign_lost_to_infection_count",
                           "benign_lost_to_fault_count", "max_benign_session_ms"});

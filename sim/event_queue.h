@@ -20,7 +20,8 @@ enum class EventType : std::uint8_t {
   Data,
   Fragment,  // One byte of a trickled frame. Its last byte is a Data event.
   Close,
-  // Between hosts, without a connection.
+  // Between hosts, without a connection. `identifier` is the size of a datagram that has yet to
+  // pass the receiving site's downlink, and otherwise zero.
   PlainDatagram,
   SealedDatagram,
   // Within a host.
@@ -31,8 +32,6 @@ enum class EventType : std::uint8_t {
   AgentRun,  // The agent's thread can handle its pending events.
   // Within a Machine.
   Scheduler,
-  // Within the PacketNetwork.
-  Packet,
 };
 
 struct Event {
@@ -42,6 +41,10 @@ struct Event {
   HostIndex peer = 0;
   std::uint64_t identifier = 0;
   Bytes payload;
+
+  [[nodiscard]] bool is_datagram() const {
+    return type == EventType::PlainDatagram || type == EventType::SealedDatagram;
+  }
 };
 
 // Orders events by time, and by insertion for equal times. Only the next millisecond's events are

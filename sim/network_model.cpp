@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 // IP and TCP headers, and half an acknowledgement.
 constexpr std::size_t kPacketOverheadBytes = 78;
-constexpr Duration kMaxQueueDelay = 250ms;
+constexpr Duration kMaxQueueDelay = scenario::LinkQueue::kMaxDelay;
 constexpr int kMaxTransmissionCount = 16;
 
 }  // namespace
@@ -49,7 +49,7 @@ TimePoint NetworkModel::transmit_message(Uplink& uplink, const Path& path, std::
 TimePoint NetworkModel::transmit_handshake(Uplink& uplink, const Path& path,
                                            TimePoint dial_time) const {
   // Later flights see the queue as it is now, and are charged now.
-  Uplink future_uplink{overlay::RandomGenerator(uplink.random.draw_integer()), uplink.idle_time};
+  Uplink future_uplink{overlay::RandomGenerator(uplink.random.draw_integer()), uplink.queue};
   TimePoint time = transmit_packet(uplink, path, 0, dial_time, kSynTimeout);
   for (int flight = 0; flight < 4; ++flight) {
     if (time > dial_time + kHandshakeTimeout) return kNever;
@@ -63,16 +63,19 @@ TimePoint NetworkModel::transmit_handshake(Uplink& uplink, const Path& path,
 
 TimePoint NetworkModel::transmit_datagram(Uplink& uplink, const Path& path, std::size_t byte_count,
                                           TimePoint send_time) const {
-  if (path.distance == Distance::Wan && uplink.idle_time > send_time + kMaxQueueDelay)
-    return kNever;
-  const TimePoint departure_time = occupy_uplink(uplink, path, byte_count, send_time);
+  std::optional<TimePoint> departure_time = send_time;
+  if (path.distance == Distance::Wan) {
+    departure_time = uplink.queue.admit_packet(byte_count, send_time);
+    if (!departure_time) return kNever;
+    uplink.wan_byte_count += byte_count;
+  }
   const bool is_dropped = std::ranges::any_of(partitions_, [&](const Partition& partition) {
     return send_time >= partition.start_time && send_time < partition.end_time &&
            partition.is_cut(path.source, path.destination);
   });
   if (is_dropped || draw_loss(uplink.random, path)) return kNever;
   const Duration one_way = get_round_trip(path) / 2;
-  return departure_time + one_way + uplink.random.draw_duration(one_way / 10);
+  return *departure_time + one_way + uplink.random.draw_duration(one_way / 10);
 }
 
 TimePoint NetworkModel::transmit_packet(Uplink& uplink, const Path& path, std::size_t byte_count,
@@ -100,14 +103,8 @@ TimePoint NetworkModel::transmit_packet(Uplink& uplink, const Path& path, std::s
 TimePoint NetworkModel::occupy_uplink(Uplink& uplink, const Path& path, std::size_t byte_count,
                                       TimePoint send_time) const {
   if (path.distance != Distance::Wan) return send_time;
-  uplink.idle_time = std::max(uplink.idle_time, send_time);
-  add_wan_traffic(uplink, byte_count);
-  return uplink.idle_time;
-}
-
-void NetworkModel::add_wan_traffic(Uplink& uplink, std::size_t byte_count) const {
   uplink.wan_byte_count += byte_count;
-  uplink.idle_time += Duration(8000 * byte_count / settings_.wan_megabits_per_second);
+  return uplink.queue.add_bytes(byte_count, send_time);
 }
 
 // TCP needs acknowledgements, so a cut in one direction stops both.

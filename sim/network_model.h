@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "drill/scenario/link_queue.h"
 #include "overlay/hashing.h"
 #include "sim/event_queue.h"
 
@@ -14,38 +15,26 @@ inline constexpr Duration kSynTimeout = std::chrono::seconds(1);
 inline constexpr std::size_t kSegmentBytes = 1448;
 inline constexpr std::size_t kFramingBytes = 27;  // TLS record and frame header.
 inline constexpr std::size_t kHandshakeFlightBytes = 600;
-inline constexpr std::size_t kInitialWindowSegmentCount = 10;
 
 // The defaults are those of a Linux socket without options.
 struct TcpTimers {
   Duration min_timeout = std::chrono::milliseconds(200);
   Duration max_timeout = std::chrono::seconds(120);
-  Duration acknowledgement_delay = std::chrono::milliseconds(40);
 
   // The retransmission timeout that follows `timeout_count` consecutive timeouts.
   [[nodiscard]] Duration compute_timeout(Duration first_timeout, int timeout_count) const;
 };
 
 // The effect of the transport's socket options on Linux 6.15 and later.
-inline constexpr TcpTimers kTunedTcpTimers{std::chrono::milliseconds(20), std::chrono::seconds(1),
-                                           std::chrono::microseconds(150)};
+inline constexpr TcpTimers kTunedTcpTimers{std::chrono::milliseconds(20), std::chrono::seconds(1)};
 
 struct NetworkSettings {
   Duration lan_round_trip = std::chrono::microseconds(200);
   Duration wan_round_trip = std::chrono::microseconds(200);
   double lan_loss = 0;  // Per packet.
   double wan_loss = 0;
-  std::uint64_t wan_megabits_per_second = 10'000;  // Of each site's uplink.
+  double wan_megabits_per_second = 10'000;  // Of each site's link, each way.
   TcpTimers tcp;
-  // Sends WAN traffic through the PacketNetwork, which can limit packet rates and ignores
-  // wan_megabits_per_second. Off because it needs an event per packet and a single thread. Turn
-  // it on to study scan traffic (journal/simulator.md).
-  bool simulates_wan_packets = false;
-  // Makes the PacketNetwork behave as a drill on one machine: the retransmissions of all hosts
-  // leave together on timer ticks. Congestion is then much
-  // harder to survive (journal/overlay-lease.md). Off because the hosts of a real fleet have their
-  // own ticks.
-  bool shares_kernel = false;
 };
 
 // Drops the packets from `source` to `destination` for which `is_cut` holds, during an interval.
@@ -58,7 +47,7 @@ struct Partition {
 // The sending side of one site.
 struct Uplink {
   overlay::RandomGenerator random;
-  TimePoint idle_time;
+  scenario::LinkQueue queue;
   std::uint64_t wan_byte_count = 0;  // At the IP layer, with TLS records and acknowledgements.
 };
 
@@ -71,7 +60,7 @@ struct Path {
 };
 
 // Computes when TCP delivers data, without an event per packet. It models propagation with 10%
-// jitter, a site's uplink queue of 250 ms, retransmission timeouts with exponential backoff, and
+// jitter, a site's uplink queue, retransmission timeouts with exponential backoff, and
 // slow start with a window that halves on loss. Thread-safe between calls to add_partition().
 class NetworkModel {
  public:
@@ -90,13 +79,11 @@ class NetworkModel {
   [[nodiscard]] TimePoint transmit_datagram(Uplink& uplink, const Path& path,
                                             std::size_t byte_count, TimePoint send_time) const;
 
-  void add_wan_traffic(Uplink& uplink, std::size_t byte_count) const;
-
-  [[nodiscard]] const NetworkSettings& get_settings() const { return settings_; }
-  [[nodiscard]] bool is_cut(const Path& path, TimePoint time) const;
-  [[nodiscard]] bool draw_loss(overlay::RandomGenerator& random, const Path& path) const;
+  void set_wan_loss(double loss_share) { settings_.wan_loss = loss_share; }
 
  private:
+  [[nodiscard]] bool is_cut(const Path& path, TimePoint time) const;
+  [[nodiscard]] bool draw_loss(overlay::RandomGenerator& random, const Path& path) const;
   [[nodiscard]] TimePoint transmit_packet(Uplink& uplink, const Path& path, std::size_t byte_count,
                                           TimePoint send_time, Duration timeout) const;
   // When the bytes have left the uplink.

@@ -23,13 +23,12 @@ constexpr Duration kSettlingDuration = 1500ms;  // For cohort links.
 // Probes, triggers and benign requests take effect at the start of the step that they fall in.
 constexpr Duration kStep = 10ms;
 constexpr Duration kBenignRequestInterval = 100us;
+constexpr const char* kClosureCountKey = "connected_gate_closure_count";
 
 WorldSettings make_world_settings(const OutbreakOptions& options) {
   WorldSettings settings = options.world;
   settings.seed = options.scenario.seed;
   settings.overlay.is_flooding_enabled = !options.scenario.is_flooding_disabled;
-  settings.network.simulates_wan_packets = options.packet_limit.scan_load > 0;
-  settings.network.shares_kernel = settings.machines.is_single_machine();
   return settings;
 }
 
@@ -95,15 +94,21 @@ class Outbreak {
   Result<> start_fleet() {
     fleet_.get_world().set_batching(is_large_fleet());
     fleet_.start_agents(kStartInterval);
-    fleet_.run_for(kStartInterval);
-    if (!fleet_.run_until_all(&SimulatedHost::is_serving, kStartTimeout, kBatchInterval)) {
+    const TimePoint deadline = fleet_.get_time() + kStartTimeout;
+    const auto is_starting = [&] {
+      return fleet_.count_hosts(&SimulatedHost::is_serving) < layout_.hosts.size();
+    };
+    run_step({});
+    while (is_starting() && fleet_.get_time() < deadline) run_step(kBatchInterval);
+    start_duration_ = fleet_.get_time() - (deadline - kStartTimeout);
+    if (is_starting()) {
       return make_error("serving_count={} of {} hosts after {} ms on the simulated network",
                         fleet_.count_hosts(&SimulatedHost::is_serving), layout_.hosts.size(),
                         to_milliseconds(kStartTimeout));
     }
     // A batch of events would otherwise reach the shared cores at the instant of the release.
     if (options_.world.machines.is_shared()) fleet_.get_world().set_batching(false);
-    fleet_.run_for(kSettlingDuration);
+    run_step(kSettlingDuration);
     return {};
   }
 
@@ -111,9 +116,7 @@ class Outbreak {
     release_time_ = fleet_.get_time();
     trigger_time_ = release_time_ + options_.scenario.detection_delay;
     initial_totals_ = sum_totals();
-    if (has_scan_traffic()) {
-      fleet_.get_world().get_packet_network().limit_links(options_.packet_limit, release_time_);
-    }
+    fleet_.get_world().set_scan_load(options_.scan_load);
     for (const std::size_t host : layout_.list_hosts(Role::Hostile)) turn_hostile(host);
     for (const std::size_t host : layout_.initially_infected) infect_host(host);
     while (!is_finished()) {
@@ -125,10 +128,9 @@ class Outbreak {
       fleet_.get_world().set_batching(is_batched);
       Duration step = is_batched ? kBatchInterval : kStep;
       if (remaining > 0ns) step = std::min(step, remaining);
-      if (remaining >= 0ns && remaining <= options_.scenario.detection_delay / 2) sample_idle_wan();
       send_attacks(fleet_.get_time() + step - release_time_);
       send_benign_requests(step);
-      fleet_.run_for(step);
+      run_step(step);
     }
   }
 
@@ -139,6 +141,8 @@ class Outbreak {
     summary_.infected_count = infection_times_ms_.size();
     summary_.last_host_ms = get_last_time(times_ms);
     summary_.max_sandbox_checks = fleet_.get_max_valid_check_count();
+    summary_.connected_gate_closure_count =
+        sum_totals()[kClosureCountKey] - initial_totals_[kClosureCountKey];
     scenario::add_standard_failures(summary_);
     std::optional<double> second_bug_ms;
     if (const auto delay = options_.scenario.second_bug_delay) {
@@ -150,7 +154,9 @@ class Outbreak {
     report["measurement"] = "simulation";
     if (second_bug_ms) report["second_bug_last_host_ms"] = *second_bug_ms;
     if (!times_ms.empty()) report["median_host_ms"] = times_ms[times_ms.size() / 2];
-    if (idle_wan_mbit_) report["idle_wan_mbit"] = *idle_wan_mbit_;
+    report.update(wan_meter_.describe_traffic(release_time_.time_since_epoch(),
+                                              trigger_time_.time_since_epoch()));
+    report["start_ms"] = to_milliseconds(start_duration_);
     report["duration_ms"] = to_milliseconds(fleet_.get_time() - release_time_);
     report["muted_honest_count"] = fleet_.count_muted_honest_hosts();
     for (const auto& [key, total] : sum_totals()) report[key] = total - initial_totals_[key];
@@ -170,7 +176,6 @@ class Outbreak {
            (next_trigger_index_ == triggers_.size() && are_all_hosts_protected());
   }
 
-  [[nodiscard]] bool has_scan_traffic() const { return options_.packet_limit.scan_load > 0; }
   [[nodiscard]] bool is_large_fleet() const {
     return layout_.hosts.size() > options_.max_exact_host_count;
   }
@@ -184,15 +189,10 @@ class Outbreak {
     return std::none_of(fleet_.get_hosts().begin(), fleet_.get_hosts().end(), is_unprotected);
   }
 
-  void sample_idle_wan() {
-    const std::uint64_t byte_count = fleet_.get_world().get_uplink(0).wan_byte_count;
-    if (idle_start_time_ == kNever) {
-      idle_start_time_ = fleet_.get_time();
-      idle_start_byte_count_ = byte_count;
-    } else if (!has_scan_traffic()) {
-      idle_wan_mbit_ = 0.008 * static_cast<double>(byte_count - idle_start_byte_count_) /
-                       to_milliseconds(fleet_.get_time() - idle_start_time_);
-    }
+  void run_step(Duration duration) {
+    fleet_.run_for(duration);
+    wan_meter_.add_sample(fleet_.get_time().time_since_epoch(),
+                          fleet_.get_world().get_honest_wan_traffic());
   }
 
   void send_attacks(Duration end_offset) {
@@ -257,20 +257,10 @@ class Outbreak {
       const Counters counters = host.get_honest_counters();
       totals["check_count"] += counters.check_count;
       totals["dial_count"] += counters.dial_count;
-      totals["gate_closure_count"] += counters.lease_lapse_count;
+      totals[kClosureCountKey] += counters.lease_lapse_count;
       totals["message_count"] += counters.sent_message_count;
       totals["statement_round_count"] += counters.statement_round_count;
     }
-    if (!has_scan_traffic()) {
-      totals["largest_site_wan_bytes"] = fleet_.get_world().get_uplink(0).wan_byte_count;
-      return totals;
-    }
-    const PacketCounters& packets = fleet_.get_world().get_packet_network().get_counters();
-    totals["data_packet_count"] = packets.data_count;
-    totals["handshake_packet_count"] = packets.handshake_count;
-    totals["acknowledgement_packet_count"] = packets.acknowledgement_count;
-    totals["retransmitted_packet_count"] = packets.retransmission_count;
-    totals["dropped_packet_count"] = packets.dropped_count;
     return totals;
   }
 
@@ -305,9 +295,8 @@ class Outbreak {
   std::vector<bool> is_infected_ = std::vector<bool>(layout_.hosts.size());
   std::vector<double> infection_times_ms_;
   std::map<std::string, std::uint64_t> initial_totals_;
-  TimePoint idle_start_time_ = kNever;
-  std::uint64_t idle_start_byte_count_ = 0;
-  std::optional<double> idle_wan_mbit_;
+  Duration start_duration_{};
+  scenario::WanMeter wan_meter_;
   scenario::Summary summary_;
 };
 

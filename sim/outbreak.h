@@ -10,8 +10,8 @@ namespace tocsin::sim {
 
 struct OutbreakOptions {
   scenario::ScenarioOptions scenario;
-  WorldSettings world;       // Its seed and is_flooding_enabled are taken from `scenario`.
-  PacketLimit packet_limit;  // Applies from the release of the worm, if scan_load is positive.
+  WorldSettings world;   // Its seed and is_flooding_enabled are taken from `scenario`.
+  double scan_load = 0;  // Applies from the release of the worm.
   bool has_equal_sites = false;
   std::size_t session_bytes = kDefaultSessionBytes;
   // Sets scenario.initial_infected_count to the infections before the first probe of a detecting
@@ -26,7 +26,7 @@ struct OutbreakOptions {
 };
 
 // Starts a simulated fleet, waits until it serves, releases the worm, and returns the drill's JSON
-// report with the simulator's additional keys (docs/simulator.md).
+// report with the simulator's additional keys (docs/drill.md).
 [[nodiscard]] Result<nlohmann::json> simulate_outbreak(OutbreakOptions options);
 
 }  // namespace tocsin::sim

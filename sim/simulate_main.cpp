@@ -11,33 +11,21 @@ namespace {
 using scenario::add_duration_option;
 
 void add_network_options(CLI::App& parser, NetworkSettings& network) {
-  add_duration_option(parser, "--wan-round-trip", network.wan_round_trip,
-                      "Round trip between sites");
   add_duration_option(parser, "--lan-round-trip", network.lan_round_trip,
                       "Round trip inside a site");
-  scenario::add_share_option(parser, "--loss", network.wan_loss, "Packets lost between sites");
+  scenario::add_share_option(parser, "--loss", network.wan_loss, "The same as --wan-loss");
   scenario::add_share_option(parser, "--lan-loss", network.lan_loss, "Packets lost inside a site");
-  parser
-      .add_option("--wan-mbit", network.wan_megabits_per_second, "Uplink of each site, in Mbit/s")
-      ->check(CLI::Range(1, 1'000'000))
-      ->capture_default_str();
   parser.add_flag_callback(
       "--tuned-tcp", [&network] { network.tcp = kTunedTcpTimers; },
       "Use the retransmission timeouts that agents get on Linux 6.15 and later");
 }
 
-void add_scan_options(CLI::App& parser, PacketLimit& limit) {
-  parser
-      .add_option("--scan-load", limit.scan_load,
-                  "Scan traffic into each site, as a multiple of --site-packet-rate")
-      ->check(CLI::Range(0.0, 10.0))
-      ->excludes("--wan-mbit");
-  parser
-      .add_option("--site-packet-rate", limit.packets_per_second,
-                  "Packets per second that the link into each site admits")
-      ->check(CLI::Range(1.0, 1e6))
-      ->needs("--scan-load")
-      ->capture_default_str();
+void apply_wan_options(const scenario::WanOptions& wan, OutbreakOptions& options) {
+  NetworkSettings& network = options.world.network;
+  network.wan_megabits_per_second = wan.get_rate_mbit();
+  network.wan_round_trip = wan.round_trip.value_or(network.wan_round_trip);
+  network.wan_loss = std::max(network.wan_loss, wan.loss_share);
+  options.scan_load = wan.scan_load;
 }
 
 void add_cost_options(CLI::App& parser, CostModel& costs) {
@@ -128,7 +116,8 @@ int run_command(int argument_count, char** arguments) {
   OutbreakOptions options;
   scenario::add_scenario_options(parser, options.scenario);
   add_network_options(parser, options.world.network);
-  add_scan_options(parser, options.packet_limit);
+  scenario::WanOptions wan;
+  scenario::add_wan_options(parser, wan);
   add_cost_options(parser, options.world.costs);
   add_machine_options(parser, options.world.machines);
   add_overlay_options(parser, options.world.overlay);
@@ -136,6 +125,7 @@ int run_command(int argument_count, char** arguments) {
   parser.set_config("--options-file", "", "TOML file of options; the command line overrides it");
   parser.allow_config_extras(CLI::config_extras_mode::error);
   CLI11_PARSE(parser, argument_count, arguments);
+  apply_wan_options(wan, options);
 
   const Result<nlohmann::json> report = simulate_outbreak(options);
   if (!report) {

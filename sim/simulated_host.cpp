@@ -87,6 +87,7 @@ void SimulatedHost::turn_hostile(hostile::Behaviour behaviour) {
   network_.set_time(world_.get_time());
   if (is_running()) final_honest_counters_ = get_honest_counters();
   is_honest_ = false;
+  network_.mark_as_hostile();
   if (behaviour == hostile::Behaviour::Trickle) network_.start_trickling();
   adversary_.activate(behaviour, network_.get_time());
 }

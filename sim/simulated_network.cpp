@@ -37,9 +37,7 @@ SimulatedNetwork::Notification SimulatedNetwork::handle_event(const Event& event
     set_timer(is_due ? kNever : timer_deadline_);
     return {.is_timer_due = is_due};
   }
-  if (event.type == EventType::PlainDatagram || event.type == EventType::SealedDatagram) {
-    return receive_datagram(event);
-  }
+  if (event.is_datagram()) return receive_datagram(event);
   const auto peer = to_roster_index(event.peer);
   if (peer && event.type == EventType::Connect) return accept_connection(event, *peer);
 
@@ -147,14 +145,13 @@ void SimulatedNetwork::connect_peer(HostIndex peer) {
   const TimePoint timeout_time = current_time_ + kHandshakeTimeout;
   Event event{current_time_, EventType::Connect, destination, self_, identifier};
   append_big_endian<std::uint64_t>(event.payload, current_time_.time_since_epoch().count());
-  if (const Path path = world_.get_path(self_, destination); uses_packet_network(path)) {
-    world_.get_packet_network().send_event(std::move(event));
-  } else {
-    event.time =
-        world_.get_network().transmit_handshake(world_.get_uplink(self_), path, current_time_);
-    connections_[destination].last_arrival_time = event.time;
-    if (event.time < timeout_time) world_.post_event(self_, std::move(event));
-  }
+  const Path path = world_.get_path(self_, destination);
+  Uplink& uplink = world_.get_uplink(self_);
+  const std::uint64_t initial_bytes = uplink.wan_byte_count;
+  event.time = world_.get_network().transmit_handshake(uplink, path, current_time_);
+  count_bytes(path, uplink.wan_byte_count - initial_bytes);
+  connections_[destination].last_arrival_time = event.time;
+  if (event.time < timeout_time) world_.post_event(self_, std::move(event));
   world_.post_event(self_, {timeout_time, EventType::DialTimeout, self_, destination, identifier});
 }
 
@@ -173,24 +170,23 @@ void SimulatedNetwork::send_datagram(HostIndex peer, ByteView payload, DatagramS
   assert(destination != self_ && !payload.empty() && payload.size() <= kMaxDatagramBytes);
   const Duration agent_delay =
       charge_transfer(destination, world_.get_settings().costs.datagram) - current_time_;
+  const Path path = world_.get_path(self_, destination);
+  const std::size_t byte_count = payload.size() + get_datagram_overhead_bytes(security);
+  count_bytes(path, byte_count);
   const TimePoint arrival_time = world_.get_network().transmit_datagram(
-      world_.get_uplink(self_), world_.get_path(self_, destination),
-      payload.size() + get_datagram_overhead_bytes(security), current_time_);
+      world_.get_uplink(self_), path, byte_count, current_time_);
   if (arrival_time == kNever) return;
   const EventType type =
       security == DatagramSecurity::Plain ? EventType::PlainDatagram : EventType::SealedDatagram;
-  world_.post_event(self_,
-                    {arrival_time + agent_delay, type, destination, self_, 0, Bytes(payload)});
+  world_.post_event(self_, {arrival_time + agent_delay, type, destination, self_,
+                            path.distance == Distance::Wan ? byte_count : 0, Bytes(payload)});
 }
 
 bool SimulatedNetwork::is_delivery_stalled(HostIndex peer) {
   const auto found = connections_.find(to_world_index(peer));
-  if (found == connections_.end()) return false;
-  const auto& [destination, connection] = *found;
-  return uses_packet_network(world_.get_path(self_, destination))
-             ? world_.get_packet_network().is_delivery_stalled(connection.identifier, self_)
-             : connection.last_arrival_time >
-                   current_time_ + world_.get_settings().network.wan_round_trip + 20ms;
+  return found != connections_.end() &&
+         found->second.last_arrival_time >
+             current_time_ + world_.get_settings().network.wan_round_trip + 20ms;
 }
 
 Bytes SimulatedNetwork::sign_statement(ByteView statement) {
@@ -226,12 +222,11 @@ void SimulatedNetwork::send_segment(HostIndex destination, Connection& connectio
   const Duration agent_delay =
       charge_transfer(destination, world_.get_settings().costs.message) - current_time_;
   const Path path = world_.get_path(self_, destination);
-  if (uses_packet_network(path)) {
-    return world_.get_packet_network().send_event({current_time_ + agent_delay, type, destination,
-                                                   self_, connection.identifier, Bytes(payload)});
-  }
-  const TimePoint arrival_time = world_.get_network().transmit_message(
-      world_.get_uplink(self_), path, payload.size(), current_time_);
+  Uplink& uplink = world_.get_uplink(self_);
+  const std::uint64_t initial_bytes = uplink.wan_byte_count;
+  const TimePoint arrival_time =
+      world_.get_network().transmit_message(uplink, path, payload.size(), current_time_);
+  count_bytes(path, uplink.wan_byte_count - initial_bytes);
   connection.last_arrival_time = std::max(
       connection.last_arrival_time, arrival_time == kNever ? kNever : arrival_time + agent_delay);
   world_.post_event(self_, {connection.last_arrival_time, type, destination, self_,
@@ -271,8 +266,8 @@ std::optional<HostIndex> SimulatedNetwork::to_roster_index(HostIndex host) const
   return membership_->find_host(world_.get_membership()->get_member(host).host_id);
 }
 
-bool SimulatedNetwork::uses_packet_network(const Path& path) const {
-  return path.distance == Distance::Wan && world_.get_settings().network.simulates_wan_packets;
+void SimulatedNetwork::count_bytes(const Path& path, std::size_t byte_count) {
+  if (is_honest_) world_.count_honest_bytes(path, byte_count);
 }
 
 }  // namespace tocsin::sim

@@ -36,6 +36,8 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   [[nodiscard]] std::vector<HostIndex> list_connected_peers() const;
   // The kernel closes a killed process's sockets. After a power loss, peers are told nothing.
   void close_all_links(bool notifies_peers);
+  // Leaves this host out of World::get_honest_wan_traffic().
+  void mark_as_hostile() { is_honest_ = false; }
   // Sends frames one byte at a time, as drill::SocketTrickler does.
   void start_trickling() { is_trickling_ = true; }
 
@@ -76,13 +78,14 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   TimePoint charge_transfer(HostIndex peer, Duration cost, int message_count = 1);
   [[nodiscard]] HostIndex to_world_index(HostIndex peer) const;
   [[nodiscard]] std::optional<HostIndex> to_roster_index(HostIndex host) const;
-  [[nodiscard]] bool uses_packet_network(const Path& path) const;
+  void count_bytes(const Path& path, std::size_t byte_count);
 
   World& world_;
   HostIndex self_;
   std::shared_ptr<const overlay::Membership> membership_;
   FlatMap<HostIndex, Connection> connections_;  // By world index.
   std::uint32_t dial_count_ = 0;
+  bool is_honest_ = true;
   bool is_trickling_ = false;
   TimePoint current_time_;
   TimePoint agent_idle_time_;

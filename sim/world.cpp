@@ -16,9 +16,9 @@ constexpr HostIndex kLaneHostCount = 256;
 constexpr Duration kMinParallelRoundTrip = std::chrono::milliseconds(2);
 
 std::size_t count_shards(const WorldSettings& settings, std::size_t site_count) {
-  const bool sites_share_state =
-      settings.network.simulates_wan_packets || settings.machines.is_single_machine();
-  if (sites_share_state || settings.network.wan_round_trip < kMinParallelRoundTrip) return 1;
+  if (settings.machines.is_single_machine() ||
+      settings.network.wan_round_trip < kMinParallelRoundTrip)
+    return 1;
   return std::min(site_count, kMaxShardCount);
 }
 
@@ -30,11 +30,14 @@ World::World(const WorldSettings& settings, std::shared_ptr<const overlay::Membe
       network_(settings.network),
       threads_(settings.thread_count) {
   overlay::RandomGenerator random(settings.seed);
+  const auto make_uplink = [&] {
+    return Uplink{overlay::RandomGenerator(random.draw_integer()),
+                  {settings.network.wan_megabits_per_second, random.draw_integer()}};
+  };
   std::map<std::pair<std::size_t, HostIndex>, std::uint16_t> lane_indexes;
   for (HostIndex host = 0; host < membership_->get_host_count(); ++host) {
     const std::uint16_t site = membership_->get_member(host).site_index;
-    while (sites_.size() <= site)
-      sites_.push_back({{overlay::RandomGenerator(random.draw_integer())}});
+    while (sites_.size() <= site) sites_.push_back({make_uplink(), make_uplink().queue});
     const auto [lane, is_new] =
         lane_indexes.try_emplace({site, host / kLaneHostCount}, lane_sites_.size());
     if (is_new) lane_sites_.push_back(site);
@@ -43,11 +46,9 @@ World::World(const WorldSettings& settings, std::shared_ptr<const overlay::Membe
   shards_.resize(count_shards(settings, sites_.size()));
   for (Placement& placement : placements_) placement.shard = placement.site % shards_.size();
   while (lanes_.size() < lane_sites_.size()) {
-    lanes_.push_back({{overlay::RandomGenerator(random.draw_integer())}});
+    lanes_.push_back({make_uplink()});
+    lanes_.back().honest_wan_bytes.resize(sites_.size());
     lanes_.back().outboxes.resize(shards_.size());
-  }
-  if (settings.network.simulates_wan_packets) {
-    packet_network_.emplace(network_, *membership_, shards_[0].queue, random.draw_integer());
   }
   if (settings.machines.is_shared()) create_machines();
 }
@@ -80,6 +81,27 @@ Path World::get_path(HostIndex source, HostIndex destination) const {
   return {source, destination, is_loopback ? Distance::Loopback : Distance::Lan};
 }
 
+void World::set_scan_load(double scan_load) {
+  for (Site& site : sites_) site.downlink.set_scan_load(scan_load, time_);
+}
+
+void World::count_honest_bytes(const Path& path, std::size_t byte_count) {
+  if (path.distance != Distance::Wan) return;
+  lanes_[placements_[path.source].lane].honest_wan_bytes[placements_[path.destination].site] +=
+      byte_count;
+}
+
+std::vector<scenario::WanTraffic> World::get_honest_wan_traffic() const {
+  std::vector<scenario::WanTraffic> traffic(sites_.size());
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    for (std::size_t site = 0; site < sites_.size(); ++site) {
+      traffic[lane_sites_[lane]].sent_bytes += lanes_[lane].honest_wan_bytes[site];
+      traffic[site].received_bytes += lanes_[lane].honest_wan_bytes[site];
+    }
+  }
+  return traffic;
+}
+
 void World::post_event(HostIndex source, Event event) {
   if (event.time == kNever) return;
   const std::size_t shard_index = placements_[event.host].shard;
@@ -98,7 +120,7 @@ void World::run_until(TimePoint end_time, const EventHandler& handler) {
   for (std::size_t index = 0; index < shards_.size(); ++index) collect_events(index);
   for (; time_ < end_time; collect_all_events()) {
     if (is_batching_) {
-      for (Site& site : sites_) site.uplink.idle_time = std::max(site.uplink.idle_time, time_);
+      for (Site& site : sites_) site.uplink.queue.add_bytes(0, time_);
       time_ = std::min(end_time, time_ + kBatchInterval);
       run_batched_window(handler);
     } else {
@@ -110,13 +132,21 @@ void World::run_until(TimePoint end_time, const EventHandler& handler) {
   }
 }
 
+void World::pass_downlink(Event event, EventQueue& queue) {
+  const auto time = sites_[placements_[event.host].site].downlink.admit_packet(
+      std::exchange(event.identifier, 0), event.time);
+  if (!time) return;
+  event.time = *time;
+  queue.push_event(std::move(event));
+}
+
 void World::run_exact_window(const EventHandler& handler) {
   threads_.run_tasks(shards_.size(), [&](std::size_t index) {
     EventQueue& queue = shards_[index].queue;
     while (queue.get_next_time() < time_) {
       Event event = queue.pop_event();
-      if (event.type == EventType::Packet) {
-        packet_network_->handle_event(event);
+      if (event.is_datagram() && event.identifier > 0) {
+        pass_downlink(std::move(event), queue);
       } else if (event.type == EventType::Scheduler) {
         machines_[placements_[event.host].machine].handle_event(event);
       } else {
@@ -132,7 +162,7 @@ void World::run_batched_window(const EventHandler& handler) {
   is_in_batched_window_ = true;
   threads_.run_tasks(lanes_.size(), [&](std::size_t index) {
     Lane& lane = lanes_[index];
-    lane.uplink.idle_time = sites_[lane_sites_[index]].uplink.idle_time;
+    lane.uplink.queue.set_idle_time(sites_[lane_sites_[index]].uplink.queue.get_idle_time());
     std::vector<Event> batch = std::exchange(lane.batch, {});
     std::vector<std::pair<HostIndex, Event*>> order;
     order.reserve(batch.size());
@@ -142,8 +172,10 @@ void World::run_batched_window(const EventHandler& handler) {
   });
   is_in_batched_window_ = false;
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
-    network_.add_wan_traffic(sites_[lane_sites_[index]].uplink,
-                             std::exchange(lanes_[index].uplink.wan_byte_count, 0));
+    Uplink& uplink = sites_[lane_sites_[index]].uplink;
+    const std::size_t byte_count = std::exchange(lanes_[index].uplink.wan_byte_count, 0);
+    uplink.wan_byte_count += byte_count;
+    uplink.queue.add_bytes(byte_count, {});
   }
 }
 

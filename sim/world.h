@@ -7,10 +7,11 @@
 #include <optional>
 #include <vector>
 
+#include "drill/scenario/wan_meter.h"
 #include "overlay/settings.h"
 #include "overlay/topology/membership.h"
 #include "sim/machine.h"
-#include "sim/packet_network.h"
+#include "sim/network_model.h"
 #include "sim/thread_pool.h"
 
 namespace tocsin::sim {
@@ -60,8 +61,13 @@ class World {
   [[nodiscard]] const WorldSettings& get_settings() const { return settings_; }
   [[nodiscard]] const auto& get_membership() const { return membership_; }
   [[nodiscard]] NetworkModel& get_network() { return network_; }
-  // Requires NetworkSettings::simulates_wan_packets.
-  [[nodiscard]] PacketNetwork& get_packet_network() { return *packet_network_; }
+  // Sends scan traffic into every site from now on, as a multiple of its link's rate. It delays and
+  // drops datagrams only.
+  void set_scan_load(double scan_load);
+  // Counts what an honest host offers to a path, before any loss.
+  void count_honest_bytes(const Path& path, std::size_t byte_count);
+  // Totals by site. For use between runs.
+  [[nodiscard]] std::vector<scenario::WanTraffic> get_honest_wan_traffic() const;
   [[nodiscard]] ThreadPool& get_threads() { return threads_; }
   // Null if the host's work never waits for a core.
   [[nodiscard]] Machine* find_shared_machine(HostIndex host) {
@@ -79,7 +85,7 @@ class World {
   // for the next window. That adds up to kBatchInterval to every step, and runs large fleets
   // several times faster. It is for phases whose timing is not reported. Cores are not shared
   // meanwhile, so shared machines must have no job when it starts.
-  void set_batching(bool is_enabled) { is_batching_ = is_enabled && !packet_network_; }
+  void set_batching(bool is_enabled) { is_batching_ = is_enabled; }
 
   // `source` is the host whose event is being handled, or any host between runs.
   void post_event(HostIndex source, Event event);
@@ -91,10 +97,12 @@ class World {
   struct alignas(64) Lane {
     Uplink uplink;  // With batching, a copy of the site's that is merged back after each window.
     std::vector<Event> batch;
-    std::vector<std::vector<Event>> outboxes;  // By destination shard.
+    std::vector<std::vector<Event>> outboxes;     // By destination shard.
+    std::vector<std::uint64_t> honest_wan_bytes;  // By destination site.
   };
   struct alignas(64) Site {
     Uplink uplink;
+    scenario::LinkQueue downlink;
   };
   struct alignas(64) Shard {
     EventQueue queue;
@@ -108,6 +116,7 @@ class World {
   };
 
   void create_machines();
+  void pass_downlink(Event event, EventQueue& queue);
   void run_exact_window(const EventHandler& handler);
   void run_batched_window(const EventHandler& handler);
   void collect_events(std::size_t shard_index);
@@ -118,7 +127,6 @@ class World {
   ThreadPool threads_;
   std::vector<Site> sites_;
   std::vector<Shard> shards_;
-  std::optional<PacketNetwork> packet_network_;
   std::vector<Lane> lanes_;
   std::vector<std::size_t> lane_sites_;
   std::vector<Machine> machines_;

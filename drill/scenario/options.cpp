@@ -92,6 +92,28 @@ void add_share_option(CLI::App& parser, const std::string& name, double& value,
       ->default_str(fmt::format("{}", value));
 }
 
+void add_wan_options(CLI::App& parser, WanOptions& options) {
+  const auto make_range = [](double minimum, double maximum) {
+    const auto reject_nan = [](const std::string& text) {
+      return std::isnan(std::strtod(text.c_str(), nullptr)) ? "NaN is not in range" : "";
+    };
+    return CLI::Range(minimum, maximum) & CLI::Validator(reject_nan, "");
+  };
+  parser
+      .add_option("--wan-mbit", options.rate_mbit,
+                  "Mbit/s of each site's WAN link, each way, which queues 200 ms (default: 10000; "
+                  "60 with --scan-load)")
+      ->check(make_range(0.01, 1e6));
+  add_duration_option(parser, "--wan-rtt,--wan-round-trip", options.round_trip,
+                      "Round trip between sites, without queueing");
+  add_share_option(parser, "--wan-loss", options.loss_share,
+                   "Packets lost between sites, each way");
+  parser
+      .add_option("--scan-load", options.scan_load,
+                  "Scan traffic into each site after the release, as a multiple of --wan-mbit")
+      ->check(make_range(0, 10));
+}
+
 void add_scenario_options(CLI::App& parser, ScenarioOptions& options) {
   add_fleet_options(parser, options);
   add_worm_options(parser, options);

@@ -38,6 +38,20 @@ struct ScenarioOptions {
   bool is_json = false;
 };
 
+// Each site's link to the others. add_wan_options describes each member.
+struct WanOptions {
+  std::optional<double> rate_mbit;
+  std::optional<Duration> round_trip;
+  double loss_share = 0;
+  double scan_load = 0;
+
+  [[nodiscard]] double get_rate_mbit() const {
+    return rate_mbit.value_or(scan_load > 0 ? 60 : 10'000);
+  }
+  bool operator==(const WanOptions&) const = default;
+};
+
+void add_wan_options(CLI::App& parser, WanOptions& options);
 void add_scenario_options(CLI::App& parser, ScenarioOptions& options);
 
 // Adds an option whose value is in 0..1.

@@ -11,6 +11,10 @@ void add_standard_failures(Summary& summary) {
     summary.failures.push_back(fmt::format("protected_count={} is below honest_count={}",
                                            summary.protected_count, summary.honest_count));
   }
+  if (summary.connected_gate_closure_count > 0) {
+    summary.failures.push_back(fmt::format("connected_gate_closure_count={}, expected 0",
+                                           summary.connected_gate_closure_count));
+  }
   if (summary.benign_blocked_count > 0) {
     summary.failures.push_back(
         fmt::format("benign_blocked_count={}, expected 0", summary.benign_blocked_count));
@@ -24,6 +28,7 @@ nlohmann::json encode_summary(const Summary& summary) {
           {"infected_after_detection_count", summary.infected_after_detection_count},
           {"last_host_ms",
            summary.last_host_ms ? nlohmann::json(*summary.last_host_ms) : nlohmann::json()},
+          {"connected_gate_closure_count", summary.connected_gate_closure_count},
           {"benign_sent_count", summary.benign_sent_count},
           {"benign_blocked_count", summary.benign_blocked_count},
           {"max_sandbox_checks", summary.max_sandbox_checks},

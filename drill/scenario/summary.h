@@ -15,13 +15,15 @@ struct Summary {
   std::size_t infected_count = 0;
   std::size_t infected_after_detection_count = 0;
   std::optional<double> last_host_ms;  // Absent (JSON null) if an honest host was missed.
+  std::size_t connected_gate_closure_count = 0;
   std::size_t benign_sent_count = 0;
   std::size_t benign_blocked_count = 0;
   std::size_t max_sandbox_checks = 0;  // Of valid alerts, on any one host.
   std::vector<std::string> failures;   // The run passed if this is empty.
 };
 
-// Appends to summary.failures if a host was missed or a benign request was blocked.
+// Appends to summary.failures if a host was missed, a connected host closed its gate or a benign
+// request was blocked.
 void add_standard_failures(Summary& summary);
 
 // Also has the boolean key "passed".
