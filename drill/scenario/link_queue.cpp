@@ -34,7 +34,10 @@ void LinkQueue::add_scan_packets(TimePoint end_time) {
       std::max(get_transmission_time(kScanPacketBytes), kMinScanPacketTime);
   while (next_scan_time_ <= end_time) {
     if (idle_time_ <= next_scan_time_ + kMaxDelay) {
-      idle_time_ = std::max(idle_time_, next_scan_time_) + packet_time;
+      // With one size, a periodic sender would always meet the queue in the same phase.
+      const double size_factor = std::uniform_real_distribution<>(0.5, 1.5)(random_);
+      idle_time_ = std::max(idle_time_, next_scan_time_) +
+                   std::chrono::ceil<Duration>(packet_time * size_factor);
     }
     const double packet_count =
         std::exponential_distribution<>(std::max(scan_load_, 1e-6))(random_);

@@ -138,6 +138,7 @@ void Adversary::run_attack(overlay::Node& node) {
   lease_attacker_->run_attack(current_time_);
   const std::optional<Record> record = make_attack_record();
   if (record) wan_attacker_.send_record(*record);
+  if (record && behaviour_ == Behaviour::Lie) wan_attacker_.request_uploads(record->claim);
   for (const auto& [peer, head] : victims_) {
     if (record) send_record(peer, *record);
     if (behaviour_ == Behaviour::Garble) send_garbled_record(peer);

@@ -27,10 +27,20 @@ void WanAttacker::send_record(const overlay::Record& record) {
   chunk.record.alert_bytes = std::max<std::size_t>(encoded_alert.size(), 1);
   for (; chunk.chunk_index < count_chunks(chunk.record.alert_bytes); ++chunk.chunk_index) {
     chunk.data = encoded_alert.substr(chunk.chunk_index * kChunkBytes, kChunkBytes);
-    const Bytes payload = encode_datagram(chunk);
-    for (const overlay::HostIndex partner : partners_) {
-      network_.send_datagram(partner, payload, DatagramSecurity::Sealed);
-    }
+    broadcast_datagram(chunk);
+  }
+}
+
+void WanAttacker::request_uploads(const overlay::Claim& claim) {
+  broadcast_datagram(ClaimRequest{overlay::compute_claim_key(claim), kMaxEncodedAlertBytes});
+  broadcast_datagram(ChunkRequest{false, 1, static_cast<std::uint16_t>(random_.draw_integer()),
+                                  std::vector<std::uint16_t>(8)});
+}
+
+void WanAttacker::broadcast_datagram(const Datagram& datagram) {
+  const Bytes payload = encode_datagram(datagram);
+  for (const overlay::HostIndex partner : partners_) {
+    network_.send_datagram(partner, payload, DatagramSecurity::Sealed);
   }
 }
 

@@ -18,11 +18,15 @@ class WanAttacker {
                      std::optional<Behaviour> behaviour);
   // Sends every partner the record with its alert, or an offer if it has none.
   void send_record(const overlay::Record& record);
+  // Asks every partner for an alert with the claim, and for chunks of its first alert.
+  void request_uploads(const overlay::Claim& claim);
 
   // The record of a datagram that holds a whole alert.
   [[nodiscard]] static std::optional<overlay::Record> extract_record(ByteView payload);
 
  private:
+  void broadcast_datagram(const overlay::wan::Datagram& datagram);
+
   overlay::RandomGenerator random_;
   overlay::NetworkEnvironment& network_;
   std::set<overlay::HostIndex> partners_;

@@ -138,6 +138,16 @@ TEST_F(DrillReport, excuses_a_gate_closure_only_within_the_lease_limit_of_that_h
   EXPECT_EQ(count_closures(), 2);
 }
 
+TEST_F(DrillReport, fails_on_a_gate_closure_unless_another_machine_has_stopped) {
+  add_event(0, 1s, "worm_released");
+  add_event(0, 20s, "machine_stopped");
+  add_event(1, 22s, "gate_closed");
+  EXPECT_EQ(build_merged_report().at("passed"), true);
+  add_event(1, 19s, "gate_closed");
+  EXPECT_EQ(build_merged_report().at("failures"),
+            Json({"connected_gate_closure_count=1, expected 0"}));
+}
+
 TEST_F(DrillReport, does_not_count_a_saved_filter_that_fails_the_audit) {
   add_event(1, 4s, "host_audited", {{"error", "a variant harmed the service"}});
   const Json report = build_merged_report();

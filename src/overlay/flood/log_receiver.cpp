@@ -24,7 +24,7 @@ AlertSource classify_peer(const Peer& peer, const Claim& claim) {
 }  // namespace
 
 void LogReceiver::handle_heads(Peer& peer, const PerLog<std::uint64_t>& heads) {
-  if (!context_.settings.is_flooding_enabled) return;
+  if (!context_.settings.is_flooding_enabled || peer.is_remote) return;
   peer.link.sync.verified.head = heads.verified;
   peer.link.sync.relayed.head = heads.relayed;
   send_requests(peer, LogKind::Verified);
@@ -32,7 +32,7 @@ void LogReceiver::handle_heads(Peer& peer, const PerLog<std::uint64_t>& heads) {
 }
 
 Result<> LogReceiver::handle_record_batch(Peer& peer, RecordBatch batch) {
-  if (!context_.settings.is_flooding_enabled) return {};
+  if (!context_.settings.is_flooding_enabled || peer.is_remote) return {};
   SyncState& sync = peer.link.sync[batch.log];
   sync.head = std::max(sync.head, batch.head);
   if (batch.is_sync_reply && std::exchange(sync.is_reply_pending, false) &&
@@ -86,33 +86,12 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
                   [&](const Offer& offer) { return offer.record.sequence == record.sequence; });
   if (is_listed || !router_.needs_alert(log, record, record_key)) return true;
   if (sync.offers.size() >= kMaxOfferCount) return false;
-  if (const Duration delay = draw_wan_fetch_delay(peer, record); delay > Duration::zero()) {
-    sync.offers.push_back({std::move(record), record_key, get_time() + delay});
-    return true;
-  }
   auto& earlier_time = request_times_[record_key];
   const TimePoint request_time = earlier_time ? *earlier_time + kDuplicateFetchDelay : get_time();
   if (!earlier_time || log == LogKind::Relayed)
     earlier_time = std::clamp(request_time, get_time(), get_time() + kMaxRelayedFetchDelay);
   sync.offers.push_back({std::move(record), record_key, request_time});
   return true;
-}
-
-// A site needs one copy of a large alert. Its hosts start their fetches at random times, at about 4
-// MB per second in all, and cancel them when the first copy spreads over the LAN.
-Duration LogReceiver::draw_wan_fetch_delay(const Peer& peer, const Record& offer) {
-  constexpr Duration kSiteByteInterval{250};
-  constexpr std::size_t kRepairOffersPerHost = 8;
-  if (!peer.is_remote || !context_.is_lease_open ||
-      offer.alert_bytes <= context_.settings.max_wan_push_bytes) {
-    return {};
-  }
-  const std::size_t site_size = context_.membership->get_site_size(context_.self);
-  const std::size_t offer_count = peer.is_flooding()
-                                      ? std::min(site_size, context_.settings.site_wan_link_count)
-                                      : site_size * kRepairOffersPerHost;
-  return context_.random.draw_duration(kSiteByteInterval *
-                                       static_cast<std::int64_t>(offer_count * offer.alert_bytes));
 }
 
 void LogReceiver::send_requests(Peer& peer, LogKind log) {

@@ -9,8 +9,9 @@ namespace tocsin::overlay {
   return sync.cursor >= sync.head && sync.offers.empty();
 }
 
-// Follows each peer's logs. One mechanism serves flooding, catch-up and repair: whenever a peer's
-// head is past the cursor, the host asks for offers and fetches the alerts that it needs.
+// Follows the logs of each peer in the site. One mechanism serves flooding, catch-up and repair:
+// whenever a peer's head is past the cursor, the host asks for offers and fetches the alerts that
+// it needs.
 //
 // A record that finds its queue full moves the cursor back, so backpressure loses nothing. An offer
 // that was just requested from another peer waits for 150 ms and is then requested from every peer
@@ -31,7 +32,6 @@ class LogReceiver : public Component {
   void run() override;
   // Returns false if the record must be requested again later.
   [[nodiscard]] Result<bool> receive_record(Peer& peer, LogKind log, Record record);
-  [[nodiscard]] Duration draw_wan_fetch_delay(const Peer& peer, const Record& offer);
   void send_requests(Peer& peer, LogKind log);
   void fetch_offers(Peer& peer, LogKind log);
 

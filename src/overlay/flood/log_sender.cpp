@@ -8,14 +8,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Repair waits until the flood is over. It has many more WAN links than the flood, so each of them
-// has its own random time.
+// Repair waits until the flood is over.
 constexpr Duration kMinRepairDelay = 500ms;
-constexpr Duration kWanRepairJitter = 1800ms;
-constexpr Duration kSiteRepairJitter = 1200ms;
+constexpr Duration kRepairJitter = 1200ms;
 constexpr Duration kFullLinkRetryDelay = 50ms;
 constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
-constexpr std::size_t kMaxWanAnnouncedRecordCount = 16;
 constexpr std::size_t kMaxInitialOfferCount = 4;
 constexpr std::array kLogKinds{LogKind::Verified, LogKind::Relayed};
 
@@ -54,9 +51,7 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
     SyncState& sync = peer->link.sync[log];
     const bool has_alert = sync.received_alert_key == alert_key;
     if (log == LogKind::Verified && has_equivalent_record(*peer, record, claim_key)) continue;
-    if (has_alert ||
-        (peer->is_remote && encoded_alert.size() > context_.settings.max_wan_push_bytes) ||
-        context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
+    if (has_alert || context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
       send_offers(*peer, log);
     } else {
       sync.announced_head = head;
@@ -122,58 +117,35 @@ Result<> LogSender::handle_fetch_request(Peer& peer, const FetchRequest& request
 }
 
 void LogSender::run() {
-  if (await_time(repair_time_)) schedule_repair_offers();
+  if (await_time(repair_time_)) send_repair_offers();
   for (const auto& peer : context_.peers) {
-    if (await_time(peer->link.repair_time)) send_repair_offers(*peer);
     for (const LogKind log : kLogKinds) answer_requests(*peer, log);
   }
 }
 
 void LogSender::schedule_repair() {
   if (repair_time_ != kNever) return;
-  repair_time_ = get_time() + kMinRepairDelay;
+  repair_time_ = get_time() + kMinRepairDelay + context_.random.draw_duration(kRepairJitter);
   schedule_run(repair_time_);
 }
 
-void LogSender::schedule_repair_offers() {
+void LogSender::send_repair_offers() {
   repair_time_ = kNever;
-  const TimePoint site_time = get_time() + context_.random.draw_duration(kSiteRepairJitter);
   for (const auto& peer : context_.peers) {
-    const bool is_bridge =
-        std::any_of(bridged_services_.begin(), bridged_services_.end(),
-                    [&](const ServiceKeys& keys) { return peer->runs_other_build(keys); });
-    if (peer->link.repair_time == kNever &&
-        (is_bridge || peer->link.remote_state.interest >= Interest::Repair) &&
-        std::any_of(kLogKinds.begin(), kLogKinds.end(), [&](LogKind log) {
-          return peer->link.sync[log].announced_head != context_.logs[log].get_head();
-        })) {
-      peer->link.repair_time = peer->is_remote
-                                   ? get_time() + context_.random.draw_duration(kWanRepairJitter)
-                                   : site_time;
-    }
+    const bool is_interested = peer->link.remote_state.interest >= Interest::Repair;
+    const bool is_bridge = std::ranges::any_of(
+        bridged_services_, [&](const ServiceKeys& keys) { return peer->runs_other_build(keys); });
+    if (is_interested || is_bridge) send_offers(*peer, LogKind::Verified);
+    if (is_interested) send_offers(*peer, LogKind::Relayed);
   }
   bridged_services_.clear();
-}
-
-void LogSender::send_repair_offers(Peer& peer) {
-  peer.link.repair_time = kNever;
-  AlertLog& log = context_.logs.verified;
-  const std::optional<Record> newest = log.find_record(log.get_head());
-  // Most repair links are mutual, so this halves the WAN traffic. The next pong announces the
-  // record.
-  const bool is_redundant = peer.is_remote && newest &&
-                            peer.link.sync.verified.announced_head + 1 == log.get_head() &&
-                            has_equivalent_record(peer, *newest, compute_claim_key(newest->claim));
-  if (!is_redundant) send_offers(peer, LogKind::Verified);
-  if (peer.link.remote_state.interest >= Interest::Repair) send_offers(peer, LogKind::Relayed);
 }
 
 void LogSender::send_offers(Peer& peer, LogKind log) {
   const std::uint64_t head = context_.logs[log].get_head();
   const std::uint64_t after_sequence = std::exchange(peer.link.sync[log].announced_head, head);
-  if (after_sequence == head) return;
-  if (head - after_sequence <=
-      (peer.is_remote ? kMaxWanAnnouncedRecordCount : kMaxBatchRecordCount)) {
+  if (after_sequence == head || peer.is_remote) return;
+  if (head - after_sequence <= kMaxBatchRecordCount) {
     context_.send_message(peer, context_.logs[log].list_offers({log, after_sequence}));
   } else {
     // The peer probably holds most of them, which a sync request finds out more cheaply.
@@ -182,6 +154,7 @@ void LogSender::send_offers(Peer& peer, LogKind log) {
 }
 
 void LogSender::answer_requests(Peer& peer, LogKind log) {
+  if (peer.is_remote) return;
   SyncState& sync = peer.link.sync[log];
   while (sync.unanswered_request || !sync.requested_sequences.empty()) {
     if (context_.network.get_queued_bytes(peer.index) >= kSendWatermarkBytes) {

@@ -4,9 +4,9 @@
 
 namespace tocsin::overlay {
 
-// Sends this host's logs to peers: pushes new records over flood links, announces them over repair
-// links about a second later, and answers sync and fetch requests. A request is delayed by the
-// peer's budgets and by a full link, and is never dropped.
+// Sends this host's logs to peers in its site: pushes new records over flood links, announces them
+// over repair links about a second later, and answers sync and fetch requests. A request is delayed
+// by the peer's budgets and by a full link, and is never dropped.
 class LogSender : public Component {
  public:
   using Component::Component;
@@ -31,8 +31,7 @@ class LogSender : public Component {
  private:
   void run() override;
   void schedule_repair();
-  void schedule_repair_offers();
-  void send_repair_offers(Peer& peer);
+  void send_repair_offers();
   void send_offers(Peer& peer, LogKind log);
   void answer_requests(Peer& peer, LogKind log);
   [[nodiscard]] RecordBatch load_requested_records(const Peer& peer, LogKind log,

@@ -41,7 +41,6 @@ struct Link {
   std::uint32_t nonce = 0;
   TimePoint ping_time = kNever;                 // When the unanswered ping, if any, was sent.
   TimePoint answered_ping_time = kDistantPast;  // When the newest answered ping was sent.
-  TimePoint repair_time = kNever;  // When the peer is offered the records that it was not sent.
   TimePoint catch_up_notice_time = kDistantPast;
   std::uint64_t roster_version = 0;
   std::vector<ServiceKeys> services;

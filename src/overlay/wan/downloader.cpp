@@ -9,10 +9,15 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kInitialWindowChunkCount = 16;
 constexpr std::size_t kWindowIncrement = 4;
-constexpr int kMaxFruitlessRequestCount = 8;
+// A download ends after this many consecutive requests without a new chunk: the first, plus twice
+// its chunks.
+constexpr std::size_t kMinRetryCount = 3;
+constexpr std::size_t kMaxRetryCount = 24;
 constexpr Duration kMinRequestTimeout = 300ms;
 // A sender's chunks leave together, so after this silence the others are probably lost.
 constexpr Duration kChunkGapTimeout = 40ms;
+constexpr Duration kRateSampleDuration = 1s;
+constexpr Duration kMinPausedDuration = 4s;
 constexpr Duration kSiteDownloadInterval = 60ms;
 constexpr std::ptrdiff_t kMaxSenderDownloadCount = 2;
 constexpr std::size_t kMaxDownloadCount = 64;
@@ -31,7 +36,7 @@ void Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
   Bytes data = std::exchange(chunk.data, {});
   if (data.size() == record.alert_bytes) return route_alert(sender, chunk, std::move(data));
   if (!needs_record(sender, chunk)) return;
-  Download* download = find_or_add_download(sender, chunk);
+  Download* download = find_or_add_download(sender, chunk, !data.empty());
   if (download == nullptr) return;
   if (!data.empty()) add_chunk(*download, chunk, std::move(data));
   schedule_run(download->next_request_time);
@@ -44,11 +49,13 @@ void Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
 void Downloader::run() {
   std::erase_if(downloads_, [&](const Download& download) {
     return download.next_request_time <= get_time() &&
-           (download.fruitless_request_count == kMaxFruitlessRequestCount ||
+           (download.retry_count >=
+                std::min(kMinRetryCount + 2 * download.chunks.size(), kMaxRetryCount) ||
             !needs_record(download.sender, download.offer));
   });
   for (Download& download : downloads_) {
-    if (await_time(download.next_request_time)) request_chunks(download);
+    if (await_time(download.next_request_time) && !pause_if_slow(download))
+      request_chunks(download);
   }
 }
 
@@ -59,7 +66,8 @@ bool Downloader::needs_record(HostIndex sender, const RecordChunk& offer) {
   return is_needed;
 }
 
-Downloader::Download* Downloader::find_or_add_download(HostIndex sender, const RecordChunk& offer) {
+Downloader::Download* Downloader::find_or_add_download(HostIndex sender, const RecordChunk& offer,
+                                                       bool has_data) {
   for (Download& download : downloads_) {
     if (download.sender == sender && download.offer.record.alert_id == offer.record.alert_id &&
         download.offer.record.alert_bytes == offer.record.alert_bytes) {
@@ -69,17 +77,19 @@ Downloader::Download* Downloader::find_or_add_download(HostIndex sender, const R
   Partner* partner = partners_.find_partner(sender);
   if (std::ranges::count(downloads_, sender, &Download::sender) == kMaxSenderDownloadCount ||
       router_.has_queued_record(offer.record) ||
-      (partner != nullptr &&
-       !partners_.try_charge_budget(partner->download_budget, kSiteDownloadInterval))) {
+      (partner != nullptr && !has_data &&
+       !partners_.try_charge_budget(partner->download_budget, kSiteDownloadInterval,
+                                    kMaxSenderDownloadCount))) {
     return nullptr;
   }
-  return &downloads_.emplace_back(Download{sender, offer, {}, get_time()});
+  return &downloads_.emplace_back(Download{sender, offer, {}, get_time(), get_time()});
 }
 
 void Downloader::add_chunk(Download& download, const RecordChunk& chunk, Bytes data) {
   if (download.chunks.emplace(chunk.chunk_index, std::move(data)).second) {
-    download.fruitless_request_count = 0;
+    download.retry_count = 0;
   }
+  if (get_time() < download.resume_time) return;
   download.next_request_time = get_time() + kChunkGapTimeout;
   if (chunk.request_id == 0) return;
   download.round_trip = std::min<Duration>(
@@ -87,6 +97,22 @@ void Downloader::add_chunk(Download& download, const RecordChunk& chunk, Bytes d
   if (++download.received_count == download.requested_count) {
     download.next_request_time = get_time();
   }
+}
+
+// N downloads that share a thin link each take N times as long. Each therefore pauses once, for a
+// random part of its expected time. They then run nearly in turn, and the first cancels the others.
+bool Downloader::pause_if_slow(Download& download) {
+  const Duration elapsed = get_time() - download.start_time;
+  if (elapsed < kRateSampleDuration || download.chunks.size() < kWindowIncrement ||
+      std::exchange(download.has_paused, true))
+    return false;
+  const std::size_t missing_count =
+      count_chunks(download.offer.record.alert_bytes) - download.chunks.size();
+  const Duration remaining = elapsed * missing_count / download.chunks.size();
+  if (remaining < kMinPausedDuration) return false;
+  download.resume_time = get_time() + context_.random.draw_duration(remaining);
+  download.next_request_time = download.resume_time;
+  return !await_time(download.resume_time);
 }
 
 void Downloader::request_chunks(Download& download) {
@@ -111,11 +137,11 @@ void Downloader::request_chunks(Download& download) {
   for (std::size_t copy = 0; copy < copy_count; ++copy) {
     send_datagram(context_, download.sender, request);
   }
-  ++download.fruitless_request_count;
+  ++download.retry_count;
   download.requested_count = window;
   download.received_count = 0;
   download.next_request_time =
-      get_time() + std::max(kMinRequestTimeout, download.round_trip * 5 / 4);
+      get_time() + std::max(kMinRequestTimeout, download.round_trip * 3 / 2);
   schedule_run(download.next_request_time);
 }
 

@@ -37,9 +37,12 @@ class Downloader : public Component {
     RecordChunk offer;
     std::map<std::uint16_t, Bytes> chunks;
     TimePoint next_request_time;
+    TimePoint start_time;
+    bool has_paused = false;
+    TimePoint resume_time = kDistantPast;
     std::uint16_t next_chunk_index = 0;
     Duration round_trip{};
-    int fruitless_request_count = 0;
+    std::size_t retry_count = 0;
     // Of the newest request:
     std::size_t requested_count = 0;
     std::size_t received_count = 0;
@@ -47,8 +50,10 @@ class Downloader : public Component {
 
   void run() override;
   [[nodiscard]] bool needs_record(HostIndex sender, const RecordChunk& offer);
-  [[nodiscard]] Download* find_or_add_download(HostIndex sender, const RecordChunk& offer);
+  [[nodiscard]] Download* find_or_add_download(HostIndex sender, const RecordChunk& offer,
+                                               bool has_data);
   void add_chunk(Download& download, const RecordChunk& chunk, Bytes data);
+  [[nodiscard]] bool pause_if_slow(Download& download);
   void request_chunks(Download& download);
   void route_alert(HostIndex sender, RecordChunk offer, Bytes encoded_alert);
   void enforce_memory_limit();

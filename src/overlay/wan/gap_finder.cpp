@@ -8,14 +8,6 @@ constexpr std::size_t kMaxGapCount = 32;
 constexpr std::size_t kMaxVisitedNodeCount = 1024;
 constexpr int kMaxDepth = 24;
 
-// Hashed, so that one host cannot choose a claim key that answers for another.
-std::uint64_t compute_answer_key(HostId owner_id, std::uint64_t claim_key) {
-  Bytes encoding;
-  append_big_endian(encoding, owner_id);
-  append_big_endian(encoding, claim_key);
-  return compute_key(encoding);
-}
-
 }  // namespace
 
 Gaps GapFinder::find_gaps(HostIndex owner, const AlertDigest& digest, Scope scope) {
@@ -35,6 +27,11 @@ Gaps GapFinder::find_gaps(HostIndex owner, const AlertDigest& digest, Scope scop
 
 void GapFinder::record_answer(HostIndex owner, std::uint64_t claim_key, const AlertId& alert_id) {
   answers_[compute_answer_key(context_.get_host_id(owner), claim_key)] = alert_id;
+}
+
+// The salt keeps one host from choosing a claim key that answers for another host.
+std::uint64_t GapFinder::compute_answer_key(HostId owner_id, std::uint64_t claim_key) const {
+  return mix_bits(mix_bits(owner_id ^ salt_) + claim_key);
 }
 
 void GapFinder::visit_node(std::uint64_t hash, int depth, Search& search) {

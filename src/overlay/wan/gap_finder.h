@@ -43,6 +43,7 @@ class GapFinder {
     Gaps gaps;
   };
 
+  [[nodiscard]] std::uint64_t compute_answer_key(HostId owner_id, std::uint64_t claim_key) const;
   void visit_node(std::uint64_t hash, int depth, Search& search);
   void visit_entry(const IndexNode::Entry& entry, Search& search);
   [[nodiscard]] bool is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
@@ -52,6 +53,7 @@ class GapFinder {
   Context& context_;
   ClaimIndex& index_;
   const CheckScheduler& checks_;
+  std::uint64_t salt_ = compute_key(std::to_string(context_.random.draw_integer()));
   BoundedMap<std::uint64_t, std::optional<AlertId>, 4096> answers_;  // By owner and claim.
 };
 

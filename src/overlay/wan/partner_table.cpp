@@ -6,8 +6,8 @@
 namespace tocsin::overlay::wan {
 namespace {
 
-constexpr std::size_t kPairsPerFloodLink = 8;
-constexpr std::int64_t kBudgetBurstCount = 6;
+constexpr std::size_t kSitePairCount = 512;
+constexpr std::size_t kUncountedSitePairCount = 64;
 constexpr Duration kPreviousRosterRetention = std::chrono::minutes(10);
 
 // Each cell has numbered ports, which its hosts hold in turn. Consecutive ports lead to one cell.
@@ -24,8 +24,8 @@ class PairGraph {
                                  const Settings& settings) {
     return std::clamp(settings.neighbour_count * layout.get_counted_hosts(cell).size(),
                       std::min(settings.neighbour_count * layout.get_cell_hosts(cell).size(),
-                               settings.site_wan_link_count),
-                      kPairsPerFloodLink * settings.site_wan_link_count);
+                               kUncountedSitePairCount),
+                      std::max(kSitePairCount, settings.site_wan_link_count));
   }
 
   [[nodiscard]] std::vector<Partner> list_partners(HostIndex self) const {
@@ -134,9 +134,10 @@ std::int64_t PartnerTable::get_site_pair_count() const {
       PairGraph::count_ports(layout, layout.get_cell(context_.self), context_.settings));
 }
 
-bool PartnerTable::try_charge_budget(RateLimiter& budget, Duration site_interval) const {
+bool PartnerTable::try_charge_budget(RateLimiter& budget, Duration site_interval,
+                                     std::int64_t burst_count) const {
   const Duration cost = site_interval * get_site_pair_count();
-  return budget.try_add_cost(context_.current_time, cost, (kBudgetBurstCount - 1) * cost);
+  return budget.try_add_cost(context_.current_time, cost, (burst_count - 1) * cost);
 }
 
 }  // namespace tocsin::overlay::wan

@@ -21,8 +21,12 @@ struct Partner {
   std::uint64_t received_claim_key = 0;
   std::uint64_t received_alert_key = 0;
 
+  // What it may still fetch for the last Summary that it was sent.
+  std::int64_t allowed_bytes = 0;
+  TimePoint allowance_expiry_time = kDistantPast;
+
   // This pair's shares of the site's WAN budgets.
-  RateLimiter reply_budget;
+  RateLimiter summary_budget;
   RateLimiter request_budget;
   RateLimiter download_budget;
 
@@ -30,7 +34,7 @@ struct Partner {
 };
 
 // The partners of `self`. The relation is symmetric and follows from the roster, so a hostile host
-// cannot choose its victims. A site has about 8 * site_wan_link_count pairs, spread evenly over its
+// cannot choose its victims. A site has about 512 pairs, spread evenly over its
 // counted hosts and over the other sites, and a host has about neighbour_count at most.
 [[nodiscard]] std::vector<Partner> list_partners(const Membership& membership, HostIndex self,
                                                  const Settings& settings);
@@ -47,7 +51,8 @@ class PartnerTable {
   [[nodiscard]] Partner* find_partner(HostIndex host);
   [[nodiscard]] std::int64_t get_site_pair_count() const;
   // Takes one event from a partner's budget, of which the whole site gets one per `site_interval`.
-  [[nodiscard]] bool try_charge_budget(RateLimiter& budget, Duration site_interval) const;
+  [[nodiscard]] bool try_charge_budget(RateLimiter& budget, Duration site_interval,
+                                       std::int64_t burst_count) const;
 
  private:
   const Context& context_;

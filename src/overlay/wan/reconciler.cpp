@@ -18,6 +18,7 @@ constexpr Duration kCatchUpRetention = 1s;
 constexpr Duration kRepairRetention = 3s;
 constexpr Duration kRequestTimeout = 300ms;
 constexpr Duration kSiteRepairInterval = 30ms;
+constexpr std::int64_t kRepairBurstCount = 6;
 // Forgers can fill witnesses' relayed logs. Once one is seen, those are awaited only this long.
 constexpr Duration kContestedRelayTimeout = 1s;
 // A host that carries this many alerts for others fetches only those that it needs itself.
@@ -32,6 +33,11 @@ bool is_neighbour(const Peer& peer) { return peer.is_ready() && !peer.is_remote;
 }  // namespace
 
 bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
+  const auto known = catch_ups_.find(witness);
+  const bool was_just_compared =
+      known != catch_ups_.end() && known->second.digest == digest &&
+      known->second.expiry_time > get_time() + kCatchUpRetention - kTick / 2;
+  if (was_just_compared && digest != index_.get_digest()) return false;
   if (catch_ups_.empty()) {
     progress_ = {.start_time = get_time(),
                  .next_tick_time = get_time() + kTick / 2 + context_.random.draw_duration(kTick),
@@ -117,9 +123,9 @@ void Reconciler::run_repair(HostIndex host, Goal& goal) {
   }
   Partner* partner = partners_.find_partner(host);
   if (goal.gaps.needs_request() &&
-      (partner != nullptr
-           ? partners_.try_charge_budget(partner->request_budget, kSiteRepairInterval)
-           : site_repair_budget_.try_take_tokens(get_time()))) {
+      (partner != nullptr ? partners_.try_charge_budget(partner->request_budget,
+                                                        kSiteRepairInterval, kRepairBurstCount)
+                          : site_repair_budget_.try_take_tokens(get_time()))) {
     send_request(host, goal, kMaxEncodedAlertBytes);
     schedule_run(goal.next_request_time);
   } else {

@@ -8,11 +8,13 @@ using namespace std::chrono_literals;
 constexpr std::array<Duration, 7> kRoundIntervals{100ms, 150ms, 250ms, 400ms, 600ms, 700ms, 1s};
 constexpr std::size_t kDrawCount = 3;
 constexpr Duration kRedrawByteInterval = 20us;  // The first downloads have this long to end.
+constexpr double kMinContactCount = 64;         // Copies and offers of a site in one round.
 constexpr double kLaterCopyShare = 0.25;
 constexpr double kOfferedBytes = 384'000;  // If every offer leads to a download.
 constexpr double kMinOfferingPairCount = 12;
 // Of a record that is probably old news: the host is closed, or proves many in a row.
 constexpr double kCatchUpWeight = 0.125;
+constexpr double kBlindRelayWeight = 0.25;  // From one relay to another.
 constexpr double kMaxRareBuildWeight = 8;
 constexpr std::size_t kMaxSpreadCount = 32;
 
@@ -59,10 +61,10 @@ void Spreader::run() {
 void Spreader::assign_weights(Spread& spread) {
   const auto runs_build = [&](const auto& host) { return host.runs_build(spread.build_key); };
   if (spread.offer.is_relayed) {
-    // It may be forged. Any number of forged builds cost as much as 1.6 alerts, and N forgeries for
+    // It may be forged. Any number of forged builds cost as much as 0.4 alerts, and N forgeries for
     // a true build as much as ln(N). The Reconciler delivers what these weights leave out.
     const double rank = 1 + relay_count_.add_event(get_time());
-    spread.matching_weight = spread.other_weight = 1 / (rank * rank);
+    spread.matching_weight = spread.other_weight = kBlindRelayWeight / (rank * rank);
     if (std::ranges::any_of(partners_.get_partners(), runs_build)) {
       spread.matching_weight = 1.0 / (1 + matching_relay_count_.add_event(get_time()));
     }
@@ -84,9 +86,12 @@ void Spreader::run_round(Spread& spread) {
   if (round_index == 0) {
     spread.targets.clear();
     for (const Partner& partner : partners_.get_partners()) {
-      const double pair_count =
+      const double expected_count =
           count_offering_pairs(record, partner) * std::max(spread.matching_weight, 1.0);
-      if (spread.is_origin || context_.random.draw_fraction() * partner.pair_count < pair_count) {
+      const double pair_count = spread.is_origin
+                                    ? static_cast<double>(partners_.get_partners().size())
+                                    : partner.pair_count;
+      if (context_.random.draw_fraction() * pair_count < expected_count) {
         spread.targets.push_back({partner.host});
       }
     }
@@ -113,21 +118,25 @@ void Spreader::send_to_target(Spread& spread, Target& target) {
   }
   const bool runs_build = partner->runs_build(spread.build_key);
   const std::size_t chunk_count = count_chunks(spread.pushed_alert.size());
-  const auto contact_count = static_cast<double>(context_.settings.site_wan_link_count);
+  const auto copy_count = static_cast<double>(context_.settings.site_wan_link_count);
   // The pair's random rank among those of the site. The lowest push, and the next ones offer. An
   // origin may be the only honest host of its site, so it counts on no other.
   const double pair_count = spread.is_origin ? static_cast<double>(spread.targets.size())
                                              : count_offering_pairs(record, *partner);
   const double rank = context_.random.draw_fraction() * pair_count /
                       (runs_build ? spread.matching_weight : spread.other_weight);
-  if (rank >= contact_count) return;
+  if (rank >= std::max(copy_count, kMinContactCount)) return;
 
   if (spread.is_origin || !runs_build || context_.settings.forwards_before_verifying) {
     context_.sign_record(spread.offer.get_log(), record);
   }
-  if (!std::exchange(target.has_credit, true)) uploader_.grant_credit(target.host, spread.offer);
-  if (chunk_count == 0 || rank * static_cast<double>(chunk_count) >=
-                              contact_count * (spread.step_index == 0 ? 1 : kLaterCopyShare)) {
+  const bool is_push =
+      chunk_count > 0 && rank * static_cast<double>(chunk_count) <
+                             copy_count * (spread.step_index == 0 ? 1 : kLaterCopyShare);
+  if ((!is_push || chunk_count > 1) && !std::exchange(target.has_credit, true)) {
+    uploader_.grant_credit(target.host, spread.offer);
+  }
+  if (!is_push) {
     send_datagram(context_, target.host, spread.offer);
     return;
   }

@@ -6,7 +6,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSiteSummaryInterval = 125ms;
-constexpr Duration kSiteAnnouncementInterval = 4ms;
+constexpr Duration kSiteAnnouncementInterval = 12ms;
+constexpr Duration kSiteReplyInterval = 60ms;
+constexpr std::int64_t kReplyBurstCount = 3;
+constexpr double kReplyAllowanceCount = 32;
 constexpr Duration kMinPartnerInterval = 250ms;
 constexpr Duration kLanInterval = 2s;
 constexpr Duration kUrgentLanDelay = 500ms;  // The flood is usually over by then.
@@ -37,17 +40,32 @@ void SummaryExchange::handle_summary(HostIndex sender, Summary summary) {
       partner != nullptr || context_.membership->is_same_site(context_.self, sender);
   const std::uint64_t roster_version = context_.membership->get_version();
   if (partner != nullptr) partner->build_tags = std::move(summary.build_tags);
-  if (is_expected) reconciler_.repair_from(sender, summary.alert_digest);
+  if (is_expected && summary.allows_requests) reconciler_.repair_from(sender, summary.alert_digest);
   if (summary.roster_version > roster_version) roster_.handle_remote_version(sender);
 
   const bool has_other_alerts =
       get_claim_set_hash(summary.alert_digest) != get_claim_set_hash(index_.get_digest());
   if (!summary.is_reply && (summary.roster_version < roster_version ||
                             (is_expected && (has_other_alerts || summary.is_introduction)))) {
-    Summary reply = make_summary();
-    reply.is_reply = true;
-    uploader_.send_reply(sender, reply);
+    send_reply(sender, partner);
   }
+}
+
+void SummaryExchange::send_reply(HostIndex requester, Partner* partner) {
+  Summary reply = make_summary();
+  reply.is_reply = true;
+  if (partner == nullptr) return uploader_.send_reply(requester, reply);
+  if (!partners_.try_charge_budget(partner->summary_budget, kSiteReplyInterval, kReplyBurstCount))
+    return;
+  // A small site has few partners that could contact it, so it depends on these replies.
+  reply.allows_requests =
+      context_.random.draw_fraction() * partner->pair_count < kReplyAllowanceCount;
+  send_summary(*partner, reply);
+}
+
+void SummaryExchange::send_summary(Partner& partner, const Summary& summary) {
+  if (summary.allows_requests) uploader_.grant_allowance(partner);
+  send_datagram(context_, partner.host, summary);
 }
 
 void SummaryExchange::run() {
@@ -58,13 +76,16 @@ void SummaryExchange::run() {
 
 void SummaryExchange::contact_next_partner() {
   partners_.remove_expired_partners();
-  const std::vector<Partner>& partners = partners_.get_partners();
+  std::vector<Partner>& partners = partners_.get_partners();
   next_partner_time_ = kNever;
   if (partners.empty()) return;
-  const Partner& partner = partners[partner_cursor_++ % partners.size()];
+  Partner& partner = partners[partner_cursor_++ % partners.size()];
   Summary summary = make_summary();
   summary.is_introduction = !partner.build_tags;
-  send_datagram(context_, partner.host, summary);
+  summary.allows_requests =
+      urgent_partner_count_ == 0 ||
+      context_.random.draw_duration(kSiteSummaryInterval) < kSiteAnnouncementInterval;
+  send_summary(partner, summary);
 
   const Duration interval = std::max(scale_interval(kSiteSummaryInterval), kMinPartnerInterval);
   Duration delay = interval;

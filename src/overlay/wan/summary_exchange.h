@@ -19,7 +19,7 @@ class SummaryExchange : public Component {
         reconciler_(reconciler),
         roster_(roster) {}
 
-  // Sends every partner a summary, at 256 per second for the site: the builds or roster changed.
+  // Sends every partner a summary, at 80 per second for the site: the builds or roster changed.
   void announce_state();
   // Sends 16 hosts of the site a summary within about 2 s: this host has proved an alert.
   void announce_alert();
@@ -29,6 +29,8 @@ class SummaryExchange : public Component {
   void run() override;
   void contact_next_partner();
   void contact_site_host();
+  void send_reply(HostIndex requester, Partner* partner);
+  void send_summary(Partner& partner, const Summary& summary);
   [[nodiscard]] Summary make_summary();
   // The time until this host's next summary if the site sends one per `site_interval`.
   [[nodiscard]] Duration scale_interval(Duration site_interval);

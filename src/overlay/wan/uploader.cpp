@@ -7,14 +7,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Times per byte: for all partners of a site, for all its witnesses, and for one host on the LAN.
-constexpr Duration kPartnerByteInterval = 125us;
-constexpr Duration kWitnessByteInterval = 31us;
+constexpr std::size_t kMeanAllowedAlertBytes = 16'000;
+constexpr Duration kAllowanceDuration = 3s;
+// Times per byte: for all witnesses of a site, and for one host on the LAN.
+constexpr Duration kWitnessByteInterval = 50us;
 constexpr Duration kLanByteInterval = 1us;
 constexpr Duration kWitnessRetention = 3min;
-// At 50% loss a chunk takes two copies on average.
-constexpr std::size_t kCreditPerChunk = 4;
-constexpr std::size_t kExtraCreditChunkCount = 4;
+// At 50% loss a chunk takes two copies on average, and more behind a full queue.
+constexpr std::size_t kCreditPerChunk = 6;
+constexpr std::size_t kFirstChunkCredit = 2;
 
 std::uint64_t compute_credit_key(HostId host_id, bool is_relayed, std::uint64_t sequence) {
   return host_id ^ mix_bits(2 * sequence + (is_relayed ? 1 : 0));
@@ -22,10 +23,15 @@ std::uint64_t compute_credit_key(HostId host_id, bool is_relayed, std::uint64_t 
 
 }  // namespace
 
+void Uploader::grant_allowance(Partner& partner) const {
+  partner.allowed_bytes = kSmallAlertBytes;
+  partner.allowance_expiry_time = context_.current_time + kAllowanceDuration;
+}
+
 void Uploader::grant_credit(HostIndex host, const RecordChunk& offer) {
   credits_[compute_credit_key(context_.get_host_id(host), offer.is_relayed, offer.record.sequence)]
       .chunk_count =
-      kCreditPerChunk * count_chunks(offer.record.alert_bytes) + kExtraCreditChunkCount;
+      kFirstChunkCredit + kCreditPerChunk * (count_chunks(offer.record.alert_bytes) - 1);
 }
 
 std::size_t Uploader::send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
@@ -62,7 +68,7 @@ void Uploader::handle_chunk_request(HostIndex requester, const ChunkRequest& req
 }
 
 void Uploader::handle_claim_request(HostIndex requester, const ClaimRequest& request) {
-  if (!may_request(requester)) return;
+  if (!charge_bytes(requester, 0)) return;
   const bool is_relayed = index_.find_records(LogKind::Verified, request.claim_key).empty();
   const LogKind log = to_log_kind(is_relayed);
   // Forgeries can share the claim of a true relayed alert.
@@ -87,57 +93,51 @@ void Uploader::handle_claim_request(HostIndex requester, const ClaimRequest& req
 }
 
 void Uploader::handle_node_request(HostIndex requester, const NodeRequest& request) {
-  if (!may_request(requester)) return;
+  if (!charge_bytes(requester, 0)) return;
   for (const std::uint64_t hash : request.hashes) {
     if (const auto node = index_.find_node(hash)) send_reply(requester, *node);
   }
 }
 
-Uploader::Budget Uploader::select_budget(HostIndex requester) {
+Partner* Uploader::find_allowed_partner(HostIndex requester) {
+  Partner* partner = partners_.find_partner(requester);
+  const bool is_allowed = partner != nullptr && partner->allowed_bytes > 0 &&
+                          context_.current_time < partner->allowance_expiry_time;
+  return is_allowed ? partner : nullptr;
+}
+
+Duration Uploader::get_byte_interval(HostIndex requester) const {
   const Membership& membership = *context_.membership;
-  if (membership.is_same_site(context_.self, requester)) {
-    return {site_budget_, kLanByteInterval, 1s};
-  }
-  if (Partner* partner = partners_.find_partner(requester)) {
-    const Duration interval = kPartnerByteInterval * partners_.get_site_pair_count();
-    const Budget budget{partner->reply_budget, interval, interval * kSmallAlertBytes};
-    if (!is_witness() || budget.limiter.try_add_cost(context_.current_time, {}, budget.capacity)) {
-      return budget;
-    }
-  }
+  if (membership.is_same_site(context_.self, requester)) return kLanByteInterval;
   const std::size_t site_size = membership.get_site_size(context_.self);
-  const std::size_t witness_count =
-      std::min(site_size, 1 + kMaxWitnessCount * site_size / membership.get_host_count());
-  return {fleet_budget_, kWitnessByteInterval * witness_count, 1s};
+  return kWitnessByteInterval *
+         std::min(site_size, 1 + kMaxWitnessCount * site_size / membership.get_host_count());
 }
 
 bool Uploader::charge_bytes(HostIndex requester, std::size_t byte_count) {
-  const Budget budget = select_budget(requester);
-  return budget.limiter.try_add_cost(context_.current_time, budget.byte_interval * byte_count,
-                                     budget.capacity);
+  if (Partner* partner = find_allowed_partner(requester)) {
+    partner->allowed_bytes -= static_cast<std::int64_t>(byte_count);
+    return true;
+  }
+  RateLimiter& budget =
+      context_.membership->is_same_site(context_.self, requester) ? site_budget_ : fleet_budget_;
+  return has_budget_for(requester) &&
+         budget.try_add_cost(context_.current_time, get_byte_interval(requester) * byte_count, 1s);
 }
 
-bool Uploader::is_witness() const {
-  return context_.current_time < witness_time_ + kWitnessRetention;
-}
-
-bool Uploader::may_request(HostIndex requester) {
-  return (is_witness() || partners_.find_partner(requester) != nullptr ||
-          context_.membership->is_same_site(context_.self, requester)) &&
-         charge_bytes(requester, 0);
+bool Uploader::has_budget_for(HostIndex requester) const {
+  return context_.current_time < witness_time_ + kWitnessRetention ||
+         context_.membership->is_same_site(context_.self, requester);
 }
 
 bool Uploader::admit_large_upload(HostIndex requester, std::size_t alert_bytes) {
-  const Budget budget = select_budget(requester);
-  // Hundreds of partners cannot each have a burst of this size, so for them only its mean is paid.
-  if (context_.random.draw_index(alert_bytes) < kSmallAlertBytes &&
-      partners_.find_partner(requester) != nullptr) {
+  // An allowance pays for the mean size.
+  if (find_allowed_partner(requester) != nullptr &&
+      context_.random.draw_index(alert_bytes) < kMeanAllowedAlertBytes)
     return true;
-  }
-  return (is_witness() || context_.membership->is_same_site(context_.self, requester)) &&
-         large_upload_budget_.try_add_cost(
-             context_.current_time, std::min<Duration>(budget.byte_interval * alert_bytes, 1min),
-             {});
+  const Duration cost = std::min<Duration>(get_byte_interval(requester) * alert_bytes, 1min);
+  return has_budget_for(requester) &&
+         large_upload_budget_.try_add_cost(context_.current_time, cost, {});
 }
 
 }  // namespace tocsin::overlay::wan

@@ -11,8 +11,9 @@ inline constexpr std::size_t kSmallAlertBytes = 4096;
 // Sends alerts and index nodes, and bounds what other hosts can make this site send.
 //
 // Requests for chunks are answered from a credit, which this host grants for one alert and one
-// host. Other replies are paid from the requester's budget: all partners of a site together get
-// 8 kB/s. Other sites' hosts get nothing, except 32 kB/s from all witnesses of a site together.
+// host. A partner gets other replies only just after this host has allowed them, which the site
+// does 8 times per second. Other sites' hosts get nothing, except 20 kB/s from all witnesses of a
+// site together.
 class Uploader {
  public:
   Uploader(Context& context, PartnerTable& partners, ClaimIndex& index)
@@ -21,7 +22,9 @@ class Uploader {
   // This host has put its digest into a statement, so any host may need what it covers.
   void mark_as_witness() { witness_time_ = context_.current_time; }
 
-  // Lets `host` request each chunk of `offer` four times.
+  // Lets the partner fetch index nodes and an alert.
+  void grant_allowance(Partner& partner) const;
+  // Lets `host` request each chunk of `offer` about six times.
   void grant_credit(HostIndex host, const RecordChunk& offer);
   // Returns the bytes sent.
   std::size_t send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
@@ -38,17 +41,13 @@ class Uploader {
     std::size_t chunk_count = 0;
     std::uint16_t last_request_id = 0;
   };
-  struct Budget {
-    RateLimiter& limiter;
-    Duration byte_interval;
-    Duration capacity;
-  };
 
-  [[nodiscard]] Budget select_budget(HostIndex requester);
+  [[nodiscard]] Partner* find_allowed_partner(HostIndex requester);
+  // The time that each byte costs this host's budget.
+  [[nodiscard]] Duration get_byte_interval(HostIndex requester) const;
   // Returns false, without a charge, if the budget is empty.
   bool charge_bytes(HostIndex requester, std::size_t byte_count);
-  [[nodiscard]] bool is_witness() const;
-  [[nodiscard]] bool may_request(HostIndex requester);
+  [[nodiscard]] bool has_budget_for(HostIndex requester) const;
   [[nodiscard]] bool admit_large_upload(HostIndex requester, std::size_t alert_bytes);
 
   Context& context_;

@@ -1,0 +1,151 @@
+// Alerts and catch-up on thin, lossy and congested links between sites.
+#include "tests/sim/fleet_fixture.h"
+
+namespace tocsin::sim {
+namespace {
+
+constexpr HostIndex kLargeSiteSize = 700;
+constexpr HostIndex kOrigin = 2100;  // In a site of five hosts.
+
+bool is_in_large_site(HostIndex host) { return host < kLargeSiteSize; }
+bool is_not_origin(HostIndex host) { return host != kOrigin; }
+
+class WanFixture : public FleetFixture {
+ protected:
+  // Site 0's traffic in its busier direction while `action` runs.
+  std::uint64_t measure_wan_bytes(const std::function<void()>& action) {
+    const scenario::WanTraffic initial = fleet_->get_world().get_honest_wan_traffic()[0];
+    action();
+    const scenario::WanTraffic total = fleet_->get_world().get_honest_wan_traffic()[0];
+    return std::max(total.sent_bytes - initial.sent_bytes,
+                    total.received_bytes - initial.received_bytes);
+  }
+
+  void set_wan_loss(double loss_share) {
+    fleet_->get_world().get_network().set_wan_loss(loss_share);
+  }
+};
+
+class ThinWan : public WanFixture {
+ protected:
+  ThinWan() {
+    settings_.network = {.wan_round_trip = 280ms, .wan_megabits_per_second = 2};
+    start_fleet(make_sites({kLargeSiteSize, 350, 350, 350, 350, 5}));
+  }
+
+  void TearDown() override { EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0); }
+};
+
+TEST_P(ThinWan, alert_arrives_at_half_loss_behind_full_queues) {
+  turn_hostile("withhold,silent", is_not_origin);
+  // The queues drop a further sixth.
+  set_wan_loss(0.4);
+  fleet_->get_world().set_scan_load(1);
+  fleet_->run_for(2s);
+  get_host(kOrigin).send_trigger({});
+  EXPECT_TRUE(wait_until_protected());
+  fleet_->run_for(3s);
+}
+
+TEST_P(ThinWan, alert_reaches_a_site_that_is_three_quarters_hostile) {
+  turn_hosts_hostile(kLargeSiteSize * 3 / 4, "withhold", is_in_large_site);
+  set_wan_loss(0.15);
+  get_host(kOrigin).send_trigger({});
+  EXPECT_TRUE(wait_until_protected());
+}
+
+TEST_P(ThinWan, alert_reaches_a_site_that_cannot_send) {
+  turn_hostile("withhold", is_not_origin);
+  fleet_->cut_links(1h, [](HostIndex source, HostIndex destination) {
+    return is_in_large_site(source) && !is_in_large_site(destination);
+  });
+  get_host(kOrigin).send_trigger({}, 3000);
+  EXPECT_TRUE(wait_until_protected());
+}
+
+TEST_P(ThinWan, alert_of_nine_datagrams_arrives_at_half_loss) {
+  turn_hostile("withhold", is_not_origin);
+  set_wan_loss(0.5);
+  get_host(kOrigin).send_trigger({}, 8000);
+  EXPECT_TRUE(wait_until_protected());
+  fleet_->run_for(3s);
+}
+
+TEST_P(ThinWan, hostile_peers_do_not_raise_the_traffic_of_honest_hosts) {
+  get_host(kOrigin).send_trigger({}, 800);
+  fleet_->run_for(4s);
+  const std::uint64_t idle_bytes = measure_wan_bytes([&] { fleet_->run_for(1s); });
+  turn_hostile("lie,lie,lie,forge-relayed");
+  fleet_->run_for(2s);
+  constexpr std::uint64_t kQuarterMegabitBytes = 31'250;
+  EXPECT_LT(measure_wan_bytes([&] { fleet_->run_for(2s); }) / 2, idle_bytes + kQuarterMegabitBytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ThinWan, list_seeds(1));
+
+using Wan = WanFixture;
+
+TEST_P(Wan, large_alerts_arrive_on_thin_lossy_links_and_close_no_gate) {
+  settings_.network = {.wan_round_trip = 280ms, .wan_megabits_per_second = 2};
+  for (const auto& [loss_share, session_bytes, timeout] :
+       {std::tuple(0.5, std::size_t{100'000}, 60s), std::tuple(0.15, kMaxSessionBytes, 200s)}) {
+    start_fleet(make_sites({30, 20, 20, 5}));
+    set_wan_loss(loss_share);
+    get_host(70).send_trigger({}, session_bytes);
+    EXPECT_TRUE(wait_until_protected({}, timeout)) << "session_bytes=" << session_bytes;
+    EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+  }
+}
+
+TEST_P(Wan, returning_site_fetches_few_copies_of_each_missed_alert) {
+  constexpr std::uint32_t kAlertCount = 20;
+  start_fleet(make_sites({200, 250, 250}));
+  isolate_hosts([](HostIndex host) { return host < 200; }, 8s);
+  for (std::uint32_t bug = 0; bug < kAlertCount; ++bug)
+    get_host(300 + bug).send_trigger({bug}, 800);
+  fleet_->run_for(8s);
+  const std::uint64_t byte_count = measure_wan_bytes([&] { EXPECT_TRUE(wait_until_serving(4s)); });
+  // A copy for each host would be 4.4 MB.
+  EXPECT_LT(byte_count, 600'000);
+  for (HostIndex host = 0; host < 200; ++host) {
+    EXPECT_EQ(get_host(host).get_last_opening_filter_count(), kAlertCount);
+  }
+}
+
+TEST_P(Wan, catch_up_covers_an_alert_that_only_relays_of_other_sites_hold) {
+  settings_.network.wan_round_trip = 280ms;
+  auto hosts = make_sites({60, 100, 100});
+  for (HostSpec& host : std::span(hosts).subspan(1, hosts.size() - 2)) host.build = Build::Absent;
+  start_fleet(hosts);
+  isolate_hosts([](HostIndex host) { return host < 60; }, 10s);
+  get_host(259).send_trigger({});
+  fleet_->run_for(1s);
+  get_host(259).cut_power();
+  fleet_->run_for(9s);
+  set_wan_loss(0.15);
+  EXPECT_TRUE(wait_until_rejoined([](HostIndex host) { return host == 0; }, 5s));
+}
+
+TEST_P(Wan, rare_build_is_protected_in_many_sites_while_forgers_fill_the_relays) {
+  auto hosts = make_sites(std::vector<std::size_t>(6, 60));
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    if (index % 20 != 0) hosts[index].build = Build::Absent;
+  }
+  start_fleet(hosts);
+  turn_hostile("forge,forge-relayed");
+  fleet_->run_for(200ms);
+  get_host(0).send_trigger({});
+  EXPECT_TRUE(wait_until_protected());
+}
+
+TEST_P(Wan, alert_reaches_sites_of_one_host) {
+  start_fleet(make_sites(std::vector<std::size_t>(40, 1)));
+  turn_hostile("mixed");
+  get_host(0).send_trigger({});
+  EXPECT_TRUE(wait_until_protected());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Wan, list_seeds(2));
+
+}  // namespace
+}  // namespace tocsin::sim
