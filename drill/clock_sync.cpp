@@ -9,7 +9,7 @@ constexpr int kTimePerUnitOfDrift = 10'000;  // 100 ppm.
 
 udp::endpoint get_clock_endpoint(const DrillPlan& plan, std::size_t host) {
   return {asio::ip::make_address(plan.placements[host].peer_endpoint.address),
-          plan.options.base_port};
+          static_cast<std::uint16_t>(plan.options.base_port - 1)};
 }
 
 }  // namespace

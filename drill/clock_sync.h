@@ -20,7 +20,7 @@ struct ClockEstimate {
                                            UnixTime receive_time, UnixTime use_time);
 
 // Measures this machine's clock against that of the origin's machine, and records each improved
-// estimate. The only messages are UDP timestamps between the drill's machines, on base_port.
+// estimate. The only messages are UDP timestamps between the drill's machines, on base_port - 1.
 class ClockSync {
  public:
   // Throws std::system_error if the port cannot be bound.

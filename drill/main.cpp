@@ -66,8 +66,9 @@ void add_machine_options(CLI::App& parser, DrillOptions& options) {
       ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 32))
       ->needs(machines);
   parser
-      .add_option("--base-port", options.base_port, "First port on each machine; a host uses two")
-      ->check(CLI::Range(1024, 16382))
+      .add_option("--base-port", options.base_port,
+                  "First port on each machine; a host uses two, and the controller the one before")
+      ->check(CLI::Range(1025, 16382))
       ->capture_default_str()
       ->needs(machines);
   machines->needs("--machine-index", "--start-time", "--directory", "--record");

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kSitePairCount = 512;
 constexpr std::size_t kUncountedSitePairCount = 64;
+constexpr std::size_t kMinCountedNeighbourCount = 8;
+constexpr std::size_t kFallbackPartnerCount = 16;
 constexpr Duration kPreviousRosterRetention = std::chrono::minutes(10);
 
 // Each cell has numbered ports, which its hosts hold in turn. Consecutive ports lead to one cell.
@@ -110,22 +112,55 @@ void PartnerTable::handle_membership_change(const Membership& previous_membershi
            partners_, list_partners(*context_.membership, context_.self, context_.settings))) {
     const auto host =
         context_.membership->find_host(previous_membership.get_member(previous.host).host_id);
-    if (!host || previous.expiry_time != kNever || find_partner(*host) != nullptr) continue;
+    if (!host || previous.is_fallback || previous.expiry_time != kNever ||
+        find_partner(*host) != nullptr)
+      continue;
     previous.host = *host;
     previous.expiry_time = context_.current_time + kPreviousRosterRetention;
     partners_.push_back(std::move(previous));
   }
 }
 
-void PartnerTable::remove_expired_partners() {
+void PartnerTable::update_partners() {
   std::erase_if(partners_, [&](const Partner& partner) {
     return partner.expiry_time <= context_.current_time;
   });
+  const Membership& membership = *context_.membership;
+  const auto is_counted_neighbour = [&](const Peer& peer) {
+    return peer.is_ready() && !peer.is_remote && membership.get_member(peer.index).is_counted;
+  };
+  if (membership.get_member(context_.self).is_counted ||
+      context_.peers.count_peers(is_counted_neighbour) >= kMinCountedNeighbourCount) {
+    std::erase_if(partners_, std::mem_fn(&Partner::is_fallback));
+    return;
+  }
+  const auto& witnesses = membership.get_layout().get_committee(0).witnesses;
+  for (std::size_t count = 0; count < kFallbackPartnerCount && !witnesses.empty(); ++count) {
+    const HostIndex host =
+        witnesses[mix_bits(context_.get_host_id(context_.self) + count) % witnesses.size()];
+    if (!membership.is_same_site(context_.self, host) && find_partner(host) == nullptr) {
+      partners_.push_back({.host = host, .is_fallback = true});
+    }
+  }
+  // A host with N neighbours has up to N * N others that do the same.
+  const std::size_t host_count = 1 + context_.peers.count_peers(std::mem_fn(&Peer::is_ready));
+  for (Partner& partner : partners_) {
+    if (partner.is_fallback)
+      partner.pair_count = static_cast<double>(kFallbackPartnerCount * host_count * host_count);
+  }
 }
 
 Partner* PartnerTable::find_partner(HostIndex host) {
   const auto found = std::ranges::find(partners_, host, &Partner::host);
   return found == partners_.end() ? nullptr : &*found;
+}
+
+bool PartnerTable::may_send_alerts(HostIndex host) {
+  const Membership& membership = *context_.membership;
+  return find_partner(host) != nullptr || membership.is_same_site(context_.self, host) ||
+         (!membership.get_member(host).is_counted &&
+          std::ranges::count(membership.get_layout().get_committee(0).witnesses, context_.self) >
+              0);
 }
 
 std::int64_t PartnerTable::get_site_pair_count() const {

@@ -15,6 +15,7 @@ struct Partner {
   // N / pair_count happens about N times for that site.
   double pair_count = 1;
   TimePoint expiry_time = kNever;  // Set if only the previous roster pairs the two hosts.
+  bool is_fallback = false;
 
   std::optional<std::vector<std::uint32_t>> build_tags;  // From its newest Summary.
   // Of its newest verified record and of its newest record, which need not be sent back.
@@ -40,15 +41,20 @@ struct Partner {
                                                  const Settings& settings);
 
 // This host's partners. Those of the previous roster stay for ten minutes, for hosts that lag.
+// A host that is not counted may be alone in its site. Without counted neighbours it takes 16
+// witnesses as fallback partners, which answer it but do not push to it.
 class PartnerTable {
  public:
   explicit PartnerTable(const Context& context);
 
   void handle_membership_change(const Membership& previous_membership);
-  void remove_expired_partners();
+  // Removes expired partners, and adds or removes fallback partners.
+  void update_partners();
 
   [[nodiscard]] std::vector<Partner>& get_partners() { return partners_; }
   [[nodiscard]] Partner* find_partner(HostIndex host);
+  // True for partners, hosts of this site, and hosts that may have this one as a fallback partner.
+  [[nodiscard]] bool may_send_alerts(HostIndex host);
   [[nodiscard]] std::int64_t get_site_pair_count() const;
   // Takes one event from a partner's budget, of which the whole site gets one per `site_interval`.
   [[nodiscard]] bool try_charge_budget(RateLimiter& budget, Duration site_interval,

@@ -36,8 +36,7 @@ void SummaryExchange::announce_alert() {
 
 void SummaryExchange::handle_summary(HostIndex sender, Summary summary) {
   Partner* partner = partners_.find_partner(sender);
-  const bool is_expected =
-      partner != nullptr || context_.membership->is_same_site(context_.self, sender);
+  const bool is_expected = partners_.may_send_alerts(sender);
   const std::uint64_t roster_version = context_.membership->get_version();
   if (partner != nullptr) partner->build_tags = std::move(summary.build_tags);
   if (is_expected && summary.allows_requests) reconciler_.repair_from(sender, summary.alert_digest);
@@ -75,9 +74,10 @@ void SummaryExchange::run() {
 }
 
 void SummaryExchange::contact_next_partner() {
-  partners_.remove_expired_partners();
+  partners_.update_partners();
   std::vector<Partner>& partners = partners_.get_partners();
-  next_partner_time_ = kNever;
+  const bool is_counted = context_.membership->get_member(context_.self).is_counted;
+  next_partner_time_ = is_counted ? kNever : get_time() + kRoundInterval;
   if (partners.empty()) return;
   Partner& partner = partners[partner_cursor_++ % partners.size()];
   Summary summary = make_summary();
@@ -87,7 +87,11 @@ void SummaryExchange::contact_next_partner() {
       context_.random.draw_duration(kSiteSummaryInterval) < kSiteAnnouncementInterval;
   send_summary(partner, summary);
 
-  const Duration interval = std::max(scale_interval(kSiteSummaryInterval), kMinPartnerInterval);
+  const auto neighbour_count =
+      static_cast<int>(context_.peers.count_peers(std::mem_fn(&Peer::is_ready)));
+  const Duration interval =
+      is_counted ? std::max(scale_interval(kSiteSummaryInterval), kMinPartnerInterval)
+                 : kMinPartnerInterval * (1 + neighbour_count);
   Duration delay = interval;
   if (urgent_partner_count_ > 0) {
     delay = --urgent_partner_count_ > 0 ? scale_interval(kSiteAnnouncementInterval)

@@ -67,8 +67,7 @@ bool WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& digest) {
 
 bool WanOverlay::admit_chunk(HostIndex sender) {
   return context_.settings.is_flooding_enabled &&
-         (partners_.find_partner(sender) != nullptr || reconciler.is_catching_up_with(sender) ||
-          context_.membership->is_same_site(context_.self, sender)) &&
+         (partners_.may_send_alerts(sender) || reconciler.is_catching_up_with(sender)) &&
          context_.get_account(context_.get_host_id(sender))
              .message_budget.try_take_tokens(context_.current_time);
 }
