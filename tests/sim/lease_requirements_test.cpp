@@ -92,9 +92,10 @@ class LeaseRequirement : public FleetFixture {
   void expect_traffic_below(double megabits_per_second, Duration duration) {
     double peak = 0;
     for (; duration > 0s; duration -= 5s) {
-      const std::uint64_t byte_count = fleet_->get_world().get_uplink(0).wan_byte_count;
+      const std::uint64_t byte_count = fleet_->get_world().get_honest_wan_traffic()[0].sent_bytes;
       fleet_->run_for(5s);
-      const auto added_count = fleet_->get_world().get_uplink(0).wan_byte_count - byte_count;
+      const auto added_count =
+          fleet_->get_world().get_honest_wan_traffic()[0].sent_bytes - byte_count;
       peak = std::max(peak, static_cast<double>(added_count) * 8 / 5e6);
     }
     fmt::print("peak_megabits_per_second={:.3f}\n", peak);
