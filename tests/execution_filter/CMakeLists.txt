@@ -20,3 +20,5 @@ foreach(build IN ITEMS o0 os o2 o3 v4 hardened)
 endforeach()
 
 tocsin_add_tests(execution_filter DEPENDS tocsin_checked_process)
+tocsin_add_executable(execution_filter_benchmark DEPENDS tocsin_checked_process
+  SOURCES ${PROJECT_SOURCE_DIR}/benchmarks/execution_filter_benchmark.cpp)

@@ -87,6 +87,24 @@ ExecutionCheck CheckedProcess::make_check(CheckKind kind, std::string_view funct
   throw std::runtime_error(fmt::format("function={} is not exported", function));
 }
 
+std::vector<ExecutionCheck> CheckedProcess::make_overflow_checks(const std::string& region,
+                                                                 const std::string& writer) {
+  using enum CheckKind;
+  const std::string command = region + "_" + writer;
+  const CheckKind stores = region == "heap" ? HeapStores : StackStores;
+  std::vector checks = {make_check(stores, command)};
+  if (region == "stack") checks.push_back(make_check(Frame, command));
+  if (writer == "decoder") checks.push_back(make_check(stores, "decode_shared"));
+  if (writer == "helper") checks.push_back(make_check(stores, "copy_shared"));
+  if (writer != "zlib") return checks;
+  const CodeAddress inflate = checks.emplace_back(make_check(stores, "inflate")).location;
+  const ModuleImage& image = *images_.find_module(inflate.module);
+  for (const auto& [begin, end] : list_local_callees(image, inflate.offset)) {
+    checks.push_back({stores, {inflate.module, begin}, hash_function_code(image, begin)});
+  }
+  return checks;
+}
+
 void CheckedProcess::set_checks(const std::vector<ExecutionCheck>& checks,
                                 const std::vector<std::string>& allowed_programs) {
   enforcer_->set_filters({{{BugId(), {checks}}}, allowed_programs}, build_,

@@ -31,6 +31,9 @@ class CheckedProcess {
 
   // `function` is exported by the fixture or by zlib. A Transfer check is at its indirect branch.
   [[nodiscard]] ExecutionCheck make_check(CheckKind kind, std::string_view function);
+  // For the command REGION_WRITER.
+  [[nodiscard]] std::vector<ExecutionCheck> make_overflow_checks(const std::string& region,
+                                                                 const std::string& writer);
   // Returns once the update is complete. The filter's bug ID is all zero.
   void set_checks(const std::vector<ExecutionCheck>& checks,
                   const std::vector<std::string>& allowed_programs = {});

@@ -42,23 +42,6 @@ Bytes repeat_word(std::int64_t value, std::size_t length) {
   return text;
 }
 
-std::vector<ExecutionCheck> make_overflow_checks(CheckedProcess& process, const std::string& region,
-                                                 const std::string& writer) {
-  const std::string command = region + "_" + writer;
-  const CheckKind stores = region == "heap" ? HeapStores : StackStores;
-  std::vector checks = {process.make_check(stores, command)};
-  if (region == "stack") checks.push_back(process.make_check(Frame, command));
-  if (writer == "decoder") checks.push_back(process.make_check(stores, "decode_shared"));
-  if (writer == "helper") checks.push_back(process.make_check(stores, "copy_shared"));
-  if (writer != "zlib") return checks;
-  const CodeAddress inflate = checks.emplace_back(process.make_check(stores, "inflate")).location;
-  const ModuleImage& image = *process.get_images().find_module(inflate.module);
-  for (const auto& [begin, end] : list_local_callees(image, inflate.offset)) {
-    checks.push_back({stores, {inflate.module, begin}, hash_function_code(image, begin)});
-  }
-  return checks;
-}
-
 class OverflowTest
     : public testing::TestWithParam<std::tuple<const char*, const char*, const char*>> {
  protected:
@@ -89,7 +72,7 @@ TEST_P(OverflowTest, ends_live_process_and_changes_no_benign_reply) {
   for (const std::size_t length : overflow_lengths_) {
     CheckedProcess process(build_, EnforcementMode::Live);
     const auto expected_replies = run_benign_requests(process);
-    process.set_checks(make_overflow_checks(process, region_, writer_));
+    process.set_checks(process.make_overflow_checks(region_, writer_));
     ASSERT_THAT(process.get_enforcer().get_failures(), IsEmpty());
     EXPECT_EQ(run_benign_requests(process), expected_replies);
     EXPECT_EQ(process.run_command(command_, make_text(length)), std::nullopt) << length;
@@ -101,7 +84,7 @@ TEST_P(OverflowTest, ends_live_process_and_changes_no_benign_reply) {
 TEST_P(OverflowTest, skips_write_in_screening_and_keeps_serving) {
   CheckedProcess process(build_, EnforcementMode::Screening);
   const auto expected_replies = run_benign_requests(process);
-  process.set_checks(make_overflow_checks(process, region_, writer_));
+  process.set_checks(process.make_overflow_checks(region_, writer_));
   for (const std::size_t length : overflow_lengths_) {
     ASSERT_TRUE(process.run_command(command_, make_text(length))) << length;
     EXPECT_THAT(std::exchange(process.hits, {}), ElementsAre(HitAction::Skipped)) << length;
@@ -138,7 +121,7 @@ TEST_P(BuildTest, frame_check_alone_stops_return_to_marker) {
 
 TEST_P(BuildTest, ends_screening_process_after_write_of_unknown_function) {
   CheckedProcess process(GetParam(), EnforcementMode::Screening);
-  process.set_checks(make_overflow_checks(process, "stack", "sscanf"));
+  process.set_checks(process.make_overflow_checks("stack", "sscanf"));
   EXPECT_EQ(process.run_command("stack_sscanf", make_text(400)), std::nullopt);
   EXPECT_THAT(process.hits, ElementsAre(HitAction::EndedProcess));
 }
@@ -171,7 +154,7 @@ TEST_P(BuildTest, leaves_other_callers_of_shared_helpers_alone) {
     std::vector<ExecutionCheck> checks;
     for (const char* const region : {"stack", "heap"}) {
       for (const char* const writer : {"decoder", "helper", "zlib"}) {
-        std::ranges::copy(make_overflow_checks(process, region, writer), back_inserter(checks));
+        std::ranges::copy(process.make_overflow_checks(region, writer), back_inserter(checks));
       }
     }
     process.set_checks(checks);
@@ -251,7 +234,7 @@ TEST_P(BuildTest, applies_and_removes_checks_while_threads_run_and_fork) {
   const Bytes text = make_text(kCapacity);
   std::vector<ExecutionCheck> checks;
   for (const char* const writer : {"memcpy", "helper", "loop"}) {
-    std::ranges::copy(make_overflow_checks(process, "stack", writer), back_inserter(checks));
+    std::ranges::copy(process.make_overflow_checks("stack", writer), back_inserter(checks));
   }
   std::atomic<bool> is_running = true;
   std::vector<std::future<void>> clients;
@@ -286,7 +269,7 @@ INSTANTIATE_TEST_SUITE_P(Builds, BuildTest, kBuilds, [](const auto& test) { retu
 TEST(EnforcerTest, runs_benign_requests_without_traps) {
   CheckedProcess process("o3", EnforcementMode::Screening);
   for (const std::string writer : {"sprintf", "loop", "helper"}) {
-    process.set_checks(make_overflow_checks(process, "stack", writer));
+    process.set_checks(process.make_overflow_checks("stack", writer));
     EXPECT_TRUE(process.run_command("stack_" + writer, make_text(199)));
   }
   EXPECT_EQ(process.trap_count, 0);
@@ -297,7 +280,7 @@ TEST(EnforcerTest, restores_original_code_on_removal) {
   const std::int64_t address = process.run_command("get_symbol_address", "stack_loop").value();
   const auto read_code = [&] { return read_task_memory(process.get_process_id(), address, 512); };
   const Bytes original_code = read_code();
-  process.set_checks(make_overflow_checks(process, "stack", "loop"));
+  process.set_checks(process.make_overflow_checks("stack", "loop"));
   EXPECT_NE(read_code(), original_code);
   for (const MemoryMapping& mapping : read_memory_mappings(process.get_process_id())) {
     EXPECT_FALSE(mapping.is_writable && mapping.is_executable);
@@ -308,7 +291,7 @@ TEST(EnforcerTest, restores_original_code_on_removal) {
 
 TEST(EnforcerTest, finds_allocation_limit_in_large_heap) {
   CheckedProcess process("o2", EnforcementMode::Screening);
-  process.set_checks(make_overflow_checks(process, "heap", "memcpy"));
+  process.set_checks(process.make_overflow_checks("heap", "memcpy"));
   for (int round = 0; round < 3; ++round) {
     EXPECT_TRUE(process.run_command("heap_memcpy", make_text(kCapacity)));
     EXPECT_EQ(process.hits.size(), round);

@@ -50,7 +50,7 @@ bool is_frame_plausible(BuildImages& images, int task_id, const Registers& regis
 
 // Returns the step that has failed, or 0.
 std::uint64_t run_request(const FilterPlans& plans, const RuntimeState& state, int task_id,
-                          const Registers& registers, const CodeAddress& location,
+                          const Registers& registers, const std::string& module,
                           const runtime::Hook& hook) {
   const std::uint64_t value = registers.rcx;
   switch (static_cast<Request>(registers.rdi)) {
@@ -60,8 +60,7 @@ std::uint64_t run_request(const FilterPlans& plans, const RuntimeState& state, i
       return is_frame_plausible(*plans.images, task_id, registers, hook) ? 0
                                                                          : +runtime::kVerifyFrame;
     case Request::VerifyTarget:
-      return is_valid_branch_target(ModuleMap(task_id), *plans.images, location, hook.is_jump,
-                                    value)
+      return is_valid_branch_target(ModuleMap(task_id), *plans.images, module, hook, value)
                  ? 0
                  : +runtime::kVerifyTarget;
     case Request::VerifyCode:
@@ -80,9 +79,9 @@ std::optional<RuntimeHit> answer_runtime_request(const FilterPlans& plans,
   const FunctionPlan* const plan = plans.find_function(registers.rsi);
   if (plan == nullptr || !plan->hooks.contains(registers.rdx)) return std::nullopt;
   const auto& [hook, bugs_by_step] = plan->hooks.at(registers.rdx);
-  const auto failed_step = static_cast<runtime::Step>(
-      run_request(plans, {task_id, process.get_runtime_address()}, task_id, registers,
-                  {plan->get_module(), hook.offset}, hook));
+  const auto failed_step =
+      static_cast<runtime::Step>(run_request(plans, {task_id, process.get_runtime_address()},
+                                             task_id, registers, plan->get_module(), hook));
   const auto bug = bugs_by_step.find(failed_step);
   if (bug == bugs_by_step.end()) return std::nullopt;
   return RuntimeHit{bug->second, failed_step != runtime::kVerifyFrame};

@@ -69,7 +69,7 @@ class HookSelector {
     const auto [entry, is_new] = plan_.hooks.try_emplace(instruction.offset);
     auto& [hook, bugs_by_step] = entry->second;
     if (is_new) {
-      hook = {0, plan_.function_id, instruction.offset, instruction.flow == ControlFlow::Jump,
+      hook = {0, plan_.function_id, instruction.offset, instruction.flow == ControlFlow::Jump, options_.mode == EnforcementMode::Screening,
               has_canary_};
       if (frame_check_ != plan_.checks.end()) {
         hook.frame = image_.find_frame_rule(instruction.offset);

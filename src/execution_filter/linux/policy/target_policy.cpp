@@ -8,6 +8,9 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxCallBytes = 8;
+// Code generators align functions to at least this, and most of what a client can plant in
+// generated code lies elsewhere.
+constexpr std::uint64_t kEntryAlignment = 8;
 constexpr ByteView kSignalReturnPrefix = "\x48\xc7\xc0\x0f";  // mov rax, SYS_rt_sigreturn
 constexpr ByteView kContextReturnPrefix = "\x48\x89\xdc";     // mov rsp, rbx
 
@@ -22,6 +25,12 @@ bool is_generated_code(const ModuleMap& modules, const MemoryMapping& mapping) {
       });
   return !are_stacks_executable || !mapping.is_writable || below == nullptr ||
          !below->is_inaccessible;
+}
+
+bool has_unaligned_code_generator(const ModuleMap& modules) {
+  return std::ranges::any_of(modules.get_mappings(), [](const MemoryMapping& mapping) {
+    return mapping.path.find("luajit") != std::string::npos;
+  });
 }
 
 // The name of an import is in .dynstr, and an argument of dlsym among the constants.
@@ -61,13 +70,19 @@ bool is_in_function(const ModuleImage& image, std::uint64_t function_offset, std
 }  // namespace
 
 bool is_valid_branch_target(const ModuleMap& modules, BuildImages& images,
-                            const CodeAddress& branch, bool is_jump, std::uint64_t target) {
+                            const std::string& module, const runtime::Hook& branch,
+                            std::uint64_t target) {
   const MemoryMapping* const mapping = modules.find_mapping(target);
   if (mapping == nullptr || !mapping->is_executable) return false;
   const CodeAddress location = modules.to_code_address(target);
   const ModuleImage* const image = images.find_module(location.module);
-  if (image == nullptr) return is_generated_code(modules, *mapping);
-  if (is_jump && location.module == branch.module) {
+  if (image == nullptr) {
+    const bool may_be_unaligned = (branch.steps & runtime::kVerifyCode) != 0 ||
+                                  location.is_known() || has_unaligned_code_generator(modules);
+    return is_generated_code(modules, *mapping) &&
+           (may_be_unaligned || target % kEntryAlignment == 0);
+  }
+  if (branch.is_jump && location.module == module) {
     // A jump table can also lead to a part of the function that nothing else jumps to.
     const runtime::FrameRule rule = image->find_frame_rule(location.offset);
     const bool is_fragment_start =

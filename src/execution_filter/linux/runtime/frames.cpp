@@ -9,6 +9,7 @@ namespace {
 constexpr std::uint64_t kWordBytes = 8;
 // The padding of a realigned frame can separate the canary from the saved registers.
 constexpr std::uint64_t kMaxCanaryDistance = 128;
+constexpr std::uint64_t kMaxLimitDistance = 2 * kMaxCanaryDistance;  // From the return address.
 
 std::uint64_t get_saved_register(const Context& context, const ActiveFrame& frame,
                                  std::size_t index) {
@@ -18,6 +19,7 @@ std::uint64_t get_saved_register(const Context& context, const ActiveFrame& fram
 }
 
 void add_record(const Context& context, const ActiveFrame& frame) {
+  if (frame.hook->can_skip_writes) watch_range(frame.return_slot - kMaxLimitDistance, frame.return_slot);
   FrameRecord* const record = find_or_add_value(runtime_state.frames, frame.return_slot);
   if (record == nullptr) return;
   record->function_id = frame.hook->function_id;

@@ -89,6 +89,7 @@ struct Hook {
   std::uint32_t function_id = 0;  // Never reused in a process.
   std::uint64_t offset = 0;       // Of the instruction, in its module.
   bool is_jump = false;
+  bool can_skip_writes = false;
   bool has_canary = false;
   bool may_enter_unmarked_code = false;  // kVerifyCode: the code is older than the hooks.
   FrameRule frame;                       // Known only in a function that has a Frame check.
@@ -158,12 +159,17 @@ struct MarkedPage {
   std::uint64_t verified_entry, verified_version;
 };
 
+inline constexpr unsigned kLineShift = 6;
+
 // Zero is the initial value. Pages that are never touched take no memory.
 struct State {
   std::uint64_t vsnprintf_address;
   std::uint64_t code_version;  // Counts writes to executed bytes.
   std::uint64_t region_count;
   std::array<Region, 512> regions;
+  // By (address >> kLineShift) % 65536: a store that starts there may reach a checked frame's limit
+  // or continue a skipped write. Never cleared, because a stale entry only costs time.
+  std::array<bool, 65536> watched_lines;
   Table<bool, 256> known_targets;
   Table<ThreadRecord, 1024> threads;
   Table<FrameRecord, 4096> frames;

@@ -30,6 +30,13 @@ inline std::uint64_t evaluate_operand(const Context& context, const Operand& ope
   return operand.is_indirect ? access_memory(address) + 0 : address;
 }
 
+inline void watch_range(std::uint64_t begin, std::uint64_t end) {
+  for (std::uint64_t line = (begin >> kLineShift) - 1; line <= end >> kLineShift; ++line) {
+    bool& is_watched = runtime_state.watched_lines[static_cast<std::uint16_t>(line)];
+    if (!is_watched) is_watched = true;
+  }
+}
+
 // Returns true if the instruction must be skipped.
 inline bool call_tracer(Request request, const Hook& hook, std::uint64_t value) {
   std::uint64_t result = 0;

@@ -149,6 +149,14 @@ bool continues_skipped_write(const ThreadRecord& thread, std::uint64_t begin) {
          begin + kMaxSkipGap - thread.skip_end <= 2 * kMaxSkipGap;
 }
 
+// A correct snprintf need not be formatted twice.
+bool has_safe_format_bound(const Context& context, const Hook& hook, ThreadRecord& thread, std::uint64_t begin) {
+  const WriteRule& rule = hook.write;
+  return rule.length >= WriteLength::Format && rule.count != kNoRegister &&
+         (hook.steps & (kLimitToObjectSize | kMarkData | kMarkEmitted)) == 0 && !continues_skipped_write(thread, begin) &&
+         find_overflow(context, hook, thread, begin, begin + get_counted_bytes(context, rule)).limit == kNoLimit;
+}
+
 // Leaves the destination and the result as after a copy of nothing.
 void complete_skipped_call(Context& context, const WriteRule& rule, std::uint64_t destination,
                            bool is_destination_valid) {
@@ -164,6 +172,7 @@ void complete_skipped_call(Context& context, const WriteRule& rule, std::uint64_
 bool check_write(Context& context, const Hook& hook, ThreadRecord& thread) {
   const WriteRule& rule = hook.write;
   const std::uint64_t begin = evaluate_operand(context, rule.destination);
+  if (has_safe_format_bound(context, hook, thread, begin)) return false;
   const std::uint64_t end = begin + measure_write(context, hook, begin);
   if (begin >= end) return false;
   if (!continues_skipped_write(thread, begin)) {
@@ -183,6 +192,7 @@ bool check_write(Context& context, const Hook& hook, ThreadRecord& thread) {
     thread.skip_begin = overflow.limit;
   }
   thread.skip_end = end;
+  watch_range(end - kMaxSkipGap, end + kMaxSkipGap);
   if (rule.is_call) complete_skipped_call(context, rule, begin, begin < thread.skip_begin);
   return true;
 }

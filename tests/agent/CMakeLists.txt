@@ -1,0 +1,1 @@
+tocsin_add_tests(agent DEPENDS tocsin_agent)
