@@ -37,7 +37,11 @@ Duration WitnessRecord::compute_gain(Duration clock, TimePoint nonce_time) const
 bool WitnessRecord::advance_clock(Duration clock, TimePoint current_time) {
   clock_ = std::max(clock_, clock);
   const Duration slip = std::max(Duration::zero(), origin_ + deduct_drift(clock_) - current_time);
-  if (slip > kMaxClockSlip) {
+  // Datagrams that queued during a pause reveal it in small steps.
+  if (current_time >= correction_time_ + kLeaseDuration) recent_slip_ = {};
+  if (slip > Duration::zero()) correction_time_ = current_time;
+  recent_slip_ += slip;
+  if (recent_slip_ > kMaxClockSlip) {
     *this = {};
     slip_time_ = current_time;
     return false;

@@ -53,7 +53,9 @@ class WitnessRecord {
   TimePoint nonce_time_ = kDistantPast;
   TimePoint date_ = kDistantPast;
   TimePoint renewal_time_ = kDistantPast;  // When evidence last found the date expired.
-  TimePoint slip_time_ = kDistantPast;
+  TimePoint correction_time_ = kDistantPast;  // When the origin was last moved back.
+  Duration recent_slip_{};  // The sum of that series of corrections.
+  TimePoint slip_time_ = kDistantPast;  // When it last exceeded kMaxClockSlip.
 };
 
 // Reorders `dates`, which has one entry per witness. Requires quorum > 0.
