@@ -119,6 +119,8 @@ void read_replica_settings(TableReader& reader, ReplicaSettings& settings) {
                         fmt::format("expected at most {} messages of 1 to {} bytes in total",
                                     kMaxLoginMessageCount, kMaxBoundValueBytes));
   }
+  reader.read_boolean("skip_wrappers", settings.skips_wrappers);
+  reader.read_duration("startup_delay", settings.startup_delay);
   reader.read_bytes("probe_request", settings.probe_request);
   reader.read_bytes("probe_reply", settings.probe_reply);
 
@@ -138,6 +140,7 @@ void read_supervisor_settings(TableReader& reader, SupervisorSettings& settings)
   reader.read_parsed("backend", settings.backend, parse_endpoint);
   reader.read_parsed("working_directory", settings.working_directory, reader.make_path_parser());
   reader.read_parsed_list("environment", settings.environment, parse_environment_variable);
+  reader.read_integer("service_port", settings.service_port, 1, 65535);
   reader.read_duration("stop_timeout", settings.stop_timeout);
   reader.read_parsed("user", settings.user, parse_text);
   reader.read_table("tls", [&](TableReader& table) {
@@ -153,7 +156,7 @@ void read_supervisor_settings(TableReader& reader, SupervisorSettings& settings)
 void validate_command(TableReader& reader, const SupervisorSettings& settings) {
   const auto& command = settings.command;
   if (command.empty()) {
-    if (!settings.backend) {
+    if (!settings.backend && settings.service_port == 0) {
       reader.report_error("command",
                           "a service needs `command`, or `backend` if `tocsin exec` starts it");
     }
@@ -170,7 +173,7 @@ void validate_command(TableReader& reader, const SupervisorSettings& settings) {
       [](const std::string& argument) { return argument.find("{port}") != std::string::npos; });
   if (command.front().empty()) {
     reader.report_error("command", "the program name is empty");
-  } else if (!has_port && !settings.backend) {
+  } else if (!has_port && !settings.backend && settings.service_port == 0) {
     reader.report_error("command",
                         R"(expected "{port}" in an argument, or the fixed port in `backend`)");
   }

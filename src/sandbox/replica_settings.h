@@ -46,6 +46,7 @@ struct PrivateListener {
   Protocol protocol = Protocol::Tcp;
   std::uint16_t port = 0;  // 0: the number of the first private port.
   bool uses_tls = false;
+  std::uint16_t service_port = 0;  // If not 0, the number that the service uses for `port`.
 
   bool operator==(const PrivateListener&) const = default;
 };
@@ -80,6 +81,10 @@ struct ReplicaSettings {
   Session login;
   std::optional<TlsFiles> tls;                   // The first listener uses TLS if this is set.
   std::vector<PrivateListener> extra_listeners;  // Those from listener_index 1 on.
+  // Replicas start at the execve of the program that listens, not at the command.
+  bool skips_wrappers = false;
+  // A replica runs for at least this long after it listens, for a service that is not ready then.
+  Duration startup_delay{};
 
   bool operator==(const ReplicaSettings&) const = default;
 };

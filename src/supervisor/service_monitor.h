@@ -47,6 +47,8 @@ class ServiceMonitor {
                                                                       Handlers handlers);
   virtual ~ServiceMonitor() = default;
 
+  // Reads the seed data again too. The service runs on; on_ready follows if either may have changed.
+  virtual void update_replica_settings(const ReplicaSettings& settings) = 0;
   // If is_forced, the service is killed at once, for example because an exploit reached it.
   virtual void restart_service(bool is_forced) = 0;
   void restart_service() { restart_service(/*is_forced=*/false); }

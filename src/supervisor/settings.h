@@ -10,7 +10,7 @@
 
 namespace tocsin {
 
-// How one live service is run. At least one of `command` and `backend` is set.
+// How one live service is run. At least one of `command`, `backend` and service_port is set.
 struct SupervisorSettings {
   std::string name;
   Protocol protocol = Protocol::Tcp;
@@ -33,6 +33,8 @@ struct SupervisorSettings {
   // With `command`: a directory that the supervisor creates and locks, so that the service does not
   // start while its predecessor still saves its data or holds its port. The agent fills this in.
   std::string lock_directory;
+  // If not 0, the port that the service asks for. It gets the private port, and cannot tell.
+  std::uint16_t service_port = 0;
 
   bool operator==(const SupervisorSettings&) const = default;
 };

@@ -17,7 +17,7 @@ WorkerPoolOptions apply_defaults(WorkerPoolOptions options) {
   options.max_worker_count = std::max<std::size_t>(options.max_worker_count, 2);
   if (options.job_timeout == Duration::zero()) {
     const ReplicaLimits& limits = options.replica_spec.settings.limits;
-    options.job_timeout = limits.startup_timeout + 6 * limits.replay_timeout;
+    options.job_timeout = 2 * limits.startup_timeout + 6 * limits.replay_timeout;
   }
   return options;
 }

@@ -89,10 +89,30 @@ TEST_F(ConfinementTest, replica_cannot_reach_listeners_of_the_host) {
   EXPECT_FALSE(wait_until_readable(local_listener.get(), 0ms));
 }
 
+TEST_F(ConfinementTest, only_a_root_service_can_chroot_and_it_gains_no_file_of_the_host) {
+  ReplicaSpec spec =
+      require_value(make_replica_spec({program_, "single", "{port}"}, Protocol::Tcp));
+  spec.user_id = 1000;
+  EXPECT_EQ(FixturePool(spec).run_command("chroot /tmp"), "failed");
+  spec.user_id = 0;
+  spec.working_directory = "/";
+  FixturePool pool(spec);
+  // The working directory stays outside the new root, so ".." is no longer stopped there.
+  const std::string prefix = "read ../../../../../../../..";
+  EXPECT_THAT(pool.replay_session({"chroot /var/tmp", prefix + key_path_, prefix + "/etc/passwd",
+                                   prefix + program_})
+                  .replies,
+              ElementsAre("ok", "failed", "failed", HasSubstr("ELF")));
+  // CAP_NET_BIND_SERVICE and CAP_SYS_CHROOT.
+  EXPECT_THAT(pool.run_command("read /proc/self/status"), HasSubstr("CapPrm:\t0000000000040400"));
+  for (const char* command : {"unmount /", "trace 1", "read /proc/1/maps", "write /marker"})
+    EXPECT_EQ(pool.run_command(command), "failed") << command;
+}
+
 TEST_F(ConfinementTest, replica_cannot_leave_the_monitor_or_affect_other_processes) {
   FixturePool pool;
-  for (const char* command : {"unshare", "clone-untraced", "unmount /", "chroot /tmp", "trace 1",
-                              "limit 1", "read /proc/1/maps"}) {
+  for (const char* command :
+       {"unshare", "clone-untraced", "unmount /", "trace 1", "limit 1", "read /proc/1/maps"}) {
     EXPECT_EQ(pool.run_command(command), "failed") << command;
   }
   EXPECT_EQ(pool.run_command("signal -1"), "failed");  // No other process can be signalled.

@@ -17,10 +17,10 @@ SERVER_ADDRESS = "192.0.2.1"
 CLIENT_ADDRESS = "192.0.2.2"
 ON_CLIENT = "ip netns exec client"
 
-# Runs as PID 1, in a scratch directory, until stdin closes. The argument is the package.
-INIT_SCRIPT = f"""
+# Runs as PID 1, in a scratch directory. The argument is the package.
+SETUP_SCRIPT = f"""
 mount -t tmpfs tmpfs "$PWD" && cd "$PWD"
-for name in etc usr var; do
+for name in etc opt srv usr var; do
   mkdir $name $name.work
   mount -t overlay overlay -o lowerdir=/$name,upperdir=$name,workdir=$name.work /$name
 done
@@ -32,9 +32,8 @@ ip address add {SERVER_ADDRESS}/24 dev server0
 ip -n client address add {CLIENT_ADDRESS}/24 dev client0
 ip -n client link set client0 up
 dpkg --no-triggers --install "$1" >&2
-echo ready
-read -r line || true
 """
+INIT_SCRIPT = SETUP_SCRIPT + "echo ready; read -r line || true"
 
 # The steps of docs/enrolment.md.
 ENROLMENT_SCRIPT = f"""

@@ -1,16 +1,13 @@
 #include "supervisor/linux/build_recorder.h"
 
 #include <fcntl.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
-#include <sys/un.h>
-
-#include <climits>
 
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
 #include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/path_arguments.h"
 #include "sandbox/linux/spec/tls_substitution.h"
 
 namespace tocsin {
@@ -22,20 +19,6 @@ struct OpenCall {
   int descriptor = -1;
 };
 
-Path make_absolute(int task_id, const Path& path, int directory_descriptor = AT_FDCWD) {
-  if (path.is_absolute()) return path;
-  const bool is_cwd = directory_descriptor == AT_FDCWD;
-  return read_task_link(task_id, is_cwd ? "cwd" : fmt::format("fd/{}", directory_descriptor)) /
-         path;
-}
-
-// The path is the first argument, or the second after a directory descriptor.
-Path read_path_argument(int task_id, const Registers& registers, bool has_directory) {
-  return make_absolute(
-      task_id, read_task_string(task_id, has_directory ? registers.rsi : registers.rdi, PATH_MAX),
-      has_directory ? static_cast<int>(registers.rdi) : AT_FDCWD);
-}
-
 std::optional<OpenCall> read_successful_open(int task_id, const Registers& registers) {
   const bool is_openat = registers.orig_rax == SYS_openat;
   const bool is_creat = registers.orig_rax == SYS_creat;
@@ -43,7 +26,7 @@ std::optional<OpenCall> read_successful_open(int task_id, const Registers& regis
   if (descriptor < 0 || !(is_openat || is_creat || registers.orig_rax == SYS_open))
     return std::nullopt;
   const std::uint64_t flags = is_openat ? registers.rdx : registers.rsi;
-  return OpenCall{read_path_argument(task_id, registers, is_openat),
+  return OpenCall{read_path_argument(task_id, registers).value_or(Path()),
                   is_creat || (flags & (O_ACCMODE | O_CREAT)) != 0, descriptor};
 }
 
@@ -65,8 +48,8 @@ bool is_outdated(const ReplicaFile& file, int current_descriptor) {
 }
 
 bool is_public_system_file(const Path& path, int descriptor) {
-  if (!is_within_directory(path.lexically_normal().native(), "/etc")) return false;
   const Path real_path = read_descriptor_path(descriptor);
+  if (!is_within_directory(path.lexically_normal().native(), "/etc") && !is_within_directory(real_path.native(), "/etc")) return false;
   bool is_public =
       !is_kernel_path(real_path) && (read_file_metadata(descriptor).mode & S_IROTH) != 0;
   for (Path parent = real_path.parent_path(); is_public && parent.has_relative_path();
@@ -100,11 +83,18 @@ void BuildRecorder::keep_first_error(const Result<>& result) {
 ReplicaSpec BuildRecorder::get_spec() const {
   ReplicaSpec spec = substitute_tls_files(builder_.get_spec());
   spec.setup_error = first_error_;
+  if (spec.settings.skips_wrappers && !server_launch_.program.empty()) {
+    spec.program = server_launch_.program;
+    spec.arguments = server_launch_.arguments;
+    spec.environment = server_launch_.environment;
+    spec.working_directory = server_launch_.working_directory;
+    spec.user_id = server_launch_.user_id;
+    spec.group_id = server_launch_.group_id;
+  }
   return spec;
 }
 
 void BuildRecorder::record_exec_call(int task_id, const ObservedExec& call) {
-  startup_arguments_by_process_[read_status_number(task_id, "Tgid")] = call.arguments;
   const Path program = make_absolute(task_id, call.path);
   const auto file = open_regular_file(program);
   if (!file || is_kernel_path(program)) return;
@@ -117,18 +107,32 @@ void BuildRecorder::record_executable(int task_id) {
   keep_first_error(open_regular_file(link).and_then([&](FileDescriptor file) {
     return builder_.add_open_file(read_task_link(task_id, "exe"), std::move(file), FileRole::Code);
   }));
+  builder_.add_runtime_directory(read_task_link(task_id, "exe"));
   const auto executable = ElfFile::open(link);
   const std::string loader = executable ? executable->read_interpreter() : "";
   if (!loader.empty()) keep_first_error(builder_.add_file(loader, FileRole::Code));
 }
 
+void BuildRecorder::record_launch(int task_id) {
+  launches_by_task_[task_id] = std::make_shared<const Launch>(
+      Launch{read_task_link(task_id, "exe"), read_task_strings(task_id, "cmdline"),
+             read_task_strings(task_id, "environ"), read_task_link(task_id, "cwd"),
+             static_cast<std::uint32_t>(read_status_number(task_id, "Uid")),
+             static_cast<std::uint32_t>(read_status_number(task_id, "Gid"))});
+  created_paths_.clear();  // Replicas may start here.
+  record_executable(task_id);
+}
+
+void BuildRecorder::record_task_creation(int parent_id, int task_id) {
+  // The new task's own execve may have been reported first.
+  auto& launch = launches_by_task_[task_id];
+  if (!launch) launch = launches_by_task_[parent_id];
+}
+
 void BuildRecorder::record_listener(int task_id) {
   server_executable_ = read_task_link(task_id, "exe");
-  const auto arguments = std::exchange(startup_arguments_by_process_, {});
-  int process_id = read_status_number(task_id, "Tgid");
-  while (process_id != 0 && !arguments.contains(process_id))
-    process_id = read_status_number(process_id, "PPid");
-  server_arguments_ = process_id != 0 ? arguments.at(process_id) : builder_.get_spec().arguments;
+  const auto launch = std::exchange(launches_by_task_, {})[task_id];
+  if (launch) server_launch_ = *launch;
 }
 
 bool BuildRecorder::record_late_exec(int task_id, const ExecCall& call, bool is_root_process) {
@@ -146,11 +150,12 @@ bool BuildRecorder::record_late_exec(int task_id, const ExecCall& call, bool is_
     return true;
   }
   // An interpreter may be running another script.
+  const std::vector<std::string>& server_arguments = server_launch_.arguments;
   const auto is_repeated = [&](const std::string& argument) {
     return std::ranges::find(call.arguments, argument) != call.arguments.end();
   };
-  if (!is_new && !is_root_process && server_arguments_.size() > 1 &&
-      !std::all_of(server_arguments_.begin() + 1, server_arguments_.end(), is_repeated)) {
+  if (!is_new && !is_root_process && server_arguments.size() > 1 &&
+      !std::all_of(server_arguments.begin() + 1, server_arguments.end(), is_repeated)) {
     return false;
   }
   const bool is_successor = !spec.files.contains(executable);
@@ -163,30 +168,28 @@ bool BuildRecorder::record_late_exec(int task_id, const ExecCall& call, bool is_
   return true;
 }
 
-void BuildRecorder::record_socket_path(int task_id, ByteView bind_address) {
-  sockaddr_un address{};
-  bind_address.copy(reinterpret_cast<char*>(&address), sizeof(address) - 1);
-  if (address.sun_family != AF_UNIX || address.sun_path[0] == '\0') return;
-  builder_.add_scratch_directory(make_absolute(task_id, address.sun_path).parent_path());
-}
-
 void BuildRecorder::record_startup_syscall(int task_id, const Registers& registers) {
+  const std::optional<Path> path = read_path_argument(task_id, registers);
+  if (!path) return;
   const std::uint64_t number = registers.orig_rax;
-  if (number == SYS_chdir || number == SYS_mkdir || number == SYS_mkdirat) {
-    const Path path =
-        builder_.add_symlinks(read_path_argument(task_id, registers, number == SYS_mkdirat));
-    const auto result = static_cast<std::int64_t>(registers.rax);
-    const bool has_created = number != SYS_chdir && result == 0;
-    if (result == 0 || result == -EEXIST) {
-      builder_.add_scratch_directory(has_created ? path.parent_path() : path);
-    }
-  } else if (const auto call = read_successful_open(task_id, registers)) {
-    if (is_kernel_path(call->path)) return;
-    if (call->is_write) {
-      builder_.add_written_file(call->path);
-    } else if (auto file = reopen_descriptor(task_id, call->descriptor)) {
-      record_read_file(call->path, std::move(*file));
-    }
+  const auto result = static_cast<std::int64_t>(registers.rax);
+  const bool is_mkdir = number == SYS_mkdir || number == SYS_mkdirat;
+  if (result < 0 && !(is_mkdir && result == -EEXIST)) return builder_.add_absent_path(*path);
+  if (is_kernel_path(*path)) return;
+  const auto call = read_successful_open(task_id, registers);
+  if (number == SYS_bind || (is_mkdir && result == 0)) {
+    builder_.add_scratch_directory(builder_.add_symlinks(*path).parent_path());
+    created_paths_.insert(builder_.add_symlinks(*path));
+  } else if (is_within_any_directory(path->lexically_normal().native(), created_paths_)) {
+    return;  // A replica creates the directory itself.
+  } else if (is_mkdir || number == SYS_chdir) {
+    builder_.add_scratch_directory(*path);
+  } else if (call && call->is_write) {
+    builder_.add_written_file(*path);
+  } else if (auto file = reopen_descriptor(task_id, call ? call->descriptor : -1)) {
+    record_read_file(*path, std::move(*file));
+  } else {
+    builder_.add_empty_directory(*path);
   }
 }
 
@@ -238,6 +241,7 @@ void BuildRecorder::add_library(const Path& path, FileDescriptor file, bool is_s
   const FileRole role = is_libc_plugin(path) ? FileRole::Support : FileRole::Code;
   const Result<> added = builder_.add_open_file(path, std::move(file), role);
   keep_first_error(added);
+  builder_.add_runtime_directory(path);  // Sessions may load other modules of the same package.
   if (is_starting || !added) return;
   late_libraries_.insert(path);
   // The open was not observed. Its path is conventionally a symlink with fewer version components.

@@ -26,10 +26,10 @@ class BuildRecorder {
 
   void apply_settings(const ReplicaSettings& settings);
 
-  // While the service starts: before execve, after it, before bind, and after any syscall.
+  // While the service starts: before execve, after it, after a fork, and after any syscall.
   void record_exec_call(int task_id, const ObservedExec& call);
-  void record_executable(int task_id);
-  void record_socket_path(int task_id, ByteView bind_address);
+  void record_launch(int task_id);
+  void record_task_creation(int parent_id, int task_id);
   void record_startup_syscall(int task_id, const Registers& registers);
   // The task's executable is the server, as opposed to a wrapper or a helper.
   void record_listener(int task_id);
@@ -51,9 +51,23 @@ class BuildRecorder {
   }
 
   [[nodiscard]] ReplicaSpec get_spec() const;
+  [[nodiscard]] const std::string& get_command_program() const {
+    return builder_.get_spec().program;
+  }
   [[nodiscard]] const std::set<std::string>& get_late_libraries() const { return late_libraries_; }
 
  private:
+  // A process just after its execve.
+  struct Launch {
+    std::string program;
+    std::vector<std::string> arguments;
+    std::vector<std::string> environment;
+    std::string working_directory;
+    std::uint32_t user_id = 0;
+    std::uint32_t group_id = 0;
+  };
+
+  void record_executable(int task_id);
   void record_read_file(const Path& path, FileDescriptor file);
   void add_library(const Path& path, FileDescriptor file, bool is_starting);
   void keep_first_error(const Result<>& result);
@@ -61,8 +75,9 @@ class BuildRecorder {
   ReplicaSpecBuilder builder_;
   std::set<std::string> late_libraries_;
   std::string server_executable_;
-  std::vector<std::string> server_arguments_;
-  std::map<int, std::vector<std::string>> startup_arguments_by_process_;
+  Launch server_launch_;
+  std::map<int, std::shared_ptr<const Launch>> launches_by_task_;
+  std::set<std::string> created_paths_;
   std::string first_error_;
   bool is_complete_ = false;
 };

@@ -51,10 +51,11 @@ Result<> check_descriptor_access(int process_id, int descriptor) {
 
 }  // namespace
 
-Result<SeccompProgram> compile_live_policy() {
+Result<SeccompProgram> compile_live_policy(bool translates_port) {
   using Condition = ArgumentCondition::Kind;
   SeccompPolicy policy(kAllowSyscall);
   policy.add_rules(kTraceSyscall, {SYS_execve, SYS_execveat, SYS_bind, SYS_listen});
+  if (translates_port) policy.add_rule(kTraceSyscall, SYS_getsockname);
   // Loading a library.
   policy.add_rule(
       kTraceSyscall, SYS_mmap,

@@ -80,6 +80,11 @@ class Client final : public ServiceMonitor {
         ->poll_for_exit();
   }
 
+  void update_replica_settings(const ReplicaSettings& settings) override {
+    settings_.replica = settings;
+    if (channel_.is_open()) std::ignore = send_agent_request(channel_.native_handle(), settings_);
+  }
+
   void restart_service(bool is_forced) override {
     if (channel_.is_open())
       std::ignore = send_agent_request(channel_.native_handle(), RestartRequest{is_forced});

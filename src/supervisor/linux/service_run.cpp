@@ -169,6 +169,8 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
     handle_signal(event);
   } else if (event.kind == TaskEventKind::Exec) {
     handle_exec(event);
+  } else if (event.is_task_creation() && !port_.is_listening()) {
+    recorder_.record_task_creation(event.task_id, event.value);
   } else if (event.kind == TaskEventKind::Interrupted) {
     restart_interrupted_syscall(event.task_id);
   } else if (event.kind == TaskEventKind::Seccomp || event.kind == TaskEventKind::Syscall) {
@@ -226,7 +228,7 @@ void ServiceRun::handle_exec(const TaskEvent& event) {
   has_executed_ = true;
   if (event.value != event.task_id) task_ids_.erase(event.value);
   const auto call = exec_calls_by_task_.extract(event.value);
-  if (!is_ready_) return recorder_.record_executable(event.task_id);
+  if (!is_ready_) return recorder_.record_launch(event.task_id);
   if (call &&
       recorder_.record_late_exec(event.task_id, call.mapped(), is_root_process(event.task_id))) {
     build_flag_.clear();
@@ -251,6 +253,13 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
 
 void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) {
   const int process_id = read_status_number(task_id, "Tgid");
+  if (!is_ready_ && read_task_memory(task_id, registers.rsp, 1).empty() && errno == EPERM) {
+    end_ = {
+        "the service has changed its user, and the supervisor cannot observe it; add "
+        "CapabilityBoundingSet=CAP_SYS_PTRACE CAP_KILL to its unit",
+        1};
+    return skip_syscall(task_id, registers, -EPERM);
+  }
   const bool is_performed = port_.handle_syscall(task_id, process_id, registers);
   if (is_ready_) return;
   if (port_.is_listening() && !build_report_time_) {
@@ -263,7 +272,6 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
     startup_deadline_ = std::min(*startup_deadline_, get_current_time() + kMaxReadyDelay);
   if (is_performed || registers.orig_rax != SYS_bind) return;
   const Bytes address = read_bind_address(task_id, registers);
-  recorder_.record_socket_path(task_id, address);
   // Its user namespace takes from the service the right to bind low ports that the agent has.
   const auto endpoint = decode_socket_address(address);
   if (is_isolated_ && endpoint && endpoint->port != 0 && endpoint->port < kFirstUnprivilegedPort) {

@@ -37,10 +37,8 @@ Result<std::array<FileDescriptor, 2>> reserve_private_port() {
 
 class Supervisor {
  public:
-  Supervisor(AgentLink link, std::vector<std::string> exec_command, SeccompProgram policy)
-      : link_(std::move(link)),
-        exec_command_(std::move(exec_command)),
-        policy_(std::move(policy)) {}
+  Supervisor(AgentLink link, std::vector<std::string> exec_command)
+      : link_(std::move(link)), exec_command_(std::move(exec_command)) {}
 
   Result<int> run_event_loop() {
     adopt_orphans();
@@ -117,7 +115,7 @@ class Supervisor {
 
   void handle_request(SupervisorSettings& settings) {
     is_isolated_ = link_.has_same_user_as_agent();
-    if (run_ && settings.replica != settings_->replica) run_->apply_settings(settings.replica);
+    if (run_ && (settings.replica != settings_->replica || !settings.replica.seed_data.empty())) run_->apply_settings(settings.replica);
     settings_ = std::move(settings);
   }
 
@@ -173,7 +171,7 @@ class Supervisor {
     if (!previous_recorder_) return {std::move(spec), settings_->private_paths, {}};
     BuildRecorder recorder = *std::exchange(previous_recorder_, std::nullopt);
     if (!has_same_settings || !recorder.is_current() ||
-        recorder.get_spec().program != spec.program) {
+        recorder.get_command_program() != spec.program) {
       return {std::move(spec), settings_->private_paths, recorder.get_late_libraries()};
     }
     recorder.apply_settings(spec.settings);  // A listed directory may have new files.
@@ -191,11 +189,15 @@ class Supervisor {
                                       : describe_command(exec_command_));
     spec.protocol = settings.protocol;
     spec.settings = settings.replica;
-    if (settings.backend) spec.port = endpoint.port;
-    ServiceLaunch launch{{spec.program, substitute_port(spec.arguments, endpoint.port),
-                          substitute_port(spec.environment, endpoint.port)},
+    const std::uint16_t service_port =
+        settings.service_port != 0 ? settings.service_port : endpoint.port;
+    const bool has_fixed_port = settings.backend || settings.service_port != 0;
+    if (has_fixed_port || settings.replica.skips_wrappers) spec.port = service_port;
+    ServiceLaunch launch{{spec.program, substitute_port(spec.arguments, service_port),
+                          substitute_port(spec.environment, service_port)},
                          spec.working_directory};
-    if (!settings.backend && launch.invocation.arguments == spec.arguments &&
+    launch.translates_port = service_port != endpoint.port || std::ranges::any_of(settings.replica.extra_listeners, &PrivateListener::service_port);
+    if (!has_fixed_port && launch.invocation.arguments == spec.arguments &&
         launch.invocation.environment == spec.environment) {
       return make_error("service={} sets no backend, and its command lacks \"{{port}}\"",
                         settings.name);
@@ -206,19 +208,22 @@ class Supervisor {
     if (!recorder.is_complete()) build_flag_.clear();
     if (std::exchange(previous_launch_, launch) != launch || !recorder.is_complete())
       idle_init.reset();
-    TOCSIN_ASSIGN_OR_RETURN(
-        launched, idle_init ? idle_init->relaunch_service() : launch_service(launch, policy_));
-    run_.emplace(std::move(launched), is_isolated_,
-                 PrivatePort(settings.protocol, endpoint, settings.replica.extra_listeners),
-                 std::move(recorder), hasher_, build_flag_,
-                 [this](const ServiceEvent& event) { link_.report_event(event); });
+    TOCSIN_ASSIGN_OR_RETURN(launched, idle_init ? idle_init->relaunch_service()
+                                                : compile_live_policy(launch.translates_port)
+                                                      .and_then([&](const SeccompProgram& policy) {
+                                                        return launch_service(launch, policy);
+                                                      }));
+    run_.emplace(
+        std::move(launched), is_isolated_,
+        PrivatePort(settings.protocol, endpoint, settings.replica.extra_listeners, service_port),
+        std::move(recorder), hasher_, build_flag_,
+        [this](const ServiceEvent& event) { link_.report_event(event); });
     run_->set_filters(filter_update_);
     return {};
   }
 
   AgentLink link_;
   const std::vector<std::string> exec_command_;
-  const SeccompProgram policy_;
   const SignalReceiver signals_{SIGCHLD, SIGTERM, SIGINT,  SIGQUIT,
                                 SIGHUP,  SIGUSR1, SIGUSR2, SIGWINCH};
 
@@ -248,8 +253,7 @@ class Supervisor {
 Result<int> run_supervisor(AgentLink link, std::vector<std::string> exec_command) {
   // The soft limit also bounds the descriptors that all of the user's processes have in flight.
   raise_descriptor_limit();
-  TOCSIN_ASSIGN_OR_RETURN(policy, compile_live_policy());
-  return Supervisor(std::move(link), std::move(exec_command), std::move(policy)).run_event_loop();
+  return Supervisor(std::move(link), std::move(exec_command)).run_event_loop();
 }
 
 }  // namespace tocsin

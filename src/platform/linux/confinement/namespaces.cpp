@@ -14,6 +14,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <csignal>
@@ -260,6 +261,15 @@ Result<> drop_bounding_capabilities(std::initializer_list<int> capabilities) {
     if (prctl(PR_CAPBSET_DROP, capability, 0L, 0L, 0L) != 0) {
       return make_system_error("cannot drop capability={}", capability);
     }
+  }
+  return {};
+}
+
+Result<> limit_bounding_capabilities(std::initializer_list<int> kept_capabilities) {
+  for (int capability = 0;
+       capability <= CAP_LAST_CAP || prctl(PR_CAPBSET_READ, long{capability}) >= 0; ++capability) {
+    if (std::ranges::count(kept_capabilities, capability) == 0)
+      TOCSIN_RETURN_IF_ERROR(drop_bounding_capabilities({capability}));
   }
   return {};
 }

@@ -83,6 +83,8 @@ inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
 
 // Removes capabilities from the bounding set, so that no later execve grants them.
 [[nodiscard]] Result<> drop_bounding_capabilities(std::initializer_list<int> capabilities);
+// Removes all others from the bounding set.
+[[nodiscard]] Result<> limit_bounding_capabilities(std::initializer_list<int> kept_capabilities);
 // Lets programs that the caller executes bind ports below 1024.
 [[nodiscard]] Result<> inherit_port_capability();
 // Irreversible: also sets no_new_privs.

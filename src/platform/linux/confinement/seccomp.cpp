@@ -38,6 +38,12 @@ Result<> check_result(int result, std::string_view operation) {
 
 }  // namespace
 
+std::string get_syscall_name(int syscall_number) {
+  const std::unique_ptr<char, decltype(&std::free)> name(
+      seccomp_syscall_resolve_num_arch(SCMP_ARCH_X86_64, syscall_number), std::free);
+  return name ? name.get() : fmt::format("syscall_{}", syscall_number);
+}
+
 Result<> SeccompProgram::install() const {
   for (const Bytes& filter : filters_) {
     const sock_fprog program{static_cast<unsigned short>(filter.size() / sizeof(sock_filter)),

@@ -30,6 +30,8 @@ struct ArgumentCondition {
   std::uint64_t mask = UINT32_MAX;
 };
 
+[[nodiscard]] std::string get_syscall_name(int syscall_number);
+
 // Compiled BPF filters. Installing them allocates nothing.
 class SeccompProgram {
  public:

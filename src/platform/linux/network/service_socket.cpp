@@ -56,11 +56,15 @@ bool is_ipv6_socket(int socket) {
   return get_integer_option(socket, SOL_SOCKET, SO_DOMAIN) == AF_INET6;
 }
 
-std::optional<Endpoint> get_bound_endpoint(int socket) {
+Bytes read_socket_name(int socket) {
   sockaddr_storage address{};
   socklen_t length = sizeof(address);
-  if (getsockname(socket, reinterpret_cast<sockaddr*>(&address), &length) != 0) return std::nullopt;
-  return decode_socket_address(view_address(address));
+  if (getsockname(socket, reinterpret_cast<sockaddr*>(&address), &length) != 0) return {};
+  return Bytes(view_address(address).substr(0, length));
+}
+
+std::optional<Endpoint> get_bound_endpoint(int socket) {
+  return decode_socket_address(read_socket_name(socket));
 }
 
 int bind_socket_address(int socket, ByteView address) {

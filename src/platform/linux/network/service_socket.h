@@ -15,6 +15,8 @@ namespace tocsin {
 // Returns std::nullopt for a socket that is neither TCP nor UDP.
 [[nodiscard]] std::optional<Protocol> get_socket_protocol(int socket);
 [[nodiscard]] bool is_ipv6_socket(int socket);
+// Returns the result of getsockname, or nothing.
+[[nodiscard]] Bytes read_socket_name(int socket);
 [[nodiscard]] std::optional<Endpoint> get_bound_endpoint(int socket);
 
 // Both return 0 or an errno value.

@@ -146,6 +146,14 @@ std::string read_task_link(int task_id, std::string_view link_name) {
   return remove_deleted_suffix(std::filesystem::read_symlink(link, error).native());
 }
 
+std::vector<std::string> read_task_strings(int task_id, std::string_view file_name) {
+  const Bytes content = read_file(fmt::format("/proc/{}/{}", task_id, file_name)).value_or("");
+  std::vector<std::string> strings;
+  for (std::string_view text = content; !text.empty();)
+    strings.emplace_back(take_field(text, '\0'));
+  return strings;
+}
+
 std::uint64_t read_signal_set(int task_id, std::string_view field_name) {
   return parse_number(read_status_field(task_id, field_name), 16);
 }

@@ -58,6 +58,8 @@ struct BlockedSyscall {
 [[nodiscard]] int read_status_number(int task_id, std::string_view field_name);
 // Returns the target of /proc/ID/LINK_NAME, such as "cwd" or "fd/3".
 [[nodiscard]] std::string read_task_link(int task_id, std::string_view link_name);
+// Returns the NUL-terminated strings of /proc/ID/FILE_NAME: "cmdline" or "environ".
+[[nodiscard]] std::vector<std::string> read_task_strings(int task_id, std::string_view file_name);
 // Returns a status field such as "SigBlk", in which bit n - 1 stands for signal n.
 [[nodiscard]] std::uint64_t read_signal_set(int task_id, std::string_view field_name);
 [[nodiscard]] bool has_signal_handler(int task_id, int signal_number);

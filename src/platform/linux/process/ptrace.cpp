@@ -172,6 +172,12 @@ bool is_syscall_entry(const Registers& registers) {
   return static_cast<std::int64_t>(registers.rax) == -ENOSYS;
 }
 
+bool is_at_syscall_exit(int task_id) {
+  __ptrace_syscall_info info{};
+  ptrace(PTRACE_GET_SYSCALL_INFO, task_id, sizeof(info), &info);
+  return info.op == PTRACE_SYSCALL_INFO_EXIT;
+}
+
 void skip_syscall(int task_id, Registers registers, std::int64_t result) {
   registers.orig_rax = ~0ULL;
   registers.rax = static_cast<std::uint64_t>(result);

@@ -96,6 +96,8 @@ void write_registers(int task_id, const Registers& registers);
 }
 // At a Syscall stop. Also true at the exit of a syscall that failed with ENOSYS.
 [[nodiscard]] bool is_syscall_entry(const Registers& registers);
+// At a Syscall stop. Exact, at the cost of another ptrace call.
+[[nodiscard]] bool is_at_syscall_exit(int task_id);
 // At a Seccomp stop: makes the syscall return `result` without running.
 void skip_syscall(int task_id, Registers registers, std::int64_t result);
 

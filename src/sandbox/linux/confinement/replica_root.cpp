@@ -38,7 +38,7 @@ std::uint64_t count_writable_bytes(const ReplicaSpec& spec) {
 }
 
 Result<> write_copy(const ReplicaFile& file, const Path& path) {
-  const unsigned mode = file.is_executable ? 0555 : 0444;
+  const unsigned mode = (file.is_executable ? 0555 : 0444) & (file.is_private ? 0700 : 0777);
   if (!file.descriptor) return write_file(path, file.content, mode);
   TOCSIN_ASSIGN_OR_RETURN(content, read_open_file(file.descriptor->get()));
   return write_file(path, content, mode);
@@ -110,12 +110,14 @@ Result<> add_whiteouts(const ReplicaSpec& spec, const std::string& directory, co
   return {};
 }
 
-// Fills the overlay layer that has a mount point for each file of the spec in a hidden path.
+// Fills the overlay layer that has a mount point for each file of the spec that is hidden
+// or has been deleted.
 Result<> add_mount_points(const ReplicaSpec& spec, const std::string& directory,
                           const Path& layer) {
   TOCSIN_RETURN_IF_ERROR(create_directory_tree(layer));
   for (const auto& [path, file] : spec.files) {
-    if (!is_within_directory(path, directory) || !is_hidden_path(spec, path)) continue;
+    if (!is_within_directory(path, directory)) continue;
+    if (!is_hidden_path(spec, path) && read_file_metadata(path).inode != 0) continue;
     const Path mount_point = layer / Path(path).lexically_relative(directory);
     TOCSIN_RETURN_IF_ERROR(create_directory_tree(mount_point.parent_path()));
     TOCSIN_RETURN_IF_ERROR(write_file(mount_point, ""));
@@ -152,6 +154,13 @@ Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
   TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(spec.working_directory)));
   for (const std::string& directory : spec.scratch_directories) {
     TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(directory)));
+  }
+  for (const auto& [directory, mode] : spec.directory_modes) {
+    TOCSIN_RETURN_IF_ERROR(create_directory_tree(get_staged_path(directory)));
+    std::error_code ignored_error;  // The caller has just created the directory.
+    std::filesystem::permissions(get_staged_path(directory),
+                                 static_cast<std::filesystem::perms>((mode & 01777) | 0700),
+                                 ignored_error);
   }
   if (purpose == RootPurpose::Replica) {
     // These mounts stay writable when the root mount becomes read-only.

@@ -68,7 +68,9 @@ Sandbox::Sandbox(SandboxContext& context, int init_process_id, FileDescriptor ch
 
 Result<> Sandbox::start_replica() {
   replica_ = {get_current_time()};
-  replica_.port.emplace(context_.spec.protocol, Endpoint{"127.0.0.1", context_.spec.port}, context_.spec.settings.extra_listeners);
+  replica_.port.emplace(context_.spec.protocol, Endpoint{"127.0.0.1", context_.spec.port},
+                        context_.spec.settings.extra_listeners);
+  if (context_.has_start_failed) replica_.failure_log.emplace(context_.spec.absent_paths);
   state_ = State::Starting;
   // If the init process has failed, advance_state reports its reason.
   const Result<> requested = request_replica(channel_.get());
@@ -131,10 +133,14 @@ Result<> Sandbox::advance_startup() {
   if (state_ == State::Freezing) {
     if (replica_.frozen_ids.size() != tasks_.get_tasks().size()) return {};
     state_ = State::Warm;
+    context_.has_start_failed = false;
     // The connection waits in the listen queue, so the service's timeouts do not start yet.
     return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
   }
-  if (auto waits = replica_.listen_time ? scan_tasks() : std::nullopt) {
+  const bool may_be_ready =
+      replica_.listen_time &&
+      get_current_time() >= *replica_.listen_time + context_.spec.settings.startup_delay;
+  if (auto waits = may_be_ready ? scan_tasks() : std::nullopt) {
     replica_.waits = std::move(*waits);
     state_ = State::Freezing;
     for (const auto& [task_id, task] : tasks_.get_tasks()) {
@@ -184,16 +190,20 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
   if (event.kind == TaskEventKind::Seccomp) observe_startup_syscall(event.task_id);
   if (event.kind == TaskEventKind::Exec)
     limit_process(event.task_id, context_.spec.settings.limits);
-  resume_replica_task(event);
+  if (event.kind == TaskEventKind::Syscall && replica_.failure_log)
+    replica_.failure_log->observe_syscall_stop(event.task_id);
+  resume_replica_task(event, replica_.failure_log && state_ == State::Starting
+                                 ? ResumeMode::StopAtSyscall
+                                 : ResumeMode::Continue);
   if (state_ == State::Freezing) interrupt_task(event.task_id);  // Any stop cancels an interrupt.
 }
 
 void Sandbox::observe_syscall(int task_id, const Registers& registers) {
   replica_.has_signal_descriptor |=
       registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
-  if (registers.orig_rax != SYS_flock && registers.orig_rax != SYS_fcntl) return;
-  const Path file = fmt::format("/proc/{}/fd/{}", task_id, static_cast<int>(registers.rdi));
-  if (!is_on_writable_mount(file)) skip_syscall(task_id, registers, 0);
+  emulate_file_syscall(task_id, registers);
+  if (context_.spec.user_id == 0)
+    emulate_credential_syscall(task_id, registers, tasks_.get_credentials(task_id));
 }
 
 void Sandbox::observe_startup_syscall(int task_id) {
@@ -201,7 +211,8 @@ void Sandbox::observe_startup_syscall(int task_id) {
   if (!registers) return;
   observe_syscall(task_id, *registers);
   replica_.port->handle_syscall(task_id, tasks_.get_tasks().at(task_id).process_id, *registers);
-  if (replica_.port->is_listening()) replica_.listen_time = get_current_time();
+  if (replica_.port->is_listening() && !replica_.listen_time)
+    replica_.listen_time = get_current_time();
 }
 
 Result<> Sandbox::check_startup() {
@@ -225,6 +236,7 @@ Result<> Sandbox::check_startup() {
 }
 
 Error Sandbox::describe_startup_failure(const std::string& reason) const {
+  context_.has_start_failed = true;
   std::string message = fmt::format("the replica of program={} {}", context_.spec.program, reason);
   const std::uint64_t output_bytes =
       read_file_metadata(replica_.descriptors.output.get()).size_bytes;
@@ -234,6 +246,7 @@ Error Sandbox::describe_startup_failure(const std::string& reason) const {
         read_open_file(replica_.descriptors.output.get(), offset, kQuotedOutputBytes).value_or("");
     message += fmt::format("; its output ends with \"{}\"", escape_bytes(output, output.size()));
   }
+  if (replica_.failure_log) message += replica_.failure_log->describe_failures();
   if (!context_.spec.unlisted_files.empty()) {
     message += fmt::format("; the live service reads files that replica.files does not list: {}",
                            fmt::join(context_.spec.unlisted_files, ", "));

@@ -6,6 +6,7 @@
 
 #include "platform/linux/process/process_control.h"
 #include "sandbox/linux/binary/stack_unwinder.h"
+#include "sandbox/linux/confinement/failure_log.h"
 #include "sandbox/linux/confinement/sandbox_init.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
 #include "sandbox/linux/replay/replica.h"
@@ -23,6 +24,7 @@ struct SandboxContext {
   StackUnwinder unwinder;
 
   std::uint64_t event_generation = 0;  // Changes whenever there may be a new task event.
+  bool has_start_failed = false;       // The next start then records why.
 
   // Waits for SIGCHLD or for `entry`.
   void wait_for_activity(pollfd& entry, Duration timeout);
@@ -65,6 +67,7 @@ class Sandbox {
   [[nodiscard]] bool can_restore() const { return state_ == State::Used && replica_.checkpoint; }
 
   [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_logging_failures() const { return replica_.failure_log.has_value(); }
   [[nodiscard]] bool is_reused() const { return is_reused_; }
 
   // For the replay of a replica that is InUse.
@@ -80,8 +83,7 @@ class Sandbox {
   [[nodiscard]] bool has_signal_descriptor() const { return replica_.has_signal_descriptor; }
   // scan_blocked_tasks for the service and its back-end stubs.
   [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(int excluded_task_id = 0) const;
-  // Call at each Seccomp stop. A lock call on a read-only file succeeds without locking, because
-  // the live service may use the same inode.
+  // Call at each Seccomp stop; see syscall_emulation.h.
   void observe_syscall(int task_id, const Registers& registers);
 
  private:
@@ -91,6 +93,7 @@ class Sandbox {
     std::optional<PrivatePort> port;
     std::optional<TimePoint> listen_time;
     TaskEvent last_termination;
+    std::optional<FailureLog> failure_log;  // Set while every syscall of the start is observed.
     std::vector<TimedWait> waits;
     std::set<int> frozen_ids;
     bool has_signal_descriptor = false;

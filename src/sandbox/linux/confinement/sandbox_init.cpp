@@ -1,5 +1,6 @@
 #include "sandbox/linux/confinement/sandbox_init.h"
 
+#include <linux/capability.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -57,6 +58,9 @@ Result<> confine_init(const ReplicaSpec& spec, int channel) {
   TOCSIN_RETURN_IF_ERROR(enter_directory(spec.working_directory));
   set_kernel_limits(spec);
   TOCSIN_RETURN_IF_ERROR(enable_loopback_interface());
+  // execve gives root the bounding set. With chroot it can get no further than the replica's root,
+  // which covers the root of the mount namespace.
+  TOCSIN_RETURN_IF_ERROR(limit_bounding_capabilities({CAP_NET_BIND_SERVICE, CAP_SYS_CHROOT}));
   TOCSIN_RETURN_IF_ERROR(inherit_port_capability());
   return disable_address_randomization();
 }

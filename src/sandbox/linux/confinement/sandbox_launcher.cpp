@@ -15,11 +15,6 @@ namespace {
 
 constexpr int kOwnerProcessId = 1;
 
-// A service that is root outside would get every capability from execve.
-UserIdentity get_replica_identity(const ReplicaSpec& spec) {
-  return spec.user_id == 0 ? kNobodyIdentity : UserIdentity{spec.user_id, spec.group_id};
-}
-
 Bytes encode_number(int number) {
   Bytes encoding;
   append_big_endian<std::uint32_t>(encoding, number);
@@ -67,7 +62,7 @@ struct Launcher {
     TOCSIN_RETURN_IF_ERROR(owner_policy.install());
     // From here on the owner can trace this process.
     TOCSIN_RETURN_IF_ERROR(unshare_namespaces(NamespaceSet::UserNetworkIpc));
-    return map_own_identity(get_replica_identity(spec), kNobodyIdentity,
+    return map_own_identity({spec.user_id, spec.group_id}, kNobodyIdentity,
                             fmt::format("/proc/self/fd/{}", writable_proc));
   }
 };
@@ -80,7 +75,7 @@ Result<int> fork_sandbox_init(const ReplicaSpec& spec, const SeccompProgram& rep
   TOCSIN_ASSIGN_OR_RETURN(process_id, fork_into_namespaces(NamespaceSet::All));
   if (process_id == 0) {
     run_sandbox_init(spec, replica_policy, channel, [&]() -> Result<> {
-      TOCSIN_RETURN_IF_ERROR(map_own_identity(get_replica_identity(spec), outer_identity));
+      TOCSIN_RETURN_IF_ERROR(map_own_identity({spec.user_id, spec.group_id}, outer_identity));
       return enter_replica_root(spec, RootPurpose::Replica);
     });
   }

@@ -56,7 +56,8 @@ Result<> ScratchSpace::restore_content() const {
     if (file.role != FileRole::Seed) continue;
     std::error_code ignored_error;  // write_file reports the missing directory.
     filesystem::create_directories(Path(path).parent_path(), ignored_error);
-    TOCSIN_RETURN_IF_ERROR(write_file(path, file.content, file.is_executable ? 0700 : 0600));
+    TOCSIN_RETURN_IF_ERROR(write_file(
+        path, file.content, (file.is_executable ? 0755 : 0644) & (file.is_private ? 0700 : 0777)));
   }
   return {};
 }

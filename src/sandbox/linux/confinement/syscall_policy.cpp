@@ -22,14 +22,19 @@ using Condition = ArgumentCondition::Kind;
 
 // A replica has one user and one process group. These calls appear to succeed, so that a service
 // that drops privileges or daemonises still starts.
-constexpr std::initializer_list<int> kIdentitySyscalls = {
-    SYS_setuid,    SYS_setgid,   SYS_setreuid, SYS_setregid, SYS_setresuid, SYS_setresgid,
-    SYS_setgroups, SYS_setfsuid, SYS_setfsgid, SYS_capset,   SYS_chown,     SYS_fchown,
-    SYS_lchown,    SYS_fchownat, SYS_setsid,   SYS_setpgid};
+constexpr std::initializer_list<int> kIdentitySyscalls = {SYS_setfsuid, SYS_setfsgid, SYS_capset,
+                                                          SYS_chown,    SYS_fchown,   SYS_lchown,
+                                                          SYS_fchownat, SYS_setpgid};
+constexpr std::initializer_list<int> kCredentialChangeSyscalls = {
+    SYS_setuid,    SYS_setgid,    SYS_setreuid, SYS_setregid,
+    SYS_setresuid, SYS_setresgid, SYS_setgroups, SYS_setsid};
+constexpr std::initializer_list<int> kCredentialQuerySyscalls = {
+    SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_getpgrp, SYS_getpgid, SYS_getsid};
 
 // The replay observes these, and readiness follows from bind and listen.
 constexpr std::initializer_list<int> kObservedSyscalls = {
-    SYS_execve, SYS_execveat, SYS_bind, SYS_listen, SYS_signalfd, SYS_signalfd4, SYS_shmget};
+    SYS_execve,    SYS_execveat, SYS_bind,         SYS_listen,       SYS_signalfd,
+    SYS_signalfd4, SYS_shmget,   SYS_inotify_init, SYS_inotify_init1};
 
 // Each syscall that sends or arranges a signal, and the index of its signal argument.
 constexpr auto kSignalSyscalls = std::to_array<std::pair<int, unsigned>>(
@@ -65,6 +70,14 @@ void allow_files(SeccompPolicy& policy) {
   policy.add_rules(kAllowSyscall,
                    {SYS_truncate, SYS_ftruncate, SYS_fallocate, SYS_fsync, SYS_fdatasync,
                     SYS_sync_file_range, SYS_fadvise64, SYS_readahead});
+  policy.add_rules(kAllowSyscall, {SYS_utime, SYS_utimes, SYS_futimesat});
+  // A replica's file system has no extended attributes.
+  policy.add_rules(SyscallAction::return_error(EOPNOTSUPP),
+                   {SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_setxattr, SYS_lsetxattr,
+                    SYS_fsetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr, SYS_removexattr,
+                    SYS_lremovexattr, SYS_fremovexattr});
+  // See emulate_file_syscall.
+  policy.add_rules(SyscallAction::return_error(0), {SYS_inotify_add_watch, SYS_inotify_rm_watch});
 }
 
 void allow_memory(SeccompPolicy& policy) {
@@ -109,6 +122,11 @@ void allow_processes(SeccompPolicy& policy) {
                                                  CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS |
                                                  CLONE_NEWCGROUP | CLONE_UNTRACED;
   policy.add_rule(kAllowSyscall, SYS_clone, {{0, Condition::AllBitsClear, kForbiddenCloneFlags}});
+  // Daemons that isolate their children in namespaces do without them after this error.
+  for (const std::uint64_t flag : {CLONE_NEWPID, CLONE_NEWNET, CLONE_NEWIPC}) {
+    policy.add_rule(SyscallAction::return_error(EPERM), SYS_clone,
+                    {{0, Condition::AllBitsSet, flag}});
+  }
   policy.add_rules(kAllowSyscall, {SYS_fork, SYS_vfork, SYS_exit, SYS_exit_group, SYS_wait4,
                                    SYS_waitid, SYS_set_tid_address, SYS_set_robust_list, SYS_rseq,
                                    SYS_arch_prctl, SYS_prctl, SYS_seccomp});
@@ -116,9 +134,7 @@ void allow_processes(SeccompPolicy& policy) {
                    {SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigaction, SYS_rt_sigprocmask,
                     SYS_rt_sigreturn, SYS_rt_sigpending, SYS_rt_sigsuspend, SYS_rt_sigtimedwait,
                     SYS_rt_sigqueueinfo, SYS_sigaltstack});
-  policy.add_rules(kAllowSyscall, {SYS_getpid, SYS_gettid, SYS_getppid, SYS_getpgrp, SYS_getpgid,
-                                   SYS_getsid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid,
-                                   SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget});
+  policy.add_rules(kAllowSyscall, {SYS_getpid, SYS_gettid, SYS_getppid, SYS_capget});
   policy.add_rules(kAllowSyscall,
                    {SYS_sched_yield, SYS_sched_getaffinity, SYS_sched_setaffinity,
                     SYS_sched_getparam, SYS_sched_getscheduler, SYS_sched_get_priority_min,
@@ -129,7 +145,8 @@ void allow_processes(SeccompPolicy& policy) {
 
 void trace_observed_syscalls(SeccompPolicy& policy) {
   policy.add_rules(kTraceSyscall, kObservedSyscalls);
-  // See Sandbox::observe_syscall.
+  // See emulate_file_syscall.
+  policy.add_rule(kTraceSyscall, SYS_fallocate, {{1, Condition::MaskedEqual, 0}});
   policy.add_rule(kTraceSyscall, SYS_flock);
   for (const std::uint64_t command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {
     policy.add_rule(kTraceSyscall, SYS_fcntl, {{1, Condition::MaskedEqual, command}});
@@ -171,6 +188,8 @@ SeccompPolicy make_common_policy() {
   allow_sockets(policy);
   allow_processes(policy);
   policy.add_rules(kAllowSyscall, kIdentitySyscalls);
+  policy.add_rules(kAllowSyscall, kCredentialChangeSyscalls);
+  policy.add_rules(kAllowSyscall, kCredentialQuerySyscalls);
   policy.add_rules(kAllowSyscall, kObservedSyscalls);
   return policy;
 }
@@ -182,8 +201,9 @@ bool is_signal_syscall(std::uint64_t number) {
       kSignalSyscalls, [&](const auto& entry) { return std::cmp_equal(entry.first, number); });
 }
 
-Result<SeccompProgram> compile_replica_policy() {
+Result<SeccompProgram> compile_replica_policy(bool starts_as_root) {
   SeccompPolicy policy = make_common_policy();
+  if (starts_as_root) policy.add_rule(kAllowSyscall, SYS_chroot);
   // Later replicas inherit the limits of the init process.
   policy.add_rule(kAllowSyscall, SYS_prlimit64, {{0, Condition::Equal, 0}});
   TOCSIN_ASSIGN_OR_RETURN(program, policy.compile());
@@ -192,6 +212,9 @@ Result<SeccompProgram> compile_replica_policy() {
   SeccompPolicy exceptions(kAllowSyscall);
   trace_observed_syscalls(exceptions);
   skip_process_changes(exceptions);
+  exceptions.add_rules(starts_as_root ? kTraceSyscall : SyscallAction::return_error(0),
+                       kCredentialChangeSyscalls);
+  if (starts_as_root) exceptions.add_rules(kTraceSyscall, kCredentialQuerySyscalls);
   exceptions.deny_tracing_bypasses();
   TOCSIN_ASSIGN_OR_RETURN(exception_program, exceptions.compile());
   program.append_filters(exception_program);
@@ -200,7 +223,7 @@ Result<SeccompProgram> compile_replica_policy() {
 
 Result<SeccompProgram> compile_pool_owner_policy() {
   SeccompPolicy policy = make_common_policy();
-  policy.add_rule(kAllowSyscall, SYS_prlimit64);
+  policy.add_rules(kAllowSyscall, {SYS_prlimit64, SYS_chroot});
   // Completing a sandbox whose root is built.
   policy.add_rule(kAllowSyscall, SYS_unshare,
                   {{0, Condition::Equal, CLONE_NEWUSER | CLONE_NEWNET | CLONE_NEWIPC}});

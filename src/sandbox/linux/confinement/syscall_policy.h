@@ -10,8 +10,9 @@ namespace tocsin {
 // outside.
 [[nodiscard]] bool is_signal_syscall(std::uint64_t number);
 
-// For a sandbox's init process and its replicas.
-[[nodiscard]] Result<SeccompProgram> compile_replica_policy();
+// For a sandbox's init process and its replicas. Those of a service that starts as root can call
+// chroot, and stop at the calls that EmulatedCredentials answers.
+[[nodiscard]] Result<SeccompProgram> compile_replica_policy(bool starts_as_root = false);
 
 // For the process that owns a pool. Sandboxes inherit it, so it allows whatever they need.
 [[nodiscard]] Result<SeccompProgram> compile_pool_owner_policy();

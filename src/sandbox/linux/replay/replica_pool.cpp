@@ -89,11 +89,13 @@ class SandboxPool final : public ReplicaPool {
   // Advances every sandbox, and starts replicas until target_count are warm or on their way.
   Result<> advance_sandboxes(std::size_t target_count) {
     for (auto sandbox = sandboxes_.begin(); sandbox != sandboxes_.end();) {
+      const bool is_diagnosed = (*sandbox)->is_logging_failures();
       Result<> advanced = (*sandbox)->advance_state();
       // An earlier replica may be the cause of a failure, so only a new sandbox's failure counts.
       const bool is_reused = (*sandbox)->is_reused();
       sandbox = advanced ? std::next(sandbox) : sandboxes_.erase(sandbox);
-      if (!advanced && !is_reused) return advanced;
+      // A start that fails is repeated with a FailureLog.
+      if (!advanced && !is_reused && (is_diagnosed || !context_.has_start_failed)) return advanced;
     }
     while (get_warm_count() + count_sandboxes(State::Starting) + count_sandboxes(State::Freezing) <
            target_count) {
@@ -126,7 +128,7 @@ class SandboxPool final : public ReplicaPool {
 Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
                                                          const ReplicaPoolOptions& options) {
   if (!spec.setup_error.empty()) return make_error("{}", spec.setup_error);
-  TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy());
+  TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy(spec.user_id == 0));
   TOCSIN_ASSIGN_OR_RETURN(launcher_socket, options.confine_caller ? confine_pool_owner(spec, policy)
                                                                   : FileDescriptor());
   return std::make_unique<SandboxPool>(std::move(spec), std::move(policy),

@@ -41,8 +41,9 @@ void TaskTable::apply_event(const TaskEvent& event) {
   } else if (event.is_task_creation()) {
     add_task(event);
   } else if (event.kind == TaskEventKind::Exec) {
+    const EmulatedCredentials credentials = tasks_[event.value].credentials;
     tasks_.erase(event.value);  // A thread that executes a program takes over its leader's ID.
-    tasks_[event.task_id] = {event.task_id};
+    tasks_[event.task_id] = {.process_id = event.task_id, .credentials = credentials};
   }
 }
 
@@ -52,6 +53,7 @@ void TaskTable::add_task(const TaskEvent& event) {
   TracedTask& task = tasks_[task_id];
   task.process_id = task_id;
   if (const auto parent = tasks_.find(event.task_id); parent != tasks_.end()) {
+    task.credentials = parent->second.credentials;
     if (event.kind == TaskEventKind::NewVforkTask) {
       task.vfork_registers = read_registers(event.task_id);
     } else if (is_thread_of_process(task_id, parent->second.process_id)) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "platform/linux/process/ptrace.h"
+#include "sandbox/linux/confinement/syscall_emulation.h"
 
 namespace tocsin {
 
@@ -12,6 +13,7 @@ struct TracedTask {
   int process_id = 0;
   // For a vfork child that has not yet executed a program: its parent's registers at the vfork.
   std::optional<Registers> vfork_registers;
+  EmulatedCredentials credentials;
 };
 
 // The tasks of one sandbox, which form one process group whose leader is the init process. The
@@ -28,6 +30,7 @@ class TaskTable {
   [[nodiscard]] const std::map<int, TracedTask>& get_tasks() const { return tasks_; }
   [[nodiscard]] std::vector<int> get_task_ids() const;
   [[nodiscard]] std::vector<int> get_process_ids() const;
+  [[nodiscard]] EmulatedCredentials& get_credentials(int id) { return tasks_.at(id).credentials; }
   [[nodiscard]] int get_init_process_id() const { return init_process_id_; }
   [[nodiscard]] bool is_init_alive() const { return is_init_alive_; }
 

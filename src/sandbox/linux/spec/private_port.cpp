@@ -1,24 +1,36 @@
 #include "sandbox/linux/spec/private_port.h"
 
+#include <netinet/in.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 
 #include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/ptrace_injection.h"
 #include "sandbox/linux/replay/call_analysis.h"
 
 namespace tocsin {
 
 PrivatePort::PrivatePort(Protocol protocol, const Endpoint& endpoint,
-                         const std::vector<PrivateListener>& extra_listeners)
-    : listeners_{{protocol, endpoint}} {
-  for (const auto& extra : extra_listeners) {
-    listeners_.push_back({extra.protocol, {endpoint.address, extra.port != 0 ? extra.port : endpoint.port}});
+                         const std::vector<PrivateListener>& extra_listeners,
+                         std::uint16_t service_port)
+    : listeners_{{protocol, endpoint, service_port != 0 ? service_port : endpoint.port}} {
+  for (const PrivateListener& extra : extra_listeners) {
+    Listener listener{extra.protocol, endpoint, listeners_.front().service_port};
+    if (extra.port != 0) {
+      listener.endpoint.port = extra.port;
+      listener.service_port = extra.service_port != 0 ? extra.service_port : extra.port;
+    }
+    // Several public addresses can lead to one private port.
+    const auto is_same = [&](const Listener& other) {
+      return other.protocol == listener.protocol && other.endpoint == listener.endpoint;
+    };
+    if (std::ranges::none_of(listeners_, is_same)) listeners_.push_back(std::move(listener));
   }
 }
 
 const std::string& PrivatePort::Listener::assign_address(const std::string& requested_address,
-                                               bool is_ipv6_socket) {
+                                                         bool is_ipv6_socket) {
   constexpr std::size_t kMaxAddressCount = 4096;
   const std::size_t index = assigned_addresses.size();
   if (index == kMaxAddressCount) return endpoint.address;
@@ -38,7 +50,8 @@ const PrivatePort::Listener* PrivatePort::find_missing_listener() const {
 
 PrivatePort::Listener* PrivatePort::find_bound_listener(int socket) {
   for (Listener& listener : listeners_) {
-    if (get_socket_protocol(socket) == listener.protocol && get_bound_endpoint(socket) == listener.endpoint)
+    if (get_socket_protocol(socket) == listener.protocol &&
+        get_bound_endpoint(socket) == listener.endpoint)
       return &listener;
   }
   return nullptr;
@@ -55,14 +68,37 @@ std::string PrivatePort::describe_missing_listener() const {
     return fmt::format(R"(has no IPv6 socket for backend="{}"; use backend="127.0.0.1:{}")",
                        to_string(listener.endpoint), get_endpoint().port);
   }
-  return fmt::format("does not listen on {} port={} yet", to_string(listener.protocol), listener.endpoint.port);
+  return fmt::format("does not listen on {} port={} yet", to_string(listener.protocol),
+                     listener.endpoint.port);
+}
+
+bool PrivatePort::translate_socket_name(int task_id, const Registers& registers, int socket) const {
+  Bytes address = read_socket_name(socket);
+  const auto endpoint = decode_socket_address(address);
+  const auto capacity = read_task_value<std::uint32_t>(task_id, registers.rdx);
+  if (!endpoint || !capacity) return false;
+  const auto listener = std::ranges::find(listeners_, endpoint->port, [](const Listener& entry) { return entry.endpoint.port; });
+  if (listener == listeners_.end()) return false;
+  Bytes port;
+  append_big_endian(port, listener->service_port);
+  address.replace(offsetof(sockaddr_in, sin_port), port.size(), port);  // Also that of sin6_port.
+  const auto length = static_cast<std::uint32_t>(address.size());
+  const bool is_written =
+      overwrite_task_memory(task_id, registers.rsi, ByteView(address).substr(0, *capacity)) &&
+      overwrite_task_memory(task_id, registers.rdx,
+                            {reinterpret_cast<const char*>(&length), sizeof(length)});
+  skip_syscall(task_id, registers, is_written ? 0 : -EFAULT);
+  return true;
 }
 
 bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& registers) {
   const bool is_bind = registers.orig_rax == SYS_bind;
-  if (!is_bind && registers.orig_rax != SYS_listen) return false;
+  if (!is_bind && registers.orig_rax != SYS_listen && registers.orig_rax != SYS_getsockname)
+    return false;
   const FileDescriptor socket =
       duplicate_task_descriptor(task_id, process_id, static_cast<int>(registers.rdi));
+  if (registers.orig_rax == SYS_getsockname)
+    return translate_socket_name(task_id, registers, socket.get());
   if (!is_bind) {
     if (Listener* const listener = find_bound_listener(socket.get())) listener->is_listening = true;
     return false;
@@ -71,13 +107,15 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
   if (!requested) return false;
   // Without a duplicate, a bind to the port fails with EBADF instead of exposing the service.
   const auto listener = std::ranges::find_if(listeners_, [&](const Listener& candidate) {
-    return candidate.endpoint.port == requested->port &&
+    return candidate.service_port == requested->port &&
            (!socket.is_valid() || get_socket_protocol(socket.get()) == candidate.protocol);
   });
   if (listener == listeners_.end()) return false;
-  const Endpoint assigned{listener->assign_address(requested->address, is_ipv6_socket(socket.get())), requested->port};
+  const Endpoint assigned{
+      listener->assign_address(requested->address, is_ipv6_socket(socket.get())), listener->endpoint.port};
   const int error_number = bind_private_endpoint(socket.get(), assigned);
-  listener->is_listening |= listener->protocol == Protocol::Udp && error_number == 0 && assigned == listener->endpoint;
+  listener->is_listening |=
+      listener->protocol == Protocol::Udp && error_number == 0 && assigned == listener->endpoint;
   skip_syscall(task_id, registers, -error_number);
   return true;
 }

@@ -17,9 +17,10 @@ namespace tocsin {
 class PrivatePort {
  public:
   // endpoint.address is an IPv4 address, or "::1", which only an IPv6 socket can take. The extra
-  // listeners get the same address.
+  // listeners get the same address. If service_port is not 0, the service uses that number for
+  // endpoint.port, in bind and in the result of getsockname.
   PrivatePort(Protocol protocol, const Endpoint& endpoint,
-              const std::vector<PrivateListener>& extra_listeners);
+              const std::vector<PrivateListener>& extra_listeners, std::uint16_t service_port = 0);
 
   // Handles a Seccomp stop. Returns true if it has performed the syscall for the task.
   bool handle_syscall(int task_id, int process_id, const Registers& registers);
@@ -31,12 +32,15 @@ class PrivatePort {
   // Completes "the service ...". Requires !is_listening().
   [[nodiscard]] std::string describe_missing_listener() const;
   [[nodiscard]] const Endpoint& get_endpoint() const { return listeners_.front().endpoint; }
-  [[nodiscard]] bool is_private_socket(int socket) { return find_bound_listener(socket) != nullptr; }
+  [[nodiscard]] bool is_private_socket(int socket) {
+    return find_bound_listener(socket) != nullptr;
+  }
 
  private:
   struct Listener {
     Protocol protocol;
     Endpoint endpoint;
+    std::uint16_t service_port;
     std::map<std::string, std::string> assigned_addresses;
     bool is_endpoint_assigned = false;
     bool is_listening = false;
@@ -46,6 +50,8 @@ class PrivatePort {
   };
 
   [[nodiscard]] const Listener* find_missing_listener() const;
+  [[nodiscard]] bool translate_socket_name(int task_id, const Registers& registers,
+                                           int socket) const;
   [[nodiscard]] Listener* find_bound_listener(int socket);
 
   std::vector<Listener> listeners_;

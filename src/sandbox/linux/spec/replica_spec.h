@@ -34,6 +34,7 @@ struct ReplicaFile {
   // Code and large files are held open. If `descriptor` is null, `content` is the file's content.
   std::shared_ptr<const FileDescriptor> descriptor;
   Bytes content;
+  bool is_private = false;  // Its mode lets only the owner read it, which daemons check.
 };
 
 // Everything needed to start replicas of one build of a service. Copies share the open files.
@@ -51,6 +52,8 @@ struct ReplicaSpec {
   std::map<std::string, ReplicaFile> files;
   std::map<std::string, std::string> symlinks;
   std::set<std::string> scratch_directories;
+  // The permission bits of directories that exist, whether or not they hold a file of the spec.
+  std::map<std::string, unsigned> directory_modes;
   // Directories of installed packages that are shared read-only, like an interpreter's library.
   std::set<std::string> runtime_directories;
   // Files and directories in them that are the service's data. Only `files` shows through these.
@@ -59,6 +62,8 @@ struct ReplicaSpec {
   bool has_runtime_overlays = false;
   // Files that the live service read while starting and that replicas lack; for error messages.
   std::set<std::string> unlisted_files;
+  // Paths at which calls of the live service failed while it started; for error messages.
+  std::set<std::string> absent_paths;
   // If not empty, the reason why the spec is incomplete. No pool is created from it.
   std::string setup_error;
 

@@ -20,12 +20,14 @@ namespace filesystem = std::filesystem;
 // Larger files are held open instead of copied, so an edit in place reaches replicas.
 constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
 constexpr std::size_t kMaxUnlistedFileCount = 8;
+constexpr std::size_t kMaxAbsentPathCount = 2048;
 constexpr int kMaxSymlinkCount = 40;
 constexpr const char* kSystemLoader = "/lib64/ld-linux-x86-64.so.2";
 
 constexpr std::array kPackageDirectories = {
     "/usr/lib/x86_64-linux-gnu", "/usr/lib", "/usr/lib64", "/usr/share", "/usr/local/lib",
     "/usr/local/share"};
+constexpr std::array kStateDirectories = {"/var/cache", "/var/lib", "/var/log", "/var/spool"};
 constexpr std::array kScriptAndConfigurationExtensions = {
     ".cfg", ".cnf",        ".conf", ".config", ".ini", ".jar", ".js",   ".lua",  ".php",
     ".pl",  ".properties", ".py",   ".rb",     ".sh",  ".tcl", ".toml", ".yaml", ".yml"};
@@ -159,6 +161,7 @@ Result<> ReplicaSpecBuilder::insert_file(const Path& destination, FileDescriptor
                       destination.string(), kMaxReplicaFileCount, kMaxCopiedFileBytes);
   }
   ReplicaFile entry{role, (metadata.mode & 0111) != 0};
+  entry.is_private = (metadata.mode & S_IROTH) == 0;
   if (is_copied) {
     TOCSIN_ASSIGN_OR_RETURN(content, read_open_file(file.get(), 0, metadata.size_bytes));
     copied_bytes_ += content.size();
@@ -227,7 +230,14 @@ void ReplicaSpecBuilder::redirect_file(const Path& path, const Path& target) {
 }
 
 Result<> ReplicaSpecBuilder::add_open_file(const Path& path, FileDescriptor file, FileRole role) {
-  return insert_file(add_symlinks(path), std::move(file), role);
+  const Path canonical_path = add_symlinks(path);
+  if (is_adding_listed_files_) {
+    const auto existing = spec_.files.find(canonical_path);
+    unlisted_roles_.try_emplace(canonical_path, existing == spec_.files.end() ? std::nullopt : std::optional(existing->second.role));
+  } else if (const auto entry = unlisted_roles_.find(canonical_path); entry != unlisted_roles_.end()) {
+    entry->second = std::min(entry->second.value_or(role), role);
+  }
+  return insert_file(canonical_path, std::move(file), role);
 }
 
 Result<> ReplicaSpecBuilder::replace_file(const Path& path, FileDescriptor file, FileRole role) {
@@ -238,6 +248,7 @@ Result<> ReplicaSpecBuilder::replace_file(const Path& path, FileDescriptor file,
 }
 
 Result<> ReplicaSpecBuilder::apply_settings(const ReplicaSettings& settings) {
+  if (settings.files != spec_.settings.files) remove_listed_files(settings.files);
   spec_.settings = settings;
   std::erase_if(spec_.files, [](const auto& entry) { return entry.second.role == FileRole::Seed; });
   copied_bytes_ = 0;
@@ -321,7 +332,30 @@ void ReplicaSpecBuilder::add_written_file(const Path& path) {
 
 void ReplicaSpecBuilder::add_scratch_directory(const Path& path) {
   const Path directory = add_symlinks(path);
-  if (directory != "/" && !is_kernel_path(directory)) spec_.scratch_directories.insert(directory);
+  if (directory == "/" || is_kernel_path(directory)) return;
+  spec_.scratch_directories.insert(directory);
+  add_directory_mode(directory, directory);
+}
+
+void ReplicaSpecBuilder::add_directory_mode(const Path& directory, const Path& source) {
+  const unsigned mode = read_file_metadata(source).mode;
+  if (S_ISDIR(mode) && directory != "/" && !is_kernel_path(directory) &&
+      !is_within_any_directory(source.native(), private_paths_) &&
+      spec_.directory_modes.size() < kMaxReplicaFileCount) {
+    spec_.directory_modes.try_emplace(directory, mode & 01777);
+  }
+}
+
+void ReplicaSpecBuilder::add_empty_directory(const Path& path) {
+  if (spec_.directory_modes.contains(path) || !S_ISDIR(read_file_metadata(path).mode)) return;
+  const Path directory = add_symlinks(path);
+  add_directory_mode(directory, directory);
+  if (is_within_any_directory(directory.parent_path().native(), kStateDirectories))
+    add_scratch_directory(directory);
+}
+
+void ReplicaSpecBuilder::add_absent_path(const Path& path) {
+  if (spec_.absent_paths.size() < kMaxAbsentPathCount) spec_.absent_paths.insert(path);
 }
 
 void ReplicaSpecBuilder::add_unlisted_file(const Path& path) {
@@ -372,12 +406,41 @@ Result<> ReplicaSpecBuilder::add_argument_path(const Path& path) {
   return {};
 }
 
+Result<> ReplicaSpecBuilder::add_listed_path(const Path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(files, list_regular_files(path));
+  add_empty_directory(path);
+  for (const Path& file : files) TOCSIN_RETURN_IF_ERROR(add_file_with_dependencies(file));
+  return {};
+}
+
+void ReplicaSpecBuilder::remove_listed_files(const std::vector<std::string>& kept_paths) {
+  std::erase_if(unlisted_roles_, [&](const auto& entry) {
+    const auto& [path, unlisted_role] = entry;
+    const auto file = spec_.files.find(path);
+    if (file == spec_.files.end()) return true;
+    // A program that stays listed is added again, with the libraries that it needs.
+    if (file->second.role != FileRole::Code && is_within_any_directory(path, kept_paths)) return false;
+    if (unlisted_role) {
+      file->second.role = *unlisted_role;
+    } else {
+      spec_.files.erase(file);
+    }
+    return true;
+  });
+}
+
 Result<> ReplicaSpecBuilder::add_seed_data(const SeedData& seed) {
   const Path source = spec_.working_directory / Path(seed.source);
   TOCSIN_ASSIGN_OR_RETURN(files, list_regular_files(source));
   const Path destination = add_symlinks(seed.destination);
   const bool is_single_file = files == std::vector{source};
   add_scratch_directory(is_single_file ? destination.parent_path() : destination);
+  add_directory_mode(destination, source);
+  std::error_code error;
+  for (filesystem::recursive_directory_iterator entry(source, error), end; !error && entry != end;
+       entry.increment(error)) {
+    add_directory_mode(destination / entry->path().lexically_relative(source), *entry);
+  }
   for (const Path& path : files) {
     TOCSIN_ASSIGN_OR_RETURN(file, open_regular_file(path));
     const Path target =
@@ -403,8 +466,10 @@ Result<> ReplicaSpecBuilder::add_configured_paths() {
     }
   }
   for (const std::string& listed_path : spec_.settings.files) {
-    TOCSIN_ASSIGN_OR_RETURN(files, list_regular_files(listed_path));
-    for (const Path& path : files) TOCSIN_RETURN_IF_ERROR(add_file_with_dependencies(path));
+    is_adding_listed_files_ = true;
+    const Result<> added = add_listed_path(listed_path);
+    is_adding_listed_files_ = false;
+    TOCSIN_RETURN_IF_ERROR(added);
   }
   for (const SeedData& seed : spec_.settings.seed_data) TOCSIN_RETURN_IF_ERROR(add_seed_data(seed));
   return {};

@@ -30,13 +30,16 @@ class ReplicaSpecBuilder {
   // Makes the file's directory scratch space, or hides the file if that directory is shared.
   void add_written_file(const Path& path);
   void add_scratch_directory(const Path& path);
+  // Adds a directory of the host, without its content. A state directory in /var is writable.
+  void add_empty_directory(const Path& path);
   void add_unlisted_file(const Path& path);
+  void add_absent_path(const Path& path);
 
   // Adds what the settings list, the standard scratch directories, and what the arguments name:
   // programs, libraries, scripts and configuration files, and the directories of all other paths as
   // scratch space. Data files are not added.
   [[nodiscard]] Result<> add_configured_paths();
-  // Replaces the settings and the seed data, and adds newly listed paths.
+  // Replaces the settings and the seed data, and adds and removes listed paths.
   [[nodiscard]] Result<> apply_settings(const ReplicaSettings& settings);
 
   // Returns the canonical form of a path, and records the symlinks in it.
@@ -55,15 +58,21 @@ class ReplicaSpecBuilder {
 
  private:
   [[nodiscard]] Result<> insert_file(const Path& destination, FileDescriptor file, FileRole role);
+  void add_directory_mode(const Path& directory, const Path& source);
   [[nodiscard]] Result<> add_libraries(const Path& path, const std::string& loader);
   [[nodiscard]] Result<> add_interpreter(std::string_view first_line);
   [[nodiscard]] Result<> add_argument_path(const Path& path);
+  [[nodiscard]] Result<> add_listed_path(const Path& path);
+  void remove_listed_files(const std::vector<std::string>& kept_paths);
   [[nodiscard]] Result<> add_seed_data(const SeedData& seed);
   [[nodiscard]] Result<std::vector<Path>> list_regular_files(const Path& path) const;
 
   ReplicaSpec spec_;
   std::vector<std::string> private_paths_;  // Canonical.
   std::size_t copied_bytes_ = 0;
+  // For each file that settings.files has brought in: its role without that setting, if any.
+  std::map<std::string, std::optional<FileRole>> unlisted_roles_;
+  bool is_adding_listed_files_ = false;
   std::map<std::string, FileMetadata> source_metadata_;
 };
 

@@ -41,6 +41,9 @@ Result<> validate_paths(const ReplicaSpec& spec) {
   for (const auto& [path, file] : spec.files) {
     TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, false));
   }
+  for (const auto& [path, mode] : spec.directory_modes) {
+    TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, false));
+  }
   for (const auto& [path, target] : spec.symlinks) {
     TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, true));
   }
@@ -70,6 +73,8 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
     entry.set_reply(stub.reply);
   }
   message.set_probe_request(settings.probe_request);
+  message.set_skips_wrappers(settings.skips_wrappers);
+  message.set_startup_delay_ns(settings.startup_delay.count());
   message.set_probe_reply(settings.probe_reply);
   message.set_connection_preamble(settings.connection_preamble);
   message.set_startup_timeout_ns(settings.limits.startup_timeout.count());
@@ -102,6 +107,8 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
       .limits = {Duration(message.startup_timeout_ns()), Duration(message.replay_timeout_ns()),
                  Duration(message.replay_cpu_limit_ns()), message.max_memory_bytes(),
                  message.max_scratch_bytes(), message.max_task_count()}};
+  settings.skips_wrappers = message.skips_wrappers();
+  settings.startup_delay = Duration(message.startup_delay_ns());
   decode_strings(message.files(), settings.files);
   decode_strings(message.scratch_directories(), settings.scratch_directories);
   for (const sandbox_wire::PathPair& seed : message.seed_data()) {
@@ -141,6 +148,7 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
     entry.set_role(static_cast<std::uint32_t>(file.role));
     entry.set_is_executable(file.is_executable);
     entry.set_has_descriptor(file.descriptor != nullptr);
+    entry.set_is_private(file.is_private);
     entry.set_content(file.content);
     if (file.descriptor) descriptors.push_back(file.descriptor->get());
   }
@@ -150,6 +158,12 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
   encode_strings(spec.runtime_directories, message.mutable_runtime_directories());
   encode_strings(spec.hidden_paths, message.mutable_hidden_paths());
   encode_strings(spec.unlisted_files, message.mutable_unlisted_files());
+  encode_strings(spec.absent_paths, message.mutable_absent_paths());
+  for (const auto& [path, mode] : spec.directory_modes) {
+    sandbox_wire::Directory& entry = *message.add_directories();
+    entry.set_path(path);
+    entry.set_mode(mode);
+  }
   message.set_setup_error(spec.setup_error);
   *message.mutable_settings() = encode_replica_settings(spec.settings);
   return message;
@@ -173,6 +187,8 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
   decode_strings(message.scratch_directories(), spec.scratch_directories);
   decode_strings(message.runtime_directories(), spec.runtime_directories);
   decode_strings(message.hidden_paths(), spec.hidden_paths);
+  decode_strings(message.absent_paths(), spec.absent_paths);
+  for (const auto& entry : message.directories()) spec.directory_modes[entry.path()] = entry.mode();
   decode_strings(message.unlisted_files(), spec.unlisted_files);
   for (const auto& link : message.symlinks()) spec.symlinks[link.source()] = link.destination();
   auto descriptor = descriptors.begin();
@@ -186,7 +202,7 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
         static_cast<FileRole>(entry.role()), entry.is_executable(),
         entry.has_descriptor() ? std::make_shared<const FileDescriptor>(std::move(*descriptor++))
                                : nullptr,
-        entry.content()};
+        entry.content(), entry.is_private()};
   }
   TOCSIN_RETURN_IF_ERROR(validate_paths(spec));
   return spec;

@@ -1,0 +1,141 @@
+#include "sandbox/linux/confinement/syscall_emulation.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/process/procfs.h"
+#include "platform/linux/process/ptrace_injection.h"
+
+namespace tocsin {
+namespace {
+
+using IdSet = EmulatedCredentials::IdSet;
+
+constexpr std::uint32_t kUnchangedId = UINT32_MAX;
+constexpr std::size_t kReal = 0;
+constexpr std::size_t kEffective = 1;
+constexpr std::size_t kIdBytes = sizeof(std::uint32_t);
+constexpr std::uint32_t kMaxGroupCount = 1024;
+
+// The rules are those of setresuid(2), setreuid(2) and setuid(2).
+std::int64_t set_ids(IdSet& current, const IdSet& requested, bool is_privileged) {
+  const auto is_permitted = [&](std::uint32_t id) {
+    return is_privileged || id == kUnchangedId || std::ranges::count(current, id) != 0;
+  };
+  if (!std::ranges::all_of(requested, is_permitted)) return -EPERM;
+  for (std::size_t index = 0; index < current.size(); ++index) {
+    if (requested.at(index) != kUnchangedId) current.at(index) = requested.at(index);
+  }
+  return 0;
+}
+
+std::int64_t set_real_and_effective_ids(IdSet& current, std::uint32_t real, std::uint32_t effective,
+                                        bool is_privileged) {
+  const bool changes_saved_id =
+      real != kUnchangedId || (effective != kUnchangedId && effective != current[kReal]);
+  const std::uint32_t saved = effective == kUnchangedId ? current[kEffective] : effective;
+  return set_ids(current, {real, effective, changes_saved_id ? saved : kUnchangedId},
+                 is_privileged);
+}
+
+std::int64_t set_single_id(IdSet& current, std::uint32_t id, bool is_privileged) {
+  const std::uint32_t other_id = is_privileged ? id : kUnchangedId;
+  return set_ids(current, {other_id, id, other_id}, is_privileged);
+}
+
+std::int64_t write_ids(int task_id, const Registers& registers, const IdSet& ids) {
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    const ByteView value(reinterpret_cast<const char*>(&ids.at(index)), kIdBytes);
+    if (!overwrite_task_memory(task_id, get_syscall_arguments(registers).at(index), value))
+      return -EFAULT;
+  }
+  return 0;
+}
+
+std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers& registers,
+                                                   EmulatedCredentials& credentials) {
+  auto& [user_ids, group_ids, groups, session_id] = credentials;
+  const IdSet arguments = {static_cast<std::uint32_t>(registers.rdi),
+                           static_cast<std::uint32_t>(registers.rsi),
+                           static_cast<std::uint32_t>(registers.rdx)};
+  const bool is_privileged = user_ids[kEffective] == 0;
+  switch (registers.orig_rax) {
+    case SYS_getuid:
+      return user_ids[kReal];
+    case SYS_getgid:
+      return group_ids[kReal];
+    case SYS_geteuid:
+      return user_ids[kEffective];
+    case SYS_getegid:
+      return group_ids[kEffective];
+    case SYS_getresuid:
+      return write_ids(task_id, registers, user_ids);
+    case SYS_getresgid:
+      return write_ids(task_id, registers, group_ids);
+    case SYS_setuid:
+      return set_single_id(user_ids, arguments[0], is_privileged);
+    case SYS_setgid:
+      return set_single_id(group_ids, arguments[0], is_privileged);
+    case SYS_setreuid:
+      return set_real_and_effective_ids(user_ids, arguments[0], arguments[1], is_privileged);
+    case SYS_setregid:
+      return set_real_and_effective_ids(group_ids, arguments[0], arguments[1], is_privileged);
+    case SYS_setresuid:
+      return set_ids(user_ids, arguments, is_privileged);
+    case SYS_setresgid:
+      return set_ids(group_ids, arguments, is_privileged);
+    case SYS_setsid: {
+      const std::string process_ids = "0\t" + read_status_field(task_id, "NStgid");
+      return session_id = std::atoi(process_ids.c_str() + process_ids.rfind('\t'));
+    }
+    case SYS_getpgrp:
+    case SYS_getpgid:
+    case SYS_getsid:
+      return session_id;
+    case SYS_setgroups:
+      if (!is_privileged) return -EPERM;
+      groups = read_task_memory(task_id, registers.rsi,
+                                std::min(arguments[0], kMaxGroupCount) * kIdBytes);
+      return 0;
+    case SYS_getgroups:
+      if (arguments[0] != 0 && arguments[0] < groups.size() / kIdBytes) return -EINVAL;
+      if (arguments[0] != 0 && !overwrite_task_memory(task_id, registers.rsi, groups))
+        return -EFAULT;
+      return groups.size() / kIdBytes;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void emulate_credential_syscall(int task_id, const Registers& registers,
+                                EmulatedCredentials& credentials) {
+  if (const auto result = run_credential_syscall(task_id, registers, credentials))
+    skip_syscall(task_id, registers, *result);
+}
+
+void emulate_file_syscall(int task_id, Registers registers) {
+  const std::uint64_t number = registers.orig_rax;
+  const Path file = fmt::format("/proc/{}/fd/{}", task_id, static_cast<int>(registers.rdi));
+  if (number == SYS_flock || number == SYS_fcntl) {
+    if (!is_on_writable_mount(file)) skip_syscall(task_id, registers, 0);
+  } else if (number == SYS_fallocate) {
+    const std::uint64_t size_bytes = registers.rdx + registers.r10;
+    if (size_bytes <= read_file_metadata(file).size_bytes)
+      return skip_syscall(task_id, registers, 0);
+    // Callers reach these syscalls through functions, which may clobber argument registers.
+    registers.orig_rax = SYS_ftruncate;
+    registers.rsi = size_bytes;
+    write_registers(task_id, registers);
+  } else if (number == SYS_inotify_init || number == SYS_inotify_init1) {
+    registers.orig_rax = SYS_eventfd2;  // Its flags have the same values.
+    registers.rsi = number == SYS_inotify_init ? 0 : registers.rdi;
+    registers.rdi = 0;
+    write_registers(task_id, registers);
+  }
+}
+
+}  // namespace tocsin

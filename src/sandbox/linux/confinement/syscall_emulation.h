@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "platform/linux/process/ptrace.h"
+
+// System calls that the pool's owner answers for a replica, because the real call would fail in the
+// sandbox, fill it or reach the host.
+namespace tocsin {
+
+// What a task of a service that starts as root believes its IDs to be. A sandbox has one real user,
+// and daemons check that dropping privileges has worked. These values grant nothing.
+struct EmulatedCredentials {
+  using IdSet = std::array<std::uint32_t, 3>;  // Real, effective and saved.
+
+  IdSet user_ids{};
+  IdSet group_ids{};
+  Bytes supplementary_groups;  // An array of gid_t.
+  int session_id = 0;  // Also the process group. The real one stays that of the sandbox.
+};
+
+// Both handle a Seccomp stop, and ignore other syscalls than their own.
+void emulate_credential_syscall(int task_id, const Registers& registers,
+                                EmulatedCredentials& credentials);
+// - A lock on a read-only file succeeds without locking: the live service may use the same inode.
+// - fallocate only extends the file, so that preallocated logs use no scratch space.
+// - An inotify descriptor never becomes readable: it could observe the host's use of shared files.
+void emulate_file_syscall(int task_id, Registers registers);
+
+}  // namespace tocsin

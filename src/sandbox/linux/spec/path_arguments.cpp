@@ -1,0 +1,51 @@
+#include "sandbox/linux/spec/path_arguments.h"
+
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "platform/linux/process/procfs.h"
+#include "sandbox/linux/replay/call_analysis.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::array kPathSyscalls = {SYS_open,     SYS_creat,  SYS_stat,  SYS_lstat,    SYS_access,
+                                      SYS_chdir,    SYS_chroot, SYS_mkdir, SYS_rmdir,    SYS_unlink,
+                                      SYS_rename,   SYS_link,   SYS_chmod, SYS_readlink, SYS_statfs,
+                                      SYS_truncate, SYS_mknod,  SYS_execve};
+// The path follows a directory descriptor.
+constexpr std::array kRelativePathSyscalls = {
+    SYS_openat,     SYS_openat2,  SYS_newfstatat, SYS_statx,    SYS_faccessat,
+    SYS_faccessat2, SYS_mkdirat,  SYS_unlinkat,   SYS_renameat, SYS_renameat2,
+    SYS_linkat,     SYS_fchmodat, SYS_readlinkat, SYS_mknodat,  SYS_execveat};
+
+}  // namespace
+
+Path make_absolute(int task_id, const Path& path, int directory_descriptor) {
+  if (path.is_absolute()) return path;
+  const bool is_cwd = directory_descriptor == AT_FDCWD;
+  return read_task_link(task_id, is_cwd ? "cwd" : fmt::format("fd/{}", directory_descriptor)) /
+         path;
+}
+
+std::optional<Path> read_path_argument(int task_id, const Registers& registers) {
+  const auto number = static_cast<int>(registers.orig_rax);
+  const bool has_directory = std::ranges::count(kRelativePathSyscalls, number) != 0;
+  std::string path;
+  if (has_directory || std::ranges::count(kPathSyscalls, number) != 0) {
+    path = read_task_string(task_id, has_directory ? registers.rsi : registers.rdi, PATH_MAX);
+  } else if (number == SYS_bind || number == SYS_connect) {
+    sockaddr_un address{};
+    read_bind_address(task_id, registers)
+        .copy(reinterpret_cast<char*>(&address), sizeof(address) - 1);
+    if (address.sun_family == AF_UNIX) path = address.sun_path;
+  }
+  if (path.empty()) return std::nullopt;
+  return make_absolute(task_id, path, has_directory ? static_cast<int>(registers.rdi) : AT_FDCWD);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <optional>
+
+#include "platform/files.h"
+#include "platform/linux/process/ptrace.h"
+
+// The paths in a stopped task's syscall.
+namespace tocsin {
+
+[[nodiscard]] Path make_absolute(int task_id, const Path& path,
+                                 int directory_descriptor = AT_FDCWD);
+
+// Returns the syscall's first path, or that of its Unix socket address, in absolute form.
+[[nodiscard]] std::optional<Path> read_path_argument(int task_id, const Registers& registers);
+
+}  // namespace tocsin
