@@ -14,6 +14,7 @@ void add_run_agent_command(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_alert_commands(CLI::App& program);
 void add_filter_commands(CLI::App& program);
+void add_adopt_command(CLI::App& service_group);
 void add_service_commands(CLI::App& program);
 void add_fleet_commands(CLI::App& program);
 void add_directive_commands(CLI::App& group);

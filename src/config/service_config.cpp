@@ -67,6 +67,8 @@ void read_guard_settings(TableReader& reader, GuardServiceSettings& settings) {
     table.require_keys({"listen"});
     read_listener_keys(table, listener);
     table.read_integer("backend_port", listener.backend_port, 1);
+    table.read_integer("service_port", listener.service_port, 1);
+    if (table.has_key("service_port")) table.require_keys({"backend_port"});
     table.read_boolean("tls", listener.uses_tls);
     if (listener.uses_tls && (!reader.has_key("tls") || listener.protocol != Protocol::Tcp)) {
       table.report_error("tls", R"(requires protocol="tcp" and the service's `tls` table)");
@@ -234,6 +236,10 @@ std::vector<ServicePort> list_service_ports(const ServiceConfig& service) {
   for (const ListenerSettings& listener : guard.extra_listeners) {
     const std::uint16_t port = listener.backend_port != 0 ? listener.backend_port : backend.port;
     ports.push_back({"listener.listen", listener.protocol, listener.listen});
+    // A further address of the first listener shares its back end.
+    if (listener.backend_port == 0 && listener.protocol == guard.protocol &&
+        listener.listen.port == guard.listen.port)
+      continue;
     ports.push_back({"listener.backend_port", listener.protocol, {backend.address, port}});
   }
   return ports;
@@ -259,7 +265,7 @@ ServiceConfig read_service_config(TableReader& reader) {
   service.supervisor.protocol = service.guard.protocol;
   for (const ListenerSettings& listener : service.guard.extra_listeners) {
     service.supervisor.replica.extra_listeners.push_back(
-        {listener.protocol, listener.backend_port, listener.uses_tls});
+        {listener.protocol, listener.backend_port, listener.uses_tls, listener.service_port});
   }
   if (!reader.has_errors()) {
     validate_service(reader, service);

@@ -59,6 +59,8 @@ struct ListenerSettings {
   std::uint16_t backend_port = 0;  // 0: the number of the first listener's private port.
   bool uses_tls = false;
 
+  std::uint16_t service_port = 0;  // Only for PrivateListener.
+
   bool operator==(const ListenerSettings&) const = default;
 };
 

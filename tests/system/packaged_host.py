@@ -57,7 +57,7 @@ class PackagedHost(Host):
         self.run_shell(ENROLMENT_SCRIPT)
 
     def wrap_command(self, script):
-        enter = ["nsenter", f"--target={self.init_pid}", "--mount", "--net", "--pid"]
+        enter = ["nsenter", f"--target={self.init_pid}", "--all"]
         return [*enter, "env", "-i", "PATH=/usr/sbin:/usr/bin", "sh", "-ec", script]
 
     def run_shell(self, script, check=True):

@@ -234,7 +234,7 @@ class Client final : public ServiceMonitor {
       handlers->on_filter_report();
   }
 
-  const SupervisorSettings settings_;
+  SupervisorSettings settings_;
   const std::shared_ptr<const Handlers> handlers_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   asio::posix::stream_descriptor listener_;

@@ -63,6 +63,16 @@ Bytes read_socket_name(int socket) {
   return Bytes(view_address(address).substr(0, length));
 }
 
+Bytes find_public_socket_name(int socket) {
+  sockaddr_storage peer{};
+  auto* const address = reinterpret_cast<sockaddr*>(&peer);
+  socklen_t length = sizeof(peer);
+  if (getpeername(socket, address, &length) != 0) return read_socket_name(socket);
+  // Connecting a UDP socket only looks up the route.
+  const FileDescriptor probe(::socket(peer.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return read_socket_name(connect(probe.get(), address, length) == 0 ? probe.get() : socket);
+}
+
 std::optional<Endpoint> get_bound_endpoint(int socket) {
   return decode_socket_address(read_socket_name(socket));
 }

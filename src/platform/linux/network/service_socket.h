@@ -17,6 +17,9 @@ namespace tocsin {
 [[nodiscard]] bool is_ipv6_socket(int socket);
 // Returns the result of getsockname, or nothing.
 [[nodiscard]] Bytes read_socket_name(int socket);
+// Like read_socket_name, but with this host's address on the route to the socket's peer, if it has
+// one. The port is unspecified.
+[[nodiscard]] Bytes find_public_socket_name(int socket);
 [[nodiscard]] std::optional<Endpoint> get_bound_endpoint(int socket);
 
 // Both return 0 or an errno value.

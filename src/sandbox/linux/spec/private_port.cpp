@@ -73,12 +73,14 @@ std::string PrivatePort::describe_missing_listener() const {
 }
 
 bool PrivatePort::translate_socket_name(int task_id, const Registers& registers, int socket) const {
-  Bytes address = read_socket_name(socket);
-  const auto endpoint = decode_socket_address(address);
+  const auto endpoint = get_bound_endpoint(socket);
   const auto capacity = read_task_value<std::uint32_t>(task_id, registers.rdx);
   if (!endpoint || !capacity) return false;
-  const auto listener = std::ranges::find(listeners_, endpoint->port, [](const Listener& entry) { return entry.endpoint.port; });
+  const auto listener = std::ranges::find(
+      listeners_, endpoint->port, [](const Listener& entry) { return entry.endpoint.port; });
   if (listener == listeners_.end()) return false;
+  // With a transparent guard, the service can then open data ports that its client reaches.
+  Bytes address = find_public_socket_name(socket);
   Bytes port;
   append_big_endian(port, listener->service_port);
   address.replace(offsetof(sockaddr_in, sin_port), port.size(), port);  // Also that of sin6_port.
@@ -112,7 +114,8 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
   });
   if (listener == listeners_.end()) return false;
   const Endpoint assigned{
-      listener->assign_address(requested->address, is_ipv6_socket(socket.get())), listener->endpoint.port};
+      listener->assign_address(requested->address, is_ipv6_socket(socket.get())),
+      listener->endpoint.port};
   const int error_number = bind_private_endpoint(socket.get(), assigned);
   listener->is_listening |=
       listener->protocol == Protocol::Udp && error_number == 0 && assigned == listener->endpoint;

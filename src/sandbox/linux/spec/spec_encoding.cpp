@@ -94,6 +94,7 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
     sandbox_wire::PrivateListener& entry = *message.add_extra_listeners();
     entry.set_is_udp(listener.protocol == Protocol::Udp);
     entry.set_port(listener.port);
+    entry.set_service_port(listener.service_port);
     entry.set_uses_tls(listener.uses_tls);
   }
   return message;
@@ -125,8 +126,8 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
   }
   for (const sandbox_wire::PrivateListener& entry : message.extra_listeners()) {
     settings.extra_listeners.push_back({entry.is_udp() ? Protocol::Udp : Protocol::Tcp,
-                                        static_cast<std::uint16_t>(entry.port()),
-                                        entry.uses_tls()});
+                                        static_cast<std::uint16_t>(entry.port()), entry.uses_tls(),
+                                        static_cast<std::uint16_t>(entry.service_port())});
   }
   return settings;
 }

@@ -1,0 +1,122 @@
+#include "adoption/linux/adoption.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "config/config.h"
+#include "platform/linux/process/child_process.h"
+
+namespace tocsin {
+namespace {
+
+namespace filesystem = std::filesystem;
+
+constexpr const char* kGuardUnit = "tocsin-guard.service";
+constexpr const char* kGuardDropIn = "tocsin-guard.service.d/transparent.conf";
+constexpr const char* kUnitDirectory = "/etc/systemd/system";
+
+std::string format_marker(std::string_view position, const std::string& unit_name) {
+  return fmt::format("\n# {} tocsin service adopt {}\n", position, unit_name);
+}
+
+Result<> write_drop_in(const Path& path, ByteView content) {
+  std::error_code ignored_error;  // The write reports a missing directory.
+  filesystem::create_directories(path.parent_path(), ignored_error);
+  TOCSIN_RETURN_IF_ERROR(write_file_atomically(path, content));
+  TOCSIN_RETURN_IF_ERROR(run_systemctl({"daemon-reload"}));
+  return {};
+}
+
+// Keeps the file's owner and mode.
+Result<> write_config(const Path& path, ByteView content) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return make_system_error("cannot read {}", path.native());
+  TOCSIN_RETURN_IF_ERROR(
+      write_file_atomically(filesystem::canonical(path), content, status.st_mode & 0777));
+  if (chown(path.c_str(), status.st_uid, status.st_gid) == 0) return {};
+  return make_system_error("cannot restore the owner of {}", path.native());
+}
+
+// The operator may be connected through the very service that restarts.
+void ignore_terminal_signals() {
+  for (const int signal_number : {SIGHUP, SIGINT, SIGPIPE}) std::signal(signal_number, SIG_IGN);
+}
+
+Result<> enable_transparent_guard() {
+  TOCSIN_ASSIGN_OR_RETURN(
+      content, read_file(get_sibling_path("../../share/tocsin/examples/redis") / kGuardDropIn));
+  TOCSIN_RETURN_IF_ERROR(write_drop_in(Path(kUnitDirectory) / kGuardDropIn, content));
+  TOCSIN_RETURN_IF_ERROR(run_systemctl({"restart", kGuardUnit, "tocsin.service"}));
+  return {};
+}
+
+Result<> hand_over_ports(const AdoptionPlan& plan, const AdoptionContext& context) {
+  TOCSIN_RETURN_IF_ERROR(run_systemctl({"stop", "--", plan.unit_name}));
+  TOCSIN_RETURN_IF_ERROR(write_drop_in(get_drop_in_path(plan.unit_name), plan.drop_in));
+  TOCSIN_RETURN_IF_ERROR(context.reload_agent());
+  TOCSIN_RETURN_IF_ERROR(run_systemctl({"start", "--", plan.unit_name}));
+  return context.wait_until_running(plan.service_name);
+}
+
+}  // namespace
+
+Path get_drop_in_path(const std::string& unit_name) {
+  return Path(kUnitDirectory) / (unit_name + ".d") / "tocsin.conf";
+}
+
+bool is_guard_restart_required() {
+  return run_systemctl({"show", "--property=AmbientCapabilities", kGuardUnit})
+             .value_or("")
+             .find("cap_net_raw") == std::string::npos;
+}
+
+Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context) {
+  if (const Path path = get_drop_in_path(plan.unit_name); filesystem::exists(path))
+    return make_error("{} exists already", path.native());
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(context.config_path));
+  text += format_marker("BEGIN", plan.unit_name) + plan.service_table +
+          format_marker("END", plan.unit_name);
+  TOCSIN_RETURN_IF_ERROR(parse_config(text, context.config_path));
+  TOCSIN_RETURN_IF_ERROR(context.reload_agent());  // Nothing stops unless the agent answers.
+  ignore_terminal_signals();
+  if (plan.is_transparent && is_guard_restart_required())
+    TOCSIN_RETURN_IF_ERROR(enable_transparent_guard());
+  TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
+  const Result<> result = hand_over_ports(plan, context);
+  if (result) return {};
+  const Result<> undone = undo_adoption(plan.unit_name, context);
+  return make_error(
+      "{}; {}", result.error().message,
+      undone ? "the adoption is undone" : "undoing it failed too: " + undone.error().message);
+}
+
+Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& context) {
+  TOCSIN_ASSIGN_OR_RETURN(original_text, read_file(context.config_path));
+  const std::string end_marker = format_marker("END", unit_name);
+  const std::size_t start = original_text.find(format_marker("BEGIN", unit_name));
+  const std::size_t end = original_text.find(end_marker, start);
+  if (end == std::string::npos)
+    return make_error("{} has no table that `service adopt` wrote for unit={}",
+                      context.config_path.native(), unit_name);
+  const std::string text =
+      original_text.substr(0, start) + original_text.substr(end + end_marker.size());
+  TOCSIN_RETURN_IF_ERROR(parse_config(text, context.config_path));
+  ignore_terminal_signals();
+  TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
+  // While the guard holds the ports, the service could not start without it.
+  if (Result<> reloaded = context.reload_agent(); !reloaded) {
+    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, original_text));
+    return reloaded;
+  }
+  std::error_code ignored_error;  // The directory stays if it has other files.
+  filesystem::remove(get_drop_in_path(unit_name), ignored_error);
+  filesystem::remove(get_drop_in_path(unit_name).parent_path(), ignored_error);
+  TOCSIN_RETURN_IF_ERROR(run_systemctl({"daemon-reload"}));
+  std::ignore = run_systemctl({"reset-failed", "--", unit_name});  // Resets the start rate limit.
+  TOCSIN_RETURN_IF_ERROR(run_systemctl({"restart", "--", unit_name}));
+  return {};
+}
+
+}  // namespace tocsin

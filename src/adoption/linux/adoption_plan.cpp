@@ -1,0 +1,206 @@
+#include "adoption/linux/adoption_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "alert/alert.h"
+#include "common/replay_script.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::uint16_t kFirstBackendPort = 61001;
+
+// JSON's strings and arrays of strings are also TOML's.
+std::string format_toml_value(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+bool is_ipv6(const UnitSocket& socket) {
+  return socket.endpoint.address.find(':') != std::string::npos;
+}
+bool is_public(const UnitSocket& socket) { return !is_loopback(socket.endpoint); }
+bool has_same_port(const UnitSocket& left, const UnitSocket& right) {
+  return left.protocol == right.protocol && left.endpoint.port == right.endpoint.port;
+}
+std::string describe_socket(const UnitSocket& socket) {
+  return fmt::format("{} {}", to_string(socket.protocol), to_string(socket.endpoint));
+}
+
+Result<> check_unit(const RunningUnit& unit) {
+  for (const char* name : {"TriggeredBy", "DynamicUser", "PrivateNetwork", "NetworkNamespacePath",
+                           "RootDirectory", "RootImage"}) {
+    const std::string value = unit.get_property(name);
+    if (!value.empty() && value != "no") return make_error("{}={} is not supported", name, value);
+  }
+  if (unit.start_commands.size() != 1 || unit.get_property("Type") == "oneshot")
+    return make_error("it needs one ExecStart= command that keeps running");
+  const std::string& command = unit.start_commands[0];
+  if (command.find("tocsin exec") != std::string::npos)
+    return make_error("it already runs under Tocsin");
+  if (command.find('@') < command.find_first_not_of("-+!:@"))
+    return make_error("the prefix @ of ExecStart= is not supported");
+  return {};
+}
+
+// Replaces IPv6 sockets: a transparent connection cannot change its address family.
+Result<> restrict_to_ipv4(std::vector<UnitSocket>& sockets, bool may_drop_ipv6,
+                          AdoptionPlan& plan) {
+  if (std::ranges::none_of(sockets, is_ipv6)) return {};
+  if (!may_drop_ipv6) {
+    return make_error(
+        "transparent proxying would not serve its IPv6 clients; use --allow NETWORK or "
+        "--ipv4-only");
+  }
+  plan.notes.emplace_back("IPv6 clients will not be served. With --allow they are.");
+  for (UnitSocket& socket : sockets) {
+    if (socket.endpoint.address == "::") socket.endpoint.address = "0.0.0.0";
+  }
+  std::erase_if(sockets, is_ipv6);
+  return {};
+}
+
+// The order is the same on every host, because alerts name a listener by its index.
+Result<std::vector<UnitSocket>> select_listeners(const RunningUnit& unit,
+                                                 const AdoptionChoices& choices,
+                                                 AdoptionPlan& plan) {
+  std::vector<UnitSocket> sockets;
+  const bool has_public_socket = std::ranges::any_of(unit.sockets, is_public);
+  for (const UnitSocket& socket : unit.sockets) {
+    const bool is_port_public = std::ranges::any_of(unit.sockets, [&](const UnitSocket& other) {
+      return has_same_port(socket, other) && is_public(other);
+    });
+    if (choices.ports.empty() ? is_port_public || !has_public_socket
+                              : std::ranges::count(choices.ports, socket.endpoint.port) != 0) {
+      sockets.push_back(socket);
+    } else {
+      plan.notes.push_back(describe_socket(socket) + " stays unguarded.");
+    }
+  }
+  plan.is_transparent = choices.allowed_networks.empty() && std::ranges::any_of(sockets, is_public);
+  if (plan.is_transparent)
+    TOCSIN_RETURN_IF_ERROR(restrict_to_ipv4(
+        sockets, choices.may_drop_ipv6 || !unit.has_host_global_ipv6_address, plan));
+  const auto get_sort_key = [](const UnitSocket& socket) {
+    const auto& [address, port] = socket.endpoint;
+    return std::tuple(port, socket.protocol, address != "::", address);
+  };
+  std::ranges::sort(sockets, {}, get_sort_key);
+  std::vector<UnitSocket> listeners;
+  for (const UnitSocket& socket : sockets) {
+    if (!listeners.empty() && has_same_port(listeners.back(), socket)) {
+      const UnitSocket& previous = listeners.back();
+      if (previous.endpoint.address == "::" ||
+          (previous.endpoint.address == "0.0.0.0" && !is_ipv6(socket)))
+        continue;
+      // The service could treat them differently, and the guard reaches only one of them.
+      if (is_ipv6(previous) == is_ipv6(socket))
+        return make_error("it has separate sockets for {} and {}", describe_socket(previous),
+                          describe_socket(socket));
+    }
+    listeners.push_back(socket);
+  }
+  if (listeners.empty() || listeners.size() > kMaxListenerCount)
+    return make_error("listener_count={} is not in 1..{}; see --port", listeners.size(),
+                      kMaxListenerCount);
+  return listeners;
+}
+
+std::string format_listener_keys(const UnitSocket& socket) {
+  return fmt::format("protocol = \"{}\"\nlisten = \"{}\"\n", to_string(socket.protocol),
+                     to_string(socket.endpoint));
+}
+
+std::string format_extra_listeners(const std::vector<UnitSocket>& listeners,
+                                   std::set<std::uint16_t> used_ports) {
+  std::string text;
+  std::uint16_t backend_port = kFirstBackendPort;
+  for (auto listener = listeners.begin() + 1; listener != listeners.end(); ++listener) {
+    text += "\n[[service.listener]]\n" + format_listener_keys(*listener);
+    if (listener->endpoint.port == listeners[0].endpoint.port) continue;
+    while (!used_ports.insert(backend_port).second) ++backend_port;
+    text += fmt::format("service_port = {}\nbackend_port = {}\n", listener->endpoint.port,
+                        backend_port);
+  }
+  return text;
+}
+
+std::string format_replica_table(const RunningUnit& unit, const std::string& server,
+                                 const Path& program) {
+  std::set<std::string> files = unit.public_configuration_directories;
+  for (const Path executable : unit.executables) {
+    // A package's private directory holds further helpers, which run only on demand.
+    const bool is_private_helper = executable.native().starts_with("/usr/lib");
+    if (executable != server && is_private_helper) files.insert(executable.parent_path());
+  }
+  std::error_code error;
+  return fmt::format("\n[service.replica]\nskip_wrappers = {}\nfiles = {}\n",
+                     !std::filesystem::equivalent(program, server, error),
+                     format_toml_value(files));
+}
+
+std::string format_unit_settings(const RunningUnit& unit) {
+  std::string text = "PIDFile=\n";
+  const std::string type = unit.get_property("Type");
+  if (type == "forking") text += "Type=exec\n";
+  if (type.starts_with("notify") || unit.get_property("NotifyAccess") == "main")
+    text += "NotifyAccess=all\n";
+  const auto is_restricted = [&](const char* name) { return unit.get_property(name).size() > 1; };
+  if (is_restricted("SystemCallFilter"))
+    text +=
+        "SystemCallFilter=ptrace pidfd_open pidfd_getfd process_vm_readv process_vm_writev "
+        "seccomp\n";
+  if (is_restricted("RestrictAddressFamilies")) text += "RestrictAddressFamilies=AF_UNIX AF_INET\n";
+  const std::string user = unit.get_property("User");
+  const std::string capabilities = unit.get_property("CapabilityBoundingSet");
+  if ((user.empty() || user == "root") && capabilities.find("cap_setuid") != std::string::npos &&
+      (capabilities.find("cap_sys_ptrace") == std::string::npos ||
+       capabilities.find("cap_kill") == std::string::npos)) {
+    text += "CapabilityBoundingSet=CAP_SYS_PTRACE CAP_KILL\n";
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<AdoptionPlan> plan_adoption(const RunningUnit& unit, AdoptionChoices choices) {
+  TOCSIN_RETURN_IF_ERROR(check_unit(unit));
+  AdoptionPlan plan{unit.get_property("Id"), choices.service_name};
+  if (plan.service_name.empty())
+    plan.service_name =
+        plan.unit_name.substr(0, std::min(plan.unit_name.find('@'), plan.unit_name.rfind('.')));
+  TOCSIN_RETURN_IF_ERROR(validate_service_name(plan.service_name));
+  TOCSIN_ASSIGN_OR_RETURN(listeners, select_listeners(unit, choices, plan));
+  const std::string& line = unit.start_commands[0];
+  const std::size_t prefix_length = std::min(line.size(), line.find_first_not_of("-+!:"));
+  const std::string command = line.substr(prefix_length);
+
+  std::string& table = plan.service_table;
+  table = fmt::format("[[service]]\nname = \"{}\"\nmode = \"observe\"\n{}service_port = {}\n",
+                      plan.service_name, format_listener_keys(listeners[0]),
+                      listeners[0].endpoint.port);
+  if (const std::string user = unit.get_property("User"); !user.empty())
+    table += fmt::format("user = {}\n", format_toml_value(user));
+  if (plan.is_transparent) table += "client_address = \"transparent\"\n";
+  if (!choices.allowed_networks.empty()) {
+    table += fmt::format("allow = {}\n", format_toml_value(choices.allowed_networks));
+    plan.notes.emplace_back("The service will see every client as 127.0.0.1.");
+  }
+  table += format_extra_listeners(listeners, std::move(choices.used_backend_ports));
+  table +=
+      format_replica_table(unit, listeners[0].executable, command.substr(0, command.find(' ')));
+
+  plan.drop_in = fmt::format(
+      "[Unit]\nWants=tocsin.service\nAfter=tocsin.service\n\n"
+      "[Service]\nExecStart=\nExecStart={}{} --service {} -- {}\n{}",
+      line.substr(0, prefix_length), choices.exec_command, plan.service_name, command,
+      format_unit_settings(unit));
+  for (const std::string& directory : unit.data_directories)
+    plan.notes.push_back(fmt::format(
+        "Replicas get none of the data in {}; they may need seed_data.", escape_bytes(directory)));
+  return plan;
+}
+
+}  // namespace tocsin
