@@ -202,8 +202,7 @@ Result<> Agent::replace_services() {
   ServiceMap previous_services = std::exchange(services_, {});
   for (auto& [name, service] : previous_services) {
     const Result<ServiceConfig> config = get_service_config(config_, name);
-    if (config && config->supervisor == service->get_config().supervisor &&
-        config->call_policy == service->get_config().call_policy) {
+    if (config && service->can_update_config(*config)) {
       service->update_config(*config);
       services_[name] = std::move(service);
       continue;

@@ -112,7 +112,16 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
   return {};
 }
 
+bool ProtectedService::can_update_config(const ServiceConfig& config) const {
+  SupervisorSettings settings = config.supervisor;
+  const ReplicaSettings replica = std::exchange(settings.replica, config_.supervisor.replica);
+  return settings == config_.supervisor && config.call_policy == config_.call_policy &&
+         replica.extra_listeners == settings.replica.extra_listeners;
+}
+
 void ProtectedService::update_config(ServiceConfig config) {
+  supervisor_->update_replica_settings(config.supervisor.replica);
+  is_seed_data_outdated_ = !config.supervisor.replica.seed_data.empty();
   const bool is_changed = config != config_;
   config_ = std::move(config);
   if (is_changed) record_config();
@@ -138,6 +147,9 @@ void ProtectedService::handle_ready(RunningService service) {
 
 void ProtectedService::serve_build(const RunningService& service) {
   const bool is_new_build = !pool_ || last_start_->build_id != service.build_id;
+  const bool are_replicas_outdated =
+      std::exchange(is_seed_data_outdated_, false) ||
+      (!is_new_build && last_start_->replica_spec.settings != service.replica_spec.settings);
   last_start_ = service;
   if (is_new_build) {
     abandon_checks();
@@ -148,6 +160,9 @@ void ProtectedService::serve_build(const RunningService& service) {
     screening_.set_bypass_description({});
     start_pool();
     on_build_changed_();
+  } else if (are_replicas_outdated) {
+    abandon_checks();
+    start_pool();
   }
   is_backend_pending_ = true;
   open_pending_backend();

@@ -32,7 +32,8 @@ class ProtectedService {
                    std::function<void()> on_build_changed);
 
   [[nodiscard]] Result<> start_supervisor(const Config& host_config);
-  // Requires the same supervisor settings and call policy as before.
+  // False if the service must be created anew.
+  [[nodiscard]] bool can_update_config(const ServiceConfig& config) const;
   void update_config(ServiceConfig config);
   // Completes every check that is in progress. Call it before destruction in a running agent.
   void abandon_checks();
@@ -116,6 +117,7 @@ class ProtectedService {
   ServiceConfig config_;
   std::function<void()> on_build_changed_;
   std::optional<RunningService> last_start_;
+  bool is_seed_data_outdated_ = false;
   std::string stop_reason_ = "the service has not started";
   std::array<std::uint64_t, 3> check_counts_{};  // Indexed by Verdict.
   std::list<PendingCheck> pending_checks_;

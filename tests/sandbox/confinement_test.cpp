@@ -99,7 +99,7 @@ TEST_F(ConfinementTest, only_a_root_service_can_chroot_and_it_gains_no_file_of_t
   FixturePool pool(spec);
   // The working directory stays outside the new root, so ".." is no longer stopped there.
   const std::string prefix = "read ../../../../../../../..";
-  EXPECT_THAT(pool.replay_session({"chroot /var/tmp", prefix + key_path_, prefix + "/etc/passwd",
+  EXPECT_THAT(pool.replay_session({"chroot /var/tmp", prefix + key_path_, prefix + "/etc/hostname",
                                    prefix + program_})
                   .replies,
               ElementsAre("ok", "failed", "failed", HasSubstr("ELF")));

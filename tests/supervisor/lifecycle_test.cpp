@@ -145,6 +145,19 @@ TEST_P(LifecycleTest, execution_of_the_unchanged_binary_keeps_the_build) {
 
 INSTANTIATE_TEST_SUITE_P(Methods, LifecycleTest, testing::Values("exec", "fork-exec"));
 
+TEST(BackendTest, moves_a_service_with_a_fixed_port_to_a_private_port) {
+  const FileDescriptor guard = require_value(listen_on_ipv4({"127.0.0.1", 0}));
+  const std::uint16_t port = get_bound_endpoint(guard.get()).value().port;
+  const std::string script = fmt::format(R"(import socket
+server = socket.create_server(("", {}))
+while client := server.accept()[0]: client.recv(1); client.send(b"%d" % client.getsockname()[1]))",
+                                         port);
+  SupervisedService service(
+      {.name = "fixed", .command = {"/usr/bin/python3", "-c", script}, .service_port = port});
+  EXPECT_EQ(service.run_command("?"), std::to_string(port));
+  EXPECT_EQ(FixturePool(service.starts[0].replica_spec).run_command("?"), std::to_string(port));
+}
+
 TEST(BackendTest, binds_an_ipv6_backend) {
   SupervisorSettings settings = make_fixture_settings("ipv6");
   settings.backend = find_free_endpoint("::1");

@@ -3,7 +3,7 @@
 import signal
 
 from tests.system import freight
-from harness.cluster import wait_until
+from harness.cluster import BINARY_DIRECTORY, wait_until
 from tests.system.freight import FREIGHT
 from toys import load_toys
 from toys.gatehouse.traffic import TOKEN_PREFIX
@@ -76,3 +76,28 @@ def test_reload_command_reports_whether_the_agent_accepted_the_file(create_clust
     host.config_path.write_text(enforcing_config)
     host.run("config", "reload")
     assert host.get_service_status()["mode"] == "enforce"
+
+
+def test_reload_applies_replica_settings_without_restarting_the_service(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1)
+    (tmp_path / "seed").write_text("first")
+    (tmp_path / "table").write_text("listed")
+    command = [str(BINARY_DIRECTORY / "sandbox-fixtures/fixture_service"), "single", "{port}"]
+    host.add_service(name="fixture", listen=host.listen, command=command)
+    host.append_config(f'[service.replica]\nprobe_request = "read {tmp_path}/table"\n')
+    cluster.start()
+    base_config, pid = host.config_path.read_text(), host.get_service_status()["pid"]
+
+    def expect_reply(settings, expected_reply):
+        host.config_path.write_text(base_config + settings)
+        host.run("config", "reload")
+        arguments = ["service", "test", "fixture", "--json"]
+        wait_until(lambda: f'"{expected_reply}"' in host.run(*arguments, check=False).stdout)
+
+    expect_reply(f'files = ["{tmp_path}/table"]', "listed")
+    expect_reply("", "failed")
+    seed = f'seed_data = [{{ source = "{tmp_path}/seed", destination = "{tmp_path}/table" }}]'
+    expect_reply(seed, "first")
+    (tmp_path / "seed").write_text("second")
+    expect_reply(seed, "second")
+    assert host.get_service_status()["pid"] == pid

@@ -39,6 +39,10 @@ Result<ReplicaSpec> add_command_files(const ReplicaSpec& spec,
   ReplicaSpecBuilder builder(spec, std::move(private_paths));
   TOCSIN_RETURN_IF_ERROR(builder.add_file_with_dependencies(spec.program));
   TOCSIN_RETURN_IF_ERROR(builder.add_configured_paths());
+  // A daemon that starts as root looks up the user to which it changes.
+  for (const char* path : {"/etc/passwd", "/etc/group"}) {
+    if (spec.user_id == 0) std::ignore = builder.add_file(path, FileRole::Support);
+  }
   // An interpreter's library is conventionally named after it: /usr/lib/python3.11.
   for (const auto& [path, file] : builder.get_spec().files) {
     const Path library = "/usr/lib" / Path(path).filename();

@@ -1,0 +1,73 @@
+// What daemons expect of their environment, and the explanation when a replica lacks it.
+
+#include "tests/sandbox/fixture_pool.h"
+
+namespace tocsin {
+namespace {
+
+// Runs `statements` before the fixture service, as a service that starts as root.
+FixturePool make_pool(const std::string& statements, const ReplicaSettings& settings = {}) {
+  const std::string script =
+      "import os, sys, syslog\n" + statements + "\nos.execv(sys.argv[1], sys.argv[1:])";
+  ReplicaSpec spec = require_value(
+      make_replica_spec({"/usr/bin/python3", "-Sc", script, kFixtureService, "single", "{port}"},
+                        Protocol::Tcp, settings));
+  spec.user_id = 0;
+  return FixturePool(spec);
+}
+
+TEST(DaemonTest, dropped_privileges_are_visible_inherited_and_final) {
+  EXPECT_EQ(make_pool(R"(
+assert os.getuid() == os.stat("/tmp").st_uid == 0
+os.setresuid(-1, 7, -1)
+assert os.getresuid() == (0, 7, 0)
+os.seteuid(0)
+os.setgroups([8, 9])
+os.setgid(8)
+os.setuid(7)
+if os.fork() == 0:
+    os.setsid()
+    os._exit((os.getresuid(), os.getegid(), os.getgroups(), os.getpgrp()) != ((7, 7, 7), 8, [8, 9], os.getpid()))
+assert os.wait()[1] == 0
+try:
+    os.setuid(0)
+    os._exit(1)
+except PermissionError:
+    pass)")
+                .run_command("echo a"),
+            "a");
+}
+
+TEST(DaemonTest, seed_data_keeps_private_modes_and_empty_directories) {
+  const TemporaryDirectory seed;
+  require_value(write_file(seed.get_path() / "key", "", 0600));
+  std::filesystem::create_directory(seed.get_path() / "empty");
+  EXPECT_EQ(make_pool(R"(
+assert os.stat("/data").st_mode & 0o777 == 0o700 and os.stat("/data/key").st_mode & 0o777 == 0o600
+assert os.listdir("/data/empty") == [])",
+                      {.seed_data = {{seed.get_path(), "/data"}}})
+                .run_command("echo a"),
+            "a");
+}
+
+TEST(DaemonTest, preallocation_uses_no_scratch_space) {
+  EXPECT_EQ(make_pool(R"(
+os.posix_fallocate(os.open("/tmp/log", os.O_CREAT | os.O_RDWR), 0, 128 << 20)
+assert os.stat("/tmp/log").st_size == 128 << 20)")
+                .run_command("write /tmp/marker"),
+            "ok");
+}
+
+TEST(DaemonTest, error_of_a_silent_failure_names_the_file_the_call_and_the_syslog_message) {
+  FixturePool pool = make_pool(R"(
+os.access("/etc/depots.table", os.R_OK)
+os.sync()
+syslog.syslog("no depots")
+os._exit(1))");
+  const Result<Replica> replica = pool.get_pool().acquire();
+  for (const char* text : {"access(/etc/depots.table): ENOENT", "sync(): ENOSYS", "no depots"})
+    EXPECT_TRUE(has_error(replica, text));
+}
+
+}  // namespace
+}  // namespace tocsin
