@@ -69,6 +69,7 @@ Result<Alert> AlertArchive::load_alert(const AlertId& alert_id) {
 }
 
 std::optional<Bytes> AlertArchive::find_encoded_filter(const FilterKey& key) {
+  // NOLINTNEXTLINE(modernize-loop-convert): clang-tidy 14 cannot parse std::views::reverse.
   for (auto proof = unsaved_proofs_.rbegin(); proof != unsaved_proofs_.rend(); ++proof) {
     if (proof->filter && proof->filter->key == key) return proof->filter->encoded_filter;
   }

@@ -83,7 +83,8 @@ Json describe_hits(const std::vector<FilterHits>& all_hits, const BugId& bug_id)
   return description;
 }
 
-// Replies once the change is durable and the guard, which works in order, has applied it.
+// Replies once the change is durable and the supervisor and the guard, which works in order,
+// have applied it.
 AsyncStore::CommitHandler make_change_handler(const Agent& agent, const ListedFilter& filter,
                                               const ReplySender& send_reply) {
   return [&agent, filter, send_reply](const Result<>& commit) {
@@ -91,8 +92,15 @@ AsyncStore::CommitHandler make_change_handler(const Agent& agent, const ListedFi
       return send_reply(
           make_error("the change is in force but not yet saved: {}", commit.error().message));
     }
-    agent.get_context().guard.get_status([filter, send_reply](const auto& /*status*/) {
-      send_reply(describe_listed_filter(filter));
+    const auto service = agent.get_services().find(filter.key.service);
+    const bool is_running =
+        service != agent.get_services().end() && service->second->get_stop_reason().empty();
+    agent.get_context().guard.get_status([filter, send_reply, is_running](const auto& /*status*/) {
+      const auto send_description = [filter, send_reply] {
+        send_reply(describe_listed_filter(filter));
+      };
+      if (!is_running) return send_description();
+      filter.catalog->get_live_enforcement().call_when_current(send_description);
     });
   };
 }

@@ -16,6 +16,8 @@
 namespace tocsin {
 
 // The SQLite database DATA/store.db, with blocking writes. The agent uses it through AsyncStore.
+// SQLite discards a damaged write-ahead log from the damaged frame on, which has the effect of an
+// old disk.
 //
 // Thread safety: one thread may call commit_transaction() and run_maintenance() while another calls
 // the remaining functions.

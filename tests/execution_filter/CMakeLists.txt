@@ -11,8 +11,9 @@ tocsin_add_library(checked_process SOURCES checked_process.cpp DEPENDS tocsin_su
 foreach(build IN ITEMS o0 os o2 o3 v4 hardened)
   set(target overflow_service_${build})
   add_executable(${target} overflow_service.cpp)
-  target_compile_options(${target} PRIVATE -Wall -Wextra -fvisibility=hidden ${flags_${build}})
   target_link_options(${target} PRIVATE -s -rdynamic ${flags_${build}})
+  list(REMOVE_ITEM flags_${build} -pie -no-pie)
+  target_compile_options(${target} PRIVATE -Wall -Wextra -fvisibility=hidden ${flags_${build}})
   target_link_libraries(${target} PRIVATE z)
   set_target_properties(${target} PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin/sandbox-fixtures)
@@ -20,5 +21,6 @@ foreach(build IN ITEMS o0 os o2 o3 v4 hardened)
 endforeach()
 
 tocsin_add_tests(execution_filter DEPENDS tocsin_checked_process)
+add_dependencies(execution_filter_tests tocsin-supervisor)
 tocsin_add_executable(execution_filter_benchmark DEPENDS tocsin_checked_process
   SOURCES ${PROJECT_SOURCE_DIR}/benchmarks/execution_filter_benchmark.cpp)

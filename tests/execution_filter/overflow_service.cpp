@@ -17,7 +17,7 @@
 #include <thread>
 #include <vector>
 
-// NOLINTBEGIN(clang-analyzer-*,bugprone-*): the bugs are planted.
+// NOLINTBEGIN(clang-*,bugprone-*): the bugs are planted.
 #define EXPORTED extern "C" __attribute__((visibility("default"), noipa))
 
 struct Request {
@@ -283,4 +283,4 @@ int main(int /*argument_count*/, char** arguments) {
   while (true)
     std::thread(serve_connection, accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)).detach();
 }
-// NOLINTEND(clang-analyzer-*,bugprone-*)
+// NOLINTEND(clang-*,bugprone-*)

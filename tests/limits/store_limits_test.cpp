@@ -1,4 +1,4 @@
-// The limits of docs/storage.md, at their defaults, under ten times the demand.
+// The limits of the store, at their defaults, under ten times the demand.
 
 #include "store/async_store.h"
 #include "tests/limits/resource_cap.h"

@@ -33,7 +33,8 @@ struct SupervisedService {
             {[this](const RunningService& event) { starts.push_back(event); },
              [this](const ServiceCrash& event) { crashes.push_back(event); },
              [this](const ServiceExec& event) { execs.push_back(event); },
-             [this](const std::string& reason) { stop_reasons.push_back(reason); }}))) {}
+             [this](const std::string& reason) { stop_reasons.push_back(reason); },
+             [this](const ExecutionFilterHit& hit) { filter_hits.push_back(hit); }}))) {}
 
   // Returns the event at `index`. A timeout throws, which fails the test.
   template <typename Event>
@@ -54,6 +55,7 @@ struct SupervisedService {
   std::vector<ServiceCrash> crashes;
   std::vector<ServiceExec> execs;
   std::vector<std::string> stop_reasons;
+  std::vector<ExecutionFilterHit> filter_hits;
   std::unique_ptr<ServiceMonitor> client;
 };
 

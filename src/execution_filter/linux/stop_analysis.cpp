@@ -60,7 +60,7 @@ std::uint64_t run_request(const FilterPlans& plans, const RuntimeState& state, i
       return is_frame_plausible(*plans.images, task_id, registers, hook) ? 0
                                                                          : +runtime::kVerifyFrame;
     case Request::VerifyTarget:
-      return is_valid_branch_target(ModuleMap(task_id), *plans.images, module, hook, value)
+      return is_valid_branch_target(task_id, ModuleMap(task_id), *plans.images, module, hook, value)
                  ? 0
                  : +runtime::kVerifyTarget;
     case Request::VerifyCode:

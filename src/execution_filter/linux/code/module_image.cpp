@@ -75,6 +75,13 @@ ByteView ModuleImage::get_code(std::uint64_t offset, std::uint64_t length) const
   return segment != nullptr && (segment->p_flags & PF_X) != 0 ? get_bytes(offset, length) : "";
 }
 
+bool ModuleImage::is_loaded_at(int task_id, std::uint64_t module_base) const {
+  // The first page has the program headers and the build ID.
+  constexpr std::uint64_t kHeaderBytes = 1024;
+  const ByteView header = get_bytes(0, kHeaderBytes);
+  return read_task_memory(task_id, module_base, header.size()) == header;
+}
+
 std::map<std::uint64_t, ByteView> ModuleImage::list_constant_sections() const {
   std::map<std::uint64_t, ByteView> sections;
   for (const std::string_view name : {".rodata", ".data"}) {

@@ -22,6 +22,8 @@ class ModuleImage {
   // Both return the part of the range that lies in the segment at `offset`.
   [[nodiscard]] ByteView get_bytes(std::uint64_t offset, std::uint64_t length) const;
   [[nodiscard]] ByteView get_code(std::uint64_t offset, std::uint64_t length) const;
+  // After an upgrade, a process may have another file of the same name.
+  [[nodiscard]] bool is_loaded_at(int task_id, std::uint64_t module_base) const;
   // The sections that hold string literals and initialised arrays, by offset.
   [[nodiscard]] std::map<std::uint64_t, ByteView> list_constant_sections() const;
 

@@ -69,7 +69,11 @@ class HookSelector {
     const auto [entry, is_new] = plan_.hooks.try_emplace(instruction.offset);
     auto& [hook, bugs_by_step] = entry->second;
     if (is_new) {
-      hook = {0, plan_.function_id, instruction.offset, instruction.flow == ControlFlow::Jump, options_.mode == EnforcementMode::Screening,
+      hook = {0,
+              plan_.function_id,
+              instruction.offset,
+              instruction.flow == ControlFlow::Jump,
+              options_.mode == EnforcementMode::Screening,
               has_canary_};
       if (frame_check_ != plan_.checks.end()) {
         hook.frame = image_.find_frame_rule(instruction.offset);
@@ -93,7 +97,9 @@ class HookSelector {
 
   Result<> add_frame_exit(const Instruction& instruction) {
     const auto is_target_inside = [&](const CodeFragment& fragment) {
+      // A jump to the entry records the frame again, so it counts as an exit.
       return instruction.direct_target >= fragment.front().offset &&
+             instruction.direct_target != fragments_.front().front().offset &&
              instruction.direct_target < fragment.back().get_end();
     };
     const ControlFlow flow = instruction.flow;

@@ -33,12 +33,12 @@ std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const st
   return std::nullopt;
 }
 
-std::uint64_t find_vsnprintf(const ModuleMap& modules, BuildImages& images) {
+std::uint64_t find_vsnprintf(int task_id, const ModuleMap& modules, BuildImages& images) {
   const std::string libc(kLibcModule);
   const ModuleImage* const image = images.find_module(libc);
   const auto offset = image == nullptr ? std::nullopt : image->find_export("vsnprintf");
   const auto base = offset ? find_module_base(modules, libc, *offset) : std::nullopt;
-  return base ? *base + *offset : 0;
+  return base && image->is_loaded_at(task_id, *base) ? *base + *offset : 0;
 }
 
 // A child that shares its parent's memory may have patched the windows already.
@@ -99,6 +99,7 @@ class PatchedProcess::Mapper {
  private:
   [[nodiscard]] std::uint64_t find_syscall_instruction() const {
     const std::vector<MemoryMapping>& mappings = modules_.get_mappings();
+    // NOLINTNEXTLINE(modernize-loop-convert): clang-tidy 14 cannot parse std::views::reverse.
     for (auto mapping = mappings.rbegin(); mapping != mappings.rend(); ++mapping) {
       if (!mapping->is_executable || mapping->path.empty()) continue;
       for (std::uint64_t page = mapping->end; page > mapping->start;) {
@@ -143,7 +144,7 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
     if (!installed) handle_failure(*plan, installed.error());
   }
   if (runtime_address_ == 0) return;
-  const std::uint64_t function = find_vsnprintf(mapper.get_modules(), images);
+  const std::uint64_t function = find_vsnprintf(task_id, mapper.get_modules(), images);
   std::ignore = mapper.write_memory(
       runtime_address_ + runtime::kStateOffset + offsetof(runtime::State, vsnprintf_address),
       {reinterpret_cast<const char*>(&function), sizeof(function)});
@@ -236,6 +237,7 @@ void PatchedProcess::remove_everything(int task_id) {
 
 std::optional<std::uint64_t> PatchedProcess::find_trampoline_address(std::uint64_t address) const {
   // A trap that was raised just before its patch was removed arrives afterwards.
+  // NOLINTNEXTLINE(modernize-loop-convert): clang-tidy 14 cannot parse std::views::reverse.
   for (auto patch = patches_.rbegin(); patch != patches_.rend(); ++patch) {
     const auto entry = patch->code->trampoline_addresses.find(address);
     if (entry != patch->code->trampoline_addresses.end()) return entry->second;

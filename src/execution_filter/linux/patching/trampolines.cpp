@@ -27,17 +27,17 @@ constexpr char kCallToPushModrm = 0x20;                 // FF /2 becomes FF /6.
 // The fast path of a store has its address in rdx, and the flags in rax.
 constexpr std::int64_t kFastPathStackBytes = 128 + 16;
 constexpr ByteView kPushScratchRegisters = "\x50\x52";  // push rax; push rdx
-constexpr ByteView kSaveFlags = "\x9f\x0f\x90\xc0";  // lahf; seto al
+constexpr ByteView kSaveFlags = "\x9f\x0f\x90\xc0";     // lahf; seto al
 // add al, 127; sahf; pop rdx; pop rax; lea rsp, [rsp + 128]
 constexpr ByteView kLeaveFastPath = "\x04\x7f\x9e\x5a\x58\x48\x8d\xa4\x24\x80\0\0\0"sv;
 constexpr ByteView kAlignToChunk = "\x48\x83\xe2\xf0";  // and rdx, -16
-constexpr ByteView kCompareWord = "\x66\x83\x7a";  // cmp word [rdx + disp8], imm8
-constexpr ByteView kSkipByteTest = "\x75\x0a";  // jne, over the next two
-constexpr ByteView kTestByte = "\xf6\x42";  // test byte [rdx + disp8], imm8
+constexpr ByteView kCompareWord = "\x66\x83\x7a";       // cmp word [rdx + disp8], imm8
+constexpr ByteView kSkipByteTest = "\x75\x0a";          // jne, over the next two
+constexpr ByteView kTestByte = "\xf6\x42";              // test byte [rdx + disp8], imm8
 constexpr ByteView kJumpIfNotZero = "\x0f\x85";
 constexpr ByteView kComputeLineIndex = "\xc1\xea\x06\x0f\xb7\xd2";  // shr edx, 6; movzx edx, dx
-constexpr ByteView kAddRelativeWord = "\x48\x03\x15";  // add rdx, [rip + rel32]
-constexpr ByteView kTestLine = "\xf6\x02\x01";  // test byte [rdx], 1
+constexpr ByteView kAddRelativeWord = "\x48\x03\x15";               // add rdx, [rip + rel32]
+constexpr ByteView kTestLine = "\xf6\x02\x01";                      // test byte [rdx], 1
 static_assert(runtime::kLineShift == 6);
 
 // lea rdx, [operand], for use after kFastPathStackBytes have been pushed.
@@ -48,7 +48,8 @@ Bytes encode_address_load(const runtime::Operand& operand) {
   const int scale_bits = std::countr_zero(std::max<unsigned>(operand.scale, 1));
   const auto displacement = std::bit_cast<std::array<char, 4>>(static_cast<std::int32_t>(
       operand.displacement + (operand.base == runtime::kRsp ? kFastPathStackBytes : 0)));
-  Bytes code = {static_cast<char>(0x48 | index / 8 << 1 | base / 8), '\x8d', has_base ? '\x94' : '\x14',
+  Bytes code = {static_cast<char>(0x48 | index / 8 << 1 | base / 8), '\x8d',
+                has_base ? '\x94' : '\x14',
                 static_cast<char>(scale_bits << 6 | index % 8 << 3 | base % 8)};
   return code.append(displacement.begin(), displacement.end());
 }
@@ -110,7 +111,8 @@ class Assembler {
 
   void emit_data() {
     entry_word_ = emit_value(addresses_.runtime_address + runtime::kEntryOffset);
-    watched_lines_word_ = emit_value(addresses_.runtime_address + runtime::kStateOffset + offsetof(runtime::State, watched_lines));
+    watched_lines_word_ = emit_value(addresses_.runtime_address + runtime::kStateOffset +
+                                     offsetof(runtime::State, watched_lines));
     for (const PatchWindow& window : fragment_.windows) {
       for (const Instruction& instruction : window.instructions) {
         if (instruction.flow == ControlFlow::Call) {
@@ -154,7 +156,8 @@ class Assembler {
   void emit_hook(const Instruction& instruction) {
     const runtime::Hook& hook = plan_.hooks.at(instruction.offset).hook;
     if ((hook.steps & ~(runtime::kLimitToFrame | runtime::kLimitToAllocation)) != 0 ||
-        hook.write.length != runtime::WriteLength::Fixed || hook.write.element_bytes > 1 << runtime::kLineShift) {
+        hook.write.length != runtime::WriteLength::Fixed ||
+        hook.write.element_bytes > 1 << runtime::kLineShift) {
       return emit_runtime_call(instruction);
     }
     code_.append(kSkipRedZone).append(kPushScratchRegisters);
@@ -162,7 +165,8 @@ class Assembler {
     const std::vector<std::size_t> failure_jump_ends = emit_store_tests(hook);
     code_.append(kLeaveFastPath).append(1, kJump).append(4, '\0');
     const std::size_t success_jump_end = code_.size();
-    for (const std::size_t end : failure_jump_ends) store_distance(end - 4, end, get_next_address());
+    for (const std::size_t end : failure_jump_ends)
+      store_distance(end - 4, end, get_next_address());
     for (const std::uint64_t address : std::exchange(speculative_loads_, {})) {
       patch_.trampoline_addresses[address] = get_next_address();
     }
@@ -175,7 +179,9 @@ class Assembler {
   // of each jump that is taken otherwise.
   std::vector<std::size_t> emit_store_tests(const runtime::Hook& hook) {
     std::vector<std::size_t> jump_ends;
-    const auto emit_failure_jump = [&] { jump_ends.push_back(code_.append(kJumpIfNotZero).append(4, '\0').size()); };
+    const auto emit_failure_jump = [&] {
+      jump_ends.push_back(code_.append(kJumpIfNotZero).append(4, '\0').size());
+    };
     if ((hook.steps & runtime::kLimitToAllocation) != 0) {
       code_ += kAlignToChunk;
       // A size word is odd, and its highest bytes are zero.

@@ -51,10 +51,11 @@ bool is_export_used(const ModuleMap& modules, BuildImages& images, const ModuleI
   });
 }
 
-bool follows_call(int task_id, std::uint64_t address) {
-  const Bytes code = read_task_memory(task_id, address - kMaxCallBytes, kMaxCallBytes);
+// It reads the file, because the call may be patched.
+bool follows_call(const ModuleImage& image, std::uint64_t offset) {
+  const ByteView code = image.get_code(offset - kMaxCallBytes, kMaxCallBytes);
   for (std::size_t index = 0; index < code.size(); ++index) {
-    const auto call = decode_instruction(ByteView(code).substr(index), index);
+    const auto call = decode_instruction(code.substr(index), index);
     if (call && call->flow == ControlFlow::Call && call->get_end() == kMaxCallBytes) return true;
   }
   return false;
@@ -69,7 +70,7 @@ bool is_in_function(const ModuleImage& image, std::uint64_t function_offset, std
 
 }  // namespace
 
-bool is_valid_branch_target(const ModuleMap& modules, BuildImages& images,
+bool is_valid_branch_target(int task_id, const ModuleMap& modules, BuildImages& images,
                             const std::string& module, const runtime::Hook& branch,
                             std::uint64_t target) {
   const MemoryMapping* const mapping = modules.find_mapping(target);
@@ -82,6 +83,7 @@ bool is_valid_branch_target(const ModuleMap& modules, BuildImages& images,
     return is_generated_code(modules, *mapping) &&
            (may_be_unaligned || target % kEntryAlignment == 0);
   }
+  if (!image->is_loaded_at(task_id, target - location.offset)) return true;
   if (branch.is_jump && location.module == module) {
     // A jump table can also lead to a part of the function that nothing else jumps to.
     const runtime::FrameRule rule = image->find_frame_rule(location.offset);
@@ -104,13 +106,13 @@ bool is_valid_return_address(int task_id, const ModuleMap& modules, BuildImages&
   if (mapping == nullptr || !mapping->is_executable) return false;
   const CodeAddress location = modules.to_code_address(address);
   if (!location.is_known()) return is_generated_code(modules, *mapping);
-  const Bytes code = read_task_memory(task_id, address, kSignalReturnPrefix.size());
+  const ModuleImage* const image = images.find_module(location.module);
+  if (image == nullptr || !image->is_loaded_at(task_id, address - location.offset)) return true;
+  const ByteView code = image->get_code(location.offset, kSignalReturnPrefix.size());
   if (code.starts_with(kSignalReturnPrefix) || code.starts_with(kContextReturnPrefix)) return true;
   // A function may directly follow a call that never returns.
-  const ModuleImage* const image = images.find_module(location.module);
-  return follows_call(task_id, address) &&
-         (image == nullptr ||
-          image->get_frame_table().find_function(location.offset).first != location.offset);
+  return follows_call(*image, location.offset) &&
+         image->get_frame_table().find_function(location.offset).first != location.offset;
 }
 
 }  // namespace tocsin

@@ -11,9 +11,9 @@ namespace tocsin {
 // An indirect call or jump may go to an aligned entry of generated code, and to code whose address
 // its module takes or exports. An export of libc counts only if another loaded module names it. A
 // jump may also stay in its function.
-[[nodiscard]] bool is_valid_branch_target(const ModuleMap& modules, BuildImages& images,
-                                          const std::string& module, const runtime::Hook& branch,
-                                          std::uint64_t target);
+[[nodiscard]] bool is_valid_branch_target(int task_id, const ModuleMap& modules,
+                                          BuildImages& images, const std::string& module,
+                                          const runtime::Hook& branch, std::uint64_t target);
 
 // For a frame that is older than its check: the address follows a call, or is one at which the
 // kernel, makecontext or a code generator lets a function return.

@@ -19,7 +19,8 @@ std::uint64_t get_saved_register(const Context& context, const ActiveFrame& fram
 }
 
 void add_record(const Context& context, const ActiveFrame& frame) {
-  if (frame.hook->can_skip_writes) watch_range(frame.return_slot - kMaxLimitDistance, frame.return_slot);
+  if (frame.hook->can_skip_writes)
+    watch_range(frame.return_slot - kMaxLimitDistance, frame.return_slot);
   FrameRecord* const record = find_or_add_value(runtime_state.frames, frame.return_slot);
   if (record == nullptr) return;
   record->function_id = frame.hook->function_id;

@@ -20,6 +20,7 @@ inline constexpr std::uint64_t kNoLimit = UINT64_MAX;
 // A fault makes the tracer abandon the check.
 template <typename Value = std::uint64_t>
 volatile Value& access_memory(std::uint64_t address) {
+  // NOLINTNEXTLINE(clang-analyzer-core.uninitialized.UndefReturn)
   return *reinterpret_cast<volatile Value*>(address);
 }
 

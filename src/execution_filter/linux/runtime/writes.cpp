@@ -150,11 +150,14 @@ bool continues_skipped_write(const ThreadRecord& thread, std::uint64_t begin) {
 }
 
 // A correct snprintf need not be formatted twice.
-bool has_safe_format_bound(const Context& context, const Hook& hook, ThreadRecord& thread, std::uint64_t begin) {
+bool has_safe_format_bound(const Context& context, const Hook& hook, ThreadRecord& thread,
+                           std::uint64_t begin) {
   const WriteRule& rule = hook.write;
   return rule.length >= WriteLength::Format && rule.count != kNoRegister &&
-         (hook.steps & (kLimitToObjectSize | kMarkData | kMarkEmitted)) == 0 && !continues_skipped_write(thread, begin) &&
-         find_overflow(context, hook, thread, begin, begin + get_counted_bytes(context, rule)).limit == kNoLimit;
+         (hook.steps & (kLimitToObjectSize | kMarkData | kMarkEmitted)) == 0 &&
+         !continues_skipped_write(thread, begin) &&
+         find_overflow(context, hook, thread, begin, begin + get_counted_bytes(context, rule))
+                 .limit == kNoLimit;
 }
 
 // Leaves the destination and the result as after a copy of nothing.
