@@ -20,7 +20,7 @@ struct Inventory {
 };
 
 // Accepts UTF-8 with commas, semicolons or tabs, and ignores empty rows, rows above the header and
-// unknown columns. docs/enrolment.md lists the columns. An error names each bad row, with its
+// unknown columns. docs/deployment.md lists the columns. An error names each bad row, with its
 // column and value.
 [[nodiscard]] Result<Inventory> parse_inventory(std::string_view text);
 

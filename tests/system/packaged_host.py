@@ -35,7 +35,7 @@ dpkg --no-triggers --install "$1" >&2
 """
 INIT_SCRIPT = SETUP_SCRIPT + "echo ready; read -r line || true"
 
-# The steps of docs/enrolment.md.
+# The steps of docs/deployment.md.
 ENROLMENT_SCRIPT = f"""
 cd /run
 operator_key=$(tocsin key generate operator.key)

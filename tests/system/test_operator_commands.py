@@ -91,7 +91,8 @@ def test_fleet_status_counts_hosts_by_site(protected_cluster):
     protected_cluster.hosts[3].stop()
     host = protected_cluster.hosts[0]
     sites = host.query("fleet", "status")["sites"]
-    assert [(s["protected_count"], s["unreachable_count"]) for s in sites] == [(2, 0), (1, 1)]
+    counts = [(s["protected_count"], s["reached_count"], s["unreachable_count"]) for s in sites]
+    assert counts == [(1, 1, 0), (1, 0, 1)]
     assert "the hosts' own reports" in host.run("fleet", "status").stdout
 
 
