@@ -2,7 +2,11 @@ cmake_minimum_required(VERSION 3.25)
 project(tocsin VERSION 0.3.0 LANGUAGES C CXX)
 
 include(cmake/compiler.cmake)
-include(cmake/dependencies.cmake)
+if(WIN32)
+  include(cmake/windows.cmake)
+else()
+  include(cmake/dependencies.cmake)
+endif()
 include(cmake/targets.cmake)
 
 tocsin_add_subdirectories(src/* toys sim drill benchmarks packaging)

@@ -27,9 +27,20 @@ target_compile_options(tocsin_options INTERFACE -Wall -Wextra -Werror
   -Wno-missing-field-initializers -fstack-protector-strong -ffunction-sections -fdata-sections
   # GCC 12 reports false positives inside std::string (GCC bug 105329).
   $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
-target_link_options(tocsin_options INTERFACE LINKER:--as-needed,--gc-sections,-z,relro,-z,now)
-
-find_program(MOLD_PROGRAM mold)
+if(WIN32)
+  set(TOCSIN_OS windows)
+  set(TOCSIN_OTHER_OS linux)
+  target_compile_definitions(tocsin_options INTERFACE _WIN32_WINNT=0x0A00 NTDDI_VERSION=0x0A000006
+    WIN32_LEAN_AND_MEAN NOGDI)
+  target_compile_options(tocsin_options INTERFACE -g0 -Wa,-mbig-obj)
+  target_link_options(tocsin_options INTERFACE -fstack-protector-strong
+    LINKER:--gc-sections,--dynamicbase,--high-entropy-va,--nxcompat,--stack,8388608)
+else()
+  set(TOCSIN_OS linux)
+  set(TOCSIN_OTHER_OS windows)
+  target_link_options(tocsin_options INTERFACE LINKER:--as-needed,--gc-sections,-z,relro,-z,now)
+  find_program(MOLD_PROGRAM mold)
+endif()
 if(MOLD_PROGRAM)
   target_link_options(tocsin_options INTERFACE -fuse-ld=mold)
 endif()

@@ -1,5 +1,6 @@
 # Libraries that several modules use. A module finds its other libraries in its own CMakeLists.txt.
 
+find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
@@ -13,3 +14,4 @@ find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
+pkg_check_modules(TOMLPLUSPLUS REQUIRED tomlplusplus)

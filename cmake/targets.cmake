@@ -1,12 +1,18 @@
 # Functions that declare the project's targets.
 
-# Adds each directory that matches one of the glob patterns and has a CMakeLists.txt.
+# Adds each directory that matches one of the glob patterns and has a CMakeLists.txt. One in its
+# subdirectory for this operating system takes precedence.
 function(tocsin_add_subdirectories)
   list(TRANSFORM ARGN APPEND /CMakeLists.txt OUTPUT_VARIABLE patterns)
   file(GLOB list_files CONFIGURE_DEPENDS ${patterns})
+  tocsin_remove_foreign_sources(list_files)
   foreach(list_file IN LISTS list_files)
     cmake_path(GET list_file PARENT_PATH directory)
-    add_subdirectory(${directory})
+    if(EXISTS ${directory}/${TOCSIN_OS}/CMakeLists.txt)
+      add_subdirectory(${directory}/${TOCSIN_OS})
+    elseif(NOT directory IN_LIST TOCSIN_EXCLUDED_DIRECTORIES)
+      add_subdirectory(${directory})
+    endif()
   endforeach()
 endfunction()
 
@@ -17,7 +23,7 @@ add_dependencies(programs toys)
 
 # Compiles MODULE/NAME.proto into the target; code includes "MODULE/NAME.pb.h".
 function(tocsin_add_proto target proto_file)
-  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH import_root)
+  set(import_root ${PROJECT_SOURCE_DIR}/src)
   cmake_path(RELATIVE_PATH proto_file BASE_DIRECTORY ${import_root} OUTPUT_VARIABLE stem)
   cmake_path(REMOVE_EXTENSION stem)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
@@ -31,6 +37,18 @@ function(tocsin_add_proto target proto_file)
   add_dependencies(${target} ${generator})
   target_sources(${target} PRIVATE ${outputs})
   target_link_libraries(${target} PUBLIC protobuf::libprotobuf-lite)
+endfunction()
+
+# Removes from a list of files those in a directory that is named after the other operating system.
+function(tocsin_remove_foreign_sources list_name)
+  foreach(path IN LISTS ${list_name})
+    cmake_path(ABSOLUTE_PATH path NORMALIZE)
+    cmake_path(RELATIVE_PATH path OUTPUT_VARIABLE relative_path)
+    if(NOT relative_path MATCHES "(^|/)${TOCSIN_OTHER_OS}/")
+      list(APPEND kept_paths ${path})
+    endif()
+  endforeach()
+  set(${list_name} ${kept_paths} PARENT_SCOPE)
 endfunction()
 
 # tocsin_add_library(NAME [SOURCES file...] [DEPENDS target...])
@@ -47,9 +65,12 @@ function(tocsin_add_library name)
     endif()
     list(FILTER argument_SOURCES EXCLUDE REGEX "[/_]main\\.cpp$")
   endif()
+  tocsin_remove_foreign_sources(argument_SOURCES)
+  if(NOT argument_SOURCES)
+    return()
+  endif()
   add_library(tocsin_${name} STATIC)
   foreach(source IN LISTS argument_SOURCES)
-    cmake_path(ABSOLUTE_PATH source)
     if(source MATCHES "\\.proto$")
       tocsin_add_proto(tocsin_${name} ${source})
     else()
@@ -70,6 +91,10 @@ endfunction()
 # Declares the executable bin/NAME.
 function(tocsin_add_executable name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;DEPENDS")
+  tocsin_remove_foreign_sources(argument_SOURCES)
+  if(NOT argument_SOURCES)
+    return()
+  endif()
   add_executable(${name} ${argument_SOURCES})
   target_link_libraries(${name} PRIVATE tocsin_options ${argument_DEPENDS})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
@@ -86,10 +111,11 @@ function(tocsin_add_executable name)
 endfunction()
 
 # tocsin_add_tests(NAME [DEPENDS target...])
-# Builds every *_test.cpp in the current directory into bin/NAME_tests and registers it with CTest.
+# Builds every *_test.cpp in the current directory, and in its subdirectory for this operating
+# system, into bin/NAME_tests and registers it with CTest.
 function(tocsin_add_tests name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp ${TOCSIN_OS}/*_test.cpp)
   tocsin_add_executable(${name}_tests SOURCES ${sources}
     DEPENDS ${argument_DEPENDS} tocsin_platform GTest::gmock GTest::gtest_main rapidcheck)
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST

@@ -38,7 +38,7 @@ Result<Config> load_reloadable_config(const Config& current) {
       {"overlay", config.overlay == current.overlay}};
   for (const auto& [key, is_unchanged] : fixed_keys) {
     if (!is_unchanged)
-      return make_error("{}: a change of {} requires a restart", config.path.native(), key);
+      return make_error("{}: a change of {} requires a restart", config.path.string(), key);
   }
   return config;
 }
@@ -158,7 +158,7 @@ void Agent::reload_config(const CompletionHandler& handler) {
   const auto finish_reload = [this, handler](const Result<>& result) {
     reload_error_ = result ? "" : result.error().message;
     if (result) {
-      spdlog::info("reloaded {}", config_.path.native());
+      spdlog::info("reloaded {}", config_.path.string());
       events_.write_event("config_reloaded");
     } else {
       spdlog::error("reload refused: {}", reload_error_);
@@ -187,7 +187,7 @@ void Agent::configure_services(Config config, CompletionHandler handler) {
   guard_.configure(guard_settings, [this, config = std::move(config), imposed_config,
                                     handler = std::move(handler)](const Result<>& result) {
     --pending_configuration_count_;
-    if (!result) return handler(make_error("{}: {}", config.path.native(), result.error().message));
+    if (!result) return handler(make_error("{}: {}", config.path.string(), result.error().message));
     file_config_ = config;
     config_ = imposed_config;
     const Result<> replacement = replace_services();
@@ -223,7 +223,7 @@ Result<> Agent::replace_services() {
     auto service = std::make_unique<ProtectedService>(context_, get_catalog(config.name), config,
                                                       [this] { announce_builds(); });
     if (const Result<> start = service->start_supervisor(config_); !start) {
-      result = make_error("{}: service={}: {}", config_.path.native(), config.name,
+      result = make_error("{}: service={}: {}", config_.path.string(), config.name,
                           start.error().message);
       continue;
     }

@@ -13,13 +13,13 @@ Result<nlohmann::json> send_control_request(const Path& socket_path, const nlohm
   TOCSIN_RETURN_IF_ERROR(send_message(socket->get(), encode_json(request)));
   const auto payload = receive_message(socket->get());
   if (!payload) {
-    return make_error("the agent at {} did not reply: {}", socket_path.native(),
+    return make_error("the agent at {} did not reply: {}", socket_path.string(),
                       payload.error().message);
   }
   auto reply = nlohmann::json::parse(*payload, nullptr, /*allow_exceptions=*/false);
   if (reply.contains("result")) return std::move(reply["result"]);
   if (reply.contains("error")) return make_error("{}", reply["error"].get<std::string>());
-  return make_error("the agent at {} sent an invalid reply", socket_path.native());
+  return make_error("the agent at {} sent an invalid reply", socket_path.string());
 }
 
 std::string encode_json(const nlohmann::json& document) {

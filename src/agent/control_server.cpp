@@ -4,32 +4,32 @@
 
 #include "agent/control_client.h"
 #include "common/json.h"
+#include "platform/inet_socket.h"
 
 namespace tocsin {
 
 ControlServer::ControlServer(asio::io_context& io_context, FileDescriptor listener,
                              RequestHandler handler)
     : io_context_(io_context),
-      acceptor_(io_context, asio::local::stream_protocol(), listener.release()),
+      listener_(make_async_local_socket(io_context, std::move(listener))),
       accept_retry_timer_(io_context),
       handler_(std::move(handler)) {
+  listener_.native_non_blocking(true);
   start_accept();
 }
 
 void ControlServer::start_accept() {
-  acceptor_.async_accept(
-      [this](std::error_code error, asio::local::stream_protocol::socket socket) {
-        if (error == asio::error::operation_aborted) return;
-        if (!error) {
-          add_connection(FileDescriptor(socket.release()));
-          return start_accept();
-        }
-        // Descriptor exhaustion would otherwise be a busy loop.
-        accept_retry_timer_.expires_after(std::chrono::milliseconds(100));
-        accept_retry_timer_.async_wait([this](std::error_code timer_error) {
-          if (!timer_error) start_accept();
-        });
-      });
+  SocketResult<FileDescriptor> client;
+  while ((client = accept_client(static_cast<int>(listener_.native_handle()), nullptr)))
+    add_connection(std::move(*client));
+  const auto resume_accepting = [this](std::error_code error) {
+    if (error != asio::error::operation_aborted) start_accept();
+  };
+  if (client.error() == SocketError::WouldBlock)
+    return listener_.async_wait(asio::socket_base::wait_read, resume_accepting);
+  // Descriptor exhaustion would otherwise be a busy loop.
+  accept_retry_timer_.expires_after(std::chrono::milliseconds(100));
+  accept_retry_timer_.async_wait(resume_accepting);
 }
 
 void ControlServer::add_connection(FileDescriptor socket) {

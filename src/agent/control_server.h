@@ -1,12 +1,12 @@
 #pragma once
 
-#include <asio/local/stream_protocol.hpp>
 #include <asio/steady_timer.hpp>
 #include <functional>
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "platform/async_local_socket.h"
 #include "platform/message_channel.h"
 
 namespace tocsin {
@@ -14,7 +14,7 @@ namespace tocsin {
 // Sends the reply to one request. It may be called later, also after the client has gone.
 using ReplySender = std::function<void(Result<nlohmann::json>)>;
 
-// Serves JSON requests on the agent's private Unix socket. Not thread-safe.
+// Serves JSON requests on the agent's private local socket. Not thread-safe.
 class ControlServer {
  public:
   // May throw nlohmann::json::exception for a malformed request, which becomes an error reply.
@@ -32,7 +32,7 @@ class ControlServer {
   void handle_request(const std::weak_ptr<MessageChannel>& channel, ByteView payload);
 
   asio::io_context& io_context_;
-  asio::local::stream_protocol::acceptor acceptor_;
+  AsyncLocalSocket listener_;
   asio::steady_timer accept_retry_timer_;
   RequestHandler handler_;
   std::uint64_t next_connection_id_ = 0;

@@ -12,7 +12,7 @@ void EventLog::write_event(std::string_view name, nlohmann::json fields) {
   fields["host"] = host_name_;
   if (!fields.contains("time_unix_ns")) fields["time_unix_ns"] = get_unix_time_ns();
   const Result<> result = append_line(encode_json(fields) + '\n');
-  if (!result && !has_failed_write_) spdlog::warn("{}: {}", path_.native(), result.error().message);
+  if (!result && !has_failed_write_) spdlog::warn("{}: {}", path_.string(), result.error().message);
   has_failed_write_ = !result;
   observer_(fields);
 }
@@ -22,7 +22,7 @@ Result<> EventLog::append_line(const std::string& line) {
   std::error_code error;
   FileMetadata metadata = read_file_metadata(path_);
   if (metadata.size_bytes >= kMaxFileBytes) {
-    std::filesystem::rename(path_, path_.native() + ".1", error);
+    std::filesystem::rename(path_, path_.string() + ".1", error);
     if (error) return make_error("rotation failed: {}", error.message());
     metadata = {};
   }

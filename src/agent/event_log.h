@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "platform/linux/io/open_file.h"
+#include "platform/files.h"
 
 namespace tocsin {
 

@@ -50,7 +50,9 @@ std::vector<std::string> list_private_paths(const Config& config) {
     if (!service.supervisor.command.empty()) continue;
     paths.push_back(get_supervisor_socket_path(config.supervisor_socket_directory, service.name));
   }
-  return {paths.begin(), paths.end()};
+  std::vector<std::string> names(paths.size());
+  std::ranges::transform(paths, names.begin(), [](const Path& path) { return path.string(); });
+  return names;
 }
 
 WorkerPoolOptions make_pool_options(const ServiceConfig& config, OpaqueReplicaSpec replica_spec) {
@@ -84,7 +86,8 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
   settings.private_paths = list_private_paths(host_config);
   if (!settings.command.empty())
-    settings.lock_directory = host_config.data_directory / "services" / (config_.name + ".lock");
+    settings.lock_directory =
+        (host_config.data_directory / "services" / (config_.name + ".lock")).string();
   ServiceMonitor::Handlers handlers{
       .on_ready = [this](RunningService service) { handle_ready(std::move(service)); },
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },

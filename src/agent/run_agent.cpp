@@ -4,13 +4,13 @@
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
-#include <csignal>
 
 #include "agent/agent.h"
 #include "agent/control_requests.h"
 #include "config/tls_identities.h"
 #include "platform/heap.h"
 #include "platform/linux/network/local_socket.h"
+#include "platform/signals.h"
 
 namespace tocsin {
 namespace {
@@ -18,7 +18,7 @@ namespace {
 void wait_for_signal(asio::signal_set& signals, Agent& agent) {
   signals.async_wait([&](std::error_code error, int signal_number) {
     if (error) return;
-    if (signal_number != SIGHUP) return agent.get_context().io_context.stop();
+    if (signal_number != kReloadSignal) return agent.get_context().io_context.stop();
     agent.reload_config([](const Result<>& /*result*/) {});
     wait_for_signal(signals, agent);
   });
@@ -37,11 +37,9 @@ void schedule_heap_release(asio::steady_timer& timer) {
 Result<> run_agent(const Config& config) {
   raise_descriptor_limit();
   configure_compact_heap();
-  // A closed log pipe or a file size limit must fail the write, not end the process.
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
+  ignore_write_signals();
   asio::io_context io_context(1);
-  asio::signal_set signals(io_context, SIGINT, SIGTERM, SIGHUP);
+  asio::signal_set signals(io_context, SIGINT, SIGTERM, kReloadSignal);
 
   TOCSIN_ASSIGN_OR_RETURN(store, Store::open(config.data_directory));
   if (const auto& report = store->get_damage_report()) spdlog::error("{}", *report);

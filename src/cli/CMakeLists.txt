@@ -1,4 +1,3 @@
-find_package(CLI11 REQUIRED)
 tocsin_add_library(cli
   DEPENDS tocsin_adoption tocsin_agent tocsin_config tocsin_pcap tocsin_report CLI11::CLI11)
 tocsin_add_executable(tocsin SOURCES main.cpp DEPENDS tocsin_cli)

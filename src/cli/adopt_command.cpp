@@ -37,7 +37,7 @@ Result<> wait_until_running(AdoptOptions options, const std::string& service_nam
 Result<AdoptionPlan> make_plan(const Config& config, const std::string& unit_name,
                                AdoptionChoices choices) {
   if (config.supervisor_socket_directory != kDefaultSupervisorSocketDirectory)
-    choices.exec_command += fmt::format(" -c \"{}\"", config.path.native());
+    choices.exec_command += fmt::format(" -c \"{}\"", config.path.string());
   for (const ServiceConfig& service : config.services) {
     if (const auto& backend = service.supervisor.backend)
       choices.used_backend_ports.insert(backend->port);
@@ -80,8 +80,7 @@ Result<> adopt_unit(const AdoptOptions& options) {
   const AdoptionContext context{
       std::filesystem::absolute(options.config_path),
       [&] {
-        return query_agent(options, {{"command", "reload"}}).map([](const nlohmann::json&) {
-        });
+        return query_agent(options, {{"command", "reload"}}).map([](const nlohmann::json&) {});
       },
       std::bind_front(wait_until_running, options)};
   if (options.should_undo) {

@@ -38,7 +38,7 @@ Result<> check_service_files(const SupervisorSettings& settings) {
   // A bare program name is searched in the agent's PATH, which may differ from this command's.
   const Path program = settings.command.front();
   return program.has_parent_path()
-             ? check_path_exists("command", settings.working_directory / program)
+             ? check_path_exists("command", (settings.working_directory / program).string())
              : Result<>();
 }
 

@@ -43,11 +43,11 @@ Result<std::set<Path>> list_input_files(const std::vector<std::string>& input_pa
     }
     for (filesystem::recursive_directory_iterator entry(path, error), end; !error && entry != end;
          entry.increment(error)) {
-      const std::string& name = entry->path().native();
+      const std::string& name = entry->path().string();
       if ((name.ends_with(".jsonl") || name.ends_with(".jsonl.1")) && entry->is_regular_file())
         files.insert(entry->path().lexically_normal());
     }
-    if (error) return make_error("cannot read directory={}: {}", path.native(), error.message());
+    if (error) return make_error("cannot read directory={}: {}", path.string(), error.message());
   }
   return files;
 }
@@ -96,7 +96,7 @@ Result<report::Incident> load_incident(const ReportOptions& options) {
     if (auto outbreak = paths.size() == 1 ? parse_outbreak(content) : std::nullopt)
       return report::Incident{std::move(*outbreak)};
     if (const Result<> added = index.add_log(content); !added)
-      return make_error("with {}, {}", path.native(), added.error().message);
+      return make_error("with {}, {}", path.string(), added.error().message);
   }
   std::vector<RosterHost> hosts;
   if (!options.roster_path.empty()) {

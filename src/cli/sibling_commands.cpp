@@ -31,7 +31,7 @@ void add_sibling_commands(CLI::App& program) {
 Result<> execute_sibling_command(std::vector<std::string> arguments) {
   for (const SiblingCommand& command : kSiblingCommands) {
     if (!arguments.empty() && arguments.front() == command.name) {
-      arguments.front() = get_sibling_path(fmt::format("tocsin-{}", command.name));
+      arguments.front() = get_sibling_path(fmt::format("tocsin-{}", command.name)).string();
       return replace_process(arguments);
     }
   }

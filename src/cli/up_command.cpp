@@ -14,6 +14,7 @@ namespace {
 
 // The time between SIGTERM and SIGKILL.
 constexpr std::chrono::seconds kShutdownTimeout{10};
+constexpr std::chrono::milliseconds kExitPollInterval{200};
 
 struct UpOptions {
   std::string directory;
@@ -29,9 +30,9 @@ Result<AgentProcess> start_agent(const Path& config_path) {
   const Path log_path = config_path.parent_path() / "agent.log";
   TOCSIN_ASSIGN_OR_RETURN(log_file, open_for_append(log_path, 0600));
   TOCSIN_ASSIGN_OR_RETURN(
-      process,
-      ChildProcess::spawn({.arguments = {get_sibling_path("tocsin"), "agent", "-c", config_path},
-                           .descriptors = {{1, log_file.get()}, {2, log_file.get()}}}));
+      process, ChildProcess::spawn({.arguments = {get_sibling_path("tocsin").string(), "agent",
+                                                  "-c", config_path.string()},
+                                    .descriptors = {{1, log_file.get()}, {2, log_file.get()}}}));
   return AgentProcess{std::move(process), log_path};
 }
 
@@ -67,18 +68,9 @@ void stop_agents(std::vector<AgentProcess>& agents) {
   const TimePoint deadline = get_current_time() + kShutdownTimeout;
   for (AgentProcess& agent : agents) {
     if (!agent.process.wait_for_exit(std::max(deadline - get_current_time(), Duration::zero()))) {
-      agent.process.send_signal(SIGKILL);
+      agent.process.send_signal(kKillSignal);
     }
   }
-}
-
-int wait_for_signal(asio::io_context& io_context, asio::signal_set& signals) {
-  int received_signal = 0;
-  signals.async_wait(
-      [&](const std::error_code&, int signal_number) { received_signal = signal_number; });
-  io_context.restart();
-  io_context.run();
-  return received_signal;
 }
 
 Result<> run_fleet(const UpOptions& options) {
@@ -88,7 +80,7 @@ Result<> run_fleet(const UpOptions& options) {
   }
   raise_descriptor_limit();
   asio::io_context io_context;
-  asio::signal_set signals(io_context, SIGINT, SIGTERM, SIGCHLD);
+  asio::signal_set signals(io_context, SIGINT, SIGTERM);
   std::vector<AgentProcess> agents;
   for (const Path& config_path : config_paths) {
     TOCSIN_ASSIGN_OR_RETURN(agent, start_agent(config_path));
@@ -100,8 +92,9 @@ Result<> run_fleet(const UpOptions& options) {
 
   // An agent that ends is not restarted, so that a user can stop one and start it by hand.
   std::size_t failure_count = 0;
+  signals.async_wait([](const std::error_code& /*error*/, int /*signal_number*/) {});
   while (!agents.empty()) {
-    if (wait_for_signal(io_context, signals) != SIGCHLD) {
+    if (io_context.run_for(kExitPollInterval) > 0) {
       stop_agents(agents);
       return {};
     }

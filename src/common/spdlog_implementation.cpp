@@ -16,6 +16,9 @@
 #include <spdlog/sinks/sink-inl.h>
 #include <spdlog/sinks/stdout_sinks-inl.h>
 #include <spdlog/spdlog-inl.h>
+#ifdef _WIN32
+#include <spdlog/sinks/wincolor_sink-inl.h>
+#endif
 
 namespace spdlog {
 template std::shared_ptr<logger> stderr_logger_mt<synchronous_factory>(const std::string&);

@@ -1,5 +1,4 @@
 tocsin_add_library(config DEPENDS tocsin_alert tocsin_guard tocsin_roster tocsin_tls)
-pkg_check_modules(TOMLPLUSPLUS REQUIRED tomlplusplus)
 target_compile_options(tocsin_config PUBLIC ${TOMLPLUSPLUS_CFLAGS_OTHER})
 tocsin_optimize_for_size(tocsin_config)
 # The limit on dotted keys in config.cpp assumes stack frames without AddressSanitizer's padding.

@@ -113,8 +113,8 @@ Result<std::vector<Path>> list_host_config_paths(const Path& directory) {
                       directory.string(), kConfigFileName);
   }
   std::sort(paths.begin(), paths.end(), [](const Path& left, const Path& right) {
-    return std::pair(left.native().size(), left.native()) <
-           std::pair(right.native().size(), right.native());
+    return std::pair(left.string().size(), left.string()) <
+           std::pair(right.string().size(), right.string());
   });
   return paths;
 }

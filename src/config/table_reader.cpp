@@ -137,14 +137,14 @@ void TableReader::read_table_list(std::string_view key, const TableVisitor& visi
   }
 }
 
-std::function<Result<Path>(std::string_view)> TableReader::make_path_parser() const {
-  return [directory = file_path_.parent_path()](std::string_view text) -> Result<Path> {
+std::function<Result<std::string>(std::string_view)> TableReader::make_path_parser() const {
+  return [directory = file_path_.parent_path()](std::string_view text) -> Result<std::string> {
     if (text.empty()) {
       return make_error("expected a path");
     }
     TOCSIN_ASSIGN_OR_RETURN(path, parse_text(text));
     const Path normal_path = (directory / path).lexically_normal();
-    return normal_path.has_filename() ? normal_path : normal_path.parent_path();
+    return (normal_path.has_filename() ? normal_path : normal_path.parent_path()).string();
   };
 }
 

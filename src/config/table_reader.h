@@ -74,7 +74,7 @@ class TableReader {
   void read_table_list(std::string_view key, const TableVisitor& visitor);
 
   // A parser for read_parsed that resolves relative paths from the file's directory.
-  [[nodiscard]] std::function<Result<Path>(std::string_view)> make_path_parser() const;
+  [[nodiscard]] std::function<Result<std::string>(std::string_view)> make_path_parser() const;
 
   [[nodiscard]] bool has_key(std::string_view key) const { return table_.contains(key); }
   void require_keys(std::initializer_list<std::string_view> keys);

@@ -21,7 +21,7 @@ Result<> load_tls_identities(Config& config) {
     if (!files) continue;
     if (const Result<> result = load_identity(*files, service); !result) {
       return make_error(R"({}: service "{}": tls.certificate="{}" and tls.key="{}": {})",
-                        config.path.native(), service.name, files->certificate, files->key,
+                        config.path.string(), service.name, files->certificate, files->key,
                         result.error().message);
     }
   }

@@ -1,5 +1,8 @@
 tocsin_add_library(execution_filter SOURCES execution_filter.cpp execution_filter.proto
   DEPENDS tocsin_common)
+if(WIN32)
+  return()
+endif()
 
 # The code that runs inside a service. The project's options and sanitizers do not apply to it.
 file(GLOB runtime_sources CONFIGURE_DEPENDS linux/runtime/*.cpp)

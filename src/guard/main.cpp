@@ -14,12 +14,13 @@ constexpr unsigned kSocketMode = 0660;
 Result<> run_guard(const Path& socket_path) {
   raise_descriptor_limit();
   if (socket_path.empty()) {
-    if (!set_socket_timeout(kChannelDescriptor, {})) {
+    const int channel = get_inherited_descriptor(kChannelDescriptor);
+    if (!set_socket_timeout(channel, {})) {
       return make_error("descriptor {} is not a channel to the agent; use --socket to run detached",
                         kChannelDescriptor);
     }
     TOCSIN_RETURN_IF_ERROR(confine_proxy_process());
-    return GuardServer().run_as_child(FileDescriptor(kChannelDescriptor));
+    return GuardServer().run_as_child(FileDescriptor(channel));
   }
   TOCSIN_ASSIGN_OR_RETURN(listener, listen_local_socket(socket_path, kSocketMode));
   TOCSIN_RETURN_IF_ERROR(confine_proxy_process());

@@ -10,8 +10,8 @@
 #include "guard/inspection/session_inspector.h"
 #include "guard/screening/screening_pipeline.h"
 #include "platform/linux/io/event_loop.h"
-#include "platform/linux/network/socket_diagnostics.h"
 #include "platform/linux/network/splice_pipe.h"
+#include "platform/socket_queues.h"
 
 namespace tocsin {
 

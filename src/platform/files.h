@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 
 #include "common/bytes.h"
@@ -9,7 +10,25 @@
 
 namespace tocsin {
 
+// Use string(), which is UTF-8 on Windows, and not native() or an implicit conversion.
 using Path = std::filesystem::path;
+
+struct FileMetadata {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t size_bytes = 0;
+  std::int64_t change_time_ns = 0;  // Linux only.
+  unsigned mode = 0;                // Type and permission bits. Linux only.
+
+  [[nodiscard]] bool is_same_file(const FileMetadata& other) const {
+    return device == other.device && inode == other.inode;
+  }
+  bool operator==(const FileMetadata&) const = default;
+};
+
+// Both return a zeroed value on failure. Symlinks are followed.
+[[nodiscard]] FileMetadata read_file_metadata(int descriptor);
+[[nodiscard]] FileMetadata read_file_metadata(const Path& path);
 
 // Reads a whole file. Fails if it holds more than max_bytes.
 [[nodiscard]] Result<Bytes> read_file(const Path& path,
@@ -35,7 +54,10 @@ class TemporaryDirectory {
   explicit TemporaryDirectory(const Path& parent = std::filesystem::temp_directory_path());
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory();
+  ~TemporaryDirectory() {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(path_, ignored_error);
+  }
 
   [[nodiscard]] const Path& get_path() const { return path_; }
 

@@ -2,11 +2,11 @@
 
 #include <array>
 #include <asio/io_context.hpp>
-#include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
 #include <deque>
 
-#include "platform/linux/io/descriptor_transfer.h"
+#include "platform/async_local_socket.h"
+#include "platform/descriptor_transfer.h"
 
 namespace tocsin {
 
@@ -14,7 +14,7 @@ class MessageChannel::Connection : public std::enable_shared_from_this<Connectio
  public:
   Connection(asio::io_context& io_context, FileDescriptor socket, Handlers handlers,
              std::size_t max_message_bytes)
-      : socket_(io_context, asio::local::stream_protocol(), socket.release()),
+      : socket_(make_async_local_socket(io_context, std::move(socket))),
         handlers_(std::move(handlers)),
         max_message_bytes_(max_message_bytes) {}
 
@@ -109,7 +109,7 @@ class MessageChannel::Connection : public std::enable_shared_from_this<Connectio
     handlers_.on_close(reason);
   }
 
-  asio::local::stream_protocol::socket socket_;
+  AsyncLocalSocket socket_;
   Handlers handlers_;
   std::size_t max_message_bytes_;
   std::array<char, 16384> read_buffer_{};

@@ -1,6 +1,6 @@
 #include "platform/message_framing.h"
 
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 
 namespace tocsin {
 

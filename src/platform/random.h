@@ -9,6 +9,8 @@ namespace tocsin {
 
 // Both read the operating system's CSPRNG.
 [[nodiscard]] Bytes generate_random_bytes(std::size_t length);
-[[nodiscard]] std::uint64_t generate_random_uint64();
+[[nodiscard]] inline std::uint64_t generate_random_uint64() {
+  return load_big_endian<std::uint64_t>(generate_random_bytes(sizeof(std::uint64_t)));
+}
 
 }  // namespace tocsin

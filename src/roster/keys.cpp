@@ -97,11 +97,8 @@ Result<PrivateKey> PrivateKey::load(const Path& path) {
   if (!key) {
     return make_error("{} is not an unencrypted Ed25519 private key in PEM format", path.string());
   }
-  std::error_code error;
-  const auto mode = static_cast<unsigned>(std::filesystem::status(path, error).permissions());
-  if ((mode & 0077) != 0) {
-    return make_error("private key {} has mode={:04o}, expected 0600", path.string(), mode);
-  }
+  if (const Result<> privacy = check_file_is_private(path); !privacy)
+    return make_error("private key {}", privacy.error().message);
   return key;
 }
 

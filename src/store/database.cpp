@@ -56,8 +56,15 @@ int record_wal_page_count(void* destination, sqlite3* /*connection*/, const char
 // SQLITE_FCNTL_POWERSAFE_OVERWRITE has no effect on an open database.
 std::string make_database_uri(const std::filesystem::path& path) {
   std::string uri = "file:";
-  for (const unsigned char byte : path.native()) uri += fmt::format("%{:02x}", byte);
+  for (const unsigned char byte : path.string()) uri += fmt::format("%{:02x}", byte);
   return uri + "?psow=0";
+}
+
+// Windows has no such VFS, and keeps the index in a file.
+const char* find_vfs_name(WalIndexLocation wal_index_location) {
+  const sqlite3_vfs* vfs = sqlite3_vfs_find("unix-excl");
+  return vfs != nullptr && wal_index_location == WalIndexLocation::ProcessMemory ? vfs->zName
+                                                                                 : nullptr;
 }
 
 }  // namespace
@@ -86,7 +93,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& pa
   const int result_code = sqlite3_open_v2(
       make_database_uri(path).c_str(), &connection,
       SQLITE_OPEN_URI | SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,
-      wal_index_location == WalIndexLocation::ProcessMemory ? "unix-excl" : nullptr);
+      find_vfs_name(wal_index_location));
   database->connection_.reset(connection);
   TOCSIN_RETURN_IF_ERROR(database->check_result_code(result_code));
   // SQLite gives the log and its index the same mode.

@@ -48,13 +48,7 @@ void Link::start_dial(const asio::ip::address& source_address) {
 
 void Link::start_session() {
   std::error_code error;
-  // After async_connect, Asio would poll for writability for good, and so get a spurious event for
-  // each message. Registering the socket again ends that.
-  if (!is_inbound()) {
-    FileDescriptor descriptor(socket_.release());
-    socket_.assign(peer_.endpoint.protocol(), descriptor.get(), error);
-    if (!error) std::ignore = descriptor.release();
-  }
+  if (!is_inbound()) finish_peer_connect(socket_, peer_.endpoint.protocol(), error);
   if (!error) socket_.non_blocking(true, error);
   if (error) {
     fail_link(LinkFailureType::Network, error.message());

@@ -20,7 +20,8 @@ GuardLink::GuardLink(asio::io_context& io_context, GuardClientOptions options, H
       options_(std::move(options)),
       handlers_(std::move(handlers)),
       timer_(io_context) {
-  if (options_.guard_command.empty()) options_.guard_command = {get_sibling_path("tocsin-guard")};
+  if (options_.guard_command.empty())
+    options_.guard_command = {get_sibling_path("tocsin-guard").string()};
 }
 
 void GuardLink::schedule_open() {

@@ -1,4 +1,4 @@
-#include "platform/linux/confinement/proxy_confinement.h"
+#include "platform/proxy_confinement.h"
 
 #include <fcntl.h>
 #include <linux/netlink.h>

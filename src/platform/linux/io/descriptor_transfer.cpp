@@ -1,4 +1,4 @@
-#include "platform/linux/io/descriptor_transfer.h"
+#include "platform/descriptor_transfer.h"
 
 #include <sys/socket.h>
 

@@ -6,7 +6,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include "platform/linux/io/descriptor_transfer.h"
+#include "platform/descriptor_transfer.h"
 #include "platform/linux/process/procfs.h"
 
 namespace tocsin {

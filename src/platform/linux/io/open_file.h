@@ -10,23 +10,6 @@
 // Files that are identified by a descriptor, so that they survive replacement of their path.
 namespace tocsin {
 
-struct FileMetadata {
-  std::uint64_t device = 0;
-  std::uint64_t inode = 0;
-  std::uint64_t size_bytes = 0;
-  std::int64_t change_time_ns = 0;
-  unsigned mode = 0;  // Type and permission bits.
-
-  [[nodiscard]] bool is_same_file(const FileMetadata& other) const {
-    return device == other.device && inode == other.inode;
-  }
-  bool operator==(const FileMetadata&) const = default;
-};
-
-// Both return a zeroed value on failure. Symlinks are followed.
-[[nodiscard]] FileMetadata read_file_metadata(int descriptor);
-[[nodiscard]] FileMetadata read_file_metadata(const Path& path);
-
 [[nodiscard]] bool can_access_file(const Path& path, bool must_be_executable);
 [[nodiscard]] bool can_write_file(const Path& path);
 // False for an O_PATH descriptor, which needs no permission on the file.

@@ -1,19 +1,14 @@
-#include "platform/linux/network/datagram_batch.h"
+#include "platform/datagram_batch.h"
 
 #include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
-#include <cassert>
 #include <cstring>
 
 namespace tocsin {
 namespace {
-
-// Over the longest datagram, and no power of two, so that short ones use different cache sets.
-constexpr std::size_t kReceiveBufferBytes = 65536 + 256;
-constexpr std::size_t kFullBatchBytes = 65536;
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> bytes{};
@@ -69,10 +64,6 @@ std::size_t encode_packet_information(ControlBuffer& buffer, const asio::ip::add
 
 }  // namespace
 
-DatagramReceiver::DatagramReceiver(std::size_t max_datagram_count)
-    : buffers_(std::make_unique_for_overwrite<char[]>(max_datagram_count * kReceiveBufferBytes)),
-      datagrams_(max_datagram_count) {}
-
 std::span<const Datagram> DatagramReceiver::receive_datagrams(int listener) {
   MessageBatch batch;
   for (std::size_t index = 0; index < datagrams_.size(); ++index) {
@@ -89,12 +80,6 @@ std::span<const Datagram> DatagramReceiver::receive_datagrams(int listener) {
         control != nullptr ? decode_packet_information(*control) : asio::ip::address();
   }
   return std::span(datagrams_).first(datagram_count);
-}
-
-void DatagramSender::add_datagram(const Datagram& datagram) {
-  assert(!is_full());
-  entries_.push_back({data_.size(), datagram.data.size(), datagram.addresses});
-  data_ += datagram.data;
 }
 
 DatagramSender::Totals DatagramSender::send_datagrams(int listener) {
@@ -116,10 +101,6 @@ DatagramSender::Totals DatagramSender::send_datagrams(int listener) {
   data_.clear();
   entries_.clear();
   return totals;
-}
-
-bool DatagramSender::is_full() const {
-  return entries_.size() == kMaxDatagramBatchCount || data_.size() >= kFullBatchBytes;
 }
 
 }  // namespace tocsin

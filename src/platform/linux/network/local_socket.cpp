@@ -1,4 +1,4 @@
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>

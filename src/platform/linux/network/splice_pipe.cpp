@@ -1,4 +1,4 @@
-#include "platform/linux/network/splice_pipe.h"
+#include "platform/splice_pipe.h"
 
 #include <fcntl.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -92,16 +92,6 @@ Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
   return child;
 }
 
-ChildProcess& ChildProcess::operator=(ChildProcess&& other) noexcept {
-  kill_and_reap();
-  pid_ = other.pid_;
-  pidfd_ = std::move(other.pidfd_);
-  exit_status_ = other.exit_status_;
-  return *this;
-}
-
-ChildProcess::~ChildProcess() { kill_and_reap(); }
-
 void ChildProcess::send_signal(int signal_number) const {
   syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0);
 }
@@ -119,23 +109,11 @@ std::optional<int> ChildProcess::wait_for_exit(Duration timeout) {
   return exit_status_;
 }
 
-void ChildProcess::kill_and_reap() {
-  if (!pidfd_.is_valid()) return;
-  send_signal(SIGKILL);
-  std::ignore = wait_for_exit();
-}
-
 Path get_sibling_path(std::string_view name) {
   static const Path directory = std::filesystem::read_symlink("/proc/self/exe").parent_path();
   return directory / name;
 }
 
-std::vector<char*> make_c_string_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
+int get_inherited_descriptor(int number) { return number; }
 
 }  // namespace tocsin

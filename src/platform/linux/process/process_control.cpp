@@ -15,7 +15,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 
 namespace tocsin {
 

@@ -1,4 +1,4 @@
-#include "platform/linux/process/shared_flag.h"
+#include "platform/shared_flag.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -13,10 +13,6 @@ constexpr std::size_t kFlagBytes = 1;
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL;
 
 }  // namespace
-
-SharedFlag::SharedFlag(FileDescriptor descriptor, void* mapping)
-    : descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))),
-      value_(static_cast<std::atomic<char>*>(mapping)) {}
 
 SharedFlag::~SharedFlag() { munmap(value_, kFlagBytes); }
 

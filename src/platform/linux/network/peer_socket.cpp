@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include "platform/file_descriptor.h"
 #include "platform/linux/network/socket_option.h"
 
 namespace tocsin {
@@ -16,7 +17,7 @@ constexpr int kTcpDelayedAckMaxUs = 46;
 
 constexpr int kStalledRetransmissionCount = 2;
 
-tcp_info read_tcp_info(int descriptor) {
+tcp_info read_tcp_info(NativeSocket descriptor) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
@@ -25,7 +26,7 @@ tcp_info read_tcp_info(int descriptor) {
 
 }  // namespace
 
-void tune_peer_socket(int descriptor) {
+void tune_peer_socket(NativeSocket descriptor) {
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
 
@@ -48,31 +49,40 @@ void tune_peer_socket(int descriptor) {
   set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-void set_dscp(int descriptor, int dscp) {
+void set_dscp(NativeSocket descriptor, int dscp) {
   // An IPv6 socket needs both options, because it may carry IPv4 too.
   set_option(descriptor, IPPROTO_IP, IP_TOS, dscp << 2);
   set_option(descriptor, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
 }
 
-void defer_source_port_selection(int descriptor) {
+void defer_source_port_selection(NativeSocket descriptor) {
   set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
 }
 
-void acknowledge_input(int descriptor) {
+void acknowledge_input(NativeSocket descriptor) {
   set_option(descriptor, IPPROTO_TCP, TCP_QUICKACK, 1);
   set_option(descriptor, IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
-void reset_on_close_if_stalled(int descriptor) {
+void reset_on_close_if_stalled(NativeSocket descriptor) {
   if (read_tcp_info(descriptor).tcpi_retransmits < kStalledRetransmissionCount) return;
   const linger option{.l_onoff = 1, .l_linger = 0};
   setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
-bool is_tcp_stalled(int descriptor) {
+bool is_tcp_stalled(NativeSocket descriptor) {
   const tcp_info info = read_tcp_info(descriptor);
   // The backoff also rises while data cannot be sent, as when the route is gone.
   return info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0 || info.tcpi_backoff > 0;
+}
+
+// Asio would poll for writability for good, and so get a spurious event for each message.
+// Registering the socket again ends that.
+void finish_peer_connect(asio::ip::tcp::socket& socket, const asio::ip::tcp& protocol,
+                         std::error_code& error) {
+  FileDescriptor descriptor(socket.release());
+  socket.assign(protocol, descriptor.get(), error);
+  if (!error) std::ignore = descriptor.release();
 }
 
 }  // namespace tocsin

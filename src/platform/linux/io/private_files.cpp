@@ -68,6 +68,13 @@ Result<> create_private_file(const Path& path, ByteView content) {
   return sync_file(get_parent_directory(path));
 }
 
+Result<> check_file_is_private(const Path& path) {
+  std::error_code error;
+  const auto mode = static_cast<unsigned>(std::filesystem::status(path, error).permissions());
+  if ((mode & 0077) == 0) return {};
+  return make_error("{} has mode={:04o}, expected 0600", path.string(), mode);
+}
+
 Result<FileDescriptor> lock_directory(const Path& path) {
   FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // A process that was just killed holds its lock until the kernel has freed its memory.

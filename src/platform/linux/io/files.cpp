@@ -83,9 +83,4 @@ TemporaryDirectory::TemporaryDirectory(const Path& parent) {
   path_ = name;
 }
 
-TemporaryDirectory::~TemporaryDirectory() {
-  std::error_code ignored_error;
-  std::filesystem::remove_all(path_, ignored_error);
-}
-
 }  // namespace tocsin

@@ -10,8 +10,4 @@ TimePoint get_current_time() {
   return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-std::int64_t get_unix_time_ns() {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
 }  // namespace tocsin

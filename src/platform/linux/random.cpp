@@ -15,8 +15,4 @@ Bytes generate_random_bytes(std::size_t length) {
   return bytes;
 }
 
-std::uint64_t generate_random_uint64() {
-  return load_big_endian<std::uint64_t>(generate_random_bytes(sizeof(std::uint64_t)));
-}
-
 }  // namespace tocsin

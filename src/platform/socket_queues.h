@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "platform/file_descriptor.h"
+
+struct sockaddr;
+
+// Queries about the receive queue of another process's socket. Only Linux answers them.
+namespace tocsin {
+
+// Both values count kernel memory, which includes an overhead for each datagram.
+struct ReceiveBufferUsage {
+  std::size_t used_bytes = 0;
+  std::size_t capacity_bytes = 0;
+};
+
+// An upper bound: the kernel rounds a datagram's allocation up to a power of two, and adds
+// metadata.
+[[nodiscard]] constexpr std::size_t estimate_datagram_buffer_bytes(std::size_t datagram_bytes) {
+  return 2 * datagram_bytes + 1280;
+}
+
+// The result is invalid, with errno set, on failure.
+[[nodiscard]] FileDescriptor open_diagnostics_socket();
+
+// Describes the UDP socket that would receive a datagram from `source` to `destination`.
+[[nodiscard]] std::optional<ReceiveBufferUsage> query_udp_receive_buffer(
+    int diagnostics_socket, const sockaddr* source, const sockaddr* destination);
+
+// The length of the receive queue of the TCP socket at `server` whose peer is `client`, or 0.
+[[nodiscard]] std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,
+                                                 const sockaddr* client);
+
+}  // namespace tocsin

@@ -1,0 +1,251 @@
+#include "platform/inet_socket.h"
+
+#include <mstcpip.h>
+
+#include "platform/windows/io/poll_interest.h"
+#include "platform/windows/network/winsock.h"
+
+namespace tocsin {
+namespace {
+
+constexpr int kKeepaliveIdleSeconds = 300;
+constexpr int kUdpReceiveBufferBytes = 4 << 20;
+// Winsock accepts a send of any length while its buffer has room, and keeps all of it in the
+// kernel.
+constexpr std::size_t kMaxSendBytes = std::size_t{256} << 10;
+constexpr int kTcpKeepIdleOption = 3;  // TCP_KEEPIDLE
+
+template <typename Value>
+void control_socket(int socket, DWORD control_code, Value value) {
+  DWORD length = 0;
+  WSAIoctl(socket, control_code, &value, sizeof(value), nullptr, 0, &length, nullptr, nullptr);
+}
+
+FileDescriptor open_socket(Protocol protocol, const SocketAddress& address) {
+  const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
+  return adopt_socket(
+      WSASocketW(address.data()->sa_family, type, 0, nullptr, 0, kSocketCreationFlags));
+}
+
+// Without SO_EXCLUSIVEADDRUSE another process could bind the port too, and take its traffic.
+bool bind_exclusively(int socket, const SocketAddress& address) {
+  return set_option(socket, SOL_SOCKET, SO_EXCLUSIVEADDRUSE) &&
+         bind(socket, address.data(), static_cast<int>(address.size())) == 0;
+}
+
+tl::unexpected<Error> make_socket_error(std::string_view operation, Protocol protocol,
+                                        const SocketAddress& address) {
+  const DWORD code = GetLastError();
+  return make_error("cannot {} {} {}: {}", operation, to_string(protocol),
+                    to_string(to_endpoint(address)), describe_win32_error(code));
+}
+
+tl::unexpected<SocketError> classify_last_error() {
+  switch (WSAGetLastError()) {
+    case WSAEWOULDBLOCK:
+      return tl::make_unexpected(SocketError::WouldBlock);
+    case WSAEMFILE:
+    case WSAENOBUFS:
+      return tl::make_unexpected(SocketError::OutOfResources);
+    case WSAECONNRESET:
+    case WSAECONNABORTED:
+      return tl::make_unexpected(SocketError::Reset);
+    case WSAESHUTDOWN:
+      return tl::make_unexpected(SocketError::BrokenPipe);
+    default:
+      return tl::make_unexpected(SocketError::Failed);
+  }
+}
+
+SocketResult<std::size_t> to_transfer_result(int length) {
+  if (length < 0) return classify_last_error();
+  return static_cast<std::size_t>(length);
+}
+
+// An ICMP error for one peer would otherwise fail a read that is meant for all of them.
+void ignore_unreachable_ports(int socket) {
+  control_socket(socket, SIO_UDP_CONNRESET, BOOL{FALSE});
+}
+
+bool set_listener_options(int socket, Protocol protocol, const asio::ip::address& address) {
+  if (address.is_v6() && !set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0)) return false;
+  if (protocol == Protocol::Tcp) {
+    set_option(socket, IPPROTO_TCP, kTcpKeepIdleOption, kKeepaliveIdleSeconds);
+    return set_option(socket, SOL_SOCKET, SO_KEEPALIVE) &&
+           set_option(socket, IPPROTO_TCP, TCP_NODELAY);
+  }
+  ignore_unreachable_ports(socket);
+  if (!set_option(socket, SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes)) return false;
+  if (!unmap_address(address).is_unspecified()) return true;
+  // A dual-stack socket needs both options.
+  const bool has_ipv4_option = set_option(socket, IPPROTO_IP, IP_PKTINFO);
+  return address.is_v6() ? set_option(socket, IPPROTO_IPV6, IPV6_PKTINFO) : has_ipv4_option;
+}
+
+// Windows otherwise repeats a refused SYN for two seconds.
+void disable_connect_retries(int socket) {
+  struct InitialTimeout {               // TCP_INITIAL_RTO_PARAMETERS
+    USHORT round_trip_ms = 0xffff;      // TCP_INITIAL_RTO_UNSPECIFIED_RTT
+    UCHAR retransmission_count = 0xfe;  // TCP_INITIAL_RTO_NO_SYN_RETRANSMISSIONS
+  };
+  control_socket(socket, _WSAIOW(IOC_VENDOR, 17), InitialTimeout());  // SIO_TCP_INITIAL_RTO
+}
+
+// Before Windows 10 version 2004, WSAPoll does not report a failed connect.
+bool wait_for_socket(int socket, bool is_output, Duration timeout) {
+  fd_set sockets{1, {static_cast<SOCKET>(socket)}};
+  fd_set failed_sockets = sockets;
+  const DWORD timeout_ms = to_timeout_ms(timeout);
+  timeval limit{static_cast<long>(timeout_ms / 1000), static_cast<long>(timeout_ms % 1000 * 1000)};
+  return select(0, is_output ? nullptr : &sockets, is_output ? &sockets : nullptr,
+                is_output ? &failed_sockets : nullptr,
+                timeout_ms == INFINITE ? nullptr : &limit) != 0;
+}
+
+}  // namespace
+
+FileDescriptor adopt_socket(SOCKET socket) {
+  u_long is_non_blocking = 1;
+  if (socket != INVALID_SOCKET) ioctlsocket(socket, static_cast<long>(FIONBIO), &is_non_blocking);
+  return FileDescriptor(static_cast<int>(socket));
+}
+
+bool is_socket(int descriptor) {
+  int type = 0;
+  int length = sizeof(type);
+  return getsockopt(descriptor, SOL_SOCKET, SO_TYPE, reinterpret_cast<char*>(&type), &length) == 0;
+}
+
+bool wait_until_readable(int socket, Duration timeout) {
+  return wait_for_socket(socket, /*is_output=*/false, timeout);
+}
+
+bool wait_until_writable(int socket, Duration timeout) {
+  return wait_for_socket(socket, /*is_output=*/true, timeout);
+}
+
+Result<FileDescriptor> connect_tcp(const SocketAddress& destination, Duration timeout) {
+  TOCSIN_ASSIGN_OR_RETURN(socket, start_connect(Protocol::Tcp, destination));
+  int error_code = WSAETIMEDOUT;
+  int length = sizeof(error_code);
+  if (wait_until_writable(socket.get(), timeout))
+    getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, reinterpret_cast<char*>(&error_code), &length);
+  if (error_code == 0) return socket;
+  SetLastError(error_code);
+  return make_socket_error("connect to", Protocol::Tcp, destination);
+}
+
+Result<FileDescriptor> open_listener(Protocol protocol, const SocketAddress& address) {
+  FileDescriptor listener = open_socket(protocol, address);
+  // A negative backlog is SOMAXCONN_HINT.
+  if (!listener.is_valid() || !set_listener_options(listener.get(), protocol, address.address()) ||
+      !bind_exclusively(listener.get(), address) ||
+      (protocol == Protocol::Tcp && listen(listener.get(), -UINT16_MAX) != 0)) {
+    return make_socket_error("listen on", protocol, address);
+  }
+  return listener;
+}
+
+SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer) {
+  if (peer == nullptr) {  // See listen_local_socket.
+    int client = -1;
+    const auto length = receive_some(listener, {reinterpret_cast<char*>(&client), sizeof(client)});
+    if (length == sizeof(client)) return FileDescriptor(client);
+    return tl::make_unexpected(length ? SocketError::Failed : length.error());
+  }
+  auto length = static_cast<int>(peer->capacity());
+  FileDescriptor client = adopt_socket(accept(listener, peer->data(), &length));
+  if (!client.is_valid()) return classify_last_error();
+  *peer = unmap_address(*peer);
+  return client;
+}
+
+Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& destination,
+                                     const std::optional<asio::ip::address>& transparent_source) {
+  if (transparent_source) TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
+  FileDescriptor result = open_socket(protocol, destination);
+  if (result.is_valid() && protocol == Protocol::Tcp) {
+    set_option(result.get(), IPPROTO_TCP, TCP_NODELAY);
+    if (destination.address().is_loopback()) disable_connect_retries(result.get());
+  }
+  if (!result.is_valid() ||
+      (connect(result.get(), destination.data(), static_cast<int>(destination.size())) != 0 &&
+       WSAGetLastError() != WSAEWOULDBLOCK)) {
+    return make_socket_error("connect to", protocol, destination);
+  }
+  return result;
+}
+
+Result<FileDescriptor> open_datagram_socket(const asio::ip::address& source, bool is_transparent) {
+  if (is_transparent) TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
+  const SocketAddress address(source, 0);
+  FileDescriptor result = open_socket(Protocol::Udp, address);
+  if (!result.is_valid() || !bind_exclusively(result.get(), address))
+    return make_socket_error("bind", Protocol::Udp, address);
+  ignore_unreachable_ports(result.get());
+  return result;
+}
+
+Result<> check_transparent_permission() {
+  return make_error("client_address=\"transparent\" is not available on Windows");
+}
+
+std::size_t get_descriptor_limit() { return std::size_t{1} << 24; }
+
+SocketAddress get_local_address(int descriptor) {
+  SocketAddress address;
+  auto length = static_cast<int>(address.capacity());
+  getsockname(descriptor, address.data(), &length);
+  return unmap_address(address);
+}
+
+SocketAddress get_peer_address(int socket) {
+  SocketAddress address;
+  auto length = static_cast<int>(address.capacity());
+  getpeername(socket, address.data(), &length);
+  return unmap_address(address);
+}
+
+int get_incoming_cpu(int /*descriptor*/) { return -1; }
+
+SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer) {
+  resume_input_poll(descriptor);
+  return to_transfer_result(recv(descriptor, buffer.data(), static_cast<int>(buffer.size()), 0));
+}
+
+SocketResult<std::size_t> send_some(int descriptor, ByteView data) {
+  std::size_t offset = 0;
+  do {
+    const ByteView chunk = data.substr(offset, kMaxSendBytes);
+    const auto length =
+        to_transfer_result(send(descriptor, chunk.data(), static_cast<int>(chunk.size()), 0));
+    if (!length) {
+      resume_output_poll(descriptor);
+      return offset > 0 ? offset : length;
+    }
+    offset += *length;
+  } while (offset < data.size());
+  return offset;
+}
+
+SocketResult<std::size_t> receive_datagram(int descriptor, std::span<char> buffer,
+                                           SocketAddress& source) {
+  resume_input_poll(descriptor);
+  auto length = static_cast<int>(source.capacity());
+  return to_transfer_result(recvfrom(descriptor, buffer.data(), static_cast<int>(buffer.size()), 0,
+                                     source.data(), &length));
+}
+
+SocketResult<std::size_t> send_datagram(int descriptor, ByteView data,
+                                        const SocketAddress& destination) {
+  return to_transfer_result(sendto(descriptor, data.data(), static_cast<int>(data.size()), 0,
+                                   destination.data(), static_cast<int>(destination.size())));
+}
+
+void shut_down_output(int descriptor) { shutdown(descriptor, SD_SEND); }
+
+void enable_reset_on_close(int descriptor) {
+  set_option(descriptor, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+}
+
+}  // namespace tocsin

@@ -1,0 +1,28 @@
+// Windows has neither splice nor a view of another process's socket queues. These are the results
+// with which the callers also cope on a Linux kernel that lacks them.
+#include "platform/socket_queues.h"
+#include "platform/splice_pipe.h"
+
+namespace tocsin {
+
+SplicePipe::SplicePipe() = default;
+
+SplicePipe::Transfer SplicePipe::move_data(int /*source*/, int /*destination*/,
+                                           std::span<char> /*buffer*/) {
+  return {};
+}
+
+FileDescriptor open_diagnostics_socket() { return {}; }
+
+std::optional<ReceiveBufferUsage> query_udp_receive_buffer(int /*diagnostics_socket*/,
+                                                           const sockaddr* /*source*/,
+                                                           const sockaddr* /*destination*/) {
+  return std::nullopt;
+}
+
+std::size_t count_unread_tcp_bytes(int /*diagnostics_socket*/, const sockaddr* /*server*/,
+                                   const sockaddr* /*client*/) {
+  return 0;
+}
+
+}  // namespace tocsin

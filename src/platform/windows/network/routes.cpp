@@ -1,0 +1,13 @@
+#include "platform/routes.h"
+
+#include "platform/inet_socket.h"
+
+namespace tocsin {
+
+// Only a local address can be bound. Windows does not route by source.
+bool is_routed_locally(const asio::ip::address& destination,
+                       const std::optional<asio::ip::address>& /*source*/) {
+  return open_datagram_socket(destination).has_value();
+}
+
+}  // namespace tocsin

@@ -1,0 +1,100 @@
+#include "platform/windows/security/access_control.h"
+
+#include <aclapi.h>
+#include <sddl.h>
+
+namespace tocsin {
+
+SecurityAttributes::SecurityAttributes(const std::string& sddl) {
+  if (!ConvertStringSecurityDescriptorToSecurityDescriptorA(
+          sddl.c_str(), SDDL_REVISION_1, &attributes_.lpSecurityDescriptor, nullptr)) {
+    throw std::runtime_error(make_win32_error("invalid sddl={}", sddl).value().message);
+  }
+  descriptor_.reset(attributes_.lpSecurityDescriptor);
+}
+
+const std::string& get_user_sid() {
+  static const std::string user_sid = open_process_token(GetCurrentProcess(), TOKEN_QUERY)
+                                          .and_then([](const FileDescriptor& token) {
+                                            return read_token_sid(to_handle(token), TokenUser);
+                                          })
+                                          .value_or(kLocalSystemSid);
+  return user_sid;
+}
+
+std::string get_private_sddl() {
+  return fmt::format(
+      "O:{0}D:P(A;OICI;FA;;;SY)(A;OICI;FA;;;BA)(A;OICI;FA;;;{0})S:(ML;OICI;NRNW;;;ME)",
+      get_user_sid());
+}
+
+Result<std::unique_ptr<char[]>> read_token_information(HANDLE token,
+                                                       TOKEN_INFORMATION_CLASS information_class) {
+  DWORD length = 0;
+  GetTokenInformation(token, information_class, nullptr, 0, &length);
+  auto information = std::make_unique<char[]>(length);
+  if (length == 0 ||
+      !GetTokenInformation(token, information_class, information.get(), length, &length)) {
+    return make_win32_error("cannot read token information_class={}",
+                            static_cast<int>(information_class));
+  }
+  return information;
+}
+
+Result<std::string> read_token_sid(HANDLE token, TOKEN_INFORMATION_CLASS information_class) {
+  TOCSIN_ASSIGN_OR_RETURN(information, read_token_information(token, information_class));
+  return format_sid(*reinterpret_cast<PSID*>(information.get()));
+}
+
+Result<FileDescriptor> open_process_token(HANDLE process, DWORD access) {
+  HANDLE token = nullptr;
+  if (!OpenProcessToken(process, access, &token))
+    return make_win32_error("cannot open a process token with access={:#x}", access);
+  return adopt_handle(token);
+}
+
+std::string format_sid(PSID sid) {
+  char* text = nullptr;
+  if (sid == nullptr || !ConvertSidToStringSidA(sid, &text)) return {};
+  return LocalMemory<char>(text).get();
+}
+
+LocalMemory<void> parse_sid(const std::string& text) {
+  PSID sid = nullptr;
+  return LocalMemory<void>(ConvertStringSidToSidA(text.c_str(), &sid) ? sid : nullptr);
+}
+
+Result<ObjectSecurity> read_object_security(HANDLE object) {
+  PSID owner = nullptr;
+  PACL dacl = nullptr;
+  PSECURITY_DESCRIPTOR descriptor = nullptr;
+  if (const DWORD code = GetSecurityInfo(object, SE_KERNEL_OBJECT,
+                                         OWNER_SECURITY_INFORMATION | DACL_SECURITY_INFORMATION,
+                                         &owner, nullptr, &dacl, nullptr, &descriptor)) {
+    return make_error("cannot read a security descriptor: {}", describe_win32_error(code));
+  }
+  const LocalMemory<void> owned_descriptor(descriptor);
+  ObjectSecurity security{format_sid(owner)};
+  if (dacl == nullptr) security.allowed_sids.emplace_back("S-1-1-0");  // Everyone.
+  void* entry = nullptr;
+  for (DWORD index = 0; dacl != nullptr && GetAce(dacl, index, &entry); ++index) {
+    auto* allowance = static_cast<ACCESS_ALLOWED_ACE*>(entry);
+    if (allowance->Header.AceType == ACCESS_ALLOWED_ACE_TYPE ||
+        allowance->Header.AceType == ACCESS_ALLOWED_CALLBACK_ACE_TYPE) {
+      security.allowed_sids.push_back(format_sid(&allowance->SidStart));
+    }
+  }
+  return security;
+}
+
+Result<> set_low_integrity(HANDLE token) {
+  const LocalMemory<void> level = parse_sid("S-1-16-4096");
+  TOKEN_MANDATORY_LABEL label{{level.get(), SE_GROUP_INTEGRITY}};
+  if (!SetTokenInformation(token, TokenIntegrityLevel, &label,
+                           sizeof(label) + GetLengthSid(level.get()))) {
+    return make_win32_error("cannot lower the integrity level");
+  }
+  return {};
+}
+
+}  // namespace tocsin
