@@ -29,6 +29,7 @@ constexpr Duration kDefaultMultiMachineDuration = 10s;
 // A machine keeps its agents running this long after --duration, so that the hosts of other
 // machines keep their leases during their audits.
 constexpr Duration kLingerTime = 10s;
+constexpr Duration kLingerTimePerHost = 200ms;
 
 // The directory of the hosts' files. Destruction waits for the orphaned helpers of killed agents,
 // which may still be using it.
@@ -109,7 +110,8 @@ class Controller {
     faults.cancel_faults();
     audit_fleet(benign);
     if (!plan_.is_multi_machine()) return;
-    context_.loop.run_until(get_earliest_audit_time() + kLingerTime);
+    context_.loop.run_until(get_earliest_audit_time() + kLingerTime +
+                            kLingerTimePerHost * static_cast<int>(plan_.local_hosts.size()));
     context_.record.add_event("machine_stopped");
     require_success(context_.record.sync_events());
   }

@@ -13,6 +13,7 @@ namespace {
 constexpr char kPlainType = 1;
 constexpr char kSealedType = 2;
 constexpr int kMaxBatchSize = 64;
+constexpr Duration kUnlistedSourceRetention = std::chrono::minutes(3);
 constexpr int kSocketBufferBytes = 1 << 20;  // The kernel may grant less.
 
 }  // namespace
@@ -34,30 +35,36 @@ Result<> DatagramPort::start_listening(const Endpoint& endpoint) {
 }
 
 void DatagramPort::set_roster(std::shared_ptr<const Roster> roster) {
-  current_sender_.reset();
+  unlisted_sources_.clear();
   cipher_.set_roster(std::move(roster));
 }
 
 void DatagramPort::send_datagram(HostIndex peer, const std::optional<Endpoint>& observed_address,
                                  ByteView payload, DatagramSecurity security) {
   assert(!payload.empty() && payload.size() <= kMaxDatagramBytes);
-  std::error_code error;
-  SocketAddress destination;
-  if (current_sender_ && current_sender_->first == peer) {
-    destination = current_sender_->second;
-  } else {
-    const Endpoint address = observed_address.value_or(cipher_.get_roster().get_host(peer).address);
-    destination = {asio::ip::make_address(address.address, error), address.port};
-  }
-  Socket& socket = get_socket(destination);
-  if (error || (!socket.is_open() && open_socket({destination.protocol(), 0}))) return;
-
   output_.assign(1, security == DatagramSecurity::Plain ? kPlainType : kSealedType);
   if (security == DatagramSecurity::Plain) {
     output_.append(payload);
   } else if (!cipher_.seal_payload(peer, payload, output_)) {
     return;
   }
+  const Endpoint address = observed_address.value_or(cipher_.get_roster().get_host(peer).address);
+  std::error_code error;
+  const SocketAddress destination(asio::ip::make_address(address.address, error), address.port);
+  if (!error) send_output(destination);
+  const auto unlisted = unlisted_sources_.find(peer);
+  if (unlisted == unlisted_sources_.end()) return;
+  if (unlisted->second.expiry_time <= get_current_time()) {
+    unlisted_sources_.erase(unlisted);
+  } else if (unlisted->second.address != destination) {
+    send_output(unlisted->second.address);
+  }
+}
+
+void DatagramPort::send_output(const SocketAddress& destination) {
+  Socket& socket = get_socket(destination);
+  if (!socket.is_open() && open_socket({destination.protocol(), 0})) return;
+  std::error_code error;
   counters_.sent_bytes += socket.send_to(asio::buffer(output_), destination, 0, error);
 }
 
@@ -116,21 +123,24 @@ bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& sou
     return true;
   }
   const auto sender = datagram[0] == kSealedType ? cipher_.find_sender(body) : std::nullopt;
-  if (!sender || (!cipher_.has_shared_key(*sender) && !take_derivation_token(*sender, source)) ||
-      !cipher_.open_datagram(*sender, body, payload_) || payload_.size() > kMaxDatagramBytes) {
+  if (!sender) return false;
+  const TimePoint current_time = get_current_time();
+  const bool is_listed = make_peer_endpoint(source.address(), source.port()) ==
+                         cipher_.get_roster().get_host(*sender).address;
+  const bool has_key = cipher_.has_shared_key(*sender) ||
+                       (is_listed ? listed_source_budget_.try_take_tokens(current_time)
+                                  : other_source_budget_.try_take_tokens(current_time));
+  if (!has_key || !cipher_.open_datagram(*sender, body, payload_) ||
+      payload_.size() > kMaxDatagramBytes) {
     return false;
   }
-  current_sender_.emplace(*sender, source);
+  if (is_listed) {
+    unlisted_sources_.erase(*sender);
+  } else {
+    unlisted_sources_[*sender] = {source, current_time + kUnlistedSourceRetention};
+  }
   handler_(sender, payload_);
-  current_sender_.reset();
   return true;
-}
-
-bool DatagramPort::take_derivation_token(HostIndex sender, const SocketAddress& source) {
-  const bool is_listed = make_peer_endpoint(source.address(), source.port()) ==
-                         cipher_.get_roster().get_host(sender).address;
-  return is_listed ? listed_source_budget_.try_take_tokens(get_current_time())
-                   : other_source_budget_.try_take_tokens(get_current_time());
 }
 
 }  // namespace tocsin

@@ -23,8 +23,9 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
 
   [[nodiscard]] Result<> start_listening(const Endpoint& endpoint);
   void set_roster(std::shared_ptr<const Roster> roster);
-  // While the handler runs for a datagram of `peer`, the destination is that datagram's source.
-  // Otherwise it is `observed_address`, or else the roster's address.
+  // The destination is `observed_address`, or else the roster's address. If a sealed datagram of
+  // `peer` came from another address in the last three minutes, that address gets a copy: the host
+  // may have moved, but the datagram may also have been a replay.
   void send_datagram(HostIndex peer, const std::optional<Endpoint>& observed_address,
                      ByteView payload, DatagramSecurity security);
 
@@ -33,13 +34,17 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
  private:
   using Socket = asio::ip::udp::socket;
   using SocketAddress = asio::ip::udp::endpoint;
+  struct UnlistedSource {
+    SocketAddress address;
+    TimePoint expiry_time;
+  };
 
   Socket& get_socket(const SocketAddress& address);
   std::error_code open_socket(const SocketAddress& local_address);
   void receive_next_datagram(Socket& socket);
   void receive_pending_datagrams(Socket& socket);
   [[nodiscard]] bool dispatch_datagram(ByteView datagram, const SocketAddress& source);
-  [[nodiscard]] bool take_derivation_token(HostIndex sender, const SocketAddress& source);
+  void send_output(const SocketAddress& destination);
 
   // The socket of the family that the host does not listen on opens on first use.
   Socket ipv4_socket_;
@@ -48,7 +53,7 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   std::uint8_t dscp_;
   DatagramHandler handler_;
   DatagramCounters counters_;
-  std::optional<std::pair<HostIndex, SocketAddress>> current_sender_;
+  std::unordered_map<HostIndex, UnlistedSource> unlisted_sources_;
   // Key derivations for inbound datagrams: from the named sender's roster address, and from others.
   TokenBucket<1024, 1> listed_source_budget_;
   TokenBucket<256, 10> other_source_budget_;

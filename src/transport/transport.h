@@ -112,8 +112,7 @@ class Transport {
   // True if TCP is still connecting to the peer, or has timed out since the last acknowledgement.
   [[nodiscard]] virtual bool is_delivery_stalled(HostIndex peer) const = 0;
 
-  // Needs no link, and may be lost. `payload` has 1..kMaxDatagramBytes bytes. Inside on_datagram, a
-  // reply to the sender goes to the address that it sent from.
+  // Needs no link, and may be lost. `payload` has 1..kMaxDatagramBytes bytes.
   virtual void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) = 0;
 
   // Keeps established links by key, and from now on uses the indexes of `roster`. Closes the links

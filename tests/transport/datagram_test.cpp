@@ -81,12 +81,15 @@ TEST_F(DatagramTest, rejects_a_datagram_that_was_sealed_for_another_host) {
   }));
 }
 
-TEST_F(DatagramTest, replies_to_a_host_at_a_new_address) {
+TEST_F(DatagramTest, sends_to_a_new_address_and_still_to_the_listed_one) {
   TestNode& moved_node = start_moved_node(0);
-  start_node(1).datagram_reply = "reply";
+  const TestNode& listed_node = start_node(0);
+  TestNode& sender = start_node(1);
   moved_node.transport->send_datagram(1, "request", DatagramSecurity::Sealed);
-  ASSERT_TRUE(wait_for_datagrams(moved_node, 1));
-  EXPECT_EQ(moved_node.datagrams, (Datagrams{{1, "reply"}}));
+  ASSERT_TRUE(wait_for_datagrams(sender, 1));
+  sender.transport->send_datagram(0, "later", DatagramSecurity::Plain);
+  EXPECT_TRUE(wait_for_datagrams(moved_node, 1));
+  EXPECT_TRUE(wait_for_datagrams(listed_node, 1));
 }
 
 TEST_F(DatagramTest, follows_a_roster_that_removes_a_host) {

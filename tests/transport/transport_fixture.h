@@ -20,7 +20,6 @@ struct TestNode {
   std::vector<std::string> events;  // "connected I" or "disconnected I"
   std::vector<Bytes> messages;
   std::vector<std::pair<std::optional<HostIndex>, Bytes>> datagrams;
-  Bytes datagram_reply;  // Unless it is empty, it answers every sealed datagram.
   std::string last_reason;
   std::string warnings;
 };
@@ -121,12 +120,8 @@ class TransportTest : public testing::Test {
               node.last_reason = reason;
             },
         .on_message = [&](HostIndex, ByteView message) { node.messages.emplace_back(message); },
-        .on_datagram =
-            [&](std::optional<HostIndex> sender, ByteView payload) {
-              node.datagrams.emplace_back(sender, payload);
-              if (!sender || node.datagram_reply.empty()) return;
-              node.transport->send_datagram(*sender, node.datagram_reply, DatagramSecurity::Sealed);
-            },
+        .on_datagram = [&](std::optional<HostIndex> sender,
+                           ByteView payload) { node.datagrams.emplace_back(sender, payload); },
         .on_warning = [&](const std::string& warning) { node.warnings += warning + "\n"; }};
     node.transport =
         require_value(Transport::start(io_context, endpoint, make_sample_key(index),

@@ -151,8 +151,13 @@ void Downloader::route_alert(HostIndex sender, RecordChunk offer, Bytes encoded_
     return download.sender == sender && download.offer.record.alert_id == record.alert_id;
   });
   record.encoded_alert = std::move(encoded_alert);
-  const AlertSource source =
-      partners_.find_partner(sender) != nullptr ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
+  const Partner* partner = partners_.find_partner(sender);
+  const Claim& claim = record.claim;
+  // The summary that reports a partner's build may have been lost.
+  const bool is_chosen =
+      partner != nullptr && (!partner->build_tags || context_.runs_claimed_build(claim) ||
+                             partner->runs_build(compute_build_key(claim.service, claim.build_id)));
+  const AlertSource source = is_chosen ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
   const Result<bool> is_accepted = router_.has_queued_record(record)
                                        ? true
                                        : router_.route_record(source, offer.get_log(), record);
