@@ -17,7 +17,6 @@ struct BenchmarkOptions {
   std::vector<std::string> command;
   ReplicaSettings settings;
   bool is_udp = false;
-  bool should_warm_up = false;
 };
 
 // The resources of this process, which excludes the replica's share of each system call.
@@ -75,7 +74,7 @@ bool has_input_argument(const Trace&, const TracedExec& exec) {
 
 Result<> measure_session(ReplicaPool& pool, Tracer& tracer, const Session& session) {
   TOCSIN_RETURN_IF_ERROR(pool.replenish());
-  TOCSIN_ASSIGN_OR_RETURN(traced_replica, pool.acquire(ReplicaUse::TracingOnly));
+  TOCSIN_ASSIGN_OR_RETURN(traced_replica, pool.acquire());
   TOCSIN_ASSIGN_OR_RETURN(native_replica, pool.acquire());
   nlohmann::ordered_json report;
   const ResourceMeter trace_meter;
@@ -96,15 +95,6 @@ Result<> run_benchmark(const BenchmarkOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(spec, make_replica_spec(options.command, protocol, options.settings));
   TOCSIN_ASSIGN_OR_RETURN(pool, ReplicaPool::create(std::move(spec), {.warm_count = 2}));
   Tracer tracer;
-  if (options.should_warm_up) {
-    TOCSIN_RETURN_IF_ERROR(pool->replenish());
-    TOCSIN_ASSIGN_OR_RETURN(replica, pool->acquire());
-    const std::size_t initial_heap_bytes = get_heap_bytes();
-    const ResourceMeter meter;
-    TOCSIN_RETURN_IF_ERROR(tracer.warm_up(replica));
-    std::cerr << "warm-up: " << meter.report_usage()
-              << " heap_bytes=" << get_heap_bytes() - initial_heap_bytes << '\n';
-  }
   for (std::string line; std::getline(std::cin, line);) {
     TOCSIN_ASSIGN_OR_RETURN(session, parse_session(line));
     TOCSIN_RETURN_IF_ERROR(measure_session(*pool, tracer, session));
@@ -121,8 +111,6 @@ int main(int argument_count, char** arguments) {
       "Reads one session per line from stdin, as a JSON array of hexadecimal messages, and prints "
       "the cost of tracing each.");
   parser.add_flag("--udp", options.is_udp, "The service uses UDP");
-  parser.add_flag("--warm-up", options.should_warm_up,
-                  "Warm the tracer up first, as a worker does");
   parser.add_option("--file", options.settings.files, "A file that the service reads")
       ->allow_extra_args(false);
   parser.add_option("command", options.command, "The service's command, with {port}")->required();

@@ -51,7 +51,7 @@ void run_round(const ToyAlert& toy, Samples& samples) {
   record_time("forgery");
 
   start_pool();
-  const AnalysisResult analysis = fixture->analyse_sessions({{toy.alert.messages}});
+  const AnalysisResult analysis = fixture->analyse_session(toy.alert.messages);
   record_time("analysis");
   if (!analysis.finding) throw std::runtime_error("no finding: " + analysis.error);
 

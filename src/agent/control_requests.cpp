@@ -13,8 +13,8 @@ Result<> handle_reload_request(Agent& agent, const Json& /*request*/,
   return {};
 }
 
-Result<> handle_running_build_request(Agent& agent, const Json& request,
-                                      const ReplySender& send_reply) {
+Result<> handle_alert_verify_request(Agent& agent, const Json& request,
+                                     const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
   return handle_sandbox_request(*service->get_pool(), request, send_reply);
 }
@@ -34,7 +34,7 @@ void handle_control_request(Agent& agent, const Json& request, const ReplySender
       {"alert_list", handle_alert_list_request},
       {"alert_show", handle_alert_show_request},
       {"alert_submit", handle_alert_submit_request},
-      {"alert_verify", handle_running_build_request},
+      {"alert_verify", handle_alert_verify_request},
       {"attacks_acknowledge", handle_acknowledge_request},
       {"directive_apply", handle_directive_request},
       {"filter_disable", handle_filter_disable_request},
@@ -47,7 +47,7 @@ void handle_control_request(Agent& agent, const Json& request, const ReplySender
       {"reload", handle_reload_request},
       {"service_describe", handle_service_describe_request},
       {"service_restart", handle_service_restart_request},
-      {"service_test", handle_running_build_request},
+      {"service_test", handle_service_test_request},
       {"status", handle_status_request},
   };
   const auto command = request.at("command").get<std::string>();

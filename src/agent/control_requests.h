@@ -27,6 +27,7 @@ ControlHandler handle_fleet_status_request;
 ControlHandler handle_gate_open_request;
 ControlHandler handle_service_describe_request;
 ControlHandler handle_service_restart_request;
+ControlHandler handle_service_test_request;
 
 // Handles "alert_verify" and "service_test", which change nothing and so need only a worker pool.
 // The command line calls it with its own pool to test a build that is not running.

@@ -9,6 +9,7 @@
 #include "config/local_fleet.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "platform/clock.h"
+#include "verifier/session_input.h"
 
 namespace tocsin {
 namespace {
@@ -132,7 +133,7 @@ void ProtectedService::update_config(ServiceConfig config) {
   if (is_changed && pool_) {
     abandon_checks();
     start_pool();
-    serve_deferred_build();  // Any investigation has ended with its detector.
+    serve_deferred_build();  // Any crash analysis has ended with its detector.
   }
 }
 
@@ -141,7 +142,7 @@ void ProtectedService::handle_ready(RunningService service) {
   deferred_start_.reset();
   is_backend_pending_ = false;
   // A crash can restart the service into a newly installed build. Its analysis needs the old one.
-  if (detector_ && detector_->is_investigating() && last_start_->build_id != service.build_id) {
+  if (detector_ && detector_->is_analysing() && last_start_->build_id != service.build_id) {
     context_.guard.set_backend(config_.name, std::nullopt);
     return defer_build(std::move(service), kMaxBuildSwitchDelay);
   }
@@ -226,22 +227,32 @@ void ProtectedService::start_pool() {
           },
       .on_detection = [this](Detection detection) { handle_detection(std::move(detection)); },
       .on_known_bug_reached = std::bind_front(&ProtectedService::handle_known_bug_reached, this),
-      .on_investigation_finished = [this] { serve_deferred_build(); }};
+      .on_analysis_finished = [this] { serve_deferred_build(); },
+      .on_variant = [this](
+                        const Bug& bug,
+                        const ReplayScript& script) { input_filters_->offer_input(bug, script); },
+      .on_unexplained_crash =
+          [this](const std::string& reason) {
+            context_.events.write_event("crash_unexplained",
+                                        {{"service", config_.name}, {"reason", reason}});
+          }};
   detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.guard.protocol,
                                          config_.detector, std::move(handlers));
   last_filter_time_ = get_current_time();
+  input_filters_ = std::make_unique<InputFilterUpdater>(
+      context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
   last_reverified_id_ = {};
   schedule_reverification(Duration::zero());
 }
 
 void ProtectedService::abandon_checks() {
+  input_filters_.reset();
   detector_.reset();
   pool_.reset();
   for (PendingCheck& check : std::exchange(pending_checks_, {})) {
     if (std::optional<Proof>& proof = check.proof) {
-      install_filter(
-          std::move(proof->alert),
-          make_exact_match_filter(proof->bug.type, proof->bug.site, check.alert.messages));
+      install_filter(std::move(proof->alert),
+                     make_script_filter(proof->bug, to_script(check.alert)));
     } else {
       post_inconclusive_result(context_.io_context, std::move(check.handler));
     }
@@ -335,6 +346,7 @@ void ProtectedService::report_bypass(const BugId& bug_id, std::string descriptio
 ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const Bug& bug) {
   Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.site)};
   context_.archive.remember_alert(proof.alert);
+  input_filters_->offer_input(bug, to_script(alert));
   return proof;
 }
 
@@ -360,6 +372,14 @@ void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
   last_filter_time_ = get_current_time();
   catalog_.install_filter(std::move(alert), std::move(filter));
   catalog_.resolve_demoted_filter(alert_id, bug);
+}
+
+void ProtectedService::install_input_filter(Filter filter) {
+  const auto record = catalog_.get_records().find(compute_bug_id(filter.type, filter.site));
+  if (record == catalog_.get_records().end()) return;
+  if (const Result<Alert> alert = context_.archive.load_alert(record->second.alert_id)) {
+    catalog_.install_filter(EncodedAlert(*alert), std::move(filter));
+  }
 }
 
 void ProtectedService::schedule_reverification(Duration delay) {

@@ -11,6 +11,7 @@
 #include "config/config.h"
 #include "detector/detector.h"
 #include "supervisor/service_monitor.h"
+#include "worker/input_filter_updater.h"
 #include "worker/worker_pool.h"
 
 namespace tocsin {
@@ -106,6 +107,7 @@ class ProtectedService {
   void record_config();
   void start_pool();
   void install_filter(EncodedAlert alert, Filter filter);
+  void install_input_filter(Filter filter);
   Proof record_proof(const Alert& alert, const Bug& bug);
   void publish_alert(const Proof& proof);
   void write_proof_event(std::string_view name, const Proof& proof, nlohmann::json fields);
@@ -131,6 +133,7 @@ class ProtectedService {
   std::shared_ptr<ServiceMonitor> supervisor_;
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;
+  std::unique_ptr<InputFilterUpdater> input_filters_;
 };
 
 }  // namespace tocsin

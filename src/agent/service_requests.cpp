@@ -2,6 +2,32 @@
 #include "platform/clock.h"
 
 namespace tocsin {
+namespace {
+
+// Passes `handler` the latest sessions that the service has answered, as hexadecimal scripts.
+void collect_test_samples(Agent& agent, const ProtectedService& service,
+                          std::function<void(Json)> handler) {
+  constexpr std::size_t kMaxSampleCount = 4;
+  constexpr std::size_t kMaxSampleBytes = std::size_t{64} << 10;
+  const ServiceConfig& config = service.get_config();
+  agent.get_context().guard.get_recent_sessions(
+      config.name, [protocol = config.guard.protocol,
+                    handler = std::move(handler)](const std::vector<ObservedSession>& sessions) {
+        Json samples = Json::array();
+        for (const ObservedSession& session : sessions) {
+          if (samples.size() == kMaxSampleCount) break;
+          if (session.is_truncated || session.messages.empty() ||
+              count_session_bytes(session.messages) > kMaxSampleBytes)
+            continue;
+          const ReplayScript script = list_replay_scripts(session, protocol).front();
+          if (count_session_bytes(script.recorded_replies) > 0)
+            samples.push_back(encode_hex(encode_script(script)));
+        }
+        handler(std::move(samples));
+      });
+}
+
+}  // namespace
 
 Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
                                 const ReplySender& send_reply) {
@@ -13,24 +39,54 @@ Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
                      }});
     return {};
   }
-  pool.run_self_test([send_reply](const SelfTestResult& result) {
-    send_reply(Json{{"passed", result.error.empty()},
-                    {"started", result.has_started},
-                    {"answered", result.has_answered},
-                    {"traceable", result.is_traceable},
-                    {"reply", escape_bytes(result.reply)},
-                    {"replay_ms", to_milliseconds(result.replay_duration)},
-                    {"trace_ms", to_milliseconds(result.trace_duration)},
-                    {"instruction_count", result.instruction_count},
-                    {"error", result.error}});
-  });
+  std::vector<ReplayScript> samples;
+  for (const std::string& text : request.value("samples", std::vector<std::string>())) {
+    TOCSIN_ASSIGN_OR_RETURN(sample, decode_hex(text).and_then(decode_script));
+    samples.push_back(std::move(sample));
+  }
+  pool.run_self_test(
+      [send_reply](const SelfTestResult& result) {
+        send_reply(Json{{"passed", result.error.empty()},
+                        {"started", result.has_started},
+                        {"answered", result.has_answered},
+                        {"traceable", result.is_traceable},
+                        {"reply", escape_bytes(result.reply)},
+                        {"replay_ms", to_milliseconds(result.replay_duration)},
+                        {"trace_ms", to_milliseconds(result.trace_duration)},
+                        {"instruction_count", result.instruction_count},
+                        {"tracing_error", result.tracing_error},
+                        {"error", result.error}});
+      },
+      samples);
   return {};
 }
 
 Result<> handle_service_describe_request(Agent& agent, const Json& request,
                                          const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
-  send_reply(service->get_last_start()->replica_spec.describe_build());
+  collect_test_samples(agent, *service,
+                       [build = service->get_last_start()->replica_spec.describe_build(),
+                        send_reply](Json samples) mutable {
+                         build["samples"] = std::move(samples);
+                         send_reply(std::move(build));
+                       });
+  return {};
+}
+
+Result<> handle_service_test_request(Agent& agent, const Json& request,
+                                     const ReplySender& send_reply) {
+  TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
+  collect_test_samples(
+      agent, *service, [&agent, request = request, send_reply](Json samples) mutable {
+        request["samples"] = std::move(samples);
+        // A reload may have removed the service meanwhile.
+        const Result<> status =
+            select_started_service(agent, request.value("service", ""))
+                .and_then([&](ProtectedService* current) {
+                  return handle_sandbox_request(*current->get_pool(), request, send_reply);
+                });
+        if (!status) send_reply(forward_error(status));
+      });
   return {};
 }
 

@@ -29,10 +29,16 @@ Json describe_detector(const Detector* detector) {
       detector != nullptr ? detector->get_counters() : DetectorCounters{};
   return {{"crash_count", counters.crash_count},
           {"exec_count", counters.exec_count},
-          {"investigation_count", counters.investigation_count},
+          {"investigation_count", counters.search_count},
           {"shadow_replay_count", counters.shadow_replay_count},
           {"shadow_skipped_count", counters.shadow_skipped_count},
-          {"detection_count", counters.detection_count}};
+          {"detection_count", counters.detection_count},
+          {"unexplained_crash_count", counters.unexplained_crash_count}};
+}
+
+DetectorHealth get_detector_health(const ProtectedService& service) {
+  return service.get_detector() != nullptr ? service.get_detector()->get_health()
+                                           : DetectorHealth{};
 }
 
 Json describe_guard(const GuardServiceStatus& guard) {
@@ -87,6 +93,12 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"sandbox_jobs", describe_sandbox_jobs(pool)},
       {"detector", describe_detector(service.get_detector())},
       {"guard", describe_guard(guard)}};
+  const DetectorHealth health = get_detector_health(service);
+  description["replay_sample_count"] = health.sample_count;
+  description["replay_fidelity"] = health.sample_count == 0
+                                       ? Json()
+                                       : Json(static_cast<double>(health.faithful_count) /
+                                              static_cast<double>(health.sample_count));
   for (const IpNetwork& network : settings.exempt_networks)
     description["exempt_networks"].push_back(to_string(network));
   if (start) {
@@ -210,7 +222,13 @@ std::vector<std::string> list_service_warnings(const ProtectedService& service) 
   add_warning("CANNOT BE VERIFIED, so no alert protects it", pool.error);
   add_warning("screens all input because a variant passed its filter",
               service.get_screening().get_bypass_description());
-  add_warning("cannot be traced and uses exact-match filters", pool.tracing_error);
+  const DetectorHealth health = get_detector_health(service);
+  add_warning("crashed without an alert", health.unexplained_crash_reason);
+  if (health.has_low_fidelity()) {
+    add_warning("has a low replay fidelity, so an exploit may give no alert",
+                fmt::format("{} of {} sampled sessions replay as they ran live",
+                            health.faithful_count, health.sample_count));
+  }
   return warnings;
 }
 

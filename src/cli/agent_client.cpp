@@ -50,7 +50,9 @@ Result<Json> query_sandbox(const AgentCommandOptions& options,
   asio::io_context io_context;
   WorkerPool pool(io_context, make_pool_options(service, std::move(spec)));
   Result<Json> reply = make_error("the sandbox job did not finish");
-  TOCSIN_RETURN_IF_ERROR(handle_sandbox_request(pool, request, [&](Result<Json> result) {
+  Json local_request = request;
+  if (running_build.contains("samples")) local_request["samples"] = running_build["samples"];
+  TOCSIN_RETURN_IF_ERROR(handle_sandbox_request(pool, local_request, [&](Result<Json> result) {
     reply = std::move(result);
     io_context.stop();
   }));

@@ -29,7 +29,7 @@ Result<> test_service(const ServiceOptions& options) {
       query_sandbox(options, options.candidate_command, {{"command", "service_test"}});
   TOCSIN_RETURN_IF_ERROR(print_report(options, report, [](const nlohmann::json& result) {
     print_fields(result, {{"Replica starts", "started"},
-                          {"Probe answered", "answered"},
+                          {"Request answered", "answered"},
                           {"Reply", "reply"},
                           {"Traceable", "traceable"},
                           {"Replay (ms)", "replay_ms"},
@@ -57,7 +57,8 @@ void add_service_commands(CLI::App& program) {
   add_adopt_command(group);
   add_agent_command(group, "list", "List the protected services", list_services);
   const auto test = add_agent_command(
-      group, "test", "Prove that a replica starts, answers and can be traced", test_service);
+      group, "test", "Prove that a replica starts and answers the probe or a recent request",
+      test_service);
   const auto restart =
       add_agent_command(group, "restart", "Stop and restart the live service", restart_service);
   for (const auto& command : {test, restart})

@@ -38,9 +38,9 @@ inline constexpr std::size_t kMaxCallStackDepth = 32;
 
 enum class SlotKind : std::uint8_t {
   ReturnAddress,
-  SavedRegister,
-  CodePointer,  // The word from which the hijacked call or jump loaded its target.
-  HeapBoundary  // The word after the usable size of a heap allocation.
+  SavedRegister,  // Or the stack protector's canary.
+  CodePointer,    // The word in which injected code starts.
+  HeapBoundary    // The word after the usable size of a heap allocation.
 };
 
 // The 8-byte word whose corruption was observed.
@@ -85,6 +85,10 @@ struct Violation {
 
   bool operator==(const Violation&) const = default;
 };
+
+// These end the code location that identifies an overflow, whose variants differ in their type.
+inline constexpr std::string_view kStackOverflowSuffix = "/stack";
+inline constexpr std::string_view kHeapOverflowSuffix = "/heap";
 
 // Returns a string such as "server+0x1234", or "anonymous" for an unknown module.
 [[nodiscard]] std::string to_string(const CodeAddress& address);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "guard/inspection/observed_session.h"
@@ -9,23 +10,24 @@ namespace tocsin {
 
 // One replayable form of an observed session.
 struct Candidate {
-  Session messages;
+  ReplayScript script;
   std::shared_ptr<const ObservedSession> session;
-  bool is_complete = true;  // It holds every byte that the client sent.
+  bool is_complete = true;     // It holds every byte that the client sent.
+  bool names_program = false;  // It is replayed even if other sessions explain every event.
 };
 
-// Returns the distinct ways in which the live service can have read the session: as the guard
-// received it, and for TCP with unanswered messages merged.
-[[nodiscard]] std::vector<Session> list_segmentations(const ObservedSession& session,
-                                                      Protocol protocol);
-
-// Returns the segmentations, preceded by the last request alone if the session is long or has a
-// gap.
+// Returns the forms of list_replay_scripts. If the session is long or has a gap, they are preceded
+// by its last request alone, and by its first and last few requests.
 [[nodiscard]] std::vector<Candidate> list_candidates(
     const std::shared_ptr<const ObservedSession>& session, Protocol protocol);
 
-// Sorts the sessions by the number of `hints` (a faulting address, program names) that each
-// contains, most first. Ties keep the order of SessionLog::get_recent_sessions.
+// Sorts the sessions by how often each contains `hints` (a faulting address, program names), most
+// first. Among the rest, unanswered sessions with a longer last message come first. Other ties keep
+// the order of SessionLog::get_recent_sessions.
 void rank_sessions(std::vector<ObservedSession>& sessions, const std::vector<Bytes>& hints);
+
+// Whether the input holds one of the names, in any encoding that a challenge can use.
+[[nodiscard]] bool contains_program_name(const ObservedSession& session,
+                                         const std::set<Bytes>& names);
 
 }  // namespace tocsin

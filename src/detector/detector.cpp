@@ -7,9 +7,10 @@
 #include <asio/steady_timer.hpp>
 #include <list>
 #include <map>
+#include <span>
 
 #include "detector/candidates.h"
-#include "detector/investigation.h"
+#include "detector/session_search.h"
 #include "platform/clock.h"
 #include "verifier/call_policy.h"
 #include "verifier/encoding_models.h"
@@ -22,11 +23,17 @@ using namespace std::chrono_literals;
 // After a finding, other variants that were in flight crash the service too. They wait, so that
 // they form one investigation that does not compete with saving and flooding the alert.
 constexpr Duration kDelayAfterFinding = 500ms;
-// A call that no session explains, such as a periodic job, is ignored for this long.
+// A call that no session explains, such as a periodic job, counts as designed for this long.
 constexpr Duration kUnexplainedExecTimeout = 10s;
 // Bounds the cost of a service that keeps running programs with new names.
 constexpr Duration kDelayAfterUnexplainedExec = 500ms;
-constexpr std::size_t kMaxIgnoredSignatureCount = 4096;
+// Between two searches for the names of programs that the service runs by design. The factor
+// applies to the duration of the last one, and so limits these searches to a fifth of a core.
+constexpr Duration kMinNameSearchInterval = 500ms;
+constexpr int kNameSearchIdleFactor = 4;
+// One input can crash several tasks, which are reported after the input has been found.
+constexpr Duration kCrashAftermath = 2s;
+constexpr std::size_t kMaxDesignedSignatureCount = 4096;
 constexpr std::size_t kAddressHintBytes = 6;
 constexpr std::size_t kMaxPendingShadowCount = 32;
 constexpr Duration kShadowBurstPeriod = 10s;  // The unused budget of this period accumulates.
@@ -37,10 +44,20 @@ constexpr std::size_t kMaxPendingRetryCount = 8;
 struct Analysis {
   std::vector<Candidate> candidates;
   DetectionSource source = DetectionSource::CrashMonitor;
-  std::size_t event_count = 1;  // These two are as in AnalysisRequest.
+  bool traces_harmless_runs = false;  // These three are as in AnalysisRequest.
+  std::size_t event_count = 1;
   std::vector<Bytes> exec_signatures;
   std::size_t retry_count = 0;
 };
+
+// Crashes for which no native run has shown a violation, while their most likely sessions are
+// traced.
+struct TracedCrash {
+  std::size_t crash_count = 0;
+  bool is_reproduced = false;
+  std::size_t pending_trace_count = 0;
+};
+
 using AnalysisHandler = std::function<void(const Analysis&, const AnalysisResult&)>;
 
 }  // namespace
@@ -57,9 +74,9 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   auto bind_weakly(Function function) {
     return [weak_self = weak_from_this(), function = std::move(function)](auto argument) {
       if (const auto self = weak_self.lock(); self && !self->is_stopped_) {
-        const bool was_investigating = self->is_investigating();
+        const bool was_analysing = self->is_analysing();
         function(std::move(argument));
-        if (was_investigating && !self->is_investigating()) self->report_investigation_finished();
+        if (was_analysing && !self->is_analysing()) self->report_analysis_finished();
       }
     };
   }
@@ -75,9 +92,14 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
-  [[nodiscard]] bool is_investigating() const {
-    return investigation_ || pending_events_.count_events() > 0 || !bugs_in_analysis_.empty() ||
-           pending_retry_count_ > 0;
+  [[nodiscard]] bool is_analysing() const {
+    return search_ || !pending_events_.empty() || !bugs_in_analysis_.empty() ||
+           pending_retry_count_ > 0 || traced_crash_;
+  }
+  [[nodiscard]] DetectorHealth get_health() const {
+    return {shadow_results_.size(),
+            static_cast<std::size_t>(std::ranges::count(shadow_results_, true)),
+            unexplained_crash_reason_};
   }
 
   void report_crash(std::optional<std::uint64_t> target_address) {
@@ -85,20 +107,29 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     ++pending_events_.crash_count;
     pending_events_.last_report_time = get_current_time();
     if (target_address) add_hint(encode_address(*target_address).substr(0, kAddressHintBytes));
-    advance_investigation();
+    advance_search();
   }
 
   void report_exec(const std::string& path, const std::vector<std::string>& arguments) {
     ++counters_.exec_count;
+    const TimePoint current_time = pending_events_.last_report_time = get_current_time();
+    const bool was_pending = !pending_events_.program_names.empty();
+    if (!was_pending) pending_events_.first_exec_time = current_time;
+    const std::vector<SourceText> names = find_program_names(path, arguments);
+    // The first of several names is a shell or a wrapper, whose short name most input contains.
+    for (const SourceText& name : std::span(names).subspan(names.size() > 1 ? 1 : 0)) {
+      add_program_name(name.text.substr(name.text.rfind('/') + 1));
+    }
     Bytes signature = get_exec_signature(path, arguments);
-    const auto ignored = ignored_signatures_.find(compute_sha256(signature));
-    if (ignored != ignored_signatures_.end() && get_current_time() < ignored->second) return;
-    if (pending_events_.exec_signatures.size() >= EventBatch::kMaxExecSignatureCount) return;
-    ignore_signature(signature, get_current_time() + kUnexplainedExecTimeout);
-    pending_events_.exec_signatures.push_back(std::move(signature));
-    pending_events_.last_report_time = get_current_time();
-    for (SourceText& name : find_program_names(path, arguments)) add_hint(std::move(name.text));
-    advance_investigation();
+    const auto designed = designed_signatures_.find(compute_sha256(signature));
+    if ((designed == designed_signatures_.end() || current_time >= designed->second) &&
+        pending_events_.exec_signatures.size() < EventBatch::kMaxExecSignatureCount) {
+      mark_designed(signature, current_time + kUnexplainedExecTimeout);
+      pending_events_.exec_signatures.push_back(std::move(signature));
+    } else if (was_pending) {
+      return;
+    }
+    advance_search();
   }
 
   void submit_shadow_sample(ObservedSession session) {
@@ -110,39 +141,42 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       return;
     }
     ++pending_shadow_count_;
-    judge_session(JobKind::Shadow, std::move(session), [this](const SessionResult& result) {
-      --pending_shadow_count_;
-      ++counters_.shadow_replay_count;
-      shadow_budget_time_ += std::chrono::duration_cast<Duration>(
-          result.duration / std::max(settings_.shadow_cpu_share, 1e-6));
-    });
+    classify_session(JobKind::Shadow, DetectionSource::ShadowReplay, std::move(session),
+                     [this](const SessionResult& result) {
+                       if (result.check.verdict == Verdict::Refuted)
+                         shadow_results_.push_back(result.is_faithful);
+                       if (shadow_results_.size() > DetectorHealth::kFidelityWindowCount)
+                         shadow_results_.pop_front();
+                       --pending_shadow_count_;
+                       ++counters_.shadow_replay_count;
+                       shadow_budget_time_ += std::chrono::duration_cast<Duration>(
+                           result.duration / std::max(settings_.shadow_cpu_share, 1e-6));
+                     });
   }
 
-  void judge_session(JobKind kind, ObservedSession session, WorkerPool::SessionHandler handler) {
-    const std::vector<Session> segmentations = list_segmentations(session, protocol_);
-    const std::size_t history_bytes = session.history_bytes;
-    auto handle_result = [this, kind, session = std::move(session),
+  void classify_session(JobKind kind, DetectionSource source, ObservedSession session,
+                        WorkerPool::SessionHandler handler) {
+    const std::vector<ReplayScript> scripts = list_replay_scripts(session, protocol_);
+    auto handle_result = [this, source, session = std::move(session),
                           handler = std::move(handler)](SessionResult result) {
-      if (kind == JobKind::Shadow && !session.is_truncated &&
-          pool_.is_known_bug(result.check.bug)) {
-        report_known_bug(result.check.bug, session);
-      } else if (result.has_challenge_proof) {
-        raise_alert(
-            result.check.bug, session,
-            kind == JobKind::Shadow ? DetectionSource::ShadowReplay : DetectionSource::Screening);
+      if (result.check.verdict == Verdict::Verified && !pool_.is_known_bug(result.check.bug)) {
+        raise_alert(result.check.bug, session, source);
+      } else if (result.check.verdict == Verdict::Verified && !session.is_truncated) {
+        if (handlers_.on_variant)
+          handlers_.on_variant(result.check.bug, list_replay_scripts(session, protocol_).front());
+        if (source != DetectionSource::Screening) report_known_bug(result.check.bug, session);
       }
       handler(std::move(result));
     };
-    pool_.judge_session(kind, segmentations, bind_weakly(std::move(handle_result)), history_bytes);
+    pool_.classify_session(kind, scripts, bind_weakly(std::move(handle_result)));
   }
 
  private:
-  void report_investigation_finished() {
-    if (!handlers_.on_investigation_finished) return;
+  void report_analysis_finished() {
+    if (!handlers_.on_analysis_finished) return;
     asio::post(timer_.get_executor(), [weak_self = weak_from_this()] {
-      if (const auto self = weak_self.lock();
-          self && !self->is_stopped_ && !self->is_investigating()) {
-        self->handlers_.on_investigation_finished();
+      if (const auto self = weak_self.lock(); self && !self->is_stopped_ && !self->is_analysing()) {
+        self->handlers_.on_analysis_finished();
       }
     });
   }
@@ -154,15 +188,21 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     }
   }
 
-  void ignore_signature(ByteView signature, TimePoint deadline) {
-    if (ignored_signatures_.size() == kMaxIgnoredSignatureCount) ignored_signatures_.clear();
-    ignored_signatures_[compute_sha256(signature)] = deadline;
+  void add_program_name(const Bytes& name) {
+    if (name.empty() || pending_events_.program_names.size() == EventBatch::kMaxHintCount) return;
+    if (pending_events_.program_names.insert(name).second) add_hint(name);
+  }
+
+  void mark_designed(ByteView signature, TimePoint deadline) {
+    if (designed_signatures_.size() == kMaxDesignedSignatureCount) designed_signatures_.clear();
+    designed_signatures_[compute_sha256(signature)] = deadline;
   }
 
   void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source) {
-    if (pool_.is_known_bug(bug) || std::ranges::count(bugs_in_analysis_, bug) > 0) return;
+    if (std::ranges::count(bugs_in_analysis_, bug) > 0) return;
     bugs_in_analysis_.push_back(bug);
-    run_analysis({list_candidates(std::make_shared<ObservedSession>(session), protocol_), source},
+    run_analysis({list_candidates(std::make_shared<ObservedSession>(session), protocol_), source,
+                  /*traces_harmless_runs=*/true},
                  [this, bug](const Analysis&, const AnalysisResult&) {
                    std::erase(bugs_in_analysis_, bug);
                  });
@@ -170,14 +210,16 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void run_analysis(Analysis analysis, AnalysisHandler handler) {
     AnalysisRequest request{.event_count = analysis.event_count,
-                            .exec_signatures = analysis.exec_signatures};
+                            .exec_signatures = analysis.exec_signatures,
+                            .traces_harmless_runs = analysis.traces_harmless_runs};
     for (const Candidate& candidate : analysis.candidates) {
-      request.candidates.push_back(candidate.messages);
+      request.candidates.push_back(candidate.script);
+      if (candidate.names_program) ++request.event_count;
     }
     auto handle_result = [this, analysis = std::move(analysis),
                           handler = std::move(handler)](AnalysisResult result) {
       for (const Bytes& signature : result.permitted_exec_signatures) {
-        ignore_signature(signature, TimePoint::max());
+        mark_designed(signature, TimePoint::max());
       }
       if (!result.error.empty()) schedule_retry(analysis, result.error);
       handler(analysis, result);
@@ -222,66 +264,119 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   }
 
   // At most one request to the guard or the pool is outstanding.
-  void advance_investigation() {
-    if (is_waiting_ || (!investigation_ && pending_events_.count_events() == 0)) return;
-    const bool is_exec_only = !investigation_ && pending_events_.crash_count == 0;
-    const Duration delay = std::max(resume_time_, is_exec_only ? exec_resume_time_ : resume_time_) -
-                           get_current_time();
+  void advance_search() {
+    if (is_waiting_ || (!search_ && pending_events_.empty())) return;
+    TimePoint start_time = resume_time_;
+    if (!search_ && pending_events_.crash_count == 0) {
+      start_time =
+          std::max(start_time,
+                   pending_events_.exec_signatures.empty() ? name_search_time_ : exec_resume_time_);
+    }
+    const Duration delay = start_time - get_current_time();
     if (delay > Duration::zero()) {
       timer_.expires_after(delay);
       timer_.async_wait(bind_weakly([this](std::error_code error) {
-        if (!error) advance_investigation();
+        if (!error) advance_search();
       }));
       return;
     }
     is_waiting_ = true;
-    if (pending_events_.count_events() > 0) {
-      handlers_.get_recent_sessions(bind_weakly([this](std::vector<ObservedSession> sessions) {
-        start_investigation(std::move(sessions));
-      }));
+    if (pending_events_.count_events() > 0 || !search_) {
+      search_start_time_ = get_current_time();
+      handlers_.get_recent_sessions(bind_weakly(
+          [this](std::vector<ObservedSession> sessions) { start_search(std::move(sessions)); }));
     } else {
-      const EventBatch& events = investigation_->get_events();
+      const EventBatch& events = search_->get_events();
       const auto source =
           events.crash_count > 0 ? DetectionSource::CrashMonitor : DetectionSource::ExecMonitor;
-      const std::size_t event_count = investigation_->get_unexplained_count();
-      run_analysis({investigation_->take_candidates(), source, event_count, events.exec_signatures},
+      const std::size_t event_count = search_->get_unexplained_count();
+      run_analysis({search_->take_candidates(), source, false, event_count, events.exec_signatures},
                    std::bind_front(&Implementation::apply_analysis, this));
     }
   }
 
   // New events replace a search that has found nothing so far, so that a plain crash does not delay
   // the analysis of an exploit. The events that it has not explained carry over.
-  void start_investigation(std::vector<ObservedSession> sessions) {
-    if (investigation_) {
-      const EventBatch& events = investigation_->get_events();
-      pending_events_.crash_count +=
-          std::min(events.crash_count, investigation_->get_unexplained_count());
+  void start_search(std::vector<ObservedSession> sessions) {
+    if (search_) {
+      const EventBatch& events = search_->get_events();
+      pending_events_.crash_count += std::min(events.crash_count, search_->get_unexplained_count());
       for (const Bytes& signature : events.exec_signatures) {
         if (pending_events_.exec_signatures.size() == EventBatch::kMaxExecSignatureCount) break;
         pending_events_.exec_signatures.push_back(signature);
       }
       for (const Bytes& hint : events.hints) add_hint(hint);
+      carry_over_names(events);
     }
-    ++counters_.investigation_count;
-    investigation_.emplace(std::exchange(pending_events_, {}), std::move(sessions), protocol_,
-                           examined_sessions_);
-    if (investigation_->is_finished()) investigation_.reset();
+    ++counters_.search_count;
+    search_.emplace(std::exchange(pending_events_, {}), std::move(sessions), protocol_,
+                    examined_sessions_);
+    if (search_->is_finished()) finish_search();
     is_waiting_ = false;
-    advance_investigation();
+    advance_search();
   }
 
   void apply_analysis(const Analysis& analysis, const AnalysisResult& result) {
-    investigation_->apply_result(analysis.candidates, result);
+    search_->apply_result(analysis.candidates, result);
     if (result.finding) resume_time_ = get_current_time() + kDelayAfterFinding;
-    if (investigation_->is_finished()) {
-      if (analysis.source == DetectionSource::ExecMonitor &&
-          investigation_->get_unexplained_count() > 0) {
-        exec_resume_time_ = get_current_time() + kDelayAfterUnexplainedExec;
-      }
-      investigation_.reset();
-    }
+    if (search_->has_found_violation()) last_violation_time_ = get_current_time();
+    if (search_->is_finished()) finish_search();
     is_waiting_ = false;
-    advance_investigation();
+    advance_search();
+  }
+
+  void carry_over_names(const EventBatch& events) {
+    if (!events.program_names.empty()) pending_events_.first_exec_time = events.first_exec_time;
+    pending_events_.last_report_time =
+        std::max(pending_events_.last_report_time, events.last_report_time);
+    for (const Bytes& name : events.program_names) add_program_name(name);
+  }
+
+  void finish_search() {
+    const SessionSearch search = std::move(*search_);
+    search_.reset();
+    const EventBatch& events = search.get_events();
+    const TimePoint current_time = get_current_time();
+    name_search_time_ =
+        current_time + std::max(kMinNameSearchInterval,
+                                kNameSearchIdleFactor * (current_time - search_start_time_));
+    if (search.has_skipped_sessions()) carry_over_names(events);
+    if (events.crash_count == 0 && search.get_unexplained_count() > 0)
+      exec_resume_time_ = current_time + kDelayAfterUnexplainedExec;
+    if (events.crash_count > 0 && events.last_report_time > last_violation_time_ + kCrashAftermath)
+      trace_crash(search);
+  }
+
+  // A target that is unmapped in the live service can be valid in a replica, which then does not
+  // crash.
+  void trace_crash(const SessionSearch& search) {
+    const bool is_tracing = traced_crash_.has_value();
+    if (!is_tracing) traced_crash_.emplace();
+    traced_crash_->crash_count += search.get_events().crash_count;
+    traced_crash_->is_reproduced = search.has_reproduced_crash();
+    if (is_tracing) return;
+    traced_crash_->pending_trace_count = search.get_leading_sessions().size();
+    if (traced_crash_->pending_trace_count == 0) return report_unexplained_crash();
+    for (const auto& session : search.get_leading_sessions()) {
+      classify_session(JobKind::Shadow, DetectionSource::CrashMonitor, *session,
+                       [this](const SessionResult& result) {
+                         if (result.check.verdict == Verdict::Verified)
+                           traced_crash_->crash_count = 0;
+                         if (--traced_crash_->pending_trace_count == 0) report_unexplained_crash();
+                       });
+    }
+  }
+
+  void report_unexplained_crash() {
+    const TracedCrash crash = *std::exchange(traced_crash_, std::nullopt);
+    if (crash.crash_count == 0) return;
+    counters_.unexplained_crash_count += crash.crash_count;
+    unexplained_crash_reason_ =
+        crash.is_reproduced
+            ? "a recent session crashes a replica too, but commits no provable violation"
+            : "no recent session crashes a replica";
+    if (handlers_.on_unexplained_crash && !is_stopped_)
+      handlers_.on_unexplained_crash(unexplained_crash_reason_);
   }
 
   WorkerPool& pool_;
@@ -294,16 +389,22 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   EventBatch pending_events_;
   ExaminedSessions examined_sessions_;
-  std::optional<Investigation> investigation_;
+  std::optional<SessionSearch> search_;
   bool is_waiting_ = false;
   TimePoint resume_time_;
   TimePoint exec_resume_time_;
-  std::map<Digest, TimePoint> ignored_signatures_;  // The value is the end of the exemption.
+  TimePoint name_search_time_;
+  TimePoint search_start_time_;
+  TimePoint last_violation_time_ = TimePoint::min();
+  std::optional<TracedCrash> traced_crash_;
+  std::string unexplained_crash_reason_;
+  std::map<Digest, TimePoint> designed_signatures_;  // The value is the end of the exemption.
   std::vector<Bug> bugs_in_analysis_;
   std::list<asio::steady_timer> retry_timers_;
   std::size_t pending_retry_count_ = 0;  // Waiting or running.
 
   std::size_t pending_shadow_count_ = 0;
+  std::deque<bool> shadow_results_;  // Whether each was faithful.
   // Shadow replay has spent its budget up to this time.
   TimePoint shadow_budget_time_ = TimePoint::min();
 };
@@ -328,10 +429,13 @@ void Detector::submit_shadow_sample(ObservedSession session) {
 }
 
 void Detector::screen_session(ObservedSession session, WorkerPool::SessionHandler handler) {
-  implementation_->judge_session(JobKind::Screening, std::move(session), std::move(handler));
+  implementation_->classify_session(JobKind::Screening, DetectionSource::Screening,
+                                    std::move(session), std::move(handler));
 }
 
-bool Detector::is_investigating() const { return implementation_->is_investigating(); }
+bool Detector::is_analysing() const { return implementation_->is_analysing(); }
+
+DetectorHealth Detector::get_health() const { return implementation_->get_health(); }
 
 DetectorCounters Detector::get_counters() const { return implementation_->get_counters(); }
 

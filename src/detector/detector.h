@@ -27,10 +27,25 @@ struct Detection {
 struct DetectorCounters {
   std::uint64_t crash_count = 0;
   std::uint64_t exec_count = 0;
-  std::uint64_t investigation_count = 0;  // Each covers one or more events.
+  std::uint64_t search_count = 0;  // Each covers one or more events.
   std::uint64_t shadow_replay_count = 0;
   std::uint64_t shadow_skipped_count = 0;
   std::uint64_t detection_count = 0;
+  std::uint64_t unexplained_crash_count = 0;  // Crashes that led to no alert and to no known bug.
+};
+
+// Signs that an exploit of this service would give no alert.
+struct DetectorHealth {
+  static constexpr std::size_t kFidelityWindowCount = 64;
+
+  // Of the latest shadow replays: how many there were, and how many got as far as the live session.
+  std::size_t sample_count = 0;
+  std::size_t faithful_count = 0;
+  std::string unexplained_crash_reason;  // That of the latest such crash.
+
+  [[nodiscard]] bool has_low_fidelity() const {
+    return sample_count >= 5 && 2 * faithful_count < sample_count;
+  }
 };
 
 // Turns the suspicious events of one live service into verified alerts, one for each new bug.
@@ -45,9 +60,12 @@ class Detector {
     std::function<void(Detection)> on_detection;
     // Optional. A session that the guard forwarded commits the violation of a known bug.
     std::function<void(const Bug&, const ObservedSession&)> on_known_bug_reached;
-    // Optional. is_investigating has become false. It runs from the event loop, after any
+    // Optional. is_analysing has become false. It runs from the event loop, after any
     // on_detection, and may destroy the detector.
-    std::function<void()> on_investigation_finished;
+    std::function<void()> on_analysis_finished;
+    // Optional. A screened or sampled session commits the violation of a known bug.
+    std::function<void(const Bug&, const ReplayScript&)> on_variant;
+    std::function<void(const std::string& reason)> on_unexplained_crash;  // Optional.
   };
 
   Detector(asio::io_context& io_context, WorkerPool& pool, Protocol protocol,
@@ -66,8 +84,9 @@ class Detector {
   void screen_session(ObservedSession session, WorkerPool::SessionHandler handler);
 
   [[nodiscard]] DetectorCounters get_counters() const;
+  [[nodiscard]] DetectorHealth get_health() const;
   // True while a reported event may still lead to on_detection.
-  [[nodiscard]] bool is_investigating() const;
+  [[nodiscard]] bool is_analysing() const;
 
  private:
   class Implementation;

@@ -7,6 +7,8 @@
 namespace tocsin {
 
 inline constexpr std::uint64_t kPageSize = 4096;
+// Linux maps nothing above this unless a process asks for it.
+inline constexpr std::uint64_t kMappableEnd = (std::uint64_t{1} << 47) - kPageSize;
 using PageBytes = std::array<std::uint8_t, kPageSize>;
 
 [[nodiscard]] constexpr std::uint64_t round_up_to_page(std::uint64_t size) {

@@ -7,6 +7,7 @@
 
 #include "common/replay_script.h"
 #include "common/violation.h"
+#include "sandbox/slot_watch.h"
 
 namespace tocsin {
 
@@ -27,6 +28,7 @@ struct ObservedExec {
   std::string path;
   std::vector<std::string> arguments;
   std::string site;  // The return address in the first caller outside libc.
+  CallFrames call_stack;
 };
 
 enum class ReplayEnd : std::uint8_t {
@@ -57,12 +59,22 @@ struct ReplayOutcome {
   // In order, at most 4096. An exec does not end the replay. Unless the operator listed the
   // program, it does not run and the calling process exits with status 0.
   std::vector<ObservedExec> exec_calls;
+  bool has_sent_end_of_input = false;  // The replay got as far as the half-close.
+
+  // Memory whose corruption would explain the outcome, most likely first.
+  std::vector<SlotWatch> damaged_slots;
+  // For a stack protector or a trap: memory whose last write the proof does not need, but a filter
+  // does.
+  std::optional<SlotWatch> filter_slot;
+  std::optional<ObservedWrite> write;  // What the watch of this replay found.
 
   // The rest is set for BadControlTransfer, Trap, HardeningAbort and Crash.
   int signal_number = 0;
   // The branch, the faulting instruction, or for an abort the first caller outside libc.
   std::string site;
   std::optional<BadControlTransfer> transfer;
+  CodeAddress branch;  // These two are as in Violation.
+  CallFrames call_stack;
   std::uint64_t trap_address = 0;  // The trapping instruction; for int3 this is rip - 1.
   Bytes trap_code;                 // Up to 16 bytes at trap_address.
 };

@@ -99,6 +99,7 @@ struct TracedViolation {
   BranchKind transfer_kind = BranchKind::Jump;
   std::uint64_t target_address = 0;
   std::uint64_t stack_pointer = 0;
+  CodeLocation branch;
 };
 
 // An indirect call or jump, or a return that misses its call site.
@@ -139,9 +140,11 @@ struct Trace {
   // The condition_count at the first branch or address that depended on time or randomness.
   std::optional<std::size_t> nondeterministic_condition_count;
   std::size_t consumed_message_count = 0;  // Messages of which the service read at least one byte.
-  // The input before this offset ran natively. If it is not 0, the conditions omit that input, so
-  // no filter may be derived from them, and concrete_transfers is recorded.
-  std::size_t untraced_input_bytes = 0;
+  // TraceOptions::tracks_input. If it is false there are no conditions, so no filter may be
+  // derived, and concrete_transfers is recorded.
+  bool has_data_flow = true;
+  // The slots of the first few returns that did not go back to their call.
+  std::vector<SlotWatch> diverted_returns;
   std::multimap<std::uint64_t, ConcreteTransfer> concrete_transfers;  // By target address.
   std::vector<Bytes> replies;
   TraceStatistics statistics;

@@ -1,15 +1,11 @@
 #include "trace/tracer.h"
 
-#include "platform/heap.h"
 #include "trace/execution/task_scheduler.h"
-#include "trace/translation/code_preloader.h"
 
 namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxRetainedBlockCount = 16'000;  // About 1 KiB each.
-constexpr std::size_t kTypicalTraceBytes = std::size_t{1} << 20;
-constexpr std::size_t kMaxFreeHeapBytes = std::size_t{8} << 20;
 
 // The replay's sites replace the tracer's, so that they equal those of a native run.
 void adopt_exec_sites(Trace& trace, const ReplayOutcome& outcome) {
@@ -54,18 +50,13 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   const std::uint64_t initial_lifted_count = blocks.get_lifted_instruction_count();
   TraceState state(options);
   TaskScheduler scheduler(state, *caches_, replica, session);
-  Result<ReplayOutcome> outcome =
-      replica.replay(session, {.half_close = options.half_close,
-                               .timeout = options.timeout,
-                               .work_limit = options.work_limit,
-                               .stop_handler = &scheduler,
-                               .unhandled_message_count = options.untraced_message_count});
+  Result<ReplayOutcome> outcome = replica.replay(session, {.half_close = options.half_close,
+                                                           .timeout = options.timeout,
+                                                           .work_limit = options.work_limit,
+                                                           .stop_handler = &scheduler});
   blocks.trim_blocks(kMaxRetainedBlockCount);
   if (!outcome) return forward_error(outcome);
 
-  if (outcome->end == ReplayEnd::Completed || outcome->end == ReplayEnd::FinishedByHandler) {
-    scheduler.finish_undo_log();
-  }
   adopt_replay_end(state, *outcome);
   scheduler.check_input_coverage();
   adopt_exec_sites(state.trace, *outcome);
@@ -78,28 +69,5 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
       blocks.get_lifted_instruction_count() - initial_lifted_count;
   return std::move(state.trace);
 }
-
-Result<> Tracer::trace_probe(Replica& replica) {
-  const Bytes& probe = replica.get_spec().settings.probe_request;
-  // Without a probe, a short line takes the service through accepting, reading and rejecting.
-  TOCSIN_ASSIGN_OR_RETURN(trace, trace_session(replica, {probe.empty() ? Bytes("\r\n") : probe}));
-  // If the service fails on the default line, tracing has still worked.
-  const bool is_service_failure = trace.end == TraceEnd::Crash || trace.end == TraceEnd::Violation;
-  if (trace.end != TraceEnd::Completed && !(probe.empty() && is_service_failure)) {
-    return make_error("tracing a probe request failed: {}", trace.end_description);
-  }
-  return {};
-}
-
-Result<> Tracer::warm_up(Replica& replica) {
-  TOCSIN_RETURN_IF_ERROR(trace_probe(replica));
-  if (const std::vector<int> task_ids = replica.get_task_ids(); !task_ids.empty()) {
-    preload_code(caches_->blocks, task_ids.front());
-  }
-  reset_trace_heap();
-  return {};
-}
-
-void reset_trace_heap() { retain_free_heap(kTypicalTraceBytes, kMaxFreeHeapBytes); }
 
 }  // namespace tocsin

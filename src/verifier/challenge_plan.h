@@ -10,7 +10,7 @@
 
 namespace tocsin {
 
-// One way to make challenges for a suspect. It refers to the observation and the suspect.
+// One way to make challenges for a candidate. It refers to the observation and the candidate.
 struct ChallengePlan {
   std::function<std::unique_ptr<SinkModel>()> make_model;
   std::vector<SinkAlphabet> alphabets;  // One per sink byte.
@@ -21,12 +21,12 @@ struct ChallengePlan {
 
 // Returns none unless the trace has expressions for the sink.
 [[nodiscard]] std::vector<ChallengePlan> make_traced_plans(const Observation& observation,
-                                                           const Suspect& suspect);
+                                                           const CandidateViolation& candidate);
 
 [[nodiscard]] std::vector<EncodingMatch> find_sink_encodings(ByteView input,
-                                                             const Suspect& suspect);
+                                                             const CandidateViolation& candidate);
 [[nodiscard]] std::vector<ChallengePlan> make_encoding_plans(
-    const Observation& observation, const Suspect& suspect,
+    const Observation& observation, const CandidateViolation& candidate,
     const std::vector<EncodingMatch>& matches);
 
 }  // namespace tocsin

@@ -6,6 +6,7 @@
 #include <cctype>
 #include <charconv>
 #include <optional>
+#include <utility>
 
 namespace tocsin {
 namespace {
@@ -15,12 +16,20 @@ constexpr std::size_t kMinAddressMatchBytes = 2;
 constexpr std::size_t kMinNumberDigitCount = 4;
 
 constexpr std::array<Encoding, 6> kByteEncodings = {Encoding::Raw,          Encoding::Hex,
-                                                    Encoding::Percent,      Encoding::Base64Phase0,
+                                                    Encoding::Escaped,      Encoding::Base64Phase0,
                                                     Encoding::Base64Phase1, Encoding::Base64Phase2};
+
+struct Escape {
+  ByteView prefix;
+  Encoding digit_encoding = Encoding::Hex;
+  std::size_t digit_count = 2;
+};
+constexpr std::array<Escape, 5> kEscapes = {
+    {{"%"}, {"="}, {"\\x"}, {"\\u00"}, {"\\", Encoding::Octal, 3}}};
 
 // The input characters that encode one sink byte.
 struct EncodedByte {
-  Encoding encoding = Encoding::Raw;  // Never Reversed or Percent.
+  Encoding encoding = Encoding::Raw;  // Never Reversed or Escaped.
   std::size_t begin = 0;
   std::size_t length = 1;
 };
@@ -56,6 +65,8 @@ std::optional<std::uint64_t> decode_value(ByteView input, const EncodedByte& enc
     case Encoding::Hex:
     case Encoding::HexNumber:
       return parse_number(characters, 16);
+    case Encoding::Octal:
+      return characters[0] <= '3' ? parse_number(characters, 8) : std::nullopt;
     case Encoding::DecimalNumber:
       return parse_number(characters, 10);
     default:
@@ -70,9 +81,14 @@ std::optional<std::uint64_t> decode_value(ByteView input, const EncodedByte& enc
 EncodedByte locate_next_byte(ByteView input, Encoding encoding, std::size_t byte_index,
                              std::size_t& cursor) {
   const std::size_t begin = cursor;
-  if (encoding == Encoding::Percent && begin < input.size() && input[begin] == '%') {
-    cursor += 3;
-    return {Encoding::Hex, begin + 1, 2};
+  for (const auto& [prefix, digit_encoding, digit_count] : kEscapes) {
+    if (encoding != Encoding::Escaped || begin >= input.size()) break;
+    const EncodedByte digits{digit_encoding, begin + prefix.size(), digit_count};
+    if (input[begin] != prefix.front() || !input.substr(begin).starts_with(prefix) ||
+        !decode_value(input, digits))
+      continue;
+    cursor = digits.begin + digit_count;
+    return digits;
   }
   if (encoding == Encoding::Hex) {
     cursor += 2;
@@ -108,15 +124,37 @@ std::optional<std::size_t> match_bytes(ByteView input, std::size_t input_begin, 
     if (!value || !are_equal_ignoring_case(*value, expected[index])) return std::nullopt;
   }
   const bool is_raw = cursor - input_begin == expected.size();
-  if (encoding == Encoding::Percent && is_raw) return std::nullopt;
+  if (encoding == Encoding::Escaped && is_raw) return std::nullopt;
   return encoded.begin + encoded.length;
+}
+
+// Returns a superset of the characters with which the encoding of a byte, in either case, starts.
+std::bitset<UINT8_MAX + 1> list_first_characters(Encoding encoding, unsigned char byte) {
+  std::bitset<UINT8_MAX + 1> characters;
+  for (const int value : {std::tolower(byte), std::toupper(byte)}) {
+    if (encoding == Encoding::Hex) {
+      characters.set("0123456789abcdef"[value >> 4]).set("0123456789ABCDEF"[value >> 4]);
+    } else if (encoding < Encoding::Base64Phase0) {
+      characters.set(value).set('%').set('=').set('\\');
+    } else {
+      const unsigned bit_count = 6 - 2 * get_base64_phase(encoding);
+      for (char character = '+'; character <= 'z'; ++character) {
+        const auto bits = decode_base64_character(character);
+        if (bits && std::cmp_equal(*bits % (1U << bit_count), value >> (8 - bit_count)))
+          characters.set(character);
+      }
+    }
+  }
+  return characters;
 }
 
 // Appends a copy of `match` for each occurrence of `expected` under search_encoding.
 void append_matches(ByteView input, ByteView expected, Encoding search_encoding,
                     EncodingMatch match, std::vector<EncodingMatch>& matches) {
+  const auto first_characters = list_first_characters(search_encoding, expected.front());
   for (; match.input_begin < input.size() && matches.size() < kMaxEncodingMatchCount;
        ++match.input_begin) {
+    if (!first_characters[static_cast<std::uint8_t>(input[match.input_begin])]) continue;
     if (const auto end = match_bytes(input, match.input_begin, search_encoding, expected)) {
       match.input_end = *end;
       matches.push_back(match);

@@ -16,7 +16,8 @@ enum class Encoding : std::uint8_t {
   Raw,  // Also matches the other letter case.
   Reversed,
   Hex,
-  Percent,
+  Escaped,  // Raw bytes and escapes: %XX, =XX, \xXX, \u00XX or \OOO.
+  Octal,    // Only as a part of Escaped.
   // The sink starts 0, 2 or 4 bits into the first base64 character.
   Base64Phase0,
   Base64Phase1,
@@ -55,7 +56,7 @@ inline constexpr std::size_t kMaxMatchedSinkBytes = 64;
 [[nodiscard]] std::vector<EncodingMatch> find_encoded_address(ByteView input, ByteView address);
 
 // Returns those of `addresses` whose bytes, without high zero bytes, occur in the input raw or in
-// hex, percent or base64 encoding. The time is linear in the input for any number of addresses.
+// hex, escapes or base64. The time is linear in the input for any number of addresses.
 [[nodiscard]] std::set<std::uint64_t> select_encoded_addresses(
     ByteView input, const std::set<std::uint64_t>& addresses);
 

@@ -1,247 +1,244 @@
 #include "verifier/prover.h"
 
 #include <algorithm>
-#include <sstream>
+#include <span>
 
-#include "platform/random.h"
-#include "verifier/call_policy.h"
-#include "verifier/challenge_plan.h"
+#include "verifier/challenger.h"
 
 namespace tocsin {
 namespace {
 
-// A plan that yields fewer bits for each challenge would exceed kMaxChallengeRunCount.
-constexpr double kMinRandomBitCount = 2.5;
-// A traced plan misses only by bad luck, such as a random address that is mapped.
-constexpr std::size_t kMaxTracedMissCount = 2;
-constexpr std::size_t kMaxGuessCount = 4;
-constexpr std::uint64_t kPageOffsetMask = 0xfff;
+// Where the buffer overflow proof is likely to succeed, further guesses would only delay the alert.
+constexpr std::size_t kMaxChallengeRunCountBeforeWatch = 6;
+constexpr std::size_t kMaxPerturbedBytes = 64;
 
-// The input range that the plan's challenges may modify.
-InputRange find_controlling_range(const SinkModel& model, const Suspect& suspect) {
-  InputRange range{.begin = SIZE_MAX};
-  for (const std::size_t sink_index : suspect.challenged_indices) {
-    const std::vector<std::size_t>& offsets = model.get_dependencies()[sink_index];
-    if (offsets.empty()) continue;
-    range = {std::min(range.begin, offsets.front()), std::max(range.end, offsets.back() + 1)};
-  }
-  return range.end == 0 ? InputRange() : range;
+using OptionalProof = Result<std::optional<Proof>>;
+
+bool is_final(const OptionalProof& proof) { return !proof || *proof; }
+
+bool has_visible_damage(const ReplayOutcome& outcome) {
+  return !outcome.damaged_slots.empty() && !outcome.damaged_slots.front().is_guess;
 }
 
-// A target whose high bytes are fixed may be mapped, and then only the tracer sees it reached.
-bool has_fixed_high_bytes(const Challenge& challenge) {
-  return std::all_of(challenge.varying_bits.begin() + 4, challenge.varying_bits.end(),
-                     [](std::uint8_t bits) { return bits == 0; });
-}
-
-// Returns a random character that a parser is likely to treat like `character`.
-char generate_similar_character(char character) {
-  constexpr std::array<std::pair<unsigned, unsigned>, 6> kClasses = {
-      {{'0', '9'}, {'a', 'f'}, {'A', 'F'}, {'g', 'z'}, {'G', 'Z'}, {0x80, 0xfe}}};
-  for (const auto& [first, last] : kClasses) {
-    if (static_cast<std::uint8_t>(character) - first <= last - first) {
-      return static_cast<char>(first + generate_random_uint64() % (last - first + 1));
-    }
-  }
-  return character;
+bool is_hijack(const ReplayOutcome& outcome) {
+  return outcome.end == ReplayEnd::BadControlTransfer || outcome.end == ReplayEnd::Trap;
 }
 
 class Prover {
  public:
-  Prover(Replayer& replayer, const Observation& observation, const Suspect& suspect,
-         const Claim& claim, std::size_t& remaining_run_count)
+  Prover(Replayer& replayer, Observation& observation, const ProofRequest& request,
+         const KnownBugs& known_bugs)
       : replayer_(replayer),
         observation_(observation),
-        suspect_(suspect),
-        claim_(claim),
-        remaining_run_count_(remaining_run_count),
-        proof_{.bug = suspect.bug} {}
+        claim_(request.claim),
+        tracing_(request.tracing),
+        known_bugs_(known_bugs) {}
 
-  Result<bool> prove_suspect() {
-    if (claim_.matching == ClaimMatching::Exact && claim_.type != suspect_.bug.type) return false;
-    if (suspect_.bug.type == ViolationType::BufferOverflow) return confirm_hardening_abort();
-    for (const ChallengePlan& plan : make_traced_plans(observation_, suspect_)) {
-      if (Result<bool> result = run_plan(plan); !result || *result) return result;
+  OptionalProof find_proof() {
+    const ReplayOutcome& outcome = observation_.outcome;
+    if (outcome.end == ReplayEnd::HardeningAbort &&
+        claim_.accepts_type(ViolationType::BufferOverflow)) {
+      return make_proof({ViolationType::BufferOverflow, outcome.site}, outcome);
     }
-    TOCSIN_ASSIGN_OR_RETURN(matches, guess_encodings());
-    for (const ChallengePlan& plan : make_encoding_plans(observation_, suspect_, matches)) {
-      if (Result<bool> result = run_plan(plan); !result || *result) return result;
+    // The claimed proof is tried first.
+    std::array steps = {&Prover::prove_by_challenge, &Prover::prove_damage_by_watch,
+                        &Prover::prove_silent_hijack, &Prover::prove_with_trace};
+    if (claim_.type == ViolationType::BufferOverflow) std::swap(steps[0], steps[1]);
+    for (const auto step : steps) {
+      if (OptionalProof proof = (this->*step)(); is_final(proof)) return proof;
     }
-    return false;
+    return std::nullopt;
   }
-
-  [[nodiscard]] const Proof& get_proof() const { return proof_; }
 
  private:
-  Result<bool> confirm_hardening_abort() {
-    if (observation_.native_outcome) {
-      return observation_.native_outcome->end == ReplayEnd::HardeningAbort;
+  [[nodiscard]] Proof make_proof(const Bug& use, const ReplayOutcome& outcome) const {
+    Violation violation{.type = use.type};
+    if (use.type == ViolationType::FunctionArgument) {
+      const auto call = std::ranges::find(outcome.exec_calls, use.site, &ObservedExec::site);
+      if (call != outcome.exec_calls.end()) violation.call_stack = call->call_stack;
+    } else if (outcome.end == ReplayEnd::HardeningAbort || is_hijack(outcome)) {
+      violation.branch = outcome.branch;
+      violation.call_stack = outcome.call_stack;
+      if (outcome.transfer || outcome.branch.is_known()) {
+        violation.branch_kind = outcome.transfer ? outcome.transfer->kind : BranchKind::Call;
+      }
     }
-    TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_session(observation_.session));
-    return outcome.end == ReplayEnd::HardeningAbort;
+    if (outcome.write) {
+      violation.write = outcome.write->write;
+      // After a tail call, the return that faults belongs to another function.
+      const std::vector<CodeAddress>& returns = outcome.write->owner_returns;
+      if (violation.branch_kind == BranchKind::Return &&
+          std::ranges::count(returns, violation.branch) == 0) {
+        violation.branch = returns.size() == 1 ? returns.front() : CodeAddress();
+      }
+    }
+    Bug bug = identify_bug(use, violation, outcome.write, known_bugs_);
+    const bool has_ended_at_violation =
+        outcome.signal_number != 0 && use.type != ViolationType::FunctionArgument;
+    return {.bug = std::move(bug),
+            .violation = std::move(violation),
+            .depends_on_end_of_input = has_ended_at_violation && outcome.has_sent_end_of_input,
+            .filter_slot = outcome.filter_slot};
   }
 
-  Result<bool> run_plan(ChallengePlan plan) {
-    // Code must first be shown to run natively, whether or not the marker has room for random bits.
-    bool needs_marker = suspect_.bug.type == ViolationType::CodeExecution;
-    std::size_t remaining_miss_count = plan.is_traced ? kMaxTracedMissCount : 0;
-    for (double bit_count = 0; bit_count < kRequiredRandomBitCount;) {
-      const std::optional<Challenge> challenge = make_challenge(plan);
-      if (!challenge) return false;
-      if (challenge->random_bit_count < kMinRandomBitCount && !(needs_marker && plan.is_traced)) {
-        return false;
+  // Returns the outcome of the first watch that finds a write.
+  Result<std::optional<ReplayOutcome>> watch_slots(const ReplayScript& script,
+                                                   std::span<const SlotWatch> watches,
+                                                   bool requires_contiguous_write) {
+    // A peer can make a service crash at will, so guesses are for the alerts that need them.
+    const bool tries_guesses =
+        requires_contiguous_write &&
+        claim_.type.value_or(ViolationType::BufferOverflow) == ViolationType::BufferOverflow;
+    for (SlotWatch watch : watches) {
+      if (watch.is_guess && !tries_guesses) break;
+      for (const bool includes_system_calls : {false, true}) {
+        if (watch.is_guess && !includes_system_calls) continue;
+        watch.includes_system_calls = includes_system_calls;
+        TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(script, {.watch = watch}));
+        if (outcome.write && (outcome.write->is_contiguous || !requires_contiguous_write))
+          return outcome;
       }
-      --remaining_run_count_;
-      const bool use_tracer = plan.is_traced && !needs_marker && requires_tracer(*challenge);
-      TOCSIN_ASSIGN_OR_RETURN(
-          is_hit, use_tracer ? run_traced_challenge(*challenge) : run_native_challenge(*challenge));
-      if (!is_hit) {
-        if (remaining_miss_count-- == 0) return false;
-        continue;
-      }
-      bit_count += challenge->random_bit_count;
-      remaining_miss_count = kMaxTracedMissCount;
-      if (plan.is_traced && std::exchange(needs_marker, false)) plan.alphabets[0].set();
     }
-    return true;
+    return std::nullopt;
   }
 
-  std::optional<Challenge> make_challenge(const ChallengePlan& plan) {
-    if (remaining_run_count_ == 0) return std::nullopt;
-    const std::unique_ptr<SinkModel> model = plan.make_model();
-    proof_.range = find_controlling_range(*model, suspect_);
-    if (claim_.matching == ClaimMatching::Exact &&
-        count_overlapping_bytes(proof_.range, claim_.range) == 0) {
+  // The unmodified input must make the write.
+  OptionalProof prove_by_watch(std::span<const SlotWatch> watches, ViolationType type) {
+    if (!claim_.accepts_type(type)) return std::nullopt;
+    TOCSIN_ASSIGN_OR_RETURN(
+        outcome, watch_slots(observation_.script, watches, type == ViolationType::BufferOverflow));
+    if (!outcome) return std::nullopt;
+    return make_proof({type, std::string(kUnknownSite)}, *outcome);
+  }
+
+  OptionalProof prove_damage_by_watch() {
+    return prove_by_watch(observation_.outcome.damaged_slots, ViolationType::BufferOverflow);
+  }
+
+  OptionalProof prove_by_challenge() {
+    const bool can_watch = !observation_.trace && has_visible_damage(observation_.outcome) &&
+                           claim_.accepts_type(ViolationType::BufferOverflow);
+    TOCSIN_ASSIGN_OR_RETURN(
+        challenge,
+        challenge_candidates(replayer_, observation_, claim_,
+                             can_watch ? kMaxChallengeRunCountBeforeWatch : kMaxChallengeRunCount));
+    if (!challenge) return std::nullopt;
+    ReplayOutcome outcome =
+        challenge->outcome ? std::move(*challenge->outcome) : describe_traced_branch();
+    if (!outcome.write && challenge->bug.type != ViolationType::FunctionArgument) {
+      TOCSIN_ASSIGN_OR_RETURN(watched,
+                              watch_slots(challenge->script, outcome.damaged_slots, false));
+      if (watched) outcome.write = std::move(watched->write);
+    }
+    Proof proof = make_proof(challenge->bug, outcome);
+    proof.range = challenge->range;
+    proof.challenge = std::move(challenge->script);
+    return proof;
+  }
+
+  // Stands in for a native outcome where the input controls too few bits to cause a fault.
+  [[nodiscard]] ReplayOutcome describe_traced_branch() const {
+    const Trace& trace = *observation_.trace;
+    const CodeLocation& branch = trace.violation->branch;
+    return {.end = ReplayEnd::BadControlTransfer,
+            .transfer = BadControlTransfer{trace.violation->transfer_kind},
+            .branch = {trace.module_names.at(branch.module_index), branch.offset}};
+  }
+
+  // A hijack with a valid target does not crash, but does once the claimed bytes are changed. That
+  // run shows which return address to watch in a run of the unmodified input.
+  OptionalProof prove_silent_hijack() {
+    if (is_hijack(observation_.outcome) || observation_.outcome.end == ReplayEnd::LimitExceeded ||
+        !claims_hijack()) {
       return std::nullopt;
     }
-    return solve_challenge(*model, plan.alphabets, generate_random_uint64);
-  }
-
-  // Random code is never run natively: the tracer stops before its first instruction.
-  [[nodiscard]] bool requires_tracer(const Challenge& challenge) const {
-    return suspect_.bug.type == ViolationType::CodeExecution ||
-           (suspect_.bug.type == ViolationType::ExecutionControl &&
-            has_fixed_high_bytes(challenge));
-  }
-
-  [[nodiscard]] bool has_expected_sink(ByteView sink, const Challenge& challenge) const {
-    return std::ranges::all_of(suspect_.challenged_indices, [&](std::size_t index) {
-      return index < sink.size() && sink[index] == challenge.expected_sink[index];
-    });
-  }
-
-  // Like a native challenge, it runs in a replica that has never seen input.
-  Result<bool> run_traced_challenge(const Challenge& challenge) {
-    TOCSIN_ASSIGN_OR_RETURN(
-        trace, replayer_.trace_session(split_input(challenge.input, observation_.session),
-                                       observation_.window, ReplicaUse::Any));
-    return trace.violation && Bug{trace.violation->type, trace.violation->site} == suspect_.bug &&
-           has_expected_sink(get_values(trace.violation->sink_bytes), challenge);
-  }
-
-  Result<bool> run_native_challenge(const Challenge& challenge) {
-    TOCSIN_ASSIGN_OR_RETURN(
-        outcome, replayer_.replay_session(split_input(challenge.input, observation_.session)));
-    if (suspect_.bug.type == ViolationType::CodeExecution) {
-      // A trace already shows that the unmodified input runs the bytes that the marker replaces.
-      return outcome.end == ReplayEnd::Trap && has_expected_sink(outcome.trap_code, challenge) &&
-             (suspect_.condition_count ||
-              has_same_page_offset(outcome.trap_address, suspect_.context_address));
-    }
-    if (suspect_.bug.type == ViolationType::FunctionArgument) {
-      return std::ranges::any_of(outcome.exec_calls, [&](const ObservedExec& call) {
-        return call.site == suspect_.bug.site && has_expected_name(call, challenge);
-      });
-    }
-    if (!outcome.transfer || !is_same_transfer(*outcome.transfer) ||
-        !has_expected_sink(encode_address(outcome.transfer->target), challenge)) {
-      return false;
-    }
-    if (!outcome.transfer->site.empty()) proof_.bug.site = outcome.transfer->site;
-    return true;
-  }
-
-  // Earlier arguments may differ in length between runs, if they hold a time or a process ID.
-  [[nodiscard]] bool has_expected_name(const ObservedExec& call, const Challenge& challenge) const {
-    if (has_expected_sink(flatten_exec_call(call.path, call.arguments), challenge)) return true;
-    std::istringstream expected_call(challenge.expected_sink);
-    ObservedExec expected;
-    std::getline(expected_call, expected.path, '\0');
-    for (std::string argument; std::getline(expected_call, argument, '\0');) {
-      expected.arguments.push_back(argument);
-    }
-    return get_exec_signature(call.path, call.arguments) ==
-           get_exec_signature(expected.path, expected.arguments);
-  }
-
-  // Another thread of a pool may serve the next replay, and thread stacks are page-aligned.
-  static bool has_same_page_offset(std::uint64_t left, std::uint64_t right) {
-    return ((left ^ right) & kPageOffsetMask) == 0;
-  }
-
-  [[nodiscard]] bool is_same_transfer(const BadControlTransfer& transfer) const {
-    if (!transfer.site.empty() && suspect_.bug.site != kUnknownSite) {
-      return transfer.site == suspect_.bug.site;
-    }
-    return has_same_page_offset(transfer.stack_pointer, suspect_.context_address);
-  }
-
-  Result<std::vector<EncodingMatch>> guess_encodings() {
-    std::vector<EncodingMatch> matches = find_sink_encodings(observation_.input, suspect_);
-    InputRange likely_range = claim_.range;
-    if (matches.size() > kMaxGuessCount && claim_.matching != ClaimMatching::Exact &&
-        suspect_.bug.type == ViolationType::ExecutionControl && remaining_run_count_ > 0) {
-      TOCSIN_ASSIGN_OR_RETURN(located_range, locate_among_repeats(matches));
-      likely_range = located_range.value_or(likely_range);
-    }
-    std::ranges::stable_sort(matches, std::greater(), [&](const EncodingMatch& match) {
-      return count_overlapping_bytes({match.input_begin, match.input_end}, likely_range);
-    });
-    matches.resize(std::min(matches.size(), kMaxGuessCount));
-    return matches;
-  }
-
-  // Filler makes the target occur at many offsets. One run with all of them randomised finds the
-  // one that counts.
-  Result<std::optional<InputRange>> locate_among_repeats(
-      const std::vector<EncodingMatch>& matches) {
     Bytes input = observation_.input;
-    for (const EncodingMatch& match : matches) {
-      for (std::size_t offset = match.input_begin; offset < match.input_end; ++offset) {
-        if (input[offset] == observation_.input[offset]) {
-          input[offset] = generate_similar_character(input[offset]);
-        }
-      }
+    const std::size_t length = std::min(claim_.range.end - claim_.range.begin, kMaxPerturbedBytes);
+    for (std::size_t offset = claim_.range.begin;
+         offset < std::min(claim_.range.begin + length, input.size()); ++offset) {
+      input[offset] = claim_.type == ViolationType::CodeExecution
+                          ? kTrapOpcode
+                          : generate_similar_character(input[offset]);
     }
-    --remaining_run_count_;
-    TOCSIN_ASSIGN_OR_RETURN(outcome,
-                            replayer_.replay_session(split_input(input, observation_.session)));
-    if (!outcome.transfer) return std::nullopt;
-    const auto new_matches = find_encoded_address(input, encode_address(outcome.transfer->target));
-    if (new_matches.empty()) return std::nullopt;
-    return InputRange{new_matches.front().input_begin, new_matches.front().input_end};
+    TOCSIN_ASSIGN_OR_RETURN(
+        perturbed, replayer_.observe_script(replace_input(observation_.script, input), false));
+    has_hijacked_perturbation_ = is_hijack(perturbed.outcome);
+    if (!has_hijacked_perturbation_) return std::nullopt;
+    const std::vector<SlotWatch>& watches = perturbed.outcome.damaged_slots;
+    if (watches.empty()) return std::nullopt;
+    TOCSIN_ASSIGN_OR_RETURN(challenge, challenge_candidates(replayer_, perturbed, claim_,
+                                                            kMaxChallengeRunCountBeforeWatch));
+    TOCSIN_ASSIGN_OR_RETURN(
+        proof,
+        prove_by_watch(watches, challenge ? challenge->bug.type : ViolationType::BufferOverflow));
+    if (proof && challenge) proof->range = challenge->range;
+    return proof;
+  }
+
+  [[nodiscard]] bool claims_hijack() const {
+    return claim_.range.end > claim_.range.begin &&
+           (claim_.type == ViolationType::ExecutionControl ||
+            claim_.type == ViolationType::CodeExecution);
+  }
+
+  [[nodiscard]] bool is_undecided() const {
+    const ReplayOutcome& outcome = observation_.outcome;
+    if (is_hijack(outcome) || has_hijacked_perturbation_) return true;
+    const std::size_t claimed_bytes = claim_.range.end - claim_.range.begin;
+    if (claim_.type != ViolationType::FunctionArgument)
+      return claimed_bytes > 0 && claimed_bytes <= kMaxPartialTargetBytes;
+    return !outcome.exec_calls.empty();
+  }
+
+  OptionalProof prove_with_trace() {
+    if (tracing_ == TracingPolicy::Never ||
+        (tracing_ == TracingPolicy::WhenUndecided && !is_undecided())) {
+      return std::nullopt;
+    }
+    TOCSIN_ASSIGN_OR_RETURN(is_traced, replayer_.add_trace(observation_));
+    if (!is_traced) return std::nullopt;
+    // An input that overwrites a part of a return address would take many challenges.
+    const bool has_partial_target =
+        std::ranges::any_of(observation_.candidates, [](const auto& candidate) {
+          return candidate.condition_count &&
+                 candidate.bug.type == ViolationType::ExecutionControl &&
+                 !candidate.sink.at(kSlotBytes / 2).expression;
+        });
+    OptionalProof proof = std::nullopt;
+    if (!has_partial_target) proof = prove_by_challenge();
+    if (!is_final(proof))
+      proof = prove_by_watch(observation_.trace->diverted_returns, ViolationType::BufferOverflow);
+    if (!is_final(proof) && has_partial_target) proof = prove_by_challenge();
+    if (proof && *proof) (*proof)->is_traced = true;
+    return proof;
   }
 
   Replayer& replayer_;
-  const Observation& observation_;
-  const Suspect& suspect_;
+  Observation& observation_;
   const Claim& claim_;
-  std::size_t& remaining_run_count_;
-  Proof proof_;
+  TracingPolicy tracing_;
+  const KnownBugs& known_bugs_;
+  bool has_hijacked_perturbation_ = false;
 };
 
 }  // namespace
 
-Result<std::optional<Proof>> prove_violation(Replayer& replayer, const Observation& observation,
-                                             const Claim& claim) {
-  std::size_t remaining_run_count = kMaxChallengeRunCount;
-  for (const Suspect& suspect : observation.suspects) {
-    if (remaining_run_count == 0) break;
-    Prover prover(replayer, observation, suspect, claim, remaining_run_count);
-    TOCSIN_ASSIGN_OR_RETURN(is_proven, prover.prove_suspect());
-    if (is_proven) return prover.get_proof();
+Result<std::optional<Proof>> prove_violation(Replayer& replayer, Observation& observation,
+                                             const ProofRequest& request,
+                                             const KnownBugs& known_bugs) {
+  return Prover(replayer, observation, request, known_bugs).find_proof();
+}
+
+void complete_violation(Replayer& replayer, const ReplayScript& script, Proof& proof) {
+  for (const bool includes_system_calls : {false, true}) {
+    if (proof.violation.write || !proof.filter_slot ||
+        proof.violation.type == ViolationType::FunctionArgument)
+      return;
+    proof.filter_slot->includes_system_calls = includes_system_calls;
+    const auto outcome = replayer.replay_script(
+        proof.challenge.messages.empty() ? script : proof.challenge, {.watch = proof.filter_slot});
+    if (outcome && outcome->write) proof.violation.write = outcome->write->write;
   }
-  return std::nullopt;
 }
 
 }  // namespace tocsin

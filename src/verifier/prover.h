@@ -2,33 +2,49 @@
 
 #include <optional>
 
+#include "verifier/bug_identity.h"
+#include "verifier/claim.h"
 #include "verifier/replayer.h"
-#include "verifier/session_input.h"
 
 namespace tocsin {
 
-// The challenges that succeed for one proof hold at least this many random bits in total.
-inline constexpr double kRequiredRandomBitCount = 40;
-// At most this many challenges run for one observation.
-inline constexpr std::size_t kMaxChallengeRunCount = 24;
-
-// An alert's account of its violation.
-struct Claim {
-  ViolationType type = ViolationType::ExecutionControl;
-  InputRange range;
-  ClaimMatching matching = ClaimMatching::AnyViolation;
+enum class TracingPolicy : std::uint8_t {
+  Never,
+  // Only if a native run shows a hijack or runs a program, and no native proof succeeds.
+  WhenUndecided,
+  // Also if native runs show nothing, because a hijack need not crash.
+  WhenUnproven,
 };
+
+// An alert whose location is at most this long is traced if native runs show nothing: so few bytes
+// can redirect a branch only to a nearby address, which need not fault.
+inline constexpr std::size_t kMaxPartialTargetBytes = 2;
 
 struct Proof {
   Bug bug;
+  Violation violation;
   InputRange range;  // Holds the controlling bytes. Empty for a buffer overflow.
+  bool depends_on_end_of_input = false;  // The violation follows the client's half-close.
+  // The proof needed a trace. Then `challenge`, unless it is empty, shows the violation natively.
+  bool is_traced = false;
+  ReplayScript challenge;
+  std::optional<SlotWatch> filter_slot;  // For complete_violation.
 };
 
-// Challenges each suspect of the observation until one is proven: a random value that replaces the
-// controlling bytes must arrive at the instruction where the unmodified input had its effect.
-// Returns std::nullopt if none is proven, and an error if a run was inconclusive.
+struct ProofRequest {
+  Claim claim;
+  TracingPolicy tracing = TracingPolicy::WhenUndecided;
+};
+
+// Proves that the observed input commits a violation. A trace only proposes what to challenge or
+// watch; it never withdraws what a native run has shown. Adds the trace to `observation`. Returns
+// std::nullopt if nothing is proven, and an error if a run was inconclusive.
 [[nodiscard]] Result<std::optional<Proof>> prove_violation(Replayer& replayer,
-                                                           const Observation& observation,
-                                                           const Claim& claim = {});
+                                                           Observation& observation,
+                                                           const ProofRequest& request,
+                                                           const KnownBugs& known_bugs);
+
+// Adds the write that an execution filter needs, where the proof itself did without it.
+void complete_violation(Replayer& replayer, const ReplayScript& script, Proof& proof);
 
 }  // namespace tocsin

@@ -2,14 +2,13 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
-#include "sandbox/linux/replay/replica_pool.h"
-#include "trace/tracer.h"
 #include "verifier/call_policy.h"
+#include "verifier/candidate_violation.h"
+#include "verifier/replay_backend.h"
 #include "verifier/replay_budget.h"
-#include "verifier/suspect.h"
-#include "verifier/trace_window.h"
 
 namespace tocsin {
 
@@ -24,61 +23,43 @@ struct ReplayStatistics {
   std::uint32_t native_run_count = 0;
   std::uint32_t traced_run_count = 0;
   bool has_exceeded_budget = false;  // A run needs a higher budget_level.
-  std::string tracing_error;         // Why a run fell back to native replay.
+  std::string tracing_error;         // Why the service cannot be traced.
 };
 
-// What the unmodified input of a session does in a fresh replica.
+// What unmodified input does in a native run.
 struct Observation {
-  Session session;
-  Bytes input;  // The concatenated session.
+  ReplayScript script;  // As sent, with the replica's own values in its bindings.
+  Bytes input;          // The concatenated messages.
+  ReplayOutcome outcome;
   std::optional<Trace> trace;
-  TraceWindow window;  // What `trace` covers.
-  std::optional<ReplayOutcome> native_outcome;
-  std::vector<Suspect> suspects;
-
-  // Only such a trace can yield a filter or a safe path.
-  [[nodiscard]] bool is_traced_from_start() const {
-    return trace && window.begin_offset == 0 && !window.is_divided;
-  }
-  [[nodiscard]] std::size_t count_consumed_messages() const {
-    return native_outcome ? native_outcome->sent_message_count : trace->consumed_message_count;
-  }
+  std::vector<CandidateViolation> candidates;  // Those of `trace` if it is set, else of `outcome`.
 };
 
-enum class WarmUpScope : std::uint8_t {
-  Probe,  // Traces the probe request in one replica, which shows whether tracing works.
-  Full,   // Also fills the pool and the tracer's code cache.
-};
-
-// Runs sessions in replicas, one replica for each run. An error means that a run was inconclusive.
+// Runs the replays of one job within its budget. An error means that a run was inconclusive.
 class Replayer {
  public:
-  Replayer(ReplicaPool& replicas, CallPolicy call_policy)
-      : replicas_(replicas), call_policy_(std::move(call_policy)) {}
+  Replayer(ReplayBackend& backend, CallPolicy call_policy)
+      : backend_(backend), call_policy_(std::move(call_policy)) {}
 
-  // Resets the statistics.
-  void begin_job(const ReplaySettings& settings);
-  [[nodiscard]] const ReplayStatistics& get_statistics() const { return statistics_; }
+  void begin_job(const ReplaySettings& settings) { settings_ = settings; }
+  [[nodiscard]] ReplayStatistics take_statistics() { return std::exchange(statistics_, {}); }
 
-  // Traces the session, in several windows if necessary, and replays it natively only if the last
-  // trace is incomplete or crashes.
-  [[nodiscard]] Result<Observation> observe_session(const Session& session,
-                                                    const TraceWindow& first_window = {});
+  [[nodiscard]] Result<ReplayOutcome> replay_script(const ReplayScript& script,
+                                                    const RunProbes& probes = {});
+  [[nodiscard]] Result<Observation> observe_script(const ReplayScript& script, bool inspects_heap);
 
-  [[nodiscard]] Result<ReplayOutcome> replay_session(const Session& session);
-  [[nodiscard]] Result<Trace> trace_session(const Session& session, const TraceWindow& window = {},
-                                            ReplicaUse use = ReplicaUse::TracingOnly);
+  // Traces the observed input. Returns false, and changes nothing, if it cannot be traced. Input
+  // whose data flow exceeds the limits of a trace is traced without data flow.
+  [[nodiscard]] Result<bool> add_trace(Observation& observation);
 
-  // Fails only if no replica starts.
-  [[nodiscard]] Result<> warm_up(WarmUpScope scope);
+  [[nodiscard]] ReplayBackend& get_backend() const { return backend_; }
 
  private:
-  [[nodiscard]] Result<> trace_windows(Observation& observation);
+  [[nodiscard]] Result<Trace> trace_input(const Observation& observation, bool tracks_input);
   [[nodiscard]] tl::unexpected<Error> report_exceeded_budget(const std::string& detail);
 
-  ReplicaPool& replicas_;
+  ReplayBackend& backend_;
   CallPolicy call_policy_;
-  Tracer tracer_;
   ReplaySettings settings_;
   ReplayStatistics statistics_;
 };

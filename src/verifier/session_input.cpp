@@ -4,13 +4,10 @@
 
 namespace tocsin {
 
-Session split_input(ByteView input, const Session& layout) {
-  Session session;
-  for (const Bytes& message : layout) {
-    session.emplace_back(input.substr(0, message.size()));
-    input.remove_prefix(message.size());
-  }
-  return session;
+ReplayScript replace_input(ReplayScript script, ByteView input) {
+  for (Bytes& message : script.messages)
+    input.remove_prefix(input.copy(message.data(), message.size()));
+  return script;
 }
 
 InputRange to_input_range(const Session& session, const InputLocation& location) {
@@ -33,6 +30,12 @@ InputLocation to_input_location(const Session& session, const InputRange& range)
 std::size_t count_overlapping_bytes(const InputRange& left, const InputRange& right) {
   const std::size_t begin = std::max(left.begin, right.begin);
   return std::max(begin, std::min(left.end, right.end)) - begin;
+}
+
+Filter make_script_filter(const Bug& bug, const ReplayScript& script) {
+  Filter filter = make_exact_match_filter(bug.type, bug.site, script.messages);
+  if (!script.layout.empty()) filter.specific.reset();
+  return filter;
 }
 
 }  // namespace tocsin

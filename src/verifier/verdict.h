@@ -14,15 +14,13 @@ enum class Verdict : std::uint8_t {
   Inconclusive,  // A replica failed or the host is overloaded. Says nothing about the input.
 };
 
-// The arguments of compute_bug_id.
+// The arguments of compute_bug_id. See bug_identity.h.
 struct Bug {
-  ViolationType type = ViolationType::ExecutionControl;
-  std::string site;  // Printable ASCII, such as "server+0x1234".
+  ViolationType type = ViolationType::ExecutionControl;  // That of the first proof.
+  std::string site;  // A code location in printable ASCII, such as "server+0x1234".
 
-  bool operator==(const Bug&) const = default;
-  bool operator<(const Bug& other) const {
-    return type != other.type ? type < other.type : site.compare(other.site) < 0;
-  }
+  bool operator==(const Bug& other) const { return site == other.site; }
+  bool operator<(const Bug& other) const { return site.compare(other.site) < 0; }
 };
 
 struct CheckResult {

@@ -2,9 +2,11 @@ tocsin_add_library(worker_protocol SOURCES protocol.cpp worker.proto
   DEPENDS tocsin_alert tocsin_filter tocsin_verifier_core)
 # The agent's side.
 tocsin_add_library(worker
-  SOURCES job_queue.cpp job_scheduler.cpp worker_pool.cpp worker_process.cpp
+  SOURCES input_filter_updater.cpp job_queue.cpp job_scheduler.cpp worker_pool.cpp
+    linux/worker_process.cpp
   DEPENDS tocsin_sandbox tocsin_worker_protocol)
 # The worker's side.
-tocsin_add_library(analysis SOURCES analysis.cpp job_runner.cpp minimiser.cpp
-  DEPENDS tocsin_verifier tocsin_worker_protocol)
-tocsin_add_executable(tocsin-worker SOURCES main.cpp DEPENDS tocsin_analysis)
+tocsin_add_library(analysis SOURCES analysis.cpp job_runner.cpp self_test.cpp
+  DEPENDS tocsin_binding tocsin_verifier tocsin_worker_protocol)
+tocsin_add_executable(tocsin-worker SOURCES linux/main.cpp
+  DEPENDS tocsin_analysis tocsin_replica_backend)

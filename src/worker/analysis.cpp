@@ -3,95 +3,119 @@
 #include <algorithm>
 #include <set>
 
-#include "verifier/call_policy.h"
-#include "verifier/prover.h"
-#include "verifier/verifier.h"
-#include "worker/minimiser.h"
+#include "platform/clock.h"
+#include "verifier/input_filter.h"
+#include "verifier/minimiser.h"
 
 namespace tocsin {
 namespace {
 
-Result<std::optional<Finding>> prove_finding(Replayer& replayer, const Observation& observation) {
-  TOCSIN_ASSIGN_OR_RETURN(proof, prove_violation(replayer, observation));
-  if (!proof) return std::nullopt;
-  return Finding{.alert = {.type = proof->bug.type,
-                           .messages = observation.session,
-                           .location = to_input_location(observation.session, proof->range)},
-                 .bug = proof->bug,
-                 .filter = derive_observed_filter(observation, proof->bug)};
-}
+class CandidateAnalysis {
+ public:
+  CandidateAnalysis(Replayer& replayer, const AnalysisRequest& request, const KnownBugs& known_bugs,
+                    Duration minimisation_timeout)
+      : replayer_(replayer),
+        request_(request),
+        known_bugs_(known_bugs),
+        minimisation_timeout_(minimisation_timeout) {}
 
-Result<std::optional<Finding>> make_finding(Replayer& replayer, const Observation& observation) {
-  if (observation.suspects.empty()) return std::nullopt;
-  const Session minimised = minimise_session(replayer, observation);
-  if (minimised != observation.session) {
-    auto finding = replayer.observe_session(minimised).and_then(
-        [&](const Observation& repeated) { return prove_finding(replayer, repeated); });
-    if (finding && *finding) return finding;
-  }
-  return prove_finding(replayer, observation);
-}
-
-std::set<Bytes> list_exec_signatures(const Observation& observation) {
-  std::set<Bytes> signatures;
-  const auto add_call = [&](const ObservedExec& call) {
-    signatures.insert(get_exec_signature(call.path, call.arguments));
-  };
-  if (observation.native_outcome) {
-    std::ranges::for_each(observation.native_outcome->exec_calls, add_call);
-  } else {
-    std::ranges::for_each(observation.trace->exec_calls, add_call, to_observed_exec);
-  }
-  return signatures;
-}
-
-Result<> analyse_candidate(Replayer& replayer, const AnalysisRequest& request, std::size_t index,
-                           std::span<const Bug> known_bugs, AnalysisResult& result) {
-  TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_session(request.candidates[index]));
-  if (reaches_known_bug(observation, known_bugs)) {
-    result.known_bug_matches.push_back({observation.suspects.front().bug, index});
+  Result<> analyse_candidate(std::size_t index, AnalysisResult& result) {
+    TOCSIN_ASSIGN_OR_RETURN(
+        observation, replayer_.observe_script(request_.candidates[index], /*inspects_heap=*/true));
+    const std::set<Bytes> signatures = list_unexplained_signatures(observation, result);
+    // Only a trace shows that client bytes in an unknown encoding have named a program.
+    const bool needs_trace = request_.traces_harmless_runs || !signatures.empty();
+    TOCSIN_ASSIGN_OR_RETURN(proof,
+                            prove_violation(replayer_, observation,
+                                            {.tracing = needs_trace ? TracingPolicy::WhenUnproven
+                                                                    : TracingPolicy::WhenUndecided},
+                                            known_bugs_));
+    if (!proof) {
+      result.permitted_exec_signatures.insert(result.permitted_exec_signatures.end(),
+                                              signatures.begin(), signatures.end());
+      result.explained_event_count += signatures.size();
+      result.has_reproduced_crash |= observation.outcome.signal_number != 0;
+      return {};
+    }
     ++result.explained_event_count;
-    return {};
-  }
-  TOCSIN_ASSIGN_OR_RETURN(finding, make_finding(replayer, observation));
-  if (finding) {
-    ++result.explained_event_count;
-    finding->candidate_index = index;
-    if (std::ranges::find(known_bugs, finding->bug) == known_bugs.end()) {
-      result.finding = std::move(finding);
+    if (known_bugs_.contains(proof->bug)) {
+      result.known_bug_matches.push_back({proof->bug, index});
     } else {
-      result.known_bug_matches.push_back({finding->bug, index});
+      result.finding = make_finding(std::move(observation), std::move(*proof));
+      result.finding->candidate_index = index;
     }
     return {};
   }
-  std::vector<Bytes>& permitted = result.permitted_exec_signatures;
-  for (const Bytes& signature : list_exec_signatures(observation)) {
-    if (std::ranges::count(request.exec_signatures, signature) > 0 &&
-        std::ranges::count(permitted, signature) == 0) {
-      permitted.push_back(signature);
-      ++result.explained_event_count;
+
+ private:
+  [[nodiscard]] std::set<Bytes> list_unexplained_signatures(const Observation& observation,
+                                                            const AnalysisResult& result) const {
+    std::set<Bytes> signatures;
+    for (const ObservedExec& call : observation.outcome.exec_calls) {
+      Bytes signature = get_exec_signature(call.path, call.arguments);
+      if (std::ranges::count(request_.exec_signatures, signature) > 0 &&
+          std::ranges::count(result.permitted_exec_signatures, signature) == 0) {
+        signatures.insert(std::move(signature));
+      }
     }
+    return signatures;
   }
-  return {};
-}
+
+  Finding make_finding(Observation observation, Proof proof) {
+    const auto adopt_if_proven = [&](Observation other) {
+      auto other_proof = prove_violation(
+          replayer_, other, {{.type = proof.violation.type}, TracingPolicy::Never}, known_bugs_);
+      if (!other_proof || !*other_proof || (*other_proof)->bug != proof.bug) return;
+      observation = std::move(other);
+      proof = std::move(**other_proof);
+    };
+    // The challenge crashes, so peers need no trace for it, and it has no working target.
+    if (proof.is_traced && !proof.challenge.messages.empty()) {
+      if (auto challenge = replayer_.observe_script(proof.challenge, false))
+        adopt_if_proven(std::move(*challenge));
+    }
+    if (!proof.is_traced) {
+      const TimePoint deadline = get_current_time() + minimisation_timeout_;
+      Observation shortened = drop_unneeded_messages(replayer_, observation, deadline);
+      if (shortened.script != observation.script) adopt_if_proven(std::move(shortened));
+      if (auto blanked = blank_unneeded_words(replayer_, observation, proof.range, deadline))
+        adopt_if_proven(std::move(*blanked));
+    } else {
+      // Such a location makes peers trace the alert too.
+      proof.range.end =
+          std::min(proof.range.begin + kMaxPartialTargetBytes, observation.input.size());
+    }
+    const ReplayScript& script = observation.script;
+    return {.alert = {.type = proof.violation.type,
+                      .messages = script.messages,
+                      .location = to_input_location(script.messages, proof.range),
+                      .layout = script.layout},
+            .bug = proof.bug,
+            .filter = make_proof_filter(replayer_, script, proof)};
+  }
+
+  Replayer& replayer_;
+  const AnalysisRequest& request_;
+  const KnownBugs& known_bugs_;
+  Duration minimisation_timeout_;
+};
 
 }  // namespace
 
-AnalysisResult analyse_candidates(Replayer& replayer, const std::string& service,
-                                  const AnalysisRequest& request, std::span<const Bug> known_bugs) {
+AnalysisResult analyse_candidates(Replayer& replayer, const AnalysisRequest& request,
+                                  const KnownBugs& known_bugs, Duration minimisation_timeout) {
+  CandidateAnalysis analysis(replayer, request, known_bugs, minimisation_timeout);
   AnalysisResult result;
   for (std::size_t index = 0; index < request.candidates.size() && !result.finding &&
                               result.explained_event_count < request.event_count;
        ++index) {
     // An inconclusive candidate, such as one that hangs, must not hide the later ones.
-    if (const Result<> status = analyse_candidate(replayer, request, index, known_bugs, result);
-        !status) {
+    if (const Result<> status = analysis.analyse_candidate(index, result); !status) {
       result.error = status.error().message;
     } else if (result.error.empty()) {
       result.examined_count = index + 1;
     }
   }
-  if (result.finding) result.finding->alert.service = service;
   if (result.finding || result.explained_event_count >= request.event_count) result.error.clear();
   return result;
 }

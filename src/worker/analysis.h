@@ -1,8 +1,6 @@
 #pragma once
 
-#include <span>
-#include <string>
-
+#include "verifier/bug_identity.h"
 #include "verifier/replayer.h"
 #include "worker/analysis_request.h"
 #include "worker/job_results.h"
@@ -10,9 +8,10 @@
 namespace tocsin {
 
 // Replays the candidates in order. The first that commits a violation other than a known bug is
-// minimised, proven like a received alert, and returned as the finding. Runs in the worker.
-[[nodiscard]] AnalysisResult analyse_candidates(Replayer& replayer, const std::string& service,
-                                                const AnalysisRequest& request,
-                                                std::span<const Bug> known_bugs);
+// minimised, proven like a received alert, and returned as the finding, whose alert has no service
+// name yet. Optional minimisation stops after minimisation_timeout. Runs in the worker.
+[[nodiscard]] AnalysisResult analyse_candidates(Replayer& replayer, const AnalysisRequest& request,
+                                                const KnownBugs& known_bugs,
+                                                Duration minimisation_timeout);
 
 }  // namespace tocsin

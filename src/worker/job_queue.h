@@ -37,7 +37,7 @@ struct Job {
 //   tests                             1
 //   screening above level 0           half of the workers
 //   screening at level 0              no limit of its own
-//   shadow                            1
+//   shadow and derivation             1
 //
 // All classes but the first together leave one worker free, so none can starve a check.
 class JobQueue {

@@ -16,8 +16,8 @@
 namespace tocsin {
 
 // In order of decreasing priority.
-enum class JobKind : std::uint8_t { Check, Analysis, Screening, Test, Shadow };
-inline constexpr std::size_t kJobKindCount = 5;
+enum class JobKind : std::uint8_t { Check, Analysis, Screening, Test, Shadow, Derivation };
+inline constexpr std::size_t kJobKindCount = 6;
 
 [[nodiscard]] std::string_view to_string(JobKind kind);
 
@@ -42,25 +42,27 @@ struct AnalysisResult {
   // The get_exec_signature values of the calls that those candidates made without a violation.
   std::vector<Bytes> permitted_exec_signatures;
   std::size_t explained_event_count = 0;  // See AnalysisRequest. A finding explains one event.
+  bool has_reproduced_crash = false;      // A candidate crashed the replica without a violation.
   std::string error;                      // Why the analysis was inconclusive; empty if it was not.
 };
 
-// The judgement of a session that makes no claim. Verified: it commits a violation.
+// The classification of a session that makes no claim. Verified: it commits a violation.
 struct SessionResult {
   CheckResult check;
-  bool has_challenge_proof = false;  // An alert can be made from the session.
-  bool has_ended_early = false;      // Refuted, but the replica never read the last message.
-  Duration duration{};               // The time for which the job occupied a worker.
+  bool is_faithful = false;      // Refuted, and the replica answered as the live service did.
+  bool has_ended_early = false;  // Refuted, but the replica never read the last message.
+  Duration duration{};           // The time for which the job occupied a worker.
 };
 
 struct SelfTestResult {
   bool has_started = false;
-  bool has_answered = false;  // False also if the service has no probe.
+  bool has_answered = false;
   bool is_traceable = false;
   Bytes reply;  // Arbitrary bytes.
   Duration replay_duration{};
   Duration trace_duration{};
   std::uint64_t instruction_count = 0;
+  std::string tracing_error;
   std::string error;  // Empty if the test passed.
 };
 

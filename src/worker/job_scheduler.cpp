@@ -190,7 +190,7 @@ void JobScheduler::handle_message(std::size_t worker_index, ByteView payload) {
     worker.last_activity_time = get_current_time();
     if (worker_index == 0) {
       status_.error.clear();
-      status_.tracing_error = report->tracing_error;
+      replica_error_.clear();
     }
   }
 }
@@ -201,7 +201,7 @@ void JobScheduler::handle_report(Worker& worker, WorkerReport report) {
   JobCounters& counters = status_.counters.at(static_cast<std::size_t>(job.kind));
   counters.native_run_count += report.native_run_count;
   counters.traced_run_count += report.traced_run_count;
-  if (!report.tracing_error.empty()) ++status_.untraced_job_count;
+  if (report.native_run_count > 0) replica_error_ = report.replica_error;
   if (!report.tracing_error.empty() ||
       (report.traced_run_count > 0 && report.result.check.verdict != Verdict::Inconclusive)) {
     status_.tracing_error = report.tracing_error;
@@ -282,6 +282,7 @@ bool JobScheduler::is_known_bug(const Bug& bug) const {
 
 WorkerPoolStatus JobScheduler::get_status() const {
   WorkerPoolStatus status = status_;
+  if (status.error.empty()) status.error = replica_error_;
   status.is_ready = workers_.front().is_ready;
   status.worker_count = std::ranges::count_if(
       workers_, [](const Worker& worker) { return worker.process != nullptr; });

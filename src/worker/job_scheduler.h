@@ -59,6 +59,7 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
   std::vector<Bug> known_bugs_;
   std::vector<std::uint32_t> sorted_bug_indices_;  // Into known_bugs_.
   WorkerPoolStatus status_;
+  std::string replica_error_;  // Why the last job got no replica. Later jobs still try.
 };
 
 }  // namespace tocsin

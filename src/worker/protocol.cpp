@@ -41,6 +41,7 @@ Result<AnalysisResult> decode_analysis(const worker_protocol::AnalysisReport& me
   }
   AnalysisResult result{.examined_count = message.examined_count(),
                         .explained_event_count = message.explained_event_count(),
+                        .has_reproduced_crash = message.has_reproduced_crash(),
                         .error = report.analysis.error};
   for (const Bytes& signature : request.exec_signatures()) {
     const auto& permitted = message.permitted_exec_signatures();
@@ -78,9 +79,9 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(message.bug()));
     result.check.verdict = Verdict::Verified;
     result.check.bug = std::move(bug);
-    result.has_challenge_proof = message.has_challenge_proof();
   } else {
     result.has_ended_early = message.has_ended_early();
+    result.is_faithful = message.is_faithful();
   }
   return result;
 }
@@ -88,23 +89,22 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
 }  // namespace
 
 std::string_view to_string(JobKind kind) {
-  constexpr std::array<std::string_view, kJobKindCount> kNames = {"check", "analysis", "screening",
-                                                                  "test", "shadow"};
+  constexpr std::array<std::string_view, kJobKindCount> kNames = {
+      "check", "analysis", "screening", "test", "shadow", "derivation"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
-void encode_sessions(const std::vector<Session>& sessions, SessionMessages& output) {
-  for (const Session& session : sessions) {
-    output.Add()->mutable_messages()->Assign(session.begin(), session.end());
-  }
+void encode_scripts(const std::vector<ReplayScript>& scripts, EncodedScripts& output) {
+  for (const ReplayScript& script : scripts) output.Add(encode_script(script));
 }
 
-std::vector<Session> decode_sessions(const SessionMessages& messages) {
-  std::vector<Session> sessions;
-  for (const worker_protocol::Session& session : messages) {
-    sessions.emplace_back(session.messages().begin(), session.messages().end());
+Result<std::vector<ReplayScript>> decode_scripts(const EncodedScripts& encodings) {
+  std::vector<ReplayScript> scripts;
+  for (const Bytes& encoding : encodings) {
+    TOCSIN_ASSIGN_OR_RETURN(script, decode_script(encoding));
+    scripts.push_back(std::move(script));
   }
-  return sessions;
+  return scripts;
 }
 
 worker_protocol::Bug encode_bug(const Bug& bug) {
@@ -145,6 +145,8 @@ Result<WorkerReport> decode_worker_report(ByteView payload, const worker_protoco
   }
   report.is_filter_pending = message.is_filter_pending();
   report.tracing_error = decode_text(message.tracing_error());
+  report.self_test.tracing_error = report.tracing_error;
+  report.replica_error = decode_text(message.replica_error());
   report.native_run_count = message.native_run_count();
   report.traced_run_count = message.traced_run_count();
   if (report.is_filter_pending !=

@@ -9,13 +9,13 @@
 // Conversions for the messages of worker.proto, and the agent's validation of worker output.
 namespace tocsin {
 
-inline constexpr std::uint32_t kWorkerProtocolVersion = 1;
+inline constexpr std::uint32_t kWorkerProtocolVersion = 2;
 inline constexpr std::size_t kMaxWorkerReportBytes = std::size_t{16} << 20;
 
-using SessionMessages = google::protobuf::RepeatedPtrField<worker_protocol::Session>;
+using EncodedScripts = google::protobuf::RepeatedPtrField<std::string>;
 
-void encode_sessions(const std::vector<Session>& sessions, SessionMessages& output);
-[[nodiscard]] std::vector<Session> decode_sessions(const SessionMessages& messages);
+void encode_scripts(const std::vector<ReplayScript>& scripts, EncodedScripts& output);
+[[nodiscard]] Result<std::vector<ReplayScript>> decode_scripts(const EncodedScripts& encodings);
 
 [[nodiscard]] worker_protocol::Bug encode_bug(const Bug& bug);
 [[nodiscard]] Result<Bug> decode_bug(const worker_protocol::Bug& message);
@@ -25,6 +25,7 @@ struct WorkerReport {
   bool is_filter_pending = false;
   bool has_exceeded_budget = false;
   std::string tracing_error;
+  std::string replica_error;
   std::uint32_t native_run_count = 0;
   std::uint32_t traced_run_count = 0;
 

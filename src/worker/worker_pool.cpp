@@ -4,13 +4,13 @@
 #include <thread>
 
 #include "verifier/replay_budget.h"
+#include "verifier/session_input.h"
 #include "worker/job_scheduler.h"
 
 namespace tocsin {
 namespace {
 
 WorkerPoolOptions apply_defaults(WorkerPoolOptions options) {
-  if (options.worker_command.empty()) options.worker_command = {get_sibling_path("tocsin-worker")};
   if (options.max_worker_count == 0) {
     options.max_worker_count = std::clamp(std::thread::hardware_concurrency(), 4U, 16U);
   }
@@ -24,7 +24,7 @@ WorkerPoolOptions apply_defaults(WorkerPoolOptions options) {
 
 // Receives the one or two reports of a check.
 struct PendingCheck {
-  Session messages;
+  ReplayScript script;
   CheckHandlers handlers;
   std::optional<Bug> proven_bug;
 
@@ -37,9 +37,8 @@ struct PendingCheck {
     scheduler.add_known_bug(*proven_bug);
     const bool is_usable =
         report.filter && Bug{report.filter->type, report.filter->site} == *proven_bug;
-    handlers.on_filter(is_usable
-                           ? std::move(*report.filter)
-                           : make_exact_match_filter(proven_bug->type, proven_bug->site, messages));
+    handlers.on_filter(is_usable ? std::move(*report.filter)
+                                 : make_script_filter(*proven_bug, script));
   }
 };
 
@@ -55,6 +54,7 @@ WorkerPool::~WorkerPool() = default;
 void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers,
                              std::optional<CheckAttempt> attempt) {
   Job job{.kind = JobKind::Check, .is_retried_by_caller = attempt.has_value()};
+  job.request.set_traces_harmless_runs(!attempt);
   if (attempt) {
     const std::size_t index = attempt->index;
     job.is_corroborated = attempt->is_corroborated;
@@ -66,7 +66,7 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
   request.set_alert(encode_alert(alert));
   request.set_accepts_any_violation(matching == ClaimMatching::AnyViolation);
   request.set_needs_filter(handlers.on_filter != nullptr);
-  auto check = std::make_shared<PendingCheck>(PendingCheck{alert.messages, std::move(handlers)});
+  auto check = std::make_shared<PendingCheck>(PendingCheck{to_script(alert), std::move(handlers)});
   job.on_report = [check, scheduler = scheduler_.get()](WorkerReport report) {
     check->handle_report(*scheduler, std::move(report));
   };
@@ -77,7 +77,8 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
                                   std::function<void(AnalysisResult)> handler) {
   Job job{.kind = JobKind::Analysis};
   worker_protocol::AnalysisRequest& analysis = *job.request.mutable_analysis();
-  encode_sessions(request.candidates, *analysis.mutable_candidates());
+  job.request.set_traces_harmless_runs(request.traces_harmless_runs);
+  encode_scripts(request.candidates, *analysis.mutable_candidates());
   analysis.set_event_count(request.event_count);
   analysis.mutable_exec_signatures()->Assign(request.exec_signatures.begin(),
                                              request.exec_signatures.end());
@@ -92,20 +93,33 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
   scheduler_->submit_job(std::move(job));
 }
 
-void WorkerPool::judge_session(JobKind kind, const std::vector<Session>& segmentations,
-                               SessionHandler handler, std::size_t history_bytes) {
+void WorkerPool::classify_session(JobKind kind, const std::vector<ReplayScript>& scripts,
+                                  SessionHandler handler) {
   Job job{.kind = kind};
-  job.request.mutable_judge()->set_history_bytes(history_bytes);
-  encode_sessions(segmentations, *job.request.mutable_judge()->mutable_segmentations());
+  job.request.set_traces_harmless_runs(true);
+  encode_scripts(scripts, *job.request.mutable_classification()->mutable_scripts());
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
     handler(std::move(report.result));
   };
   scheduler_->submit_job(std::move(job));
 }
 
-void WorkerPool::run_self_test(std::function<void(SelfTestResult)> handler) {
+void WorkerPool::derive_input_filter(const ReplayScript& script,
+                                     std::function<void(std::optional<Filter>)> handler) {
+  Job job{.kind = JobKind::Derivation};
+  job.request.mutable_derivation()->set_script(encode_script(script));
+  job.on_report = [handler = std::move(handler)](WorkerReport report) {
+    const bool is_proven = report.filter && report.result.check.verdict == Verdict::Verified &&
+                           report.filter->site == report.result.check.bug.site;
+    handler(is_proven ? std::move(report.filter) : std::nullopt);
+  };
+  scheduler_->submit_job(std::move(job));
+}
+
+void WorkerPool::run_self_test(std::function<void(SelfTestResult)> handler,
+                               const std::vector<ReplayScript>& samples) {
   Job job{.kind = JobKind::Test};
-  job.request.mutable_self_test();
+  encode_scripts(samples, *job.request.mutable_self_test()->mutable_samples());
   job.request.set_budget_level(kReplayBudgets.size() - 1);
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
     handler(std::move(report.self_test));

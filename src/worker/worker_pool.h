@@ -36,26 +36,27 @@ struct WorkerPoolOptions {
   // A worker that needs longer to start or to finish one job is replaced. Zero selects the sum of
   // the replicas' startup_timeout and 6 times their replay_timeout.
   Duration job_timeout{};
-  // Without tracing, filters are exact matches and only hijacks that crash are recognised.
+  // Without tracing, filters are exact matches and shadow replay sees only hijacks that crash.
   bool use_tracing = true;
+  // Minimisation delays the alert for the whole fleet. Its optional trials stop after this time.
+  Duration minimisation_timeout = std::chrono::milliseconds(10);
 };
 
 struct JobCounters {
   std::uint64_t job_count = 0;           // Completed jobs; a retry is not a new job.
   std::uint64_t inconclusive_count = 0;  // Jobs that ended without a verdict.
-  std::uint64_t native_run_count = 0;    // Each run uses one replica.
+  std::uint64_t native_run_count = 0;
   std::uint64_t traced_run_count = 0;
 };
 
 struct WorkerPoolStatus {
   bool is_ready = false;  // A worker has started a replica.
   std::string error;      // Why the service cannot be verified; empty if it can.
-  // Why the last tracing attempt fell back to native replay; empty if none has.
+  // Why the last trace failed; empty if it did not.
   std::string tracing_error;
   std::size_t worker_count = 0;
   std::size_t queued_job_count = 0;
   std::uint64_t worker_failure_count = 0;
-  std::uint64_t untraced_job_count = 0;
   std::array<JobCounters, kJobKindCount> counters{};  // Indexed by JobKind.
 };
 
@@ -84,6 +85,7 @@ class WorkerPool {
 
   // A caller that schedules its own retries passes `attempt`. Its index selects the
   // replay budget, and an attempt that exceeds the budget or times out completes as Inconclusive.
+  // Without `attempt` the alert is not from a peer, and is also traced if native runs show nothing.
   void check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers,
                    std::optional<CheckAttempt> attempt = std::nullopt);
 
@@ -91,13 +93,18 @@ class WorkerPool {
   void analyse_sessions(const AnalysisRequest& request,
                         std::function<void(AnalysisResult)> handler);
 
-  // Replays each segmentation of one session and half-closes. kind is Screening, Test (for
-  // `filter test`) or Shadow. The first history_bytes have been judged before, so they
-  // may run without tracing.
-  void judge_session(JobKind kind, const std::vector<Session>& segmentations,
-                     SessionHandler handler, std::size_t history_bytes = 0);
+  // Replays each form of one session and half-closes. kind is Screening, Test (for `filter test`)
+  // or Shadow. The last two also trace a session whose native run shows nothing.
+  void classify_session(JobKind kind, const std::vector<ReplayScript>& scripts,
+                        SessionHandler handler);
 
-  void run_self_test(std::function<void(SelfTestResult)> handler);
+  // Traces a proven input at the lowest priority. The handler receives no filter if that fails.
+  void derive_input_filter(const ReplayScript& script,
+                           std::function<void(std::optional<Filter>)> handler);
+
+  // `samples` are sessions that the live service has answered. They stand in for a probe request.
+  void run_self_test(std::function<void(SelfTestResult)> handler,
+                     const std::vector<ReplayScript>& samples = {});
 
   // A known bug has a filter on this build. The pool adds those for which it derives a filter; the
   // caller adds those that it loads from the store.

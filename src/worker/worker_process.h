@@ -4,11 +4,12 @@
 #include <memory>
 #include <optional>
 
-#include "platform/linux/process/child_process.h"
 #include "platform/message_channel.h"
 #include "worker/worker_pool.h"
 
 namespace tocsin {
+
+class ChildProcess;
 
 // The agent's end of one tocsin-worker. Destruction kills the process; a handler may do that.
 class WorkerProcess {
@@ -18,15 +19,16 @@ class WorkerProcess {
       asio::io_context& io_context, const WorkerPoolOptions& options, bool is_primary,
       const MessageChannel::Handlers& handlers);
 
-  WorkerProcess(asio::io_context& io_context, ChildProcess process, FileDescriptor socket,
-                Duration timeout, const MessageChannel::Handlers& handlers);
+  WorkerProcess(asio::io_context& io_context, std::unique_ptr<ChildProcess> process,
+                FileDescriptor socket, Duration timeout, const MessageChannel::Handlers& handlers);
+  ~WorkerProcess();
 
   // Starts the timeout, which runs until cancel_timeout.
   void send_request(ByteView payload);
   void cancel_timeout() { timeout_token_.reset(); }
 
  private:
-  ChildProcess process_;
+  std::unique_ptr<ChildProcess> process_;
   MessageChannel channel_;
   std::function<void(const Error&)> on_timeout_;
   Duration timeout_;

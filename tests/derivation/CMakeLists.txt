@@ -1,4 +1,4 @@
-tocsin_add_tests(derivation DEPENDS tocsin_verifier tocsin_pool_fixture)
+tocsin_add_tests(derivation DEPENDS tocsin_replica_backend tocsin_pool_fixture)
 
 foreach(optimisation O0 O2)
   set(fixture overflow-service-${optimisation})

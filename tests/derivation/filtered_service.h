@@ -8,6 +8,8 @@
 #include "filter/filter_set.h"
 #include "platform/linux/process/child_process.h"
 #include "tests/support/result_matchers.h"
+#include "verifier/input_filter.h"
+#include "verifier/linux/replica_backend.h"
 #include "verifier/verifier.h"
 
 namespace tocsin {
@@ -20,27 +22,29 @@ class FilteredService {
       : replicas_(require_value(ReplicaPool::create(
             require_value(make_replica_spec(command, protocol, make_settings())),
             {.warm_count = 1}))),
-        replayer_(*replicas_, {}) {
+        backend_(*replicas_),
+        replayer_(backend_, {}) {
     replayer_.begin_job({.budget_level = kReplayBudgets.size() - 1});
   }
 
   Observation observe_session(const Session& session) {
-    require_value(replicas_->replenish());
-    return require_value(replayer_.observe_session(session));
+    Observation observation = require_value(replayer_.observe_script({.messages = session}, false));
+    require_value(replayer_.add_trace(observation));
+    return observation;
   }
 
   ReplayOutcome replay_natively(const Session& session) {
-    require_value(replicas_->replenish());
-    return require_value(replayer_.replay_session(session));
+    return require_value(replayer_.replay_script({.messages = session}));
   }
 
   // Proves `trigger`, and installs its filter after a round trip through the encoding.
   Filter install_filter(const Session& trigger) {
-    const CheckResult result = require_value(judge_session(replayer_, trigger, bugs_)).result;
-    if (result.verdict != Verdict::Verified) throw std::runtime_error(result.description);
-    bugs_.push_back(result.bug);
-    Filter filter = require_value(
-        decode_filter(encode_filter(derive_observed_filter(observe_session(trigger), result.bug))));
+    auto [result, proof, observation] = classify_session(trigger);
+    if (!proof) throw std::runtime_error(result.description);
+    bugs_.insert(result.bug);
+    Filter filter = require_value(derive_input_filter(replayer_, std::move(observation), *proof))
+                        .value_or(make_script_filter(result.bug, {.messages = trigger}));
+    filter = require_value(decode_filter(encode_filter(filter)));
     filters.add_filter({{static_cast<std::uint8_t>(bugs_.size())}}, filter);
     return filter;
   }
@@ -48,14 +52,17 @@ class FilteredService {
   // Whether an input filter matches the session, or a replay proves a violation.
   bool is_blocked(const Session& session) {
     if (filters.classify_session(session).action == FilterAction::Block) return true;
-    require_value(replicas_->replenish());
-    return require_value(judge_session(replayer_, session, bugs_)).result.verdict ==
-           Verdict::Verified;
+    return classify_session(session).result.verdict == Verdict::Verified;
   }
 
   FilterSet filters;
 
  private:
+  Verification classify_session(const Session& session) {
+    return require_value(
+        classify_script(replayer_, {.messages = session}, TracingPolicy::WhenUnproven, bugs_));
+  }
+
   static ReplicaSettings make_settings() {
     ReplicaSettings settings;
     settings.limits.startup_timeout = settings.limits.replay_timeout = std::chrono::seconds(120);
@@ -64,8 +71,9 @@ class FilteredService {
   }
 
   std::unique_ptr<ReplicaPool> replicas_;
+  ReplicaBackend backend_;
   Replayer replayer_;
-  std::vector<Bug> bugs_;
+  KnownBugs bugs_;
 };
 
 // Starts overflow_service.c.

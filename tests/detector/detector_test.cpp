@@ -39,9 +39,9 @@ struct DetectorFixture : PoolFixture {
     return to_observed_session(*last_session);
   }
 
-  void investigate_crash() {
+  void analyse_crash() {
     detector.report_crash(std::nullopt);
-    run_until([&] { return !detector.is_investigating(); });
+    run_until([&] { return !detector.is_analysing(); });
   }
 
   void log_benign_sessions(int session_count) {
@@ -83,7 +83,7 @@ TEST(CrashMonitor, replays_session_with_faulting_address_first) {
   EXPECT_LE(fixture.count_runs(JobKind::Analysis), 3);
 }
 
-TEST(CrashMonitor, reports_end_of_each_investigation_after_its_detection) {
+TEST(CrashMonitor, reports_end_of_each_analysis_after_its_detection) {
   DetectorFixture fixture;
   fixture.detector.report_crash(std::nullopt);
   fixture.run_until([&] { return fixture.detection_counts_at_finish.size() == 1; });
@@ -127,7 +127,7 @@ TEST(CrashMonitor, raises_nothing_for_plain_crash_and_replays_each_session_once)
     fixture.wait_for_jobs(JobKind::Analysis, count);
   }
   EXPECT_TRUE(fixture.detections.empty());
-  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).traced_run_count, 5);
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).native_run_count, 5);
 }
 
 TEST(CrashMonitor, raises_one_alert_for_each_bug_in_burst_of_crashes) {
@@ -140,8 +140,8 @@ TEST(CrashMonitor, raises_one_alert_for_each_bug_in_burst_of_crashes) {
   }
   fixture.wait_for_detections(2);
   EXPECT_NE(fixture.detections[0].finding.bug, fixture.detections[1].finding.bug);
-  EXPECT_EQ(fixture.detector.get_counters().investigation_count, 2);
-  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).native_run_count, 2);
+  EXPECT_EQ(fixture.detector.get_counters().search_count, 2);
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).traced_run_count, 0);
 }
 
 TEST(CrashMonitor, finds_answered_session_among_many_unanswered_ones) {
@@ -149,7 +149,7 @@ TEST(CrashMonitor, finds_answered_session_among_many_unanswered_ones) {
   fixture.log_benign_sessions(200);
   fixture.log_session(freight::build_label_trigger());
   fixture.last_session->is_answered = true;
-  fixture.investigate_crash();
+  fixture.analyse_crash();
   EXPECT_EQ(fixture.detections.size(), 1);
 }
 
@@ -159,7 +159,7 @@ TEST(CrashMonitor, finds_new_bug_although_earlier_session_reaches_known_bug) {
   fixture.log_session(freight::build_label_trigger());
   fixture.log_session(freight::build_manifest_trigger());
   fixture.last_session->is_answered = true;
-  fixture.investigate_crash();
+  fixture.analyse_crash();
   EXPECT_EQ(fixture.detections.size(), 1);
 }
 
@@ -170,7 +170,7 @@ TEST(CrashMonitor, finds_second_bug_although_many_sessions_start_after_its_crash
   fixture.log_session(freight::build_manifest_trigger());
   fixture.detector.report_crash(std::nullopt);
   fixture.log_benign_sessions(200);
-  fixture.run_until([&] { return !fixture.detector.is_investigating(); });
+  fixture.run_until([&] { return !fixture.detector.is_analysing(); });
   EXPECT_EQ(fixture.detections.size(), 2);
 }
 
@@ -182,7 +182,7 @@ TEST(CrashMonitor, retries_inconclusive_analysis_after_session_leaves_log) {
   fixture.log_session(freight::build_label_trigger());
   fixture.detector.report_crash(std::nullopt);
   fixture.wait_for_jobs(JobKind::Analysis, 1);
-  EXPECT_TRUE(fixture.detector.is_investigating());
+  EXPECT_TRUE(fixture.detector.is_analysing());
   fixture.log = {};
   std::filesystem::create_symlink(get_sibling_path("tocsin-worker"), options.worker_command[0]);
   fixture.wait_for_detections(1);
@@ -211,8 +211,7 @@ TEST(ExecMonitor, analyses_designed_command_once_and_still_catches_injection) {
     fixture.report_shell_command(fmt::format("echo PRINT 'job{}'", index));
     fixture.wait_for_jobs(JobKind::Analysis, 1);
   }
-  EXPECT_EQ(fixture.count_runs(JobKind::Analysis), 1);
-  EXPECT_EQ(fixture.detector.get_counters().investigation_count, 1);
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).job_count, 1);
 
   fixture.log_session({"PRINT a';toy_marker '\n"});
   fixture.report_shell_command("echo PRINT 'a';toy_marker ''");

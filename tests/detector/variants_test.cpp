@@ -37,17 +37,22 @@ class Variants : public testing::TestWithParam<ToyAlert> {};
 
 TEST_P(Variants, each_yields_alert_that_another_host_verifies) {
   PoolFixture receiver(GetParam().make_options());
+  WorkerPoolOptions origin_options = GetParam().make_options();
+  origin_options.minimisation_timeout = WorkerPoolOptions().minimisation_timeout;
+  std::set<std::string> identities;
   for (const Session& variant : generate_sessions(GetParam().name, "variants")) {
     SCOPED_TRACE(testing::PrintToString(variant));
-    const AnalysisResult analysis =
-        PoolFixture(GetParam().make_options()).analyse_sessions({{variant}});
+    const AnalysisResult analysis = PoolFixture(origin_options).analyse_session(variant);
     EXPECT_TRUE(analysis.finding) << analysis.error;
     if (!analysis.finding) continue;
-    const CheckResult result = receiver.check_alert(analysis.finding->alert);
+    const CheckResult result = receiver.check_peer_alert(analysis.finding->alert);
     EXPECT_TRUE(has_verdict(result, Verdict::Verified));
     EXPECT_EQ(result.bug.site, analysis.finding->bug.site);
+    identities.insert(result.bug.site);
     EXPECT_TRUE(has_verdict(receiver.screen_session(variant).check, Verdict::Verified));
   }
+  // Each fortify check is a bug of its own, and dispatchd appends to its buffer with two calls.
+  EXPECT_THAT(identities, testing::SizeIs(GetParam().name == "dispatch" ? 2 : 1));
   RecordProperty("check_run_count", static_cast<int>(receiver.count_runs(JobKind::Check)));
 }
 

@@ -10,6 +10,7 @@
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/verifier/pool_fixture.h"
 #include "trace/translation/block_compiler.h"
+#include "verifier/linux/replica_backend.h"
 #include "worker/job_runner.h"
 #include "worker/protocol.h"
 
@@ -129,13 +130,15 @@ bool run_supervisor_request(ByteView input) {
 std::vector<Bytes> make_worker_job_seeds() {
   const Session trigger = freight::build_manifest_trigger();
   const Session benign_prefix(trigger.begin(), trigger.begin() + 2);
-  std::vector<worker_protocol::Job> jobs(4);
+  std::vector<worker_protocol::Job> jobs(5);
   jobs[0].mutable_check()->set_alert(encode_alert(make_label_alert()));
   jobs[0].mutable_check()->set_needs_filter(true);
-  encode_sessions({benign_prefix, trigger}, *jobs[1].mutable_analysis()->mutable_candidates());
+  encode_scripts({{benign_prefix}, {trigger}}, *jobs[1].mutable_analysis()->mutable_candidates());
   jobs[1].mutable_analysis()->set_event_count(1);
-  encode_sessions({benign_prefix}, *jobs[2].mutable_judge()->mutable_segmentations());
+  encode_scripts({{.messages = benign_prefix}},
+                 *jobs[2].mutable_classification()->mutable_scripts());
   jobs[3].mutable_self_test();
+  jobs[4].mutable_derivation()->set_script(encode_script({trigger}));
   std::vector<Bytes> seeds;
   for (worker_protocol::Job& job : jobs) {
     job.set_use_tracing(true);
@@ -154,7 +157,10 @@ bool run_worker_job(ByteView input) {
   worker_protocol::Setup setup;
   setup.set_service("toy");
   std::vector<worker_protocol::Report> reports;
-  JobRunner(*replicas, setup, [&](const auto& report) { reports.push_back(report); }).run_job(job);
+  ReplicaBackend backend(*replicas);
+  JobRunner(backend, setup, "", [&](const auto& report) {
+    reports.push_back(report);
+  }).run_job(job);
   const WorkerReport report =
       require_value(decode_worker_report(reports.at(0).SerializeAsString(), job, "toy"));
   check_invariant(reports.size() == (report.is_filter_pending ? 2 : 1),

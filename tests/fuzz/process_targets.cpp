@@ -60,7 +60,8 @@ bool run_worker_report(ByteView input) {
   worker_protocol::Job job;
   job.mutable_check()->set_needs_filter(true);
   check_result(decode_worker_report(input, job, "toy"));
-  encode_sessions({{"a"}, {"b"}}, *job.mutable_analysis()->mutable_candidates());
+  encode_scripts({{.messages = {"a"}}, {.messages = {"b"}}},
+                 *job.mutable_analysis()->mutable_candidates());
   job.mutable_analysis()->add_exec_signatures("lp");
   const Result<WorkerReport> report = decode_worker_report(input, job, "toy");
   if (!check_result(report)) return false;

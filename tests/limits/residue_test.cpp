@@ -1,7 +1,6 @@
 #include "platform/linux/process/child_process.h"
 #include "sandbox/linux/replay/replica_pool.h"
 #include "tests/support/result_matchers.h"
-#include "trace/tracer.h"
 
 namespace tocsin {
 namespace {
@@ -11,14 +10,13 @@ TEST(RestoredReplicaTest, shows_no_kernel_state_of_an_earlier_session) {
       require_value(make_replica_spec({get_sibling_path("fixtures/residue-service"), "{port}"},
                                       Protocol::Udp)),
       {.warm_count = 1}));
-  Tracer tracer;
-  const auto trace_request = [&](const char* request) {
-    Replica replica = require_value(pool->acquire(ReplicaUse::TracingOnly));
-    return require_value(tracer.trace_session(replica, {request})).replies.at(0);
+  const auto replay_request = [&](const char* request) {
+    Replica replica = require_value(pool->acquire(ReplicaUse::Restorable));
+    return require_value(replica.replay({request})).replies.at(0);
   };
   for (const char* request : {"none", "datagram", "error", "edge"}) {
-    EXPECT_EQ(trace_request(request), "ok");
-    EXPECT_EQ(trace_request("inspect"), "datagram=0 error=0 edge=1") << "request=" << request;
+    EXPECT_EQ(replay_request(request), "ok");
+    EXPECT_EQ(replay_request("inspect"), "datagram=0 error=0 edge=1") << "request=" << request;
   }
 }
 

@@ -140,21 +140,27 @@ def test_reload_adds_a_service_and_refuses_a_bad_configuration(create_cluster):
             assert freight.read_evidence(host) == evidence
 
 
-def test_service_test_passes_with_and_without_an_agent(create_cluster):
+FREIGHT_PROBE = {"probe_request": "\0\0\0\1P"}
+
+
+def test_service_test_needs_a_probe_or_a_recent_request(create_cluster):
     (host,) = create_cluster(1, FREIGHT)
-    assert host.query("service", "test", FREIGHT.name)["traceable"]
-    host.stop()
-    assert host.query("service", "test", FREIGHT.name)["traceable"]
+    assert "no request to replay" in host.run("service", "test", FREIGHT.name, check=False).stderr
+    freight.assert_serves_benign_sessions(host)
+    for candidate in ([], [TOY_DIRECTORY / "freightd-patched"]):
+        assert host.query("service", "test", FREIGHT.name, *candidate)["traceable"]
 
 
 def test_replica_without_an_agent_has_the_configured_directory_and_environment(create_cluster):
     (host,) = create_cluster(1)
-    host.add_toy(FREIGHT, command=["./freightd", "{port}"], working_directory=TOY_DIRECTORY)
+    command = ["./freightd", "{port}"]
+    host.add_toy(FREIGHT, command=command, working_directory=TOY_DIRECTORY, replica=FREIGHT_PROBE)
     host.add_service(
         name="searched",
         listen="127.0.0.1:7000",
         command=["freightd", "{port}"],
         environment=[f"PATH={TOY_DIRECTORY}"],
+        replica=FREIGHT_PROBE,
     )
     candidate_path = os.path.relpath(TOY_DIRECTORY / "freightd-patched")
     for arguments in ([FREIGHT.name], ["searched"], [FREIGHT.name, candidate_path]):
@@ -166,7 +172,7 @@ def test_replica_of_a_candidate_lacks_the_private_keys(create_cluster, is_agent_
     (host,) = cluster = create_cluster(1)
     key_path = host.directory / "host.key"
     key_path.symlink_to(key_path.rename(cluster.directory / "linked.key"))
-    host.add_toy(FREIGHT, replica={"files": [cluster.directory]})
+    host.add_toy(FREIGHT, replica={"files": [cluster.directory], **FREIGHT_PROBE})
     if is_agent_running:
         cluster.start()
     condition = "-e inventory.csv -a ! -e operator.key -a ! -e linked.key"

@@ -18,6 +18,8 @@ using ProcessState = std::map<std::string, Bytes>;
 
 constexpr std::array kReversibleCommands = {"count", "allocate", "commit", "divide",
                                             "round", "log",      "open",   "thread"};
+// The tracer orders tasks by their timing, so these give no repeatable trace.
+constexpr std::array kOtherReversibleCommands = {"share", "grow", "fork", "spawn", "system"};
 
 void add_memory(ProcessState& state, const std::vector<int>& task_ids) {
   for (const MemoryMapping& mapping : read_memory_mappings(task_ids.front())) {
@@ -34,7 +36,7 @@ void add_memory(ProcessState& state, const std::vector<int>& task_ids) {
 
 ProcessState read_next_replica_state(TracedService& service) {
   constexpr std::size_t kLegacyStateBytes = 416;  // x87, MXCSR and the SSE registers.
-  Replica replica = service.acquire_replica(ReplicaUse::TracingOnly);
+  Replica replica = service.acquire_replica(ReplicaUse::Restorable);
   const std::vector<int> task_ids = replica.get_task_ids();
   ProcessState state{{"task_id", std::to_string(task_ids.front())}};
   add_memory(state, task_ids);
@@ -43,7 +45,10 @@ ProcessState read_next_replica_state(TracedService& service) {
         std::bit_cast<std::array<char, sizeof(Registers)>>(*read_registers(task_id));
     state["registers"].append(registers.begin(), registers.end());
     state["vectors"] += read_extended_state(task_id).substr(0, kLegacyStateBytes);
-    state["pending signals"] += read_status_field(task_id, "SigPnd");
+    for (const char* field : {"SigPnd", "ShdPnd", "SigBlk", "SigIgn", "SigCgt"})
+      state[field] += read_status_field(task_id, field);
+    state["children"] +=
+        read_file(fmt::format("/proc/{0}/task/{0}/children", task_id)).value_or("");
   }
   const Path directory = fmt::format("/proc/{}", task_ids.front());
   for (const Path& link : std::filesystem::directory_iterator(directory / "fd")) {
@@ -51,7 +56,6 @@ ProcessState read_next_replica_state(TracedService& service) {
         std::to_string(read_file_metadata(link).size_bytes) +
         require_value(read_file(directory / "fdinfo" / link.filename()));
   }
-  service.trace_session(replica, {});  // The pool keeps only a replica that was traced.
   return state;
 }
 
@@ -65,6 +69,11 @@ TracedService start_stateful_fixture(const std::string& mode) {
                        mode == "udp" ? Protocol::Udp : Protocol::Tcp);
 }
 
+ReplayOutcome replay_restorably(TracedService& service, const Session& session,
+                                const ReplayOptions& options = {}) {
+  return require_value(service.acquire_replica(ReplicaUse::Restorable).replay(session, options));
+}
+
 TEST(Checkpoint, restores_memory_registers_mappings_and_descriptors) {
   for (const char* mode : {"tcp", "udp"}) {
     TracedService service = start_stateful_fixture(mode);
@@ -73,7 +82,32 @@ TEST(Checkpoint, restores_memory_registers_mappings_and_descriptors) {
       SCOPED_TRACE(fmt::format("mode={} command={}", mode, command));
       EXPECT_THAT(service.trace_session({command, command}).replies, ElementsAre("1", "2"));
       expect_equal_states(read_next_replica_state(service), initial_state);
+      EXPECT_THAT(replay_restorably(service, {command, command}).replies, ElementsAre("1", "2"));
+      expect_equal_states(read_next_replica_state(service), initial_state);
     }
+  }
+}
+
+TEST(Checkpoint, restores_shared_memory_stacks_children_and_threads) {
+  TracedService service = start_stateful_fixture("tcp");
+  const ProcessState initial_state = read_next_replica_state(service);
+  for (const char* command : kOtherReversibleCommands) {
+    SCOPED_TRACE(command);
+    EXPECT_THAT(replay_restorably(service, {command, command}).replies, ElementsAre("1", "2"));
+    expect_equal_states(read_next_replica_state(service), initial_state);
+  }
+}
+
+TEST(Checkpoint, restores_after_a_crash_an_abort_and_a_hang) {
+  TracedService service = start_stateful_fixture("tcp");
+  const ProcessState initial_state = read_next_replica_state(service);
+  for (const Bytes command : {"crash", "abort", "hang"}) {
+    SCOPED_TRACE(command);
+    const Duration cpu_limit = std::chrono::milliseconds(command == "hang" ? 20 : 400);
+    EXPECT_EQ(
+        replay_restorably(service, {"allocate", command, "count"}, {.cpu_limit = cpu_limit}).end,
+        command == "hang" ? ReplayEnd::LimitExceeded : ReplayEnd::Crash);
+    expect_equal_states(read_next_replica_state(service), initial_state);
   }
 }
 
@@ -109,9 +143,9 @@ TEST(Checkpoint, restores_after_a_trace_that_ends_inside_a_request) {
 TEST(Checkpoint, discards_the_replica_after_an_irreversible_effect) {
   TracedService service = start_stateful_fixture("tcp");
   for (const char* command :
-       {"ignore", "pipe", "close", "create", "share", "grow", "umask", "fork", "raise", "linger"}) {
+       {"ignore", "pipe", "close", "create", "umask", "protect", "raise", "linger"}) {
     const Bytes task_id = read_next_replica_state(service).at("task_id");
-    EXPECT_THAT(service.trace_session({command}).replies, ElementsAre("1")) << command;
+    EXPECT_THAT(replay_restorably(service, {command}).replies, ElementsAre("1")) << command;
     EXPECT_NE(read_next_replica_state(service).at("task_id"), task_id) << command;
   }
 }
@@ -122,12 +156,11 @@ TEST(Checkpoint, discards_a_replica_whose_listener_is_one_shot) {
   EXPECT_THAT(service.trace_session({"count"}).replies, ElementsAre("1"));
 }
 
-TEST(Checkpoint, never_runs_a_restored_replica_natively) {
+TEST(Checkpoint, gives_a_restored_replica_only_to_a_caller_that_accepts_one) {
   TracedService service = start_stateful_fixture("tcp");
   service.trace_session({"count"});
   const Bytes task_id = read_next_replica_state(service).at("task_id");
   EXPECT_NE(std::to_string(service.acquire_replica().get_task_ids().front()), task_id);
-  EXPECT_FALSE(service.acquire_replica(ReplicaUse::TracingOnly).replay({"count"}));
 }
 
 TEST(Checkpoint, restores_redis) {
@@ -135,7 +168,7 @@ TEST(Checkpoint, restores_redis) {
   std::size_t restored_count = 0;
   for (int count = 0; count < 20 && restored_count < 2; ++count) {
     const ProcessState initial_state = read_next_replica_state(service);
-    EXPECT_THAT(service.trace_session({"INCR crates\r\n"}).replies, ElementsAre(":1\r\n"));
+    EXPECT_THAT(replay_restorably(service, {"INCR crates\r\n"}).replies, ElementsAre(":1\r\n"));
     // A timer of Redis or of its allocator may have made a call that cannot be reversed.
     const ProcessState state = read_next_replica_state(service);
     if (state.at("task_id") != initial_state.at("task_id")) continue;

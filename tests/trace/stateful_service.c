@@ -67,6 +67,14 @@ static void run_reversible_command(const char* command) {
   if (strcmp(command, "open") == 0) require(open("/dev/zero", O_RDONLY | O_CLOEXEC) >= 0);
   if (strcmp(command, "thread") == 0)
     require(!sem_post(&thread_request) && !sem_wait(&thread_reply));
+  if (strcmp(command, "share") == 0) ++*shared_page;
+  if (strcmp(command, "grow") == 0) grow_stack();
+  if (strcmp(command, "fork") == 0 && fork() == 0) _exit(0);
+  if (strcmp(command, "spawn") == 0)
+    require(!pthread_create(&(pthread_t){0}, NULL, serve_thread_requests, NULL));
+  if (strcmp(command, "system") == 0) require(system("true") == 0);
+  if (strcmp(command, "crash") == 0) reservation[1 << 15] = 1;
+  if (strcmp(command, "abort") == 0) abort();
   if (strcmp(command, "hang") != 0) return;
   for (;;) ++request_count;
 }
@@ -77,10 +85,8 @@ static void run_irreversible_command(const char* command) {
   if (strcmp(command, "close") == 0) close(pipe_ends[0]);
   if (strcmp(command, "create") == 0)
     require(open("/tmp/x", O_CREAT | O_EXCL | O_CLOEXEC, 0600) >= 0);
-  if (strcmp(command, "share") == 0) ++*shared_page;
-  if (strcmp(command, "grow") == 0) grow_stack();
+  if (strcmp(command, "protect") == 0) require(!mprotect(private_page, 4096, PROT_READ));
   if (strcmp(command, "umask") == 0) umask(0777);
-  if (strcmp(command, "fork") == 0 && fork() == 0) _exit(0);
   if (strcmp(command, "raise") == 0) kill(getpid(), SIGUSR1);
 }
 

@@ -26,8 +26,7 @@ class TracedService {
     return require_value(pool_->acquire(use));
   }
   Trace trace_session(const Session& session, const TraceOptions& options = {}) {
-    Replica replica = acquire_replica(options.untraced_message_count == 0 ? ReplicaUse::TracingOnly
-                                                                          : ReplicaUse::Any);
+    Replica replica = acquire_replica(ReplicaUse::Restorable);
     return trace_session(replica, session, options);
   }
   Trace trace_session(Replica& replica, const Session& session, const TraceOptions& options = {}) {
@@ -35,10 +34,6 @@ class TracedService {
   }
   ReplayOutcome replay_natively(const Session& session) {
     return require_value(acquire_replica().replay(session));
-  }
-  Result<> warm_up() {
-    Replica replica = acquire_replica();
-    return tracer_.warm_up(replica);
   }
 
  private:

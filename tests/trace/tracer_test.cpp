@@ -84,8 +84,9 @@ TEST(Tracer, flags_only_paths_that_branch_on_time_or_randomness) {
 
 TEST(Tracer, reports_input_that_it_cannot_observe) {
   TracedService service = start_fixture("use_splice");
-  EXPECT_EQ(service.trace_session({"a"}).end, TraceEnd::Unsupported);
-  EXPECT_TRUE(has_error(service.warm_up(), "splice"));
+  const Trace trace = service.trace_session({"a"});
+  EXPECT_EQ(trace.end, TraceEnd::Unsupported);
+  EXPECT_THAT(trace.end_description, testing::HasSubstr("splice"));
 }
 
 TEST(Tracer, reports_input_that_an_executed_program_reads) {
@@ -121,9 +122,9 @@ TEST(Tracer, ends_an_infinite_loop_at_each_limit) {
             TraceEnd::Timeout);
 }
 
-TEST(Tracer, translates_nothing_again_after_warming_up) {
+TEST(Tracer, translates_nothing_again_in_a_second_trace) {
   TracedService service = start_fixture("use_signal_handler");
-  require_value(service.warm_up());
+  service.trace_session({"abc"});
   const TraceStatistics statistics = service.trace_session({"abc"}).statistics;
   EXPECT_GT(statistics.instruction_count, 100);
   EXPECT_EQ(statistics.lifted_instruction_count, 0);

@@ -46,7 +46,8 @@ TEST(SessionInput, converts_range_that_spans_messages) {
   const Session session = {"ab", "", "cd", "ef"};
   EXPECT_EQ(to_input_location(session, {2, 5}), (InputLocation{2, 0, 3}));
   EXPECT_EQ(to_input_range(session, {2, 1, 2}).end, 5);
-  EXPECT_EQ(split_input("ABCDEF", session), (Session{"AB", "", "CD", "EF"}));
+  EXPECT_EQ(replace_input({.messages = session}, "ABCDEF").messages,
+            (Session{"AB", "", "CD", "EF"}));
 }
 
 }  // namespace

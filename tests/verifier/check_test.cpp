@@ -10,28 +10,32 @@ using freight::encode_request;
 
 class ToyCheck : public testing::TestWithParam<ToyAlert> {};
 
-TEST_P(ToyCheck, verifies_alert_with_two_replicas) {
+TEST_P(ToyCheck, verifies_alert_in_a_few_native_runs) {
   PoolFixture fixture(GetParam().make_options());
   const CheckResult result = fixture.check_alert(GetParam().alert);
   ASSERT_TRUE(has_verdict(result, Verdict::Verified));
   EXPECT_EQ(result.bug.type, GetParam().alert.type);
   EXPECT_TRUE(fixture.filter->specific);
-  EXPECT_EQ(fixture.pool.get_status().tracing_error, "");
-  EXPECT_EQ(fixture.count_runs(JobKind::Check), 2);
+  EXPECT_EQ(fixture.get_counters(JobKind::Check).traced_run_count, 0);
+  const std::map<std::string, int> extra_run_counts = {
+      {"return_to_marker", 2}, {"code", 1}, {"fortify", -1}};
+  const auto extra = extra_run_counts.find(GetParam().name);
+  EXPECT_EQ(fixture.count_runs(JobKind::Check),
+            2 + (extra == extra_run_counts.end() ? 0 : extra->second));
 }
 
-TEST_P(ToyCheck, refutes_alert_on_patched_build_with_one_replica) {
+TEST_P(ToyCheck, refutes_alert_on_patched_build_in_at_most_two_native_runs) {
   ToyAlert patched = GetParam();
   patched.program = patched.program.substr(0, patched.program.find('-')) + "-patched";
   PoolFixture fixture(patched.make_options());
-  EXPECT_TRUE(has_verdict(fixture.check_alert(patched.alert, ClaimMatching::AnyViolation),
-                          Verdict::Refuted));
-  EXPECT_EQ(fixture.count_runs(JobKind::Check), 1);
+  EXPECT_TRUE(has_verdict(fixture.check_peer_alert(patched.alert), Verdict::Refuted));
+  EXPECT_LE(fixture.count_runs(JobKind::Check), 2);
+  EXPECT_EQ(fixture.get_counters(JobKind::Check).traced_run_count, patched.name == "command_word");
 }
 
 TEST_P(ToyCheck, analysis_and_check_agree_on_bug) {
   PoolFixture origin(GetParam().make_options());
-  const AnalysisResult analysis = origin.analyse_sessions({{GetParam().alert.messages}});
+  const AnalysisResult analysis = origin.analyse_session(GetParam().alert.messages);
   ASSERT_TRUE(analysis.finding) << analysis.error;
   PoolFixture receiver(GetParam().make_options());
   EXPECT_EQ(receiver.check_alert(analysis.finding->alert).bug, analysis.finding->bug);
@@ -56,15 +60,15 @@ class FreightCheck : public testing::TestWithParam<bool> {
 TEST_P(FreightCheck, refutes_benign_request_that_contains_trigger_bytes) {
   Alert alert = make_label_alert();
   alert.messages[0][freight::kHeaderBytes] = 'N';
-  EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Refuted));
-  EXPECT_EQ(fixture.count_runs(JobKind::Check), 1);
+  EXPECT_TRUE(has_verdict(fixture.check_peer_alert(alert), Verdict::Refuted));
+  EXPECT_EQ(fixture.get_counters(JobKind::Check).traced_run_count, 0);
 }
 
 TEST_P(FreightCheck, refutes_plain_crash_under_every_type) {
   Alert alert = make_forged_alert(freight::build_crash_request());
   for (int type = 1; type <= 4; ++type) {
     alert.type = static_cast<ViolationType>(type);
-    EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Refuted));
+    EXPECT_TRUE(has_verdict(fixture.check_peer_alert(alert), Verdict::Refuted));
   }
   EXPECT_LE(fixture.count_runs(JobKind::Check), 8);
   EXPECT_TRUE(has_verdict(fixture.screen_session(alert.messages).check, Verdict::Refuted));
@@ -79,7 +83,7 @@ TEST_P(FreightCheck, accepts_wrong_location_or_type_only_from_another_build) {
   Alert wrong_location = make_label_alert();
   wrong_location.location.offset = 16;
   Alert wrong_type = make_label_alert();
-  wrong_type.type = ViolationType::BufferOverflow;
+  wrong_type.type = ViolationType::CodeExecution;
   for (const Alert& alert : {wrong_location, wrong_type}) {
     EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Refuted));
     EXPECT_TRUE(
@@ -94,8 +98,7 @@ TEST_P(FreightCheck, refutes_alert_on_build_with_larger_buffer) {
 
 TEST_P(FreightCheck, locates_controlling_bytes_that_span_messages) {
   const Bytes frame = freight::build_label_trigger(0x4243'4445'4647'4849)[0];
-  const AnalysisResult analysis =
-      fixture.analyse_sessions({{{frame.substr(0, 83), frame.substr(83)}}});
+  const AnalysisResult analysis = fixture.analyse_session({frame.substr(0, 83), frame.substr(83)});
   ASSERT_TRUE(analysis.finding) << analysis.error;
   EXPECT_EQ(analysis.finding->alert.location, (InputLocation{0, 80, 8}));
   EXPECT_TRUE(has_verdict(fixture.check_alert(analysis.finding->alert), Verdict::Verified));
@@ -113,15 +116,16 @@ TEST(Screening, reports_replay_that_ends_before_last_message) {
 
 TEST(Screening, blocks_every_length_that_reaches_return_address) {
   PoolFixture fixture(make_pool_options("toys/freightd"));
-  ASSERT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
+  const Bug bug = fixture.check_peer_alert(make_label_alert()).bug;
   const auto screen_label = [&](std::size_t length) {
     return fixture.screen_session({encode_request('L', encode_field('N', Bytes(length, 'x')))});
   };
   EXPECT_TRUE(has_verdict(screen_label(freight::kLabelBytes).check, Verdict::Refuted));
   for (const std::size_t length : {73, 74, 78, 80, 1000}) {
-    EXPECT_TRUE(has_verdict(screen_label(length).check, Verdict::Verified)) << "length=" << length;
+    const CheckResult result = screen_label(length).check;
+    EXPECT_TRUE(has_verdict(result, Verdict::Verified)) << "length=" << length;
+    EXPECT_EQ(result.bug.site, bug.site) << "length=" << length;
   }
-  EXPECT_EQ(fixture.count_runs(JobKind::Screening), 6);
 }
 
 }  // namespace

@@ -128,9 +128,7 @@ static void run_shell(const char* format, const char* argument) {
 
 static void use_data(int sink, const uint8_t* data, size_t length) {
   const char* text = (const char*)data;
-  if (sink == 'L') {  // The same bug as F, after more instructions than the first replay budget.
-    for (volatile int index = 0; index < 100000; index = index + 1) continue;
-  }
+  if (sink == 'L') usleep(200000);  // The same bug as F, after more than the first replay budget.
   if (sink == 'F' || sink == 'L') call_record_handler(data, length);
   if (sink == 'C') ((void (*)(void))memcpy(code_page, data, length))();  // Planted bug.
   if (sink == 'N') {  // The same bug, with a nop that falls through into the input.

@@ -73,13 +73,15 @@ TEST_P(Decoding, analysis_makes_alert_that_verifies_every_time) {
     if (!use_tracing && GetParam().needs_tracing) continue;
     SCOPED_TRACE(testing::Message() << "use_tracing=" << use_tracing);
     PoolFixture fixture(make_options(use_tracing));
-    const AnalysisResult analysis = fixture.analyse_sessions({{{GetParam().request}}});
+    const AnalysisResult analysis = fixture.analyse_session({GetParam().request});
     ASSERT_TRUE(analysis.finding) << analysis.error;
     EXPECT_EQ(analysis.finding->alert.type, GetParam().type);
     for (int count = 0; count < 5; ++count) {
-      ASSERT_TRUE(has_verdict(fixture.check_alert(analysis.finding->alert), Verdict::Verified));
+      ASSERT_TRUE(
+          has_verdict(fixture.check_peer_alert(analysis.finding->alert), Verdict::Verified));
     }
-    EXPECT_EQ(fixture.pool.get_status().tracing_error.empty(), use_tracing);
+    EXPECT_TRUE(GetParam().needs_tracing ||
+                fixture.get_counters(JobKind::Check).traced_run_count == 0);
   }
 }
 

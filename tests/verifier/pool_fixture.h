@@ -9,6 +9,7 @@
 #include "tests/support/result_matchers.h"
 #include "tests/support/wait_until.h"
 #include "toys/freight/messages.h"
+#include "verifier/replay_budget.h"
 #include "worker/worker_pool.h"
 
 namespace tocsin {
@@ -21,7 +22,8 @@ inline WorkerPoolOptions make_pool_options(const std::string& program,
   if (!server_model.empty()) command.push_back(server_model);
   return {.service = "toy",
           .replica_spec = require_value(make_replica_spec(command, protocol)),
-          .scale_up_delay = std::chrono::milliseconds(20)};
+          .scale_up_delay = std::chrono::milliseconds(20),
+          .minimisation_timeout = std::chrono::minutes(1)};
 }
 
 inline Alert make_label_alert(std::uint64_t target = freight::kUnmappedAddress) {
@@ -63,13 +65,27 @@ struct PoolFixture {
     return result;
   }
 
-  SessionResult screen_session(const Session& session, std::size_t history_bytes = 0) {
+  // Checks an alert as one from a peer, which is not traced if native runs show nothing.
+  CheckResult check_peer_alert(const Alert& alert) {
+    CheckResult result;
+    for (std::uint32_t index = 0;
+         index < kReplayBudgets.size() && result.verdict == Verdict::Inconclusive; ++index) {
+      result = wait_for_result<CheckResult>([&](const auto& handler) {
+        pool.check_alert(alert, ClaimMatching::AnyViolation, {handler}, CheckAttempt{index, true});
+      });
+    }
+    return result;
+  }
+
+  SessionResult screen_session(const Session& session) {
     return wait_for_result<SessionResult>([&](const auto& handler) {
-      pool.judge_session(JobKind::Screening, {session}, handler, history_bytes);
+      pool.classify_session(JobKind::Screening, {{.messages = session}}, handler);
     });
   }
 
-  AnalysisResult analyse_sessions(const AnalysisRequest& request) {
+  AnalysisResult analyse_session(const Session& session) {
+    const AnalysisRequest request{.candidates = {{.messages = session}},
+                                  .traces_harmless_runs = true};
     return wait_for_result<AnalysisResult>(
         [&](const auto& handler) { pool.analyse_sessions(request, handler); });
   }

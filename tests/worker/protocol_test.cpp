@@ -19,7 +19,7 @@ worker_protocol::Report make_finding_report() {
 
 Result<WorkerReport> decode_analysis_report(ByteView payload, std::string_view service = "toy") {
   worker_protocol::Job job;
-  encode_sessions({{"a"}}, *job.mutable_analysis()->mutable_candidates());
+  encode_scripts({{.messages = {"a"}}}, *job.mutable_analysis()->mutable_candidates());
   return decode_worker_report(payload, job, service);
 }
 

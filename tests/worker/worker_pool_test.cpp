@@ -133,7 +133,7 @@ TEST(WorkerPool, leaves_retries_to_caller_that_passes_attempt_index) {
 TEST(WorkerPool, verifies_alert_that_exceeds_first_budget) {
   PoolFixture fixture(make_pool_options("fixtures/decoding-service"));
   EXPECT_TRUE(has_verdict(fixture.check_alert(make_slow_alert()), Verdict::Verified));
-  EXPECT_GE(fixture.get_counters(JobKind::Check).traced_run_count, 2);
+  EXPECT_GE(fixture.get_counters(JobKind::Check).native_run_count, 3);
   EXPECT_EQ(fixture.get_counters(JobKind::Check).job_count, 1);
 }
 
@@ -146,8 +146,9 @@ TEST(WorkerPool, bounds_screening_scales_up_and_retires_idle_workers) {
   std::map<Verdict, std::size_t> verdict_counts;
   std::size_t peak_worker_count = 0;
   for (std::size_t count = 0; count < JobQueue::kMaxJobsPerClass + 10; ++count) {
-    fixture.pool.judge_session(
-        JobKind::Screening, {{freight::encode_request('P')}}, [&](const SessionResult& result) {
+    fixture.pool.classify_session(
+        JobKind::Screening, {{.messages = {freight::encode_request('P')}}},
+        [&](const SessionResult& result) {
           ++verdict_counts[result.check.verdict];
           peak_worker_count = std::max(peak_worker_count, fixture.pool.get_status().worker_count);
         });
@@ -171,7 +172,7 @@ TEST(WorkerPool, calls_no_handler_after_handler_destroys_pool) {
 
 TEST(SelfTest, passes_only_when_probe_gets_expected_reply) {
   WorkerPoolOptions options = make_pool_options("toys/freightd");
-  EXPECT_EQ(run_self_test(options).error, "");
+  EXPECT_THAT(run_self_test(options).error, HasSubstr("no request to replay"));
   options.replica_spec.settings.probe_request = freight::encode_request('P');
   options.replica_spec.settings.probe_reply = "PONG";
   const SelfTestResult result = run_self_test(options);

@@ -56,10 +56,7 @@ bool AddressSpace::read_page(Page& page) {
   PageBytes previous_bytes;
   if (!page.shadows.empty()) previous_bytes = page.bytes;
   ++counters_.page_read_count;
-  const bool is_read = checkpoint_ != nullptr && checkpoint_->is_valid()
-                           ? checkpoint_->read_page(page.address, page.bytes)
-                           : read_task_range(task_id_, {page.address, page.bytes});
-  if (!is_read) return false;
+  if (!read_task_range(task_id_, {page.address, page.bytes})) return false;
   // The stack grows without a system call.
   if (get_modules().find_mapping(page.address) == nullptr) modules_.reset();
   const MemoryMapping* mapping = get_modules().find_mapping(page.address);
@@ -167,9 +164,6 @@ bool AddressSpace::flush_writes(bool has_other_tasks) {
     }
   }
   dirty_pages_.clear();
-  if (checkpoint_ != nullptr) {
-    for (const auto& [address, bytes] : ranges) checkpoint_->save_range(address, bytes.size());
-  }
   return write_task_ranges(task_id_, ranges);
 }
 

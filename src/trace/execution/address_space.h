@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "sandbox/linux/binary/module_map.h"
-#include "sandbox/linux/replay/checkpoint.h"
 #include "sandbox/pages.h"
 #include "trace/symbolic/value.h"
 
@@ -33,11 +32,7 @@ enum class MappingChange : std::uint8_t { Unknown, Unmapped, WritableData, Unwri
 // - A failed access has no effect.
 class AddressSpace {
  public:
-  // Pages are read through `checkpoint`, if there is one, and saved in it before they are written.
-  explicit AddressSpace(MemoryCounters& counters, Checkpoint* checkpoint = nullptr)
-      : counters_(counters),
-        checkpoint_(checkpoint),
-        modules_(checkpoint != nullptr ? checkpoint->get_modules() : nullptr) {}
+  explicit AddressSpace(MemoryCounters& counters) : counters_(counters) {}
 
   // Returns the address space of a forked child. Requires that writes are flushed.
   [[nodiscard]] AddressSpace fork_pages() const;
@@ -121,7 +116,6 @@ class AddressSpace {
   static inline std::array<Shadow, kPageSize> concrete_shadows{};  // Never written.
 
   MemoryCounters& counters_;
-  Checkpoint* checkpoint_;
   int task_id_ = 0;
   std::uint64_t generation_ = 1;
   std::shared_ptr<const ModuleMap> modules_;  // Null after the mappings have changed.

@@ -9,6 +9,7 @@ namespace tocsin {
 namespace {
 
 // Between time slices, other threads run and the replay checks its timeout.
+constexpr std::size_t kMaxDivertedReturnCount = 4;
 constexpr std::uint64_t kTimeSliceBlockCount = 20'000;
 constexpr std::size_t kMaxBlockCount = 200'000;
 constexpr ByteView kReturnInstruction = "\xc3";
@@ -28,7 +29,7 @@ bool ends_with_indirect_branch(const Block& block) {
   return code.starts_with('\xff');
 }
 
-// Input that ran natively has no expressions, but may still have chosen the target.
+// Input without expressions may still have chosen the target.
 void record_concrete_transfer(Trace& trace, const Task& task, const Block& block) {
   const ControlTransfer& transfer = task.last_transfer;
   if (transfer.kind == BranchKind::Return
@@ -89,7 +90,7 @@ std::optional<InterpreterStop> Interpreter::run_block(Task& task) {
   }
 
   complete_transfer(task, exit, executor_.get_frame() + next_address, address + block.code.size());
-  if (state_.trace.untraced_input_bytes > 0 && outcome == BlockExecutor::Outcome::Completed &&
+  if (!state_.trace.has_data_flow && outcome == BlockExecutor::Outcome::Completed &&
       task.last_transfer.location == state_.point.get_location()) {
     record_concrete_transfer(state_.trace, task, block);
   }
@@ -118,6 +119,12 @@ void Interpreter::complete_transfer(Task& task, BlockExit exit, ShadowedPointer 
   if (exit == BlockExit::Jump && target.is_constant(end_address)) return;
   task.last_transfer = {get_branch_kind(exit), state_.point.get_location(), target.bits,
                         get_register(kRspOffset)};
+  std::vector<SlotWatch>& diverted_returns = state_.trace.diverted_returns;
+  if (exit == BlockExit::Return && diverted_returns.size() < kMaxDivertedReturnCount &&
+      (!target.is_concrete() || !task.call_stack.is_expected_return(target.bits))) {
+    diverted_returns.push_back(
+        make_return_slot_watch(get_register(kRspOffset) - kSlotBytes, get_register(kFsBaseOffset)));
+  }
   if (target.is_concrete()) return;
   if (is_hijacked(task, target)) {
     TracedViolation violation = state_.describe_transfer(ViolationType::ExecutionControl,

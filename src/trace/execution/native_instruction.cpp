@@ -57,12 +57,6 @@ class OperandAnalysis {
   OperandAnalysis(TraceState& state, Task& task, const DecodedInstruction& instruction)
       : state_(state), task_(task), header_(instruction.header) {
     effects_.vector_state = classify_vector_state(header_.mnemonic);
-    effects_.has_unlisted_writes =
-        effects_.vector_state == NativeEffects::VectorState::Saved ||
-        (header_.attributes & (ZYDIS_ATTRIB_HAS_REP | ZYDIS_ATTRIB_HAS_REPNE)) != 0 ||
-        header_.meta.category == ZYDIS_CATEGORY_BITBYTE ||
-        header_.meta.category == ZYDIS_CATEGORY_AMX_TILE ||
-        header_.mnemonic == ZYDIS_MNEMONIC_ENTER || header_.mnemonic == ZYDIS_MNEMONIC_CLZERO;
     effects_.is_nondeterministic =
         header_.mnemonic == ZYDIS_MNEMONIC_RDTSC || header_.mnemonic == ZYDIS_MNEMONIC_RDTSCP ||
         header_.mnemonic == ZYDIS_MNEMONIC_RDRAND || header_.mnemonic == ZYDIS_MNEMONIC_RDSEED;

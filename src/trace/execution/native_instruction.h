@@ -21,7 +21,6 @@ struct NativeEffects {
   std::vector<Range> written_memory;
   VectorState vector_state = VectorState::Unused;  // The last two are xsave and xrstor.
   std::uint8_t call_length = 0;                    // The length of the instruction if it is a call.
-  bool has_unlisted_writes = false;                // It may write more than written_memory.
   bool writes_flags = false;
   bool is_nondeterministic = false;
   bool is_decoded = true;  // If false, the trace can continue only if the instruction faults.

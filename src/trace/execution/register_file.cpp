@@ -64,6 +64,14 @@ void RegisterFile::import_vectors(const VectorRegisters& vectors) {
   import_bytes(at(kVectorOffset), vectors.data(), vectors.size());
 }
 
+std::bitset<kVectorRegisterCount> RegisterFile::take_cleared_registers() {
+  std::bitset<kVectorRegisterCount> registers;
+  for (std::size_t index = 0; index < registers.size(); ++index) {
+    registers[index] = std::exchange(bytes[kClearedUpperBitsOffset + index], 0) != 0;
+  }
+  return registers;
+}
+
 VectorRegisters RegisterFile::export_vectors() const {
   VectorRegisters vectors;
   std::memcpy(vectors.data(), &bytes[kVectorOffset], vectors.size());

@@ -23,6 +23,10 @@ inline constexpr std::size_t kRipOffset = offsetof(VexGuestAMD64State, guest_RIP
 inline constexpr std::size_t kFsBaseOffset = offsetof(VexGuestAMD64State, guest_FS_CONST);
 inline constexpr std::size_t kGsBaseOffset = offsetof(VexGuestAMD64State, guest_GS_CONST);
 inline constexpr std::size_t kVectorOffset = offsetof(VexGuestAMD64State, guest_YMM0);
+// One byte for each vector register, in libVEX's x87 registers, which are not interpreted. It is
+// set once an interpreted VEX instruction has written the register, and so cleared its bits above
+// 255.
+inline constexpr std::size_t kClearedUpperBitsOffset = offsetof(VexGuestAMD64State, guest_FPREG);
 // The arithmetic flags are four words: the last operation that set them, and its three operands.
 inline constexpr std::size_t kFlagsThunkOffset = offsetof(VexGuestAMD64State, guest_CC_OP);
 inline constexpr std::size_t kFlagsThunkSize = 32;
@@ -47,6 +51,8 @@ struct RegisterFile : ShadowedBuffer<kRegisterFileSize> {
   void export_registers(Registers& registers) const;
   void import_vectors(const VectorRegisters& vectors);
   [[nodiscard]] VectorRegisters export_vectors() const;
+  // Returns the registers whose upper bits the tracee still has to clear, and forgets them.
+  [[nodiscard]] std::bitset<kVectorRegisterCount> take_cleared_registers();
 };
 
 }  // namespace tocsin

@@ -31,15 +31,12 @@ void TaskScheduler::attach_tasks(InputSource& input) {
   for (const int task_id : replica_.get_task_ids()) {
     std::shared_ptr<Process>& process = processes[replica_.get_process_id(task_id)];
     if (!process)
-      process = std::make_shared<Process>(
-          Process{AddressSpace(state_.memory_counters, replica_.get_checkpoint())});
+      process = std::make_shared<Process>(Process{AddressSpace(state_.memory_counters)});
     tasks_[task_id].task = {task_id, process};
   }
 }
 
 StopAction TaskScheduler::handle_event(const TaskEvent& event) {
-  const bool is_trap = event.kind == TaskEventKind::Signal && event.value == SIGTRAP;
-  if (!is_trap && event.kind != TaskEventKind::Interrupted) invalidate_checkpoint();
   if (violating_task_id_) {
     if (event.task_id != violating_task_id_) return StopAction::Handled;
     return event.kind == TaskEventKind::Seccomp ? StopAction::Default : StopAction::Finish;
@@ -74,18 +71,6 @@ void TaskScheduler::check_input_coverage() {
   }
 }
 
-void TaskScheduler::finish_undo_log() {
-  std::set<int> running_task_ids;
-  for (const auto& [task_id, scheduled] : tasks_) {
-    if (scheduled.is_stepping) running_task_ids.insert(task_id);
-  }
-  system_calls_.get_undo_log().finish_log(std::move(running_task_ids));
-}
-
-void TaskScheduler::invalidate_checkpoint() {
-  if (Checkpoint* checkpoint = replica_.get_checkpoint()) checkpoint->invalidate();
-}
-
 StopAction TaskScheduler::dispatch_event(ScheduledTask& scheduled, const TaskEvent& event) {
   if (scheduled.activity == Activity::Faulting) {
     state_.end_trace(state_.copies.has_corruption() ? TraceEnd::Crash : TraceEnd::Unsupported,
@@ -118,7 +103,6 @@ StopAction TaskScheduler::dispatch_event(ScheduledTask& scheduled, const TaskEve
 StopAction TaskScheduler::handle_signal(ScheduledTask& scheduled, int signal_number) {
   const int task_id = scheduled.task.id;
   const TrapCause cause = signal_number == SIGTRAP ? read_trap_cause(task_id) : TrapCause::Other;
-  if (cause != TrapCause::StepCompleted) invalidate_checkpoint();
   if (cause == TrapCause::StepCompleted) {
     complete_step(scheduled);
   } else if (cause == TrapCause::HandlerEntered) {
@@ -170,7 +154,6 @@ void TaskScheduler::complete_step(ScheduledTask& scheduled) {
   // The signal that interrupted the call is reported next.
   if (is_syscall_interrupted(*registers) && has_deliverable_signal(task.id))
     return resume_task(task.id, ResumeMode::Step);
-  scheduled.is_stepping = false;
   scheduled.native_registers = *registers;
   if (scheduled.activity == Activity::SystemCall) return complete_system_call(scheduled);
 
@@ -225,7 +208,6 @@ void TaskScheduler::enter_signal_handler(ScheduledTask& scheduled) {
 }
 
 void TaskScheduler::run_interpreter(ScheduledTask& scheduled) {
-  scheduled.is_stepping = false;
   for (std::size_t proxied_count = 0; !state_.has_ended();) {
     const InterpreterStop stop = interpreter_.run_task(scheduled.task);
     if (stop != InterpreterStop::SystemCall) {
@@ -258,13 +240,9 @@ void TaskScheduler::prepare_native_step(ScheduledTask& scheduled) {
   ++state_.trace.statistics.native_step_count;
   enforce_step_limit();
   const NativeEffects& effects = scheduled.effects = prepare_native_instruction(state_, task);
-  if (Checkpoint* checkpoint = replica_.get_checkpoint()) {
-    if (!effects.is_decoded || effects.has_unlisted_writes) checkpoint->invalidate();
-    checkpoint->save_extended_state(task.id);
-    for (const auto [address, size] : effects.written_memory) checkpoint->save_range(address, size);
-  }
   if (effects.vector_state != NativeEffects::VectorState::Unused) {
-    write_vector_registers(task.id, task.registers.export_vectors());
+    write_vector_registers(task.id, task.registers.export_vectors(),
+                           task.registers.take_cleared_registers());
   }
 }
 
@@ -284,8 +262,6 @@ void TaskScheduler::start_step(ScheduledTask& scheduled, Activity activity) {
     prepare_native_step(scheduled);
   } else if (activity == Activity::Yielding) {
     interrupt_task(task.id);
-  } else {
-    system_calls_.get_undo_log().save_outputs(scheduled.call);
   }
   // A task that has been killed has no registers.
   if (!task.get_memory().flush_writes(tasks_.size() > 1) && read_registers(task.id)) {
@@ -296,7 +272,6 @@ void TaskScheduler::start_step(ScheduledTask& scheduled, Activity activity) {
   task.registers.export_registers(scheduled.native_registers);
   scheduled.native_registers.orig_rax = ~0ULL;  // No interrupted system call is to be restarted.
   write_registers(task.id, scheduled.native_registers);
-  scheduled.is_stepping = true;
   resume_task(task.id, ResumeMode::Step);
 }
 

@@ -37,8 +37,6 @@ class TaskScheduler final : public StopHandler {
   [[nodiscard]] StopAction handle_event(const TaskEvent& event) override;
   // Call after the replay. Ends the trace if a program that is not interpreted may have read input.
   void check_input_coverage();
-  // Call after a replay that left the service alive. Lets the pool restore the replica if it can.
-  void finish_undo_log();
 
  private:
   enum class Activity : std::uint8_t {
@@ -55,7 +53,6 @@ class TaskScheduler final : public StopHandler {
   struct ScheduledTask {
     Task task;
     Activity activity = Activity::Starting;
-    bool is_stepping = false;
     bool has_parent = false;       // Its vector registers then come from the interpreted parent.
     Registers native_registers{};  // As last read from the tracee or written to it.
     ExecutionPoint point;          // Of the step in progress.
@@ -76,7 +73,6 @@ class TaskScheduler final : public StopHandler {
   void run_interpreter(ScheduledTask& scheduled);
   ProxyOutcome start_system_call(ScheduledTask& scheduled, bool may_proxy);
   void prepare_native_step(ScheduledTask& scheduled);
-  void invalidate_checkpoint();
   void enforce_step_limit();
   void start_step(ScheduledTask& scheduled, Activity activity);
 

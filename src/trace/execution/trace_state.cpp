@@ -42,7 +42,8 @@ TracedViolation TraceState::describe_transfer(ViolationType type, const ControlT
                             .site = describe_location(trace, transfer.location),
                             .transfer_kind = transfer.kind,
                             .target_address = transfer.target_address,
-                            .stack_pointer = transfer.stack_pointer};
+                            .stack_pointer = transfer.stack_pointer,
+                            .branch = transfer.location};
   for (std::size_t index = 0; index < sink_size; ++index) {
     violation.sink_bytes.push_back(describe_byte(values.load(sink + index, 8)));
   }

@@ -27,9 +27,7 @@ DataTransfers::DataTransfers(TraceState& state, const Replica& replica,
     unread_preamble_bytes_ = spec.settings.connection_preamble.size();
   }
   for (const Bytes& message : session) message_ends_.push_back(input_.append(message).size());
-  datagram_count_ = state.options.untraced_message_count;
-  if (datagram_count_ > 0) input_offset_ = message_ends_.at(datagram_count_ - 1);
-  state.trace.untraced_input_bytes = input_offset_;
+  state.trace.has_data_flow = state.options.tracks_input;
 }
 
 void DataTransfers::add_segment(Transfer& transfer, Segment buffer, std::uint64_t total_length) {
@@ -197,6 +195,7 @@ void DataTransfers::receive_input(AddressSpace& memory, Transfer transfer, std::
 }
 
 void DataTransfers::label_input(AddressSpace& memory, Segment segment, std::size_t input_offset) {
+  if (!state_.options.tracks_input) return;
   std::vector<Shadow> shadows;
   for (const Value byte : state_.load_bytes(memory, segment.address, segment.size)) {
     const std::size_t offset = input_offset + shadows.size();

@@ -112,7 +112,6 @@ SystemCall SystemCalls::prepare_call(Task& task) {
     }
   }
   if (call.number == SYS_execve || call.number == SYS_execveat) record_exec(memory, call);
-  undo_log_.prepare_call(task, call);
   descriptors_.remove_closed_entries(call);
   return call;
 }
@@ -140,7 +139,6 @@ void SystemCalls::complete_call(Task& task, const SystemCall& call, std::int64_t
                        is_time ? kNondeterministicSymbol : kConcreteSymbol, 64});
   task.registers.set_word(kR11Offset, task.registers.get_flags());
   descriptors_.remove_closed_entries(call);
-  undo_log_.complete_call(task.id, call, result);
   if (result < 0) return;
 
   const SystemCallSignature& signature = get_system_call_signature(call.number);

@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "trace/execution/trace_state.h"
-#include "trace/execution/undo_log.h"
 #include "trace/system/call_proxy.h"
 #include "trace/system/data_transfers.h"
 #include "trace/system/system_call_table.h"
@@ -19,8 +18,7 @@ class SystemCalls {
       : state_(state),
         descriptors_(replica),
         transfers_(state, replica, descriptors_, session),
-        proxy_(replica, descriptors_, transfers_),
-        undo_log_(replica, descriptors_) {}
+        proxy_(replica, descriptors_, transfers_) {}
 
   // Pins the arguments of the call in the task's registers, and records it if it is an exec.
   SystemCall prepare_call(Task& task);
@@ -31,7 +29,6 @@ class SystemCalls {
   [[nodiscard]] ProxyOutcome proxy_call(Task& task, const SystemCall& call, InputSource& input);
   // Call when a task ends or replaces its program.
   void release_descriptors() { descriptors_.clear(); }
-  [[nodiscard]] UndoLog& get_undo_log() { return undo_log_; }
   [[nodiscard]] bool has_unread_input() const { return transfers_.has_unread_input(); }
 
  private:
@@ -44,7 +41,6 @@ class SystemCalls {
   DescriptorTable descriptors_;
   DataTransfers transfers_;
   CallProxy proxy_;
-  UndoLog undo_log_;
   std::size_t exec_byte_count_ = 0;
 };
 

@@ -26,15 +26,6 @@ void BlockIndex::add_block(std::uint64_t offset, const Block& block) {
   entries_[find_slot(offset)] = {offset, &block};
 }
 
-std::vector<std::uint64_t> BlockIndex::list_offsets() const {
-  std::vector<std::uint64_t> offsets;
-  for (const Entry& entry : entries_) {
-    if (entry.block != nullptr) offsets.push_back(entry.offset);
-  }
-  std::ranges::sort(offsets);
-  return offsets;
-}
-
 const Block& BlockCache::add_block(ByteView code) {
   const Block block = compile_block(code);
   ++block_count_;

@@ -22,7 +22,6 @@ class BlockIndex {
     return entries_[find_slot(offset)].block;
   }
   void add_block(std::uint64_t offset, const Block& block);
-  [[nodiscard]] std::vector<std::uint64_t> list_offsets() const;
 
  private:
   struct Entry {

@@ -142,6 +142,13 @@ class BlockCompiler {
       builder_.emit_value({.opcode = Opcode::Backup, .count = size, .first = offset}, size);
     }
     builder_.emit_move(offset, compile_atom(data), size);
+    // Every VEX instruction writes bit 255 of its destination, and no legacy SSE instruction does.
+    const std::size_t vector_end = offset + size - kVectorOffset;
+    if (offset >= kVectorOffset && vector_end <= sizeof(VectorRegisters) &&
+        vector_end % kVectorRegisterSize == 0) {
+      builder_.emit_move(kClearedUpperBitsOffset + vector_end / kVectorRegisterSize - 1,
+                         builder_.add_constant(1), 1);
+    }
   }
 
   FrameOffset compile_register_read(FrameOffset offset, std::uint8_t size) {

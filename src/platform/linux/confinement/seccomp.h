@@ -42,6 +42,9 @@ class SeccompProgram {
     filters_.insert(filters_.end(), other.filters_.begin(), other.filters_.end());
   }
 
+  // Requires a program of one filter.
+  [[nodiscard]] const Bytes& get_instructions() const { return filters_.front(); }
+
   // Applies to the calling thread and its descendants. Without CAP_SYS_ADMIN this sets
   // no_new_privs, as the kernel requires.
   [[nodiscard]] Result<> install() const;

@@ -29,6 +29,11 @@ std::optional<std::uint64_t> read_append_offset(int descriptor) {
   return lseek(descriptor, 0, SEEK_CUR);
 }
 
+bool truncate_appended_data(int descriptor, std::uint64_t size, std::uint64_t offset) {
+  return ftruncate(descriptor, static_cast<off_t>(size)) == 0 &&
+         lseek(descriptor, static_cast<off_t>(offset), SEEK_SET) >= 0;
+}
+
 Result<std::vector<EpollEntry>> list_epoll_entries(int epoll_descriptor) {
   TOCSIN_ASSIGN_OR_RETURN(text, read_file(fmt::format("/proc/self/fdinfo/{}", epoll_descriptor)));
   std::vector<EpollEntry> entries;

@@ -16,6 +16,7 @@ namespace tocsin {
 [[nodiscard]] bool is_lingering_socket(int socket);
 // Returns the file offset, or std::nullopt unless the descriptor can only append.
 [[nodiscard]] std::optional<std::uint64_t> read_append_offset(int descriptor);
+[[nodiscard]] bool truncate_appended_data(int descriptor, std::uint64_t size, std::uint64_t offset);
 
 struct EpollEntry {
   int descriptor = -1;  // In the process that added the entry.

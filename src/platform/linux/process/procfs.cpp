@@ -80,16 +80,49 @@ std::vector<MemoryMapping> read_memory_mappings(int task_id) {
   return mappings;
 }
 
-bool has_populated_page(int task_id, std::uint64_t address, std::uint64_t size) {
+std::vector<AddressRange> list_populated_ranges(int task_id, std::span<const AddressRange> ranges) {
   constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
   const std::uint64_t page_bytes = sysconf(_SC_PAGESIZE);
   const FileDescriptor file(
       open(fmt::format("/proc/{}/pagemap", task_id).c_str(), O_RDONLY | O_CLOEXEC));
-  std::vector<std::uint64_t> entries(size / page_bytes, kPresentOrSwapped);
-  std::ignore = pread(file.get(), entries.data(), entries.size() * sizeof(std::uint64_t),
-                      static_cast<off_t>(address / page_bytes * sizeof(std::uint64_t)));
-  return std::ranges::any_of(entries,
-                             [](std::uint64_t entry) { return (entry & kPresentOrSwapped) != 0; });
+  std::vector<AddressRange> populated;
+  std::array<std::uint64_t, 2048> buffer;
+  for (auto [address, end] : ranges) {
+    while (address < end) {
+      const auto entries = std::span(buffer).first(
+          std::min(buffer.size(), (end - address + page_bytes - 1) / page_bytes));
+      std::ranges::fill(entries, kPresentOrSwapped);
+      std::ignore = pread(file.get(), entries.data(), entries.size_bytes(),
+                          static_cast<off_t>(address / page_bytes * sizeof(std::uint64_t)));
+      for (const std::uint64_t entry : entries) {
+        if ((entry & kPresentOrSwapped) != 0) {
+          if (populated.empty() || populated.back().end != address)
+            populated.push_back({address, address});
+          populated.back().end += page_bytes;
+        }
+        address += page_bytes;
+      }
+    }
+  }
+  return populated;
+}
+
+std::uint64_t read_page_fault_count(int process_id) {
+  constexpr int kMinorFaultField = 10;
+  constexpr int kMajorFaultField = 12;
+  const std::string content = read_short_file(
+      FileDescriptor(open(fmt::format("/proc/{}/stat", process_id).c_str(), O_RDONLY | O_CLOEXEC)));
+  return parse_stat_field(content, kMinorFaultField) + parse_stat_field(content, kMajorFaultField);
+}
+
+std::vector<int> list_task_descriptors(int task_id) {
+  std::vector<int> descriptors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", task_id), error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    descriptors.push_back(static_cast<int>(parse_number(entry->path().filename().native(), 10)));
+  }
+  return descriptors;
 }
 
 char read_task_state(int task_id) {

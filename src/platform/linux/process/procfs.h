@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -33,8 +34,18 @@ struct MemoryMapping {
 // The mappings are sorted by address.
 [[nodiscard]] std::vector<MemoryMapping> read_memory_mappings(int task_id);
 
-// False only if no page of the page-aligned range is resident or swapped out.
-[[nodiscard]] bool has_populated_page(int task_id, std::uint64_t address, std::uint64_t size);
+struct AddressRange {
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+};
+
+// Returns the parts of the page-aligned ranges that are resident, swapped out or cannot be
+// examined.
+[[nodiscard]] std::vector<AddressRange> list_populated_ranges(int task_id,
+                                                              std::span<const AddressRange> ranges);
+// Counts the minor and major faults of all threads that the process has had.
+[[nodiscard]] std::uint64_t read_page_fault_count(int process_id);
+[[nodiscard]] std::vector<int> list_task_descriptors(int task_id);
 
 struct BlockedSyscall {
   std::int64_t number = 0;

@@ -1,5 +1,6 @@
 #include "platform/linux/process/ptrace_step.h"
 
+#include <cpuid.h>
 #include <elf.h>
 #include <sys/ptrace.h>
 #include <sys/uio.h>
@@ -27,6 +28,15 @@ void visit_register_halves(const Bytes& state, Visitor visit) {
   }
 }
 
+// The position of the ZMM_Hi256 component differs between processors. Returns 0 if there is none.
+std::size_t find_upper_zmm_offset() {
+  constexpr unsigned kExtendedStateLeaf = 0xd;
+  constexpr unsigned kComponentIndex = 6;
+  auto [size, offset, flags, reserved] = std::array<unsigned, 4>{};
+  __get_cpuid_count(kExtendedStateLeaf, kComponentIndex, &size, &offset, &flags, &reserved);
+  return offset;
+}
+
 }  // namespace
 
 TrapCause read_trap_cause(int task_id) {
@@ -52,6 +62,25 @@ bool has_deliverable_signal(int task_id) {
   return false;
 }
 
+bool has_pending_signal(int task_id, bool includes_process) {
+  const auto has_signal = [task_id](std::uint32_t queue) {
+    siginfo_t signal;
+    __ptrace_peeksiginfo_args request{0, queue, 1};
+    return ptrace(PTRACE_PEEKSIGINFO, task_id, &request, &signal) > 0;
+  };
+  return has_signal(0) || (includes_process && has_signal(PTRACE_PEEKSIGINFO_SHARED));
+}
+
+std::uint64_t read_signal_mask(int task_id) {
+  std::uint64_t mask = 0;
+  ptrace(PTRACE_GETSIGMASK, task_id, sizeof(mask), &mask);
+  return mask;
+}
+
+void write_signal_mask(int task_id, std::uint64_t mask) {
+  ptrace(PTRACE_SETSIGMASK, task_id, sizeof(mask), &mask);
+}
+
 VectorRegisters read_vector_registers(int task_id) {
   VectorRegisters vectors{};
   const Bytes state = read_extended_state(task_id);
@@ -61,11 +90,20 @@ VectorRegisters read_vector_registers(int task_id) {
   return vectors;
 }
 
-void write_vector_registers(int task_id, const VectorRegisters& vectors) {
+void write_vector_registers(int task_id, const VectorRegisters& vectors,
+                            std::bitset<kVectorRegisterCount> cleared_registers) {
   Bytes state = read_extended_state(task_id);
   visit_register_halves(state, [&](std::size_t state_offset, std::size_t offset) {
     std::memcpy(&state[state_offset], &vectors[offset], kHalfRegisterSize);
   });
+  static const std::size_t upper_offset = find_upper_zmm_offset();
+  for (std::size_t index = 0; index < kVectorRegisterCount; ++index) {
+    const std::size_t offset = upper_offset + index * kVectorRegisterSize;
+    if (upper_offset != 0 && cleared_registers[index] &&
+        offset + kVectorRegisterSize <= state.size()) {
+      std::memset(&state[offset], 0, kVectorRegisterSize);
+    }
+  }
   // A component is restored only if its bit is set in XSTATE_BV. The kernel reports XCR0.
   constexpr std::size_t kEnabledComponentsOffset = 464;
   constexpr std::size_t kPresentComponentsOffset = 512;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <span>
 
@@ -23,9 +24,17 @@ enum class TrapCause : std::uint8_t { StepCompleted, HandlerEntered, Other };
 // Whether a signal is queued for the task or its process, and the task does not block it.
 [[nodiscard]] bool has_deliverable_signal(int task_id);
 
+// Whether any signal is queued for the task or, with includes_process, for its process.
+[[nodiscard]] bool has_pending_signal(int task_id, bool includes_process);
+// Bit n - 1 stands for signal n. These ignore the temporary mask of ppoll and its relatives.
+[[nodiscard]] std::uint64_t read_signal_mask(int task_id);
+void write_signal_mask(int task_id, std::uint64_t mask);
+
 // ymm0 to ymm15. Without AVX, their upper halves read as 0 and are not written.
 [[nodiscard]] VectorRegisters read_vector_registers(int task_id);
-void write_vector_registers(int task_id, const VectorRegisters& vectors);
+// Also clears bits 256 to 511 of each register in cleared_registers.
+void write_vector_registers(int task_id, const VectorRegisters& vectors,
+                            std::bitset<kVectorRegisterCount> cleared_registers);
 
 // The whole XSAVE area: x87, MXCSR, vector and mask registers. Without XSAVE, its legacy prefix.
 [[nodiscard]] Bytes read_extended_state(int task_id);

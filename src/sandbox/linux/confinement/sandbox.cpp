@@ -10,7 +10,6 @@
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/replica_network.h"
-#include "platform/linux/process/cpu_affinity.h"
 #include "sandbox/linux/confinement/sandbox_launcher.h"
 
 namespace tocsin {
@@ -77,18 +76,21 @@ Result<> Sandbox::start_replica() {
   return requested || wait_until_readable(channel_.get(), {}) ? Result<>() : requested;
 }
 
-void Sandbox::mark_in_use(ReplicaUse use) {
-  state_ = State::InUse;
-  if (use != ReplicaUse::TracingOnly || replica_.checkpoint) return;
-  if (const std::vector<int> process_ids = tasks_.get_process_ids(); process_ids.size() == 1) {
-    replica_.checkpoint = Checkpoint::create(process_ids.front(), tasks_.get_task_ids());
-  }
+Result<> Sandbox::make_checkpoint() {
+  ++context_.checkpoint_failure_count;
+  if (context_.spec.protocol == Protocol::Tcp)
+    TOCSIN_RETURN_IF_ERROR(disconnect_socket(replica_.descriptors.client.get()));
+  discard_waiting_connections(tasks_.get_process_ids());
+  replica_.checkpoint = Checkpoint::create(tasks_, context_.checkpoint_filters);
+  if (replica_.checkpoint) state_ = State::Restored;
+  return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
 }
 
 void Sandbox::release_replica() {
   state_ = State::Used;
   is_reused_ = true;
-  if (replica_.checkpoint && replica_.checkpoint->can_restore()) return;
+  if (replica_.checkpoint) replica_.checkpoint->interrupt_tasks();
+  if (replica_.checkpoint && replica_.checkpoint->is_valid()) return;
   replica_.checkpoint.reset();
   std::ranges::for_each(tasks_.get_task_ids(), interrupt_task);
 }
@@ -102,15 +104,23 @@ Result<> Sandbox::advance_state() {
 
 Result<> Sandbox::restore_replica() {
   const std::vector<int> task_ids = tasks_.get_task_ids();
-  const CpuPinning pinning(task_ids);
-  if (!replica_.checkpoint->restore_process(tasks_.get_init_process_id())) {
-    return make_error("cannot restore the replica to its checkpoint");
+  const int client = replica_.descriptors.client.get();
+  const bool is_stream = context_.spec.protocol == Protocol::Tcp;
+  if (is_stream) TOCSIN_RETURN_IF_ERROR(disconnect_socket(client));
+  ++context_.event_generation;
+  if (!replica_.checkpoint->restore_replica()) {
+    replica_.checkpoint.reset();
+    return advance_teardown();
   }
+  context_.checkpoint_failure_count = 0;
   replica_.frozen_ids = {task_ids.begin(), task_ids.end()};
   state_ = State::Restored;
-  if (context_.spec.protocol == Protocol::Udp) return {};
-  TOCSIN_RETURN_IF_ERROR(disconnect_socket(replica_.descriptors.client.get()));
-  return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
+  if (is_stream) return connect_to_ipv4(client, get_server_endpoint());
+  for (const int socket : {client, replica_.descriptors.delivery_probe.get()}) {
+    while (!receive_available(socket, Protocol::Udp).data.empty()) {
+    }
+  }
+  return {};
 }
 
 Result<> Sandbox::advance_teardown() {

@@ -6,6 +6,7 @@
 
 #include "platform/linux/process/process_control.h"
 #include "sandbox/linux/binary/stack_unwinder.h"
+#include "sandbox/linux/checkpoint/checkpoint.h"
 #include "sandbox/linux/confinement/failure_log.h"
 #include "sandbox/linux/confinement/sandbox_init.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
@@ -25,6 +26,9 @@ struct SandboxContext {
 
   std::uint64_t event_generation = 0;  // Changes whenever there may be a new task event.
   bool has_start_failed = false;       // The next start then records why.
+  CheckpointFilters checkpoint_filters{};
+  // The checkpoints in a row that could not be made, or were never restored.
+  std::size_t checkpoint_failure_count = 0;
 
   // Waits for SIGCHLD or for `entry`.
   void wait_for_activity(pollfd& entry, Duration timeout);
@@ -60,8 +64,10 @@ class Sandbox {
   [[nodiscard]] Result<> advance_state();
   // The longest time that may pass before the next advance_state if no task event occurs.
   [[nodiscard]] Duration get_advance_timeout() const;
+  // Warm to Restored, or unchanged if the replica cannot have a checkpoint.
+  [[nodiscard]] Result<> make_checkpoint();
   // Warm or Restored to InUse.
-  void mark_in_use(ReplicaUse use);
+  void mark_in_use() { state_ = State::InUse; }
   // InUse to Used. The service stops running, and advance_state does the rest.
   void release_replica();
   [[nodiscard]] bool can_restore() const { return state_ == State::Used && replica_.checkpoint; }

@@ -88,12 +88,16 @@ std::uint64_t read_shared_allocation_bytes(int task_id, const Registers& registe
   return S_ISREG(read_file_metadata(path).mode) ? 0 : registers.rsi;
 }
 
-std::string find_call_site(StackUnwinder& unwinder, int task_id, const Registers& registers) {
-  return find_caller_site(unwinder, task_id, registers, ModuleMap(task_id), 0, kStaticChainLength);
+void locate_call(StackUnwinder& unwinder, int task_id, const Registers& registers,
+                 ObservedExec& call) {
+  const ModuleMap modules(task_id);
+  call.site = find_caller_site(unwinder, task_id, registers, modules, 0, kStaticChainLength);
+  call.call_stack = unwinder.describe_frames(
+      task_id, unwinder.list_frames(task_id, registers, modules, kMaxCallStackDepth), modules);
 }
 
-std::optional<std::string> find_hardening_site(StackUnwinder& unwinder, int task_id,
-                                               const Registers& registers) {
+std::optional<FailedCheck> find_failed_check(StackUnwinder& unwinder, int task_id,
+                                             const Registers& registers) {
   if (registers.orig_rax != SYS_writev) return std::nullopt;
   // The first part points into the format string, and the second to the reason.
   const auto parts = read_task_value<std::array<std::uint64_t, 4>>(task_id, registers.rsi);
@@ -116,7 +120,9 @@ std::optional<std::string> find_hardening_site(StackUnwinder& unwinder, int task
   }
   // The frames above a smashed one hold input.
   const std::size_t chain_length = reason == kStackProtectorReason ? 1 : kStaticChainLength;
-  return find_caller_site(unwinder, task_id, registers, modules, kReportFrameCount, chain_length);
+  return FailedCheck{
+      find_caller_site(unwinder, task_id, registers, modules, kReportFrameCount, chain_length),
+      reason == kStackProtectorReason};
 }
 
 }  // namespace tocsin

@@ -20,15 +20,21 @@ namespace tocsin {
 // such an object stay allocated after they have left every resident set.
 [[nodiscard]] std::uint64_t read_shared_allocation_bytes(int task_id, const Registers& registers);
 
-// Returns the site of the first caller outside the runtime libraries. In a static executable it is
-// a chain of callers, as in "server+0x9a10,0x1234".
-[[nodiscard]] std::string find_call_site(StackUnwinder& unwinder, int task_id,
-                                         const Registers& registers);
+// Sets the call's stack, and its site: the first caller outside the runtime libraries. In a static
+// executable that is a chain of callers, as in "server+0x9a10,0x1234".
+void locate_call(StackUnwinder& unwinder, int task_id, const Registers& registers,
+                 ObservedExec& call);
 
-// Returns the site of the failed check if the syscall is glibc's report of a smashed stack or of a
+struct FailedCheck {
+  std::string site;
+  bool is_stack_protector =
+      false;  // Otherwise it is a fortify check, which has prevented the write.
+};
+
+// Returns the failed check if the syscall is glibc's report of a smashed stack or of a
 // fortified overflow. The report is recognised by the addresses of its parts, which must be glibc's
 // own read-only strings, so text that a client supplies and the service echoes never matches.
-[[nodiscard]] std::optional<std::string> find_hardening_site(StackUnwinder& unwinder, int task_id,
-                                                             const Registers& registers);
+[[nodiscard]] std::optional<FailedCheck> find_failed_check(StackUnwinder& unwinder, int task_id,
+                                                           const Registers& registers);
 
 }  // namespace tocsin

@@ -8,6 +8,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::uint64_t kWordBytes = 8;
+constexpr std::uint64_t kMinMappedAddress = 65536;  // The default of vm.mmap_min_addr.
 // An indirect call takes from 2 bytes (call rax) to 8 (REX, SIB and a 32-bit displacement).
 constexpr std::uint64_t kMinCallBytes = 2;
 constexpr std::uint64_t kMaxCallBytes = 8;
@@ -123,6 +124,7 @@ std::optional<Fault> analyze_fault(const TaskEvent& event) {
   fault.instruction_address = registers->rip - (is_breakpoint ? 1 : 0);
   if (event.value == SIGSEGV && fault.is_from_instruction) {
     fault.transfer = find_bad_transfer(event.task_id, *registers, info);
+    fault.is_null_dereference = info.code != SI_KERNEL && info.address < kMinMappedAddress;
   }
   if (!fault.transfer) {
     fault.site = ModuleMap(event.task_id).describe_site(fault.instruction_address);

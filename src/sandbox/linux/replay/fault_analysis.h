@@ -15,6 +15,7 @@ struct Fault {
   std::optional<BadControlTransfer> transfer;
   std::uint64_t instruction_address = 0;
   std::string site;  // Of the branch if `transfer` is set, otherwise of instruction_address.
+  bool is_null_dereference = false;
 };
 
 // True for the signals that an instruction or abort() raises.

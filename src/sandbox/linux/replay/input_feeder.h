@@ -42,6 +42,9 @@ class InputFeeder {
   // An error means that the sandbox failed, and that the input has ended early.
   [[nodiscard]] const Result<>& get_status() const { return status_; }
   [[nodiscard]] std::size_t get_sent_message_count() const { return sent_message_count_; }
+  [[nodiscard]] bool has_sent_all_messages() const {
+    return sent_message_count_ == get_script().messages.size();
+  }
   [[nodiscard]] std::size_t get_ambiguous_match_count() const {
     return binder_.get_ambiguous_match_count();
   }

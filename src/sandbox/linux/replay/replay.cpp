@@ -5,6 +5,7 @@
 #include "platform/clock.h"
 #include "platform/linux/process/cpu_affinity.h"
 #include "platform/linux/process/ptrace_step.h"
+#include "sandbox/linux/corruption/write_watcher.h"
 #include "sandbox/linux/replay/input_feeder.h"
 #include "sandbox/linux/replay/violation_monitor.h"
 
@@ -31,11 +32,15 @@ class Replay final : public InputSource {
   Result<ReplayOutcome> run_to_end() {
     const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
     if (frozen_ids.empty()) return make_error("the replica has already been used");
-    Checkpoint* const checkpoint = sandbox_.get_checkpoint();
-    if (is_handler_due()) {
-      attach_handler();
-    } else if (checkpoint != nullptr) {
-      return make_error("a replica with use=TracingOnly cannot run natively");
+    if (options_.watch) watcher_.emplace(sandbox_.get_context().unwinder, *options_.watch);
+    if (watcher_ || handler_ != nullptr || checkpoint_ != nullptr)
+      pinning_.emplace(tasks_.get_task_ids());
+    if (handler_ != nullptr) handler_->attach_tasks(*this);
+    if (checkpoint_ != nullptr) {
+      if (watcher_) checkpoint_->note_watchpoints();
+      if (handler_ != nullptr) checkpoint_->note_external_writes();
+      // An unprivileged process cannot raise its priority again.
+      if (options_.use_low_priority) checkpoint_->invalidate();
     }
     TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
@@ -48,13 +53,13 @@ class Replay final : public InputSource {
         (monitor_.was_killed_from_outside() || !tasks_.is_init_alive())) {
       return make_error("a process of the replica was killed during the replay");
     }
-    if (outcome_->end == ReplayEnd::Timeout || outcome_->end == ReplayEnd::LimitExceeded) {
+    // A run that has only used up its time can be restored.
+    const bool has_exceeded_limit =
+        outcome_->end == ReplayEnd::Timeout || outcome_->end == ReplayEnd::LimitExceeded;
+    if (has_exceeded_limit &&
+        !(checkpoint_ != nullptr && checkpoint_->is_valid() && has_exceeded_time_)) {
+      if (checkpoint_ != nullptr) checkpoint_->invalidate();
       tasks_.kill_service();
-    }
-    // A datagram, unlike a connection, cannot be withdrawn from the service's socket.
-    if (checkpoint != nullptr && sandbox_.get_context().spec.protocol == Protocol::Udp &&
-        (outcome_->end != ReplayEnd::Completed || unread_bytes_ > 0)) {
-      checkpoint->invalidate();
     }
     TOCSIN_RETURN_IF_ERROR(feeder_.get_status());
     outcome_->ambiguous_match_count = feeder_.get_ambiguous_match_count();
@@ -62,6 +67,12 @@ class Replay final : public InputSource {
     outcome_->replies = feeder_.take_replies();
     outcome_->sent_message_count = feeder_.get_sent_message_count();
     outcome_->exec_calls = monitor_.take_exec_calls();
+    outcome_->has_sent_end_of_input = has_sent_end_of_input_;
+    if (outcome_->damaged_slots.empty()) outcome_->damaged_slots = std::move(heap_damage_);
+    if (watcher_) {
+      TOCSIN_ASSIGN_OR_RETURN(write, watcher_->take_write());
+      outcome_->write = std::move(write);
+    }
     return std::move(*outcome_);
   }
 
@@ -76,55 +87,6 @@ class Replay final : public InputSource {
   }
 
  private:
-  [[nodiscard]] bool is_handler_due() const {
-    return handler_ != options_.stop_handler &&
-           feeder_.get_sent_message_count() == options_.unhandled_message_count;
-  }
-
-  void attach_handler() {
-    pinning_.emplace(tasks_.get_task_ids());
-    handler_ = options_.stop_handler;
-    handler_->attach_tasks(*this);
-  }
-
-  // Stops the tasks of an idle service as those of a fresh replica are stopped.
-  void freeze_tasks() {
-    std::set<int> frozen_ids;
-    const auto is_running = [&](int task_id) {
-      // A main thread that has exited never stops.
-      return !frozen_ids.contains(task_id) && read_task_state(task_id) != 'Z';
-    };
-    std::ranges::for_each(tasks_.get_task_ids(), interrupt_task);
-    while (!outcome_ && std::ranges::any_of(tasks_.get_task_ids(), is_running)) {
-      const auto event = tasks_.poll_event(++sandbox_.get_context().event_generation);
-      if (!event) {
-        pollfd unused_entry{.fd = -1};
-        sandbox_.get_context().wait_for_activity(unused_entry, kLimitCheckInterval);
-      } else if (event->kind == TaskEventKind::Interrupted) {
-        rewind_interrupted_syscall(event->task_id);
-        frozen_ids.insert(event->task_id);
-      } else {
-        frozen_ids.erase(event->task_id);
-        handle_event(*event);
-        // Any stop cancels an interrupt.
-        if (!event->is_termination()) interrupt_task(event->task_id);
-      }
-      if (!outcome_) outcome_ = check_limits();
-    }
-  }
-
-  void switch_to_handler() {
-    freeze_tasks();
-    if (outcome_) return;
-    attach_handler();
-    for (const int task_id : tasks_.get_task_ids()) {
-      if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});
-    }
-    std::ignore = feeder_.start_next_step();
-    idle_policy_.restart_waits();
-    last_activity_time_ = get_current_time();
-  }
-
   void run_iteration() {
     pollfd client = feeder_.get_poll_entry();
     const TimePoint wait_time = get_current_time();
@@ -145,15 +107,18 @@ class Replay final : public InputSource {
       outcome_.emplace();
     } else if (has_resumed_task || !is_service_idle(sleep_time)) {
       if (!outcome_) outcome_ = check_limits();
-    } else if (is_handler_due()) {
-      switch_to_handler();
     } else {
       start_next_step();
     }
   }
 
   void start_next_step() {
+    const bool has_sent_all_messages = feeder_.has_sent_all_messages();
+    // A process that serves one connection takes its heap with it at the half-close.
+    if (options_.inspects_heap && has_sent_all_messages && heap_damage_.empty())
+      heap_damage_ = monitor_.inspect_heaps();
     if (feeder_.start_next_step()) {
+      has_sent_end_of_input_ = has_sent_all_messages;
       idle_policy_.restart_waits();
       last_activity_time_ = get_current_time();
       outcome_ = check_limits();
@@ -175,13 +140,25 @@ class Replay final : public InputSource {
   }
 
   void handle_event(const TaskEvent& event) {
+    const bool stops_at_calls =
+        handler_ != nullptr || (watcher_ && watcher_->needs_system_call_stops());
+    const ResumeMode mode = stops_at_calls ? ResumeMode::StopAtSyscall : ResumeMode::Continue;
+    if (checkpoint_ != nullptr) checkpoint_->observe_event(event);
+    if (watcher_ && watcher_->observe_event(event)) return resume_task(event.task_id, mode);
     const StopAction action = handler_ ? handler_->handle_event(event) : StopAction::Default;
+    // A handler delivers signals itself, apart from the traps of its steps.
+    if (checkpoint_ != nullptr && action == StopAction::Handled &&
+        event.kind == TaskEventKind::Signal && event.value != SIGTRAP) {
+      checkpoint_->observe_delivery(event.value);
+    }
     if (action == StopAction::Finish) {
       outcome_ = {ReplayEnd::FinishedByHandler};
     } else if (action == StopAction::Default || event.is_termination()) {
       outcome_ = monitor_.observe_event(event);
       if (outcome_) return;
-      resume_replica_task(event, handler_ ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+      if (checkpoint_ != nullptr && event.kind == TaskEventKind::Signal)
+        checkpoint_->observe_delivery(event.value);
+      resume_replica_task(event, mode);
     }
   }
 
@@ -223,9 +200,15 @@ class Replay final : public InputSource {
       const Duration sample = std::max(last_sample, read_process_cpu_time(process_id));
       used_cpu_time_ += sample - std::exchange(last_sample, sample);
     }
+    if (auto outcome = monitor_.check_memory_limit(sum_resident_bytes())) return outcome;
+    std::optional<ReplayOutcome> outcome = check_time_limits(current_time);
+    has_exceeded_time_ = outcome.has_value();
+    return outcome;
+  }
+
+  [[nodiscard]] std::optional<ReplayOutcome> check_time_limits(TimePoint current_time) const {
     const Duration cpu_limit = options_.cpu_limit.value_or(limits_.replay_cpu_limit);
     const Duration timeout = options_.timeout.value_or(limits_.replay_timeout);
-    if (auto outcome = monitor_.check_memory_limit(sum_resident_bytes())) return outcome;
     if (used_cpu_time_ > cpu_limit) {
       return {
           {ReplayEnd::LimitExceeded, fmt::format("cpu_limit={}ms", to_milliseconds(cpu_limit))}};
@@ -262,7 +245,12 @@ class Replay final : public InputSource {
   TaskTable& tasks_;
   const ReplicaLimits& limits_;
   const ReplayOptions& options_;
-  StopHandler* handler_ = nullptr;  // options_.stop_handler, once it is attached.
+  bool has_sent_end_of_input_ = false;
+  std::optional<WriteWatcher> watcher_;
+  std::vector<SlotWatch> heap_damage_;
+  bool has_exceeded_time_ = false;
+  StopHandler* const handler_ = options_.stop_handler;
+  Checkpoint* const checkpoint_ = sandbox_.get_checkpoint();
   InputFeeder feeder_;
   IdlePolicy idle_policy_;
   ViolationMonitor monitor_;

@@ -32,8 +32,6 @@ std::uint16_t Replica::get_client_port() const {
   return get_bound_endpoint(sandbox_->get_descriptors().client.get()).value_or(Endpoint()).port;
 }
 
-Checkpoint* Replica::get_checkpoint() const { return sandbox_->get_checkpoint(); }
-
 bool Replica::has_signal_descriptor() const { return sandbox_->has_signal_descriptor(); }
 
 int Replica::get_process_id(int task_id) const {

@@ -7,7 +7,6 @@
 #include "common/session.h"
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
-#include "sandbox/linux/replay/checkpoint.h"
 #include "sandbox/linux/spec/replica_spec.h"
 #include "sandbox/replay_outcome.h"
 
@@ -58,9 +57,9 @@ class StopHandler {
 
 enum class ReplicaUse : std::uint8_t {
   Any,  // The replica has never seen input, and is used once.
-  // The service runs under a StopHandler from its first instruction on. The replica may have been
-  // restored to its checkpoint after an earlier such use.
-  TracingOnly,
+  // The replica may have been restored to its checkpoint after an earlier use, and may be again. A
+  // StopHandler must change nothing but its registers and its writable memory.
+  Restorable,
 };
 
 struct ReplayOptions {
@@ -72,8 +71,8 @@ struct ReplayOptions {
   // exceed this. Time spent waiting for a CPU does not count, so the limit can be short.
   std::optional<Duration> work_limit;
   StopHandler* stop_handler = nullptr;
-  // The service consumes this many messages, and is frozen again, before stop_handler takes part.
-  std::size_t unhandled_message_count = 0;
+  std::optional<SlotWatch> watch;  // Sets ReplayOutcome::write.
+  bool inspects_heap = false;      // Looks for heap damage even if the service does not crash.
 };
 
 // One confined copy of the service that has started, listens and has seen no input. Every task is
@@ -96,8 +95,6 @@ class Replica {
   // Returns the thread group of a live task, or 0.
   [[nodiscard]] int get_process_id(int task_id) const;
   [[nodiscard]] std::uint16_t get_client_port() const;
-  // Null unless the use is TracingOnly and the service is one process.
-  [[nodiscard]] Checkpoint* get_checkpoint() const;
   // Whether any task has called signalfd.
   [[nodiscard]] bool has_signal_descriptor() const;
   // For a caller that runs the replica itself instead of calling replay.

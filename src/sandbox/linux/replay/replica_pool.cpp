@@ -27,13 +27,20 @@ class SandboxPool final : public ReplicaPool {
         warm_count_(warm_count) {}
 
   Result<Replica> acquire(ReplicaUse use) override {
-    if (use == ReplicaUse::TracingOnly && count_restorable_sandboxes() > 0) recycle_replicas();
-    Sandbox* sandbox = use == ReplicaUse::TracingOnly ? find_sandbox(State::Restored) : nullptr;
+    if (use == ReplicaUse::Restorable) {
+      sandboxes_.remove_if(
+          [](const auto& sandbox) { return sandbox->can_restore() && !sandbox->advance_state(); });
+      if (find_sandbox(State::Restored) == nullptr) {
+        TOCSIN_RETURN_IF_ERROR(wait_for_warm_sandbox());
+        TOCSIN_RETURN_IF_ERROR(make_checkpoint());
+      }
+    }
+    Sandbox* sandbox = use == ReplicaUse::Restorable ? find_sandbox(State::Restored) : nullptr;
     if (sandbox == nullptr) {
       TOCSIN_RETURN_IF_ERROR(wait_for_warm_sandbox());
       sandbox = find_sandbox(State::Warm);
     }
-    sandbox->mark_in_use(use);
+    sandbox->mark_in_use();
     return make_replica(*sandbox);
   }
 
@@ -48,7 +55,11 @@ class SandboxPool final : public ReplicaPool {
     poll_descriptors({&interrupt, 1}, Duration::zero());
     while (interrupt.revents == 0) {
       TOCSIN_RETURN_IF_ERROR(advance_sandboxes(warm_count_));
-      if (get_warm_count() >= warm_count_ && count_sandboxes(State::Stopping) == 0) break;
+      if (get_warm_count() >= warm_count_ && count_sandboxes(State::Stopping) == 0) {
+        return checkpoint_request_count_ > 0 && find_sandbox(State::Restored) == nullptr
+                   ? make_checkpoint()
+                   : Result<>();
+      }
       wait_for_activity(interrupt);
     }
     return {};
@@ -68,6 +79,16 @@ class SandboxPool final : public ReplicaPool {
 
   [[nodiscard]] std::size_t count_restorable_sandboxes() const {
     return std::count_if(sandboxes_.begin(), sandboxes_.end(), std::mem_fn(&Sandbox::can_restore));
+  }
+
+  // Where every run has an irreversible effect, a checkpoint only adds to its cost.
+  Result<> make_checkpoint() {
+    constexpr std::size_t kMaxFailureCount = 3;
+    constexpr std::size_t kRetryInterval = 32;
+    if (++checkpoint_request_count_ % kRetryInterval != 0 &&
+        context_.checkpoint_failure_count >= kMaxFailureCount)
+      return {};
+    return find_sandbox(State::Warm)->make_checkpoint();
   }
 
   Result<> wait_for_warm_sandbox() {
@@ -121,6 +142,7 @@ class SandboxPool final : public ReplicaPool {
   SandboxContext context_;
   std::list<std::unique_ptr<Sandbox>> sandboxes_;
   std::size_t warm_count_;
+  std::size_t checkpoint_request_count_ = 0;
 };
 
 }  // namespace

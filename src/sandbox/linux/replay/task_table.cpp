@@ -7,17 +7,20 @@
 namespace tocsin {
 
 std::optional<TaskEvent> TaskTable::poll_event(std::uint64_t generation) {
-  while (is_init_alive_ && (announced_event_ || generation != drained_generation_)) {
+  if (!announced_event_ && generation == drained_generation_) return std::nullopt;
+  const auto event = poll_pending_event();
+  // If the only task is stopped, an event of the init process can wait for the next generation.
+  if (!event || (!event->is_termination() && tasks_.size() == 1)) drained_generation_ = generation;
+  return event;
+}
+
+std::optional<TaskEvent> TaskTable::receive_event(decltype(&poll_task_event) receive) {
+  while (is_init_alive_) {
     const auto event = announced_event_ ? std::exchange(announced_event_, std::nullopt)
-                                        : poll_task_event(init_process_id_);
-    if (!event) {
-      drained_generation_ = generation;
-      break;
-    }
+                                        : receive(init_process_id_);
+    if (!event) break;
     if (tasks_.contains(event->task_id)) {
       apply_event(*event);
-      // The only task is stopped. An event of the init process can wait for the next generation.
-      if (!event->is_termination() && tasks_.size() == 1) drained_generation_ = generation;
       return event;
     }
     if (event->task_id != init_process_id_) {

@@ -26,6 +26,13 @@ class TaskTable {
   // Does not block. The table already reflects the event that it returns. waitpid takes a
   // kernel-wide lock, so once no event is left it is called only after `generation` has changed.
   [[nodiscard]] std::optional<TaskEvent> poll_event(std::uint64_t generation);
+  [[nodiscard]] std::optional<TaskEvent> poll_pending_event() {
+    return receive_event(poll_task_event);
+  }
+  // Blocks. Returns std::nullopt once the init process has ended.
+  [[nodiscard]] std::optional<TaskEvent> wait_for_event() {
+    return receive_event(wait_for_task_event);
+  }
 
   [[nodiscard]] const std::map<int, TracedTask>& get_tasks() const { return tasks_; }
   [[nodiscard]] std::vector<int> get_task_ids() const;
@@ -39,6 +46,7 @@ class TaskTable {
   void kill_sandbox();
 
  private:
+  [[nodiscard]] std::optional<TaskEvent> receive_event(decltype(&poll_task_event) receive);
   void apply_event(const TaskEvent& event);
   void add_task(const TaskEvent& event);
 

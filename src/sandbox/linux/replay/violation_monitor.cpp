@@ -6,6 +6,8 @@
 
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/confinement/syscall_policy.h"
+#include "sandbox/linux/corruption/crash_stack.h"
+#include "sandbox/linux/corruption/heap_walk.h"
 #include "sandbox/linux/replay/call_analysis.h"
 #include "sandbox/pages.h"
 
@@ -41,8 +43,8 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   if (auto outcome = check_memory_limit(allocation_bytes)) return outcome;
   shared_bytes_ += round_up_to_page(allocation_bytes);
   StackUnwinder& unwinder = sandbox_.get_context().unwinder;
-  if (auto site = find_hardening_site(unwinder, task_id, *registers)) {
-    hardening_sites_by_task_[task_id] = std::move(*site);
+  if (auto check = find_failed_check(unwinder, task_id, *registers)) {
+    failed_checks_by_task_[task_id] = std::move(*check);
   }
   auto call = read_exec_call(task_id, *registers);
   if (!call) return std::nullopt;
@@ -55,7 +57,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   }
   // The child of posix_spawn or system has a stack of its own, and shares its parent's memory.
   const TracedTask& task = sandbox_.get_tasks().get_tasks().at(task_id);
-  call->site = find_call_site(unwinder, task_id, task.vfork_registers.value_or(*registers));
+  locate_call(unwinder, task_id, task.vfork_registers.value_or(*registers), *call);
   if (!is_listed_program(call->path)) {
     registers->orig_rax = SYS_exit_group;
     registers->rdi = 0;
@@ -87,16 +89,46 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const 
     outcome.end = ReplayEnd::Trap;
     outcome.trap_address = fault.instruction_address;
     outcome.trap_code = read_task_memory(task_id, fault.instruction_address, kTrapCodeBytes);
-  } else if (number == SIGABRT && hardening_sites_by_task_.contains(task_id)) {
+  } else if (number == SIGABRT && failed_checks_by_task_.contains(task_id)) {
     outcome.end = ReplayEnd::HardeningAbort;
-    outcome.site = hardening_sites_by_task_.at(task_id);
+    outcome.site = failed_checks_by_task_.at(task_id).site;
   } else if (fault.is_from_instruction && has_signal_handler(task_id, number)) {
-    handled_faults_by_process_.try_emplace(process_id, std::move(outcome));
+    // A virtual machine handles faults of its generated code all the time, for null checks.
+    const auto earlier = handled_faults_by_process_.find(process_id);
+    const std::string generated_code = to_string(CodeAddress());
+    if (earlier != handled_faults_by_process_.end() && earlier->second.site != generated_code)
+      return std::nullopt;
+    if (fault.site != generated_code) inspect_memory(task_id, fault, outcome);
+    handled_faults_by_process_[process_id] = std::move(outcome);
     return std::nullopt;
   } else if (auto entry = handled_faults_by_process_.extract(process_id)) {
     return entry.mapped();  // The handler raised the signal again.
   }
+  inspect_memory(task_id, fault, outcome);
   return outcome;
+}
+
+void ViolationMonitor::inspect_memory(int task_id, const Fault& fault,
+                                      ReplayOutcome& outcome) const {
+  const ModuleMap modules(task_id);
+  inspect_crash_stack(sandbox_.get_context().unwinder, task_id, fault, modules, outcome);
+  if (outcome.end == ReplayEnd::HardeningAbort &&
+      !failed_checks_by_task_.at(task_id).is_stack_protector)
+    outcome.filter_slot.reset();
+  std::vector<SlotWatch>& slots = outcome.damaged_slots;
+  if (outcome.end == ReplayEnd::HardeningAbort || (!slots.empty() && !slots.front().is_guess))
+    return;
+  if (auto damage = find_heap_damage(task_id, modules))
+    slots.insert(slots.begin(), std::move(*damage));
+}
+
+std::vector<SlotWatch> ViolationMonitor::inspect_heaps() const {
+  std::vector<SlotWatch> watches;
+  for (const int process_id : sandbox_.get_tasks().get_process_ids()) {
+    if (auto damage = find_heap_damage(process_id, ModuleMap(process_id)))
+      watches.push_back(std::move(*damage));
+  }
+  return watches;
 }
 
 }  // namespace tocsin

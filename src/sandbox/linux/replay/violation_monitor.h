@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sandbox/linux/confinement/sandbox.h"
+#include "sandbox/linux/replay/call_analysis.h"
 #include "sandbox/linux/replay/fault_analysis.h"
 
 namespace tocsin {
@@ -23,12 +24,15 @@ class ViolationMonitor {
   // Adds the full size of every shared memory object that the replay has created to other_bytes:
   // without a control group, the kernel reports neither its populated size nor its release.
   [[nodiscard]] std::optional<ReplayOutcome> check_memory_limit(std::uint64_t other_bytes) const;
+  // Returns the broken heap chain of each process that has one. The service must be idle.
+  [[nodiscard]] std::vector<SlotWatch> inspect_heaps() const;
   [[nodiscard]] bool was_killed_from_outside() const { return was_killed_from_outside_; }
   [[nodiscard]] std::vector<ObservedExec> take_exec_calls() { return std::move(exec_calls_); }
 
  private:
   [[nodiscard]] std::optional<ReplayOutcome> observe_syscall(int task_id);
   [[nodiscard]] std::optional<ReplayOutcome> observe_fault(int task_id, const Fault& fault);
+  void inspect_memory(int task_id, const Fault& fault, ReplayOutcome& outcome) const;
   [[nodiscard]] bool is_listed_program(const Path& path) const;
 
   Sandbox& sandbox_;
@@ -38,7 +42,7 @@ class ViolationMonitor {
   bool has_service_sent_kill_ = false;
   bool was_killed_from_outside_ = false;
   // Tasks in which glibc has reported a failed check and is about to abort.
-  std::map<int, std::string> hardening_sites_by_task_;
+  std::map<int, FailedCheck> failed_checks_by_task_;
   // Faults that went to the service's own handler. They are crashes only if the process then ends.
   std::map<int, ReplayOutcome> handled_faults_by_process_;
 };

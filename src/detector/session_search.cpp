@@ -1,4 +1,4 @@
-#include "detector/investigation.h"
+#include "detector/session_search.h"
 
 #include <algorithm>
 #include <span>
@@ -9,6 +9,8 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxExaminedSessionCount = 8192;
+// A replay does not wait longer than this for work that the service defers.
+constexpr Duration kMaxExecDelay = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -25,7 +27,7 @@ bool ExaminedSessions::has_session(const ObservedSession& session) const {
   return keys_.contains(make_key(session));
 }
 
-Investigation::Investigation(EventBatch events, std::vector<ObservedSession> sessions,
+SessionSearch::SessionSearch(EventBatch events, std::vector<ObservedSession> sessions,
                              Protocol protocol, ExaminedSessions& examined_sessions)
     : events_(std::move(events)),
       examined_sessions_(examined_sessions),
@@ -35,20 +37,31 @@ Investigation::Investigation(EventBatch events, std::vector<ObservedSession> ses
            examined_sessions_.has_session(session);
   });
   rank_sessions(sessions, events_.hints);
-  sessions.resize(std::min(sessions.size(),
-                           events_.crash_count > 0 ? kMaxCrashSessionCount : kMaxExecSessionCount));
+  std::size_t remaining_count = events_.crash_count > 0           ? kMaxCrashSessionCount
+                                : events_.exec_signatures.empty() ? 0
+                                                                  : kMaxExecSessionCount;
+  std::size_t named_count = 0;
   for (ObservedSession& session : sessions) {
-    std::ranges::move(
-        list_candidates(std::make_shared<ObservedSession>(std::move(session)), protocol),
-        std::back_inserter(candidates_));
+    const bool names_program = session.last_input_time >= events_.first_exec_time - kMaxExecDelay &&
+                               contains_program_name(session, events_.program_names);
+    if (names_program ? ++named_count > kMaxCrashSessionCount : remaining_count == 0) continue;
+    remaining_count -= std::min<std::size_t>(remaining_count, 1);
+    const auto shared_session = std::make_shared<const ObservedSession>(std::move(session));
+    if (leading_sessions_.size() < kLeadingSessionCount)
+      leading_sessions_.push_back(shared_session);
+    for (Candidate& candidate : list_candidates(shared_session, protocol)) {
+      candidate.names_program = names_program;
+      candidates_.push_back(std::move(candidate));
+    }
   }
+  has_skipped_sessions_ = named_count > kMaxCrashSessionCount;
 }
 
-std::size_t Investigation::get_unexplained_count() const {
+std::size_t SessionSearch::get_unexplained_count() const {
   return std::max<std::size_t>(unexplained_count_, is_finished() ? 0 : 1);
 }
 
-std::vector<Candidate> Investigation::take_candidates() {
+std::vector<Candidate> SessionSearch::take_candidates() {
   std::vector<Candidate> candidates;
   for (; !candidates_.empty() && candidates.size() < kMaxCandidatesPerJob;
        candidates_.pop_front()) {
@@ -57,7 +70,7 @@ std::vector<Candidate> Investigation::take_candidates() {
   return candidates;
 }
 
-void Investigation::apply_result(const std::vector<Candidate>& candidates,
+void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
                                  const AnalysisResult& result) {
   for (std::size_t index = 0; index < result.examined_count; ++index) {
     const auto& session = candidates[index].session;
@@ -83,6 +96,8 @@ void Investigation::apply_result(const std::vector<Candidate>& candidates,
   for (const Bytes& signature : result.permitted_exec_signatures) {
     std::erase(events_.exec_signatures, signature);
   }
+  has_found_violation_ |= !causes.empty();
+  has_reproduced_crash_ |= result.has_reproduced_crash;
   unexplained_count_ -= std::min(unexplained_count_, explained_count);
 
   // A conclusive job can stop early; the detector repeats any other. Each job removes a candidate.
@@ -94,7 +109,7 @@ void Investigation::apply_result(const std::vector<Candidate>& candidates,
   }
   std::erase_if(candidates_, [&](const Candidate& candidate) {
     return examined_sessions_.has_session(*candidate.session) ||
-           (unexplained_count_ == 0 &&
+           (unexplained_count_ == 0 && !candidate.names_program &&
             candidate.session->last_input_time <= earliest_known_bug_time_);
   });
 }

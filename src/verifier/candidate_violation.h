@@ -13,8 +13,10 @@ namespace tocsin {
 // The site of a control transfer whose instruction a native replay cannot identify.
 inline constexpr std::string_view kUnknownSite = "unknown";
 
+inline constexpr char kTrapOpcode = '\xcc';  // int3
+
 // An event in a run of the unmodified input that is a violation if the input chose its sink.
-struct Suspect {
+struct CandidateViolation {
   Bug bug;
   // The target address, the code, or the flattened exec call. Empty for a buffer overflow.
   TracedBytes sink;
@@ -33,19 +35,21 @@ struct Suspect {
 
 // Returns the first program name of the call that client bytes choose. Bytes that the path
 // conditions fix, as an allow-list does, count as the service's own.
-[[nodiscard]] std::optional<Suspect> find_chosen_program(const Trace& trace, const TracedExec& call,
-                                                         const Bytes& input,
-                                                         const CallPolicy& policy);
+[[nodiscard]] std::optional<CandidateViolation> find_chosen_program(const Trace& trace,
+                                                                    const TracedExec& call,
+                                                                    const Bytes& input,
+                                                                    const CallPolicy& policy);
 
 // Whether a call or jump goes to base + stride * opcode: the service's own dispatch, in which the
 // input selects among targets that are not adjacent and lie within 16 MiB.
 [[nodiscard]] bool is_computed_dispatch(const Trace& trace, const TracedViolation& transfer,
                                         const Bytes& input);
 
-[[nodiscard]] std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input,
-                                                        const CallPolicy& policy);
-[[nodiscard]] std::vector<Suspect> find_native_suspects(const ReplayOutcome& outcome,
-                                                        const Bytes& input,
-                                                        const CallPolicy& policy);
+[[nodiscard]] std::vector<CandidateViolation> find_traced_candidates(const Trace& trace,
+                                                                     const Bytes& input,
+                                                                     const CallPolicy& policy);
+[[nodiscard]] std::vector<CandidateViolation> find_native_candidates(const ReplayOutcome& outcome,
+                                                                     const Bytes& input,
+                                                                     const CallPolicy& policy);
 
 }  // namespace tocsin

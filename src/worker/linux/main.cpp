@@ -6,6 +6,7 @@
 #include "platform/linux/process/process_control.h"
 #include "platform/message_framing.h"
 #include "platform/system_load.h"
+#include "verifier/linux/replica_backend.h"
 #include "worker/job_runner.h"
 #include "worker/protocol.h"
 
@@ -14,7 +15,7 @@ namespace {
 
 constexpr Duration kReplenishDelay = std::chrono::seconds(3);
 constexpr Duration kEmptyPoolReplenishDelay = std::chrono::milliseconds(300);
-constexpr std::size_t kReplicasPerCheck = 2;
+constexpr Duration kTracerIdleTimeout = std::chrono::seconds(10);
 
 Result<worker_protocol::Setup> receive_setup() {
   TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(kChannelDescriptor));
@@ -31,46 +32,44 @@ void send_report(const worker_protocol::Report& report) {
   std::ignore = send_message(kChannelDescriptor, report.SerializeAsString());
 }
 
-// Replacing a replica costs more CPU than a check. That work waits while an alert is saved and
-// flooded, and for as long as the warm replicas suffice for another check.
-Duration get_replenish_delay(const worker_protocol::Job& last_job, std::size_t warm_count,
-                             TimePoint flood_end_time) {
-  if ((last_job.has_check() || last_job.has_analysis()) && warm_count >= kReplicasPerCheck) {
-    return kReplenishDelay;
-  }
-  return std::clamp(flood_end_time - get_current_time(), Duration::zero(),
-                    warm_count > 0 ? kReplenishDelay : kEmptyPoolReplenishDelay);
+std::string get_search_path(const ReplicaSpec& spec) {
+  constexpr std::string_view kPrefix = "PATH=";
+  const auto variable = std::ranges::find_if(
+      spec.environment, [&](const auto& entry) { return entry.starts_with(kPrefix); });
+  return variable == spec.environment.end() ? "" : variable->substr(kPrefix.size());
 }
 
 // Returns when the agent closes the channel.
 void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
-  TimePoint flood_end_time;
-  JobRunner runner(replicas, setup, [&](const worker_protocol::Report& report) {
-    if (!report.filter().empty()) flood_end_time = get_current_time() + kReplenishDelay;
-    send_report(report);
-  });
-  // Without a free core, the full warm-up would delay the catch-up of a restarted host.
-  bool is_warm_up_deferred = setup.is_primary() && is_cpu_saturated();
-  runner.prepare_worker(setup.is_primary(),
-                        is_warm_up_deferred ? WarmUpScope::Probe : WarmUpScope::Full);
-  const TimePoint warm_up_time =
-      is_warm_up_deferred ? get_current_time() + kReplenishDelay : TimePoint();
+  ReplicaBackend backend(replicas);
+  // Starting a replica costs more CPU than a check. That work waits while an alert is saved and
+  // flooded, and while a restarted host without a free core catches up.
+  TimePoint replenish_time =
+      is_cpu_saturated() ? get_current_time() + kReplenishDelay : TimePoint();
+  worker_protocol::Report setup_report;
+  if (const Result<> status = setup.is_primary() ? backend.warm_up() : Result<>(); !status) {
+    setup_report.set_error(status.error().message);
+  }
+  if (setup.is_primary() && replenish_time == TimePoint()) std::ignore = replicas.replenish();
+  send_report(setup_report);
+
   worker_protocol::Job job;
+  JobRunner runner(backend, setup, get_search_path(replicas.get_spec()),
+                   [&](worker_protocol::Report report) {
+                     if (!report.filter().empty() && !job.has_derivation())
+                       replenish_time = get_current_time() + kReplenishDelay;
+                     report.set_replica_error(backend.get_replica_error());
+                     send_report(report);
+                   });
   while (true) {
-    if (get_current_time() >= flood_end_time || replicas.get_warm_count() == 0) {
-      replicas.recycle_replicas();
-    }
     const Duration delay =
-        get_replenish_delay(job, replicas.get_warm_count(), std::max(flood_end_time, warm_up_time));
-    if (!wait_until_readable(kChannelDescriptor, delay)) {
+        std::clamp(replenish_time - get_current_time(), Duration::zero(),
+                   replicas.get_warm_count() > 0 ? kReplenishDelay : kEmptyPoolReplenishDelay);
+    if (delay == Duration::zero() || !wait_until_readable(kChannelDescriptor, delay)) {
+      replicas.recycle_replicas();
       // The next job starts a replica itself, and reports the error if it persists.
       std::ignore = replicas.replenish(kChannelDescriptor);
-      if (is_warm_up_deferred && !wait_until_readable(kChannelDescriptor, Duration::zero())) {
-        is_warm_up_deferred = false;
-        runner.complete_warm_up();
-        continue;
-      }
-      if (!wait_until_readable(kChannelDescriptor, kReplenishDelay - delay)) reset_trace_heap();
+      if (!wait_until_readable(kChannelDescriptor, kTracerIdleTimeout)) backend.release_tracer();
     }
     const Result<Bytes> payload = receive_message(kChannelDescriptor);
     if (!payload || !job.ParseFromString(*payload)) return;

@@ -1,4 +1,4 @@
-#include "detector/investigation.h"
+#include "detector/session_search.h"
 
 #include <gtest/gtest.h>
 
@@ -17,20 +17,20 @@ class InvestigationTest : public testing::Test {
 
   // Returns the sessions of the job that follows the result.
   std::set<std::uint64_t> apply_result(const AnalysisResult& result) {
-    investigation_.apply_result(investigation_.take_candidates(), result);
+    search_.apply_result(search_.take_candidates(), result);
     std::set<std::uint64_t> session_ids;
-    if (investigation_.is_finished()) return session_ids;
-    for (const Candidate& candidate : investigation_.take_candidates()) {
+    if (search_.is_finished()) return session_ids;
+    for (const Candidate& candidate : search_.take_candidates()) {
       session_ids.insert(candidate.session->session_id);
     }
     return session_ids;
   }
 
   ExaminedSessions examined_sessions_;
-  Investigation investigation_{{.crash_count = 2},
-                               {make_session(0), make_session(1), make_session(2)},
-                               Protocol::Tcp,
-                               examined_sessions_};
+  SessionSearch search_{{.crash_count = 2},
+                        {make_session(0), make_session(1), make_session(2)},
+                        Protocol::Tcp,
+                        examined_sessions_};
 };
 
 TEST_F(InvestigationTest, two_forms_of_one_session_explain_one_crash) {

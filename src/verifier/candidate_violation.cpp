@@ -1,4 +1,4 @@
-#include "verifier/suspect.h"
+#include "verifier/candidate_violation.h"
 
 #include <algorithm>
 #include <bitset>
@@ -84,8 +84,8 @@ DistanceRange measure_target_distances(const Trace& trace, std::size_t condition
   return range;
 }
 
-Suspect make_exec_suspect(const std::string& site, TracedBytes flat_call, const SourceText& name,
-                          std::size_t first_client_index) {
+CandidateViolation make_exec_candidate(const std::string& site, TracedBytes flat_call,
+                                       const SourceText& name, std::size_t first_client_index) {
   const std::span<const std::size_t> offsets = std::span(name.offsets).subspan(first_client_index);
   const auto challenged = offsets.first(std::min(offsets.size(), kMaxChallengedNameBytes));
   return {.bug = {ViolationType::FunctionArgument, site},
@@ -107,27 +107,28 @@ std::optional<std::size_t> guess_first_client_index(const std::string& name, boo
   return std::nullopt;
 }
 
-std::vector<Suspect> guess_exec_suspects(const std::vector<ObservedExec>& calls, const Bytes& input,
-                                         const CallPolicy& policy) {
-  std::vector<Suspect> suspects;
+std::vector<CandidateViolation> guess_exec_candidates(const std::vector<ObservedExec>& calls,
+                                                      const Bytes& input,
+                                                      const CallPolicy& policy) {
+  std::vector<CandidateViolation> candidates;
   std::set<std::pair<std::string, std::string>> searched_names;
   for (const ObservedExec& call : calls) {
     const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
     for (const SourceText& name : names) {
-      if (searched_names.size() == kMaxSearchedNameCount) return suspects;
+      if (searched_names.size() == kMaxSearchedNameCount) return candidates;
       if (!searched_names.emplace(call.site, name.text).second) continue;
       const bool is_interpreter = names.size() > 1 && &name == &names.front();
       if (const auto index = guess_first_client_index(name.text, is_interpreter, input, policy)) {
-        suspects.push_back(make_exec_suspect(
+        candidates.push_back(make_exec_candidate(
             call.site, make_constant_bytes(flatten_exec_call(call.path, call.arguments)), name,
             *index));
       }
     }
   }
-  return suspects;
+  return candidates;
 }
 
-Suspect make_suspect(ViolationType type, const std::string& site, TracedBytes sink) {
+CandidateViolation make_candidate(ViolationType type, const std::string& site, TracedBytes sink) {
   if (type == ViolationType::CodeExecution) {
     sink.resize(std::min(sink.size(), kMaxChallengedCodeBytes));
   }
@@ -138,24 +139,22 @@ Suspect make_suspect(ViolationType type, const std::string& site, TracedBytes si
           .challenged_indices = std::move(indices)};
 }
 
-// Returns the control transfers whose target occurs in the input that ran natively.
-std::vector<Suspect> guess_transfer_suspects(const Trace& trace, ByteView input) {
-  constexpr std::size_t kMaxEncodedAddressBytes = 24;
+// Returns the control transfers of a trace without data flow whose target occurs in the input.
+std::vector<CandidateViolation> guess_transfer_candidates(const Trace& trace, ByteView input) {
   std::set<std::uint64_t> targets;
   for (const auto& [target, transfer] : trace.concrete_transfers) targets.insert(target);
   if (targets.empty()) return {};
-  targets = select_encoded_addresses(
-      input.substr(0, trace.untraced_input_bytes + kMaxEncodedAddressBytes), targets);
-  std::vector<Suspect> suspects;
+  targets = select_encoded_addresses(input, targets);
+  std::vector<CandidateViolation> candidates;
   for (const auto& [target, transfer] : trace.concrete_transfers) {
     if (!targets.contains(target)) continue;
-    Suspect& suspect = suspects.emplace_back(
-        make_suspect(ViolationType::ExecutionControl, describe_location(trace, transfer.location),
-                     make_constant_bytes(encode_address(target))));
-    suspect.transfer_kind = transfer.kind;
-    suspect.context_address = transfer.stack_pointer;
+    CandidateViolation& candidate = candidates.emplace_back(
+        make_candidate(ViolationType::ExecutionControl, describe_location(trace, transfer.location),
+                       make_constant_bytes(encode_address(target))));
+    candidate.transfer_kind = transfer.kind;
+    candidate.context_address = transfer.stack_pointer;
   }
-  return suspects;
+  return candidates;
 }
 
 }  // namespace
@@ -174,8 +173,9 @@ ObservedExec to_observed_exec(const TracedExec& call) {
   return observed;
 }
 
-std::optional<Suspect> find_chosen_program(const Trace& trace, const TracedExec& call,
-                                           const Bytes& input, const CallPolicy& policy) {
+std::optional<CandidateViolation> find_chosen_program(const Trace& trace, const TracedExec& call,
+                                                      const Bytes& input,
+                                                      const CallPolicy& policy) {
   const ObservedExec observed = to_observed_exec(call);
   const TracedBytes flat_call = flatten_traced_call(call);
   std::unique_ptr<SinkModel> model;
@@ -191,9 +191,10 @@ std::optional<Suspect> find_chosen_program(const Trace& trace, const TracedExec&
     const std::size_t first_client_index =
         std::ranges::find_if(name.offsets, is_free) - name.offsets.begin();
     if (!is_program_chosen_by_client(name.text, first_client_index, policy)) continue;
-    Suspect suspect = make_exec_suspect(call.site, flat_call, name, first_client_index);
-    suspect.condition_count = call.condition_count;
-    return suspect;
+    CandidateViolation candidate =
+        make_exec_candidate(call.site, flat_call, name, first_client_index);
+    candidate.condition_count = call.condition_count;
+    return candidate;
   }
   return std::nullopt;
 }
@@ -206,46 +207,50 @@ bool is_computed_dispatch(const Trace& trace, const TracedViolation& transfer, c
                  .maximum < kMaxDispatchDistance;
 }
 
-std::vector<Suspect> find_traced_suspects(const Trace& trace, const Bytes& input,
-                                          const CallPolicy& policy) {
+std::vector<CandidateViolation> find_traced_candidates(const Trace& trace, const Bytes& input,
+                                                       const CallPolicy& policy) {
   if (!trace.violation) {
     // A decoder that branches on each character leaves no expression on its output.
     std::vector<ObservedExec> calls;
     std::ranges::transform(trace.exec_calls, std::back_inserter(calls), to_observed_exec);
-    std::vector<Suspect> suspects = guess_exec_suspects(calls, input, policy);
-    std::ranges::move(guess_transfer_suspects(trace, input), std::back_inserter(suspects));
-    return suspects;
+    std::vector<CandidateViolation> candidates = guess_exec_candidates(calls, input, policy);
+    std::ranges::move(guess_transfer_candidates(trace, input), std::back_inserter(candidates));
+    return candidates;
   }
   const TracedViolation& violation = *trace.violation;
   if (violation.type == ViolationType::FunctionArgument) {
-    const auto suspect = find_chosen_program(trace, trace.exec_calls.back(), input, policy);
-    return suspect ? std::vector{*suspect} : std::vector<Suspect>();
+    const auto candidate = find_chosen_program(trace, trace.exec_calls.back(), input, policy);
+    return candidate ? std::vector{*candidate} : std::vector<CandidateViolation>();
   }
-  Suspect suspect = make_suspect(violation.type, violation.site, violation.sink_bytes);
-  suspect.condition_count = trace.conditions.size();
-  suspect.transfer_kind = violation.transfer_kind;
-  suspect.context_address = violation.stack_pointer;
-  return {suspect};
+  CandidateViolation candidate =
+      make_candidate(violation.type, violation.site, violation.sink_bytes);
+  candidate.condition_count = trace.conditions.size();
+  candidate.transfer_kind = violation.transfer_kind;
+  candidate.context_address = violation.stack_pointer;
+  return {candidate};
 }
 
-std::vector<Suspect> find_native_suspects(const ReplayOutcome& outcome, const Bytes& input,
-                                          const CallPolicy& policy) {
-  std::vector<Suspect> suspects = guess_exec_suspects(outcome.exec_calls, input, policy);
+std::vector<CandidateViolation> find_native_candidates(const ReplayOutcome& outcome,
+                                                       const Bytes& input,
+                                                       const CallPolicy& policy) {
+  std::vector<CandidateViolation> candidates =
+      guess_exec_candidates(outcome.exec_calls, input, policy);
   if (outcome.end == ReplayEnd::HardeningAbort) {
-    suspects.insert(suspects.begin(),
-                    make_suspect(ViolationType::BufferOverflow, outcome.site, {}));
+    candidates.insert(candidates.begin(),
+                      make_candidate(ViolationType::BufferOverflow, outcome.site, {}));
   } else if (outcome.end == ReplayEnd::Trap && !outcome.trap_code.empty()) {
-    suspects.insert(suspects.begin(), make_suspect(ViolationType::CodeExecution, outcome.site,
-                                                   make_constant_bytes(outcome.trap_code)));
-    suspects.front().context_address = outcome.trap_address;
+    candidates.insert(candidates.begin(), make_candidate(ViolationType::CodeExecution, outcome.site,
+                                                         make_constant_bytes(outcome.trap_code)));
+    candidates.front().context_address = outcome.trap_address;
   } else if (outcome.transfer) {
-    Suspect suspect = make_suspect(ViolationType::ExecutionControl, outcome.transfer->site,
-                                   make_constant_bytes(encode_address(outcome.transfer->target)));
-    suspect.transfer_kind = outcome.transfer->kind;
-    suspect.context_address = outcome.transfer->stack_pointer;
-    suspects.insert(suspects.begin(), std::move(suspect));
+    CandidateViolation candidate =
+        make_candidate(ViolationType::ExecutionControl, outcome.transfer->site,
+                       make_constant_bytes(encode_address(outcome.transfer->target)));
+    candidate.transfer_kind = outcome.transfer->kind;
+    candidate.context_address = outcome.transfer->stack_pointer;
+    candidates.insert(candidates.begin(), std::move(candidate));
   }
-  return suspects;
+  return candidates;
 }
 
 }  // namespace tocsin

@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 
 #include "platform/linux/network/local_socket.h"
+#include "platform/linux/process/child_process.h"
 #include "worker/protocol.h"
 
 namespace tocsin {
@@ -12,16 +13,21 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
     const MessageChannel::Handlers& handlers) {
   TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
   TOCSIN_RETURN_IF_ERROR(options.replica_spec.send_to_worker(sockets.first.get()));
-  const SpawnOptions spawn_options{.arguments = options.worker_command,
-                                   .descriptors = {{kChannelDescriptor, sockets.second.get()}}};
+  const SpawnOptions spawn_options{
+      .arguments = options.worker_command.empty()
+                       ? std::vector<std::string>{get_sibling_path("tocsin-worker")}
+                       : options.worker_command,
+      .descriptors = {{kChannelDescriptor, sockets.second.get()}}};
   TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(spawn_options));
   auto worker = std::make_unique<WorkerProcess>(
-      io_context, std::move(process), std::move(sockets.first), options.job_timeout, handlers);
+      io_context, std::make_unique<ChildProcess>(std::move(process)), std::move(sockets.first),
+      options.job_timeout, handlers);
 
   worker_protocol::Setup setup;
   setup.set_version(kWorkerProtocolVersion);
   setup.set_service(options.service);
   setup.set_is_primary(is_primary);
+  setup.set_minimisation_nanoseconds(options.minimisation_timeout.count());
   for (const std::string& program : options.call_policy.allowed_programs) {
     setup.add_allowed_programs(program);
   }
@@ -29,7 +35,7 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
   return worker;
 }
 
-WorkerProcess::WorkerProcess(asio::io_context& io_context, ChildProcess process,
+WorkerProcess::WorkerProcess(asio::io_context& io_context, std::unique_ptr<ChildProcess> process,
                              FileDescriptor socket, Duration timeout,
                              const MessageChannel::Handlers& handlers)
     : process_(std::move(process)),
@@ -37,6 +43,8 @@ WorkerProcess::WorkerProcess(asio::io_context& io_context, ChildProcess process,
       on_timeout_(handlers.on_close),
       timeout_(timeout),
       timer_(io_context) {}
+
+WorkerProcess::~WorkerProcess() = default;
 
 void WorkerProcess::send_request(ByteView payload) {
   channel_.send_message(payload);

@@ -11,17 +11,22 @@
 
 namespace tocsin {
 
-// Suspicious events of the live service that are investigated together.
+// Suspicious events of the live service that are analysed together.
 struct EventBatch {
   static constexpr std::size_t kMaxHintCount = 16;
   static constexpr std::size_t kMaxExecSignatureCount = 64;
 
   std::size_t crash_count = 0;
-  std::vector<Bytes> exec_signatures;
-  std::vector<Bytes> hints;    // Bytes that a responsible session is likely to contain.
+  std::vector<Bytes> exec_signatures;  // Those that the service is not known to make by design.
+  // The base names of all programs that were run. A client may have chosen one that the service
+  // also runs by design, so every session that contains one is replayed.
+  std::set<Bytes> program_names;
+  std::vector<Bytes> hints;  // Bytes that a responsible session is likely to contain.
+  TimePoint first_exec_time;
   TimePoint last_report_time;  // A session that started later has caused none of the events.
 
   [[nodiscard]] std::size_t count_events() const { return crash_count + exec_signatures.size(); }
+  [[nodiscard]] bool empty() const { return count_events() == 0 && program_names.empty(); }
 };
 
 // Remembers which sessions were already replayed with their current content. It holds at most 8192
@@ -42,13 +47,14 @@ class ExaminedSessions {
 // likely sessions into small analysis jobs, so that checks can run between them. No I/O.
 // It ends once every event is explained. A session that reaches a known bug may be left from an
 // earlier event, so the sessions with later input are examined too.
-class Investigation {
+class SessionSearch {
  public:
   static constexpr std::size_t kMaxCrashSessionCount = 128;
   static constexpr std::size_t kMaxExecSessionCount = 32;
   static constexpr std::size_t kMaxCandidatesPerJob = 8;
+  static constexpr std::size_t kLeadingSessionCount = 4;
 
-  Investigation(EventBatch events, std::vector<ObservedSession> sessions, Protocol protocol,
+  SessionSearch(EventBatch events, std::vector<ObservedSession> sessions, Protocol protocol,
                 ExaminedSessions& examined_sessions);
 
   [[nodiscard]] bool is_finished() const { return candidates_.empty(); }
@@ -57,6 +63,16 @@ class Investigation {
   void apply_result(const std::vector<Candidate>& candidates, const AnalysisResult& result);
 
   [[nodiscard]] const EventBatch& get_events() const { return events_; }
+  // Some session commits a violation, or has at least crashed a replica.
+  [[nodiscard]] bool has_found_violation() const { return has_found_violation_; }
+  [[nodiscard]] bool has_reproduced_crash() const { return has_reproduced_crash_; }
+  // The few most likely sessions.
+  [[nodiscard]] const std::vector<std::shared_ptr<const ObservedSession>>& get_leading_sessions()
+      const {
+    return leading_sessions_;
+  }
+  // Sessions that contain a program name were left out, because there were too many.
+  [[nodiscard]] bool has_skipped_sessions() const { return has_skipped_sessions_; }
   // At least 1 while a candidate remains.
   [[nodiscard]] std::size_t get_unexplained_count() const;
 
@@ -66,6 +82,10 @@ class Investigation {
   std::deque<Candidate> candidates_;
   std::size_t unexplained_count_;
   TimePoint earliest_known_bug_time_ = TimePoint::max();  // A session's last_input_time.
+  std::vector<std::shared_ptr<const ObservedSession>> leading_sessions_;
+  bool has_found_violation_ = false;
+  bool has_reproduced_crash_ = false;
+  bool has_skipped_sessions_ = false;
 };
 
 }  // namespace tocsin

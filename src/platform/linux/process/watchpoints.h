@@ -1,0 +1,21 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <span>
+
+#include "platform/linux/process/ptrace.h"
+
+// The x86 debug registers of a stopped tracee. A new task does not inherit them.
+namespace tocsin {
+
+inline constexpr std::size_t kWatchpointCount = 4;
+
+// Raises SIGTRAP after each instruction that stores to one of the aligned 8-byte words. Stores by
+// the kernel are not reported. No addresses clear the watchpoints.
+[[nodiscard]] Result<> set_write_watchpoints(int task_id, std::span<const std::uint64_t> addresses);
+
+// Bit i is set if the event reports a store to addresses[i].
+[[nodiscard]] std::bitset<kWatchpointCount> read_watchpoint_hits(const TaskEvent& event);
+
+}  // namespace tocsin

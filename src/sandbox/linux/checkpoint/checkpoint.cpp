@@ -1,0 +1,262 @@
+#include "sandbox/linux/checkpoint/checkpoint.h"
+
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "platform/linux/process/process_control.h"
+#include "platform/linux/process/ptrace_step.h"
+#include "platform/linux/process/watchpoints.h"
+#include "sandbox/linux/checkpoint/call_injection.h"
+#include "sandbox/linux/checkpoint/reversible_calls.h"
+
+namespace tocsin {
+namespace {
+
+// Writing this much back takes about 5 ms.
+constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{32} << 20;
+// CPU time cannot be restored, and counts towards a process's RLIMIT_CPU.
+constexpr Duration kMaxCpuTime = std::chrono::milliseconds(500);
+// An orphan stays a zombie until the replica is replaced, and counts towards RLIMIT_NPROC.
+constexpr std::size_t kMaxForkCount = 64;
+constexpr std::size_t kUnobservedDescriptorCount = 2;
+constexpr std::size_t kMaxUndoCallCount = 256;
+constexpr std::size_t kSignalActionBytes = 32;
+constexpr std::uint64_t kSignalSetBytes = 8;
+
+Duration sum_cpu_times(const ProcessSnapshots& processes) {
+  Duration total{};
+  for (const auto& [process_id, process] : processes) total += read_process_cpu_time(process_id);
+  return total;
+}
+
+std::optional<ThreadSnapshot> save_thread(int task_id) {
+  const auto registers = read_registers(task_id);
+  if (!registers || static_cast<std::int64_t>(registers->orig_rax) >= 0 ||
+      has_pending_signal(task_id, true) ||
+      read_task_memory(task_id, registers->rip, kSyscallInstruction.size()) !=
+          kSyscallInstruction) {
+    return std::nullopt;
+  }
+  return ThreadSnapshot{*registers, read_extended_state(task_id), read_signal_mask(task_id)};
+}
+
+bool restore_thread(int task_id, const ThreadSnapshot& thread) {
+  write_registers(task_id, thread.registers);
+  write_signal_mask(task_id, thread.signal_mask);
+  return write_extended_state(task_id, thread.extended_state);
+}
+
+bool install_filter(CallInjector& injector, const Bytes& instructions) {
+  const std::uint64_t address = injector.get_data_address(sizeof(sock_fprog) + instructions.size());
+  const std::array<std::uint64_t, 2> program = {instructions.size() / sizeof(sock_filter),
+                                                address + sizeof(sock_fprog)};
+  const Bytes header(reinterpret_cast<const char*>(program.data()), sizeof(program));
+  return injector.run_call({SYS_seccomp,
+                            {SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC,
+                             injector.place_data(header + instructions)}}) == 0;
+}
+
+}  // namespace
+
+std::unique_ptr<Checkpoint> Checkpoint::create(TaskTable& tasks, CheckpointFilters& filters) {
+  auto checkpoint = std::make_unique<Checkpoint>(tasks);
+  std::uint64_t remaining_bytes = kMaxSnapshotBytes;
+  for (const int process_id : tasks.get_process_ids()) {
+    if (!checkpoint->save_process(process_id, remaining_bytes)) return nullptr;
+  }
+  checkpoint->cpu_time_limit_ = sum_cpu_times(checkpoint->processes_) + kMaxCpuTime;
+  if (!checkpoint->install_filters(filters)) return nullptr;
+  checkpoint->note_external_writes();
+  return checkpoint->restore_replica() ? std::move(checkpoint) : nullptr;
+}
+
+bool Checkpoint::save_process(int process_id, std::uint64_t& remaining_bytes) {
+  std::map<int, ThreadSnapshot> threads;
+  for (const auto& [task_id, task] : tasks_.get_tasks()) {
+    if (task.process_id != process_id) continue;
+    std::optional<ThreadSnapshot> thread = save_thread(task_id);
+    if (!thread) return false;
+    threads[task_id] = std::move(*thread);
+  }
+  auto descriptors = DescriptorSnapshot::create(process_id);
+  auto memory = descriptors ? MemorySnapshot::create(process_id, remaining_bytes) : std::nullopt;
+  if (!descriptors || !memory) return false;
+  remaining_bytes -= memory->get_size_bytes();
+  processes_.emplace(
+      process_id, ProcessSnapshot{std::move(*memory), std::move(*descriptors), std::move(threads)});
+  return true;
+}
+
+bool Checkpoint::install_filters(CheckpointFilters& filters) {
+  for (auto& [process_id, process] : processes_) {
+    std::vector<int> free_descriptors;
+    for (int descriptor = 0; free_descriptors.size() < kUnobservedDescriptorCount; ++descriptor) {
+      if (!process.descriptors.contains(descriptor)) free_descriptors.push_back(descriptor);
+    }
+    if (!filters.contains(free_descriptors)) {
+      Result<SeccompProgram> filter = compile_checkpoint_filter(free_descriptors);
+      if (!filter) return false;
+      filters.emplace(free_descriptors, std::move(*filter));
+    }
+    const ThreadSnapshot& main_thread = process.threads.at(process_id);
+    CallInjector injector(tasks_, process_id, main_thread.registers);
+    process.program_break = injector.run_call({SYS_brk}).value_or(0);
+    for (const std::uint64_t number : kRestoredSignals) {
+      const std::uint64_t address = injector.get_data_address(kSignalActionBytes);
+      if (!injector.run_call({SYS_rt_sigaction, {number, 0, address, kSignalSetBytes}})) continue;
+      process.signal_actions[number] = read_task_memory(process_id, address, kSignalActionBytes);
+    }
+    // A huge page can become resident without a page fault.
+    const bool is_installed =
+        injector.run_call({SYS_prctl, {PR_SET_THP_DISABLE, 1}}) &&
+        injector.run_call({SYS_prctl, {PR_SET_NO_NEW_PRIVS, 1}}) &&
+        install_filter(injector, filters.at(free_descriptors).get_instructions());
+    if (!restore_thread(process_id, main_thread) || !is_installed) return false;
+  }
+  return true;
+}
+
+bool Checkpoint::is_initial_task(int task_id) const {
+  return std::ranges::any_of(
+      processes_, [&](const auto& entry) { return entry.second.threads.contains(task_id); });
+}
+
+void Checkpoint::observe_event(const TaskEvent& event) {
+  if (!is_valid()) return;
+  if (event.kind == TaskEventKind::Signal || event.kind == TaskEventKind::Interrupted) {
+    task_ids_in_calls_.erase(event.task_id);
+    return;
+  }
+  task_ids_in_calls_.insert(event.task_id);
+  if (event.kind == TaskEventKind::Seccomp) {
+    const auto registers = read_registers(event.task_id);
+    if (!registers ||
+        !record_reversible_call(processes_, tasks_.get_tasks().at(event.task_id).process_id,
+                                event.task_id,
+                                {registers->orig_rax, get_syscall_arguments(*registers)})) {
+      invalidate();
+    }
+  } else if (event.is_task_creation()) {
+    const auto child = tasks_.get_tasks().find(event.value);
+    if (child != tasks_.get_tasks().end() && child->second.process_id != event.value) return;
+    has_forked_ = true;
+    if (++fork_count_ > kMaxForkCount) invalidate();
+  } else if (event.is_termination() ? is_initial_task(event.task_id)
+                                    : event.kind != TaskEventKind::Syscall) {
+    invalidate();
+  }
+}
+
+void Checkpoint::observe_delivery(int signal_number) {
+  // Any other signal may come from a timer, which would not fire again.
+  if (signal_number != SIGCHLD && signal_number != SIGPIPE) invalidate();
+}
+
+void Checkpoint::interrupt_tasks() {
+  if (sum_cpu_times(processes_) > cpu_time_limit_) invalidate();
+  for (const auto& [task_id, task] : tasks_.get_tasks()) {
+    // Only a stopped task has readable registers.
+    if (read_registers(task_id)) continue;
+    interrupt_task(task_id);
+    running_task_ids_.insert(task_id);
+  }
+}
+
+// Afterwards only the initial processes are left, every task is stopped, and no event is pending.
+bool Checkpoint::wait_for_stops() {
+  while (is_valid()) {
+    bool has_new_process = false;
+    for (const int process_id : has_forked_ ? tasks_.get_process_ids() : std::vector<int>()) {
+      if (processes_.contains(process_id)) continue;
+      signal_process(process_id, SIGKILL);
+      has_new_process = true;
+    }
+    const bool must_wait = has_new_process || !running_task_ids_.empty();
+    const auto event = must_wait ? tasks_.wait_for_event() : tasks_.poll_pending_event();
+    if (!event) return !must_wait && tasks_.is_init_alive();
+    running_task_ids_.erase(event->task_id);
+    if (event->is_task_creation() && event->value != 0) running_task_ids_.insert(event->value);
+    // A call that has not started never will.
+    observe_event(event->kind == TaskEventKind::Seccomp
+                      ? TaskEvent{event->task_id, TaskEventKind::Syscall}
+                      : *event);
+  }
+  return false;
+}
+
+bool Checkpoint::end_new_threads() {
+  for (const int task_id : tasks_.get_task_ids()) {
+    if (is_initial_task(task_id)) continue;
+    const int process_id = tasks_.get_tasks().at(task_id).process_id;
+    CallInjector(tasks_, task_id, processes_.at(process_id).threads.at(process_id).registers)
+        .run_call({SYS_exit});
+    if (tasks_.get_tasks().contains(task_id)) return false;
+  }
+  return true;
+}
+
+bool Checkpoint::undo_calls(int process_id, ProcessSnapshot& process) {
+  CallInjector injector(tasks_, process_id, process.threads.at(process_id).registers);
+  while (has_forked_ && injector.run_call({SYS_wait4, {~0ULL, 0, WNOHANG | __WALL}}) > 0) {
+  }
+  if (std::exchange(process.has_changed_break, false) &&
+      injector.run_call({SYS_brk, {process.program_break}}) != process.program_break) {
+    return false;
+  }
+  if (std::exchange(process.has_changed_signal_actions, false)) {
+    for (const auto& [number, action] : process.signal_actions) {
+      const std::uint64_t address = injector.place_data(action);
+      if (address == 0 ||
+          !injector.run_call({SYS_rt_sigaction, {number, address, 0, kSignalSetBytes}}))
+        return false;
+    }
+  }
+  std::vector<SystemCall> calls =
+      process.memory.plan_removals(std::exchange(process.has_changed_mappings, false));
+  std::ranges::move(std::exchange(process.reserving_calls, {}), std::back_inserter(calls));
+  std::ranges::move(process.descriptors.plan_closing(), std::back_inserter(calls));
+  return calls.size() <= kMaxUndoCallCount &&
+         std::ranges::all_of(
+             calls, [&](const SystemCall& call) { return injector.run_call(call).has_value(); });
+}
+
+bool Checkpoint::restore_threads(ProcessSnapshot& process) {
+  bool includes_process_queue = true;
+  for (const auto& [task_id, thread] : process.threads) {
+    if (has_pending_signal(task_id, std::exchange(includes_process_queue, false)) ||
+        task_ids_in_calls_.contains(task_id)) {
+      write_signal_mask(task_id, 0);
+      if (!CallInjector(tasks_, task_id, thread.registers).run_call({SYS_getpid})) return false;
+    }
+    if (has_watchpoints_ && !set_write_watchpoints(task_id, {})) return false;
+    if (!restore_thread(task_id, thread)) return false;
+  }
+  return true;
+}
+
+void Checkpoint::note_external_writes() {
+  for (auto& [process_id, process] : processes_) process.has_changed_mappings = true;
+}
+
+bool Checkpoint::restore_replica() {
+  if (!wait_for_stops() || !end_new_threads()) return false;
+  for (auto& [process_id, process] : processes_) {
+    if (!undo_calls(process_id, process)) return false;
+  }
+  for (auto& [process_id, process] : processes_) {
+    if (!restore_threads(process) || !process.memory.restore_pages() ||
+        !process.descriptors.restore_files())
+      return false;
+  }
+  task_ids_in_calls_.clear();
+  has_forked_ = has_watchpoints_ = false;
+  return true;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "platform/linux/confinement/seccomp.h"
+#include "sandbox/linux/checkpoint/process_snapshot.h"
+#include "sandbox/linux/replay/task_table.h"
+
+namespace tocsin {
+
+// Compiling a filter costs more than a checkpoint. The key is the free descriptors.
+using CheckpointFilters = std::map<std::vector<int>, SeccompProgram>;
+
+// The state of a frozen replica before its first input, to which it returns after each run, however
+// that ends. Restoring costs a small part of a start.
+//
+// A run can change the replica only through memory, registers and system calls. The first two are
+// written back whole. A seccomp filter reports every call that could have a lasting effect, and one
+// that reversible_calls.h does not list invalidates the checkpoint. So even injected code leaves
+// nothing behind. Clocks, CPU time, process IDs, file times and kernel counters are not restored:
+// to the service it looks as if it had been suspended.
+class Checkpoint {
+ public:
+  // `tasks` must outlive the checkpoint, and each must be stopped at a `syscall` instruction.
+  // Returns nullptr if the replica's state cannot be saved; it is then still frozen.
+  [[nodiscard]] static std::unique_ptr<Checkpoint> create(TaskTable& tasks,
+                                                          CheckpointFilters& filters);
+  explicit Checkpoint(TaskTable& tasks) : tasks_(tasks) {}
+
+  // Call for each event of a run, before its task is resumed.
+  void observe_event(const TaskEvent& event);
+  // Call before a signal is delivered.
+  void observe_delivery(int signal_number);
+  void note_watchpoints() { has_watchpoints_ = true; }
+  // Call if another process writes to the replica's memory, which causes no page fault in the
+  // replica.
+  void note_external_writes();
+  // Call before any other change that cannot be reversed.
+  void invalidate() { processes_.clear(); }
+
+  [[nodiscard]] bool is_valid() const { return !processes_.empty(); }
+
+  // Interrupts the tasks that are running, without waiting for them.
+  void interrupt_tasks();
+  // Call after interrupt_tasks. After a failure the service must be killed.
+  [[nodiscard]] bool restore_replica();
+
+ private:
+  [[nodiscard]] bool save_process(int process_id, std::uint64_t& remaining_bytes);
+  [[nodiscard]] bool install_filters(CheckpointFilters& filters);
+  [[nodiscard]] bool is_initial_task(int task_id) const;
+  [[nodiscard]] bool wait_for_stops();
+  [[nodiscard]] bool end_new_threads();
+  [[nodiscard]] bool undo_calls(int process_id, ProcessSnapshot& process);
+  [[nodiscard]] bool restore_threads(ProcessSnapshot& process);
+
+  TaskTable& tasks_;
+  ProcessSnapshots processes_;
+  Duration cpu_time_limit_{};
+  std::size_t fork_count_ = 0;
+
+  // These describe the current run.
+  std::set<int> running_task_ids_;
+  std::set<int> task_ids_in_calls_;  // Their last stop was inside a system call.
+  bool has_forked_ = false;
+  bool has_watchpoints_ = false;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,96 @@
+#include "sandbox/linux/corruption/crash_stack.h"
+
+#include "sandbox/linux/corruption/function_code.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kGuessedFrameCount = 2;
+
+// A function that has returned with corrupted registers had saved at most six of them below its
+// return address. These windows hold each of those slots together with the word below it.
+void guess_saved_registers(std::uint64_t caller_stack_pointer, std::uint64_t thread_pointer,
+                           std::vector<SlotWatch>& watches) {
+  const std::uint64_t return_slot =
+      caller_stack_pointer - caller_stack_pointer % kSlotBytes - kSlotBytes;
+  for (const std::uint64_t top :
+       {return_slot, return_slot - 3 * kSlotBytes, return_slot - 6 * kSlotBytes}) {
+    watches.push_back(
+        {.addresses = {top - 3 * kSlotBytes, top - 2 * kSlotBytes, top - kSlotBytes, top},
+         .thread_pointer = thread_pointer,
+         .is_guess = true});
+  }
+}
+
+bool is_executable(const ModuleMap& modules, std::uint64_t address) {
+  const MemoryMapping* mapping = modules.find_mapping(address);
+  return mapping != nullptr && mapping->is_executable;
+}
+
+// Code that a call has entered, and that has pushed nothing, has the return address on top.
+void find_entering_call(StackUnwinder& unwinder, int task_id, Registers registers,
+                        const ModuleMap& modules, ReplayOutcome& outcome) {
+  registers.rip = read_task_word(task_id, registers.rsp).value_or(0);
+  registers.rsp += kSlotBytes;
+  const auto frames = unwinder.list_frames(task_id, registers, modules, kMaxCallStackDepth);
+  CallFrames call_stack = unwinder.describe_frames(task_id, frames, modules);
+  if (call_stack.empty()) return;
+  outcome.branch = find_call_instruction(task_id, frames.front(), call_stack.front());
+  if (!outcome.branch.is_known()) return;
+  call_stack.front().address = outcome.branch;
+  outcome.call_stack = std::move(call_stack);
+}
+
+}  // namespace
+
+void inspect_crash_stack(StackUnwinder& unwinder, int task_id, const Fault& fault,
+                         const ModuleMap& modules, ReplayOutcome& outcome) {
+  Registers registers = fault.registers;
+  std::vector<SlotWatch>& watches = outcome.damaged_slots;
+  if (const auto& transfer = fault.transfer) {
+    outcome.branch = modules.to_code_address(transfer->branch_address);
+    if (transfer->kind == BranchKind::Return) {
+      watches.push_back(
+          make_return_slot_watch(transfer->stack_pointer - kSlotBytes, registers.fs_base));
+      return;
+    }
+    registers.rip = transfer->branch_address;
+    registers.rsp = transfer->stack_pointer + (transfer->kind == BranchKind::Call ? kSlotBytes : 0);
+  } else if (outcome.end == ReplayEnd::Trap) {
+    const std::uint64_t popped_slot = registers.rsp - kSlotBytes;
+    if (modules.find_mapping(read_task_word(task_id, popped_slot).value_or(0)) ==
+        modules.find_mapping(fault.instruction_address)) {
+      watches.push_back(make_return_slot_watch(popped_slot, registers.fs_base));
+    }
+    outcome.filter_slot = {.region = SlotWatch::Region::Code,
+                           .addresses = {fault.instruction_address & -kSlotBytes},
+                           .code_address = fault.instruction_address};
+    return find_entering_call(unwinder, task_id, registers, modules, outcome);
+  }
+  const auto frames = unwinder.list_frames(task_id, registers, modules, kMaxCallStackDepth);
+  outcome.call_stack = unwinder.describe_frames(task_id, frames, modules);
+  if (outcome.end == ReplayEnd::HardeningAbort) {
+    // Alignment can put up to two words between the canary and the saved registers.
+    for (const StackFrame& frame : frames) {
+      if (frame.return_slot == 0 || modules.describe_site(frame.address) != outcome.site) continue;
+      const std::uint64_t top = frame.first_saved_slot;
+      outcome.filter_slot = {SlotWatch::Region::Canary,
+                             {top - 3 * kSlotBytes, top - 2 * kSlotBytes, top - kSlotBytes},
+                             registers.fs_base};
+    }
+    return;
+  }
+  if (const std::uint64_t slot = frames.empty() ? 0 : frames.back().return_slot;
+      slot != 0 && !is_executable(modules, read_task_word(task_id, slot).value_or(registers.rip))) {
+    watches.push_back(make_return_slot_watch(slot, registers.fs_base));
+  }
+  if (!fault.is_from_instruction || fault.is_null_dereference) return;
+  std::size_t guessed_count = 0;
+  for (const StackFrame& frame : frames) {
+    if (modules.is_runtime_library(frame.address) || guessed_count++ >= kGuessedFrameCount)
+      continue;
+    guess_saved_registers(frame.stack_pointer, registers.fs_base, watches);
+  }
+}
+
+}  // namespace tocsin

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "sandbox/linux/binary/module_map.h"
+#include "sandbox/slot_watch.h"
+
+// Finds overflows of glibc's heap. The word after the usable size of an allocation is the size
+// field of the next chunk, so the allocator has a red zone of its own, and the service runs
+// unmodified. Other allocators, and allocations that glibc maps separately (128 KiB or more), are
+// not covered.
+namespace tocsin {
+
+// Follows the chunks of each arena of a process whose tasks are all stopped or blocked. Returns the
+// size fields around the first break in a chain.
+[[nodiscard]] std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules);
+
+// Returns the allocation whose usable size ends at size_field_address, if there is one.
+[[nodiscard]] std::optional<std::uint64_t> find_allocation_before(int task_id,
+                                                                  const ModuleMap& modules,
+                                                                  std::uint64_t size_field_address);
+
+}  // namespace tocsin

@@ -1,0 +1,54 @@
+#include "verifier/bug_identity.h"
+
+#include <algorithm>
+
+#include "verifier/candidate_violation.h"
+
+namespace tocsin {
+namespace {
+
+// A loop has several stores, of which the length selects one.
+std::string describe_writer(const CallFrames& call_stack, std::size_t frame_index) {
+  const CallFrame& frame = call_stack.at(frame_index);
+  return to_string(frame_index == 0 ? CodeAddress{frame.address.module, frame.function_begin}
+                                    : frame.address);
+}
+
+bool is_in_system_library(const CallFrame& frame) {
+  return frame.is_runtime_library || frame.address.module.find(".so.") != std::string::npos;
+}
+
+std::string describe_overflow(const SlotWrite& write) {
+  const CallFrames& call_stack = write.call_stack;
+  if (write.slot.kind != SlotKind::HeapBoundary) {
+    return describe_writer(call_stack, write.slot.owner_frame_index).append(kStackOverflowSuffix);
+  }
+  if (call_stack.empty()) return to_string(CodeAddress()).append(kHeapOverflowSuffix);
+  auto writer = std::ranges::find_if_not(call_stack, is_in_system_library);
+  if (writer == call_stack.end())
+    writer = std::ranges::find_if_not(call_stack, &CallFrame::is_runtime_library);
+  return describe_writer(call_stack, writer == call_stack.end() ? 0 : writer - call_stack.begin())
+      .append(kHeapOverflowSuffix);
+}
+
+}  // namespace
+
+Bug identify_bug(const Bug& use, const Violation& violation,
+                 const std::optional<ObservedWrite>& write, const KnownBugs& known_bugs) {
+  std::vector<std::string> names;  // The first is the identity of a new bug.
+  const bool is_own_branch =
+      violation.branch_kind != BranchKind::Return && violation.branch.is_known();
+  if (is_own_branch) names.push_back(to_string(violation.branch));
+  if (write) {
+    names.push_back(describe_overflow(write->write));
+    for (const CodeAddress& address : write->owner_returns) names.push_back(to_string(address));
+  }
+  if (names.empty() || use.site != kUnknownSite) names.push_back(use.site);
+  for (const std::string& name : names) {
+    if (const auto known = known_bugs.find({.site = name}); known != known_bugs.end())
+      return *known;
+  }
+  return {use.type, names.front()};
+}
+
+}  // namespace tocsin

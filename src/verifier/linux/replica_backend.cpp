@@ -1,0 +1,57 @@
+#include "verifier/linux/replica_backend.h"
+
+#include "execution_filter/linux/derivation.h"
+#include "platform/heap.h"
+
+namespace tocsin {
+
+Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
+                                                    const RunProbes& probes,
+                                                    const RunLimits& limits) {
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
+  ReplayOptions options;
+  options.use_low_priority = limits.use_low_priority;
+  options.cpu_limit = limits.cpu_limit;
+  options.work_limit = limits.work_limit;
+  options.watch = probes.watch;
+  options.inspects_heap = probes.inspects_heap;
+  return replica.replay_script(script, options);
+}
+
+Result<Trace> ReplicaBackend::trace_session(const Session& session, const TraceOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
+  if (!tracer_) tracer_.emplace();
+  return tracer_->trace_session(replica, session, options);
+}
+
+Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation& violation,
+                                                                const ReplayScript& script) {
+  const auto run_trial = [&](StopHandler& handler) -> Result<ReplayOutcome> {
+    TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Any));
+    return replica.replay_script(script, {.stop_handler = &handler});
+  };
+  return tocsin::derive_execution_filter(violation, replicas_.get_spec(), run_trial);
+}
+
+Result<> ReplicaBackend::warm_up() {
+  constexpr Duration kWorkLimit = std::chrono::milliseconds(100);
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
+  // Without a probe, an empty line takes the service through accepting, reading and rejecting.
+  const Bytes& probe = get_settings().probe_request;
+  std::ignore = replica.replay({probe.empty() ? Bytes("\r\n") : probe}, {.work_limit = kWorkLimit});
+  return {};
+}
+
+Result<Replica> ReplicaBackend::acquire_replica(ReplicaUse use) {
+  Result<Replica> replica = replicas_.acquire(use);
+  replica_error_ = replica ? "" : replica.error().message;
+  return replica;
+}
+
+void ReplicaBackend::release_tracer() {
+  if (!tracer_) return;
+  tracer_.reset();
+  release_free_heap();
+}
+
+}  // namespace tocsin

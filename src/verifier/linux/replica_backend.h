@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "sandbox/linux/replay/replica_pool.h"
+#include "trace/tracer.h"
+#include "verifier/replay_backend.h"
+
+namespace tocsin {
+
+// Replays in the replicas of a pool, which must outlive it.
+class ReplicaBackend final : public ReplayBackend {
+ public:
+  explicit ReplicaBackend(ReplicaPool& replicas) : replicas_(replicas) {}
+
+  Result<ReplayOutcome> replay_script(const ReplayScript& script, const RunProbes& probes,
+                                      const RunLimits& limits) override;
+  Result<Trace> trace_session(const Session& session, const TraceOptions& options) override;
+  Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
+                                                  const ReplayScript& script) override;
+  [[nodiscard]] const ReplicaSettings& get_settings() const override {
+    return replicas_.get_spec().settings;
+  }
+
+  // Replays the probe request, so that the first check finds a checkpoint and resident pages. Fails
+  // only if no replica starts.
+  [[nodiscard]] Result<> warm_up();
+  // Empty unless the last attempt to get a replica failed.
+  [[nodiscard]] const std::string& get_replica_error() const { return replica_error_; }
+  // Frees the tracer's translated code and heap. Call it when no trace is expected soon.
+  void release_tracer();
+
+ private:
+  [[nodiscard]] Result<Replica> acquire_replica(ReplicaUse use);
+
+  ReplicaPool& replicas_;
+  std::string replica_error_;
+  std::optional<Tracer> tracer_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,150 @@
+#include "verifier/minimiser.h"
+
+#include <algorithm>
+#include <cctype>
+#include <deque>
+#include <functional>
+#include <span>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMinBlankedWordBytes = 4;
+constexpr std::size_t kMaxTrialCount = 256;
+
+using Indices = std::span<const std::size_t>;
+
+bool has_same_effect(const Observation& trial, const Observation& original) {
+  const auto describe_end = [](const Observation& observation) {
+    const ReplayOutcome& outcome = observation.outcome;
+    return std::tuple(outcome.end, outcome.site, outcome.transfer ? outcome.transfer->target : 0,
+                      outcome.damaged_slots.empty(), outcome.has_sent_end_of_input,
+                      observation.candidates.empty() ? Bug() : observation.candidates.front().bug);
+  };
+  return describe_end(trial) == describe_end(original);
+}
+
+std::optional<Observation> run_trial(Replayer& replayer, const ReplayScript& script,
+                                     const Observation& original) {
+  Result<Observation> trial =
+      replayer.observe_script(script, original.outcome.end == ReplayEnd::Completed);
+  if (!trial || !has_same_effect(*trial, original)) return std::nullopt;
+  return std::move(*trial);
+}
+
+// Calls try_removal for all the indices, and then, breadth first, for the halves of each part that
+// it rejects. Only the first call ignores the deadline.
+void bisect_removals(Indices indices, TimePoint deadline,
+                     const std::function<bool(Indices)>& try_removal) {
+  std::deque<Indices> parts;
+  if (!indices.empty()) parts.push_back(indices);
+  for (std::size_t count = 0;
+       !parts.empty() && count < kMaxTrialCount && (count == 0 || get_current_time() < deadline);
+       ++count) {
+    const Indices part = parts.front();
+    parts.pop_front();
+    if (try_removal(part) || part.size() == 1) continue;
+    parts.push_back(part.first(part.size() / 2));
+    parts.push_back(part.subspan(part.size() / 2));
+  }
+}
+
+// A digit stays a digit, and a letter keeps its case.
+char get_filler(unsigned char character) {
+  if (std::isdigit(character) != 0) return '1';
+  return std::islower(character) != 0 ? 'a' : 'A';
+}
+
+std::vector<std::size_t> list_blankable_offsets(const Observation& observation,
+                                                const InputRange& controlling_range) {
+  const auto is_word_character = [](unsigned char character) {
+    return std::isalnum(character) != 0;
+  };
+  std::vector<std::size_t> offsets;
+  std::size_t message_start = 0;
+  for (std::size_t index = 0; index < observation.script.messages.size(); ++index) {
+    const Bytes& message = observation.script.messages[index];
+    for (std::size_t begin = 0, end = 0; begin < message.size(); begin = end + 1) {
+      for (end = begin; end < message.size() && is_word_character(message[end]);) ++end;
+      for (std::size_t offset = begin; end - begin >= kMinBlankedWordBytes && offset < end;
+           ++offset) {
+        const InputRange byte{message_start + offset, message_start + offset + 1};
+        if (message[offset] != get_filler(message[offset]) &&
+            count_overlapping_bytes(byte, controlling_range) == 0 &&
+            !is_bound(observation.script.layout, index, offset, 1)) {
+          offsets.push_back(byte.begin);
+        }
+      }
+    }
+    message_start += message.size();
+  }
+  return offsets;
+}
+
+}  // namespace
+
+Observation drop_unneeded_messages(Replayer& replayer, Observation observation,
+                                   TimePoint deadline) {
+  const ReplayScript script = observation.script;
+  std::vector<bool> is_kept(
+      std::min(observation.outcome.sent_message_count, script.messages.size()), true);
+  if (is_kept.empty()) return observation;
+  const std::size_t last_index = is_kept.size() - 1;
+  is_kept.resize(script.messages.size());
+  observation.script = select_messages(script, is_kept);
+  observation.input = concatenate_messages(observation.script.messages);
+
+  const auto list_kept_messages = [&](const auto& is_selected) {
+    std::vector<std::size_t> indices;
+    for (std::size_t index = 0; index <= last_index; ++index) {
+      if (is_kept[index] && is_selected(index)) indices.push_back(index);
+    }
+    return indices;
+  };
+  const auto try_removal = [&](Indices indices) {
+    if (indices.empty() || indices.size() == observation.script.messages.size()) return false;
+    std::vector<bool> is_kept_in_trial = is_kept;
+    for (const std::size_t index : indices) is_kept_in_trial[index] = false;
+    std::optional<Observation> trial =
+        run_trial(replayer, select_messages(script, is_kept_in_trial), observation);
+    if (!trial) return false;
+    observation = std::move(*trial);
+    is_kept = std::move(is_kept_in_trial);
+    return true;
+  };
+  for (std::size_t connection = 0; connection < script.layout.count_connections(); ++connection) {
+    try_removal(list_kept_messages([&](std::size_t index) {
+      return script.layout.get_route(index).connection_index == connection;
+    }));
+  }
+  // A crash needs the last message that was sent. An exec or a heap overflow may precede it.
+  const bool has_crashed = observation.outcome.end != ReplayEnd::Completed;
+  bisect_removals(list_kept_messages([&](std::size_t index) { return index < last_index; }),
+                  deadline, try_removal);
+  if (!has_crashed) try_removal(std::array{last_index});
+  return observation;
+}
+
+std::optional<Observation> blank_unneeded_words(Replayer& replayer, const Observation& observation,
+                                                const InputRange& controlling_range,
+                                                TimePoint deadline) {
+  std::optional<Observation> blanked;
+  if (get_current_time() >= deadline) return blanked;
+  Bytes input = observation.input;
+  bisect_removals(
+      list_blankable_offsets(observation, controlling_range), deadline, [&](Indices offsets) {
+        Bytes trial_input = input;
+        for (const std::size_t offset : offsets) trial_input[offset] = get_filler(input[offset]);
+        std::optional<Observation> trial =
+            run_trial(replayer, replace_input(observation.script, trial_input), observation);
+        if (!trial) return false;
+        blanked = std::move(trial);
+        input = std::move(trial_input);
+        return true;
+      });
+  return blanked;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "common/replay_script.h"
+#include "execution_filter/execution_filter.h"
+#include "sandbox/replay_outcome.h"
+#include "sandbox/replica_settings.h"
+#include "trace/trace_options.h"
+
+namespace tocsin {
+
+// What a native run observes besides its end.
+struct RunProbes {
+  bool inspects_heap = false;      // Looks for heap damage even if the service does not crash.
+  std::optional<SlotWatch> watch;  // Sets ReplayOutcome::write.
+};
+
+struct RunLimits {
+  Duration cpu_limit{};   // Exceeding it ends the run with LimitExceeded.
+  Duration work_limit{};  // On CPU time plus sleep. Exceeding it ends the run with Timeout.
+  bool use_low_priority = false;
+};
+
+// The operating system's part of the verifier. Each call runs in a confined replica of one build
+// whose state is that of a service which has seen no input. An error means that the sandbox failed,
+// and says nothing about the input.
+class ReplayBackend {
+ public:
+  virtual ~ReplayBackend() = default;
+
+  [[nodiscard]] virtual Result<ReplayOutcome> replay_script(const ReplayScript& script,
+                                                            const RunProbes& probes,
+                                                            const RunLimits& limits) = 0;
+  // A back end without a tracer returns a trace that ends with TraceEnd::Unsupported.
+  [[nodiscard]] virtual Result<Trace> trace_session(const Session& session,
+                                                    const TraceOptions& options) = 0;
+  // Chooses the checks for a violation that `script` commits, and tries them on it.
+  [[nodiscard]] virtual Result<ExecutionFilter> derive_execution_filter(
+      const Violation& violation, const ReplayScript& script) = 0;
+  [[nodiscard]] virtual const ReplicaSettings& get_settings() const = 0;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,87 @@
+#include "worker/self_test.h"
+
+#include "binding/reply_comparison.h"
+#include "platform/clock.h"
+#include "verifier/session_input.h"
+
+namespace tocsin {
+namespace {
+
+Result<Observation> replay_request(Replayer& replayer, const ReplayScript& script,
+                                   worker_protocol::SelfTestReport& report) {
+  const TimePoint start_time = get_current_time();
+  TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, /*inspects_heap=*/false));
+  report.set_replay_nanoseconds((get_current_time() - start_time).count());
+  report.set_has_started(true);
+  report.set_reply(concatenate_messages(observation.outcome.replies));
+  return observation;
+}
+
+Result<Observation> replay_probe(Replayer& replayer, const ReplicaSettings& settings,
+                                 worker_protocol::SelfTestReport& report) {
+  TOCSIN_ASSIGN_OR_RETURN(observation,
+                          replay_request(replayer, {.messages = {settings.probe_request}}, report));
+  if (const ReplayOutcome& outcome = observation.outcome; outcome.end != ReplayEnd::Completed) {
+    return make_error("the replay of the probe ended with {} {}", to_string(outcome.end),
+                      outcome.detail);
+  }
+  if (report.reply().empty() || report.reply().find(settings.probe_reply) == Bytes::npos) {
+    return make_error("the reply of length={} does not contain probe_reply=\"{}\"",
+                      report.reply().size(), settings.probe_reply);
+  }
+  return observation;
+}
+
+Result<Observation> replay_samples(Replayer& replayer, std::span<const ReplayScript> samples,
+                                   worker_protocol::SelfTestReport& report) {
+  for (const ReplayScript& sample : samples) {
+    TOCSIN_ASSIGN_OR_RETURN(observation, replay_request(replayer, sample, report));
+    if (!report.reply().empty() && is_faithful_replay(sample, observation.outcome))
+      return observation;
+  }
+  if (!samples.empty()) {
+    return make_error(
+        "the replica answers none of sample_count={} recent sessions as the live service did",
+        samples.size());
+  }
+  TOCSIN_RETURN_IF_ERROR(replay_request(replayer, {}, report));
+  return make_error(
+      "a replica starts, but there is no request to replay: send the service one that it answers, "
+      "or set replica.probe_request");
+}
+
+}  // namespace
+
+bool is_faithful_replay(const ReplayScript& script, const ReplayOutcome& outcome) {
+  if (outcome.end != ReplayEnd::Completed || outcome.sent_message_count < script.messages.size())
+    return false;
+  for (std::size_t index = 0;
+       index < std::min(script.recorded_replies.size(), outcome.replies.size()); ++index) {
+    // Only the start of a reply is recorded.
+    const Bytes& recorded = script.recorded_replies[index];
+    const ByteView reply = outcome.replies[index];
+    if (!recorded.empty() && !binding::have_same_shape(recorded, reply) &&
+        !binding::have_same_shape(recorded, reply.substr(0, recorded.size()))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Result<> test_service(Replayer& replayer, const ReplicaSettings& settings,
+                      std::span<const ReplayScript> samples,
+                      worker_protocol::SelfTestReport& report) {
+  TOCSIN_ASSIGN_OR_RETURN(observation, settings.probe_request.empty()
+                                           ? replay_samples(replayer, samples, report)
+                                           : replay_probe(replayer, settings, report));
+  report.set_has_answered(true);
+  const TimePoint start_time = get_current_time();
+  if (!replayer.add_trace(observation).value_or(false)) return {};
+  report.set_trace_nanoseconds((get_current_time() - start_time).count());
+  report.set_instruction_count(observation.trace->statistics.instruction_count);
+  report.set_is_traceable(observation.trace->end == TraceEnd::Completed &&
+                          observation.trace->has_data_flow);
+  return {};
+}
+
+}  // namespace tocsin
