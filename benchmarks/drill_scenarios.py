@@ -15,7 +15,7 @@ COMPARISONS = {"==": operator.eq, "<=": operator.le, ">": operator.gt}
 class Scenario:
     """Options for `tocsin drill`, and conditions of the form "KEY.KEY COMPARISON NUMBER".
 
-    The drill judges the promises itself. `expectations` show that the scenario took place and
+    The drill checks the promises itself. `expectations` show that the scenario took place and
     hold on any machine. `targets` depend on speed, so only the benchmark checks them.
     """
 

@@ -13,7 +13,7 @@ enum class FailureCause : std::uint8_t { Blocked, WormCrash, Infection, Injected
 // is always Blocked.
 [[nodiscard]] FailureCause classify_failure(const HostHistory& host, const BenignFailure& failure);
 
-// Judges a finished run and returns its JSON report (docs/drill.md). No I/O.
+// Evaluates a finished run and returns its JSON report (docs/drill.md). No I/O.
 [[nodiscard]] Json build_report(const FleetHistory& history);
 
 [[nodiscard]] std::string format_report(const Json& report);

@@ -87,7 +87,7 @@ void LeaseAttacker::falsify_statement(Statement& statement) {
   if (!false_digest_) {
     false_digest_ = statement.content.alert_digest;
     if (random_.draw_index(2) == 0) {
-      false_digest_ = copy_to_array<ShortHash>(std::to_string(random_.draw_integer()));
+      false_digest_ = {{random_.draw_integer()}, {random_.draw_integer()}};
     }
   }
   statement.content.alert_digest = *false_digest_;

@@ -40,7 +40,7 @@ class LeaseAttacker {
   overlay::lease::ShortHash nonce_root_{};  // Of the request that the Node is answering.
   std::set<overlay::lease::WitnessTag> witness_tags_;
   std::set<overlay::HostIndex> witnesses_;
-  std::optional<overlay::lease::ShortHash> false_digest_;
+  std::optional<overlay::wan::AlertDigest> false_digest_;
   std::deque<SavedDatagram> saved_datagrams_;
 };
 

@@ -14,8 +14,7 @@ void WanAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
   if (!behaviour) return network_.send_datagram(peer, payload, security);
   if (summary == nullptr || behaviour == Behaviour::Silent) return;
   if (behaviour == Behaviour::Lie) {
-    summary->alert_digest =
-        overlay::copy_to_array<AlertDigest>(std::to_string(random_.draw_integer()));
+    summary->alert_digest = {{random_.draw_integer()}, {random_.draw_integer()}};
     ++summary->roster_version;
   }
   network_.send_datagram(peer, encode_datagram(datagram), security);

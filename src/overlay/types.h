@@ -29,7 +29,7 @@ struct ServiceBuild {
 };
 
 // The statement "this alert triggers bug_id in build_id of service". A peer's claim is untrusted:
-// it selects a queue and assigns blame, and never causes a filter.
+// it selects a queue and the host to penalise, and never causes a filter.
 struct Claim {
   std::string service;
   BuildId build_id;

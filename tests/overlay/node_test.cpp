@@ -205,7 +205,7 @@ TEST_F(NodeTest, garbled_copy_and_false_claim_do_not_suppress_the_true_alert) {
   EXPECT_THAT(get_status().muted_hosts, ElementsAre(1, 2));
 }
 
-TEST_F(NodeTest, blames_the_origin_of_a_relayed_forgery_and_the_relay_of_a_bad_signature) {
+TEST_F(NodeTest, penalises_the_origin_of_a_relayed_forgery_and_the_relay_of_a_bad_signature) {
   advance_time(100ms);
   Record record = make_record(1);
   record.origin_id = 5;
@@ -228,7 +228,27 @@ TEST_F(NodeTest, unsigned_forgery_does_not_use_up_the_check_for_another_build) {
   EXPECT_TRUE(get_status().muted_hosts.empty());
 }
 
-TEST_F(NodeTest, after_a_forgery_streams_wait_and_corroborated_alerts_do_not) {
+TEST_F(NodeTest, forgers_that_report_another_build_end_up_sharing_one_budget) {
+  advance_time(2s);
+  ASSERT_EQ(get_status().lease_state, LeaseState::Open);
+  const ServiceBuild build = sim::make_service_build(Build::LargerBuffer);
+  for (HostIndex peer = 1; peer < kHostCount; ++peer) {
+    ASSERT_TRUE(deliver_message(
+        peer, Hello{1, {compute_service_keys(build.service, build.build_id)}, {Interest::Flood}}));
+  }
+  for (std::uint32_t variant = 0; variant < 1200; ++variant) {
+    Record record = make_record(variant, Build::LargerBuffer);
+    record.is_contested = true;
+    ASSERT_TRUE(push_record(1 + variant % (kHostCount - 1), record));
+    finish_check(CheckVerdict::Refuted);
+    advance_time(50ms);
+  }
+  // Three checks for each of the eight forgers, a burst of three, and one per 2 s for a minute.
+  EXPECT_GT(checked_variants_.size(), 8 * 3);
+  EXPECT_LE(checked_variants_.size(), 8 * 3 + 3 + 30);
+}
+
+TEST_F(NodeTest, after_a_forgery_streams_wait_and_alerts_with_two_senders_do_not) {
   advance_time(100ms);
   ASSERT_TRUE(push_record(1, make_record(1)));
   advance_time(20ms);
@@ -263,7 +283,7 @@ TEST_F(NodeTest, slow_checks_overlap_up_to_the_limit) {
   EXPECT_EQ(checked_variants_.size(), 3);
 }
 
-TEST_F(NodeTest, retries_an_inconclusive_check_a_bounded_number_of_times_without_blame) {
+TEST_F(NodeTest, retries_an_inconclusive_check_a_bounded_number_of_times_without_a_penalty) {
   ASSERT_TRUE(push_record(1, make_record(1)));
   for (std::uint32_t attempt = 0; attempt < 3; ++attempt) {
     EXPECT_EQ(last_attempt_.index, attempt);

@@ -97,6 +97,13 @@ TEST_P(Wan, large_alerts_arrive_on_thin_lossy_links_and_close_no_gate) {
   }
 }
 
+TEST_P(Wan, largest_alert_crosses_fast_links_without_a_timeout) {
+  settings_.network = {};
+  start_fleet(make_sites({3, 3}));
+  get_host(0).send_trigger({}, kMaxSessionBytes);
+  EXPECT_TRUE(wait_until_protected({}, 250ms));
+}
+
 TEST_P(Wan, returning_site_fetches_few_copies_of_each_missed_alert) {
   constexpr std::uint32_t kAlertCount = 20;
   start_fleet(make_sites({200, 250, 250}));

@@ -15,7 +15,7 @@ namespace tocsin::overlay {
 enum class AlertSource : std::uint8_t { ChosenPeer, OtherPeer, Relay };
 
 struct QueuedAlert {
-  Record record;  // Its origin is the host that is charged and blamed.
+  Record record;  // Its origin is the host that is charged and penalised.
   Alert alert;
   AlertSource source = AlertSource::Relay;
   bool is_relayed_onward = false;

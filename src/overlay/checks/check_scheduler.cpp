@@ -14,13 +14,15 @@ constexpr Duration kMinOverlapDelay = 500ms;
 constexpr Duration kMaxOverlapDelay = 2s;
 // After a wasted check, alerts with one sender wait a multiple of its duration. Meanwhile true
 // alerts gain senders and forgers repeat themselves.
-constexpr int kUncorroboratedDelayFactor = 10;
-constexpr Duration kMaxUncorroboratedDelay = 300ms;
+constexpr int kSingleSenderDelayFactor = 10;
+constexpr Duration kMaxSingleSenderDelay = 300ms;
 constexpr Duration kMaxContestedRetryDelay = 20s;
 // After a proof, the queue waits for the filter, which will cover most of it.
 constexpr Duration kSameClaimPause = 10s;
 constexpr Duration kSameServicePause = 500ms;
 
+// A peer whose alerts for another build keep failing moves to the budget that all such peers share.
+constexpr std::uint32_t kMaxOwnBudgetRefutationCount = 3;
 constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxAttemptCount = 16;
@@ -63,7 +65,7 @@ bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource
   }
   // A second copy may also release the first.
   const QueuedAlert& added = *std::prev(queue_.end());
-  schedule_run(is_corroborated(added)
+  schedule_run(has_several_senders(added)
                    ? get_time()
                    : get_start_time(added, context_.get_account(record.origin_id)));
   return true;
@@ -90,9 +92,9 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdic
   if (verdict != CheckVerdict::Verified && context_.runs_claimed_build(entry.record.claim) &&
       count_wasted_checks(context_.get_account(entry.record.origin_id)) == 0) {
     budgets_.record_first_wasted_check();
-    uncorroborated_start_time_ =
-        get_time() + std::min(kUncorroboratedDelayFactor * (get_time() - check.start_time),
-                              kMaxUncorroboratedDelay);
+    single_sender_start_time_ =
+        get_time() +
+        std::min(kSingleSenderDelayFactor * (get_time() - check.start_time), kMaxSingleSenderDelay);
   }
   if (verdict == CheckVerdict::Refuted) record_refutation(entry);
   if (verdict == CheckVerdict::Inconclusive) {
@@ -159,7 +161,7 @@ bool CheckScheduler::is_first_attempt_running(const AlertId& alert_id) const {
   });
 }
 
-bool CheckScheduler::has_credible_alert(TimePoint max_arrival_time) const {
+bool CheckScheduler::has_unchecked_priority_alert(TimePoint max_arrival_time) const {
   return std::any_of(queue_.begin(), queue_.end(), [&](const QueuedAlert& entry) {
     if (entry.arrival_time > max_arrival_time || entry.source != AlertSource::ChosenPeer ||
         !context_.runs_claimed_build(entry.record.claim) ||
@@ -307,8 +309,8 @@ TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account
     time = std::max(
         time, proof.time + (claim_key == entry.claim_key ? kSameClaimPause : kSameServicePause));
   }
-  if (entry.source != AlertSource::Relay && !entry.was_inconclusive && !is_corroborated(entry))
-    time = std::max(time, uncorroborated_start_time_);
+  if (entry.source != AlertSource::Relay && !entry.was_inconclusive && !has_several_senders(entry))
+    time = std::max(time, single_sender_start_time_);
   // A hostile host can sign a true alert, so a relayed alert is slowed by a mute but not held.
   if (entry.source != AlertSource::Relay) {
     time = std::max({time, account.mute_end_time, account.next_check_time});
@@ -322,7 +324,7 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
   bool is_retry_running = false;
   TimePoint last_start_time = kDistantPast;
   for (const RunningCheck& check : running_checks_) {
-    // A retry without corroboration yields the CPU, so it must not hold up one that has it.
+    // A retry with few senders yields the CPU, so it must not hold up one with many.
     const bool is_yielding = check.attempt.index > 0 && !check.attempt.is_corroborated;
     if (is_yielding && attempt.is_corroborated) continue;
     if (check.entry->record.alert_id == entry.record.alert_id ||
@@ -337,8 +339,8 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
       last_start_time = check.start_time;
     }
   }
-  // Retries, which have workers of their own, and suspect origins share one slot. The last is for
-  // chosen peers.
+  // Retries, which have workers of their own, and origins with wasted checks share one slot. The
+  // last is for chosen peers.
   running_count += is_retry_running ? 1 : 0;
   auto slot_count = static_cast<std::int64_t>(context_.settings.max_concurrent_check_count);
   if (entry.source != AlertSource::ChosenPeer) --slot_count;
@@ -350,15 +352,16 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
 
 CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Account& account) const {
   if (count_wasted_checks(account) > 0 ||
-      (entry.repeats_claim && !is_corroborated(entry) && has_seen_forgery())) {
+      (entry.repeats_claim && !has_several_senders(entry) && has_seen_forgery())) {
     return CheckBudget::Repeated;
   }
-  const bool was_refuted = account.other_build_refutation_count.get_count(get_time()) > 0;
+  const std::uint32_t refutation_count = account.other_build_refutation_count.get_count(get_time());
+  const bool was_refuted = refutation_count > 0;
   const bool is_same_build = context_.runs_claimed_build(entry.record.claim);
   // Catch-up is not rate-limited, except for likely forgeries. Chosen peers also hold a true alert
-  // for this build, so a wider sample does not add a check for each of its forgers.
+  // for this build, so other hosts do not add a check for each forger among them.
   const bool is_likely_forgery =
-      has_seen_forgery() && (was_refuted || (is_same_build && !is_corroborated(entry)));
+      has_seen_forgery() && (was_refuted || (is_same_build && !has_several_senders(entry)));
   if (!context_.is_lease_open && (entry.source == AlertSource::ChosenPeer ||
                                   (entry.source == AlertSource::OtherPeer && !is_likely_forgery))) {
     return CheckBudget::Unlimited;
@@ -367,7 +370,9 @@ CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Accoun
     return entry.source == AlertSource::OtherPeer ? CheckBudget::OtherPeers
                                                   : CheckBudget::Unlimited;
   }
-  if (entry.source == AlertSource::ChosenPeer) return CheckBudget::PerPeer;
+  if (entry.source == AlertSource::ChosenPeer)
+    return refutation_count < kMaxOwnBudgetRefutationCount ? CheckBudget::PerPeer
+                                                           : CheckBudget::OtherBuilds;
   return was_refuted ? CheckBudget::Repeated : CheckBudget::OtherBuilds;
 }
 
@@ -383,18 +388,18 @@ CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
 }
 
 // A retry can cost a hundred first attempts, and hostile hosts collude. So two senders do not
-// corroborate it: that takes a quarter of the chosen peers, all without a wasted check.
+// suffice: that takes a quarter of the chosen peers, all without a wasted check.
 CheckAttempt CheckScheduler::get_next_attempt(const QueuedAlert& entry) const {
   const std::uint32_t index = histories_.get_value(entry.record.alert_id).inconclusive_count;
-  const auto is_credible_copy = [&](const QueuedAlert& copy) {
+  const auto is_priority_copy = [&](const QueuedAlert& copy) {
     return copy.source == AlertSource::ChosenPeer && !copy.repeats_claim &&
            copy.record.alert_id == entry.record.alert_id &&
            count_wasted_checks(context_.get_account(copy.record.origin_id)) == 0;
   };
-  if (index == 0 || !is_credible_copy(entry)) return {index};
+  if (index == 0 || !is_priority_copy(entry)) return {index};
   std::unordered_set<HostId> sender_ids;
   for (const QueuedAlert& copy : queue_) {
-    if (is_credible_copy(copy)) sender_ids.insert(copy.record.origin_id);
+    if (is_priority_copy(copy)) sender_ids.insert(copy.record.origin_id);
   }
   const auto is_chosen = [](const Peer& peer) {
     return peer.is_ready() && peer.interest >= Interest::Repair;
@@ -402,7 +407,7 @@ CheckAttempt CheckScheduler::get_next_attempt(const QueuedAlert& entry) const {
   return {index, 4 * sender_ids.size() >= context_.peers.count_peers(is_chosen)};
 }
 
-bool CheckScheduler::is_corroborated(const QueuedAlert& entry) const {
+bool CheckScheduler::has_several_senders(const QueuedAlert& entry) const {
   return queue_.count_origins(entry.record.alert_id) > 1;
 }
 

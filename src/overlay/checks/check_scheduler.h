@@ -59,7 +59,7 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool is_suspended(HostId peer_id, AlertSource source) const;
   // True if a chosen peer without a wasted check has an unchecked alert for this build. A forger
   // can cause that for one check only.
-  [[nodiscard]] bool has_credible_alert(TimePoint max_arrival_time) const;
+  [[nodiscard]] bool has_unchecked_priority_alert(TimePoint max_arrival_time) const;
   // True if a check is running or could start within a second.
   [[nodiscard]] bool has_runnable_alerts() const;
   [[nodiscard]] bool is_first_attempt_running(const AlertId& alert_id) const;
@@ -104,7 +104,7 @@ class CheckScheduler : public Component {
   [[nodiscard]] CheckBudget select_budget(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] Rank get_rank(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] CheckAttempt get_next_attempt(const QueuedAlert& entry) const;
-  [[nodiscard]] bool is_corroborated(const QueuedAlert& entry) const;
+  [[nodiscard]] bool has_several_senders(const QueuedAlert& entry) const;
   [[nodiscard]] std::uint32_t count_wasted_checks(const Account& account) const;
   void record_refutation(const QueuedAlert& entry);
   void record_inconclusive_check(QueuedAlert& entry, Duration duration);
@@ -126,7 +126,7 @@ class CheckScheduler : public Component {
   BoundedMap<std::uint64_t, bool, 16384> processed_other_builds_;          // By claim key.
   RecentCount forgery_count_;  // Includes inconclusive checks.
   RecentCount false_claim_count_;
-  TimePoint uncorroborated_start_time_ = kDistantPast;
+  TimePoint single_sender_start_time_ = kDistantPast;
 
   CheckBudgets budgets_{context_};
   TokenBucket<3, 60'000> deferred_budget_;  // Every check drains it.

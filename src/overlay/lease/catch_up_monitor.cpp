@@ -27,7 +27,7 @@ bool CatchUpMonitor::has_optional_work() const {
 }
 
 bool CatchUpMonitor::has_required_work(TimePoint max_arrival_time) const {
-  return checks_.has_unenforced_proof() || checks_.has_credible_alert(max_arrival_time);
+  return checks_.has_unenforced_proof() || checks_.has_unchecked_priority_alert(max_arrival_time);
 }
 
 }  // namespace tocsin::overlay::lease

@@ -16,9 +16,9 @@ class CatchUpMonitor {
 
   void handle_lease_closed() { links_.schedule_run(); }
 
-  [[nodiscard]] ShortHash get_alert_digest() { return wan_.attest_alerts(); }
+  [[nodiscard]] wan::AlertDigest get_alert_digest() { return wan_.attest_alerts(); }
   // Fetches the alerts that `witness` held under `alert_digest`. Returns whether all are processed.
-  [[nodiscard]] bool catch_up_with(HostIndex witness, const ShortHash& alert_digest) {
+  [[nodiscard]] bool catch_up_with(HostIndex witness, const wan::AlertDigest& alert_digest) {
     return wan_.catch_up_with(witness, alert_digest);
   }
   // True while other sources, which may be hostile, could still bring an alert.

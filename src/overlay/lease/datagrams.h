@@ -8,6 +8,7 @@
 
 #include "overlay/protocol/field_codec.h"
 #include "overlay/topology/fleet_layout.h"
+#include "overlay/wan/alert_digest.h"
 
 // The wire format of the lease. A datagram is its index in `Datagram` as one byte, and then its
 // fields in order: integers are big-endian, and a list starts with its length in one byte. It is
@@ -43,7 +44,7 @@ struct StatementContent {
   std::uint64_t element = 0;   // The newest at clock_ms.
   std::uint64_t next_commitment = 0;
   bool is_serving = false;
-  ShortHash alert_digest{};
+  wan::AlertDigest alert_digest;
   TOCSIN_WIRE_FIELDS(chain_id, clock_ms, element, next_commitment, is_serving, alert_digest);
 };
 
@@ -122,7 +123,7 @@ struct StatementBatch {
 };
 
 // Fits a datagram together with the path in a tree of kMaxRoundHostCount nonces.
-inline constexpr std::size_t kMaxBatchEntryCount = 8;
+inline constexpr std::size_t kMaxBatchEntryCount = 7;
 inline constexpr std::size_t kMaxRoundHostCount = 4096;
 
 // From a relay to a witness, for more copies of each heartbeat.

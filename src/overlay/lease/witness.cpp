@@ -53,7 +53,7 @@ bool Witness::admit_request(HostIndex relay) {
 }
 
 void Witness::send_statement(HostIndex relay, const StatementRequest& request,
-                             const ShortHash& alert_digest) {
+                             const wan::AlertDigest& alert_digest) {
   release_heartbeat();
   const ChainPosition& position = state_.table.find_own_entry()->position;
   const StatementContent content{

@@ -15,7 +15,7 @@ namespace tocsin::overlay::lease {
 // What a witness stated about its alerts after this host's gate closed.
 struct Attestation {
   TimePoint arrival_time = kDistantPast;
-  ShortHash alert_digest{};
+  wan::AlertDigest alert_digest;
   bool is_serving = false;
   bool is_caught_up = false;  // This host has processed those alerts.
 };

@@ -14,7 +14,7 @@ std::uint64_t get_digit(const IndexNode::Entry& entry, int index) {
   return (index < 8 ? entry.group >> (28 - 4 * index) : entry.claim_key >> (92 - 4 * index)) & 15;
 }
 
-std::uint64_t hash_claim_set(std::vector<IndexNode::Entry> entries) {
+IndexHash hash_claim_set(std::vector<IndexNode::Entry> entries) {
   std::ranges::sort(entries, {}, &IndexNode::Entry::claim_key);
   Bytes encoding;
   std::optional<std::uint64_t> previous_key;
@@ -23,7 +23,7 @@ std::uint64_t hash_claim_set(std::vector<IndexNode::Entry> entries) {
       append_big_endian(encoding, entry.claim_key);
     }
   }
-  return compute_key(encoding);
+  return compute_index_hash(encoding);
 }
 
 }  // namespace
@@ -31,14 +31,6 @@ std::uint64_t hash_claim_set(std::vector<IndexNode::Entry> entries) {
 std::uint32_t compute_group(LogKind log, const ServiceKeys& keys) {
   return log == LogKind::Relayed ? static_cast<std::uint32_t>(keys.build_key) | kRelayedGroupBit
                                  : static_cast<std::uint32_t>(keys.service_key) & ~kRelayedGroupBit;
-}
-
-std::uint64_t get_claim_set_hash(const AlertDigest& digest) {
-  return load_big_endian<std::uint64_t>(view_bytes(digest));
-}
-
-std::uint64_t get_root_hash(const AlertDigest& digest) {
-  return load_big_endian<std::uint64_t>(view_bytes(digest).substr(sizeof(std::uint64_t)));
 }
 
 const AlertDigest& ClaimIndex::get_digest() {
@@ -58,16 +50,16 @@ std::span<const ClaimIndex::IndexedRecord> ClaimIndex::find_records(LogKind log,
           std::ranges::upper_bound(records, claim_key, {}, &IndexedRecord::claim_key)};
 }
 
-bool ClaimIndex::has_own_node(std::uint64_t hash) {
+bool ClaimIndex::has_own_node(IndexHash hash) {
   update_nodes();
   return own_nodes_.contains(hash);
 }
 
-std::shared_ptr<const IndexNode> ClaimIndex::find_node(std::uint64_t hash) {
+std::shared_ptr<const IndexNode> ClaimIndex::find_node(IndexHash hash) {
   return has_own_node(hash) ? own_nodes_.at(hash) : other_nodes_.get_value(hash);
 }
 
-void ClaimIndex::add_foreign_node(std::uint64_t hash, IndexNode node) {
+void ClaimIndex::add_foreign_node(IndexHash hash, IndexNode node) {
   other_nodes_[hash] = std::make_shared<IndexNode>(std::move(node));
 }
 
@@ -113,16 +105,13 @@ void ClaimIndex::update_nodes() {
   }
   std::ranges::sort(entries, {}, get_sort_key);
   const NodeMap previous_nodes = std::exchange(own_nodes_, {});
-  Bytes digest;
-  append_big_endian(digest, hash_claim_set(entries));
-  append_big_endian(digest, build_node(entries));
-  digest_ = copy_to_array<AlertDigest>(digest);
+  digest_ = {hash_claim_set(entries), build_node(entries)};
   for (const auto& [hash, node] : previous_nodes) {
     if (!own_nodes_.contains(hash)) other_nodes_[hash] = node;
   }
 }
 
-std::uint64_t ClaimIndex::build_node(std::span<const IndexNode::Entry> entries) {
+IndexHash ClaimIndex::build_node(std::span<const IndexNode::Entry> entries) {
   IndexNode node;
   if (entries.size() <= kMaxLeafEntryCount) {
     node.entries.assign(entries.begin(), entries.end());
@@ -139,7 +128,7 @@ std::uint64_t ClaimIndex::build_node(std::span<const IndexNode::Entry> entries) 
       entries = entries.subspan(part.size());
     }
   }
-  const std::uint64_t hash = compute_key(encode_datagram(node));
+  const IndexHash hash = compute_index_hash(encode_datagram(node));
   own_nodes_[hash] = std::make_shared<IndexNode>(std::move(node));
   return hash;
 }

@@ -13,9 +13,6 @@ namespace tocsin::overlay::wan {
 inline constexpr std::uint32_t kRelayedGroupBit = 1U << 31;
 
 [[nodiscard]] std::uint32_t compute_group(LogKind log, const ServiceKeys& keys);
-// Both are zero for a host without alerts.
-[[nodiscard]] std::uint64_t get_claim_set_hash(const AlertDigest& digest);
-[[nodiscard]] std::uint64_t get_root_hash(const AlertDigest& digest);
 
 // A hash trie of the claims in both logs, ordered by group and claim key. Its shape depends only on
 // its content, so two hosts find their difference in time proportional to it, and any host can
@@ -35,18 +32,18 @@ class ClaimIndex {
   [[nodiscard]] std::span<const IndexedRecord> get_records(LogKind log);
   [[nodiscard]] std::span<const IndexedRecord> find_records(LogKind log, std::uint64_t claim_key);
 
-  [[nodiscard]] bool has_own_node(std::uint64_t hash);
+  [[nodiscard]] bool has_own_node(IndexHash hash);
   // Also finds the newest 1,024 nodes that were replaced, or that came from other hosts.
-  [[nodiscard]] std::shared_ptr<const IndexNode> find_node(std::uint64_t hash);
-  void add_foreign_node(std::uint64_t hash, IndexNode node);
+  [[nodiscard]] std::shared_ptr<const IndexNode> find_node(IndexHash hash);
+  void add_foreign_node(IndexHash hash, IndexNode node);
 
  private:
-  using NodeMap = std::unordered_map<std::uint64_t, std::shared_ptr<const IndexNode>>;
+  using NodeMap = std::unordered_map<IndexHash, std::shared_ptr<const IndexNode>>;
 
   void update_records(LogKind log);
   void update_nodes();
   // Requires sorted, distinct entries. Returns the hash.
-  std::uint64_t build_node(std::span<const IndexNode::Entry> entries);
+  IndexHash build_node(std::span<const IndexNode::Entry> entries);
 
   const Context& context_;
   PerLog<std::vector<IndexedRecord>> records_;
@@ -54,7 +51,7 @@ class ClaimIndex {
   PerLog<std::uint64_t> hashed_heads_;
   AlertDigest digest_{};
   NodeMap own_nodes_;
-  BoundedMap<std::uint64_t, std::shared_ptr<const IndexNode>, 1024> other_nodes_;
+  BoundedMap<IndexHash, std::shared_ptr<const IndexNode>, 1024> other_nodes_;
 };
 
 }  // namespace tocsin::overlay::wan

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "overlay/context.h"
-#include "overlay/protocol/field_codec.h"
+#include "overlay/wan/alert_digest.h"
 
 // The wire format of alerts between sites. A datagram is 0x40 plus its index in `Datagram` as one
 // byte, and then its fields (field_codec.h). All are sealed, except an IndexNode on the LAN.
@@ -17,9 +17,6 @@ inline constexpr std::size_t kMaxRequestedChunkCount = 128;
 [[nodiscard]] constexpr std::size_t count_chunks(std::size_t alert_bytes) {
   return (alert_bytes + kChunkBytes - 1) / kChunkBytes;
 }
-
-// The hash of a host's set of claims, and then the hash of the root of its ClaimIndex.
-using AlertDigest = std::array<std::uint8_t, 16>;
 
 // A record and one part of its alert. Without data it is an offer.
 struct RecordChunk {
@@ -46,7 +43,7 @@ struct ChunkRequest {
 
 // The sender's state. The receiver replies with its own if they differ, or if is_introduction.
 struct Summary {
-  AlertDigest alert_digest{};
+  AlertDigest alert_digest;
   std::uint64_t roster_version = 0;
   bool is_reply = false;
   bool is_introduction = false;  // The sender has had no Summary from this partner.
@@ -57,11 +54,11 @@ struct Summary {
 };
 
 struct NodeRequest {
-  std::vector<std::uint64_t> hashes;
+  std::vector<IndexHash> hashes;
   TOCSIN_WIRE_FIELDS(hashes);
 };
 
-// A node of a ClaimIndex. Its hash is compute_key() of this datagram.
+// A node of a ClaimIndex. Its hash is compute_index_hash() of this datagram.
 struct IndexNode {
   struct Entry {
     std::uint32_t group = 0;
@@ -71,7 +68,7 @@ struct IndexNode {
   struct Child {
     std::uint32_t first_group = 0;
     std::uint32_t last_group = 0;
-    std::uint64_t hash = 0;
+    IndexHash hash;
     TOCSIN_WIRE_FIELDS(first_group, last_group, hash);
   };
 

@@ -15,13 +15,13 @@ Gaps GapFinder::find_gaps(HostIndex owner, const AlertDigest& digest, Scope scop
     return is_in_scope(record.groups.verified, record.groups.verified, Scope::Verified) &&
            !is_processed(record.claim_key);
   };
-  if (get_root_hash(digest) == 0 ||
-      (get_claim_set_hash(digest) == get_claim_set_hash(index_.get_digest()) &&
+  if (digest == AlertDigest() ||
+      (digest.claim_set == index_.get_digest().claim_set &&
        std::ranges::none_of(index_.get_records(LogKind::Relayed), is_unprocessed))) {
     return {};
   }
   Search search{context_.get_host_id(owner), scope};
-  visit_node(get_root_hash(digest), 0, search);
+  visit_node(digest.root, 0, search);
   return std::move(search.gaps);
 }
 
@@ -34,7 +34,7 @@ std::uint64_t GapFinder::compute_answer_key(HostId owner_id, std::uint64_t claim
   return mix_bits(mix_bits(owner_id ^ salt_) + claim_key);
 }
 
-void GapFinder::visit_node(std::uint64_t hash, int depth, Search& search) {
+void GapFinder::visit_node(IndexHash hash, int depth, Search& search) {
   Gaps& gaps = search.gaps;
   if (gaps.node_hashes.size() + gaps.claim_keys.size() >= kMaxGapCount) return;
   if (++search.visited_count > kMaxVisitedNodeCount || depth > kMaxDepth) {

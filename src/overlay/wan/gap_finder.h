@@ -7,7 +7,7 @@ namespace tocsin::overlay::wan {
 
 // A sample of what this host lacks of another host's index.
 struct Gaps {
-  std::vector<std::uint64_t> node_hashes;
+  std::vector<IndexHash> node_hashes;
   std::vector<std::uint64_t> claim_keys;
   bool is_waiting = false;  // For the check of an alert that has arrived.
 
@@ -44,7 +44,7 @@ class GapFinder {
   };
 
   [[nodiscard]] std::uint64_t compute_answer_key(HostId owner_id, std::uint64_t claim_key) const;
-  void visit_node(std::uint64_t hash, int depth, Search& search);
+  void visit_node(IndexHash hash, int depth, Search& search);
   void visit_entry(const IndexNode::Entry& entry, Search& search);
   [[nodiscard]] bool is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
                                  Scope scope) const;

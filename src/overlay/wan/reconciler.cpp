@@ -59,7 +59,7 @@ bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
 }
 
 void Reconciler::repair_from(HostIndex host, const AlertDigest& digest) {
-  if (get_root_hash(digest) == 0 || digest == index_.get_digest()) return;
+  if (digest == AlertDigest() || digest == index_.get_digest()) return;
   if (partners_.find_partner(host) == nullptr && !site_repair_budget_.try_take_tokens(get_time())) {
     return;
   }
@@ -74,7 +74,7 @@ void Reconciler::reset_goals() {
   gap_finder_.clear_answers();
 }
 
-void Reconciler::handle_node(std::optional<HostIndex> sender, std::uint64_t hash, IndexNode node) {
+void Reconciler::handle_node(std::optional<HostIndex> sender, IndexHash hash, IndexNode node) {
   if (!missing_nodes_.get_value(hash)) return;
   missing_nodes_[hash] = false;
   if (!catch_ups_.empty()) {
@@ -177,7 +177,7 @@ std::vector<Peer*> Reconciler::list_catching_up_neighbours() const {
 }
 
 void Reconciler::request_nodes_from_neighbour() {
-  std::set<std::uint64_t> hashes;
+  std::set<IndexHash> hashes;
   for (const auto& [host, goal] : catch_ups_) {
     hashes.insert(goal.gaps.node_hashes.begin(), goal.gaps.node_hashes.end());
   }
@@ -224,7 +224,7 @@ double Reconciler::estimate_request_share() const {
 
 Gaps Reconciler::find_gaps(HostIndex host, const AlertDigest& digest, Scope scope) {
   Gaps gaps = gap_finder_.find_gaps(host, digest, scope);
-  for (const std::uint64_t hash : gaps.node_hashes) missing_nodes_[hash] = true;
+  for (const IndexHash hash : gaps.node_hashes) missing_nodes_[hash] = true;
   return gaps;
 }
 

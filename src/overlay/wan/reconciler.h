@@ -31,7 +31,7 @@ class Reconciler : public Component {
   // Required when the roster or a build changes.
   void reset_goals();
 
-  void handle_node(std::optional<HostIndex> sender, std::uint64_t hash, IndexNode node);
+  void handle_node(std::optional<HostIndex> sender, IndexHash hash, IndexNode node);
   void handle_answer(HostIndex sender, std::uint64_t claim_key, const AlertId& alert_id);
 
  private:
@@ -59,7 +59,7 @@ class Reconciler : public Component {
   GapFinder gap_finder_;
   std::map<HostIndex, Goal> catch_ups_;
   std::map<HostIndex, Goal> repairs_;
-  BoundedMap<std::uint64_t, bool, 4096> missing_nodes_;
+  BoundedMap<IndexHash, bool, 4096> missing_nodes_;
   TokenBucket<16, 100> site_repair_budget_;
   TimePoint notice_time_ = kDistantPast;
 

@@ -7,12 +7,14 @@ using namespace std::chrono_literals;
 
 constexpr std::array<Duration, 7> kRoundIntervals{100ms, 150ms, 250ms, 400ms, 600ms, 700ms, 1s};
 constexpr std::size_t kDrawCount = 3;
+constexpr std::size_t kOriginRoundPeriod = 3;
 constexpr Duration kRedrawByteInterval = 20us;  // The first downloads have this long to end.
 constexpr double kMinContactCount = 64;         // Copies and offers of a site in one round.
 constexpr double kLaterCopyShare = 0.25;
 constexpr double kOfferedBytes = 384'000;  // If every offer leads to a download.
 constexpr double kMinOfferingPairCount = 12;
-// Of a record that is probably old news: the host is closed, or proves many in a row.
+// Of a record that is probably known elsewhere: the host is closed, proves many in a row, or has
+// proved the claim before.
 constexpr double kCatchUpWeight = 0.125;
 constexpr double kBlindRelayWeight = 0.25;  // From one relay to another.
 constexpr double kMaxRareBuildWeight = 8;
@@ -75,7 +77,8 @@ void Spreader::assign_weights(Spread& spread) {
       std::min(static_cast<double>(1 + context_.peers.count_peers(std::mem_fn(&Peer::is_ready))) /
                    static_cast<double>(1 + context_.peers.count_peers(runs_build)),
                kMaxRareBuildWeight);
-  if (!verified_budget_.try_take_tokens(get_time())) weight *= kCatchUpWeight;
+  const bool is_variant = std::exchange(verified_claims_[spread.claim_key], true);
+  if (is_variant || !verified_budget_.try_take_tokens(get_time())) weight *= kCatchUpWeight;
   if (!context_.is_lease_open) weight *= kCatchUpWeight;
   spread.matching_weight = spread.other_weight = weight;
 }
@@ -110,19 +113,21 @@ void Spreader::run_round(Spread& spread) {
 void Spreader::send_to_target(Spread& spread, Target& target) {
   Record& record = spread.offer.record;
   const Partner* partner = partners_.find_partner(target.host);
-  // An origin's variant may matter to another build, even if the partner has proved the claim.
+  // An origin may be the only honest host of its site, so in some rounds it counts on no other. Its
+  // variant may matter to another build, even if the partner has proved the claim.
+  const bool acts_alone = spread.is_origin && spread.step_index % kOriginRoundPeriod == 0;
   if (partner == nullptr || context_.is_muted(target.host) ||
       partner->received_alert_key == std::hash<AlertId>{}(record.alert_id) ||
-      (partner->received_claim_key == spread.claim_key && !spread.is_origin)) {
+      (partner->received_claim_key == spread.claim_key &&
+       !(acts_alone && spread.step_index == 0))) {
     return;
   }
   const bool runs_build = partner->runs_build(spread.build_key);
   const std::size_t chunk_count = count_chunks(spread.pushed_alert.size());
   const auto copy_count = static_cast<double>(context_.settings.site_wan_link_count);
-  // The pair's random rank among those of the site. The lowest push, and the next ones offer. An
-  // origin may be the only honest host of its site, so it counts on no other.
-  const double pair_count = spread.is_origin ? static_cast<double>(spread.targets.size())
-                                             : count_offering_pairs(record, *partner);
+  // The pair's random rank among those of the site. The lowest push, and the next ones offer.
+  const double pair_count = acts_alone ? static_cast<double>(spread.targets.size())
+                                       : count_offering_pairs(record, *partner);
   const double rank = context_.random.draw_fraction() * pair_count /
                       (runs_build ? spread.matching_weight : spread.other_weight);
   if (rank >= std::max(copy_count, kMinContactCount)) return;

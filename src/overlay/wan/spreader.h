@@ -49,6 +49,7 @@ class Spreader : public Component {
   PartnerTable& partners_;
   Uploader& uploader_;
   std::list<Spread> spreads_;
+  BoundedMap<std::uint64_t, bool, 256> verified_claims_;
   TokenBucket<3, 1500> verified_budget_;
   RecentCount matching_relay_count_;
   RecentCount relay_count_;

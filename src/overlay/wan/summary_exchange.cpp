@@ -42,8 +42,7 @@ void SummaryExchange::handle_summary(HostIndex sender, Summary summary) {
   if (is_expected && summary.allows_requests) reconciler_.repair_from(sender, summary.alert_digest);
   if (summary.roster_version > roster_version) roster_.handle_remote_version(sender);
 
-  const bool has_other_alerts =
-      get_claim_set_hash(summary.alert_digest) != get_claim_set_hash(index_.get_digest());
+  const bool has_other_alerts = summary.alert_digest.claim_set != index_.get_digest().claim_set;
   if (!summary.is_reply && (summary.roster_version < roster_version ||
                             (is_expected && (has_other_alerts || summary.is_introduction)))) {
     send_reply(sender, partner);

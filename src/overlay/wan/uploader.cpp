@@ -50,12 +50,12 @@ void Uploader::send_reply(HostIndex requester, const Datagram& datagram) {
 void Uploader::handle_chunk_request(HostIndex requester, const ChunkRequest& request) {
   const std::uint64_t key =
       compute_credit_key(context_.get_host_id(requester), request.is_relayed, request.sequence);
-  if (credits_.get_value(key).chunk_count == 0) return;
+  if (credits_.get_value(key).chunk_count == 0 || request.chunk_indexes.empty()) return;
   Credit& credit = credits_[key];
-  if (std::exchange(credit.last_request_id, request.request_id) == request.request_id) return;
-  // A request costs at least one chunk, because it loads the alert.
+  const std::pair identity(request.request_id, request.chunk_indexes.front());
+  if (std::exchange(credit.last_request, identity) == identity) return;
   const std::size_t chunk_count = std::min(request.chunk_indexes.size(), credit.chunk_count);
-  credit.chunk_count -= std::max<std::size_t>(chunk_count, 1);
+  credit.chunk_count -= chunk_count;
   auto record = context_.load_record(to_log_kind(request.is_relayed), request.sequence);
   if (!record) return;
   const Bytes encoded_alert = std::exchange(record->encoded_alert, {});
@@ -94,7 +94,7 @@ void Uploader::handle_claim_request(HostIndex requester, const ClaimRequest& req
 
 void Uploader::handle_node_request(HostIndex requester, const NodeRequest& request) {
   if (!charge_bytes(requester, 0)) return;
-  for (const std::uint64_t hash : request.hashes) {
+  for (const IndexHash hash : request.hashes) {
     if (const auto node = index_.find_node(hash)) send_reply(requester, *node);
   }
 }

@@ -39,7 +39,7 @@ class Uploader {
  private:
   struct Credit {
     std::size_t chunk_count = 0;
-    std::uint16_t last_request_id = 0;
+    std::pair<std::uint16_t, std::uint16_t> last_request;  // Its ID and first chunk.
   };
 
   [[nodiscard]] Partner* find_allowed_partner(HostIndex requester);

@@ -22,7 +22,7 @@ void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView paylo
     if (!context_.settings.is_flooding_enabled) summary->alert_digest = {};
     summaries.handle_summary(*sender, std::move(*summary));
   } else if (auto* node = std::get_if<IndexNode>(&*datagram)) {
-    reconciler.handle_node(sender, compute_key(payload), std::move(*node));
+    reconciler.handle_node(sender, compute_index_hash(payload), std::move(*node));
   } else if (auto* chunk = std::get_if<RecordChunk>(&*datagram)) {
     if (admit_chunk(*sender)) downloader.handle_chunk(*sender, std::move(*chunk));
   } else if (const auto* absence = std::get_if<ClaimAbsence>(&*datagram)) {

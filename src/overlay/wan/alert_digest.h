@@ -1,0 +1,42 @@
+#pragma once
+
+#include <compare>
+
+#include "common/digest.h"
+#include "overlay/protocol/field_codec.h"
+
+namespace tocsin::overlay::wan {
+
+// The first 128 bits of SHA-256. Forgers choose part of what is hashed, so with 64 bits they could
+// give a host that lacks an alert the digest of one that has it.
+struct IndexHash {
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+  TOCSIN_WIRE_FIELDS(high, low);
+
+  auto operator<=>(const IndexHash&) const = default;
+};
+
+[[nodiscard]] inline IndexHash compute_index_hash(ByteView input) {
+  const Digest digest = compute_sha256(input);
+  return {load_big_endian<std::uint64_t>(digest.as_bytes()),
+          load_big_endian<std::uint64_t>(digest.as_bytes().substr(sizeof(std::uint64_t)))};
+}
+
+// Stands for the alerts of a host. Both hashes are zero if it has none.
+struct AlertDigest {
+  IndexHash claim_set;  // The same whether a claim was verified or relayed.
+  IndexHash root;       // Of the host's ClaimIndex.
+  TOCSIN_WIRE_FIELDS(claim_set, root);
+
+  bool operator==(const AlertDigest&) const = default;
+};
+
+}  // namespace tocsin::overlay::wan
+
+template <>
+struct std::hash<tocsin::overlay::wan::IndexHash> {
+  std::size_t operator()(const tocsin::overlay::wan::IndexHash& value) const noexcept {
+    return value.high;
+  }
+};
