@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kInitialWindowChunkCount = 16;
+constexpr std::size_t kInitialWindowChunkCount = 36;
 constexpr std::size_t kWindowIncrement = 4;
 // A download ends after this many consecutive requests without a new chunk: the first, plus twice
 // its chunks.

@@ -1,5 +1,8 @@
 #include "overlay/wan/spreader.h"
 
+#include <cmath>
+#include <utility>
+
 namespace tocsin::overlay::wan {
 namespace {
 
@@ -123,7 +126,7 @@ void Spreader::send_to_target(Spread& spread, Target& target) {
     return;
   }
   const bool runs_build = partner->runs_build(spread.build_key);
-  const std::size_t chunk_count = count_chunks(spread.pushed_alert.size());
+  const std::size_t chunk_count = count_chunks(record.alert_bytes);
   const auto copy_count = static_cast<double>(context_.settings.site_wan_link_count);
   // The pair's random rank among those of the site. The lowest push, and the next ones offer.
   const double pair_count = acts_alone ? static_cast<double>(spread.targets.size())
@@ -135,9 +138,11 @@ void Spreader::send_to_target(Spread& spread, Target& target) {
   if (spread.is_origin || !runs_build || context_.settings.forwards_before_verifying) {
     context_.sign_record(spread.offer.get_log(), record);
   }
-  const bool is_push =
-      chunk_count > 0 && rank * static_cast<double>(chunk_count) <
-                             copy_count * (spread.step_index == 0 ? 1 : kLaterCopyShare);
+  // A thin link drops most of a large first round at once, which costs other traffic little.
+  const double copy_share = spread.step_index == 0
+                                ? 1 / std::sqrt(chunk_count)
+                                : kLaterCopyShare / static_cast<double>(chunk_count);
+  const bool is_push = !spread.pushed_alert.empty() && rank < copy_count * copy_share;
   if ((!is_push || chunk_count > 1) && !std::exchange(target.has_credit, true)) {
     uploader_.grant_credit(target.host, spread.offer);
   }

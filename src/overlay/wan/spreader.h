@@ -11,7 +11,7 @@ namespace tocsin::overlay::wan {
 //
 // Every host draws independently, such that its site sends 64 copies of a small alert at once, and
 // 16 copies and 48 offers in each later round. A site at 50% loss that is 75% hostile misses all
-// copies with probability 4e-7. A larger alert has proportionally fewer copies, and is offered by
+// copies with probability 4e-7. A larger alert has fewer copies, and is offered by
 // as few as 12 pairs, which are drawn three times in all.
 class Spreader : public Component {
  public:
