@@ -1,5 +1,6 @@
 // Connects 24 transports in a full mesh on loopback, in one thread. Measures the cost of a link,
-// and the delivery time of single 1 KiB messages. docs/transport.md shows how to add packet loss.
+// and the delivery time of single 1 KiB messages. For packet loss, run it under `unshare -rn` with
+// the nftables input rule `numgen random mod 100 < 5 drop`.
 
 #include "benchmarks/measurement.h"
 #include "platform/file_descriptor.h"

@@ -75,7 +75,9 @@ void add_overlay_options(CLI::App& parser, overlay::Settings& settings) {
   parser.add_option("--neighbours", settings.neighbour_count, "Flood links inside a site")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
-  parser.add_option("--site-wan-links", settings.site_wan_link_count, "WAN flood links of a site")
+  parser
+      .add_option("--site-wan-links", settings.site_wan_link_count,
+                  "Copies that a site sends at once")
       ->check(CLI::Range(1, 100'000))
       ->capture_default_str();
   parser

@@ -13,7 +13,7 @@ inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(2900);
 struct Settings {
   // Flood links that a host keeps inside its site. Small sites make up the number over the WAN.
   std::size_t neighbour_count = 16;
-  // Expected flood links between a site and all others.
+  // Copies of a small alert that a site sends to other sites at once.
   std::size_t site_wan_link_count = 64;
   // Flood links that a host keeps to hosts with the same build, for each service.
   std::size_t cohort_link_count = 6;

@@ -1,4 +1,4 @@
-// The limits of docs/transport.md, at their defaults, under ten times the demand from peers that
+// The limits of TransportLimits, at their defaults, under ten times the demand from peers that
 // hold valid keys.
 
 #include "platform/linux/process/child_process.h"

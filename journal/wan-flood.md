@@ -1,0 +1,81 @@
+# Alerts between sites
+
+## Problem
+
+Version 0.3.0 gave each host about 32 TLS links to other sites. In a simulated fleet of 1,000 hosts, the busiest
+site's honest hosts sent 100 to 133 Mbit/s while the fleet started on a lossy WAN, and 14 Mbit/s once 30% were
+hostile. At 30% loss the fleet needed 60 to 69 s to open. A site with a 2 Mbit/s link could not take part.
+
+## TCP against datagrams
+
+Simulation: 1,000 hosts in 8 sites, 30% withholding, 280 ms round trip, no rate limit. Time to the last host in ms,
+median (maximum) of 20 seeds. TCP is 65a984a, patched to start the loss at the trigger. That favours it, because all
+its links are up and none is stalled.
+
+| Alert | Loss | TCP, 64 links per site | Datagrams |
+|---|---|---|---|
+| 256 B | 15% | 331 (342) | 194 (338) |
+| 256 B | 50% | 334 (345) | 328 (344) |
+| 8 kB | 5% | 333 (337) | 353 (356) |
+| 8 kB | 50% | 913 (1,536) | 1,027 (1,637) |
+| 30 kB | 5% | 897 (902) | 533 (1,013) |
+| 100 kB | 5% | 3,407 (4,171) | 1,442 (2,589) |
+| 100 kB | 50% | 12,933 (17,481) | 11,712 (16,913) |
+
+The expectation that TCP would lose badly at 50% was wrong: 64 idle links are also 64 independent copies. TCP's
+fault is the cost of getting and keeping them. Datagrams were chosen because they need no state: the same fleet opens
+in 1.4 to 1.6 s at 30% loss. They cost 6 to 12% at 8 kB. With an 80 ms round trip, 5% loss and mixed hostile
+behaviours, the median of 10 seeds went from 137 to 100 ms.
+
+## Decisions
+
+- **Fixed partners, not random targets.** With random targets, any of 12,000 hostile hosts could put a forgery
+  into any host's queue at the priority of a true alert. Pairs from the roster bound that by the host's degree.
+- **No acknowledgements.** Each site's volume is fixed by probability, so they would save little and would fail
+  after a one-way cut.
+- **Static pairwise keys.** libsodium converts the roster's Ed25519 keys. Keys of forged senders are cached too, so
+  junk causes at most one derivation per roster entry.
+- **A hash trie of claims for catch-up.** Equal digests settle the usual case without traffic. Nodes prove themselves,
+  so the LAN can share them without trusting anybody. Delegates chosen by hash were rejected on paper: hostile
+  hosts of the site could drain a delegate's WAN budget.
+- **128-bit hashes.** The first version had 64. Forgers choose some relayed claims on both sides of a cut, so a
+  birthday search of 2^32 could have made the digests equal (f1f517f).
+
+## What failed
+
+| Attempt | Result | Replacement |
+|---|---|---|
+| A token bucket for each partner's requests | Its burst is multiplied by about 130 hostile partners. Honest hosts sent 250 to 310 kB/s in the attack's third and fourth second. | A partner may fetch only after this host's own timer allows it: 123 kB/s, half of it the lease |
+| Repair after every introduction | 22 kB/s of requests that nobody answered | A flag in the summary |
+| Copies in inverse proportion to size | 8 kB at 5% loss took 490 ms, and 30 kB 1,169 ms | The square root in the first round, and a first window of 36 chunks |
+| A credit of four requests per chunk, with unpaused downloads | About 28 downloads shared the origin site's 2 Mbit/s, and no other site had 1 MB after 190 s | A credit of six, and one random pause for each slow download |
+| A window increment of 2 | 100 kB at 50% loss took over 30 s | 4 |
+| Partners only for counted hosts | A lone intermittent host's alert never left | Witnesses as fallback partners |
+
+Large alerts on thin links remain far from the link's rate, because hosts cannot tell a slow download elsewhere in
+their site from a hostile one. Simulation of 75 hosts in 4 sites, 2 Mbit/s, 280 ms, range of 8 seeds, with no closure:
+
+| Alert | 15% loss | 50% loss |
+|---|---|---|
+| 8 kB | | 1.6 to 2.6 s |
+| 30 kB | | 3.7 to 6.8 s |
+| 100 kB | 7 to 16 s | 15 to 23 s |
+| 1 MB | 69 to 146 s | 317 to 455 s |
+
+## What forgers cost
+
+A profile of a 200-host drill with 30% mixed hostile peers, before the trigger and on a loaded machine, gave the
+agents 60% of the samples, the hostile processes 26% and the workers 9%. The agents' time was mostly wake-ups and TLS.
+So receiving forgeries costs more than checking them.
+
+Sharing refutations was not built. Checking one costs a check, which is what the forger's first alert costs each of
+its neighbours anyway, and an unchecked accusation is worthless among colluders. One budget did grow with the number of
+forgers: each neighbour that reported another build got 8 checks and then one per 4 s. It now shares a budget after
+three refutations.
+
+## The link model
+
+`netem` may be absent, so the drill routes peer packets between sites into a TUN device with policy rules, and a thread
+delays them. The simulator uses the same queue class. Scan packets exist only inside it. With scan packets of one size,
+a periodic sender met the queue in a fixed phase and lost 43% or 75% instead of 50%, so their size is random.
+The packet-level TCP model was deleted with the standing WAN links.
