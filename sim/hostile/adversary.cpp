@@ -16,6 +16,29 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
 // Starts the last message of every forgery. A random suffix makes each one unique.
 constexpr std::string_view kForgeryMarker = "inert-forgery-";
 
+// Spreads the messages over every connection, and refers to replies, listeners and login messages
+// that may not exist. Only the marker is bound, so the forgery does not become an exploit.
+ScriptLayout forge_layout(const Session& messages, std::uint64_t seed) {
+  overlay::RandomGenerator random(seed);
+  const auto draw_byte = [&](std::size_t count) {
+    return static_cast<std::uint8_t>(random.draw_index(count));
+  };
+  ScriptLayout layout;
+  while (layout.routes.size() < messages.size()) {
+    layout.routes.push_back(
+        {draw_byte(kMaxScriptConnectionCount), draw_byte(kMaxListenerCount), draw_byte(2) == 0});
+  }
+  normalise_routes(layout.routes);
+  const InputLocation target{static_cast<std::uint32_t>(messages.size() - 1),
+                             static_cast<std::uint32_t>(messages.back().size() - 1), 1};
+  layout.bindings = {{target,
+                      0,
+                      {.field_number = draw_byte(4), .extent = ValueExtent::Field},
+                      ValueTransform{draw_byte(kValueTransformCount)},
+                      draw_byte(2)}};
+  return layout;
+}
+
 }  // namespace
 
 Adversary::Adversary(std::shared_ptr<const AttackInputs> inputs, std::uint64_t random_seed,
@@ -209,7 +232,9 @@ Record Adversary::make_forgery(const std::vector<Alert>& templates) {
   overlay::RandomGenerator shared_random(current_time_.time_since_epoch() / kAttackInterval);
   overlay::RandomGenerator& random = behaviour_ == Behaviour::Collude ? shared_random : random_;
   Alert alert = templates[random.draw_index(templates.size())];
-  alert.messages.push_back(fmt::format("{}{:x}", kForgeryMarker, random.draw_integer()));
+  const std::uint64_t nonce = random.draw_integer();
+  alert.messages.push_back(fmt::format("{}{:x}", kForgeryMarker, nonce));
+  alert.layout = nonce % 2 == 0 ? forge_layout(alert.messages, nonce) : ScriptLayout();
   Record record = make_record(alert);
   if (inputs_->signs_forgeries)
     record.signature = network_.sign_statement(overlay::encode_statement(record));

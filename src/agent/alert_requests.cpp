@@ -22,6 +22,35 @@ Json describe_entry(const AlertLogEntry& entry) {
           {"first_seen_unix_ms", entry.first_seen_unix_ms}};
 }
 
+Json describe_location(const InputLocation& location) {
+  return {{"message_index", location.message_index},
+          {"offset", location.offset},
+          {"length", location.length}};
+}
+
+Json describe_routes(const Alert& alert) {
+  Json routes = Json::array();
+  for (std::size_t index = 0; index < alert.messages.size(); ++index) {
+    const MessageRoute route = alert.layout.get_route(index);
+    routes.push_back({{"message_index", index},
+                      {"connection_index", route.connection_index},
+                      {"listener_index", route.listener_index},
+                      {"is_replica_login", route.login_number != 0}});
+  }
+  return routes;
+}
+
+Json describe_bindings(const Alert& alert) {
+  Json bindings = Json::array();
+  for (const Binding& binding : alert.layout.bindings) {
+    bindings.emplace_back(describe_location(binding.target))["source"] =
+        binding.login_number != 0
+            ? "replica login"
+            : fmt::format("reply to message {}", binding.source_message_index);
+  }
+  return bindings;
+}
+
 }  // namespace
 
 Json describe_alert(const Alert& alert) {
@@ -30,10 +59,9 @@ Json describe_alert(const Alert& alert) {
   return {{"id", compute_alert_id(encode_alert(alert)).to_hex()},
           {"service", alert.service},
           {"type", to_string(alert.type)},
-          {"location",
-           {{"message_index", alert.location.message_index},
-            {"offset", alert.location.offset},
-            {"length", alert.location.length}}},
+          {"location", describe_location(alert.location)},
+          {"routes", describe_routes(alert)},
+          {"bindings", describe_bindings(alert)},
           {"messages", std::move(messages)}};
 }
 

@@ -35,15 +35,8 @@ ScriptBinder::ScriptBinder(const ReplayScript& script, const Session& login)
       script_bytes_(count_session_bytes(script_.messages)),
       remaining_search_bytes_(kMaxSearchBytes) {}
 
-Result<> ScriptBinder::check_login() const {
-  std::uint8_t count = 0;
-  for (const MessageRoute& route : script_.layout.routes)
-    count = std::max(count, route.login_number);
-  for (const Binding& binding : script_.layout.bindings)
-    count = std::max(count, binding.login_number);
-  if (count <= login_.size()) return {};
-  return make_error("the alert needs message {} of replica.login, which has message_count={}",
-                    count, login_.size());
+ByteView ScriptBinder::get_login_message(std::size_t login_number) const {
+  return login_number <= login_.size() ? login_[login_number - 1] : ByteView();
 }
 
 Bytes ScriptBinder::prepare_message(std::size_t message_index, std::span<const Bytes> replies) {
@@ -53,7 +46,7 @@ Bytes ScriptBinder::prepare_message(std::size_t message_index, std::span<const B
     find_bindings(message_index, replies, values);
   }
   if (const auto number = script_.layout.get_route(message_index).login_number; number != 0) {
-    return login_.at(number - 1);
+    return Bytes(get_login_message(number));
   }
   Bytes& message = script_.messages[message_index];
   if (values.empty()) return message;
@@ -95,7 +88,7 @@ std::vector<ScriptBinder::BoundValue> ScriptBinder::fill_bindings(
   std::vector<BoundValue> values;
   for (const Binding& binding : script_.layout.bindings) {
     if (binding.target.message_index != message_index) continue;
-    const ByteView source = binding.login_number != 0 ? login_.at(binding.login_number - 1)
+    const ByteView source = binding.login_number != 0 ? get_login_message(binding.login_number)
                                                       : replies[binding.source_message_index];
     const auto located = locate_value(source, binding.source);
     std::optional<Bytes> value =

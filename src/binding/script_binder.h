@@ -12,11 +12,9 @@ namespace tocsin::binding {
 // login, and the messages together stay within kMaxSessionBytes.
 class ScriptBinder {
  public:
-  // `login` is the host's replica login, and must outlive the binder.
+  // `login` is the host's replica login, and must outlive the binder. A login message that it
+  // lacks is empty, so that a forged reference costs no more than any other forgery.
   ScriptBinder(const ReplayScript& script, const Session& login);
-
-  // Fails if the script refers to a login message that this host does not have.
-  [[nodiscard]] Result<> check_login() const;
 
   // Call it for each message in turn. replies[i] is the replica's reply to message i.
   [[nodiscard]] Bytes prepare_message(std::size_t message_index, std::span<const Bytes> replies);
@@ -34,6 +32,7 @@ class ScriptBinder {
     Bytes value;
   };
 
+  [[nodiscard]] ByteView get_login_message(std::size_t login_number) const;
   [[nodiscard]] std::vector<BoundValue> fill_bindings(std::size_t message_index,
                                                       std::span<const Bytes> replies) const;
   void add_chosen_values(std::size_t message_index, ByteView replica_reply);

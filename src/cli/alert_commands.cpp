@@ -60,6 +60,18 @@ Result<> show_alert(const AlertOptions& options) {
       const Bytes& message = loaded.alert.messages[index];
       fmt::print("Message {} ({} bytes): {}\n", index, message.size(), escape_bytes(message, 2048));
     }
+    if (!loaded.alert.layout.routes.empty()) {
+      print_table(description.at("routes"), {{"MESSAGE", "message_index"},
+                                             {"CONNECTION", "connection_index"},
+                                             {"LISTENER", "listener_index"},
+                                             {"REPLICA LOGIN", "is_replica_login"}});
+    }
+    if (!loaded.alert.layout.bindings.empty()) {
+      print_table(description.at("bindings"), {{"MESSAGE", "message_index"},
+                                               {"OFFSET", "offset"},
+                                               {"LENGTH", "length"},
+                                               {"FILLED FROM", "source"}});
+    }
   });
 }
 

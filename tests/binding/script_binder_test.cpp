@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/support/result_matchers.h"
-
 namespace tocsin::binding {
 namespace {
 
@@ -147,10 +145,10 @@ TEST(ReplicaLogin, keeps_an_overlong_value_in_the_last_login) {
               ElementsAre(message));
 }
 
-TEST(ReplicaLogin, script_cannot_run_on_a_host_without_the_login) {
-  const Session login = {"USER probe\n"};
-  const ScriptBinder binder({{"", "x"}, {.routes = {{.login_number = 2}, {}}}}, login);
-  EXPECT_TRUE(has_error(binder.check_login(), "needs message 2 of replica.login"));
+TEST(ReplicaLogin, message_that_the_host_lacks_is_empty) {
+  EXPECT_THAT(run_script({{"", "x"}, {.routes = {{.login_number = 2}, {}}}}, {}, {"USER probe\n"})
+                  .sent_messages,
+              ElementsAre("", "x"));
 }
 
 }  // namespace

@@ -13,7 +13,6 @@ using namespace std::string_literals;
 
 ReplayScript run_script(const ReplayScript& script, const Session& login, const Bytes& reply) {
   binding::ScriptBinder binder(script, login);
-  if (!check_result(binder.check_login())) return script;
   const std::vector<Bytes> replies(binder.get_script().messages.size(), reply);
   for (std::size_t index = 0; index < replies.size(); ++index) {
     std::ignore = binder.prepare_message(index, replies);

@@ -41,6 +41,16 @@ std::string normalize_arguments(const ReplicaSpec& spec) {
   return text;
 }
 
+// An alert can refer to these, so it need not verify on a host where they differ.
+std::string describe_script_settings(const ReplicaSettings& settings) {
+  std::string text;
+  if (!settings.login.empty()) text += fmt::format("login {}\n", settings.login.size());
+  for (const PrivateListener& listener : settings.extra_listeners) {
+    text += fmt::format("listener {}\n", to_string(listener.protocol));
+  }
+  return text;
+}
+
 }  // namespace
 
 Digest BuildHasher::hash_open_file(const std::string& path, int descriptor) {
@@ -68,7 +78,9 @@ BuildId BuildHasher::compute_build_id(const ReplicaSpec& spec) {
   }
   Bytes input = fmt::format("tocsin build 1 {} {}\n", to_string(spec.protocol), entries.size());
   for (const Bytes& entry : entries) input += entry;
-  return {compute_sha256(input + normalize_arguments(spec)).bytes};
+  return {
+      compute_sha256(input + normalize_arguments(spec) + describe_script_settings(spec.settings))
+          .bytes};
 }
 
 }  // namespace tocsin

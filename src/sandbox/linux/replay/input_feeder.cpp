@@ -19,14 +19,6 @@ InputFeeder::~InputFeeder() {
 }
 
 Result<> InputFeeder::start_first_step() {
-  TOCSIN_RETURN_IF_ERROR(binder_.check_login());
-  for (const MessageRoute& route : get_script().layout.routes) {
-    if (const std::size_t count = spec_.settings.extra_listeners.size() + 1;
-        route.listener_index >= count) {
-      return make_error("the alert needs listener_index={}, and the service has listener_count={}",
-                        route.listener_index, count);
-    }
-  }
   if (get_script().messages.empty()) {
     TOCSIN_RETURN_IF_ERROR(open_connection(0));
     if (spec_.protocol == Protocol::Tcp) connections_.front().send_message({});
@@ -41,6 +33,8 @@ Result<> InputFeeder::start_first_step() {
 }
 
 Result<> InputFeeder::open_connection(std::size_t listener_index) {
+  // An error would make the check inconclusive, and so spare the sender of a forgery.
+  if (listener_index > spec_.settings.extra_listeners.size()) listener_index = 0;
   const PrivateListener listener = list_replica_listeners(spec_).at(listener_index);
   const Endpoint server{server_.address, listener.port};
   const bool is_tcp = listener.protocol == Protocol::Tcp;

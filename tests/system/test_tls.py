@@ -1,0 +1,139 @@
+"""The guard terminates TLS and encrypts again, and replicas never see the service's key."""
+
+import contextlib
+import hashlib
+import random
+import socket
+import ssl
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import wait_until
+
+SERVICE_PATH = Path(__file__).with_name("tls_service.py")
+
+
+def create_identity(directory, algorithm="rsa:2048"):
+    directory.mkdir(exist_ok=True)
+    paths = {name: directory / f"{name}.pem" for name in ("certificate", "key")}
+    command = ["openssl", "req", "-x509", "-nodes", "-newkey", algorithm, "-subj", "/CN=depot.test"]
+    command += ["-out", paths["certificate"], "-keyout", paths["key"]]
+    subprocess.run(command, check=True, capture_output=True)
+    return paths
+
+
+def add_tls_service(host, *options, **settings):
+    paths = create_identity(host.directory / "tls")
+    command = [sys.executable, SERVICE_PATH, "{port}", *paths.values(), *options]
+    host.add_service(name="tls", listen=host.listen, command=command, tls=paths, **settings)
+    return paths
+
+
+@contextlib.contextmanager
+def connect(host, protocols=(), version=ssl.TLSVersion.TLSv1_3, header=b"", greeting=b"hello\n"):
+    """Verify the service's own certificate, and read its greeting."""
+    context = ssl.create_default_context(cafile=host.directory / "tls/certificate.pem")
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    context.maximum_version = version
+    if protocols:
+        context.set_alpn_protocols(protocols)
+    plain_connection = socket.create_connection(("127.0.0.1", host.port), 30)
+    plain_connection.sendall(header, socket.MSG_MORE)
+    options = {"server_hostname": "depot.test", "suppress_ragged_eofs": False}
+    with context.wrap_socket(plain_connection, **options) as connection:
+        with connection.makefile("rb") as reader:
+            assert reader.readline() == greeting
+            yield connection, reader
+
+
+def send_command(host, command, **options):
+    with connect(host, **options) as (connection, reader):
+        connection.sendall(command + b"\n")
+        return reader.readline().strip()
+
+
+@pytest.fixture
+def host(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host)
+    cluster.start()
+    return host
+
+
+def test_service_receives_the_server_name_and_the_application_protocol(host):
+    assert send_command(host, b"request") == b"depot.test None"
+    assert send_command(host, b"request", protocols=["h2"]) == b"depot.test h2"
+    assert send_command(host, b"request", protocols=["h2", "http/1.1"]) == b"depot.test http/1.1"
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_transfers_of_every_size_arrive_intact(host, version):
+    with connect(host, version=version) as (connection, reader):
+        for size in (1, 16383, 16384, 16385, 262144 - 12, 262144, 20_000_000, 5):
+            data = random.Random(size).randbytes(size)
+            connection.sendall(b"echo %d\n%b" % (size, data))
+            assert reader.read(size + 1) == data + b"\n"
+
+
+def test_each_side_can_tell_a_close_from_a_truncation(host):
+    assert send_command(host, b"quit") == b""
+    with pytest.raises(ssl.SSLError, match="EOF"):
+        send_command(host, b"vanish")
+    with connect(host) as (connection, _):
+        connection.sendall(b"end first\n123")
+        connection.unwrap()
+    with connect(host) as (connection, _):
+        connection.sendall(b"end second\n123")
+    wait_until(lambda: send_command(host, b"endings").count(b",") == 1)
+    assert send_command(host, b"endings") == b"first close_notify after 3,second truncated"
+
+
+def test_proxy_headers_precede_both_handshakes(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host, "proxy", client_address="proxy-v1", trusted_proxies=["127.0.0.0/8"])
+    cluster.start()
+    header = b"PROXY TCP4 192.0.2.7 192.0.2.1 4000 443\r\n"
+    reply = send_command(host, b"request", header=header, greeting=b"hello 192.0.2.7\n")
+    assert reply == b"depot.test None"
+
+
+def test_failed_handshakes_are_counted_and_delay_no_other_client(host):
+    with socket.create_connection(("127.0.0.1", host.port), 30) as silent_connection:
+        silent_connection.sendall(b"\x16\x03\x01\x02")
+        with socket.create_connection(("127.0.0.1", host.port), 30) as connection:
+            connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
+            assert b"hello" not in connection.recv(100)
+        assert send_command(host, b"request") == b"depot.test None"
+    wait_until(lambda: host.get_service_status()["guard"]["tls_failure_count"] == 2)
+
+
+def test_reload_applies_a_renewed_certificate_and_refuses_a_wrong_key(host):
+    with connect(host) as (connection, reader):
+        paths = create_identity(host.directory / "tls", "ed25519")
+        host.run("config", "reload")
+        connection.sendall(b"echo 2\nok")
+        assert reader.readline() == b"ok\n"
+    paths["key"].write_bytes(create_identity(host.directory / "other")["key"].read_bytes())
+    for command in ("check", "reload"):
+        error = host.run("config", command, check=False).stderr
+        assert f'tls.key="{paths["key"]}": the key does not belong to the certificate' in error
+    assert send_command(host, b"request") == b"depot.test None"
+
+
+@pytest.mark.parametrize("name", ["key.pem", "copy.pem"])
+def test_replica_has_another_key_even_if_its_directory_is_listed(create_cluster, name):
+    cluster = create_cluster(2)
+    for host in cluster:
+        path = host.directory / "tls" / name
+        replica = {"files": [path.parent], "probe_request": f"digest {path}\n"}
+        key = add_tls_service(host, replica=replica)["key"].read_bytes()
+        path.write_bytes(key)
+    cluster.start()
+    live_digest = hashlib.sha256(key).hexdigest()
+    assert send_command(host, f"digest {path}".encode()).decode() == live_digest
+    greeting, replica_digest, _ = host.query("service", "test", "tls")["reply"].split("\\x0a")
+    assert greeting == "hello" and len(replica_digest) == 64 and replica_digest != live_digest
+    assert len({host.get_service_status()["build_id"] for host in cluster}) == 1

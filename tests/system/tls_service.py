@@ -1,0 +1,56 @@
+"""A TLS service that reports what it observes. Usage: tls_service.py PORT CERTIFICATE KEY [proxy]"""
+
+import contextlib
+import hashlib
+import socket
+import ssl
+import sys
+import threading
+from pathlib import Path
+
+port, certificate_path, key_path, *options = sys.argv[1:]
+context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+context.load_cert_chain(certificate_path, key_path)
+context.set_alpn_protocols(["http/1.1", "h2"])
+context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+context.sni_callback = lambda connection, name, _: setattr(connection, "requested_name", name)
+endings = []
+
+
+def answer_command(connection, reader, command, *arguments):
+    if command == b"request":
+        return f"{connection.requested_name} {connection.selected_alpn_protocol()}".encode()
+    if command == b"echo":
+        return reader.read(int(arguments[0]))
+    if command == b"digest":
+        return hashlib.sha256(Path(arguments[0].decode()).read_bytes()).hexdigest().encode()
+    if command == b"end":
+        try:
+            endings.append(f"{arguments[0].decode()} close_notify after {len(reader.read())}")
+        except OSError:
+            endings.append(f"{arguments[0].decode()} truncated")
+    return ",".join(sorted(endings)).encode()
+
+
+def serve_client(plain_connection):
+    header = b""
+    while options and not header.endswith(b"\n"):
+        header += plain_connection.recv(1) or b"\n"
+    with (
+        contextlib.suppress(OSError),
+        context.wrap_socket(plain_connection, True, suppress_ragged_eofs=False) as connection,
+        connection.makefile("rb") as reader,
+    ):
+        connection.sendall(b" ".join([b"hello", *header.split()[2:3]]) + b"\n")
+        while (words := reader.readline().split()) and words != [b"quit"]:
+            if words == [b"vanish"]:
+                return
+            reply = answer_command(connection, reader, *words)
+            if words[0] != b"end":
+                connection.sendall(reply + b"\n")
+        connection.unwrap()
+
+
+listener = socket.create_server(("127.0.0.1", int(port)))
+while True:
+    threading.Thread(target=serve_client, args=[listener.accept()[0]]).start()
