@@ -236,8 +236,8 @@ void ProtectedService::start_pool() {
             context_.events.write_event("crash_unexplained",
                                         {{"service", config_.name}, {"reason", reason}});
           }};
-  detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.guard.protocol,
-                                         config_.detector, std::move(handlers));
+  detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.detector,
+                                         std::move(handlers));
   last_filter_time_ = get_current_time();
   input_filters_ = std::make_unique<InputFilterUpdater>(
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));

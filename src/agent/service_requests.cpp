@@ -11,15 +11,14 @@ void collect_test_samples(Agent& agent, const ProtectedService& service,
   constexpr std::size_t kMaxSampleBytes = std::size_t{64} << 10;
   const ServiceConfig& config = service.get_config();
   agent.get_context().guard.get_recent_sessions(
-      config.name, [protocol = config.guard.protocol,
-                    handler = std::move(handler)](const std::vector<ObservedSession>& sessions) {
+      config.name, [handler = std::move(handler)](const std::vector<ObservedSession>& sessions) {
         Json samples = Json::array();
         for (const ObservedSession& session : sessions) {
           if (samples.size() == kMaxSampleCount) break;
           if (session.is_truncated || session.messages.empty() ||
               count_session_bytes(session.messages) > kMaxSampleBytes)
             continue;
-          const ReplayScript script = list_replay_scripts(session, protocol).front();
+          const ReplayScript script = list_replay_scripts(session).front();
           if (count_session_bytes(script.recorded_replies) > 0)
             samples.push_back(encode_hex(encode_script(script)));
         }

@@ -58,9 +58,8 @@ void sort_unanswered_sessions(std::vector<ObservedSession>& sessions) {
 
 }  // namespace
 
-std::vector<Candidate> list_candidates(const std::shared_ptr<const ObservedSession>& session,
-                                       Protocol protocol) {
-  std::vector<ReplayScript> scripts = list_replay_scripts(*session, protocol);
+std::vector<Candidate> list_candidates(const std::shared_ptr<const ObservedSession>& session) {
+  std::vector<ReplayScript> scripts = list_replay_scripts(*session);
   // The merged form has fewer messages, so every host replays its alert faster.
   std::ranges::reverse(scripts);
   std::vector<Candidate> candidates;

@@ -12,14 +12,15 @@ namespace tocsin {
 struct Candidate {
   ReplayScript script;
   std::shared_ptr<const ObservedSession> session;
-  bool is_complete = true;     // It holds every byte that the client sent.
-  bool names_program = false;  // It is replayed even if other sessions explain every event.
+  bool is_complete = true;           // It holds every byte that the client sent.
+  bool names_program = false;        // It is replayed even if other sessions explain every event.
+  bool has_guessed_sources = false;  // It is replayed although the session has been examined.
 };
 
 // Returns the forms of list_replay_scripts. If the session is long or has a gap, they are preceded
 // by its last request alone, and by its first and last few requests.
 [[nodiscard]] std::vector<Candidate> list_candidates(
-    const std::shared_ptr<const ObservedSession>& session, Protocol protocol);
+    const std::shared_ptr<const ObservedSession>& session);
 
 // Sorts the sessions by how often each contains `hints` (a faulting address, program names), most
 // first. Among the rest, unanswered sessions with a longer last message come first. Other ties keep

@@ -82,13 +82,9 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   }
 
  public:
-  Implementation(asio::io_context& io_context, WorkerPool& pool, Protocol protocol,
-                 DetectorSettings settings, Handlers handlers)
-      : pool_(pool),
-        protocol_(protocol),
-        settings_(settings),
-        handlers_(std::move(handlers)),
-        timer_(io_context) {}
+  Implementation(asio::io_context& io_context, WorkerPool& pool, DetectorSettings settings,
+                 Handlers handlers)
+      : pool_(pool), settings_(settings), handlers_(std::move(handlers)), timer_(io_context) {}
 
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
@@ -156,14 +152,14 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void classify_session(JobKind kind, DetectionSource source, ObservedSession session,
                         WorkerPool::SessionHandler handler) {
-    const std::vector<ReplayScript> scripts = list_replay_scripts(session, protocol_);
+    const std::vector<ReplayScript> scripts = list_replay_scripts(session);
     auto handle_result = [this, source, session = std::move(session),
                           handler = std::move(handler)](SessionResult result) {
       if (result.check.verdict == Verdict::Verified && !pool_.is_known_bug(result.check.bug)) {
         raise_alert(result.check.bug, session, source);
       } else if (result.check.verdict == Verdict::Verified && !session.is_truncated) {
         if (handlers_.on_variant)
-          handlers_.on_variant(result.check.bug, list_replay_scripts(session, protocol_).front());
+          handlers_.on_variant(result.check.bug, list_replay_scripts(session).front());
         if (source != DetectionSource::Screening) report_known_bug(result.check.bug, session);
       }
       handler(std::move(result));
@@ -201,7 +197,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source) {
     if (std::ranges::count(bugs_in_analysis_, bug) > 0) return;
     bugs_in_analysis_.push_back(bug);
-    run_analysis({list_candidates(std::make_shared<ObservedSession>(session), protocol_), source,
+    run_analysis({list_candidates(std::make_shared<ObservedSession>(session)), source,
                   /*traces_harmless_runs=*/true},
                  [this, bug](const Analysis&, const AnalysisResult&) {
                    std::erase(bugs_in_analysis_, bug);
@@ -309,8 +305,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       carry_over_names(events);
     }
     ++counters_.search_count;
-    search_.emplace(std::exchange(pending_events_, {}), std::move(sessions), protocol_,
-                    examined_sessions_);
+    search_.emplace(std::exchange(pending_events_, {}), std::move(sessions), examined_sessions_);
     if (search_->is_finished()) finish_search();
     is_waiting_ = false;
     advance_search();
@@ -380,7 +375,6 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   }
 
   WorkerPool& pool_;
-  Protocol protocol_;
   DetectorSettings settings_;
   Handlers handlers_;
   asio::steady_timer timer_;
@@ -409,10 +403,10 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   TimePoint shadow_budget_time_ = TimePoint::min();
 };
 
-Detector::Detector(asio::io_context& io_context, WorkerPool& pool, Protocol protocol,
-                   DetectorSettings settings, Handlers handlers)
-    : implementation_(std::make_shared<Implementation>(io_context, pool, protocol, settings,
-                                                       std::move(handlers))) {}
+Detector::Detector(asio::io_context& io_context, WorkerPool& pool, DetectorSettings settings,
+                   Handlers handlers)
+    : implementation_(
+          std::make_shared<Implementation>(io_context, pool, settings, std::move(handlers))) {}
 
 Detector::~Detector() { implementation_->stop_handlers(); }
 

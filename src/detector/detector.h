@@ -68,8 +68,8 @@ class Detector {
     std::function<void(const std::string& reason)> on_unexplained_crash;  // Optional.
   };
 
-  Detector(asio::io_context& io_context, WorkerPool& pool, Protocol protocol,
-           DetectorSettings settings, Handlers handlers);
+  Detector(asio::io_context& io_context, WorkerPool& pool, DetectorSettings settings,
+           Handlers handlers);
   Detector(const Detector&) = delete;
   Detector& operator=(const Detector&) = delete;
   ~Detector();

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "detector/candidates.h"
+#include "detector/preceding_sessions.h"
 
 namespace tocsin {
 namespace {
@@ -28,28 +28,30 @@ bool ExaminedSessions::has_session(const ObservedSession& session) const {
 }
 
 SessionSearch::SessionSearch(EventBatch events, std::vector<ObservedSession> sessions,
-                             Protocol protocol, ExaminedSessions& examined_sessions)
+                             ExaminedSessions& examined_sessions)
     : events_(std::move(events)),
       examined_sessions_(examined_sessions),
       unexplained_count_(events_.count_events()) {
   std::erase_if(sessions, [&](const ObservedSession& session) {
-    return session.messages.empty() || session.start_time > events_.last_report_time ||
-           examined_sessions_.has_session(session);
+    return session.messages.empty() || session.start_time > events_.last_report_time;
   });
   rank_sessions(sessions, events_.hints);
   std::size_t remaining_count = events_.crash_count > 0           ? kMaxCrashSessionCount
                                 : events_.exec_signatures.empty() ? 0
                                                                   : kMaxExecSessionCount;
   std::size_t named_count = 0;
-  for (ObservedSession& session : sessions) {
+  for (ObservedSession& logged : sessions) {
+    const auto& shared_session =
+        logged_sessions_.emplace_back(std::make_shared<const ObservedSession>(std::move(logged)));
+    const ObservedSession& session = *shared_session;
+    if (examined_sessions_.has_session(session)) continue;
     const bool names_program = session.last_input_time >= events_.first_exec_time - kMaxExecDelay &&
                                contains_program_name(session, events_.program_names);
     if (names_program ? ++named_count > kMaxCrashSessionCount : remaining_count == 0) continue;
     remaining_count -= std::min<std::size_t>(remaining_count, 1);
-    const auto shared_session = std::make_shared<const ObservedSession>(std::move(session));
     if (leading_sessions_.size() < kLeadingSessionCount)
       leading_sessions_.push_back(shared_session);
-    for (Candidate& candidate : list_candidates(shared_session, protocol)) {
+    for (Candidate& candidate : list_candidates(shared_session)) {
       candidate.names_program = names_program;
       candidates_.push_back(std::move(candidate));
     }
@@ -108,10 +110,22 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
     candidates_.insert(candidates_.begin(), remaining.begin(), remaining.end());
   }
   std::erase_if(candidates_, [&](const Candidate& candidate) {
+    if (candidate.has_guessed_sources) return has_found_violation_;
     return examined_sessions_.has_session(*candidate.session) ||
            (unexplained_count_ == 0 && !candidate.names_program &&
             candidate.session->last_input_time <= earliest_known_bug_time_);
   });
+  if (candidates_.empty() && events_.crash_count > 0 && !has_found_violation_ &&
+      !has_reproduced_crash_)
+    add_joined_candidates();
+}
+
+void SessionSearch::add_joined_candidates() {
+  const auto logged_sessions = std::exchange(logged_sessions_, {});
+  for (const auto& session : leading_sessions_) {
+    std::ranges::move(join_preceding_sessions(session, logged_sessions),
+                      std::back_inserter(candidates_));
+  }
 }
 
 }  // namespace tocsin

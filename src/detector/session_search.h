@@ -54,7 +54,7 @@ class SessionSearch {
   static constexpr std::size_t kMaxCandidatesPerJob = 8;
   static constexpr std::size_t kLeadingSessionCount = 4;
 
-  SessionSearch(EventBatch events, std::vector<ObservedSession> sessions, Protocol protocol,
+  SessionSearch(EventBatch events, std::vector<ObservedSession> sessions,
                 ExaminedSessions& examined_sessions);
 
   [[nodiscard]] bool is_finished() const { return candidates_.empty(); }
@@ -77,12 +77,16 @@ class SessionSearch {
   [[nodiscard]] std::size_t get_unexplained_count() const;
 
  private:
+  void add_joined_candidates();
+
   EventBatch events_;
   ExaminedSessions& examined_sessions_;
   std::deque<Candidate> candidates_;
   std::size_t unexplained_count_;
   TimePoint earliest_known_bug_time_ = TimePoint::max();  // A session's last_input_time.
   std::vector<std::shared_ptr<const ObservedSession>> leading_sessions_;
+  // For join_preceding_sessions, which is tried once no single session has explained a crash.
+  std::vector<std::shared_ptr<const ObservedSession>> logged_sessions_;
   bool has_found_violation_ = false;
   bool has_reproduced_crash_ = false;
   bool has_skipped_sessions_ = false;

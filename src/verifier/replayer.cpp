@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "binding/reply_comparison.h"
 #include "verifier/session_input.h"
 
 namespace tocsin {
@@ -31,12 +32,14 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const 
 
 Result<Observation> Replayer::observe_script(const ReplayScript& script, bool inspects_heap) {
   TOCSIN_ASSIGN_OR_RETURN(outcome, replay_script(script, {.inspects_heap = inspects_heap}));
-  // The live service did not survive the last message, so a harmless run may have bound a wrong
-  // number.
-  const bool is_unanswered =
-      !script.recorded_replies.empty() && script.recorded_replies.back().empty();
+  // If the live service did not survive the last message, or answered it otherwise, a harmless run
+  // may have bound a wrong number.
+  const bool has_diverged =
+      !script.recorded_replies.empty() && !outcome.replies.empty() &&
+      (script.recorded_replies.back().empty() ||
+       !binding::have_same_shape(script.recorded_replies.back(), outcome.replies.back()));
   const std::size_t match_count =
-      is_unanswered ? std::min(outcome.ambiguous_match_count, kMaxAmbiguousMatchCount) : 0;
+      has_diverged ? std::min(outcome.ambiguous_match_count, kMaxAmbiguousMatchCount) : 0;
   for (std::size_t index = 0; match_count > 0 && index <= match_count && shows_nothing(outcome);
        ++index) {
     ReplayScript alternative = script;

@@ -20,7 +20,7 @@ struct DetectorFixture : PoolFixture {
 
   DetectorFixture(WorkerPoolOptions options, DetectorSettings settings)
       : PoolFixture(std::move(options)),
-        detector(io_context, pool, Protocol::Tcp, settings,
+        detector(io_context, pool, settings,
                  {[this](const Detector::SessionsHandler& handler) {
                     handler(log.get_recent_sessions(get_current_time()));
                   },

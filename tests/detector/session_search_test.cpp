@@ -27,10 +27,8 @@ class InvestigationTest : public testing::Test {
   }
 
   ExaminedSessions examined_sessions_;
-  SessionSearch search_{{.crash_count = 2},
-                        {make_session(0), make_session(1), make_session(2)},
-                        Protocol::Tcp,
-                        examined_sessions_};
+  SessionSearch search_{
+      {.crash_count = 2}, {make_session(0), make_session(1), make_session(2)}, examined_sessions_};
 };
 
 TEST_F(InvestigationTest, two_forms_of_one_session_explain_one_crash) {

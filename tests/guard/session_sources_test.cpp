@@ -33,8 +33,7 @@ class SessionSources : public testing::Test {
   }
 
   ReplayScript make_script(SessionLog::Handle session) const {
-    return list_replay_scripts(decode_message(encode_message(log_.describe_session(*session))),
-                               Protocol::Tcp)
+    return list_replay_scripts(decode_message(encode_message(log_.describe_session(*session))))
         .front();
   }
 

@@ -334,7 +334,7 @@ TEST_F(TcpProxyTest, lists_the_unanswered_session_first) {
   const std::vector<ObservedSession> sessions = get_recent_sessions();
   ASSERT_EQ(sessions.size(), 3U);
   EXPECT_EQ(sessions[0].messages, (Session{"login\n", "a\n", "b\n"}));
-  EXPECT_EQ(merge_unanswered_messages(sessions[0]), (Session{"login\n", "a\nb\n"}));
+  EXPECT_EQ(list_replay_scripts(sessions[0]).back().messages, (Session{"login\n", "a\nb\n"}));
   EXPECT_EQ(sessions[0].client.address, "127.0.0.9");
   EXPECT_GT(sessions[0].last_input_time, start_time);
   EXPECT_EQ(sessions[1].messages, Session{"newer\n"});

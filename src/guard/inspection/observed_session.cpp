@@ -40,25 +40,16 @@ ReplayScript make_script(const ObservedSession& session, bool is_merged) {
     append_connection(script, source, true);
   }
   append_connection(script, session, is_merged);
+  // A greeting does not answer the last message.
+  if (!session.replies.empty() && session.replies.back().empty() && !script.messages.empty())
+    script.recorded_replies.back().clear();
   normalise_routes(script.layout.routes);
   return script;
 }
 
 }  // namespace
 
-Session merge_unanswered_messages(const ObservedSession& session) {
-  Session merged;
-  for (std::size_t index = 0; index < session.messages.size(); ++index) {
-    if (merged.empty() || session.follows_reply.at(index)) {
-      merged.emplace_back();
-    }
-    merged.back() += session.messages[index];
-  }
-  return merged;
-}
-
-std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session,
-                                              Protocol /*protocol*/) {
+std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session) {
   std::vector<ReplayScript> scripts = {make_script(session, false)};
   if (ReplayScript merged = make_script(session, true); merged != scripts.front())
     scripts.push_back(std::move(merged));

@@ -32,14 +32,9 @@ struct ObservedSession {
   std::size_t history_bytes = 0;
 };
 
-// Joins each message that does not follow a reply to its predecessor: the coarsest segmentation
-// in which a TCP service can have read the session.
-Session merge_unanswered_messages(const ObservedSession& session);
-
 // Returns the distinct ways in which the live service can have read the session: as the guard
 // received it, and for TCP also with unanswered messages merged. The session's own messages are the
 // last of each script.
-[[nodiscard]] std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session,
-                                                            Protocol protocol);
+[[nodiscard]] std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session);
 
 }  // namespace tocsin
