@@ -12,7 +12,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxRecentFilterCount = 256;
-constexpr std::uint8_t kMaxRecheckCount = 0;
+constexpr std::uint8_t kMaxRecheckCount = 5;
 constexpr Duration kResendInterval = std::chrono::milliseconds(500);
 
 // In the guard a demoted filter needs an ID that no filter of the running build has.

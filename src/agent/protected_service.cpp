@@ -369,9 +369,11 @@ void ProtectedService::publish_alert(const Proof& proof) {
 void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
   const Bug bug{filter.type, filter.site};
   const AlertId alert_id = alert.id;
+  const bool has_execution_filter = filter.execution.is_derived();
   last_filter_time_ = get_current_time();
   catalog_.install_filter(std::move(alert), std::move(filter));
   catalog_.resolve_demoted_filter(alert_id, bug);
+  if (!has_execution_filter) schedule_reverification(kReverificationRetryDelay);
 }
 
 void ProtectedService::install_input_filter(Filter filter) {

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <span>
 
+#include "execution_filter/linux/code/instruction.h"
 #include "sandbox/linux/binary/module_map.h"
 
 namespace tocsin {
@@ -29,6 +30,14 @@ std::vector<Entry> read_table(const ElfFile& file, std::string_view section_name
   std::vector<Entry> entries(content.size() / sizeof(Entry));
   content.copy(reinterpret_cast<char*>(entries.data()), entries.size() * sizeof(Entry));
   return entries;
+}
+
+bool can_hold_pointers(const ElfFile& file, const GElf_Shdr& section) {
+  constexpr std::array<GElf_Word, 5> kTypes = {SHT_PROGBITS, SHT_RELA, SHT_DYNAMIC, SHT_INIT_ARRAY,
+                                               SHT_FINI_ARRAY};
+  return (section.sh_flags & SHF_ALLOC) != 0 && section.sh_size != 0 &&
+         std::ranges::count(kTypes, section.sh_type) != 0 &&
+         section.sh_addr != file.find_section(".eh_frame").value_or(GElf_Shdr{}).sh_addr;
 }
 
 // Accepts a register plus an offset, and the word at that address, which realigned frames use.
@@ -167,17 +176,31 @@ std::vector<std::string_view> ModuleImage::list_export_names(std::uint64_t offse
   return names;
 }
 
-bool ModuleImage::is_address_in_code(const GElf_Phdr& segment, std::uint64_t address) const {
-  const ByteView code = frames_.get_file().get_content(segment.p_offset, segment.p_filesz);
+bool ModuleImage::is_immediate_at(std::uint64_t offset) const {
+  auto [position, end] = frames_.find_function(offset);
+  while (const auto instruction =
+             decode_instruction(get_code(position, end - position), position)) {
+    position = instruction->get_end();
+    if (position > offset) return instruction->immediate.data() == get_code(offset, 1).data();
+  }
+  return true;
+}
+
+bool ModuleImage::is_address_in_code(const GElf_Shdr& section, std::uint64_t address) const {
+  const ByteView code = frames_.get_file().get_content(section.sh_offset, section.sh_size);
+  const std::uint64_t link_address = frames_.get_link_address();
   const ByteView immediate(reinterpret_cast<const char*>(&address), sizeof(std::uint32_t));
-  if (frames_.get_link_address() != 0 && code.find(immediate) != ByteView::npos) return true;
+  for (std::size_t index = 0;
+       link_address != 0 && (index = code.find(immediate, index + 1)) != ByteView::npos;) {
+    if (is_immediate_at(section.sh_addr + index - link_address)) return true;
+  }
   // lea with a RIP-relative operand: the opcode, ModRM and a 32-bit displacement.
   constexpr std::size_t kLeaBytes = 6;
   for (std::size_t index = code.find('\x8d');
        index != ByteView::npos && index + kLeaBytes <= code.size();
        index = code.find('\x8d', index + 1)) {
     if ((code[index + 1] & 0xc7) == 0x05 &&
-        segment.p_vaddr + index + kLeaBytes + load_value<std::int32_t>(code, index + 2) ==
+        section.sh_addr + index + kLeaBytes + load_value<std::int32_t>(code, index + 2) ==
             address) {
       return true;
     }
@@ -190,17 +213,20 @@ bool ModuleImage::is_address_taken(std::uint64_t offset) const {
   const auto [entry, is_new] = taken_addresses_.try_emplace(offset);
   if (!is_new) return entry->second;
   const std::uint64_t address = frames_.get_link_address() + offset;
-  const GElf_Shdr symbols = frames_.get_file().find_section(".dynsym").value_or(GElf_Shdr{});
-  entry->second = std::ranges::any_of(segments_, [&](const GElf_Phdr& segment) {
-    const ByteView content = frames_.get_file().get_content(segment.p_offset, segment.p_filesz);
-    for (std::size_t index = -segment.p_vaddr % 8; index + 8 <= content.size(); index += 8) {
-      if (load_value<std::uint64_t>(content, index) == address &&
-          segment.p_offset + index - symbols.sh_offset >= symbols.sh_size) {
-        return true;
+  const ElfFile& file = frames_.get_file();
+  for (Elf_Scn* handle = nullptr;
+       !entry->second && (handle = elf_nextscn(file.get_handle(), handle)) != nullptr;) {
+    GElf_Shdr section{};
+    gelf_getshdr(handle, &section);
+    if ((section.sh_flags & SHF_EXECINSTR) != 0) {
+      entry->second = is_address_in_code(section, address);
+    } else if (can_hold_pointers(file, section)) {
+      const ByteView content = file.get_content(section.sh_offset, section.sh_size);
+      for (std::size_t index = -section.sh_addr % 8; index + 8 <= content.size(); index += 8) {
+        entry->second |= load_value<std::uint64_t>(content, index) == address;
       }
     }
-    return (segment.p_flags & PF_X) != 0 && is_address_in_code(segment, address);
-  });
+  }
   return entry->second;
 }
 

@@ -44,7 +44,8 @@ class ModuleImage {
 
   [[nodiscard]] const GElf_Phdr* find_segment(std::uint64_t offset) const;
   [[nodiscard]] const Symbols& get_symbols() const;
-  [[nodiscard]] bool is_address_in_code(const GElf_Phdr& segment, std::uint64_t address) const;
+  [[nodiscard]] bool is_immediate_at(std::uint64_t offset) const;
+  [[nodiscard]] bool is_address_in_code(const GElf_Shdr& section, std::uint64_t address) const;
 
   FrameTable frames_;
   std::vector<GElf_Phdr> segments_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "execution_filter/linux/code/function_code.h"
 
@@ -30,6 +31,7 @@ void add_string(ByteView bytes, std::vector<string_view>& literals) {
     literals.push_back(text.substr(0, index));
     const std::size_t last_index = text.find_first_of("diouxXeEfFgGaAcspnm%", index + 1);
     text.remove_prefix(std::min(last_index, text.size() - 1) + 1);
+    if (text == ";") return;  // It ends a record, not a command that another one follows.
   }
   literals.push_back(text);
 }
@@ -58,15 +60,15 @@ std::vector<string_view> list_function_literals(const ModuleImage& image, std::u
 
 }  // namespace
 
-std::set<string_view> list_string_literals(BuildImages& images,
-                                           std::span<const CodeAddress> callers) {
-  std::set<string_view> literals;
+std::vector<FunctionLiterals> list_string_literals(BuildImages& images,
+                                                   std::span<const CodeAddress> callers) {
+  std::vector<FunctionLiterals> literals;
   std::set<std::pair<const ModuleImage*, std::uint64_t>> functions;
   std::uint64_t decoded_bytes = 0;
   const auto add_function = [&](const ModuleImage& image, FrameTable::FunctionRange range) {
     if (decoded_bytes > kMaxDecodedBytes || !functions.emplace(&image, range.first).second) return;
     decoded_bytes += range.second - range.first;
-    for (const string_view text : list_function_literals(image, range.first)) literals.insert(text);
+    literals.push_back(list_function_literals(image, range.first));
   };
   for (const CodeAddress& caller : callers) {
     const ModuleImage* const image = images.find_module(caller.module);

@@ -1,17 +1,19 @@
 #pragma once
 
-#include <set>
 #include <span>
+#include <vector>
 
 #include "common/violation.h"
 #include "execution_filter/linux/code/module_image.h"
 
 namespace tocsin {
 
+using FunctionLiterals = std::vector<std::string_view>;
+
 // Returns the text that the functions of these return addresses, and their direct callees, refer
 // to: strings, cut at printf conversions, and the immediate operands into which compilers turn
 // short ones. It decodes a bounded amount of code, innermost function first.
-[[nodiscard]] std::set<std::string_view> list_string_literals(BuildImages& images,
-                                                              std::span<const CodeAddress> callers);
+[[nodiscard]] std::vector<FunctionLiterals> list_string_literals(
+    BuildImages& images, std::span<const CodeAddress> callers);
 
 }  // namespace tocsin

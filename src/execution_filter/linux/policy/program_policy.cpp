@@ -14,6 +14,7 @@ namespace {
 using std::string_view;
 
 constexpr string_view kOperators = ";&|\n(`";
+constexpr std::array<string_view, 3> kSpacedOperators = {" | ", " && ", " || "};
 constexpr string_view kSystemShell = "/bin/sh";  // What system and popen run.
 // Each name costs a search of the constants. No service's own command has this many.
 constexpr std::size_t kMaxProgramCount = 256;
@@ -64,36 +65,60 @@ class ServiceText {
   }
 
   // Whether the byte of the call is part of a literal that the calling functions use.
-  bool is_literal(std::size_t offset) { return get_literal_bytes()[offset]; }
+  bool is_literal(std::size_t offset) { return get_origins()[offset] != Origin::Unknown; }
+  // Delimiters have many uses, so an operator needs a literal that is meant for the shell.
+  bool is_own_operator(std::size_t offset) { return get_origins()[offset] == Origin::ShellLiteral; }
 
  private:
+  enum class Origin : std::uint8_t { Unknown, Literal, ShellLiteral };
+
   struct Section {
     string_view text;
     const ModuleImage* image = nullptr;
     std::uint64_t offset = 0;
   };
 
-  const std::vector<bool>& get_literal_bytes() {
-    if (!literal_bytes_.empty()) return literal_bytes_;
-    literal_bytes_.resize(flat_call_.size());
-    for (string_view literal : list_string_literals(images_, callers_)) {
-      // Most messages end with a newline, and no command that is continued does.
-      literal = literal.substr(0, literal.find_last_not_of("\r\n") + 1);
-      for (std::size_t index = flat_call_.find(literal);
-           index != string_view::npos && !literal.empty();
-           index = flat_call_.find(literal, index + 1)) {
-        std::fill_n(literal_bytes_.begin() + static_cast<std::ptrdiff_t>(index), literal.size(),
-                    true);
+  const std::vector<Origin>& get_origins() {
+    if (!origins_.empty()) return origins_;
+    origins_.resize(flat_call_.size());
+    const std::vector<FunctionLiterals> functions = list_string_literals(images_, callers_);
+    // A client cannot change which function starts the script.
+    const auto starts_script = [this](const FunctionLiterals& literals) {
+      return std::ranges::any_of(literals, [this](string_view literal) {
+        return literal.size() > 1 && script_.starts_with(literal);
+      });
+    };
+    const bool is_start_known = std::ranges::any_of(functions, starts_script);
+    for (const FunctionLiterals& literals : functions) {
+      const bool builds_script = !is_start_known || starts_script(literals);
+      for (const string_view literal : literals) mark_literal(literal, builds_script);
+    }
+    return origins_;
+  }
+
+  void mark_literal(string_view literal, bool builds_script) {
+    const bool is_for_shell =
+        builds_script || std::ranges::any_of(kSpacedOperators, [&](string_view text) {
+          return literal.find(text) != string_view::npos;
+        });
+    // Most messages end with a newline, and no command that is continued does.
+    literal = literal.substr(0, literal.find_last_not_of("\r\n") + 1);
+    for (std::size_t index = flat_call_.find(literal);
+         index != string_view::npos && !literal.empty();
+         index = flat_call_.find(literal, index + literal.size())) {
+      for (Origin& origin : std::span(origins_).subspan(index, literal.size())) {
+        origin = std::max(origin, is_for_shell ? Origin::ShellLiteral : Origin::Literal);
       }
     }
-    return literal_bytes_;
   }
 
   string_view flat_call_;
+  string_view script_ =
+      flat_call_.substr(flat_call_.rfind('\0', flat_call_.size() - 2) + 1);  // The last argument.
   std::span<const CodeAddress> callers_;
   BuildImages& images_;
   std::vector<Section> sections_;
-  std::vector<bool> literal_bytes_;
+  std::vector<Origin> origins_;
 };
 
 // A name is the service's own if its file name is, or a prefix that confines it, as "report-" does.
@@ -140,7 +165,7 @@ bool is_introduced_by_client(const SourceText& name, const Bytes& flat_call, Ser
   }
   // Operators in quoted arguments are common, and decided without the cost of finding literals.
   if (find_names_without(flat_call, operator_offsets).contains(name.offsets.front())) return false;
-  std::erase_if(operator_offsets, [&](std::size_t offset) { return text.is_literal(offset); });
+  std::erase_if(operator_offsets, [&](std::size_t offset) { return text.is_own_operator(offset); });
   return !find_names_without(flat_call, operator_offsets).contains(name.offsets.front());
 }
 
