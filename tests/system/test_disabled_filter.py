@@ -21,16 +21,13 @@ def exchange_messages(host, messages):
             return echo
 
 
-SHARED_FRAME = pytest.mark.xfail(reason="the replay ends inside the frame", strict=True)
-
-
 @pytest.mark.parametrize(
     "framing, is_pipelined",
     [
         ("length-prefixed", False),
         ("length-prefixed", True),
         ("stream", False),
-        pytest.param("stream", True, marks=SHARED_FRAME),
+        ("stream", True),
     ],
 )
 def test_blocks_a_trigger_after_one_of_a_disabled_filter(create_cluster, framing, is_pipelined):
@@ -53,4 +50,7 @@ def test_blocks_a_trigger_after_one_of_a_disabled_filter(create_cluster, framing
     exchange_messages(host, [encode_frame(b"SE")])
 
     messages = [exempt + enforced] if is_pipelined else [exempt, enforced]
-    assert exchange_messages(host, messages) == exempt
+    # Without framing, one read is one frame, and a frame is blocked as a whole.
+    is_one_frame = is_pipelined and framing == "stream"
+    assert exchange_messages(host, messages) == (b"" if is_one_frame else exempt)
+    assert host.get_service_status()["guard"]["blocked_count"] == 1

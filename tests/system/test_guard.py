@@ -52,19 +52,7 @@ def test_session_that_outgrew_the_log_before_the_filter_is_screened(create_clust
     assert evidence is not None and client.read_bug_evidence(toy, host.port) == evidence
 
 
-@pytest.mark.parametrize(
-    "split_offset",
-    [
-        len("PRINT "),
-        pytest.param(
-            -1,
-            marks=pytest.mark.xfail(
-                reason="the input from before the filter is already an exploit at end-of-stream",
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("split_offset", [len("PRINT "), -1])
 def test_trigger_that_starts_in_long_unanswered_input_is_blocked(create_cluster, split_offset):
     toy = TOYS["spooler"]
     host, origin = create_cluster(2, toy, framing="stream")

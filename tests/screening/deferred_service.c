@@ -1,0 +1,93 @@
+// A line service with one planted stack overflow, which requests reach at awkward moments.
+// Usage: deferredd PORT threaded|single
+//   COPY text    copies the text and replies
+//   LATE text    replies, computes, and then copies
+//   NAP text     replies, sleeps, and then copies
+//   QUIET text   copies and never replies
+//   STORE text   keeps the text for USE, on any connection
+//   BOTH text    STORE, then COPY
+//   USE          copies the stored text
+//   SKIP count   ignores that many bytes after the line
+//   STATUS       returns the status text
+// An unterminated line runs when the stream ends.
+
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "common/toy.h"
+
+enum { LINE_BYTES = 1024, LABEL_BYTES = 64, LATE_ITERATION_COUNT = 5000000, NAP_MICROSECONDS = 30000 };
+
+static char stored_text[LINE_BYTES];
+static volatile uint32_t checksum;
+
+__attribute__((noinline)) static void copy_label(const char* text) {
+  char label[LABEL_BYTES];
+  strcpy(label, text);  // NOLINT(clang-analyzer-security.insecureAPI.strcpy): the planted bug.
+  checksum = toy_compute_checksum(label, strlen(label));
+}
+
+static bool has_keyword(const char* line, const char* keyword) {
+  return strncmp(line, keyword, strlen(keyword)) == 0;
+}
+
+static void run_request(FILE* input, char* line) {
+  line[strcspn(line, "\n")] = '\0';
+  const char* separator = strchr(line, ' ');
+  const char* text = separator == NULL ? "" : separator + 1;
+  char reply[LINE_BYTES] = "OK";
+  if (has_keyword(line, "STORE") || has_keyword(line, "BOTH")) {
+    memcpy(stored_text, text, strlen(text) + 1);
+  }
+  if (has_keyword(line, "COPY") || has_keyword(line, "QUIET") || has_keyword(line, "BOTH")) {
+    copy_label(text);
+  } else if (has_keyword(line, "USE")) {
+    copy_label(stored_text);
+  } else if (has_keyword(line, "STATUS")) {
+    toy_format_status(reply, sizeof reply - 1);
+  } else if (has_keyword(line, "SKIP")) {
+    for (long count = strtol(text, NULL, 10); count > 0 && getc(input) != EOF; --count) {
+    }
+    return;
+  }
+  if (has_keyword(line, "QUIET")) {
+    return;
+  }
+  const size_t length = strlen(reply);
+  reply[length] = '\n';
+  toy_send_all(fileno(input), reply, length + 1);
+  if (has_keyword(line, "LATE")) {
+    for (int index = 0; index < LATE_ITERATION_COUNT; ++index) {
+      checksum = checksum + 1;
+    }
+    copy_label(text);
+  } else if (has_keyword(line, "NAP")) {
+    usleep(NAP_MICROSECONDS);
+    copy_label(text);
+  }
+}
+
+static bool serve_connection(int connection) {
+  FILE* input = fdopen(connection, "r");
+  char line[LINE_BYTES];
+  while (fgets(line, sizeof line, input) != NULL) {
+    run_request(input, line);
+  }
+  (void)fclose(input);
+  return true;
+}
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) {
+    (void)fputs("usage: deferredd PORT threaded|single\n", stderr);
+    return 2;
+  }
+  const int listener = toy_open_socket(arguments[1], SOCK_STREAM);
+  if (strcmp(arguments[2], "single") == 0) {
+    toy_serve_sequentially(listener, serve_connection);
+  }
+  toy_serve_with_threads(listener, serve_connection);
+}

@@ -1,0 +1,162 @@
+"""Native screening with a real agent, screeners and service."""
+
+import contextlib
+import os
+import signal
+import socket
+
+import pytest
+
+from harness.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY, list_descendant_pids, wait_until
+
+# The text replaces the return address with an unmapped one.
+VARIANT = b"C" * 150
+ATTACKER = "127.0.0.66"
+
+
+class Connection(contextlib.AbstractContextManager):
+    def __init__(self, host, source="127.0.0.1"):
+        address = ("127.0.0.1", host.port)
+        self.socket = socket.create_connection(address, TIMEOUT_SECONDS, (source, 0))
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.replies = self.socket.makefile("rb")
+
+    def __exit__(self, *_):
+        self.replies.close()
+        self.socket.close()
+
+    def send_request(self, request):
+        """Return the reply line, or no bytes if the connection ends."""
+        with contextlib.suppress(ConnectionError):
+            self.socket.sendall(request + b"\n")
+            return self.replies.readline()
+        return b""
+
+
+def send_request(host, request, source="127.0.0.1"):
+    with Connection(host, source) as connection:
+        return connection.send_request(request)
+
+
+def get_guard_status(host):
+    return host.get_service_status()["guard"]
+
+
+def list_screener_pids(host):
+    pids = list_descendant_pids(host.process.pid)
+    return [pid for pid in pids if os.path.realpath(f"/proc/{pid}/exe").endswith("-screener")]
+
+
+def start_hosts(create_cluster, model="threaded", **settings):
+    cluster = create_cluster(2)
+    command = [str(TOY_DIRECTORY / "deferredd"), "{port}", model]
+    for host in cluster:
+        host.add_service(name="toy", listen=host.listen, command=command, **settings)
+    cluster.start()
+    return cluster.hosts
+
+
+def protect_host(host, origin):
+    send_request(origin, b"COPY " + b"B" * 120)
+    host.wait_for_filter_count(1)
+
+
+@pytest.fixture
+def protected_host(create_cluster):
+    """Yield a host that has the filter, and check that its service is never harmed."""
+    host, origin = start_hosts(create_cluster)
+    status = send_request(host, b"STATUS")
+    protect_host(host, origin)
+    assert not list_screener_pids(host)
+    yield host
+    assert send_request(host, b"STATUS") == status
+    assert not host.read_events("filter_bypassed")
+
+
+@pytest.mark.parametrize("keyword", [b"LATE", b"NAP", b"QUIET"])
+def test_blocks_a_variant_that_fires_after_its_reply_or_without_one(protected_host, keyword):
+    with Connection(protected_host) as benign:
+        assert benign.send_request(keyword + b" short\nCOPY short") == b"OK\n"
+        assert send_request(protected_host, keyword + b" " + VARIANT) == b""
+        assert benign.send_request(b"COPY short") == b"OK\n"
+    assert get_guard_status(protected_host)["blocked_count"] == 1
+
+
+def test_blocks_a_variant_that_arrives_byte_by_byte_and_fires_at_the_end(protected_host):
+    with Connection(protected_host) as connection:
+        for value in b"COPY " + VARIANT:
+            previous = get_guard_status(protected_host)
+            if previous["blocked_count"] > 0:
+                break
+            connection.socket.sendall(bytes([value]))
+            keys = ["input_bytes", "blocked_count"]
+            wait_until(lambda: any(get_guard_status(protected_host)[k] > previous[k] for k in keys))
+    assert get_guard_status(protected_host)["blocked_count"] == 1
+
+
+def test_stops_a_variant_after_a_megabyte_and_serves_a_benign_megabyte(protected_host):
+    # The ignored bytes would be an exploit if a replica read them as requests.
+    body = (b"COPY " + VARIANT + b"\n") * 7000
+    prefix = b"SKIP %d\n" % len(body) + body
+    with Connection(protected_host) as connection:
+        for _ in range(2):
+            assert connection.send_request(prefix + b"COPY short") == b"OK\n"
+        assert connection.send_request(prefix + b"COPY " + VARIANT) == b""
+
+
+def test_blocks_a_variant_that_spans_two_connections(protected_host):
+    assert send_request(protected_host, b"STORE " + VARIANT, ATTACKER) == b"OK\n"
+    assert send_request(protected_host, b"USE", ATTACKER) == b""
+
+
+@pytest.mark.parametrize("source", ["127.0.0.1", ATTACKER])
+def test_serves_a_request_that_hits_only_because_blocked_input_ran_before(protected_host, source):
+    for _ in range(3):
+        assert send_request(protected_host, b"BOTH " + VARIANT, ATTACKER) == b""
+        assert send_request(protected_host, b"USE", source) == b"OK\n"
+
+
+def test_keeps_a_session_and_its_protection_when_the_screeners_die(protected_host):
+    with Connection(protected_host) as connection:
+        assert connection.send_request(b"COPY short") == b"OK\n"
+        for pid in list_screener_pids(protected_host):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        assert connection.send_request(b"COPY short") == b"OK\n"
+        assert connection.send_request(b"COPY " + VARIANT) == b""
+
+
+def test_serves_a_sequential_server_whose_clients_send_in_reverse_order(create_cluster):
+    host, origin = start_hosts(create_cluster, "single")
+    protect_host(host, origin)
+    with contextlib.ExitStack() as stack:
+        with Connection(host) as first:
+            second = stack.enter_context(Connection(host))
+            second.socket.sendall(b"COPY second\n")
+            wait_until(lambda: get_guard_status(host)["screened_frame_count"] == 1)
+            assert first.send_request(b"COPY first") == b"OK\n"
+        assert second.replies.readline() == b"OK\n"
+        assert second.send_request(b"COPY " + VARIANT) == b""
+    assert not host.read_events("filter_bypassed")
+
+
+def test_a_live_hit_ends_the_skipping_of_clean_clients(create_cluster):
+    host, origin = start_hosts(create_cluster, skip_screening="clean-clients")
+    protect_host(host, origin)
+    for _ in range(50):
+        assert send_request(host, b"COPY short") == b"OK\n"
+    assert get_guard_status(host)["unscreened_frame_count"] > 0
+    assert send_request(host, b"COPY " + VARIANT) == b""
+    wait_until(lambda: host.read_events("filter_bypassed"))
+    status = wait_until(lambda: send_request(host, b"STATUS"))
+    assert send_request(host, b"COPY " + VARIANT) == b""
+    assert send_request(host, b"STATUS") == status
+
+
+def test_observe_mode_reports_a_variant_without_calling_it_blocked(create_cluster):
+    host, origin = start_hosts(create_cluster, mode="observe")
+    protect_host(host, origin)
+    assert send_request(host, b"LATE " + VARIANT) == b"OK\n"
+    (event,) = wait_until(lambda: host.read_events("input_observed"))
+    assert event["reached_service"]
+    assert not host.read_events("input_blocked")
