@@ -17,6 +17,9 @@ constexpr std::array kEventSyscalls = {
     SYS_select,  SYS_pselect6,   SYS_recvfrom,    SYS_recvmsg,        SYS_accept,
     SYS_accept4, SYS_wait4,      SYS_nanosleep,   SYS_clock_nanosleep};
 
+// The extra scans that one sleep during a request is worth.
+constexpr int kProbeCount = 16;
+
 }  // namespace
 
 IdleScanner::IdleScanner(Sandbox& sandbox) : sandbox_(sandbox) {
@@ -49,6 +52,13 @@ bool IdleScanner::scan_tasks() {
   return true;
 }
 
+void IdleScanner::learn_background_sleeps() {
+  if (remaining_probe_count_ == 0) return;
+  --remaining_probe_count_;
+  if (!scan_tasks()) return;
+  for (const TimedWait& wait : request_sleeps_) background_sleep_offsets_.set(get_page_offset(wait.key));
+}
+
 bool IdleScanner::scan_task(int task_id) {
   FileDescriptor& file = syscall_files_[task_id];
   if (!file.is_valid()) file = open_task_file(task_id, "syscall");
@@ -71,7 +81,8 @@ void IdleScanner::classify_sleeps() {
   request_sleeps_.clear();
   std::map<TimedWait::Key, TimePoint> deadlines;
   for (const auto& [task_id, call] : blocked_tasks_) {
-    if (!is_sleep(call) || periodic_keys_.contains({task_id, call.stack_pointer})) continue;
+    const TimedWait::Key key{task_id, call.stack_pointer};
+    if (!is_sleep(call) || periodic_keys_.contains(key) || background_sleep_offsets_[get_page_offset(key)]) continue;
     const std::optional<TimedWait> wait = describe_timed_wait(task_id, call);
     if (!wait) continue;
     const TimePoint current_time = get_current_time();
@@ -83,6 +94,7 @@ void IdleScanner::classify_sleeps() {
     if (current_time < deadline && wait->timeout < limit) {
       deadlines.emplace(wait->key, deadline);
       request_sleeps_.push_back(*wait);
+ remaining_probe_count_ = kProbeCount;
     } else {
       std::erase_if(periodic_keys_,
                     [&](const TimedWait::Key& key) { return !syscall_files_.contains(key.first); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <set>
@@ -20,6 +21,9 @@ class IdleScanner {
 
   // Returns whether there was an instant at which every task was blocked.
   [[nodiscard]] bool scan_tasks();
+  // Call it while no input is in progress. A sleep that begins then belongs to no request, and neither
+  // does the same sleep in another thread, such as that of a loop that polls an idle connection.
+  void learn_background_sleeps();
   void forget_task(int task_id) { syscall_files_.erase(task_id); }
 
   // These two describe the last successful scan.
@@ -31,10 +35,15 @@ class IdleScanner {
   [[nodiscard]] std::vector<TimedWait> list_periodic_waits() const;
 
  private:
+  static constexpr std::size_t kPageBytes = 4096;
+
   struct BlockedTask {
     int task_id = 0;
     BlockedSyscall call;
   };
+
+  // Thread stacks are page-aligned, so equal call paths have equal offsets in the page.
+  [[nodiscard]] static std::size_t get_page_offset(const TimedWait::Key& key) { return key.second % kPageBytes; }
 
   [[nodiscard]] bool scan_task(int task_id);
   void classify_sleeps();
@@ -46,6 +55,8 @@ class IdleScanner {
   std::vector<TimedWait> request_sleeps_;
   std::optional<std::vector<TimedWait>> timed_waits_;
   std::set<TimedWait::Key> periodic_keys_;
+  std::bitset<kPageBytes> background_sleep_offsets_;
+  int remaining_probe_count_ = 0;
   // When each of request_sleeps_ counts as periodic, unless a scan finds its task elsewhere.
   std::map<TimedWait::Key, TimePoint> sleep_deadlines_;
 };

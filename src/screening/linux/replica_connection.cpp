@@ -18,7 +18,7 @@ constexpr int kMaxReadCount = 16;
 ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index)
     : replica_(replica),
       listener_(replica.get_listener(listener_index)),
-      protocol_(listener_.protocol) {
+      protocol_(listener_.protocol), is_connected_(is_datagram()) {
   if (Result<FileDescriptor> socket = replica.open_socket(listener_)) socket_ = std::move(*socket);
   is_closed_ = !has_socket();
   if (protocol_ == Protocol::Tcp) unsent_ = replica.get_spec().settings.connection_preamble;
@@ -54,6 +54,13 @@ void ReplicaConnection::end_input() {
 
 bool ReplicaConnection::transfer_data() {
   if (is_closed_) return false;
+  // A loopback handshake completes at once unless the listen queue is full. The kernel would try
+  // again only after a second.
+  if (!is_connected_) {
+    if (send_data()) return true;
+    is_closed_ = !disconnect_socket(socket_.get()) || !connect_to_ipv4(socket_.get(), replica_.get_endpoint(listener_));
+    return send_data();
+  }
   const bool has_unblocked_writer = receive_data();
   return send_data() || has_unblocked_writer;
 }
@@ -68,11 +75,13 @@ bool ReplicaConnection::send_data() {
     sent_sequence_bytes_ += sent_bytes.value_or(0);
     if (unsent_.empty() && unsent_.capacity() > kMaxRetainedReplyBytes) unsent_.shrink_to_fit();
   }
+  const bool was_connected = is_connected_;
+  is_connected_ = was_connected || sent_sequence_bytes_ > 0 || send_some(socket_.get(), "");
   if (is_end_unsent_ && unsent_.empty() && send_end_of_stream(socket_.get())) {
     is_end_unsent_ = false;
     ++sent_sequence_bytes_;
   }
-  return sent_sequence_bytes_ != previous_bytes;
+  return sent_sequence_bytes_ != previous_bytes || is_connected_ != was_connected;
 }
 
 bool ReplicaConnection::receive_data() {

@@ -43,7 +43,7 @@ class ReplicaConnection {
   [[nodiscard]] pollfd get_poll_entry() const;
 
  private:
-  [[nodiscard]] bool has_unsent() const { return !unsent_.empty() || is_end_unsent_; }
+  [[nodiscard]] bool has_unsent() const { return !is_connected_ || !unsent_.empty() || is_end_unsent_; }
   bool send_data();
   bool receive_data();
   void retain_reply(ByteView data);
@@ -57,6 +57,7 @@ class ReplicaConnection {
   Bytes reply_;
   std::uint64_t sent_sequence_bytes_ = 0;  // FIN counts as one byte.
   std::uint64_t input_count_ = 0;
+  bool is_connected_;
   bool is_end_unsent_ = false;
   bool is_closed_ = false;
 };

@@ -98,7 +98,10 @@ bool Screener::send_results() {
 
 void Screener::start_steps() {
   // What happened between two rounds is the work of the steps that are still waiting.
-  if (round_sessions_.empty()) context_.replica->clear_round();
+  if (round_sessions_.empty()) {
+ context_.replica->clear_round();
+ context_.replica->get_scanner().learn_background_sleeps();
+}
   ++context_.round_id;
   context_.datagram_budget_bytes = kRoundDatagramBytes;
   // An input may repeat a value from any session's reply, so all replies are applied first.
