@@ -56,7 +56,8 @@ void IdleScanner::learn_background_sleeps() {
   if (remaining_probe_count_ == 0) return;
   --remaining_probe_count_;
   if (!scan_tasks()) return;
-  for (const TimedWait& wait : request_sleeps_) background_sleep_offsets_.set(get_page_offset(wait.key));
+  for (const TimedWait& wait : request_sleeps_)
+    background_sleep_offsets_.set(get_page_offset(wait.key));
 }
 
 bool IdleScanner::scan_task(int task_id) {
@@ -82,7 +83,9 @@ void IdleScanner::classify_sleeps() {
   std::map<TimedWait::Key, TimePoint> deadlines;
   for (const auto& [task_id, call] : blocked_tasks_) {
     const TimedWait::Key key{task_id, call.stack_pointer};
-    if (!is_sleep(call) || periodic_keys_.contains(key) || background_sleep_offsets_[get_page_offset(key)]) continue;
+    if (!is_sleep(call) || periodic_keys_.contains(key) ||
+        background_sleep_offsets_[get_page_offset(key)])
+      continue;
     const std::optional<TimedWait> wait = describe_timed_wait(task_id, call);
     if (!wait) continue;
     const TimePoint current_time = get_current_time();
@@ -94,7 +97,7 @@ void IdleScanner::classify_sleeps() {
     if (current_time < deadline && wait->timeout < limit) {
       deadlines.emplace(wait->key, deadline);
       request_sleeps_.push_back(*wait);
- remaining_probe_count_ = kProbeCount;
+      remaining_probe_count_ = kProbeCount;
     } else {
       std::erase_if(periodic_keys_,
                     [&](const TimedWait::Key& key) { return !syscall_files_.contains(key.first); });
@@ -107,7 +110,13 @@ void IdleScanner::classify_sleeps() {
 const std::vector<TimedWait>& IdleScanner::list_timed_waits() {
   if (timed_waits_) return *timed_waits_;
   timed_waits_.emplace();
+  std::map<std::size_t, int> task_counts;
+  for (const auto& [task_id, call] : blocked_tasks_)
+    ++task_counts[get_page_offset({task_id, call.stack_pointer})];
   for (const auto& [task_id, call] : blocked_tasks_) {
+    // Several tasks in one wait for an event are idle workers, whose timeouts defer no request.
+    const std::size_t offset = get_page_offset({task_id, call.stack_pointer});
+    if (is_sleep(call) ? background_sleep_offsets_[offset] : task_counts[offset] > 1) continue;
     if (const auto wait = describe_timed_wait(task_id, call, IdlePolicy::kMaxPollingInterval))
       timed_waits_->push_back(*wait);
   }

@@ -128,15 +128,17 @@ ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) 
   IdleScanner& scanner = context_.replica->get_scanner();
   std::vector<TimedWait> waits = progress == InputProgress::Answered ? scanner.get_request_sleeps()
                                                                      : scanner.list_timed_waits();
+  // Unread input more probably waits for another connection than for a timeout, unless a task
+  // polls.
+  const bool may_be_queued = progress == InputProgress::Unread && !is_only_connection;
   std::erase_if(waits, [&](const TimedWait& wait) {
-    return step_->wait_keys && !step_->wait_keys->contains(wait.key);
+    return (may_be_queued && !wait.is_sleep) ||
+           (step_->wait_keys && !step_->wait_keys->contains(wait.key));
   });
   if (waits.empty()) return final_state;
   step_->wait_keys.emplace();
   for (const TimedWait& wait : waits) step_->wait_keys->insert(wait.key);
   if (!step_->policy) step_->policy.emplace(scanner.list_periodic_waits());
-  // Unread input more probably waits for another connection than for a long timeout.
-  const bool may_be_queued = progress == InputProgress::Unread && !is_only_connection;
   return step_->policy->is_idle(waits, may_be_queued ? InputProgress::Unanswered : *progress,
                                 get_current_time())
              ? final_state
