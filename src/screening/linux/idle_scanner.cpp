@@ -17,6 +17,7 @@ constexpr std::array kEventSyscalls = {
     SYS_select,  SYS_pselect6,   SYS_recvfrom,    SYS_recvmsg,        SYS_accept,
     SYS_accept4, SYS_wait4,      SYS_nanosleep,   SYS_clock_nanosleep};
 
+constexpr std::size_t kMinPollingTaskCount = 12;
 // The extra scans that one sleep during a request is worth.
 constexpr int kProbeCount = 16;
 
@@ -28,25 +29,31 @@ IdleScanner::IdleScanner(Sandbox& sandbox) : sandbox_(sandbox) {
   }
 }
 
-bool IdleScanner::scan_tasks() {
+void IdleScanner::start_pass() {
   const TaskTable& tasks = sandbox_.get_tasks();
-  std::vector<int> task_ids = tasks.get_task_ids();
-  std::vector<int> process_ids = tasks.get_process_ids();
+  unscanned_task_ids_ = tasks.get_task_ids();
+  process_ids_ = tasks.get_process_ids();
   if (!sandbox_.get_context().spec.settings.backend_stubs.empty()) {
-    task_ids.push_back(tasks.get_init_process_id());
-    process_ids.push_back(tasks.get_init_process_id());
+    unscanned_task_ids_.push_back(tasks.get_init_process_id());
+    process_ids_.push_back(tasks.get_init_process_id());
   }
-  std::ranges::rotate(task_ids, std::ranges::find(task_ids, last_running_task_id_));
-  // A task could wake one that was already scanned and then block, but that takes CPU time.
-  if (task_ids.size() == 1) process_ids.clear();
-  const Duration initial_cpu_time = sum_cpu_times(process_ids);
+  // Work usually moves from older tasks, which accept and read, to newer ones.
+  std::ranges::reverse(unscanned_task_ids_);
+  if (unscanned_task_ids_.size() == 1) process_ids_.clear();
+  initial_cpu_time_ = sum_cpu_times(process_ids_);
   blocked_tasks_.clear();
-  for (const int task_id : task_ids) {
-    if (scan_task(task_id)) continue;
-    last_running_task_id_ = task_id;
-    return false;
-  }
-  if (sum_cpu_times(process_ids) != initial_cpu_time) return false;
+}
+
+bool IdleScanner::scan_tasks(int hop_count) {
+  // A task could wake one that was already scanned and then block, but that takes CPU time.
+  do {
+    if (unscanned_task_ids_.empty()) start_pass();
+    for (; !unscanned_task_ids_.empty(); unscanned_task_ids_.pop_back()) {
+      if (!scan_task(unscanned_task_ids_.back())) return false;
+    }
+  } while ((++pass_count_ < hop_count || blocked_tasks_.size() < kMinPollingTaskCount) &&
+           sum_cpu_times(process_ids_) != initial_cpu_time_);
+  restart_scan();
   classify_sleeps();
   timed_waits_.reset();
   return true;
@@ -55,7 +62,8 @@ bool IdleScanner::scan_tasks() {
 void IdleScanner::learn_background_sleeps() {
   if (remaining_probe_count_ == 0) return;
   --remaining_probe_count_;
-  if (!scan_tasks()) return;
+  restart_scan();
+  if (!scan_tasks(1)) return;
   for (const TimedWait& wait : request_sleeps_)
     background_sleep_offsets_.set(get_page_offset(wait.key));
 }

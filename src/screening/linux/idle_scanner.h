@@ -19,12 +19,24 @@ class IdleScanner {
   // `sandbox` must outlive the scanner.
   explicit IdleScanner(Sandbox& sandbox);
 
-  // Returns whether there was an instant at which every task was blocked.
-  [[nodiscard]] bool scan_tasks();
-  // Call it while no input is in progress. A sleep that begins then belongs to no request, and neither
-  // does the same sleep in another thread, such as that of a loop that polls an idle connection.
+  // Continues the scan up to the first running task. Returns true, and starts anew, once there was
+  // an instant at which every task was blocked. Dozens of polling threads leave no such instant, so
+  // for them hop_count passes suffice, in each of which every task was blocked at some time: work
+  // escapes a pass only by moving to another task.
+  [[nodiscard]] bool scan_tasks(int hop_count);
+  // Call it when input may have woken a task.
+  void restart_scan() {
+    unscanned_task_ids_.clear();
+    pass_count_ = 0;
+  }
+  // Call it while no input is in progress. A sleep that begins then belongs to no request, and
+  // neither does the same sleep in another thread, such as that of a loop that polls an idle
+  // connection.
   void learn_background_sleeps();
-  void forget_task(int task_id) { syscall_files_.erase(task_id); }
+  void forget_task(int task_id) {
+    syscall_files_.erase(task_id);
+    std::erase(unscanned_task_ids_, task_id);
+  }
 
   // These two describe the last successful scan.
   // The sleeps that may be in the middle of a request: all but those of periodic jobs.
@@ -43,14 +55,20 @@ class IdleScanner {
   };
 
   // Thread stacks are page-aligned, so equal call paths have equal offsets in the page.
-  [[nodiscard]] static std::size_t get_page_offset(const TimedWait::Key& key) { return key.second % kPageBytes; }
+  [[nodiscard]] static std::size_t get_page_offset(const TimedWait::Key& key) {
+    return key.second % kPageBytes;
+  }
 
   [[nodiscard]] bool scan_task(int task_id);
+  void start_pass();
   void classify_sleeps();
 
   Sandbox& sandbox_;
   std::map<int, FileDescriptor> syscall_files_;
-  int last_running_task_id_ = 0;
+  std::vector<int> unscanned_task_ids_;  // Of the current pass.
+  std::vector<int> process_ids_;
+  Duration initial_cpu_time_{};
+  int pass_count_ = 0;
   std::vector<BlockedTask> blocked_tasks_;
   std::vector<TimedWait> request_sleeps_;
   std::optional<std::vector<TimedWait>> timed_waits_;

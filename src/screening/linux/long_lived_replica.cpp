@@ -95,6 +95,7 @@ bool LongLivedReplica::handle_events() {
   }
   if (sandbox_.get_tasks().get_tasks().empty() && !has_ended())
     record_failure(screening_wire::CRASH, true);
+  if (count > 0) scanner_.restart_scan();
   return count > 0;
 }
 
@@ -142,10 +143,10 @@ void LongLivedReplica::record_failure(screening_wire::Outcome outcome, bool has_
   if (has_replica_ended) round_.set_has_replica_ended(true);
 }
 
-bool LongLivedReplica::check_idle() {
+bool LongLivedReplica::check_idle(int hop_count) {
   // A task in a ptrace stop also looks blocked, so events are read after the scan.
   pollfd no_entry{.fd = -1};
-  const bool is_idle = scanner_.scan_tasks() && !wait_for_activity(no_entry, {});
+  const bool is_idle = scanner_.scan_tasks(hop_count) && !wait_for_activity(no_entry, {});
   if (!is_idle) check_round_limits();
   check_accumulated_state();
   return is_idle;

@@ -39,10 +39,11 @@ class LongLivedReplica {
   // Does nothing once the replica has ended.
   void clear_round();
   void restart_limits();
+  void check_round_limits();
   // Waits for `entry` or a task event, and handles the events. Returns whether there were any.
   bool wait_for_activity(pollfd& entry, Duration timeout);
   // Returns whether every task is blocked. Ends the replica if the round has exceeded a limit.
-  [[nodiscard]] bool check_idle();
+  [[nodiscard]] bool check_idle(int hop_count);
   // Returns what the replica has done since clear_round.
   [[nodiscard]] const screening_wire::Result& get_round() const { return round_; }
 
@@ -65,7 +66,6 @@ class LongLivedReplica {
   void record_hit(const ExecutionFilterHit& hit);
   [[nodiscard]] bool is_initial_process(int process_id) const;
   void record_failure(screening_wire::Outcome outcome, bool has_replica_ended);
-  void check_round_limits();
   void check_accumulated_state();
 
   Replica replica_;

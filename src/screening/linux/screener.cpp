@@ -16,6 +16,9 @@ namespace {
 constexpr std::ptrdiff_t kRoundDatagramBytes = 96 << 10;
 // A task that has just replied usually blocks as soon as it has the CPU again.
 constexpr int kMaxYieldCount = 4;
+// How often work can move between tasks without escaping IdleScanner, before and after its reply.
+constexpr int kUnansweredHopCount = 5;
+constexpr int kAnsweredHopCount = 2;
 // A full batch of task events leaves no signal pending.
 constexpr Duration kMaxReceiveTimeout = std::chrono::seconds(1);
 
@@ -99,9 +102,9 @@ bool Screener::send_results() {
 void Screener::start_steps() {
   // What happened between two rounds is the work of the steps that are still waiting.
   if (round_sessions_.empty()) {
- context_.replica->clear_round();
- context_.replica->get_scanner().learn_background_sleeps();
-}
+    context_.replica->clear_round();
+    context_.replica->get_scanner().learn_background_sleeps();
+  }
   ++context_.round_id;
   context_.datagram_budget_bytes = kRoundDatagramBytes;
   // An input may repeat a value from any session's reply, so all replies are applied first.
@@ -139,18 +142,26 @@ void Screener::wait_until_idle() {
     return has_woken_task;
   };
   TimePoint activity_time = get_current_time();
+  replica.get_scanner().restart_scan();
   for (int yield_count = 0; !replica.has_ended();) {
-    const ReplicaConnection* const awaited = find_unsettled_connection();
+    const ReplicaConnection* awaited = find_unsettled_connection();
     if (awaited == nullptr && yield_count++ < kMaxYieldCount) {
       if (yield_count > 1) sched_yield();
     } else {
       pollfd entry = awaited != nullptr ? awaited->get_poll_entry() : pollfd{.fd = -1};
       const bool has_events =
           replica.wait_for_activity(entry, get_scan_interval(get_current_time() - activity_time));
-      if (transfer_data(false) || has_events || entry.revents != 0)
+      const bool has_woken_task = transfer_data(false);
+      const bool has_settled = awaited != nullptr && awaited->is_settled();
+      awaited = find_unsettled_connection();
+      if (has_woken_task || has_events || has_settled) {
         activity_time = get_current_time();
+        replica.get_scanner().restart_scan();
+        replica.check_round_limits();
+        if (awaited != nullptr) continue;
+      }
     }
-    if (!replica.check_idle()) continue;
+    if (!replica.check_idle(awaited != nullptr ? kUnansweredHopCount : kAnsweredHopCount)) continue;
     if (!transfer_data(true)) return;
     activity_time = get_current_time();
     yield_count = 0;
