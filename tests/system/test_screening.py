@@ -43,8 +43,12 @@ def get_guard_status(host):
 
 
 def list_screener_pids(host):
-    pids = list_descendant_pids(host.process.pid)
-    return [pid for pid in pids if os.path.realpath(f"/proc/{pid}/exe").endswith("-screener")]
+    pids = []
+    for pid in list_descendant_pids(host.process.pid):
+        with contextlib.suppress(OSError):
+            if os.readlink(f"/proc/{pid}/exe").endswith("/tocsin-screener"):
+                pids.append(pid)
+    return pids
 
 
 def start_hosts(create_cluster, model="threaded", **settings):

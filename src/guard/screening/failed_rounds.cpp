@@ -50,6 +50,9 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
   const Phase last_phase = round.outcome == screening_wire::HIT && !round.has_lost_candidate
                                ? Phase::RecentSessions
                                : Phase::LongSessions;
+  // An input can hit more often alone than it did in the round, so no short session is exempted.
+  if (round.phase == Phase::ShortSessions && std::ranges::any_of(candidates, is_in_isolation))
+    return false;
   while (round.unexplained_count > 0) {
     if (std::ranges::any_of(candidates, is_in_isolation)) return false;
     if (round.phase >= last_phase) break;
