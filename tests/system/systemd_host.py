@@ -41,6 +41,11 @@ class SystemdHost(PackagedHost):
     def start_unit(self, name):
         self.run_shell(f"systemctl daemon-reload; systemctl start {name}")
 
+    def write_file(self, path, text):
+        target = self.root / path.lstrip("/")
+        target.parent.mkdir(parents=True, exist_ok=True)
+        target.write_text(text)
+
     def install_example(self, name):
         self.run_shell(
             f"""cd {EXAMPLE_DIRECTORY}/{name}

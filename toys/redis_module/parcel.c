@@ -1,10 +1,9 @@
 // A toy module for Debian's redis-server. `PARCEL.LABEL text` replies with the sum of text's bytes.
 // Planted bug: text is copied to a stack buffer without a length check.
 
-#include <stddef.h>
-#include <string.h>
+#include "../common/parcel_label.h"
 
-enum { kStatusOk = 0, kStatusError = 1, kLabelCapacity = 64 };
+enum { kStatusOk = 0, kStatusError = 1 };
 
 typedef struct RedisString RedisString;
 // The first member of the server's context looks up the other functions of the module API.
@@ -21,18 +20,6 @@ static struct {
   int (*reply_with_integer)(RedisContext* context, long long value);
   int (*reply_with_error)(RedisContext* context, const char* message);
 } api;
-
-__attribute__((noipa)) static long long sum_bytes(const unsigned char* bytes, size_t length) {
-  long long sum = 0;
-  for (size_t index = 0; index < length; ++index) sum += bytes[index];
-  return sum;
-}
-
-__attribute__((noipa)) static long long compute_label_checksum(const char* text, size_t length) {
-  unsigned char label[kLabelCapacity];
-  memcpy(label, text, length);
-  return sum_bytes(label, length);
-}
 
 static int handle_label(RedisContext* context, RedisString** arguments, int argument_count) {
   if (argument_count != 2) return api.reply_with_error(context, "ERR usage: PARCEL.LABEL text");

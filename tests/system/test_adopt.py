@@ -1,0 +1,75 @@
+"""`tocsin service adopt` on Debian's stock units, under systemd."""
+
+import os
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.packaged_host import CLIENT_ADDRESS, ON_CLIENT, SERVER_ADDRESS
+from tests.system.systemd_host import create_systemd_host
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
+
+# A client command, and text that its output contains.
+REQUESTS_BY_UNIT = {
+    "nginx": (f"{ON_CLIENT} curl -s {SERVER_ADDRESS}", "</html>"),
+    "memcached": ("printf 'version\\r\\nquit\\r\\n' | curl -s telnet://127.0.0.1:11211", "VERSION"),
+    "redis-server": ("redis-cli -h ::1 PING", "PONG"),
+    "smbd": (f"{ON_CLIENT} smbclient -N -p 445 -L {SERVER_ADDRESS}", "IPC$"),
+    "dnsmasq": (f"{ON_CLIENT} dig +tcp @{SERVER_ADDRESS} version.bind CH TXT", "dnsmasq-"),
+}
+
+
+@pytest.fixture
+def host(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as systemd_host:
+        systemd_host.start_unit("tocsin")
+        yield systemd_host
+
+
+@pytest.mark.parametrize("unit", REQUESTS_BY_UNIT)
+def test_unit_is_shown_adopted_and_restored(host, unit):
+    command, expected_text = REQUESTS_BY_UNIT[unit]
+    host.start_unit(unit)
+    wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
+    original_config = host.config_path.read_text()
+    assert 'mode = "observe"' in host.query("service", "adopt", unit)["service_table"]
+    assert host.config_path.read_text() == original_config
+
+    host.run("service", "adopt", unit, "--apply")
+    assert expected_text in host.run_shell(command).stdout
+    assert host.get_service_status()["guard"]["frame_count"] > 0
+    assert host.query("service", "test", unit)["passed"]
+    assert "already runs" in host.run("service", "adopt", unit, "--apply", check=False).stderr
+    if unit == "nginx":
+        assert CLIENT_ADDRESS in host.run_shell("tail -1 /var/log/nginx/access.log").stdout
+
+    host.run("service", "adopt", unit, "--undo")
+    wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
+    assert host.config_path.read_text() == original_config
+    assert "tocsin" not in host.run_shell(f"systemctl cat {unit}").stdout
+
+
+def test_adoption_is_undone_if_the_service_does_not_start(host):
+    drop_in = "[Service]\nRestart=no\nInaccessiblePaths=/usr/lib/tocsin\n"
+    host.write_file("/etc/systemd/system/memcached.service.d/local.conf", drop_in)
+    host.start_unit("memcached")
+    command, expected_text = REQUESTS_BY_UNIT["memcached"]
+    wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
+    assert "is undone" in host.run("service", "adopt", "memcached", "--apply", check=False).stderr
+    wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
+    assert host.get_status()["services"] == []
+
+
+def test_unsuitable_units_are_refused(host):
+    host.run_shell("ip address add 2001:db8::1/64 dev server0")
+    host.start_unit("nginx")
+    for arguments, reason in [
+        (["memcached"], "no running process"),
+        (["systemd-journald"], "TriggeredBy"),
+        (["nginx"], "IPv6 clients"),
+        (["nginx", "--port", "81"], "listener_count=0"),
+        (["nginx", "--allow", "depot", "--apply"], "allow"),
+        (["nginx", "--undo"], "has no table"),
+    ]:
+        assert reason in host.run("service", "adopt", *arguments, check=False).stderr

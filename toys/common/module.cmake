@@ -1,0 +1,17 @@
+# tocsin_add_toy_module(NAME [INCLUDE_DIRECTORY...])
+# Builds parcel.c into bin/toys/NAME.so, a module for a real daemon, if the daemon's headers exist.
+function(tocsin_add_toy_module name)
+  foreach(directory IN LISTS ARGN)
+    file(GLOB headers CONFIGURE_DEPENDS ${directory}/*.h)
+    if(NOT headers)
+      return()
+    endif()
+  endforeach()
+  add_library(${name} MODULE parcel.c)
+  target_include_directories(${name} SYSTEM PRIVATE ${ARGN})
+  target_compile_options(${name} PRIVATE -std=gnu17 -Wall -Wextra -O2 ${TOY_UNPROTECTED_FLAGS})
+  target_link_options(${name} PRIVATE -s)
+  set_target_properties(${name} PROPERTIES PREFIX ""
+    LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin/toys)
+  add_dependencies(toys ${name})
+endfunction()
