@@ -4,12 +4,17 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kMaxReportedReplyBytes = std::size_t{16} << 10;
+
 // Passes `handler` the latest sessions that the service has answered, as hexadecimal scripts.
-void collect_test_samples(Agent& agent, const ProtectedService& service,
+// A service with a probe has none unless is_requested.
+void collect_test_samples(Agent& agent, const ProtectedService& service, bool is_requested,
                           std::function<void(Json)> handler) {
   constexpr std::size_t kMaxSampleCount = 4;
   constexpr std::size_t kMaxSampleBytes = std::size_t{64} << 10;
   const ServiceConfig& config = service.get_config();
+  if (!is_requested && !config.supervisor.replica.probe_request.empty())
+    return handler(Json::array());
   agent.get_context().guard.get_recent_sessions(
       config.name, [handler = std::move(handler)](const std::vector<ObservedSession>& sessions) {
         Json samples = Json::array();
@@ -49,7 +54,7 @@ Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
                         {"started", result.has_started},
                         {"answered", result.has_answered},
                         {"traceable", result.is_traceable},
-                        {"reply", escape_bytes(result.reply)},
+                        {"reply", escape_bytes(result.reply, kMaxReportedReplyBytes)},
                         {"replay_ms", to_milliseconds(result.replay_duration)},
                         {"trace_ms", to_milliseconds(result.trace_duration)},
                         {"instruction_count", result.instruction_count},
@@ -63,7 +68,7 @@ Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
 Result<> handle_service_describe_request(Agent& agent, const Json& request,
                                          const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
-  collect_test_samples(agent, *service,
+  collect_test_samples(agent, *service, /*is_requested=*/false,
                        [build = service->get_last_start()->replica_spec.describe_build(),
                         send_reply](Json samples) mutable {
                          build["samples"] = std::move(samples);
@@ -76,7 +81,10 @@ Result<> handle_service_test_request(Agent& agent, const Json& request,
                                      const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
   collect_test_samples(
-      agent, *service, [&agent, request = request, send_reply](Json samples) mutable {
+      agent, *service, request.value("recent", false),
+      [&agent, request = request, send_reply](Json samples) mutable {
+        if (samples.empty() && request.value("recent", false))
+          return send_reply(make_error("the service has answered no recent session"));
         request["samples"] = std::move(samples);
         // A reload may have removed the service meanwhile.
         const Result<> status =

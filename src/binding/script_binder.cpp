@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "binding/authentication_skipper.h"
 #include "binding/replica_login.h"
 #include "binding/substitution.h"
 #include "binding/value_transform.h"
@@ -27,13 +28,24 @@ std::size_t get_message_index(const Binding& binding) { return binding.target.me
 
 }  // namespace
 
-ScriptBinder::ScriptBinder(const ReplayScript& script, const Session& login)
+ScriptBinder::ScriptBinder(const ReplayScript& script, const Session& login,
+                           ByteView authentication_prefix)
     : script_(login.empty() || script.recorded_replies.empty() ? script
                                                                : replace_login(script, login)),
       login_(login),
       index_(kMaxIndexBytes),
       script_bytes_(count_session_bytes(script_.messages)),
-      remaining_search_bytes_(kMaxSearchBytes) {}
+      remaining_search_bytes_(kMaxSearchBytes) {
+  if (authentication_prefix.empty() || script_.recorded_replies.empty()) return;
+  std::array<AuthenticationSkipper, kMaxScriptConnectionCount> skippers;
+  for (std::size_t index = 0; index < script_.messages.size(); ++index) {
+    const Bytes& message = script_.messages[index];
+    const ByteView rest = skippers.at(script_.layout.get_route(index).connection_index)
+                              .filter_message(message, authentication_prefix);
+    if (rest.size() < message.size())
+      replace_bytes(script_, index, 0, message.size() - rest.size(), "");
+  }
+}
 
 ByteView ScriptBinder::get_login_message(std::size_t login_number) const {
   return login_number <= login_.size() ? login_[login_number - 1] : ByteView();

@@ -8,6 +8,7 @@ namespace {
 struct ServiceOptions : AgentCommandOptions {
   std::vector<std::string> candidate_command;
   bool is_forced = false;
+  bool uses_recent_sessions = false;
 };
 
 Result<> list_services(const AgentCommandOptions& options) {
@@ -25,9 +26,13 @@ Result<> list_services(const AgentCommandOptions& options) {
 }
 
 Result<> test_service(const ServiceOptions& options) {
-  const auto report =
-      query_sandbox(options, options.candidate_command, {{"command", "service_test"}});
-  TOCSIN_RETURN_IF_ERROR(print_report(options, report, [](const nlohmann::json& result) {
+  const nlohmann::json request{{"command", "service_test"},
+                               {"recent", options.uses_recent_sessions}};
+  const auto report = options.uses_recent_sessions
+                          ? query_agent(options, request, kSandboxRequestTimeout)
+                          : query_sandbox(options, options.candidate_command, request);
+  TOCSIN_RETURN_IF_ERROR(print_report(options, report, [](nlohmann::json result) {
+    result["reply"] = result.at("reply").get<std::string>().substr(0, 256);
     print_fields(result, {{"Replica starts", "started"},
                           {"Request answered", "answered"},
                           {"Reply", "reply"},
@@ -65,8 +70,11 @@ void add_service_commands(CLI::App& program) {
     command.parser.add_option("name", command.options.service, "The service")->required();
   restart.parser.add_flag("--force", restart.options.is_forced,
                           "Use SIGKILL at once, so that an exploited service saves nothing");
-  test.parser.add_option("command", test.options.candidate_command,
-                         "After --, the command to test; default: the running build");
+  test.parser
+      .add_option("command", test.options.candidate_command,
+                  "After --, the command to test; default: the running build")
+      ->excludes(test.parser.add_flag("--recent", test.options.uses_recent_sessions,
+                                      "Replay clients' recent sessions instead of the probe"));
 }
 
 }  // namespace tocsin

@@ -121,6 +121,7 @@ void read_replica_settings(TableReader& reader, ReplicaSettings& settings) {
                         fmt::format("expected at most {} messages of 1 to {} bytes in total",
                                     kMaxLoginMessageCount, kMaxBoundValueBytes));
   }
+  reader.read_bytes("authentication_prefix", settings.authentication_prefix);
   reader.read_boolean("skip_wrappers", settings.skips_wrappers);
   reader.read_duration("startup_delay", settings.startup_delay);
   reader.read_bytes("probe_request", settings.probe_request);

@@ -81,6 +81,7 @@ struct ReplicaSettings {
   Session login;
   std::optional<TlsFiles> tls;                   // The first listener uses TLS if this is set.
   std::vector<PrivateListener> extra_listeners;  // Those from listener_index 1 on.
+  Bytes authentication_prefix;                   // See binding::AuthenticationSkipper.
   // Replicas start at the execve of the program that listens, not at the command.
   bool skips_wrappers = false;
   // A replica runs for at least this long after it listens, for a service that is not ready then.

@@ -38,6 +38,8 @@ class ReplayBackend {
   // Chooses the checks for a violation that `script` commits, and tries them on it.
   [[nodiscard]] virtual Result<ExecutionFilter> derive_execution_filter(
       const Violation& violation, const ReplayScript& script) = 0;
+  // Replays the script to find what the replica lacks. Each clause of the result starts with "; ".
+  [[nodiscard]] virtual std::string explain_replay(const ReplayScript& /*script*/) { return {}; }
   [[nodiscard]] virtual const ReplicaSettings& get_settings() const = 0;
 };
 

@@ -48,6 +48,11 @@ Result<Observation> Replayer::observe_script(const ReplayScript& script, bool in
                             replay_script(alternative, {.inspects_heap = inspects_heap}));
     if (!shows_nothing(other_outcome)) outcome = std::move(other_outcome);
   }
+  const Session& sent = outcome.sent_script.messages;
+  for (std::size_t index = 0; index < std::min(sent.size(), script.messages.size()); ++index) {
+    if (sent[index].empty() && !script.messages[index].empty())
+      outcome.withheld_message_indices.insert(index);
+  }
   Observation observation{.script = std::move(outcome.sent_script)};
   observation.input = concatenate_messages(observation.script.messages);
   observation.candidates = find_native_candidates(outcome, observation.input, call_policy_);

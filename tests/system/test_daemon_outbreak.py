@@ -59,4 +59,4 @@ def test_one_trigger_protects_every_host(public_directory, create_cluster, daemo
         assert host.get_service_status()["guard"]["blocked_count"] == 5
         assert not host.read_events("service_crashed")
     (alert,) = origin.query("alert", "list")
-    assert "clerk" not in origin.run("alert", "show", alert["id"]).stdout
+    assert "SCRAM" not in origin.run("alert", "show", alert["id"]).stdout

@@ -15,7 +15,6 @@ from toys.traffic import UNMAPPED_ADDRESS
 
 PROGRAM_DIRECTORY = "/usr/lib/postgresql/15/bin"
 PASSWORD = "toy-password"
-REPLICA_LOGIN = "\0\0\0\x17\0\3\0\0user\0postgres\0\0"
 # PostgreSQL refuses to run as root.
 USER_PREFIX = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"] if os.geteuid() == 0 else []
 
@@ -39,12 +38,13 @@ def create_instance(directory: Path, toy_directory: Path) -> dict[str, object]:
     run_as_owner(f"{PROGRAM_DIRECTORY}/initdb", "-NU", "postgres", "--no-locale", "--wal-segsize=1", "seed")
     schema = (
         f"CREATE FUNCTION parcel_label(bytea) RETURNS bigint AS '{module}' LANGUAGE C STRICT\n"
+        "CREATE USER clerk\n"
         "UPDATE pg_database SET datistemplate = false\n"
         "DROP DATABASE template0\nDROP DATABASE template1\n"
     )
     run_as_owner(server, "--single", "-F", "-D", "seed", "postgres", text=schema)
     run_as_owner("cp", "-a", "seed", "data")
-    run_as_owner(server, "--single", "-F", "-D", "data", "postgres", text=f"CREATE USER clerk PASSWORD '{PASSWORD}'")
+    run_as_owner(server, "--single", "-F", "-D", "data", "postgres", text=f"ALTER USER clerk PASSWORD '{PASSWORD}'")
     (directory / "data/pg_hba.conf").write_text("host all all 127.0.0.0/8 scram-sha-256\n")
     options = ["-F", "-k", "", "-p", "{port}", f"--shared_preload_libraries={module}"]
     seed = {"source": str(directory / "seed"), "destination": str(directory / "data")}
@@ -52,7 +52,7 @@ def create_instance(directory: Path, toy_directory: Path) -> dict[str, object]:
         "name": "postgresql",
         "command": [*USER_PREFIX, server, "-D", seed["destination"], *options],
         "working_directory": str(directory),
-        "replica": {"skip_wrappers": True, "seed_data": [seed], "login": [REPLICA_LOGIN]},
+        "replica": {"skip_wrappers": True, "seed_data": [seed], "authentication_prefix": "p"},
     }
 
 

@@ -130,6 +130,9 @@ std::string format_extra_listeners(const std::vector<UnitSocket>& listeners,
 std::string format_replica_table(const RunningUnit& unit, const std::string& server,
                                  const Path& program) {
   std::set<std::string> files = unit.public_configuration_directories;
+  // Sessions use these, and the start does not.
+  files.insert({"/etc/group", "/etc/hosts", "/etc/passwd"});
+  if (unit.uses_pam) files.insert({"/etc/pam.d", "/usr/lib/x86_64-linux-gnu/security"});
   for (const Path executable : unit.executables) {
     // A package's private directory holds further helpers, which run only on demand.
     const bool is_private_helper = executable.native().starts_with("/usr/lib");

@@ -58,6 +58,8 @@ void inspect_process(int process_id, RunningUnit& unit) {
   const std::string executable = read_task_link(process_id, "exe");
   if (executable.empty()) return;
   unit.executables.insert(executable);
+  for (const MemoryMapping& mapping : read_memory_mappings(process_id))
+    unit.uses_pam |= mapping.path.find("/libpam.so") != std::string::npos;
   for (const int descriptor : list_numbers(fmt::format("/proc/{}/fd", process_id))) {
     constexpr std::string_view kDataPrefix = "/var/lib/";
     const std::string target = read_task_link(process_id, fmt::format("fd/{}", descriptor));

@@ -99,7 +99,9 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
 void ScreenedSession::send_inputs(Connection& connection) {
   const screening_wire::Request& request = requests_.front();
   do {
-    const Bytes& input = request.operations(operation_index_++).input();
+    const ByteView input = connection.authentication_skipper.filter_message(
+        request.operations(operation_index_++).input(),
+        context_.replica->get_spec().settings.authentication_prefix);
     const std::optional<Bytes> translated =
         context_.translator.translate_request(connection.scope, input);
     connection.socket.send_input(translated ? *translated : input);

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "binding/authentication_skipper.h"
 #include "binding/translator.h"
 #include "screening/linux/replica_connection.h"
 
@@ -64,6 +65,7 @@ class ScreenedSession {
 
     ReplicaConnection socket;
     binding::Scope scope;
+    binding::AuthenticationSkipper authentication_skipper;
     Bytes live_reply;
   };
 

@@ -115,7 +115,8 @@ class Supervisor {
 
   void handle_request(SupervisorSettings& settings) {
     is_isolated_ = link_.has_same_user_as_agent();
-    if (run_ && (settings.replica != settings_->replica || !settings.replica.seed_data.empty())) run_->apply_settings(settings.replica);
+    if (run_ && (settings.replica != settings_->replica || !settings.replica.seed_data.empty()))
+      run_->apply_settings(settings.replica);
     settings_ = std::move(settings);
   }
 
@@ -145,8 +146,8 @@ class Supervisor {
     if (is_stopping_) result_ = 0;
     if (!exec_command_.empty() && (is_stopping_ || !end.was_ready || !end.has_crashed)) {
       if (end.exit_status != 0) fmt::print(stderr, "tocsin exec: {}\n", end.reason);
-      // A service manager counts death by its own SIGTERM as success, but not status 143.
-      result_ = is_stopping_ && end.exit_status == 128 + SIGTERM ? 0 : end.exit_status;
+      // A service manager counts death by SIGTERM as success, but not status 143.
+      result_ = end.exit_status == 128 + SIGTERM ? 0 : end.exit_status;
     }
     const bool was_healthy =
         end.was_ready &&
@@ -196,7 +197,9 @@ class Supervisor {
     ServiceLaunch launch{{spec.program, substitute_port(spec.arguments, service_port),
                           substitute_port(spec.environment, service_port)},
                          spec.working_directory};
-    launch.translates_port = service_port != endpoint.port || std::ranges::any_of(settings.replica.extra_listeners, &PrivateListener::service_port);
+    launch.translates_port =
+        service_port != endpoint.port ||
+        std::ranges::any_of(settings.replica.extra_listeners, &PrivateListener::service_port);
     if (!has_fixed_port && launch.invocation.arguments == spec.arguments &&
         launch.invocation.environment == spec.environment) {
       return make_error("service={} sets no backend, and its command lacks \"{{port}}\"",

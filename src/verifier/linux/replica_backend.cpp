@@ -2,6 +2,7 @@
 
 #include "execution_filter/linux/derivation.h"
 #include "platform/heap.h"
+#include "sandbox/linux/confinement/failure_log.h"
 
 namespace tocsin {
 
@@ -31,6 +32,26 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
     return replica.replay_script(script, {.stop_handler = &handler});
   };
   return tocsin::derive_execution_filter(violation, replicas_.get_spec(), run_trial);
+}
+
+std::string ReplicaBackend::explain_replay(const ReplayScript& script) {
+  struct Observer final : StopHandler {
+    explicit Observer(const ReplicaSpec& spec) : log(spec.absent_paths) {}
+    StopAction handle_event(const TaskEvent& event) override {
+      if (event.kind == TaskEventKind::Syscall) log.observe_syscall_stop(event.task_id);
+      return StopAction::Default;
+    }
+    FailureLog log;
+  } observer(replicas_.get_spec());
+  const auto outcome = acquire_replica(ReplicaUse::Any).and_then([&](Replica replica) {
+    return replica.replay_script(script, {.stop_handler = &observer});
+  });
+  std::string explanation = observer.log.describe_failures();
+  if (outcome && !outcome->exec_calls.empty()) {
+    explanation += fmt::format("; it executed {}, which runs only if replica.files lists it",
+                               escape_bytes(outcome->exec_calls.back().path));
+  }
+  return explanation;
 }
 
 Result<> ReplicaBackend::warm_up() {

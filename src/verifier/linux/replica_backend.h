@@ -18,6 +18,7 @@ class ReplicaBackend final : public ReplayBackend {
   Result<Trace> trace_session(const Session& session, const TraceOptions& options) override;
   Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
                                                   const ReplayScript& script) override;
+  [[nodiscard]] std::string explain_replay(const ReplayScript& script) override;
   [[nodiscard]] const ReplicaSettings& get_settings() const override {
     return replicas_.get_spec().settings;
   }

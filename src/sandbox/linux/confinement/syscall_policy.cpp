@@ -26,10 +26,11 @@ constexpr std::initializer_list<int> kIdentitySyscalls = {SYS_setfsuid, SYS_setf
                                                           SYS_chown,    SYS_fchown,   SYS_lchown,
                                                           SYS_fchownat, SYS_setpgid};
 constexpr std::initializer_list<int> kCredentialChangeSyscalls = {
-    SYS_setuid,    SYS_setgid,    SYS_setreuid, SYS_setregid,
+    SYS_setuid,    SYS_setgid,    SYS_setreuid,  SYS_setregid,
     SYS_setresuid, SYS_setresgid, SYS_setgroups, SYS_setsid};
 constexpr std::initializer_list<int> kCredentialQuerySyscalls = {
-    SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_getpgrp, SYS_getpgid, SYS_getsid};
+    SYS_getuid,    SYS_geteuid,   SYS_getgid,  SYS_getegid, SYS_getresuid,
+    SYS_getresgid, SYS_getgroups, SYS_getpgrp, SYS_getpgid, SYS_getsid};
 
 // The replay observes these, and readiness follows from bind and listen.
 constexpr std::initializer_list<int> kObservedSyscalls = {
@@ -109,6 +110,9 @@ void allow_sockets(SeccompPolicy& policy) {
   }
   policy.add_rule(kAllowSyscall, SYS_socket,
                   {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_ROUTE}});
+  // PAM accepts only this error, which a kernel without auditing returns.
+  policy.add_rule(SyscallAction::return_error(EPROTONOSUPPORT), SYS_socket,
+                  {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_AUDIT}});
   policy.add_rule(kAllowSyscall, SYS_socketpair, {{0, Condition::Equal, AF_UNIX}});
   policy.add_rules(kAllowSyscall,
                    {SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown, SYS_getsockname,

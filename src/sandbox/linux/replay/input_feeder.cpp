@@ -9,7 +9,7 @@ InputFeeder::InputFeeder(const ReplayDescriptors& sockets, const ReplicaSpec& sp
     : sockets_(sockets),
       spec_(spec),
       server_(std::move(server)),
-      binder_(script, spec.settings.login),
+      binder_(script, spec.settings.login, spec.settings.authentication_prefix),
       ends_with_half_close_(half_close),
       replies_(std::max<std::size_t>(get_script().messages.size(), 1)) {}
 

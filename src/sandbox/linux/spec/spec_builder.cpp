@@ -27,6 +27,10 @@ constexpr const char* kSystemLoader = "/lib64/ld-linux-x86-64.so.2";
 constexpr std::array kPackageDirectories = {
     "/usr/lib/x86_64-linux-gnu", "/usr/lib", "/usr/lib64", "/usr/share", "/usr/local/lib",
     "/usr/local/share"};
+// libc and PAM read these on demand. They differ between hosts with one build, even if listed.
+constexpr std::array kHostSpecificPaths = {
+    "/etc/group",         "/etc/hosts", "/etc/hosts.allow", "/etc/hosts.deny",
+    "/etc/nsswitch.conf", "/etc/pam.d", "/etc/passwd",      "/etc/shells"};
 constexpr std::array kStateDirectories = {"/var/cache", "/var/lib", "/var/log", "/var/spool"};
 constexpr std::array kScriptAndConfigurationExtensions = {
     ".cfg", ".cnf",        ".conf", ".config", ".ini", ".jar", ".js",   ".lua",  ".php",
@@ -233,8 +237,11 @@ Result<> ReplicaSpecBuilder::add_open_file(const Path& path, FileDescriptor file
   const Path canonical_path = add_symlinks(path);
   if (is_adding_listed_files_) {
     const auto existing = spec_.files.find(canonical_path);
-    unlisted_roles_.try_emplace(canonical_path, existing == spec_.files.end() ? std::nullopt : std::optional(existing->second.role));
-  } else if (const auto entry = unlisted_roles_.find(canonical_path); entry != unlisted_roles_.end()) {
+    unlisted_roles_.try_emplace(canonical_path, existing == spec_.files.end()
+                                                    ? std::nullopt
+                                                    : std::optional(existing->second.role));
+  } else if (const auto entry = unlisted_roles_.find(canonical_path);
+             entry != unlisted_roles_.end()) {
     entry->second = std::min(entry->second.value_or(role), role);
   }
   return insert_file(canonical_path, std::move(file), role);
@@ -270,9 +277,14 @@ Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
     const std::string loader = elf->read_interpreter();
     if (!loader.empty()) return add_libraries(canonical_path, loader);
     const bool is_library = canonical_path.filename().native().find(".so") != std::string::npos;
-    return is_library ? add_libraries(canonical_path, kSystemLoader) : Result<>();
+    // A plug-in may depend on a library that only its host program can locate.
+    if (is_library) std::ignore = add_libraries(canonical_path, kSystemLoader);
+    return {};
   }
-  TOCSIN_RETURN_IF_ERROR(add_file(canonical_path, FileRole::Configuration));
+  TOCSIN_RETURN_IF_ERROR(
+      add_file(canonical_path, is_within_any_directory(canonical_path.native(), kHostSpecificPaths)
+                                   ? FileRole::Support
+                                   : FileRole::Configuration));
   const ReplicaFile& file = spec_.files.at(canonical_path);
   if (!file.is_executable || !file.content.starts_with("#!")) return {};
   return add_interpreter(ByteView(file.content).substr(0, file.content.find('\n')));
@@ -419,7 +431,8 @@ void ReplicaSpecBuilder::remove_listed_files(const std::vector<std::string>& kep
     const auto file = spec_.files.find(path);
     if (file == spec_.files.end()) return true;
     // A program that stays listed is added again, with the libraries that it needs.
-    if (file->second.role != FileRole::Code && is_within_any_directory(path, kept_paths)) return false;
+    if (file->second.role != FileRole::Code && is_within_any_directory(path, kept_paths))
+      return false;
     if (unlisted_role) {
       file->second.role = *unlisted_role;
     } else {
@@ -451,7 +464,8 @@ Result<> ReplicaSpecBuilder::add_seed_data(const SeedData& seed) {
 }
 
 Result<> ReplicaSpecBuilder::add_configured_paths() {
-  for (const char* directory : {"/tmp", "/var/tmp", "/run", "/var/run", "/dev/shm", "."}) {
+  for (const char* directory :
+       {"/tmp", "/var/tmp", "/var/log", "/run", "/var/run", "/dev/shm", "."}) {
     add_scratch_directory(directory);
   }
   // glibc loads this library on the first pthread_exit, pthread_cancel or backtrace.

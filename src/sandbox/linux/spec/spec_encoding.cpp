@@ -73,6 +73,7 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
     entry.set_reply(stub.reply);
   }
   message.set_probe_request(settings.probe_request);
+  message.set_authentication_prefix(settings.authentication_prefix);
   message.set_skips_wrappers(settings.skips_wrappers);
   message.set_startup_delay_ns(settings.startup_delay.count());
   message.set_probe_reply(settings.probe_reply);
@@ -108,6 +109,7 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
       .limits = {Duration(message.startup_timeout_ns()), Duration(message.replay_timeout_ns()),
                  Duration(message.replay_cpu_limit_ns()), message.max_memory_bytes(),
                  message.max_scratch_bytes(), message.max_task_count()}};
+  settings.authentication_prefix = message.authentication_prefix();
   settings.skips_wrappers = message.skips_wrappers();
   settings.startup_delay = Duration(message.startup_delay_ns());
   decode_strings(message.files(), settings.files);
