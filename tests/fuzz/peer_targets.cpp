@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "overlay/lease/datagrams.h"
 #include "overlay/node.h"
 #include "overlay/protocol/messages.h"
 #include "sim/service_model.h"
@@ -74,6 +75,11 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
     for (const HostIndex peer : {1, 2}) node_.handle_connected(peer, time_);
   }
 
+  void apply_datagram(ByteView payload) {
+    node_.handle_datagram(sender_, payload, time_);
+    node_.handle_datagram(std::nullopt, payload, time_);
+  }
+
   // A part of one byte selects the sender, ends the running checks and advances the clock.
   bool apply_part(ByteView part) {
     if (part.size() != 1) return check_result(node_.handle_message(sender_, part, time_));
@@ -94,8 +100,9 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
  private:
   void connect_peer(HostIndex peer) override { dialled_peers_.insert(peer); }
   void disconnect_peer(HostIndex peer) override { dialled_peers_.erase(peer); }
-  void send_datagram(HostIndex /*peer*/, ByteView /*payload*/,
-                     DatagramSecurity /*security*/) override {}
+  void send_datagram(HostIndex /*peer*/, ByteView payload, DatagramSecurity /*security*/) override {
+    check_invariant(payload.size() <= kMaxDatagramBytes, "a datagram fits every path");
+  }
   void send_message(HostIndex /*peer*/, ByteView message) override {
     // Otherwise one peer could make the others penalise this host.
     require_value(decode_message(message));
@@ -162,11 +169,37 @@ bool run_node(ByteView input) {
   return results.front();
 }
 
+std::vector<Bytes> make_datagram_seeds() {
+  using namespace lease;
+  const std::vector<Heartbeat> heartbeats{{1, 2, 3}, {2, 0, 0}};
+  std::vector<Bytes> seeds;
+  for (const Datagram& datagram : std::vector<Datagram>{
+           HeartbeatBundle{heartbeats}, ForwardedHeartbeats{heartbeats},
+           HeartbeatPoll{1, heartbeats}, HeartbeatList{0, heartbeats}, RoundCall{true},
+           StatementDemand{{1, 2}, true, {0, 3}}, StatementRequest{}, StatementReply{},
+           StatementBatch{{1, 2}, 1, {ShortHash{}}, {{1}}}, BoostRequest{}, EpochVotes{1, {{3}}},
+           EpochNotice{1}}) {
+    const Bytes payload = encode_datagram(datagram);
+    seeds.push_back(join_parts({payload, "\x11", payload, "\x40"}));
+  }
+  return seeds;
+}
+
+bool run_datagrams(ByteView input) {
+  NodeHarness harness;
+  for (const Bytes& part : split_parts(input)) {
+    harness.apply_datagram(part);
+    if (part.size() == 1) harness.apply_part(part);
+  }
+  return true;
+}
+
 }  // namespace
 
 std::vector<Target> list_peer_targets() {
   return {{"link_frames", make_link_seeds, run_link},
           {"overlay_message", make_message_seeds, run_message},
+          {"overlay_datagram", make_datagram_seeds, run_datagrams},
           {"overlay_node", make_node_seeds, run_node}};
 }
 

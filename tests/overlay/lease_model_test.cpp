@@ -135,8 +135,8 @@ class CausalFleet {
     std::vector<Member> members;
     for (HostIndex index = 0; index < host_count; ++index) {
       // Most witness tags are ambiguous.
-      members.push_back({random.draw_integer() & ~0xfffcULL,
-                         static_cast<std::uint16_t>(index % site_count)});
+      members.push_back(
+          {random.draw_integer() & ~0xfffcULL, static_cast<std::uint16_t>(index % site_count)});
       Host& host = hosts.emplace_back(*this, index);
       host.clock += 1h + random.draw_duration(1000h);
       host.clock_step = kStep - kStep / 2000 + random.draw_duration(kStep / 1000);

@@ -88,14 +88,15 @@ class LeaseRequirement : public FleetFixture {
     EXPECT_EQ(fleet_->count_hosts(std::not_fn(&SimulatedHost::is_serving)), 0);
   }
 
-  // Checks the first site's WAN traffic in every 5 s.
+  // Checks the first site's WAN traffic, each way, in every 5 s.
   void expect_traffic_below(double megabits_per_second, Duration duration) {
     double peak = 0;
     for (; duration > 0s; duration -= 5s) {
-      const std::uint64_t byte_count = fleet_->get_world().get_honest_wan_traffic()[0].sent_bytes;
+      const auto before = fleet_->get_world().get_honest_wan_traffic()[0];
       fleet_->run_for(5s);
-      const auto added_count =
-          fleet_->get_world().get_honest_wan_traffic()[0].sent_bytes - byte_count;
+      const auto after = fleet_->get_world().get_honest_wan_traffic()[0];
+      const auto added_count = std::max(after.sent_bytes - before.sent_bytes,
+                                        after.received_bytes - before.received_bytes);
       peak = std::max(peak, static_cast<double>(added_count) * 8 / 5e6);
     }
     fmt::print("peak_megabits_per_second={:.3f}\n", peak);

@@ -179,6 +179,50 @@ TEST_P(Lease, fleet_opens_when_its_handshakes_congest_the_wan) {
   EXPECT_TRUE(wait_until_serving(60s));
 }
 
+TEST_P(Lease, site_that_cannot_send_closes_when_its_statements_expire) {
+  start_fleet(make_sites({4, 6, 6}));
+  fleet_->cut_links(
+      1h, [](HostIndex source, HostIndex destination) { return source < 4 && destination >= 4; });
+  fleet_->run_for(123s);
+  EXPECT_EQ(count_serving([](HostIndex /*host*/) { return true; }), 12);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 4);
+}
+
+TEST_P(Lease, hosts_that_cannot_send_close_or_get_alerts) {
+  for (const auto& hosts : {make_sites({60, 9, 20}), make_sites({9, 9, 9}), make_sites({12})}) {
+    SCOPED_TRACE(hosts.size());
+    start_fleet(hosts);
+    turn_hostile("withhold");
+    const HostIndex stride = GetParam() % 2 == 0 ? 5 : 100;
+    fleet_->cut_links(1h, [=](HostIndex source, HostIndex destination) {
+      return source % stride == 0 && destination % stride != 0;
+    });
+    fleet_->run_for(3s + random_.draw_index(15) * 1s);
+    get_host(1).send_trigger({});
+    fleet_->run_for(3s);
+    EXPECT_EQ(fleet_->count_hosts([](const SimulatedHost& host) {
+      return host.is_serving() && !host.has_filter();
+    }),
+              0);
+  }
+}
+
+TEST_P(Lease, roster_that_replaces_every_witness_closes_no_gate) {
+  auto hosts = make_sites({40, 20, 10});
+  for (std::size_t index = 0; index < hosts.size(); index += 2) hosts[index].is_counted = false;
+  start_fleet(hosts);
+  std::vector<overlay::Member> members;
+  for (HostIndex host = 0; host < hosts.size(); ++host) {
+    members.push_back(fleet_->get_world().get_membership()->get_member(host));
+    members.back().is_counted = !hosts[host].is_counted;
+  }
+  get_host(0).install_roster(fleet_->sign_roster(members));
+  fleet_->run_for(30s);
+  for (HostIndex host = 1; host < hosts.size(); host += 2) get_host(host).cut_power();
+  fleet_->run_for(10s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Lease, list_seeds());
 
 }  // namespace

@@ -52,10 +52,10 @@ class WitnessRecord {
   Duration clock_{};  // The newest reading.
   TimePoint nonce_time_ = kDistantPast;
   TimePoint date_ = kDistantPast;
-  TimePoint renewal_time_ = kDistantPast;  // When evidence last found the date expired.
+  TimePoint renewal_time_ = kDistantPast;     // When evidence last found the date expired.
   TimePoint correction_time_ = kDistantPast;  // When the origin was last moved back.
-  Duration recent_slip_{};  // The sum of that series of corrections.
-  TimePoint slip_time_ = kDistantPast;  // When it last exceeded kMaxClockSlip.
+  Duration recent_slip_{};                    // The sum of that series of corrections.
+  TimePoint slip_time_ = kDistantPast;        // When it last exceeded kMaxClockSlip.
 };
 
 // Reorders `dates`, which has one entry per witness. Requires quorum > 0.
