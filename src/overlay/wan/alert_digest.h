@@ -1,7 +1,5 @@
 #pragma once
 
-#include <compare>
-
 #include "common/digest.h"
 #include "overlay/protocol/field_codec.h"
 
@@ -14,7 +12,10 @@ struct IndexHash {
   std::uint64_t low = 0;
   TOCSIN_WIRE_FIELDS(high, low);
 
-  auto operator<=>(const IndexHash&) const = default;
+  bool operator==(const IndexHash&) const = default;
+  bool operator<(const IndexHash& other) const {
+    return high != other.high ? high < other.high : low < other.low;
+  }
 };
 
 [[nodiscard]] inline IndexHash compute_index_hash(ByteView input) {

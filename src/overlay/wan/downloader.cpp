@@ -157,7 +157,11 @@ void Downloader::route_alert(HostIndex sender, RecordChunk offer, Bytes encoded_
   const bool is_chosen =
       partner != nullptr && (!partner->build_tags || context_.runs_claimed_build(claim) ||
                              partner->runs_build(compute_build_key(claim.service, claim.build_id)));
-  const AlertSource source = is_chosen ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
+  const Peer* peer = context_.peers.find_peer(sender);
+  const bool is_neighbour =
+      peer != nullptr && peer->interest >= Interest::Repair && context_.runs_claimed_build(claim);
+  const AlertSource source =
+      is_chosen || is_neighbour ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
   const Result<bool> is_accepted = router_.has_queued_record(record)
                                        ? true
                                        : router_.route_record(source, offer.get_log(), record);

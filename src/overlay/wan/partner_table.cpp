@@ -81,7 +81,8 @@ class PairGraph {
                                       std::size_t pair) const {
     const auto hosts = get_holders(direction.source);
     // One side skips a host whenever the pairs would otherwise repeat.
-    const std::size_t period = std::lcm(hosts.size(), get_holders(direction.destination).size());
+    const std::size_t period =
+        std::max<std::size_t>(std::lcm(hosts.size(), get_holders(direction.destination).size()), 1);
     const std::size_t skipped_count = direction.source < direction.destination ? pair / period : 0;
     return hosts[(first_port + pair + skipped_count) % hosts.size()];
   }

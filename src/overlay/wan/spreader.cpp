@@ -21,6 +21,9 @@ constexpr double kMinOfferingPairCount = 12;
 constexpr double kCatchUpWeight = 0.125;
 constexpr double kBlindRelayWeight = 0.25;  // From one relay to another.
 constexpr double kMaxRareBuildWeight = 8;
+// By then TCP has noticed that a neighbour does not acknowledge the record.
+constexpr std::size_t kFirstNeighbourRound = 3;
+constexpr double kMaxNeighbourRelayCount = 16;
 constexpr std::size_t kMaxSpreadCount = 32;
 
 double count_offering_pairs(const Record& record, const Partner& partner) {
@@ -31,7 +34,6 @@ double count_offering_pairs(const Record& record, const Partner& partner) {
 }  // namespace
 
 void Spreader::spread_newest_record(LogKind log, const Bytes& encoded_alert, bool is_origin) {
-  if (partners_.get_partners().empty()) return;
   Record record = context_.logs[log].find_record(context_.logs[log].get_head()).value();
   record.encoded_alert = {};
   if (spreads_.size() == kMaxSpreadCount) {
@@ -46,6 +48,7 @@ void Spreader::spread_newest_record(LogKind log, const Bytes& encoded_alert, boo
     spread.pushed_alert = encoded_alert;
   }
   assign_weights(spread);
+  if (partners_.get_partners().empty() && !spread.reaches_neighbours) return spreads_.pop_back();
   run_round(spread);
 }
 
@@ -70,6 +73,7 @@ void Spreader::assign_weights(Spread& spread) {
     // a true build as much as ln(N). The Reconciler delivers what these weights leave out.
     const double rank = 1 + relay_count_.add_event(get_time());
     spread.matching_weight = spread.other_weight = kBlindRelayWeight / (rank * rank);
+    spread.reaches_neighbours = rank <= kMaxNeighbourRelayCount;
     if (std::ranges::any_of(partners_.get_partners(), runs_build)) {
       spread.matching_weight = 1.0 / (1 + matching_relay_count_.add_event(get_time()));
     }
@@ -103,6 +107,8 @@ void Spreader::run_round(Spread& spread) {
     }
   }
   for (Target& target : spread.targets) send_to_target(spread, target);
+  if (spread.reaches_neighbours && round_index >= kFirstNeighbourRound)
+    send_to_stalled_neighbours(spread);
 
   Duration interval = kRoundIntervals[round_index];
   if (++spread.step_index % kRoundIntervals.size() == 0) {
@@ -150,8 +156,22 @@ void Spreader::send_to_target(Spread& spread, Target& target) {
     send_datagram(context_, target.host, spread.offer);
     return;
   }
-  for (std::size_t index = 0; index < chunk_count; ++index) {
-    uploader_.send_chunk(target.host, spread.offer, spread.pushed_alert, index);
+  push_alert(spread, target.host);
+}
+
+void Spreader::send_to_stalled_neighbours(Spread& spread) {
+  for (const auto& peer : context_.peers) {
+    if (peer->interest < Interest::Repair || context_.is_muted(*peer) ||
+        (peer->is_ready() && !context_.network.is_delivery_stalled(peer->index)))
+      continue;
+    context_.sign_record(spread.offer.get_log(), spread.offer.record);
+    push_alert(spread, peer->index);
+  }
+}
+
+void Spreader::push_alert(const Spread& spread, HostIndex host) {
+  for (std::size_t index = 0; index < count_chunks(spread.pushed_alert.size()); ++index) {
+    uploader_.send_chunk(host, spread.offer, spread.pushed_alert, index);
   }
 }
 

@@ -7,7 +7,8 @@
 namespace tocsin::overlay::wan {
 
 // Sends each new record to partners, in seven rounds over 2.2 s. It needs no reply, so it also
-// reaches a site that can receive but not send.
+// reaches a site that can receive but not send. For the same reason, neighbours in the site whose
+// links are down or stalled get copies.
 //
 // Every host draws independently, such that its site sends 64 copies of a small alert at once, and
 // 16 copies and 48 offers in each later round. A site at 50% loss that is 75% hostile misses all
@@ -33,6 +34,7 @@ class Spreader : public Component {
     std::uint64_t claim_key = 0;
     std::uint64_t build_key = 0;
     bool is_origin = false;
+    bool reaches_neighbours = true;
     // Factors on the probability of sending to a partner that runs the build, and to another.
     double matching_weight = 1;
     double other_weight = 1;
@@ -45,6 +47,8 @@ class Spreader : public Component {
   void assign_weights(Spread& spread);
   void run_round(Spread& spread);
   void send_to_target(Spread& spread, Target& target);
+  void send_to_stalled_neighbours(Spread& spread);
+  void push_alert(const Spread& spread, HostIndex host);
 
   PartnerTable& partners_;
   Uploader& uploader_;
