@@ -49,6 +49,8 @@ behaviours, the median of 10 seeds went from 137 to 100 ms.
 | Repair after every introduction | 22 kB/s of requests that nobody answered | A flag in the summary |
 | Copies in inverse proportion to size | 8 kB at 5% loss took 490 ms, and 30 kB 1,169 ms | The square root in the first round, and a first window of 36 chunks |
 | A credit of four requests per chunk, with unpaused downloads | About 28 downloads shared the origin site's 2 Mbit/s, and no other site had 1 MB after 190 s | A credit of six, and one random pause for each slow download |
+| A pause without a limit | 2 of 104 seeds were late, although 1 MB at 50% loss was a sixth faster | 100 ms per missing chunk |
+| Datagrams only between sites | A host that could not send kept its lease, and lost its TLS links and so its alerts | Copies for neighbours with stalled links |
 | A window increment of 2 | 100 kB at 50% loss took over 30 s | 4 |
 | Partners only for counted hosts | A lone intermittent host's alert never left | Witnesses as fallback partners |
 
@@ -58,9 +60,9 @@ their site from a hostile one. Simulation of 75 hosts in 4 sites, 2 Mbit/s, 280 
 | Alert | 15% loss | 50% loss |
 |---|---|---|
 | 8 kB | | 1.6 to 2.6 s |
-| 30 kB | | 3.7 to 6.8 s |
-| 100 kB | 7 to 16 s | 15 to 23 s |
-| 1 MB | 69 to 146 s | 317 to 455 s |
+| 30 kB | | 3.7 to 5.8 s |
+| 100 kB | 6 to 18 s | 11 to 36 s |
+| 1 MB | 72 to 159 s | 396 to 538 s |
 
 ## What forgers cost
 

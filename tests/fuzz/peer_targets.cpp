@@ -7,6 +7,7 @@
 #include "overlay/lease/datagrams.h"
 #include "overlay/node.h"
 #include "overlay/protocol/messages.h"
+#include "overlay/wan/datagrams.h"
 #include "sim/service_model.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/overlay/example_messages.h"
@@ -68,7 +69,7 @@ bool run_message(ByteView input) {
 // A Node with two connected peers. Every signature is valid.
 class NodeHarness : NetworkEnvironment, HostEnvironment {
  public:
-  NodeHarness() {
+  explicit NodeHarness(std::uint16_t second_peer_site = 0) : second_peer_site_(second_peer_site) {
     node_.start({sim::make_service_build(sim::Build::Vulnerable)}, {}, time_);
     node_.publish_alert(claim_, stored_alert_, time_);
     node_.handle_filter_enforced(claim_, time_);
@@ -135,9 +136,14 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
   std::set<HostIndex> dialled_peers_;
   HostIndex sender_ = 1;
   TimePoint time_{std::chrono::seconds(1)};
-  Node node_{{},    std::make_shared<Membership>(1, std::vector<Member>{{0}, {1}, {2}, {3}}),
-             0,     1,
-             *this, *this};
+  std::uint16_t second_peer_site_;
+  Node node_{
+      {},
+      std::make_shared<Membership>(1, std::vector<Member>{{0}, {1}, {2, second_peer_site_}, {3}}),
+      0,
+      1,
+      *this,
+      *this};
 };
 
 std::vector<Bytes> make_node_seeds() {
@@ -185,8 +191,40 @@ std::vector<Bytes> make_datagram_seeds() {
   return seeds;
 }
 
+std::vector<Bytes> make_wan_seeds() {
+  using namespace wan;
+  const Bytes alert = encode_alert(sim::make_exploit_alert({1, 1}, kChunkBytes));
+  const Record record{.sequence = 1,
+                      .alert_id = compute_alert_id(alert),
+                      .claim = sim::make_claim(sim::Build::Vulnerable, 1),
+                      .origin_id = 3,
+                      .signature = "s",
+                      .alert_bytes = static_cast<std::uint32_t>(alert.size())};
+  const std::uint64_t claim_key = compute_claim_key(record.claim);
+  const IndexNode leaf{{{1, claim_key}}};
+  const IndexNode root{{}, {{0, ~0U, compute_index_hash(encode_datagram(leaf))}}};
+  const IndexHash hash = compute_index_hash(encode_datagram(root));
+  std::vector<Bytes> seeds;
+  for (const auto& datagrams : std::vector<std::vector<Datagram>>{
+           {RecordChunk{false, record}, RecordChunk{false, record, 1, 1, alert.substr(kChunkBytes)},
+            RecordChunk{true, record, 0, 0, alert.substr(0, kChunkBytes)}},
+           {Summary{{hash, hash}, 2}, root, leaf, ClaimAbsence{claim_key}, NodeRequest{{hash}}},
+           {Summary{},
+            ClaimRequest{compute_claim_key(sim::make_claim(sim::Build::Vulnerable, 0)), 4096},
+            ChunkRequest{false, 1, 1, {0, 1}}, CatchUpNotice{}}}) {
+    for (const char* sender : {"\x02", "\x03"}) {
+      std::vector<Bytes> parts{sender};
+      for (const Datagram& datagram : datagrams) parts.push_back(encode_datagram(datagram));
+      parts.emplace_back("\x20");
+      seeds.push_back(join_parts(parts));
+    }
+  }
+  return seeds;
+}
+
+template <std::uint16_t SecondPeerSite>
 bool run_datagrams(ByteView input) {
-  NodeHarness harness;
+  NodeHarness harness(SecondPeerSite);
   for (const Bytes& part : split_parts(input)) {
     harness.apply_datagram(part);
     if (part.size() == 1) harness.apply_part(part);
@@ -199,7 +237,8 @@ bool run_datagrams(ByteView input) {
 std::vector<Target> list_peer_targets() {
   return {{"link_frames", make_link_seeds, run_link},
           {"overlay_message", make_message_seeds, run_message},
-          {"overlay_datagram", make_datagram_seeds, run_datagrams},
+          {"overlay_datagram", make_datagram_seeds, run_datagrams<0>},
+          {"overlay_wan_datagram", make_wan_seeds, run_datagrams<1>},
           {"overlay_node", make_node_seeds, run_node}};
 }
 

@@ -18,6 +18,7 @@ constexpr Duration kMinRequestTimeout = 300ms;
 constexpr Duration kChunkGapTimeout = 40ms;
 constexpr Duration kRateSampleDuration = 1s;
 constexpr Duration kMinPausedDuration = 4s;
+constexpr Duration kMaxPausePerChunk = 100ms;  // The estimate rests on few chunks.
 constexpr Duration kSiteDownloadInterval = 60ms;
 constexpr std::ptrdiff_t kMaxSenderDownloadCount = 2;
 constexpr std::size_t kMaxDownloadCount = 64;
@@ -110,7 +111,8 @@ bool Downloader::pause_if_slow(Download& download) {
       count_chunks(download.offer.record.alert_bytes) - download.chunks.size();
   const Duration remaining = elapsed * missing_count / download.chunks.size();
   if (remaining < kMinPausedDuration) return false;
-  download.resume_time = get_time() + context_.random.draw_duration(remaining);
+  download.resume_time = get_time() + context_.random.draw_duration(std::min<Duration>(
+                                          remaining, kMaxPausePerChunk * missing_count));
   download.next_request_time = download.resume_time;
   return !await_time(download.resume_time);
 }

@@ -88,8 +88,9 @@ void Uploader::handle_claim_request(HostIndex requester, const ClaimRequest& req
   context_.sign_record(log, *record);
   const RecordChunk offer{is_relayed, *record};
   if (encoded_alert.size() > kChunkBytes) grant_credit(requester, offer);
-  charge_bytes(requester, std::max(send_chunk(requester, offer, encoded_alert, 0),
-                                   std::min(encoded_alert.size(), kSmallAlertBytes)));
+  // The second term pays for the credit, and leaves index nodes a larger share of the budget.
+  charge_bytes(requester, send_chunk(requester, offer, encoded_alert, 0) +
+                              std::min(encoded_alert.size(), kSmallAlertBytes));
 }
 
 void Uploader::handle_node_request(HostIndex requester, const NodeRequest& request) {
