@@ -53,4 +53,4 @@ def test_blocks_a_trigger_after_one_of_a_disabled_filter(create_cluster, framing
     # Without framing, one read is one frame, and a frame is blocked as a whole.
     is_one_frame = is_pipelined and framing == "stream"
     assert exchange_messages(host, messages) == (b"" if is_one_frame else exempt)
-    assert host.get_service_status()["guard"]["blocked_count"] == 1
+    assert not host.read_events("filter_bypassed")

@@ -15,8 +15,8 @@ def send_request(host, request):
         return connection.recv(4096)
 
 
-def count_screening_jobs(host):
-    return host.get_service_status()["sandbox_jobs"]["screening"]["job_count"]
+def count_screened_frames(host):
+    return host.get_service_status()["guard"]["screened_frame_count"]
 
 
 def test_screens_all_input_after_a_variant_passes_the_guard(create_cluster):
@@ -38,7 +38,7 @@ def test_screens_all_input_after_a_variant_passes_the_guard(create_cluster):
     (event,) = wait_until(report_bypass)
     assert event["filter_id"] == entry["id"]
     assert any("screens all input" in warning for warning in host.get_status()["warnings"])
-    first_count = count_screening_jobs(host)
+    first_count = count_screened_frames(host)
     for _ in range(5):
         assert send_request(host, encode_frame(b"P")) == encode_frame(b"PONG")
-    assert count_screening_jobs(host) >= first_count + 5
+    assert count_screened_frames(host) >= first_count + 5

@@ -171,6 +171,7 @@ ScreeningInput SessionInspector::start_screening(TimePoint current_time) {
     if (length + size > kMaxScreeningBatchBytes) break;
     if (input.messages.empty() || is_datagram()) input.messages.emplace_back();
     input.messages.back().append(held_bytes_, length, size);
+    input.ends_request = held_frames_[input.frame_count].kind == FrameKind::Request;
     length += size;
   }
   batch_frame_count_ = input.frame_count;

@@ -50,7 +50,7 @@ struct ScreeningJob {
   std::size_t retry_count = 0;
   bool has_complete_run = false;  // A replica has survived the whole input.
   bool has_failed_alone = false;
-  bool has_reply = false;
+  bool ends_request = false;  // The end of the stream cannot turn the input into an exploit.
   bool discards_history = false;
   BugId bug_id;
   std::vector<Bytes> exec_signatures;  // Those that await classification.

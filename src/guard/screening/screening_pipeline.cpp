@@ -314,7 +314,7 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
   const std::uint64_t end_index = finished.frame_index + finished.input.frame_count;
   if (action == ScreeningAction::Pass) {
     clients_.record_pass(finished.entry.client);
-    if (finished.has_reply) sessions_.at(session.session_id).boundary_frame_count = end_index;
+    if (finished.ends_request) sessions_.at(session.session_id).boundary_frame_count = end_index;
   }
   if (finished.on_decision) {
     if (action == ScreeningAction::Shed) ++context_.counters.shed_count;

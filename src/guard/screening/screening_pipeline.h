@@ -153,8 +153,9 @@ class ScreeningPipeline {
   // A fresh replica has refuted a hit of a reused one, so earlier input can cause hits.
   bool has_refuted_hit_ = false;
   std::set<Bytes> permitted_exec_signatures_;
-  // A fresh replica costs as much as hundreds of runs. Index 1 is for proven attackers.
-  std::array<TokenBucket<64, 100>, 2> confirmation_budgets_;
+  // A fresh replica costs as much as hundreds of runs. Index 1 is for frames whose address and size
+  // are those of an earlier exploit.
+  std::array<TokenBucket<16, 200>, 2> confirmation_budgets_;
   TokenBucket<256, 200> classification_budget_;  // For input that has not failed.
   TokenBucket<1, 1000> replacement_budget_;
   double divergent_share_ = 0;  // Of recent exchanges.

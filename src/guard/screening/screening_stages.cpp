@@ -38,7 +38,8 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
     return handle_isolated_failure(job, result);
   // The shared replica took the request for a part of an earlier one, of which bytes are missing.
   job.discards_history |= job.stage == ScreeningStage::NoHistory && result.has_reply();
-  job.has_reply = result.has_reply() || job.stage == ScreeningStage::EndProbe;
+  job.ends_request =
+      result.has_reply() || job.input.ends_request || job.stage == ScreeningStage::EndProbe;
   job.has_complete_run |= !is_failure || (result.hit_count() > 0 && !result.is_incomplete());
   if (is_failure) {
     if (result.has_replica_ended()) precheck_end_time_ = get_current_time() + kPrecheckPeriod;
@@ -59,14 +60,14 @@ void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
   const bool is_stream = job.protocol == Protocol::Tcp;
   const LoggedSession& session = *job.session;
   if (job.input.messages.empty()) return finish_job(job, ScreeningAction::Pass);
-  if (job.stage < ScreeningStage::NoHistory && is_stream && !job.has_reply && session.is_answered &&
-      sessions_.at(session.session_id).has_gap) {
+  if (job.stage < ScreeningStage::NoHistory && is_stream && !job.ends_request &&
+      session.is_answered && sessions_.at(session.session_id).has_gap) {
     return enter_stage(job, ScreeningStage::NoHistory, {.has_history = false});
   }
   // Once the service has such input, neither closing nor resetting its connection is safe.
   const bool can_fail_at_end = has_hit_at_end_of_input_ ||
                                context_.filters.depends_on_end_of_input() ||
-                               (!job.has_reply && job.has_short_history());
+                               (!job.ends_request && job.has_short_history());
   if (job.stage < ScreeningStage::EndProbe && is_stream && can_fail_at_end)
     return enter_stage(job, ScreeningStage::EndProbe, {.has_end_of_input = true});
   // Without a check, a native run shows only the hijacks that crash or run a program. The agent can
@@ -103,8 +104,8 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
 // In a flood only a sample is confirmed, until a fresh replica has disagreed with a reused one.
 bool ScreeningPipeline::should_confirm(const ScreeningJob& job) {
   const TimePoint current_time = get_current_time();
-  auto& budget =
-      confirmation_budgets_.at(clients_.is_attacker(job.entry.client, current_time) ? 1 : 0);
+  const SizeClassSet classes = clients_.get_exploit_classes(job.entry.client, current_time);
+  auto& budget = confirmation_budgets_.at(classes[get_size_class(job.entry.frame_bytes)] ? 1 : 0);
   return has_refuted_hit_ || (confirmation_pool_.get_queued_count() < kMaxQueuedConfirmationCount &&
                               budget.try_take_tokens(current_time));
 }

@@ -35,7 +35,8 @@ struct ScreeningPolicy {
 struct ScreeningInput {
   Session messages;  // Datagrams, or one run of consecutive frames. Empty: the end of the stream.
   std::size_t frame_count = 0;
-  bool is_cut_off = false;  // The gate admits the input only because it is screened.
+  bool is_cut_off = false;    // The gate admits the input only because it is screened.
+  bool ends_request = false;  // The framing shows that the last frame is a whole request.
 };
 
 enum class ScreeningAction : std::uint8_t {

@@ -1,7 +1,5 @@
 #include "screening/linux/idle_scanner.h"
 
-#include <sys/syscall.h>
-
 #include <algorithm>
 
 #include "platform/clock.h"
@@ -9,13 +7,6 @@
 
 namespace tocsin {
 namespace {
-
-// A task that is off the CPU in one of these waits for an event. In another call it may instead be
-// waiting for a disk or a kernel lock, which only its state shows.
-constexpr std::array kEventSyscalls = {
-    SYS_futex,   SYS_epoll_wait, SYS_epoll_pwait, SYS_poll,           SYS_ppoll,
-    SYS_select,  SYS_pselect6,   SYS_recvfrom,    SYS_recvmsg,        SYS_accept,
-    SYS_accept4, SYS_wait4,      SYS_nanosleep,   SYS_clock_nanosleep};
 
 constexpr std::size_t kMinPollingTaskCount = 12;
 // The extra scans that one sleep during a request is worth.
@@ -41,7 +32,6 @@ void IdleScanner::start_pass() {
   std::ranges::reverse(unscanned_task_ids_);
   if (unscanned_task_ids_.size() == 1) process_ids_.clear();
   initial_cpu_time_ = sum_cpu_times(process_ids_);
-  blocked_tasks_.clear();
 }
 
 bool IdleScanner::scan_tasks(int hop_count) {
@@ -51,9 +41,19 @@ bool IdleScanner::scan_tasks(int hop_count) {
     for (; !unscanned_task_ids_.empty(); unscanned_task_ids_.pop_back()) {
       if (!scan_task(unscanned_task_ids_.back())) return false;
     }
-  } while ((++pass_count_ < hop_count || blocked_tasks_.size() < kMinPollingTaskCount) &&
+  } while ((++pass_count_ < hop_count || task_files_.size() < kMinPollingTaskCount) &&
            sum_cpu_times(process_ids_) != initial_cpu_time_);
   restart_scan();
+  blocked_tasks_.clear();
+  for (const auto& [task_id, files] : task_files_) {
+    if (const auto call = read_blocked_syscall(files.syscall)) {
+      blocked_tasks_.push_back({task_id, *call});
+    } else if (std::ranges::count(request_sleeps_, task_id,
+                                  [](const TimedWait& wait) { return wait.key.first; }) > 0 ||
+               (task_files_.size() < kMinPollingTaskCount && read_task_state(files.stat) != 'Z')) {
+      return false;
+    }
+  }
   classify_sleeps();
   timed_waits_.reset();
   return true;
@@ -69,21 +69,13 @@ void IdleScanner::learn_background_sleeps() {
 }
 
 bool IdleScanner::scan_task(int task_id) {
-  FileDescriptor& file = syscall_files_[task_id];
-  if (!file.is_valid()) file = open_task_file(task_id, "syscall");
-  const std::optional<BlockedSyscall> call = read_blocked_syscall(file);
-  if (!call || std::ranges::count(kEventSyscalls, call->number) == 0) {
-    const auto& tasks = sandbox_.get_tasks().get_tasks();
-    const auto task = tasks.find(task_id);
-    const bool is_main_thread = task != tasks.end() && task->second.process_id == task_id;
-    if (!call && (!is_main_thread || tasks.size() == 1)) return false;
-    const char state = read_task_state(task_id);
-    // A main thread that called pthread_exit stays a zombie while its other threads run.
-    if (state == 'Z') return read_status_field(task_id, "Threads") != "1";
-    if (!call || state != 'S') return false;
-  }
-  blocked_tasks_.push_back({task_id, *call});
-  return true;
+  TaskFiles& files = task_files_[task_id];
+  if (!files.stat.is_valid())
+    files = {open_task_file(task_id, "stat"), open_task_file(task_id, "syscall")};
+  // The syscall file alone would not do: it shows a task that is being woken as blocked.
+  const char state = read_task_state(files.stat);
+  // A main thread that called pthread_exit stays a zombie while its other threads run.
+  return state == 'S' || (state == 'Z' && read_status_field(task_id, "Threads") != "1");
 }
 
 void IdleScanner::classify_sleeps() {
@@ -108,7 +100,7 @@ void IdleScanner::classify_sleeps() {
       remaining_probe_count_ = kProbeCount;
     } else {
       std::erase_if(periodic_keys_,
-                    [&](const TimedWait::Key& key) { return !syscall_files_.contains(key.first); });
+                    [&](const TimedWait::Key& key) { return !task_files_.contains(key.first); });
       periodic_keys_.insert(wait->key);
     }
   }

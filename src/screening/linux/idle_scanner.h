@@ -12,7 +12,7 @@
 namespace tocsin {
 
 // Finds the instants at which every task of a long-lived replica is blocked. Unlike
-// scan_blocked_tasks it keeps its /proc files open and usually makes one system call for each task,
+// scan_blocked_tasks it keeps its /proc files open,
 // because it runs between any two rounds of requests.
 class IdleScanner {
  public:
@@ -34,7 +34,7 @@ class IdleScanner {
   // connection.
   void learn_background_sleeps();
   void forget_task(int task_id) {
-    syscall_files_.erase(task_id);
+    task_files_.erase(task_id);
     std::erase(unscanned_task_ids_, task_id);
   }
 
@@ -49,6 +49,10 @@ class IdleScanner {
  private:
   static constexpr std::size_t kPageBytes = 4096;
 
+  struct TaskFiles {
+    FileDescriptor stat;
+    FileDescriptor syscall;
+  };
   struct BlockedTask {
     int task_id = 0;
     BlockedSyscall call;
@@ -64,7 +68,7 @@ class IdleScanner {
   void classify_sleeps();
 
   Sandbox& sandbox_;
-  std::map<int, FileDescriptor> syscall_files_;
+  std::map<int, TaskFiles> task_files_;
   std::vector<int> unscanned_task_ids_;  // Of the current pass.
   std::vector<int> process_ids_;
   Duration initial_cpu_time_{};

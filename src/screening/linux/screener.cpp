@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "platform/clock.h"
 #include "platform/linux/network/inet_socket.h"
@@ -19,6 +20,9 @@ constexpr int kMaxYieldCount = 4;
 // How often work can move between tasks without escaping IdleScanner, before and after its reply.
 constexpr int kUnansweredHopCount = 5;
 constexpr int kAnsweredHopCount = 2;
+constexpr double kMaxFailedRoundShare = 0.1;
+constexpr Duration kSlowStepDuration = std::chrono::microseconds(500);
+constexpr double kSampleWeight = 1.0 / 128;
 // A full batch of task events leaves no signal pending.
 constexpr Duration kMaxReceiveTimeout = std::chrono::seconds(1);
 
@@ -99,6 +103,13 @@ bool Screener::send_results() {
   return status.has_value();
 }
 
+// Every step of a round with a hit runs again in isolation, so frequent hits call for small rounds.
+// That does not hold for slow steps, which need the replica's concurrency.
+std::size_t Screener::get_max_step_count() const {
+  if (hit_share_ < kSampleWeight || slow_share_ > 0.5) return SIZE_MAX;
+  return static_cast<std::size_t>(std::max(1.0, kMaxFailedRoundShare / hit_share_));
+}
+
 void Screener::start_steps() {
   // What happened between two rounds is the work of the steps that are still waiting.
   if (round_sessions_.empty()) {
@@ -109,6 +120,7 @@ void Screener::start_steps() {
   context_.datagram_budget_bytes = kRoundDatagramBytes;
   // An input may repeat a value from any session's reply, so all replies are applied first.
   for (const std::uint64_t session_id : busy_session_ids_) sessions_.at(session_id).prepare_step();
+  std::size_t free_count = get_max_step_count();
   for (const std::uint64_t session_id : busy_session_ids_) {
     ScreenedSession& session = sessions_.at(session_id);
     if (session.has_requests() && !session.has_connection() && context_.replica->is_full())
@@ -116,6 +128,7 @@ void Screener::start_steps() {
     if (!session.start_step()) continue;
     round_sessions_.push_back(&session);
     last_progress_time_ = get_current_time();
+    if (--free_count == 0) break;
   }
 }
 
@@ -171,6 +184,13 @@ void Screener::wait_until_idle() {
 void Screener::complete_steps() {
   using StepState = ScreenedSession::StepState;
   const std::size_t step_count = round_sessions_.size();
+  if (step_count > 0) {
+    const auto count = static_cast<double>(step_count);
+    hit_share_ = hit_share_ * std::pow(1 - kSampleWeight, count) +
+                 kSampleWeight * context_.replica->get_round().hit_count();
+    const bool is_slow = (get_current_time() - last_progress_time_) / count > kSlowStepDuration;
+    slow_share_ = std::lerp(slow_share_, is_slow ? 1.0 : 0.0, kSampleWeight);
+  }
   std::vector<ScreenedSession*> unread_sessions;
   for (ScreenedSession* session : round_sessions_) {
     session->record_round(context_.replica->get_round());

@@ -27,6 +27,7 @@ class Screener {
   [[nodiscard]] bool receive_requests();
   [[nodiscard]] bool send_results();
   [[nodiscard]] Duration get_receive_timeout() const;
+  [[nodiscard]] std::size_t get_max_step_count() const;
   void start_steps();
   void wait_until_idle();
   [[nodiscard]] ReplicaConnection* find_unsettled_connection() const;
@@ -44,6 +45,8 @@ class Screener {
   std::vector<std::uint64_t> busy_session_ids_;   // Those with requests, oldest first.
   std::vector<ScreenedSession*> round_sessions_;  // Those with a step.
   TimePoint last_progress_time_;
+  double hit_share_ = 0;     // Of recent steps.
+  double slow_share_ = 0;    // Of recent rounds.
   bool is_stalled_ = false;  // Every step of the last round is waiting for a timeout.
   bool needs_replacement_ = true;
 };

@@ -125,8 +125,10 @@ std::vector<int> list_task_descriptors(int task_id) {
   return descriptors;
 }
 
-char read_task_state(int task_id) {
-  const std::string content = read_task_file(task_id, "stat");
+char read_task_state(int task_id) { return read_task_state(open_task_file(task_id, "stat")); }
+
+char read_task_state(const FileDescriptor& stat_file) {
+  const std::string content = read_short_file(stat_file);
   const std::size_t name_end = content.rfind(") ");  // The name may itself contain ") ".
   return name_end == std::string::npos ? 'X' : content[name_end + 2];
 }

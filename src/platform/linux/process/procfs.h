@@ -59,7 +59,8 @@ struct BlockedSyscall {
 [[nodiscard]] std::uint64_t read_heap_start(int task_id);
 // Returns std::nullopt unless the task sleeps or is stopped inside a syscall.
 [[nodiscard]] std::optional<BlockedSyscall> read_blocked_syscall(int task_id);
-// For repeated reads: `syscall_file` is open_task_file(task_id, "syscall").
+// For repeated reads, with the results of open_task_file.
+[[nodiscard]] char read_task_state(const FileDescriptor& stat_file);
 [[nodiscard]] std::optional<BlockedSyscall> read_blocked_syscall(
     const FileDescriptor& syscall_file);
 [[nodiscard]] FileDescriptor open_task_file(int task_id, std::string_view name);
