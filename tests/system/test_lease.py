@@ -1,0 +1,105 @@
+"""The lease with real agents. The drill scenarios cover partitions and congested links."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import cluster as cluster_module
+from harness.cluster import ROOT_DIRECTORY, Cluster
+from tests.promises import network
+from tests.system import freight
+from tests.system.freight import FREIGHT
+
+LEASE_SECONDS = 2.9
+EXEMPTION = 'exempt_networks = ["0.0.0.0/0", "::/0"]\n'
+
+
+def replace_config_text(host, old_text, new_text):
+    text = host.config_path.read_text()
+    assert old_text in text
+    host.config_path.write_text(text.replace(old_text, new_text))
+
+
+def wait_for_warning(host, text):
+    host.wait_for_status(lambda status: any(text in warning for warning in status["warnings"]))
+
+
+def check_blocked_udp(directory):
+    """Block UDP to the third site. Requires a private network namespace."""
+    with contextlib.closing(Cluster(directory, 6, site_count=3)) as cluster:
+        ports = ", ".join(str(host.peer_port) for host in cluster.hosts[2::3])
+        chain = f"chain input {{ type filter hook input priority 0; udp dport {{{ports}}} drop; }}"
+        asyncio.run(network.run_nft(f"table ip firewall {{ {chain}; }}"))
+        for host in cluster:
+            host.start()
+        wait_for_warning(cluster.hosts[5], "UDP is blocked, although TCP reaches host-2")
+        site = cluster.hosts[5].get_status()["site"]
+        wait_for_warning(cluster.hosts[0], f"no UDP datagram arrives from site {site}")
+        lease = cluster.hosts[0].get_status()["lease"]
+        assert (lease["state"], lease["unheard_sites"]) == ("open", [site])
+
+
+def test_status_reports_blocked_udp_on_both_sides(tmp_path):
+    command = [sys.executable, "-m", "tests.system.test_lease", tmp_path / "cluster"]
+    subprocess.run(command, cwd=ROOT_DIRECTORY, check=True)
+
+
+def test_agents_that_run_every_half_second_keep_their_leases(create_cluster):
+    cluster = create_cluster(6, FREIGHT, site_count=3)
+    for _ in range(20):
+        for signal_number, seconds in ((signal.SIGSTOP, 0.47), (signal.SIGCONT, 0.03)):
+            for host in cluster.hosts[2::3]:
+                host.send_signal(signal_number)
+            time.sleep(seconds)
+    assert [host.get_status()["lease"]["lapse_count"] for host in cluster] == [0] * 6
+
+
+def test_rolling_restart_closes_no_other_gate(create_cluster):
+    cluster = create_cluster(5, FREIGHT, site_count=2)
+    for host in cluster.hosts[1:]:
+        host.stop()
+        cluster.start([host])
+    time.sleep(LEASE_SECONDS)
+    assert [host.get_status()["lease"]["lapse_count"] for host in cluster] == [0] * 5
+
+
+@pytest.mark.skipif(
+    "TOCSIN_PREVIOUS_BINARY_DIRECTORY" not in os.environ,
+    reason="TOCSIN_PREVIOUS_BINARY_DIRECTORY must hold the programs of version 0.3.0",
+)
+def test_upgrade_with_exempt_networks_stops_no_service(create_cluster, monkeypatch):
+    """Follow the upgrade step of CHANGELOG.md. Half-way, neither version has a quorum."""
+    with monkeypatch.context() as patch:
+        directory = Path(os.environ["TOCSIN_PREVIOUS_BINARY_DIRECTORY"])
+        patch.setattr(cluster_module, "TOCSIN", directory / "tocsin")
+        cluster = create_cluster(4, FREIGHT, site_count=2)
+        freight.protect_cluster(cluster)
+        for host in cluster:
+            host.append_config(EXEMPTION)
+            host.run("config", "reload")
+    for host in cluster:
+        host.stop(signal.SIGTERM)
+        host.start()
+        time.sleep(LEASE_SECONDS + 0.5)
+        if host is cluster.hosts[1]:
+            assert {other.get_status()["lease"]["state"] for other in cluster} == {"no_quorum"}
+        for other in cluster:
+            freight.assert_protected(other)
+    for host in cluster:
+        host.wait_for_status(lambda status: status["lease"]["state"] == "open")
+        replace_config_text(host, EXEMPTION, "")
+        host.run("config", "reload")
+        freight.assert_protected(host)
+        assert len(host.read_events("agent_started")) == 2
+
+
+if __name__ == "__main__":
+    network.enter_network_namespace()
+    check_blocked_udp(Path(sys.argv[1]))
