@@ -152,7 +152,7 @@ TEST_P(LeaseRequirement, cut_off_third_closes_and_stays_closed_despite_liars) {
   isolate_hosts(is_isolated, 1h);
   expect_closure(is_isolated);
   const std::uint64_t lapse_count = fleet_->sum_counter(&Counters::lease_lapse_count);
-  expect_traffic_below(kCeilingMegabits, 25s);
+  expect_traffic_below(kCeilingMegabits, get_soak_duration());
   EXPECT_EQ(count_serving(is_isolated), 0);
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), lapse_count);
 }
@@ -182,6 +182,16 @@ TEST_P(LeaseRequirement, half_of_all_packets_lost_closes_no_gate) {
   fleet_->run_for(10s);
   turn_hostile_in(select_first_site(), 30, "silent", "silent");
   expect_no_closure(get_soak_duration());
+}
+
+TEST_P(LeaseRequirement, sudden_loss_queueing_and_hostility_close_no_gate) {
+  settings_.network = {.wan_round_trip = 280ms, .wan_megabits_per_second = 2};
+  start_sites(list_site_sizes());
+  turn_hostile("withhold,silent");
+  // The queues drop a further sixth.
+  fleet_->get_world().get_network().set_wan_loss(0.4);
+  fleet_->get_world().set_scan_load(1);
+  expect_no_closure(5s);
 }
 
 TEST_P(LeaseRequirement, site_that_is_three_quarters_hostile_closes_no_gate) {

@@ -12,6 +12,8 @@ constexpr Duration kCatchUpGracePeriod = 500ms;
 // this long for more statements, or for the alerts of those that it has.
 constexpr Duration kStatementGracePeriod = 2s;
 constexpr Duration kFetchGracePeriod = 5s;
+// A shorter lease would probably end before it is renewed.
+constexpr Duration kMinOpeningRemainder = 1s;
 constexpr Duration kCatchUpPollInterval = 50ms;
 
 // Periodic rounds have found a restarted witness by then.
@@ -213,6 +215,7 @@ void Lease::try_open_lease() {
     delay = has_pending_witness || catch_up_.has_optional_work() ? kCatchUpGracePeriod : 0ms;
   }
   if (get_time() < caught_up_time_ + delay ||
+      state_.table.compute_deadline() < get_time() + kMinOpeningRemainder ||
       catch_up_.has_required_work(caught_up_time_ + std::max(delay, kCatchUpGracePeriod))) {
     evaluation_time_ = get_time() + kCatchUpPollInterval;
     return;

@@ -223,9 +223,13 @@ void Relay::deliver_statements(Round& round) {
 }
 
 bool Relay::is_boost_due() const {
+  // While the lease stays low, a cell asks about once per second however few relays it has.
+  const Duration interval = get_time() < state_.low_lease_time + kLeaseDuration
+                                ? scale_interval(kBoostDuration / 2 / kRelayCount)
+                                : kBoostDuration / 2;
   return context_.is_lease_open && state_.plans.size() > 1 &&
          get_time() < state_.low_lease_time + kBoostRetention &&
-         get_time() >= boost_time_ + kBoostDuration / 2 && state_.is_relay(context_.self);
+         get_time() >= boost_time_ + interval && state_.is_relay(context_.self);
 }
 
 void Relay::send_boost_requests() {

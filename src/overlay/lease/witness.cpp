@@ -127,8 +127,10 @@ std::size_t Witness::count_due_bundles(Destination& destination) {
 HostIndex Witness::draw_receiver(CellIndex cell) {
   const auto counted_hosts = state_.get_layout().get_counted_hosts(cell);
   const std::optional<HostIndex> last_relay = get_destination(cell).last_relay;
+  // In a tiny cell every host has a large share already.
   if (last_relay &&
-      (counted_hosts.empty() || context_.random.draw_index(kLastRelayShareDivisor) == 0)) {
+      (counted_hosts.empty() || (counted_hosts.size() > kLastRelayShareDivisor * 2 &&
+                                 context_.random.draw_index(kLastRelayShareDivisor) == 0))) {
     return *last_relay;
   }
   return state_.draw_host(counted_hosts.empty() ? state_.get_layout().get_cell_hosts(cell)
