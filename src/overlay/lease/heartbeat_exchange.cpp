@@ -33,8 +33,7 @@ void HeartbeatExchange::run_tick() {
     parent_index_ = is_inner_node() ? (parent_index_ + 1) % relay_count
                                     : context_.random.draw_index(relay_count);
   }
-  const bool sends_bundles = state_.plans.size() > 1 && state_.table.find_own_entry() != nullptr;
-  if (remainder < kAmpleRemainder || sends_bundles || has_unpushed_heartbeats_) poll_parent();
+  if (remainder < kAmpleRemainder || sends_bundles() || has_unpushed_heartbeats_) poll_parent();
   if (is_redundant_) broadcast_heartbeats();
   state_.send_datagram(select_poll_targets(remainder), HeartbeatPoll{state_.epoch});
 }
@@ -79,8 +78,12 @@ void HeartbeatExchange::handle_list(HostIndex host, const HeartbeatList& list) {
   if (index == parent_index_) is_parent_awaited_ = false;
 }
 
+bool HeartbeatExchange::sends_bundles() const {
+  return state_.plans.size() > 1 && state_.table.find_own_entry() != nullptr;
+}
+
 bool HeartbeatExchange::is_inner_node() const {
-  return state_.table.find_own_entry() != nullptr || state_.is_relay(context_.self);
+  return sends_bundles() || state_.is_relay(context_.self);
 }
 
 // Random hosts matter because hostile relays could starve the honest ones while they keep all other

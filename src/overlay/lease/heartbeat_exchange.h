@@ -6,10 +6,10 @@ namespace tocsin::overlay::lease {
 
 // Spreads heartbeats inside the cell, with an effort that depends on the remaining lease.
 //
-// Normally the cell is a tree: a host polls one relay, and relays and witnesses poll the first
-// relay that answers. A poll carries new heartbeats up, and its answer carries all of them down.
-// Nothing detects a hostile parent. It makes the lease run low, as loss and delay do, and then the
-// host passes heartbeats to every relay at once and polls random hosts too.
+// Normally the cell is a tree: a host polls one relay, and relays and senders of bundles poll the
+// first relay that answers. A poll carries new heartbeats up, and its answer carries all of them
+// down. Nothing detects a hostile parent. It makes the lease run low, as loss and delay do, and
+// then the host passes heartbeats to every relay at once and polls random hosts too.
 class HeartbeatExchange {
  public:
   explicit HeartbeatExchange(SharedState& state) : state_(state), context_(state.context) {}
@@ -21,6 +21,7 @@ class HeartbeatExchange {
   void handle_list(HostIndex host, const HeartbeatList& list);
 
  private:
+  [[nodiscard]] bool sends_bundles() const;
   [[nodiscard]] bool is_inner_node() const;
   [[nodiscard]] std::vector<HostIndex> select_poll_targets(Duration remainder);
   void poll_parent();
