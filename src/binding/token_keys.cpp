@@ -7,7 +7,6 @@
 namespace tocsin::binding {
 namespace {
 
-constexpr std::size_t kMaxTextBytes = 2048;
 constexpr std::size_t kMaxKeyCount = 128;
 constexpr std::size_t kMinWordBytes = 5;
 constexpr std::size_t kWordKeyBytes = 8;
@@ -24,7 +23,7 @@ std::vector<std::uint64_t> list_keys(ByteView message, std::size_t max_binary_by
       keys.push_back(std::hash<ByteView>()(bytes));
     }
   };
-  for (const ByteRange& range : split_fields(message.substr(0, kMaxTextBytes))) {
+  for (const ByteRange& range : split_fields(message.substr(0, kMaxKeyedBytes))) {
     const ByteView field = range.slice(message);
     if (field.size() < kMinWordBytes || !resembles_token(field)) continue;
     for (std::size_t offset = 0; offset < field.size(); ++offset) {
@@ -49,7 +48,7 @@ std::vector<std::uint64_t> list_keys(ByteView message, std::size_t max_binary_by
 
 std::vector<std::uint64_t> list_issued_keys(ByteView reply, ByteView earlier_input) {
   earlier_input.remove_prefix(earlier_input.size() -
-                              std::min(earlier_input.size(), 2 * kMaxTextBytes));
+                              std::min(earlier_input.size(), 2 * kMaxKeyedBytes));
   return list_keys(reply, kMaxBinaryReplyBytes, earlier_input);
 }
 

@@ -6,8 +6,10 @@
 #include "common/bytes.h"
 
 // Without a replica to compare with, these guess which reply a request repeats: the two then share
-// a key. They read only the first 2 KiB, and return at most 128 keys.
+// a key. They read only the first kMaxKeyedBytes, and return at most 128 keys.
 namespace tocsin::binding {
+
+inline constexpr std::size_t kMaxKeyedBytes = 2048;
 
 // Leaves out what the reply repeats of the client's own earlier_input.
 [[nodiscard]] std::vector<std::uint64_t> list_issued_keys(ByteView reply, ByteView earlier_input);

@@ -8,12 +8,20 @@ namespace tocsin::binding {
 namespace {
 
 constexpr int kMaxScore = 4;
+// Each fragment translates these again.
+constexpr std::size_t kMaxEarlierBytes = 2048;
 
 // The offset in binary data, and the preceding bytes in text.
 std::size_t hash_position(ByteView request, std::size_t offset) {
   if (has_binary_header(request)) return offset;
   const std::size_t length = std::min<std::size_t>(offset, 4);
   return std::hash<ByteView>()(request.substr(offset - length, length));
+}
+
+bool is_common_number(ByteView value) {
+  return std::ranges::all_of(value, is_word_byte)
+             ? value.size() <= 2
+             : std::ssize(value) - std::ranges::count(value, '\0') <= 1;
 }
 
 }  // namespace
@@ -39,7 +47,8 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
   for (ValueMatch& match : index_.find_matches(scope, request)) {
     if (match.is_ambiguous) {
       const std::size_t hash = hash_position(request, match.range.begin) % scores_.size();
-      trials.push_back({scope.connection_id, hash, scores_[hash] > 0});
+      trials.push_back({scope.connection_id, hash,
+                        scores_[hash] > (is_common_number(match.range.slice(request)) ? 0 : -1)});
       if (!trials.back().was_replaced) continue;
     }
     substitutions.push_back({match.range, std::move(match.replica_value)});
@@ -50,6 +59,26 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
   }
   if (substitutions.empty()) return std::nullopt;
   return apply_substitutions(request, substitutions);
+}
+
+std::optional<Bytes> FragmentTranslator::translate_fragment(Translator& translator,
+                                                            const Scope& scope, ByteView fragment,
+                                                            ByteView lookahead) {
+  const Bytes input = Bytes(earlier_input_).append(fragment).append(lookahead);
+  Bytes output = translator.translate_request(scope, input).value_or(input);
+  if (!output.starts_with(earlier_output_)) {
+    end_request();
+    return std::nullopt;
+  }
+  output.erase(0, earlier_output_.size());
+  output.resize(output.size() - std::min(output.size(), lookahead.size()));
+  if (lookahead.empty() && input.size() > kMaxEarlierBytes) {
+    end_request();
+  } else {
+    earlier_input_ += fragment;
+    earlier_output_ += output;
+  }
+  return output;
 }
 
 }  // namespace tocsin::binding

@@ -10,8 +10,9 @@ namespace tocsin::binding {
 
 // Lets one long-lived replica follow many live sessions: it replaces the values that the live
 // service chose with those that the replica chose. No I/O; not thread-safe.
-// A small number in a request may be a handle or may equal one by chance. Such a match is replaced
-// only at positions where leaving it has made replies diverge, and until replacing it does.
+// A small number in a request may be a handle or may equal one by chance. One of up to two digits
+// or one byte is replaced only at positions where leaving it has made replies diverge. A longer one
+// is replaced unless that has made them diverge.
 class Translator {
  public:
   static constexpr std::size_t kDefaultMaxBytes = std::size_t{4} << 20;
@@ -32,9 +33,27 @@ class Translator {
   };
 
   ValueIndex index_;
-  std::array<std::int8_t, 4096> scores_{};          // By position; replace if positive.
+  std::array<std::int8_t, 4096> scores_{};          // By position.
   std::array<std::optional<Trial>, 256> trials_{};  // By connection.
   std::size_t trial_count_ = 0;
+};
+
+// Translates one stream, whose fragments can divide a value, or part it from its length field.
+class FragmentTranslator {
+ public:
+  // Returns the bytes to send for `fragment`, or std::nullopt if it shows that earlier bytes were
+  // wrong. The stream must then start again, with the fragment as their `lookahead`.
+  [[nodiscard]] std::optional<Bytes> translate_fragment(Translator& translator, const Scope& scope,
+                                                        ByteView fragment, ByteView lookahead = {});
+  // Call it when the live service replies: no value spans two requests.
+  void end_request() {
+    earlier_input_.clear();
+    earlier_output_.clear();
+  }
+
+ private:
+  Bytes earlier_input_;  // Of the current request, while that is short.
+  Bytes earlier_output_;
 };
 
 }  // namespace tocsin::binding

@@ -59,6 +59,25 @@ TEST(Translator, learns_which_small_numbers_are_handles) {
   EXPECT_EQ(divergence_count, 1);
 }
 
+TEST(FragmentTranslator, every_division_of_a_request_has_the_same_translation) {
+  Translator translator;
+  translator.add_replies({}, "TICKET 4821377\n", "TICKET 1234567890123\n");
+  const ByteView request = "*2\r\n$3\r\nUSE\r\n$7\r\n4821377\r\n";
+  for (std::size_t offset = 1; offset < request.size(); ++offset) {
+    const auto translate = [&](ByteView lookahead) -> std::optional<Bytes> {
+      FragmentTranslator stream;
+      const auto first =
+          stream.translate_fragment(translator, {}, request.substr(0, offset), lookahead);
+      const auto second = stream.translate_fragment(translator, {}, request.substr(offset));
+      return first && second ? std::optional(*first + *second) : std::nullopt;
+    };
+    const auto output = translate({});
+    EXPECT_EQ(output ? output : translate(request.substr(offset)),
+              "*2\r\n$3\r\nUSE\r\n$13\r\n1234567890123\r\n")
+        << offset;
+  }
+}
+
 TEST(ReplyShape, differs_when_the_result_differs) {
   EXPECT_TRUE(have_same_shape("HTTP/1.1 200 OK\r\n\r\n[1]", "HTTP/1.1 200 OK\r\n\r\n[]"));
   EXPECT_TRUE(have_same_shape(":120\r\n", ":1\r\n"));

@@ -44,6 +44,16 @@ void attach_replies(const ReplyRecord& replies, const SessionRecord& record,
   });
 }
 
+// The end of a message can divide a token.
+Bytes join_fragments(const Session& messages, std::size_t first_index) {
+  Bytes input;
+  for (std::size_t index = first_index;
+       index < messages.size() && input.size() < binding::kMaxKeyedBytes; ++index) {
+    input.append(messages[index], 0, binding::kMaxKeyedBytes - input.size());
+  }
+  return input;
+}
+
 std::size_t count_reported_bytes(const ObservedSession& session) {
   std::size_t byte_count = count_session_bytes(session.messages) +
                            count_session_bytes(session.replies) + session.greeting.size() +
@@ -202,7 +212,8 @@ const LoggedSession* SessionLog::find_session(std::uint64_t session_id) const {
 
 void SessionLog::attach_sources(const LoggedSession& session, ObservedSession& observed) const {
   std::vector<ObservedSession>& sources = observed.sources;
-  sources.reserve(sessions_by_token_key_.empty() ? 0 : kMaxScriptConnectionCount);
+  if (sessions_by_token_key_.empty()) return;
+  sources.reserve(kMaxScriptConnectionCount);  // `messages` refers into it.
   std::vector<const LoggedSession*> members = {&session};
   for (std::size_t member_index = 0; member_index < members.size(); ++member_index) {
     const Session& messages =
@@ -210,7 +221,11 @@ void SessionLog::attach_sources(const LoggedSession& session, ObservedSession& o
     for (std::size_t index = messages.size(); index-- > 0;) {
       if (index >= kSearchedMessageCount && index + kSearchedMessageCount < messages.size())
         continue;
-      for (const Handle& source : look_up_sources(*members[member_index], messages[index])) {
+      std::vector<Handle> found = look_up_sources(*members[member_index], messages[index]);
+      if (index + 1 < messages.size())
+        std::ranges::copy(look_up_sources(*members[member_index], join_fragments(messages, index)),
+                          std::back_inserter(found));
+      for (const Handle& source : found) {
         if (members.size() == kMaxScriptConnectionCount ||
             std::ranges::count(members, &*source) > 0)
           continue;

@@ -42,6 +42,7 @@ void ScreenedSession::prepare_step() {
     if (operation.has_input() || operation.has_end_input()) return;
     ++operation_index_;
     if (Connection* connection = find_connection(operation.connection_index())) {
+      connection->fragment_translator.end_request();
       Bytes& reply = connection->live_reply;
       reply.append(operation.live_reply(), 0,
                    ReplicaConnection::kMaxRetainedReplyBytes - reply.size());
@@ -59,20 +60,25 @@ bool ScreenedSession::start_step() {
   const Operation& operation = requests_.front().operations(operation_index_);
   Connection* const connection = prepare_connection(operation);
   if (connection == nullptr) {
-    result_.set_outcome(screening_wire::LOST);
-    finish_request();
-    close_connections();
+    report_lost_session();
     return false;
   }
   step_ = {connection, operation.is_history(), operation.has_end_input()};
   last_round_id_ = context_.round_id;
   if (operation.has_input()) {
-    send_inputs(*connection);
+    if (!send_inputs(*connection)) report_lost_session();
   } else {
     if (!connection->socket.is_closed()) connection->socket.end_input();
     ++operation_index_;
   }
-  return true;
+  return step_.has_value();
+}
+
+void ScreenedSession::report_lost_session() {
+  step_.reset();
+  result_.set_outcome(screening_wire::LOST);
+  finish_request();
+  close_connections();
 }
 
 ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation& operation) {
@@ -96,21 +102,40 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
 }
 
 // Consecutive datagrams that the live service has not seen share a step.
-void ScreenedSession::send_inputs(Connection& connection) {
+bool ScreenedSession::send_inputs(Connection& connection) {
   const screening_wire::Request& request = requests_.front();
   do {
     const ByteView input = connection.authentication_skipper.filter_message(
         request.operations(operation_index_++).input(),
         context_.replica->get_spec().settings.authentication_prefix);
-    const std::optional<Bytes> translated =
-        context_.translator.translate_request(connection.scope, input);
-    connection.socket.send_input(translated ? *translated : input);
-    if (!connection.socket.is_datagram()) return;
+    const std::optional<Bytes> translated = translate_input(connection, input);
+    if (!translated) return false;
+    connection.socket.send_input(*translated);
+    if (!connection.socket.is_datagram()) return true;
     context_.datagram_budget_bytes -=
         static_cast<std::ptrdiff_t>(estimate_datagram_buffer_bytes(input.size()));
   } while (!step_->is_history && context_.datagram_budget_bytes > 0 &&
            operation_index_ < request.operations_size() &&
            request.operations(operation_index_).has_input());
+  return true;
+}
+
+std::optional<Bytes> ScreenedSession::translate_input(Connection& connection, ByteView input) {
+  const screening_wire::Request& request = requests_.front();
+  ByteView lookahead;
+  if (connection.socket.is_datagram()) {
+    connection.fragment_translator.end_request();
+  } else if (operation_index_ < request.operations_size()) {
+    const Operation& next = request.operations(operation_index_);
+    if (find_connection(next.connection_index()) == &connection) lookahead = next.input();
+  }
+  const auto translate = [&] {
+    return connection.fragment_translator.translate_fragment(context_.translator, connection.scope,
+                                                             input, lookahead);
+  };
+  std::optional<Bytes> translated = translate();
+  // A request that has its history would only fail again. The second call ignores earlier bytes.
+  return translated || !request.starts_session() ? translated : translate();
 }
 
 void ScreenedSession::compare_replies(Connection& connection) {

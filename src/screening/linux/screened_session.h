@@ -66,6 +66,7 @@ class ScreenedSession {
     ReplicaConnection socket;
     binding::Scope scope;
     binding::AuthenticationSkipper authentication_skipper;
+    binding::FragmentTranslator fragment_translator;
     Bytes live_reply;
   };
 
@@ -81,7 +82,10 @@ class ScreenedSession {
   [[nodiscard]] Connection* find_connection(std::uint32_t connection_index);
   // Returns null if the session is lost.
   [[nodiscard]] Connection* prepare_connection(const screening_wire::Operation& operation);
-  void send_inputs(Connection& connection);
+  // Returns false if the session is lost.
+  [[nodiscard]] bool send_inputs(Connection& connection);
+  [[nodiscard]] std::optional<Bytes> translate_input(Connection& connection, ByteView input);
+  void report_lost_session();
   void compare_replies(Connection& connection);
   void finish_request();
 
