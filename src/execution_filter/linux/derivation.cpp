@@ -12,8 +12,9 @@ namespace {
 // Completes the checks from the replica's state before any input, and then applies them.
 class Trial final : public StopHandler {
  public:
-  Trial(const Violation& violation, const ReplicaSpec& build, ExecutionFilter& filter)
-      : violation_(violation), build_(build), filter_(filter) {}
+  Trial(const Violation& violation, const std::shared_ptr<BuildImages>& images,
+        ExecutionFilter& filter)
+      : violation_(violation), images_(images), filter_(filter) {}
 
   StopAction handle_event(const TaskEvent& event) override {
     if (!handler_) {
@@ -21,7 +22,7 @@ class Trial final : public StopHandler {
       if (last_check.kind == CheckKind::CodeData && is_code_present(event.task_id)) {
         last_check.kind = CheckKind::CodeOverwrite;
       }
-      handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, build_);
+      handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, images_);
     }
     return handler_->handle_event(event);
   }
@@ -46,7 +47,7 @@ class Trial final : public StopHandler {
   }
 
   const Violation& violation_;
-  const ReplicaSpec& build_;
+  const std::shared_ptr<BuildImages>& images_;
   ExecutionFilter& filter_;
   std::optional<ExecutionFilterHandler> handler_;
 };
@@ -66,13 +67,12 @@ bool has_unchecked_store(const ExecutionCheck& check, BuildImages& images) {
 }  // namespace
 
 Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
-                                                const ReplicaSpec& build,
+                                                const std::shared_ptr<BuildImages>& images,
                                                 const TrialRunner& run_trial) {
-  BuildImages images(build);
-  auto checks = select_checks(violation, images);
+  auto checks = select_checks(violation, *images);
   if (!checks) return make_empty_filter(checks.error().message);
   ExecutionFilter filter{std::move(*checks)};
-  Trial trial(violation, build, filter);
+  Trial trial(violation, images, filter);
   TOCSIN_ASSIGN_OR_RETURN(outcome, run_trial(trial));
   if (outcome.end == ReplayEnd::Timeout) {
     return make_error("the trial of the execution filter reached {}", outcome.detail);
@@ -81,7 +81,7 @@ Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
     return make_empty_filter(limitation);
   }
   for (const ExecutionCheck& check : filter.checks) {
-    if (!has_unchecked_store(check, images)) continue;
+    if (!has_unchecked_store(check, *images)) continue;
     filter.limitation = "a checked function has a store that no template fits";
   }
   filter.covers_bug = filter.limitation.empty();

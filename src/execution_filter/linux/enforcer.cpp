@@ -34,11 +34,10 @@ class Enforcer final : public ExecutionFilterEnforcer {
  public:
   explicit Enforcer(PlanOptions options) : options_(options) {}
 
-  void set_filters(const ExecutionFilterSet& filters, const ReplicaSpec& build,
+  void set_filters(const ExecutionFilterSet& filters, const std::shared_ptr<BuildImages>& images,
                    const std::vector<int>& task_ids) override {
     if (!plans_.images && filters.filters.empty()) return;
-    FilterPlans plans =
-        plan_filters(filters, std::make_shared<BuildImages>(build), options_, plans_);
+    FilterPlans plans = plan_filters(filters, images, options_, plans_);
     const bool is_changed =
         plans.functions != plans_.functions || plans.failures != plans_.failures;
     plans_ = std::move(plans);
@@ -218,6 +217,12 @@ class Enforcer final : public ExecutionFilterEnforcer {
 std::unique_ptr<ExecutionFilterEnforcer> ExecutionFilterEnforcer::create(EnforcementMode mode,
                                                                          HookEntry entry) {
   return std::make_unique<Enforcer>(PlanOptions{mode, entry});
+}
+
+void ExecutionFilterEnforcer::set_filters(const ExecutionFilterSet& filters,
+                                          const ReplicaSpec& build,
+                                          const std::vector<int>& task_ids) {
+  set_filters(filters, std::make_shared<BuildImages>(build), task_ids);
 }
 
 }  // namespace tocsin

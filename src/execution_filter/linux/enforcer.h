@@ -10,6 +10,7 @@
 
 namespace tocsin {
 
+class BuildImages;
 struct ReplicaSpec;
 
 struct EnforcerResponse {
@@ -28,11 +29,14 @@ class ExecutionFilterEnforcer {
       EnforcementMode mode, HookEntry entry = HookEntry::Jump);
   virtual ~ExecutionFilterEnforcer() = default;
 
-  // Replaces the filters. Code is read from the files of `build`. It interrupts task_ids, which are
+  // Replaces the filters. It interrupts task_ids, which are
   // all running tasks, and a process is changed at its next Interrupted event. For frozen tasks,
   // pass no ID, and give handle_event an Interrupted event for each before resuming it.
-  virtual void set_filters(const ExecutionFilterSet& filters, const ReplicaSpec& build,
+  virtual void set_filters(const ExecutionFilterSet& filters,
+                           const std::shared_ptr<BuildImages>& images,
                            const std::vector<int>& task_ids) = 0;
+  void set_filters(const ExecutionFilterSet& filters, const ReplicaSpec& build,
+                   const std::vector<int>& task_ids);
 
   // Call it first for every event of the service's tasks. A new task's first stop must follow its
   // parent's NewTask event. Without filters it returns at once.

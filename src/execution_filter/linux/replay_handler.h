@@ -9,8 +9,9 @@ namespace tocsin {
 // ReplayEnd::FinishedByHandler at the first hit. The replica cannot be restored afterwards.
 class ExecutionFilterHandler : public StopHandler {
  public:
-  ExecutionFilterHandler(const ExecutionFilterSet& filters, const ReplicaSpec& build) {
-    enforcer_->set_filters(filters, build, {});
+  ExecutionFilterHandler(const ExecutionFilterSet& filters,
+                         const std::shared_ptr<BuildImages>& images) {
+    enforcer_->set_filters(filters, images, {});
   }
 
   [[nodiscard]] StopAction handle_event(const TaskEvent& event) override;
@@ -19,9 +20,13 @@ class ExecutionFilterHandler : public StopHandler {
   [[nodiscard]] const ExecutionFilterEnforcer& get_enforcer() const { return *enforcer_; }
 
  private:
+  [[nodiscard]] bool can_defer_update(int task_id);
+
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
       ExecutionFilterEnforcer::create(EnforcementMode::Live);
   std::optional<ExecutionFilterHit> hit_;
+  bool is_thawing_ = true;  // Only the events of the frozen tasks have arrived.
+  int threaded_process_id_ = 0;
 };
 
 }  // namespace tocsin

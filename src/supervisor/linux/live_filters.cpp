@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "execution_filter/linux/code/module_image.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -19,17 +20,14 @@ void LiveFilters::set_filters(const FilterUpdate& update) {
 }
 
 void LiveFilters::set_build(const ReplicaSpec& build) {
-  build_ = build;
-  std::erase_if(build_->files, [](const auto& entry) {
-    return entry.second.role != FileRole::Code && entry.second.role != FileRole::Configuration;
-  });
+  build_ = std::make_shared<BuildImages>(build);
   apply_filters();
 }
 
 void LiveFilters::apply_filters() {
   if (build_) {
     has_had_filters_ |= !update_.filters.filters.empty();
-    enforcer_->set_filters(update_.filters, *build_, {task_ids_.begin(), task_ids_.end()});
+    enforcer_->set_filters(update_.filters, build_, {task_ids_.begin(), task_ids_.end()});
   }
   report_progress();
 }

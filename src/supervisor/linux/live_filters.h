@@ -44,7 +44,7 @@ class LiveFilters {
       ExecutionFilterEnforcer::create(EnforcementMode::Live);
   FilterUpdate update_;
   FilterReport last_report_;
-  std::optional<ReplicaSpec> build_;
+  std::shared_ptr<BuildImages> build_;
   bool has_had_filters_ = false;
   std::vector<std::pair<TaskEvent, TimePoint>> deferred_events_;  // With their deadlines.
   std::set<int> ended_process_ids_;

@@ -31,7 +31,7 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Any));
     return replica.replay_script(script, {.stop_handler = &handler});
   };
-  return tocsin::derive_execution_filter(violation, replicas_.get_spec(), run_trial);
+  return tocsin::derive_execution_filter(violation, images_, run_trial);
 }
 
 std::string ReplicaBackend::explain_replay(const ReplayScript& script) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "execution_filter/linux/code/module_image.h"
 #include "sandbox/linux/replay/replica_pool.h"
 #include "trace/tracer.h"
 #include "verifier/replay_backend.h"
@@ -35,6 +36,7 @@ class ReplicaBackend final : public ReplayBackend {
   [[nodiscard]] Result<Replica> acquire_replica(ReplicaUse use);
 
   ReplicaPool& replicas_;
+  const std::shared_ptr<BuildImages> images_ = std::make_shared<BuildImages>(replicas_.get_spec());
   std::string replica_error_;
   std::optional<Tracer> tracer_;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "platform/linux/process/ptrace_injection.h"
+#include "platform/linux/process/ptrace_step.h"
 #include "sandbox/pages.h"
 
 namespace tocsin {
@@ -31,6 +32,12 @@ std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const st
       return mapping.start;
   }
   return std::nullopt;
+}
+
+bool has_format_hook(const std::shared_ptr<const FunctionPlan>& plan) {
+  return std::ranges::any_of(plan->hooks, [](const auto& entry) {
+    return entry.second.hook.write.length >= runtime::WriteLength::Format;
+  });
 }
 
 std::uint64_t find_vsnprintf(int task_id, const ModuleMap& modules, BuildImages& images) {
@@ -84,6 +91,20 @@ class PatchedProcess::Mapper {
     }
     modules_.set_anonymous_range(result, result + length, (protection & PROT_WRITE) != 0);
     return result;
+  }
+
+  // Turns a writable mapping into code. No page is ever both writable and executable.
+  Result<> load_code(AddressRange pages, std::uint64_t address, Bytes code) {
+    const std::uint64_t length = pages.end - pages.start;
+    const TaskMemoryRange range{address,
+                                {reinterpret_cast<std::uint8_t*>(code.data()), code.size()}};
+    if (write_task_ranges(task_id_, {&range, 1}) &&
+        injector_->run_syscall({SYS_mprotect, {pages.start, length, PROT_READ | PROT_EXEC}}) == 0) {
+      return {};
+    }
+    // MemoryDenyWriteExecute refuses that mprotect, but allows this slower way.
+    TOCSIN_RETURN_IF_ERROR(map_memory(pages.start, length, PROT_READ | PROT_EXEC, MAP_FIXED));
+    return write_memory(address, code);
   }
 
   // Sparse tables must not become resident in units of 2 MiB.
@@ -143,7 +164,7 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
         install_runtime(mapper).and_then([&] { return install_plan(mapper, plan, *module_base); });
     if (!installed) handle_failure(*plan, installed.error());
   }
-  if (runtime_address_ == 0) return;
+  if (runtime_address_ == 0 || std::ranges::none_of(plans, has_format_hook)) return;
   const std::uint64_t function = find_vsnprintf(task_id, mapper.get_modules(), images);
   std::ignore = mapper.write_memory(
       runtime_address_ + runtime::kStateOffset + offsetof(runtime::State, vsnprintf_address),
@@ -157,10 +178,8 @@ Result<> PatchedProcess::install_runtime(Mapper& mapper) {
   TOCSIN_ASSIGN_OR_RETURN(address,
                           mapper.map_memory(0, kLength, PROT_READ | PROT_WRITE, MAP_NORESERVE));
   mapper.disable_huge_pages(address, kLength);
-  // No page is ever both writable and executable, which MemoryDenyWriteExecute would refuse.
-  TOCSIN_RETURN_IF_ERROR(
-      mapper.map_memory(address, runtime::kStateOffset, PROT_READ | PROT_EXEC, MAP_FIXED));
-  TOCSIN_RETURN_IF_ERROR(mapper.write_memory(address, {kRuntimeImage, sizeof(kRuntimeImage)}));
+  TOCSIN_RETURN_IF_ERROR(mapper.load_code({address, address + runtime::kStateOffset}, address,
+                                          {kRuntimeImage, sizeof(kRuntimeImage)}));
   runtime_address_ = address;
   return {};
 }
@@ -185,10 +204,11 @@ Result<FragmentPatch> PatchedProcess::map_patch(Mapper& mapper, const FunctionPl
     auto patch = assemble_patch(plan, fragment, addresses);
     if (!patch) continue;
     const auto mapped =
-        mapper.map_memory(begin, end - begin, PROT_READ | PROT_EXEC, MAP_FIXED_NOREPLACE);
+        mapper.map_memory(begin, end - begin, PROT_READ | PROT_WRITE, MAP_FIXED_NOREPLACE);
     if (!mapped && errno == EEXIST) continue;
     TOCSIN_RETURN_IF_ERROR(mapped);
-    TOCSIN_RETURN_IF_ERROR(mapper.write_memory(code_address, std::exchange(patch->code, {})));
+    TOCSIN_RETURN_IF_ERROR(
+        mapper.load_code({begin, end}, code_address, std::exchange(patch->code, {})));
     return patch;
   }
   return make_error("no address near module={} is free", plan.get_module());

@@ -14,7 +14,6 @@
 namespace tocsin {
 namespace {
 
-constexpr int kSyscallStopStatus = SIGTRAP | 0x80;
 constexpr Duration kPollInterval = std::chrono::microseconds(10);
 
 }  // namespace
@@ -25,24 +24,21 @@ SyscallInjector::SyscallInjector(int task_id, std::uint64_t syscall_address)
       saved_registers_(read_registers(task_id)),
       must_poll_(is_thread_of_process(task_id, task_id) &&
                  read_status_number(task_id, "Threads") != 1) {
-  const std::uint64_t all_signals = UINT64_MAX;
+  // A step resets the handler of a blocked SIGTRAP.
+  const std::uint64_t blocked_signals = ~(1ULL << (SIGTRAP - 1));
   ptrace(PTRACE_GETSIGMASK, task_id, sizeof(saved_signal_mask_), &saved_signal_mask_);
-  ptrace(PTRACE_SETSIGMASK, task_id, sizeof(all_signals), &all_signals);
+  ptrace(PTRACE_SETSIGMASK, task_id, sizeof(blocked_signals), &blocked_signals);
 }
 
 SyscallInjector::~SyscallInjector() {
   if (!saved_registers_) return;
-  // The kernel restarts an interrupted syscall after this kind of stop, but not after a syscall
-  // stop.
-  interrupt_task(task_id_);
-  if (resume_until_stop(ResumeMode::Continue) == 0) return;
   write_registers(task_id_, *saved_registers_);
   ptrace(PTRACE_SETSIGMASK, task_id_, sizeof(saved_signal_mask_), &saved_signal_mask_);
   if (has_suppressed_stop_signal_) signal_process(task_id_, SIGSTOP);
 }
 
-int SyscallInjector::resume_until_stop(ResumeMode mode) {
-  resume_task(task_id_, mode);
+int SyscallInjector::step_until_stop() {
+  resume_task(task_id_, ResumeMode::Step);
   const int peek_flags = WSTOPPED | WEXITED | WNOWAIT | __WALL | (must_poll_ ? WNOHANG : 0);
   while (true) {
     siginfo_t info{};
@@ -71,14 +67,16 @@ std::int64_t SyscallInjector::run_syscall(const SystemCall& call) {
   std::tie(registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9) =
       std::tuple_cat(call.arguments);
   write_registers(task_id_, registers);
-  for (int syscall_stop_count = 0; syscall_stop_count < 2;) {
-    const int status = resume_until_stop(ResumeMode::StopAtSyscall);
-    if (status == 0) return -ESRCH;
-    if (status == SIGSEGV || status == SIGILL || status == SIGBUS) return -EFAULT;
-    syscall_stop_count += status == kSyscallStopStatus ? 1 : 0;
+  // An interrupt or a seccomp policy may stop the task first.
+  while (true) {
+    const int status = step_until_stop();
+    const std::optional<Registers> result = status == 0 ? std::nullopt : read_registers(task_id_);
+    if (!result) return -ESRCH;
+    if (status == SIGSEGV || status == SIGILL || status == SIGBUS || status == SIGSYS)
+      return -EFAULT;
+    if (status == SIGTRAP && result->rip != syscall_address_)
+      return static_cast<std::int64_t>(result->rax);
   }
-  const std::optional<Registers> result = read_registers(task_id_);
-  return result ? static_cast<std::int64_t>(result->rax) : -ESRCH;
 }
 
 bool overwrite_task_memory(int task_id, std::uint64_t address, ByteView content) {

@@ -5,9 +5,9 @@
 // Changes the address space of a stopped tracee.
 namespace tocsin {
 
-// Makes a task that is in an Interrupted stop run system calls. On destruction the task is in such
-// a stop again, with its registers and signal mask, unless it has ended. The task's termination and
-// the events of other tasks are left for the tracer's loop.
+// Makes a task that is in an Interrupted stop run system calls. On destruction the task has its
+// registers and signal mask again, and resuming it without a signal has the same effect as before.
+// The task's termination and the events of other tasks are left for the tracer's loop.
 class SyscallInjector {
  public:
   // syscall_address is that of any `syscall` instruction in the task.
@@ -21,7 +21,7 @@ class SyscallInjector {
 
  private:
   // Returns the stop's status, or 0 if the task has ended.
-  [[nodiscard]] int resume_until_stop(ResumeMode mode);
+  [[nodiscard]] int step_until_stop();
 
   int task_id_;
   std::uint64_t syscall_address_;

@@ -2,6 +2,8 @@
 
 #include <dwarf.h>
 
+#include <algorithm>
+
 namespace tocsin {
 
 FrameTable::FrameTable(ElfFile file)
@@ -19,7 +21,12 @@ FrameTable::Rules FrameTable::find_rules(std::uint64_t module_offset) const {
 // x86-64 linkers use. A static executable has no index.
 FrameTable::FunctionRange FrameTable::find_function(std::uint64_t module_offset) const {
   const std::optional<GElf_Phdr> index = file_.find_segment(PT_GNU_EH_FRAME);
-  return index ? search_index(*index, module_offset) : scan_records(module_offset);
+  if (index) return search_index(*index, module_offset);
+  if (scanned_functions_.empty()) scanned_functions_ = scan_records();
+  const auto function =
+      std::ranges::upper_bound(scanned_functions_, module_offset, {}, &FunctionRange::second);
+  return function != scanned_functions_.end() && function->first <= module_offset ? *function
+                                                                                  : FunctionRange();
 }
 
 std::int64_t FrameTable::load_field(std::uint64_t file_offset) const {
@@ -51,7 +58,8 @@ FrameTable::FunctionRange FrameTable::search_index(const GElf_Phdr& index,
   return {begin, begin + length};
 }
 
-FrameTable::FunctionRange FrameTable::scan_records(std::uint64_t module_offset) const {
+std::vector<FrameTable::FunctionRange> FrameTable::scan_records() const {
+  std::vector<FunctionRange> functions;
   const GElf_Shdr section = file_.find_section(".eh_frame").value_or(GElf_Shdr{});
   // A record is its length, 0 unless it describes a function, and the function's start and length.
   for (std::uint64_t position = 0; position < section.sh_size;) {
@@ -60,12 +68,11 @@ FrameTable::FunctionRange FrameTable::scan_records(std::uint64_t module_offset) 
     const std::uint64_t begin =
         section.sh_addr - link_address_ + position + 8 + load_field(record + 8);
     const std::uint64_t length = load_field(record + 12);
-    if (load_field(record + 4) != 0 && module_offset - begin < length) {
-      return {begin, begin + length};
-    }
+    if (load_field(record + 4) != 0) functions.emplace_back(begin, begin + length);
     position += 4 + load_field(record);
   }
-  return {};
+  std::ranges::sort(functions, {}, &FunctionRange::second);
+  return functions;
 }
 
 }  // namespace tocsin

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "sandbox/linux/binary/elf_file.h"
 
@@ -30,11 +31,13 @@ class FrameTable {
   [[nodiscard]] std::int64_t load_field(std::uint64_t file_offset) const;
   [[nodiscard]] FunctionRange search_index(const GElf_Phdr& index,
                                            std::uint64_t module_offset) const;
-  [[nodiscard]] FunctionRange scan_records(std::uint64_t module_offset) const;
+  [[nodiscard]] std::vector<FunctionRange> scan_records() const;
 
   ElfFile file_;
   std::unique_ptr<Dwarf_CFI, decltype(&dwarf_cfi_end)> table_;
   std::uint64_t link_address_;
+  mutable std::vector<FunctionRange>
+      scanned_functions_;  // Sorted. Only for a file without an index.
 };
 
 }  // namespace tocsin
