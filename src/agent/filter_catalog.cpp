@@ -431,7 +431,7 @@ void FilterCatalog::add_recent_filter(const BugId& bug_id, Filter filter) {
   recent_filters_.add_filter(bug_id, std::move(filter));
 }
 
-Result<FilterVerdict> FilterCatalog::judge_session(const Session& session) const {
+Result<FilterVerdict> FilterCatalog::classify_session(const Session& session) const {
   FilterSet filters;
   TOCSIN_RETURN_IF_ERROR(
       context_.archive.visit_filters(service_, [&](const StoredFilter& stored, bool /*is_saved*/) {

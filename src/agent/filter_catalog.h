@@ -99,8 +99,8 @@ class FilterCatalog {
   }
 
   // Reads every filter of the loaded build, disabled ones included.
-  [[nodiscard]] Result<FilterVerdict> judge_session(const Session& session) const;
-  // Like judge_session without reading the store, so it may return Screen instead of Block.
+  [[nodiscard]] Result<FilterVerdict> classify_session(const Session& session) const;
+  // Like classify_session without reading the store, so it may return Screen instead of Block.
   [[nodiscard]] FilterAction estimate_coverage(const Session& session) const {
     return recent_filters_.classify_session(session).action;
   }

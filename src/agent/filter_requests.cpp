@@ -164,7 +164,7 @@ Result<> handle_filter_test_request(Agent& agent, const Json& request,
                                     const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
   TOCSIN_ASSIGN_OR_RETURN(session, read_request_session(request));
-  TOCSIN_ASSIGN_OR_RETURN(verdict, service->get_catalog().judge_session(session));
+  TOCSIN_ASSIGN_OR_RETURN(verdict, service->get_catalog().classify_session(session));
   service->get_pool()->classify_session(
       JobKind::Test, {{.messages = session}}, [verdict, send_reply](const SessionResult& result) {
         const Verdict expected_verdict =

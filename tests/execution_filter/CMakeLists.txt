@@ -8,6 +8,11 @@ set(flags_v4 -O3 -march=x86-64-v4 ${unprotected} -fPIE -pie)
 set(flags_hardened -O2 -fstack-protector-strong -D_FORTIFY_SOURCE=2 -fPIE -pie)
 
 tocsin_add_library(checked_process SOURCES checked_process.cpp DEPENDS tocsin_supervisor GTest::gmock)
+add_library(overflow_library MODULE overflow_library.c)
+target_compile_options(overflow_library PRIVATE -O2 ${unprotected})
+set_target_properties(overflow_library PROPERTIES
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin/sandbox-fixtures)
+add_dependencies(tocsin_checked_process overflow_library)
 foreach(build IN ITEMS o0 os o2 o3 v4 hardened)
   set(target overflow_service_${build})
   add_executable(${target} overflow_service.cpp)

@@ -136,6 +136,7 @@ void CheckedProcess::handle_event(const TaskEvent& event) {
     faults.push_back(ModuleMap(event.task_id).to_code_address(fault->instruction_address));
   }
   if (event.kind == TaskEventKind::Interrupted) restart_interrupted_syscall(event.task_id);
+  if (event.kind == TaskEventKind::GroupStop) ++group_stop_count;
   resume_transparently(event);
   if (!event.is_task_creation() || !is_unreaped_task(event.value)) return;
   task_ids_.insert(event.value);

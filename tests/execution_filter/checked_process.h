@@ -62,6 +62,7 @@ class CheckedProcess {
   std::vector<HitAction> hits;
   std::vector<CodeAddress> faults;  // Fatal signals that the enforcer did not consume.
   std::size_t trap_count = 0;       // Stops that it consumed.
+  std::size_t group_stop_count = 0;
 
  private:
   void handle_event(const TaskEvent& event);

@@ -289,6 +289,29 @@ TEST(EnforcerTest, restores_original_code_on_removal) {
   EXPECT_EQ(read_code(), original_code);
 }
 
+TEST(EnforcerTest, patches_process_that_may_not_make_memory_executable) {
+  CheckedProcess process("o3", EnforcementMode::Screening);
+  if (process.run_command("deny_write_execute", "") != 0) GTEST_SKIP() << "it needs Linux 6.3";
+  process.set_checks(process.make_overflow_checks("stack", "memcpy"));
+  EXPECT_TRUE(process.run_command("stack_memcpy", make_text(1000)));
+  EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped));
+}
+
+TEST(EnforcerTest, leaves_stopped_process_stopped_and_patches_it_when_it_continues) {
+  CheckedProcess process("o3", EnforcementMode::Screening);
+  signal_process(process.get_process_id(), SIGSTOP);
+  while (process.group_stop_count == 0) process.handle_events();
+  process.set_checks(process.make_overflow_checks("stack", "memcpy"));
+  auto reply = std::async(std::launch::async, [&] {
+    return process.get_client().run_command("stack_memcpy", make_text(1000));
+  });
+  EXPECT_EQ(process.run_client([&] { return reply.wait_for(std::chrono::milliseconds(100)); }),
+            std::future_status::timeout);
+  signal_process(process.get_process_id(), SIGCONT);
+  EXPECT_TRUE(process.run_client([&] { return reply.get(); }));
+  EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped));
+}
+
 TEST(EnforcerTest, finds_allocation_limit_in_large_heap) {
   CheckedProcess process("o2", EnforcementMode::Screening);
   process.set_checks(process.make_overflow_checks("heap", "memcpy"));

@@ -5,6 +5,7 @@
 #include <immintrin.h>
 #include <netinet/in.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #include <zlib.h>
@@ -131,6 +132,16 @@ EXPORTED long stack_realigned(Request request) {
   return sum_bytes(buffer, request.length) + sum_bytes(scratch, 1);
 }
 
+EXPORTED long stack_library(Request request) {
+  void* const library = dlopen("$ORIGIN/liboverflow_library.so", RTLD_NOW);
+  const long sum = reinterpret_cast<Command>(dlsym(library, "copy_in_library"))(request);
+  dlclose(library);
+  return sum;
+}
+
+// PR_SET_MDWE with PR_MDWE_REFUSE_EXEC_GAIN, as systemd's MemoryDenyWriteExecute sets it.
+EXPORTED long deny_write_execute(Request /*request*/) { return prctl(65, 1, 0, 0, 0); }
+
 // Correct callers of the shared helpers, with larger buffers.
 EXPORTED long use_large_buffers(Request request) {
   char stack_buffer[8192];
@@ -210,6 +221,8 @@ EXPORTED long jump_to_pointer(Request request) {
   copy_shared(record->name, request);
   return record->describe(record->name, request.length);
 }
+
+EXPORTED long call_jumping_function(Request request) { return 1 + jump_to_pointer(request); }
 
 EXPORTED long run_shell(const std::string& command) { return system(command.c_str()); }
 

@@ -97,6 +97,17 @@ class CheckSelector {
     return {};
   }
 
+  Result<> add_tail_called_copies(CheckKind kind, const CodeAddress& call_location) {
+    const auto& [module, offset] = call_location;
+    const ModuleImage& image = *images_.find_module(module);
+    const auto call = decode_instruction(image.get_code(offset, kMaxInstructionBytes), offset);
+    if (!call || !call->direct_target || !find_imported_callee(image, *call).empty()) return {};
+    for (const Instruction& jump : list_tail_calls(image, *call->direct_target)) {
+      TOCSIN_RETURN_IF_ERROR(add_check(kind, {module, jump.offset}));
+    }
+    return {};
+  }
+
   // Adds the outermost function first.
   Result<> add_writers(Frames frames, CheckKind copies, CheckKind stores) {
     const std::size_t first = find_service_frame(frames);
@@ -104,8 +115,12 @@ class CheckSelector {
     while (end < frames.size() && frames[end].address.module == frames[first].address.module) ++end;
     // A library such as zlib spreads the stores of one call over several functions.
     const bool is_in_library = end < frames.size() && !frames[end].is_runtime_library;
-    if (!is_in_library)
-      return add_check(first == 0 ? stores : copies, find_instruction(frames, first));
+    if (!is_in_library) {
+      const CodeAddress location = find_instruction(frames, first);
+      return add_check(first == 0 ? stores : copies, location).and_then([&] {
+        return add_tail_called_copies(copies, location);
+      });
+    }
     end = std::min(end, first + kMaxLibraryFrameCount);
     for (std::size_t index = end; index-- > first;) {
       const CodeAddress location = find_instruction(frames, index);

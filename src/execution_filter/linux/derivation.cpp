@@ -1,6 +1,7 @@
 #include "execution_filter/linux/derivation.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include "execution_filter/linux/check_selection.h"
 #include "execution_filter/linux/filter_plans.h"
@@ -8,6 +9,8 @@
 
 namespace tocsin {
 namespace {
+
+constexpr int kMaxTrialCount = 3;
 
 // Completes the checks from the replica's state before any input, and then applies them.
 class Trial final : public StopHandler {
@@ -24,7 +27,27 @@ class Trial final : public StopHandler {
       }
       handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, images_);
     }
+    if (event.kind == TaskEventKind::Signal && event.value == SIGTRAP) record_target(event.task_id);
     return handler_->handle_event(event);
+  }
+
+  // A fault at the target of a tail call looks as if the enclosing call had made it. Returns true
+  // after adding a check at a tail call of a function that the checked branch has entered.
+  bool add_tail_call_checks() {
+    const std::size_t previous_count = filter_.checks.size();
+    for (const auto& [module, offset] : targets_) {
+      const ModuleImage* const image = images_->find_module(module);
+      if (image == nullptr) continue;
+      for (const Instruction& jump : list_tail_calls(*image, offset)) {
+        const ExecutionCheck check{
+            CheckKind::Transfer, {module, jump.offset}, hash_function_code(*image, jump.offset)};
+        if (jump.indirect_target && filter_.checks.size() < kMaxExecutionCheckCount &&
+            std::ranges::count(filter_.checks, check) == 0) {
+          filter_.checks.push_back(check);
+        }
+      }
+    }
+    return filter_.checks.size() != previous_count;
   }
 
   // Returns why the filter does not cover its bug, or an empty string.
@@ -37,6 +60,14 @@ class Trial final : public StopHandler {
   }
 
  private:
+  void record_target(int task_id) {
+    const Registers registers = read_registers(task_id).value_or(Registers{});
+    if (static_cast<runtime::Request>(registers.rdi) == runtime::Request::VerifyTarget &&
+        targets_.size() < kMaxExecutionCheckCount) {
+      targets_.push_back(ModuleMap(task_id).to_code_address(registers.rcx));
+    }
+  }
+
   [[nodiscard]] bool is_code_present(int task_id) const {
     if (!violation_.write) return false;
     const std::uint64_t address = violation_.write->slot.address;
@@ -50,6 +81,7 @@ class Trial final : public StopHandler {
   const std::shared_ptr<BuildImages>& images_;
   ExecutionFilter& filter_;
   std::optional<ExecutionFilterHandler> handler_;
+  std::vector<CodeAddress> targets_;
 };
 
 ExecutionFilter make_empty_filter(std::string_view limitation) {
@@ -72,13 +104,16 @@ Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
   auto checks = select_checks(violation, *images);
   if (!checks) return make_empty_filter(checks.error().message);
   ExecutionFilter filter{std::move(*checks)};
-  Trial trial(violation, images, filter);
-  TOCSIN_ASSIGN_OR_RETURN(outcome, run_trial(trial));
-  if (outcome.end == ReplayEnd::Timeout) {
-    return make_error("the trial of the execution filter reached {}", outcome.detail);
-  }
-  if (const std::string limitation = trial.find_limitation(outcome.end); !limitation.empty()) {
-    return make_empty_filter(limitation);
+  for (int trial_count = 1;; ++trial_count) {
+    Trial trial(violation, images, filter);
+    TOCSIN_ASSIGN_OR_RETURN(outcome, run_trial(trial));
+    if (outcome.end == ReplayEnd::Timeout) {
+      return make_error("the trial of the execution filter reached {}", outcome.detail);
+    }
+    const std::string limitation = trial.find_limitation(outcome.end);
+    if (limitation.empty()) break;
+    if (trial_count == kMaxTrialCount || !trial.add_tail_call_checks())
+      return make_empty_filter(limitation);
   }
   for (const ExecutionCheck& check : filter.checks) {
     if (!has_unchecked_store(check, *images)) continue;

@@ -100,4 +100,23 @@ std::vector<FrameTable::FunctionRange> list_local_callees(const ModuleImage& ima
   return {callees.begin(), callees.end()};
 }
 
+std::vector<Instruction> list_tail_calls(const ModuleImage& image, std::uint64_t offset) {
+  std::vector<Instruction> jumps;
+  std::vector<std::uint64_t> functions = {offset};
+  for (std::size_t index = 0; index < std::min(functions.size(), kMaxFragmentCount); ++index) {
+    if (image.get_frame_table().find_function(functions[index]).first != functions[index]) continue;
+    for (const Instruction& jump :
+         decode_fragment(image, functions[index]).value_or(CodeFragment())) {
+      if (jump.flow != ControlFlow::Jump || !is_frameless(image.find_frame_rule(jump.offset)))
+        continue;
+      if (!jump.direct_target || !find_imported_callee(image, jump).empty()) {
+        jumps.push_back(jump);
+      } else if (std::ranges::count(functions, *jump.direct_target) == 0) {
+        functions.push_back(*jump.direct_target);
+      }
+    }
+  }
+  return jumps;
+}
+
 }  // namespace tocsin

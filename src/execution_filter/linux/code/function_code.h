@@ -28,5 +28,9 @@ using CodeFragment = std::vector<Instruction>;
 // Returns the functions of the same module that the one at `offset` calls directly.
 [[nodiscard]] std::vector<FrameTable::FunctionRange> list_local_callees(const ModuleImage& image,
                                                                         std::uint64_t offset);
+// Returns the jumps by which the function at `offset`, or one that it reaches by such jumps, leaves
+// for a library or through a pointer. No stack shows these functions afterwards.
+[[nodiscard]] std::vector<Instruction> list_tail_calls(const ModuleImage& image,
+                                                       std::uint64_t offset);
 
 }  // namespace tocsin

@@ -8,6 +8,8 @@
 
 namespace tocsin {
 
+inline constexpr std::size_t kMaxInstructionBytes = 15;
+
 enum class ControlFlow : std::uint8_t { Next, Call, Jump, ConditionalJump, Return, Trap };
 
 // What hooks and relocation need to know about one x86-64 instruction. All offsets have the origin

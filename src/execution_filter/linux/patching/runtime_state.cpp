@@ -14,7 +14,6 @@ namespace {
 
 using runtime::State;
 
-constexpr std::size_t kMaxInstructionBytes = 15;
 constexpr std::size_t kMaxFollowedInstructionCount = 4096;
 
 template <typename Value>

@@ -157,6 +157,10 @@ void trace_observed_syscalls(SeccompPolicy& policy) {
   }
   // See read_shared_allocation_bytes. MAP_SHARED_VALIDATE includes the MAP_SHARED bit.
   policy.add_rule(kTraceSyscall, SYS_mmap, {{3, Condition::AllBitsSet, MAP_SHARED}});
+  // Execution filters patch a library as it is loaded.
+  policy.add_rule(
+      kTraceSyscall, SYS_mmap,
+      {{2, Condition::AllBitsSet, PROT_EXEC}, {3, Condition::AllBitsClear, MAP_ANONYMOUS}});
   // glibc reports a failed hardening check with writev on stderr.
   policy.add_rule(kTraceSyscall, SYS_writev, {{0, Condition::MaskedEqual, STDERR_FILENO}});
   for (const auto& [number, signal_index] : kSignalSyscalls) {

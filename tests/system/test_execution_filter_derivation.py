@@ -1,0 +1,86 @@
+"""From a crash to an execution filter, for ways of writing memory that no toy has."""
+
+import contextlib
+import socket
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from harness.cluster import BINARY_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from tests.system.execution_filters import wait_for_coverage, wait_for_service
+from toys.traffic import UNMAPPED_ADDRESS
+
+CAPACITY = 200
+LETTERS = bytes(Random(1).choices(b"BCDEFGHIJKL", k=20000))
+VECTOR_BUILD = "v4" if "avx512vl" in Path("/proc/cpuinfo").read_text() else "o3"
+
+
+def run_command(port, command, text):
+    """Return the reply of tests/execution_filter/overflow_service.cpp, or no bytes."""
+    with contextlib.suppress(ConnectionError):
+        with socket.create_connection(("127.0.0.1", port), TIMEOUT_SECONDS) as connection:
+            connection.sendall(b"%b %d\n%b" % (command.encode(), len(text), text))
+            return connection.recv(100)
+    return b""
+
+
+def start_fixture(create_cluster, build):
+    cluster = create_cluster(1)
+    (host,) = cluster
+    command = [str(BINARY_DIRECTORY / f"sandbox-fixtures/overflow_service_{build}"), "{port}"]
+    host.add_service(name="fixture", protocol="tcp", listen=host.listen, command=command)
+    cluster.start()
+    return host, int(host.get_service_status()["backend"].rpartition(":")[2])
+
+
+def assert_hits_filter(host, port, command, text):
+    wait_until(lambda: run_command(port, "recurse", b"a"))
+    hit_count = wait_for_service(host)["execution_hit_count"]
+    assert run_command(port, command, text) == b""
+    wait_for_service(host, lambda status: status["execution_hit_count"] == hit_count + 1)
+
+
+@pytest.mark.parametrize("build", ["o2", VECTOR_BUILD])
+@pytest.mark.parametrize(
+    "command",
+    [
+        *(f"stack_{writer}" for writer in ("recv", "movs", "zlib", "library")),
+        *(f"heap_{writer}" for writer in ("sprintf", "recv", "loop", "masked", "helper", "zlib")),
+    ],
+)
+def test_limit_is_that_of_the_destination_and_not_of_the_alert(create_cluster, build, command):
+    host, port = start_fixture(create_cluster, build)
+
+    def run_benign_requests():
+        return [
+            wait_until(lambda: run_command(port, command, LETTERS[: CAPACITY - 1])),
+            run_command(port, "use_large_buffers", LETTERS[:8000]),
+        ]
+
+    expected_replies = run_benign_requests()
+    run_command(host.port, command, LETTERS[:400])
+    wait_for_coverage(host)
+    assert run_benign_requests() == expected_replies
+    for length in (CAPACITY + 1 if command.startswith("heap") else 390, len(LETTERS)):
+        assert_hits_filter(host, port, command, LETTERS[-length:])
+
+
+@pytest.mark.parametrize("command", ["call_pointer", "jump_to_pointer", "call_jumping_function"])
+def test_covers_function_pointer_in_a_global_or_a_tail_call(create_cluster, command):
+    host, port = start_fixture(create_cluster, "o3")
+    run_command(host.port, command, LETTERS[:16] + UNMAPPED_ADDRESS)
+    wait_for_coverage(host)
+    marker_address = int(wait_until(lambda: run_command(port, "get_marker_address", b"")))
+    assert run_command(port, command, b"count") in (b"5\n", b"6\n")
+    assert_hits_filter(host, port, command, LETTERS[:16] + marker_address.to_bytes(8, "little"))
+
+
+def test_reports_bug_that_no_template_covers(create_cluster):
+    host, port = start_fixture(create_cluster, "o2")
+    run_command(host.port, "heap_sscanf", LETTERS[:400])
+    host.wait_for_filter_count(1)
+    (entry,) = host.query("filter", "list")
+    assert not entry["covered"] and "did not stop the exploit" in entry["coverage_gap"]
+    assert host.query("filter", "show", entry["id"])["execution_checks"] == []
+    assert wait_for_service(host)["covered_filter_count"] == 0
