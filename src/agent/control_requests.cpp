@@ -22,6 +22,9 @@ Result<> handle_alert_verify_request(Agent& agent, const Json& request,
 Result<> handle_acknowledge_request(Agent& agent, const Json& /*request*/,
                                     const ReplySender& send_reply) {
   agent.get_incidents().acknowledge_attacks();
+  for (const auto& [name, service] : agent.get_services()) {
+    if (Detector* detector = service->get_detector()) detector->acknowledge_crashes();
+  }
   agent.get_context().events.write_event("attacks_acknowledged");
   send_reply(Json::object());
   return {};

@@ -235,7 +235,8 @@ void ProtectedService::start_pool() {
           [this](const std::string& reason) {
             context_.events.write_event("crash_unexplained",
                                         {{"service", config_.name}, {"reason", reason}});
-          }};
+          },
+      .on_filter = std::bind_front(&ProtectedService::handle_detection_filter, this)};
   detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.detector,
                                          std::move(handlers));
   last_filter_time_ = get_current_time();
@@ -311,7 +312,16 @@ void ProtectedService::handle_detection(Detection detection) {
                      {"client", to_string(detection.client)},
                      {"reached_service", has_reached_service}});
   publish_alert(proof);
-  install_filter(std::move(proof.alert), std::move(finding.filter));
+  pending_checks_.push_back(
+      {.alert = std::move(finding.alert), .proof = std::move(proof), .is_detection = true});
+}
+
+void ProtectedService::handle_detection_filter(Filter filter) {
+  const auto check = std::ranges::find_if(pending_checks_, [&](const PendingCheck& entry) {
+    return entry.is_detection && entry.proof->bug.site == filter.site;
+  });
+  install_filter(std::move(check->proof->alert), std::move(filter));
+  pending_checks_.erase(check);
 }
 
 void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {

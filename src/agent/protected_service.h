@@ -55,7 +55,7 @@ class ProtectedService {
   [[nodiscard]] FilterCatalog& get_catalog() const { return catalog_; }
   // Null until the service has started once.
   [[nodiscard]] WorkerPool* get_pool() const { return pool_.get(); }
-  [[nodiscard]] const Detector* get_detector() const { return detector_.get(); }
+  [[nodiscard]] Detector* get_detector() const { return detector_.get(); }
   [[nodiscard]] WorkerPoolStatus get_pool_status() const {
     return pool_ ? pool_->get_status() : WorkerPoolStatus{};
   }
@@ -83,6 +83,7 @@ class ProtectedService {
     bool should_publish = false;
     TimePoint start_time;
     std::optional<Proof> proof;  // Set while the filter is derived.
+    bool is_detection = false;
   };
 
   // A start of the service that is not served yet.
@@ -101,6 +102,7 @@ class ProtectedService {
   void handle_stopped(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_detection(Detection detection);
+  void handle_detection_filter(Filter filter);
   void handle_known_bug_reached(const Bug& bug, const ObservedSession& session);
   void handle_verdict(std::list<PendingCheck>::iterator check, const CheckResult& result);
   void report_bypass(const BugId& bug_id, std::string description, nlohmann::json fields);

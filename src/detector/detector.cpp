@@ -86,11 +86,12 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
                  Handlers handlers)
       : pool_(pool), settings_(settings), handlers_(std::move(handlers)), timer_(io_context) {}
 
+  void acknowledge_crashes() { unexplained_crash_reason_.clear(); }
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
   [[nodiscard]] bool is_analysing() const {
     return search_ || !pending_events_.empty() || !bugs_in_analysis_.empty() ||
-           pending_retry_count_ > 0 || traced_crash_;
+           pending_retry_count_ > 0 || pending_filter_count_ > 0 || traced_crash_;
   }
   [[nodiscard]] DetectorHealth get_health() const {
     return {shadow_results_.size(),
@@ -217,11 +218,17 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       for (const Bytes& signature : result.permitted_exec_signatures) {
         mark_designed(signature, TimePoint::max());
       }
+      if (result.finding) ++pending_filter_count_;
       if (!result.error.empty()) schedule_retry(analysis, result.error);
       handler(analysis, result);
       report_result(analysis, std::move(result));
     };
-    pool_.analyse_sessions(request, bind_weakly(std::move(handle_result)));
+    auto handle_filter = [this](Filter filter) {
+      --pending_filter_count_;
+      if (handlers_.on_filter) handlers_.on_filter(std::move(filter));
+    };
+    pool_.analyse_sessions(request, bind_weakly(std::move(handle_result)),
+                           bind_weakly(handle_filter));
   }
 
   // The retry keeps its candidates, which may have left the guard's log by then.
@@ -396,6 +403,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   std::vector<Bug> bugs_in_analysis_;
   std::list<asio::steady_timer> retry_timers_;
   std::size_t pending_retry_count_ = 0;  // Waiting or running.
+  std::size_t pending_filter_count_ = 0;
 
   std::size_t pending_shadow_count_ = 0;
   std::deque<bool> shadow_results_;  // Whether each was faithful.
@@ -428,6 +436,8 @@ void Detector::screen_session(ObservedSession session, WorkerPool::SessionHandle
 }
 
 bool Detector::is_analysing() const { return implementation_->is_analysing(); }
+
+void Detector::acknowledge_crashes() { implementation_->acknowledge_crashes(); }
 
 DetectorHealth Detector::get_health() const { return implementation_->get_health(); }
 

@@ -66,6 +66,7 @@ class Detector {
     // Optional. A screened or sampled session commits the violation of a known bug.
     std::function<void(const Bug&, const ReplayScript&)> on_variant;
     std::function<void(const std::string& reason)> on_unexplained_crash;  // Optional.
+    std::function<void(Filter)> on_filter;  // Optional. It follows each on_detection.
   };
 
   Detector(asio::io_context& io_context, WorkerPool& pool, DetectorSettings settings,
@@ -85,6 +86,8 @@ class Detector {
 
   [[nodiscard]] DetectorCounters get_counters() const;
   [[nodiscard]] DetectorHealth get_health() const;
+  // Clears DetectorHealth::unexplained_crash_reason.
+  void acknowledge_crashes();
   // True while a reported event may still lead to on_detection.
   [[nodiscard]] bool is_analysing() const;
 

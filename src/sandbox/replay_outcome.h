@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/replay_script.h"
+#include "common/time.h"
 #include "common/violation.h"
 #include "sandbox/slot_watch.h"
 
@@ -48,6 +49,7 @@ enum class ReplayEnd : std::uint8_t {
 struct ReplayOutcome {
   ReplayEnd end = ReplayEnd::Completed;
   std::string detail;  // Names the limit, for LimitExceeded and Timeout.
+  Duration cpu_time{};
 
   // replies[i] holds what the service sent after message i was written; a greeting is part of
   // replies[0]. Bytes past kMaxSessionBytes in total are discarded.

@@ -30,6 +30,9 @@ struct SlotWatch {
   bool includes_system_calls = false;
   bool is_guess = false;           // The run crashed near these words, but shows no damage to them.
   std::uint64_t code_address = 0;  // Code: the first injected byte.
+  // Stack and Canary: up to four functions that may own the slot. If there are any, a task's watch
+  // starts when it enters one, which skips the stores of a parser or a handshake to the same words.
+  std::vector<std::uint64_t> owner_entries;
 };
 
 [[nodiscard]] inline SlotWatch make_return_slot_watch(std::uint64_t slot,

@@ -104,8 +104,13 @@ std::vector<ChallengePlan> make_encoding_plans(const Observation& observation,
                                                const CandidateViolation& candidate,
                                                const std::vector<EncodingMatch>& matches) {
   std::vector<ChallengePlan> plans;
-  const bool prefers_text = candidate.bug.type == ViolationType::ExecutionControl &&
-                            is_printable_ascii(get_values(candidate.sink));
+  const ByteView input = observation.input;
+  const std::size_t quote_index =
+      matches.empty() ? ByteView::npos : input.rfind('"', matches.front().input_begin);
+  const bool prefers_text =
+      is_printable_ascii(get_values(candidate.sink)) ||
+      (quote_index != ByteView::npos &&
+       is_printable_ascii(input.substr(quote_index, matches.front().input_end - quote_index)));
   for (const SinkAlphabet& alphabet : list_guessed_alphabets(candidate.bug.type, prefers_text)) {
     const bool is_first_alphabet = plans.empty();
     for (const EncodingMatch& match : matches) {

@@ -311,6 +311,32 @@ std::set<std::uint64_t> select_encoded_addresses(ByteView input,
   return selected;
 }
 
+bool may_encode_address_in(ByteView text, std::uint64_t start, std::uint64_t end) {
+  const auto is_in_range = [&](std::uint64_t value, std::size_t byte_count) {
+    const std::uint64_t mask =
+        byte_count >= kAddressBytes ? UINT64_MAX : (std::uint64_t{1} << (8 * byte_count)) - 1;
+    return ((value - start) & mask) < end - start;
+  };
+  for (const int base : {10, 16}) {
+    if (is_in_range(parse_number(text, base).value_or(0), kAddressBytes)) return true;
+  }
+  return std::ranges::any_of(kByteEncodings, [&](Encoding encoding) {
+    std::uint64_t little_endian = 0;
+    std::uint64_t big_endian = 0;
+    std::size_t byte_count = 0;
+    for (std::size_t cursor = 0, decoded_end = 0;
+         decoded_end < text.size() && byte_count < kAddressBytes; ++byte_count) {
+      const EncodedByte encoded = locate_next_byte(text, encoding, byte_count, cursor);
+      const auto value = decode_value(text, encoded);
+      if (!value) return false;
+      little_endian |= *value << (8 * byte_count);
+      big_endian = big_endian << 8 | *value;
+      decoded_end = encoded.begin + encoded.length;
+    }
+    return is_in_range(little_endian, byte_count) || is_in_range(big_endian, byte_count);
+  });
+}
+
 std::unique_ptr<SinkModel> make_encoding_model(ByteView input, ByteView sink,
                                                const EncodingMatch& match) {
   return std::make_unique<EncodingModel>(input, sink, match);

@@ -60,6 +60,9 @@ inline constexpr std::size_t kMaxMatchedSinkBytes = 64;
 [[nodiscard]] std::set<std::uint64_t> select_encoded_addresses(
     ByteView input, const std::set<std::uint64_t>& addresses);
 
+// Whether `text` is, under some encoding, an address in [start, end) or the low bytes of one.
+[[nodiscard]] bool may_encode_address_in(ByteView text, std::uint64_t start, std::uint64_t end);
+
 [[nodiscard]] std::unique_ptr<SinkModel> make_encoding_model(ByteView input, ByteView sink,
                                                              const EncodingMatch& match);
 

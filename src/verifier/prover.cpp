@@ -4,12 +4,13 @@
 #include <span>
 
 #include "verifier/challenger.h"
+#include "verifier/encoding_models.h"
 
 namespace tocsin {
 namespace {
 
 // Where the buffer overflow proof is likely to succeed, further guesses would only delay the alert.
-constexpr std::size_t kMaxChallengeRunCountBeforeWatch = 6;
+constexpr std::size_t kMaxChallengeRunCountBeforeWatch = 4;
 constexpr std::size_t kMaxPerturbedBytes = 64;
 
 using OptionalProof = Result<std::optional<Proof>>;
@@ -18,6 +19,11 @@ bool is_final(const OptionalProof& proof) { return !proof || *proof; }
 
 bool has_visible_damage(const ReplayOutcome& outcome) {
   return !outcome.damaged_slots.empty() && !outcome.damaged_slots.front().is_guess;
+}
+
+void make_thorough(SlotWatch& watch) {
+  watch.includes_system_calls = true;
+  watch.owner_entries.clear();
 }
 
 bool is_hijack(const ReplayOutcome& outcome) {
@@ -91,9 +97,9 @@ class Prover {
         claim_.type.value_or(ViolationType::BufferOverflow) == ViolationType::BufferOverflow;
     for (SlotWatch watch : watches) {
       if (watch.is_guess && !tries_guesses) break;
-      for (const bool includes_system_calls : {false, true}) {
-        if (watch.is_guess && !includes_system_calls) continue;
-        watch.includes_system_calls = includes_system_calls;
+      for (const bool is_thorough : {false, true}) {
+        if (watch.is_guess && !is_thorough) continue;
+        if (is_thorough) make_thorough(watch);
         TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(script, {.watch = watch}));
         if (outcome.write && (outcome.write->is_contiguous || !requires_contiguous_write))
           return outcome;
@@ -149,7 +155,7 @@ class Prover {
   // run shows which return address to watch in a run of the unmodified input.
   OptionalProof prove_silent_hijack() {
     if (is_hijack(observation_.outcome) || observation_.outcome.end == ReplayEnd::LimitExceeded ||
-        !claims_hijack()) {
+        !claims_hijack() || claims_invalid_target()) {
       return std::nullopt;
     }
     Bytes input = observation_.input;
@@ -179,6 +185,18 @@ class Prover {
     return claim_.range.end > claim_.range.begin &&
            (claim_.type == ViolationType::ExecutionControl ||
             claim_.type == ViolationType::CodeExecution);
+  }
+
+  // A hijack with such a target would have crashed.
+  [[nodiscard]] bool claims_invalid_target() const {
+    const auto& code_ranges = replayer_.get_backend().get_profile().code_ranges;
+    const ByteView input = observation_.input;
+    const ByteView target = input.substr(std::min(claim_.range.begin, input.size()),
+                                         claim_.range.end - claim_.range.begin);
+    return claim_.type == ViolationType::ExecutionControl && !code_ranges.empty() &&
+           std::ranges::none_of(code_ranges, [&](const auto& range) {
+             return may_encode_address_in(target, range.first, range.second);
+           });
   }
 
   [[nodiscard]] bool is_undecided() const {
@@ -230,11 +248,11 @@ Result<std::optional<Proof>> prove_violation(Replayer& replayer, Observation& ob
 }
 
 void complete_violation(Replayer& replayer, const ReplayScript& script, Proof& proof) {
-  for (const bool includes_system_calls : {false, true}) {
+  for (const bool is_thorough : {false, true}) {
     if (proof.violation.write || !proof.filter_slot ||
         proof.violation.type == ViolationType::FunctionArgument)
       return;
-    proof.filter_slot->includes_system_calls = includes_system_calls;
+    if (is_thorough) make_thorough(*proof.filter_slot);
     const auto outcome = replayer.replay_script(
         proof.challenge.messages.empty() ? script : proof.challenge, {.watch = proof.filter_slot});
     if (outcome && outcome->write) proof.violation.write = outcome->write->write;

@@ -20,6 +20,13 @@ struct RunLimits {
   Duration cpu_limit{};   // Exceeding it ends the run with LimitExceeded.
   Duration work_limit{};  // On CPU time plus sleep. Exceeding it ends the run with Timeout.
   bool use_low_priority = false;
+  std::optional<Duration> stall_limit;  // Like work_limit, on CPU time without a sign of progress.
+};
+
+// What a replay of the simplest request has shown. Empty if there has been none.
+struct ServiceProfile {
+  Duration probe_cpu_time{};
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> code_ranges;  // The start and end of each.
 };
 
 // The operating system's part of the verifier. Each call runs in a confined replica of one build
@@ -40,6 +47,7 @@ class ReplayBackend {
       const Violation& violation, const ReplayScript& script) = 0;
   // Replays the script to find what the replica lacks. Each clause of the result starts with "; ".
   [[nodiscard]] virtual std::string explain_replay(const ReplayScript& /*script*/) { return {}; }
+  [[nodiscard]] virtual const ServiceProfile& get_profile() const = 0;
   [[nodiscard]] virtual const ReplicaSettings& get_settings() const = 0;
 };
 

@@ -23,6 +23,17 @@ inline constexpr std::array<ReplayBudget, 3> kReplayBudgets = {{
     {10'000'000, 20'000, Duration::max(), Duration::max()},
 }};
 
+// Each level's times grow by this multiple of the probe's CPU time, which is large for a virtual
+// machine or a TLS handshake.
+inline constexpr int kProbeCostFactor = 8;
+inline constexpr Duration kWatchAllowance = std::chrono::milliseconds(200);
+
+// A first check gives up this early on an endless loop, which a forger can send at no cost. A real
+// request runs code and touches memory that the probe did not, so it keeps causing page faults.
+[[nodiscard]] constexpr Duration get_stall_limit(Duration probe_cpu_time, std::size_t input_bytes) {
+  return std::chrono::milliseconds(1) + 2 * probe_cpu_time + Duration(50 * input_bytes);
+}
+
 // An expression node costs about 0.2 microseconds and up to 260 bytes. A peer chooses the input of
 // a check, so its first attempt gets no more nodes than a real alert of that size needs.
 [[nodiscard]] constexpr std::size_t get_max_expression_count(bool is_first_check_attempt,

@@ -19,8 +19,18 @@ bool shows_nothing(const ReplayOutcome& outcome) {
 Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const RunProbes& probes) {
   const ReplayBudget& budget = kReplayBudgets.at(settings_.budget_level);
   const Duration max_cpu_limit = backend_.get_settings().limits.replay_cpu_limit;
-  const RunLimits limits{std::min(budget.native_cpu_limit, max_cpu_limit), budget.work_limit,
-                         settings_.use_low_priority};
+  // A watch follows a run that showed damage, and each of its hits costs a stop.
+  const Duration allowance = kProbeCostFactor * backend_.get_profile().probe_cpu_time +
+                             (probes.watch ? kWatchAllowance : Duration());
+  const auto extend_limit = [&](Duration limit) {
+    return limit + std::min(allowance, Duration::max() - limit);
+  };
+  RunLimits limits{std::min(extend_limit(budget.native_cpu_limit), max_cpu_limit),
+                   extend_limit(budget.work_limit), settings_.use_low_priority};
+  if (settings_.is_check && settings_.budget_level == 0 && !probes.watch) {
+    limits.stall_limit = get_stall_limit(backend_.get_profile().probe_cpu_time,
+                                         count_session_bytes(script.messages));
+  }
   ++statistics_.native_run_count;
   TOCSIN_ASSIGN_OR_RETURN(outcome, backend_.replay_script(script, probes, limits));
   if (outcome.end == ReplayEnd::Timeout ||

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "platform/clock.h"
-#include "verifier/input_filter.h"
 #include "verifier/minimiser.h"
 
 namespace tocsin {
@@ -41,11 +40,13 @@ class CandidateAnalysis {
     if (known_bugs_.contains(proof->bug)) {
       result.known_bug_matches.push_back({proof->bug, index});
     } else {
-      result.finding = make_finding(std::move(observation), std::move(*proof));
+      result.finding = make_finding(std::move(observation), proof_.emplace(std::move(*proof)));
       result.finding->candidate_index = index;
     }
     return {};
   }
+
+  [[nodiscard]] std::optional<Proof> take_proof() { return std::move(proof_); }
 
  private:
   [[nodiscard]] std::set<Bytes> list_unexplained_signatures(const Observation& observation,
@@ -61,7 +62,7 @@ class CandidateAnalysis {
     return signatures;
   }
 
-  Finding make_finding(Observation observation, Proof proof) {
+  Finding make_finding(Observation observation, Proof& proof) {
     const auto adopt_if_proven = [&](Observation other) {
       auto other_proof = prove_violation(
           replayer_, other, {{.type = proof.violation.type}, TracingPolicy::Never}, known_bugs_);
@@ -90,19 +91,19 @@ class CandidateAnalysis {
                       .messages = script.messages,
                       .location = to_input_location(script.messages, proof.range),
                       .layout = script.layout},
-            .bug = proof.bug,
-            .filter = make_proof_filter(replayer_, script, proof)};
+            .bug = proof.bug};
   }
 
   Replayer& replayer_;
   const AnalysisRequest& request_;
   const KnownBugs& known_bugs_;
   Duration minimisation_timeout_;
+  std::optional<Proof> proof_;
 };
 
 }  // namespace
 
-AnalysisResult analyse_candidates(Replayer& replayer, const AnalysisRequest& request,
+ProvenAnalysis analyse_candidates(Replayer& replayer, const AnalysisRequest& request,
                                   const KnownBugs& known_bugs, Duration minimisation_timeout) {
   CandidateAnalysis analysis(replayer, request, known_bugs, minimisation_timeout);
   AnalysisResult result;
@@ -117,7 +118,7 @@ AnalysisResult analyse_candidates(Replayer& replayer, const AnalysisRequest& req
     }
   }
   if (result.finding || result.explained_event_count >= request.event_count) result.error.clear();
-  return result;
+  return {std::move(result), analysis.take_proof()};
 }
 
 }  // namespace tocsin

@@ -21,11 +21,10 @@ inline constexpr std::size_t kJobKindCount = 6;
 
 [[nodiscard]] std::string_view to_string(JobKind kind);
 
-// An alert that this host made and verified, with its filter.
+// An alert that this host made and verified.
 struct Finding {
   Alert alert;
   Bug bug;
-  Filter filter;
   std::size_t candidate_index = 0;  // The session that the alert was made from.
 };
 

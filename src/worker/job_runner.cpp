@@ -69,18 +69,24 @@ Result<JobRunner::Report> JobRunner::run_check(const worker_protocol::Job& job) 
   Report verdict_report;
   set_verdict(verdict_report, verification.result);
   if (!request.needs_filter() || !verification.proof) return verdict_report;
+  return send_verdict_and_make_filter(std::move(verdict_report), verification.observation.script,
+                                      *verification.proof);
+}
+
+JobRunner::Report JobRunner::send_verdict_and_make_filter(Report verdict_report,
+                                                          const ReplayScript& script,
+                                                          const Proof& proof) {
   verdict_report.set_is_filter_pending(true);
   send_with_statistics(std::move(verdict_report));
   Report filter_report;
-  filter_report.set_filter(encode_filter(
-      make_proof_filter(replayer_, verification.observation.script, *verification.proof)));
+  filter_report.set_filter(encode_filter(make_proof_filter(replayer_, script, proof)));
   return filter_report;
 }
 
 Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& job) {
   const worker_protocol::AnalysisRequest& request = job.analysis();
   TOCSIN_ASSIGN_OR_RETURN(candidates, decode_scripts(request.candidates()));
-  AnalysisResult result =
+  auto [result, proof] =
       analyse_candidates(replayer_,
                          {std::move(candidates),
                           request.event_count(),
@@ -103,7 +109,8 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
     analysis.set_alert(encode_alert(result.finding->alert));
     analysis.set_candidate_index(result.finding->candidate_index);
     *report.mutable_bug() = encode_bug(result.finding->bug);
-    report.set_filter(encode_filter(result.finding->filter));
+    return send_verdict_and_make_filter(std::move(report), to_script(result.finding->alert),
+                                        *proof);
   }
   return report;
 }

@@ -3,8 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "verifier/bug_identity.h"
-#include "verifier/replayer.h"
+#include "verifier/prover.h"
 #include "worker/worker.pb.h"
 
 namespace tocsin {
@@ -18,7 +17,7 @@ class JobRunner {
   JobRunner(ReplayBackend& backend, worker_protocol::Setup setup, std::string search_path,
             ReportSender send_report);
 
-  // Sends one report, or two for a verified check that needs a filter.
+  // Sends one report, or two for a finding and for a verified check that needs a filter.
   void run_job(const worker_protocol::Job& job);
 
  private:
@@ -29,6 +28,8 @@ class JobRunner {
   [[nodiscard]] Result<Report> run_analysis(const worker_protocol::Job& job);
   [[nodiscard]] Result<Report> run_classification(const worker_protocol::Job& job);
   [[nodiscard]] Result<Report> run_derivation(const worker_protocol::DerivationRequest& request);
+  [[nodiscard]] Report send_verdict_and_make_filter(Report verdict_report,
+                                                    const ReplayScript& script, const Proof& proof);
   void send_with_statistics(Report report);
 
   const ReplicaSettings& replica_settings_;

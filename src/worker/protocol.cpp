@@ -23,10 +23,7 @@ Result<Finding> decode_finding(const worker_protocol::AnalysisReport& message,
     return make_error("alert has service={} and type={}, expected service={} and type={}",
                       alert.service, to_string(alert.type), service, to_string(bug.type));
   }
-  if (!report.filter || Bug{report.filter->type, report.filter->site} != bug) {
-    return make_error("the finding has no filter for site={}", bug.site);
-  }
-  return Finding{std::move(alert), bug, *report.filter, message.candidate_index()};
+  return Finding{std::move(alert), bug, message.candidate_index()};
 }
 
 Result<AnalysisResult> decode_analysis(const worker_protocol::AnalysisReport& message,
@@ -149,8 +146,8 @@ Result<WorkerReport> decode_worker_report(ByteView payload, const worker_protoco
   report.replica_error = decode_text(message.replica_error());
   report.native_run_count = message.native_run_count();
   report.traced_run_count = message.traced_run_count();
-  if (report.is_filter_pending !=
-      (job.check().needs_filter() && report.result.check.verdict == Verdict::Verified)) {
+  if (report.is_filter_pending != ((job.check().needs_filter() || job.has_analysis()) &&
+                                   report.result.check.verdict == Verdict::Verified)) {
     return make_error("is_filter_pending={} contradicts the verdict", report.is_filter_pending);
   }
   if (!message.filter().empty()) {

@@ -22,23 +22,15 @@ WorkerPoolOptions apply_defaults(WorkerPoolOptions options) {
   return options;
 }
 
-// Receives the one or two reports of a check.
-struct PendingCheck {
+// A proof whose filter is the job's second report.
+struct PendingFilter {
+  Bug bug;
   ReplayScript script;
-  CheckHandlers handlers;
-  std::optional<Bug> proven_bug;
 
-  void handle_report(JobScheduler& scheduler, WorkerReport report) {
-    if (!proven_bug) {
-      if (report.is_filter_pending) proven_bug = report.result.check.bug;
-      handlers.on_verdict(report.result.check);
-      return;
-    }
-    scheduler.add_known_bug(*proven_bug);
+  [[nodiscard]] Filter take_filter(WorkerReport& report) const {
     const bool is_usable =
-        report.filter && Bug{report.filter->type, report.filter->site} == *proven_bug;
-    handlers.on_filter(is_usable ? std::move(*report.filter)
-                                 : make_script_filter(*proven_bug, script));
+        report.filter && report.filter->type == bug.type && report.filter->site == bug.site;
+    return is_usable ? std::move(*report.filter) : make_script_filter(bug, script);
   }
 };
 
@@ -66,15 +58,22 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
   request.set_alert(encode_alert(alert));
   request.set_accepts_any_violation(matching == ClaimMatching::AnyViolation);
   request.set_needs_filter(handlers.on_filter != nullptr);
-  auto check = std::make_shared<PendingCheck>(PendingCheck{to_script(alert), std::move(handlers)});
-  job.on_report = [check, scheduler = scheduler_.get()](WorkerReport report) {
-    check->handle_report(*scheduler, std::move(report));
-  };
+  job.on_report =
+      [script = to_script(alert), handlers = std::move(handlers), scheduler = scheduler_.get(),
+       pending = std::make_shared<std::optional<PendingFilter>>()](WorkerReport report) {
+        if (*pending) return handlers.on_filter((*pending)->take_filter(report));
+        if (report.is_filter_pending) {
+          *pending = {report.result.check.bug, script};
+          scheduler->add_known_bug(report.result.check.bug);
+        }
+        handlers.on_verdict(report.result.check);
+      };
   scheduler_->submit_job(std::move(job));
 }
 
 void WorkerPool::analyse_sessions(const AnalysisRequest& request,
-                                  std::function<void(AnalysisResult)> handler) {
+                                  std::function<void(AnalysisResult)> handler,
+                                  std::function<void(Filter)> on_filter) {
   Job job{.kind = JobKind::Analysis};
   worker_protocol::AnalysisRequest& analysis = *job.request.mutable_analysis();
   job.request.set_traces_harmless_runs(request.traces_harmless_runs);
@@ -82,12 +81,15 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
   analysis.set_event_count(request.event_count);
   analysis.mutable_exec_signatures()->Assign(request.exec_signatures.begin(),
                                              request.exec_signatures.end());
-  job.on_report = [handler = std::move(handler),
+  job.on_report = [handler = std::move(handler), on_filter = std::move(on_filter),
+                   pending = std::make_shared<std::optional<PendingFilter>>(),
                    scheduler = scheduler_.get()](WorkerReport report) {
-    std::optional<Finding>& finding = report.analysis.finding;
-    // A check in another worker may have proven the same bug meanwhile.
-    if (finding && scheduler->is_known_bug(finding->bug)) finding.reset();
-    if (finding) scheduler->add_known_bug(finding->bug);
+    if (*pending) return on_filter((*pending)->take_filter(report));
+    const std::optional<Finding>& finding = report.analysis.finding;
+    if (finding) {
+      *pending = {finding->bug, to_script(finding->alert)};
+      scheduler->add_known_bug(finding->bug);
+    }
     handler(std::move(report.analysis));
   };
   scheduler_->submit_job(std::move(job));

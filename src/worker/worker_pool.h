@@ -89,9 +89,10 @@ class WorkerPool {
   void check_alert(const Alert& alert, ClaimMatching matching, CheckHandlers handlers,
                    std::optional<CheckAttempt> attempt = std::nullopt);
 
-  // Finds the first candidate that commits a violation other than a known bug.
-  void analyse_sessions(const AnalysisRequest& request,
-                        std::function<void(AnalysisResult)> handler);
+  // Finds the first candidate that commits a violation other than a known bug. After a finding,
+  // on_filter is called once, as for a check.
+  void analyse_sessions(const AnalysisRequest& request, std::function<void(AnalysisResult)> handler,
+                        std::function<void(Filter)> on_filter);
 
   // Replays each form of one session and half-closes. kind is Screening, Test (for `filter test`)
   // or Shadow. The last two also trace a session whose native run shows nothing.

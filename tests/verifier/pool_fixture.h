@@ -86,8 +86,12 @@ struct PoolFixture {
   AnalysisResult analyse_session(const Session& session) {
     const AnalysisRequest request{.candidates = {{.messages = session}},
                                   .traces_harmless_runs = true};
-    return wait_for_result<AnalysisResult>(
-        [&](const auto& handler) { pool.analyse_sessions(request, handler); });
+    filter.reset();
+    auto result = wait_for_result<AnalysisResult>([&](const auto& handler) {
+      pool.analyse_sessions(request, handler, [&](Filter value) { filter = std::move(value); });
+    });
+    run_until([&] { return filter || !result.finding; });
+    return result;
   }
 
   [[nodiscard]] JobCounters get_counters(JobKind kind) const {

@@ -12,7 +12,7 @@ worker_protocol::Report make_finding_report() {
   const Alert alert = make_label_alert();
   worker_protocol::Report report;
   *report.mutable_bug() = encode_bug({alert.type, "toy+0x1"});
-  report.set_filter(encode_filter(make_exact_match_filter(alert.type, "toy+0x1", alert.messages)));
+  report.set_is_filter_pending(true);
   report.mutable_analysis()->set_alert(encode_alert(alert));
   return report;
 }
@@ -38,8 +38,7 @@ TEST(WorkerProtocol, rejects_invalid_fields) {
       {[](auto& report) { report.mutable_analysis()->set_candidate_index(1); },
        "candidate_index=1"},
       {[](auto& report) { report.mutable_analysis()->set_examined_count(2); }, "examined_count=2"},
-      {[](auto& report) { report.clear_filter(); }, "no filter"},
-      {[](auto& report) { report.set_is_filter_pending(true); }, "is_filter_pending"}};
+      {[](auto& report) { report.set_is_filter_pending(false); }, "is_filter_pending"}};
   for (const auto& [mutate_report, expected_error] : cases) {
     worker_protocol::Report report = make_finding_report();
     mutate_report(report);

@@ -89,7 +89,7 @@ void ServiceRun::process_events() {
   }
   if (end_ || !build_report_time_) return;
   if (get_current_time() >= *build_report_time_ ||
-      (!is_ready_ && scan_blocked_tasks({task_ids_.begin(), task_ids_.end()}, {}))) {
+      (!is_ready_ && BlockedTaskScanner().scan_tasks({task_ids_.begin(), task_ids_.end()}, {}))) {
     report_build();
   }
 }

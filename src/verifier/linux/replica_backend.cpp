@@ -14,6 +14,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.use_low_priority = limits.use_low_priority;
   options.cpu_limit = limits.cpu_limit;
   options.work_limit = limits.work_limit;
+  options.stall_limit = limits.stall_limit;
   options.watch = probes.watch;
   options.inspects_heap = probes.inspects_heap;
   return replica.replay_script(script, options);
@@ -59,7 +60,13 @@ Result<> ReplicaBackend::warm_up() {
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   // Without a probe, an empty line takes the service through accepting, reading and rejecting.
   const Bytes& probe = get_settings().probe_request;
-  std::ignore = replica.replay({probe.empty() ? Bytes("\r\n") : probe}, {.work_limit = kWorkLimit});
+  replica.load_frame_tables();
+  for (const MemoryMapping& mapping : read_memory_mappings(replica.get_task_ids().back())) {
+    if (mapping.is_executable) profile_.code_ranges.emplace_back(mapping.start, mapping.end);
+  }
+  const auto outcome =
+      replica.replay({probe.empty() ? Bytes("\r\n") : probe}, {.work_limit = kWorkLimit});
+  if (outcome) profile_.probe_cpu_time = outcome->cpu_time;
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -27,6 +28,12 @@ std::optional<std::uint64_t> read_append_offset(int descriptor) {
   if ((fcntl(descriptor, F_GETFL) & (O_APPEND | O_ACCMODE)) != (O_APPEND | O_WRONLY))
     return std::nullopt;
   return lseek(descriptor, 0, SEEK_CUR);
+}
+
+int count_pipe_bytes(int descriptor) {
+  int byte_count = 0;
+  ioctl(descriptor, FIONREAD, &byte_count);
+  return byte_count;
 }
 
 bool truncate_appended_data(int descriptor, std::uint64_t size, std::uint64_t offset) {

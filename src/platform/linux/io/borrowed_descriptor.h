@@ -17,6 +17,7 @@ namespace tocsin {
 // Returns the file offset, or std::nullopt unless the descriptor can only append.
 [[nodiscard]] std::optional<std::uint64_t> read_append_offset(int descriptor);
 [[nodiscard]] bool truncate_appended_data(int descriptor, std::uint64_t size, std::uint64_t offset);
+[[nodiscard]] int count_pipe_bytes(int descriptor);
 
 struct EpollEntry {
   int descriptor = -1;  // In the process that added the entry.

@@ -198,9 +198,12 @@ bool has_signal_handler(int task_id, int signal_number) {
 }
 
 Duration read_process_cpu_time(int process_id) {
-  clockid_t clock = 0;
+  // The kernel's encoding of the clock's ID. clock_getcpuclockid would add a system call to check
+  // it.
+  constexpr unsigned kSchedulerClock = 2;
   timespec time{};
-  if (clock_getcpuclockid(process_id, &clock) == 0) clock_gettime(clock, &time);
+  clock_gettime(static_cast<clockid_t>(~static_cast<unsigned>(process_id) << 3 | kSchedulerClock),
+                &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 

@@ -33,6 +33,17 @@ Result<> set_write_watchpoints(int task_id, std::span<const std::uint64_t> addre
   return write_debug_register(task_id, kControlRegister, control);
 }
 
+Result<> set_hardware_breakpoints(int task_id, std::span<const std::uint64_t> addresses) {
+  const std::size_t count = std::min(addresses.size(), kWatchpointCount);
+  // The types change first, because the kernel refuses an unaligned address for a watchpoint.
+  constexpr std::uint64_t kEnableBits = 0b0101'0101;
+  TOCSIN_RETURN_IF_ERROR(write_debug_register(task_id, kControlRegister,
+                                              kEnableBits >> 2 * (kWatchpointCount - count)));
+  for (std::size_t index = 0; index < count; ++index)
+    TOCSIN_RETURN_IF_ERROR(write_debug_register(task_id, index, addresses[index]));
+  return {};
+}
+
 std::bitset<kWatchpointCount> read_watchpoint_hits(const TaskEvent& event) {
   if (event.kind != TaskEventKind::Signal || event.value != SIGTRAP ||
       read_signal_info(event.task_id).code != TRAP_HWBKPT) {

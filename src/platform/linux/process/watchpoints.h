@@ -15,7 +15,11 @@ inline constexpr std::size_t kWatchpointCount = 4;
 // the kernel are not reported. No addresses clear the watchpoints.
 [[nodiscard]] Result<> set_write_watchpoints(int task_id, std::span<const std::uint64_t> addresses);
 
-// Bit i is set if the event reports a store to addresses[i].
+// Replaces the watchpoints. Raises SIGTRAP before an instruction at one of the addresses runs.
+[[nodiscard]] Result<> set_hardware_breakpoints(int task_id,
+                                                std::span<const std::uint64_t> addresses);
+
+// Bit i is set if the event reports a hit of addresses[i].
 [[nodiscard]] std::bitset<kWatchpointCount> read_watchpoint_hits(const TaskEvent& event);
 
 }  // namespace tocsin

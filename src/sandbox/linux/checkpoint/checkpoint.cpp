@@ -205,7 +205,10 @@ bool Checkpoint::undo_calls(int process_id, ProcessSnapshot& process) {
   CallInjector injector(tasks_, process_id, process.threads.at(process_id).registers);
   while (has_forked_ && injector.run_call({SYS_wait4, {~0ULL, 0, WNOHANG | __WALL}}) > 0) {
   }
-  if (std::exchange(process.has_changed_break, false) &&
+  // A break that has moved without a page fault holds no data, and the next brk call replaces it.
+  const bool has_changed_mappings = std::exchange(process.has_changed_mappings, false);
+  const bool may_have_new_pages = process.memory.take_new_faults() || has_changed_mappings;
+  if (may_have_new_pages &&
       injector.run_call({SYS_brk, {process.program_break}}) != process.program_break) {
     return false;
   }
@@ -218,7 +221,7 @@ bool Checkpoint::undo_calls(int process_id, ProcessSnapshot& process) {
     }
   }
   std::vector<SystemCall> calls =
-      process.memory.plan_removals(std::exchange(process.has_changed_mappings, false));
+      may_have_new_pages ? process.memory.plan_removals() : std::vector<SystemCall>();
   std::ranges::move(std::exchange(process.reserving_calls, {}), std::back_inserter(calls));
   std::ranges::move(process.descriptors.plan_closing(), std::back_inserter(calls));
   return calls.size() <= kMaxUndoCallCount &&

@@ -47,6 +47,8 @@ bool DescriptorSnapshot::add_descriptor(int descriptor) {
     entry.kind = get_bound_endpoint(duplicate) ? Kind::NetworkSocket : Kind::Queue;
     // A connection inherits SO_LINGER, and then its close could block.
     if (is_lingering_socket(duplicate)) return false;
+  } else if (S_ISFIFO(file.mode) && count_pipe_bytes(duplicate) == 1) {
+    entry.kind = Kind::LockPipe;
   } else if (S_ISFIFO(file.mode) || path.ends_with("anon_inode:[eventfd]")) {
     entry.kind = Kind::Queue;
   } else if (path.ends_with("anon_inode:[eventpoll]")) {
@@ -94,6 +96,7 @@ bool DescriptorSnapshot::restore_files() {
   std::vector<pollfd> queues;
   for (auto& [descriptor, entry] : entries_) {
     if (entry.kind >= Kind::Queue) queues.push_back({entry.duplicate.get(), POLLIN, 0});
+    if (entry.kind == Kind::LockPipe && count_pipe_bytes(entry.duplicate.get()) != 1) return false;
     if (entry.kind == Kind::Log && std::exchange(entry.is_written, false) &&
         !truncate_appended_data(entry.duplicate.get(), entry.log_size, entry.log_offset)) {
       return false;

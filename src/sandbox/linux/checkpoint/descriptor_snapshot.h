@@ -30,6 +30,7 @@ class DescriptorSnapshot {
     Other,
     Device,         // /dev/null, /dev/zero or a random device.
     Log,            // A file that can only be appended to.
+    LockPipe,       // A pipe that holds one byte while its lock is free, as in libuv.
     Queue,          // A pipe, Unix socket, eventfd or epoll instance, which is empty between runs.
     NetworkSocket,  // Also empty, and unable to carry a descriptor.
   };

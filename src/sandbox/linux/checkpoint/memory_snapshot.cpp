@@ -62,13 +62,15 @@ bool MemorySnapshot::is_saved(std::uint64_t address) const {
   return address - range->first < range->second.size();
 }
 
-std::vector<SystemCall> MemorySnapshot::plan_removals(bool may_have_changed) {
-  std::vector<SystemCall> calls;
+bool MemorySnapshot::take_new_faults() {
   const std::uint64_t fault_count = read_page_fault_count(process_id_);
-  if (std::exchange(fault_count_, fault_count) != fault_count || may_have_changed) {
-    plan_unmapping(calls);
-    plan_zeroing(calls);
-  }
+  return std::exchange(fault_count_, fault_count) != fault_count;
+}
+
+std::vector<SystemCall> MemorySnapshot::plan_removals() {
+  std::vector<SystemCall> calls;
+  plan_unmapping(calls);
+  plan_zeroing(calls);
   return calls;
 }
 

@@ -21,9 +21,10 @@ class MemorySnapshot {
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] bool overlaps_mapping(std::uint64_t address, std::uint64_t size) const;
 
-  // Returns the system calls that remove new mappings and discard new pages. It examines the
-  // process only if that has had a page fault, or if may_have_changed.
-  [[nodiscard]] std::vector<SystemCall> plan_removals(bool may_have_changed);
+  // Whether the process has had a page fault since the last call.
+  [[nodiscard]] bool take_new_faults();
+  // Returns the system calls that remove new mappings and discard new pages.
+  [[nodiscard]] std::vector<SystemCall> plan_removals();
   // Call after those calls.
   [[nodiscard]] bool restore_pages();
 

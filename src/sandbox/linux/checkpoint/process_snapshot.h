@@ -28,7 +28,6 @@ struct ProcessSnapshot {
   std::map<std::uint64_t, Bytes> signal_actions;
 
   bool has_changed_mappings = false;
-  bool has_changed_break = false;
   bool has_changed_signal_actions = false;
   std::vector<SystemCall>
       reserving_calls;  // They renew the parts of its reservations that it used.

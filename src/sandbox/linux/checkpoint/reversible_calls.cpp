@@ -1,9 +1,11 @@
 #include "sandbox/linux/checkpoint/reversible_calls.h"
 
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -16,8 +18,11 @@ namespace {
 
 using Numbers = std::initializer_list<int>;
 
-// They change only memory, registers or the signal mask, or create a descriptor.
-constexpr Numbers kTransientCalls = {SYS_epoll_wait,
+// They change only memory, the program break, registers or the signal mask, or create a descriptor.
+constexpr Numbers kTransientCalls = {SYS_brk,
+                                     SYS_getresuid,
+                                     SYS_getresgid,
+                                     SYS_epoll_wait,
                                      SYS_epoll_pwait,
                                      SYS_futex,
                                      SYS_poll,
@@ -104,6 +109,7 @@ class CallRecorder {
         (own_process_ == nullptr && is_one_of(call_.number, kProcessCalls))) {
       return true;
     }
+    if (call_.number == SYS_prctl) return is_new_task && is_one_of(arguments_[0], {PR_SET_NAME});
     if (is_one_of(call_.number, kDescriptorCalls)) return is_new_descriptor(arguments_[0]);
     if (is_one_of(call_.number, kTransferCalls)) {
       return holds_for_ancestors([&](ProcessSnapshot& process) {
@@ -131,6 +137,10 @@ class CallRecorder {
 
   bool record_descriptor_call() {
     switch (call_.number) {
+      case SYS_socket:  // It can reach only back-end stubs and the service's own queues.
+        return is_one_of(arguments_[0], {AF_INET, AF_INET6});
+      case SYS_connect:
+        return is_new_descriptor(arguments_[0]);
       case SYS_openat:
         return (arguments_[2] & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY;
       case SYS_setsockopt:  // SO_LINGER could make the close block.
@@ -138,7 +148,8 @@ class CallRecorder {
                !(is_one_of(arguments_[1], {SOL_SOCKET}) && is_one_of(arguments_[2], {SO_LINGER}));
       case SYS_fcntl:
         return is_one_of(arguments_[1], {F_GETFL, F_GETFD}) ||
-               (is_new_descriptor(arguments_[0]) && is_one_of(arguments_[1], {F_SETFL, F_SETFD}));
+               (is_new_descriptor(arguments_[0]) &&
+                is_one_of(arguments_[1], {F_SETFL, F_SETFD, F_DUPFD, F_DUPFD_CLOEXEC}));
       case SYS_ioctl:
         return is_one_of(arguments_[1], {FIONREAD, TCGETS}) ||
                (is_new_descriptor(arguments_[0]) && is_one_of(arguments_[1], {FIONBIO}));
@@ -156,9 +167,6 @@ class CallRecorder {
 
   bool record_memory_call() {
     switch (call_.number) {
-      case SYS_brk:
-        return holds_for_ancestors(
-            [](ProcessSnapshot& process) { return process.has_changed_break = true; });
       case SYS_mmap:
         if ((arguments_[3] & MAP_SHARED) != 0) return false;
         return (arguments_[3] & MAP_FIXED) == 0 ? record_range_change(0, 0)
@@ -170,7 +178,9 @@ class CallRecorder {
       case SYS_mprotect:
         return record_range_change(arguments_[0], arguments_[1]);
       case SYS_madvise:
-        return is_one_of(arguments_[2], {MADV_DONTNEED, MADV_FREE}) && can_discard_range();
+        return is_one_of(arguments_[2], {MADV_DONTNEED, MADV_FREE})
+                   ? can_discard_range()
+                   : record_range_change(arguments_[0], arguments_[1]);
       default:
         return false;
     }
@@ -254,6 +264,8 @@ Result<SeccompProgram> compile_checkpoint_filter(std::span<const int> free_descr
         policy.add_rule(kAllowSyscall, number, {{0, Kind::Equal, descriptor}});
     }
     policy.add_rule(kAllowSyscall, SYS_epoll_ctl, {{2, Kind::Equal, descriptor}});
+    policy.add_rule(kAllowSyscall, SYS_setsockopt,
+                    {{0, Kind::Equal, descriptor}, {1, Kind::Equal, IPPROTO_TCP}});
   }
   return policy.compile();
 }

@@ -1,5 +1,9 @@
 #include "sandbox/linux/corruption/crash_stack.h"
 
+#include <algorithm>
+#include <cstring>
+
+#include "platform/linux/process/watchpoints.h"
 #include "sandbox/linux/corruption/function_code.h"
 
 namespace tocsin {
@@ -27,6 +31,38 @@ bool is_executable(const ModuleMap& modules, std::uint64_t address) {
   return mapping != nullptr && mapping->is_executable;
 }
 
+// Adds the start of the frame's function, if it is known and there is room.
+void add_owner_entry(const StackFrame& frame, const CallFrame& described, SlotWatch& watch) {
+  const std::uint64_t entry = frame.address - described.address.offset + described.function_begin;
+  if (described.function_begin != 0 && watch.owner_entries.size() < kWatchpointCount &&
+      std::ranges::count(watch.owner_entries, entry) == 0) {
+    watch.owner_entries.push_back(entry);
+  }
+}
+
+// The frame is gone, but its callees have left return addresses below the slot. One that belongs to
+// the owner unwinds to that slot.
+void guess_departed_owner(StackUnwinder& unwinder, int task_id, const ModuleMap& modules,
+                          SlotWatch& watch) {
+  constexpr std::uint64_t kMaxFrameBytes = 8192;
+  constexpr std::size_t kMaxTrialCount = 32;
+  const std::uint64_t slot = watch.addresses.back();
+  const Bytes stack = read_task_memory(task_id, slot - kMaxFrameBytes, kMaxFrameBytes);
+  std::size_t trial_count = 0;
+  for (std::size_t offset = stack.size(); offset >= kSlotBytes && trial_count < kMaxTrialCount;
+       offset -= kSlotBytes) {
+    Registers registers{.rbp = slot - kSlotBytes, .rsp = slot - kMaxFrameBytes + offset};
+    std::memcpy(&registers.rip, &stack[offset - kSlotBytes], kSlotBytes);
+    if (!is_executable(modules, registers.rip) || modules.is_runtime_library(registers.rip))
+      continue;
+    ++trial_count;
+    const auto frames = unwinder.list_frames(task_id, registers, modules, 1);
+    if (frames.empty() || frames.front().return_slot != slot) continue;
+    add_owner_entry(frames.front(), unwinder.describe_frames(task_id, frames, modules).front(),
+                    watch);
+  }
+}
+
 // Code that a call has entered, and that has pushed nothing, has the return address on top.
 void find_entering_call(StackUnwinder& unwinder, int task_id, Registers registers,
                         const ModuleMap& modules, ReplayOutcome& outcome) {
@@ -52,7 +88,14 @@ void inspect_crash_stack(StackUnwinder& unwinder, int task_id, const Fault& faul
     if (transfer->kind == BranchKind::Return) {
       watches.push_back(
           make_return_slot_watch(transfer->stack_pointer - kSlotBytes, registers.fs_base));
-      return;
+      const auto frames =
+          unwinder.list_frames(task_id, {.rip = transfer->branch_address}, modules, 1);
+      if (!frames.empty() && !modules.is_runtime_library(transfer->branch_address)) {
+        return add_owner_entry(frames.front(),
+                               unwinder.describe_frames(task_id, frames, modules).front(),
+                               watches.back());
+      }
+      return guess_departed_owner(unwinder, task_id, modules, watches.back());
     }
     registers.rip = transfer->branch_address;
     registers.rsp = transfer->stack_pointer + (transfer->kind == BranchKind::Call ? kSlotBytes : 0);
@@ -77,12 +120,14 @@ void inspect_crash_stack(StackUnwinder& unwinder, int task_id, const Fault& faul
       outcome.filter_slot = {SlotWatch::Region::Canary,
                              {top - 3 * kSlotBytes, top - 2 * kSlotBytes, top - kSlotBytes},
                              registers.fs_base};
+      add_owner_entry(frame, outcome.call_stack.at(&frame - frames.data()), *outcome.filter_slot);
     }
     return;
   }
   if (const std::uint64_t slot = frames.empty() ? 0 : frames.back().return_slot;
       slot != 0 && !is_executable(modules, read_task_word(task_id, slot).value_or(registers.rip))) {
     watches.push_back(make_return_slot_watch(slot, registers.fs_base));
+    add_owner_entry(frames.back(), outcome.call_stack.back(), watches.back());
   }
   if (!fault.is_from_instruction || fault.is_null_dereference) return;
   std::size_t guessed_count = 0;

@@ -52,6 +52,10 @@ bool WriteWatcher::observe_event(const TaskEvent& event) {
   if (event.kind == TaskEventKind::Syscall) observe_system_call(task);
   const auto hits = read_watchpoint_hits(event);
   if (hits.none()) return false;
+  if (task.awaits_owner) {
+    start_watching(task);
+    return true;
+  }
   if (const auto registers = read_registers(task.id)) observe_stores(task, hits, *registers, false);
   return true;
 }
@@ -75,7 +79,16 @@ void WriteWatcher::arm_task(int task_id) {
                                        ? read_task_word(task_id, address).value_or(0)
                                        : 0});
   }
-  if (status_) status_ = set_write_watchpoints(task_id, addresses);
+  task.awaits_owner = !watch_.owner_entries.empty();
+  if (!task.awaits_owner) return start_watching(task);
+  if (status_) status_ = set_hardware_breakpoints(task_id, watch_.owner_entries);
+}
+
+void WriteWatcher::start_watching(WatchedTask& task) {
+  task.awaits_owner = false;
+  std::vector<std::uint64_t> addresses(task.words.size());
+  std::ranges::transform(task.words, addresses.begin(), &WatchedWord::address);
+  if (status_) status_ = set_write_watchpoints(task.id, addresses);
 }
 
 void WriteWatcher::observe_system_call(WatchedTask& task) {

@@ -41,12 +41,14 @@ class WriteWatcher {
     int id = 0;
     std::vector<WatchedWord> words;
     std::uint64_t hit_count = 1;
+    bool awaits_owner = false;
 
     // Returns the watched word just below words[index] if this hit or the last one stored to it.
     [[nodiscard]] const WatchedWord* find_preceding_store(std::size_t index) const;
   };
 
   void arm_task(int task_id);
+  void start_watching(WatchedTask& task);
   void observe_system_call(WatchedTask& task);
   void observe_stores(WatchedTask& task, std::bitset<kWatchpointCount> hits,
                       const Registers& registers, bool is_system_call);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -31,10 +32,27 @@ struct TimedWait {
                                                            Duration max_timeout = Duration::max());
 [[nodiscard]] Duration sum_cpu_times(const std::vector<int>& process_ids);
 
-// If there was an instant at which all the tasks were blocked, returns those of their waits that
-// have a timeout. process_ids must cover the tasks.
-[[nodiscard]] std::optional<std::vector<TimedWait>> scan_blocked_tasks(
-    const std::vector<int>& task_ids, const std::vector<int>& process_ids);
+// Keeps the tasks' files in /proc open between scans.
+class BlockedTaskScanner {
+ public:
+  // If there was an instant at which all the tasks were blocked, returns those of their waits that
+  // have a timeout. process_ids must cover the tasks. Unless detects_all_stops, a task that is
+  // stopped inside a futex call counts as blocked, which halves the cost of a thread pool.
+  [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(
+      std::vector<int> task_ids, const std::vector<int>& process_ids,
+      bool detects_all_stops = true);
+
+ private:
+  struct TaskFiles {
+    FileDescriptor syscall;
+    FileDescriptor stat;
+  };
+
+  [[nodiscard]] bool scan_task(int task_id, bool detects_all_stops, std::vector<TimedWait>& waits);
+
+  std::map<int, TaskFiles> files_by_task_;
+  int last_running_task_id_ = 0;
+};
 
 // Returns how long to wait before the next scan, given the time since the last activity.
 [[nodiscard]] Duration get_scan_interval(Duration inactive_time);

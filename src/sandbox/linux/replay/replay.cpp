@@ -63,6 +63,8 @@ class Replay final : public InputSource {
     }
     TOCSIN_RETURN_IF_ERROR(feeder_.get_status());
     outcome_->ambiguous_match_count = feeder_.get_ambiguous_match_count();
+    update_cpu_time();
+    outcome_->cpu_time = used_cpu_time_;
     outcome_->sent_script = feeder_.take_sent_script();
     outcome_->replies = feeder_.take_replies();
     outcome_->sent_message_count = feeder_.get_sent_message_count();
@@ -90,7 +92,9 @@ class Replay final : public InputSource {
   void run_iteration() {
     pollfd client = feeder_.get_poll_entry();
     const TimePoint wait_time = get_current_time();
-    const Duration interval = get_scan_interval(wait_time - last_activity_time_);
+    Duration interval = get_scan_interval(wait_time - last_activity_time_);
+    if (options_.stall_limit)
+      interval = std::min(interval, std::max(limit_check_interval_, interval / 4));
     sandbox_.get_context().wait_for_activity(
         client, handler_ ? std::max(interval, kMinTracedScanInterval) : interval);
     // Any time beyond the interval was spent waiting for a CPU.
@@ -132,6 +136,7 @@ class Replay final : public InputSource {
     bool has_resumed_task = false;
     for (int count = 0; count < 16 && !outcome_; ++count) {
       const auto event = tasks_.poll_event(sandbox_.get_context().event_generation);
+      has_unread_events_ = event.has_value();
       if (!event) break;
       handle_event(*event);
       has_resumed_task = !event->is_termination();
@@ -167,7 +172,7 @@ class Replay final : public InputSource {
     const auto delivery = feeder_.read_delivery_state();
     if (!delivery) return false;
     const TimePoint scan_time = get_current_time();
-    auto waits = sandbox_.scan_tasks(call.task_id);
+    auto waits = sandbox_.scan_tasks(call.task_id, handler_ != nullptr || has_unread_events_);
     if (!waits || (call.descriptor >= 0 && wait_until_readable(call.descriptor, {}))) return false;
     if (call.wait) waits->push_back(*call.wait);
     const bool is_any_task_resumed = call.descriptor < 0 || tasks_.get_tasks().size() > 1;
@@ -190,20 +195,38 @@ class Replay final : public InputSource {
     }
     const TimePoint current_time = get_current_time();
     if (current_time < next_limit_check_time_) return std::nullopt;
-    next_limit_check_time_ = current_time + kLimitCheckInterval;
+    next_limit_check_time_ = current_time + limit_check_interval_;
     ++sandbox_.get_context().event_generation;
-    // A replay that takes this long may be waiting for a busy CPU while others are idle.
-    if (pinning_) pinning_->release_tasks(tasks_.get_task_ids());
+    // A replica that is silent for this long may be waiting for a busy CPU while others are idle.
+    if (pinning_ && current_time - last_activity_time_ >= kLimitCheckInterval)
+      pinning_->release_tasks(tasks_.get_task_ids());
 
+    update_cpu_time();
+    if (auto outcome = monitor_.check_memory_limit(sum_resident_bytes())) return outcome;
+    std::optional<ReplayOutcome> outcome = check_time_limits(current_time);
+    if (!outcome && is_stalled())
+      outcome = {ReplayEnd::Timeout,
+                 fmt::format("stall_limit={}ms", to_milliseconds(*options_.stall_limit))};
+    has_exceeded_time_ = outcome.has_value();
+    return outcome;
+  }
+
+  void update_cpu_time() {
     for (const int process_id : tasks_.get_process_ids()) {
       Duration& last_sample = cpu_time_by_process_[process_id];
       const Duration sample = std::max(last_sample, read_process_cpu_time(process_id));
       used_cpu_time_ += sample - std::exchange(last_sample, sample);
     }
-    if (auto outcome = monitor_.check_memory_limit(sum_resident_bytes())) return outcome;
-    std::optional<ReplayOutcome> outcome = check_time_limits(current_time);
-    has_exceeded_time_ = outcome.has_value();
-    return outcome;
+  }
+
+  bool is_stalled() {
+    if (!options_.stall_limit) return false;
+    std::uint64_t progress = feeder_.get_sent_message_count();
+    for (const int process_id : tasks_.get_process_ids())
+      progress += read_page_fault_count(process_id);
+    if (std::exchange(progress_count_, progress) != progress)
+      cpu_time_at_progress_ = used_cpu_time_;
+    return used_cpu_time_ - cpu_time_at_progress_ > *options_.stall_limit;
   }
 
   [[nodiscard]] std::optional<ReplayOutcome> check_time_limits(TimePoint current_time) const {
@@ -248,6 +271,7 @@ class Replay final : public InputSource {
   bool has_sent_end_of_input_ = false;
   std::optional<WriteWatcher> watcher_;
   std::vector<SlotWatch> heap_damage_;
+  bool has_unread_events_ = false;
   bool has_exceeded_time_ = false;
   StopHandler* const handler_ = options_.stop_handler;
   Checkpoint* const checkpoint_ = sandbox_.get_checkpoint();
@@ -259,7 +283,11 @@ class Replay final : public InputSource {
 
   const TimePoint start_time_ = get_current_time();
   TimePoint last_activity_time_ = start_time_;
-  TimePoint next_limit_check_time_ = start_time_ + kLimitCheckInterval;
+  const Duration limit_check_interval_ =
+      std::min(kLimitCheckInterval, options_.stall_limit.value_or(Duration::max()) / 3);
+  TimePoint next_limit_check_time_ = start_time_ + limit_check_interval_;
+  std::uint64_t progress_count_ = 0;
+  Duration cpu_time_at_progress_{};
   std::map<int, Duration> cpu_time_by_process_ = sample_cpu_times();
   Duration used_cpu_time_{};
   Duration used_sleep_time_{};

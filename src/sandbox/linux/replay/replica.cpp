@@ -32,6 +32,15 @@ std::uint16_t Replica::get_client_port() const {
   return get_bound_endpoint(sandbox_->get_descriptors().client.get()).value_or(Endpoint()).port;
 }
 
+void Replica::load_frame_tables() const {
+  const int task_id = get_task_ids().front();
+  const ModuleMap modules(task_id);
+  StackUnwinder& unwinder = sandbox_->get_context().unwinder;
+  const auto frames = unwinder.list_frames(task_id, read_registers(task_id).value_or(Registers{}),
+                                           modules, kMaxCallStackDepth);
+  std::ignore = unwinder.describe_frames(task_id, frames, modules);
+}
+
 bool Replica::has_signal_descriptor() const { return sandbox_->has_signal_descriptor(); }
 
 int Replica::get_process_id(int task_id) const {

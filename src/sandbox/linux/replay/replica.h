@@ -71,6 +71,8 @@ struct ReplayOptions {
   // exceed this. Time spent waiting for a CPU does not count, so the limit can be short.
   std::optional<Duration> work_limit;
   StopHandler* stop_handler = nullptr;
+  // Ends the replay with Timeout after this much CPU time without a page fault or a next message.
+  std::optional<Duration> stall_limit;
   std::optional<SlotWatch> watch;  // Sets ReplayOutcome::write.
   bool inspects_heap = false;      // Looks for heap damage even if the service does not crash.
 };
@@ -95,6 +97,8 @@ class Replica {
   // Returns the thread group of a live task, or 0.
   [[nodiscard]] int get_process_id(int task_id) const;
   [[nodiscard]] std::uint16_t get_client_port() const;
+  // Unwinds the main thread, so that the first crash finds its modules parsed.
+  void load_frame_tables() const;
   // Whether any task has called signalfd.
   [[nodiscard]] bool has_signal_descriptor() const;
   // For a caller that runs the replica itself instead of calling replay.
