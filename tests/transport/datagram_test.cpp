@@ -22,6 +22,7 @@ class DatagramTest : public TransportTest {
 
   // The UDP payload that `sender` sends to host 1, which must not be running.
   Bytes capture_datagram(TestNode& sender, ByteView payload) {
+    udp_reservations.erase(hosts[1].address.port);
     udp::socket socket(io_context, get_address(1));
     sender.transport->send_datagram(1, payload, DatagramSecurity::Sealed);
     Bytes datagram(2048, '\0');

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <asio/ip/tcp.hpp>
+#include <asio/ip/udp.hpp>
 #include <asio/write.hpp>
 #include <list>
+#include <map>
 
 #include "tests/roster/sample_roster.h"
 #include "tests/support/wait_until.h"
@@ -96,13 +98,22 @@ class RawPeer {
 class TransportTest : public testing::Test {
  public:
   TransportTest() {
-    for (RosterHost& host : hosts) {
-      // A bound socket that does not listen reserves the port, and lets a transport bind it too.
+    for (RosterHost& host : hosts) host.address.port = reserve_port();
+  }
+
+  // A bound TCP socket that does not listen lets a transport bind the port too. The UDP socket is
+  // closed just before that.
+  std::uint16_t reserve_port() {
+    for (;;) {
       asio::ip::tcp::socket& socket =
           port_reservations.emplace_back(io_context, asio::ip::tcp::v4());
       socket.bind({asio::ip::address_v4::loopback(), 0});
       socket.set_option(asio::socket_base::reuse_address(true));
-      host.address.port = socket.local_endpoint().port();
+      const std::uint16_t port = socket.local_endpoint().port();
+      std::error_code error;
+      udp_reservations.try_emplace(port, io_context, asio::ip::udp::v4())
+          .first->second.bind({asio::ip::address_v4::loopback(), port}, error);
+      if (!error) return port;
     }
   }
 
@@ -111,6 +122,7 @@ class TransportTest : public testing::Test {
 
   TestNode& start_node_at(std::size_t index, const Endpoint& endpoint) {
     TestNode& node = nodes.emplace_back();
+    udp_reservations.erase(endpoint.port);
     TransportHandlers handlers{
         .on_connected =
             [&](HostIndex peer) { node.events.push_back(fmt::format("connected {}", peer)); },
@@ -167,6 +179,7 @@ class TransportTest : public testing::Test {
 
   asio::io_context io_context;
   std::list<asio::ip::tcp::socket> port_reservations;
+  std::map<std::uint16_t, asio::ip::udp::socket> udp_reservations;
   std::vector<RosterHost> hosts = make_sample_hosts(5);
   // A test shortens the timeout that it is about. No other can expire on a loaded machine.
   TransportLimits limits{.handshake_timeout = std::chrono::hours(1),
