@@ -51,6 +51,7 @@ behaviours, the median of 10 seeds went from 137 to 100 ms.
 | A credit of four requests per chunk, with unpaused downloads | About 28 downloads shared the origin site's 2 Mbit/s, and no other site had 1 MB after 190 s | A credit of six, and one random pause for each slow download |
 | A pause without a limit | 2 of 104 seeds were late, although 1 MB at 50% loss was a sixth faster | 100 ms per missing chunk |
 | Datagrams only between sites | A host that could not send kept its lease, and lost its TLS links and so its alerts | Copies for neighbours with stalled links |
+| 16 sealed summaries inside the site after each proof | With forged relays present, about 30,000 datagrams in an 818-host site, most with a key derivation, while machines were still busy with the flood | Plain hints; only a host that lacks the claim sends summaries |
 | A window increment of 2 | 100 kB at 50% loss took over 30 s | 4 |
 | Partners only for counted hosts | A lone intermittent host's alert never left | Witnesses as fallback partners |
 

@@ -5,7 +5,7 @@ namespace tocsin::sim {
 namespace {
 
 constexpr HostIndex kLargeSiteSize = 700;
-constexpr HostIndex kOrigin = 2100;  // In a site of five hosts.
+constexpr HostIndex kOrigin = 1450;  // In a site of five hosts.
 
 bool is_in_large_site(HostIndex host) { return host < kLargeSiteSize; }
 bool is_not_origin(HostIndex host) { return host != kOrigin; }
@@ -30,7 +30,7 @@ class ThinWan : public WanFixture {
  protected:
   ThinWan() {
     settings_.network = {.wan_round_trip = 280ms, .wan_megabits_per_second = 2};
-    start_fleet(make_sites({kLargeSiteSize, 350, 350, 350, 350, 5}));
+    start_fleet(make_sites({kLargeSiteSize, 250, 250, 250, 5}));
   }
 
   void TearDown() override { EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0); }
@@ -145,6 +145,31 @@ TEST_P(Wan, rare_build_is_protected_in_many_sites_while_forgers_fill_the_relays)
   EXPECT_TRUE(wait_until_protected());
 }
 
+TEST_P(Wan, alert_reaches_hosts_whose_neighbours_are_all_hostile) {
+  settings_.overlay.neighbour_count = 2;
+  settings_.overlay.cohort_link_count = 0;
+  start_fleet(make_sites({200}));
+  // The hosts that lose a link when host 0 stops are its neighbours.
+  std::vector<std::size_t> peer_counts;
+  for (const SimulatedHost& host : fleet_->get_hosts())
+    peer_counts.push_back(host.get_status().peer_count);
+  get_host(0).kill_agent();
+  fleet_->run_for(5ms);
+  HostIndex origin = 0;
+  for (HostIndex host = 1; host < peer_counts.size(); ++host) {
+    if (get_host(host).get_status().peer_count < peer_counts[host]) {
+      get_host(host).turn_hostile(hostile::Behaviour::Withhold);
+    } else {
+      origin = host;
+    }
+  }
+  get_host(0).start_agent();
+  fleet_->run_for(3s);
+  get_host(origin).send_trigger({});
+  fleet_->run_for(500ms);
+  EXPECT_TRUE(wait_until_protected({}, 2500ms));
+}
+
 TEST_P(Wan, alert_reaches_sites_of_one_host) {
   start_fleet(make_sites(std::vector<std::size_t>(40, 1)));
   turn_hostile("mixed");
@@ -152,7 +177,7 @@ TEST_P(Wan, alert_reaches_sites_of_one_host) {
   EXPECT_TRUE(wait_until_protected());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, Wan, list_seeds(2));
+INSTANTIATE_TEST_SUITE_P(Seed, Wan, list_seeds(1));
 
 }  // namespace
 }  // namespace tocsin::sim

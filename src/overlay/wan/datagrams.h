@@ -7,7 +7,8 @@
 #include "overlay/wan/alert_digest.h"
 
 // The wire format of alerts between sites. A datagram is 0x40 plus its index in `Datagram` as one
-// byte, and then its fields (field_codec.h). All are sealed, except an IndexNode on the LAN.
+// byte, and then its fields (field_codec.h). All are sealed, except an IndexNode or ClaimHint on
+// the LAN.
 namespace tocsin::overlay::wan {
 
 // Leaves room for the longest record header.
@@ -95,8 +96,15 @@ struct CatchUpNotice {
   TOCSIN_WIRE_FIELDS();
 };
 
+// Suggests that some host of the site has proved a claim. Plain, so it costs no key derivation.
+struct ClaimHint {
+  std::uint64_t build_key = 0;
+  std::uint64_t claim_key = 0;
+  TOCSIN_WIRE_FIELDS(build_key, claim_key);
+};
+
 using Datagram = std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode,
-                              ClaimRequest, ClaimAbsence, CatchUpNotice>;
+                              ClaimRequest, ClaimAbsence, CatchUpNotice, ClaimHint>;
 
 [[nodiscard]] bool is_wan_datagram(ByteView payload);
 [[nodiscard]] Bytes encode_datagram(const Datagram& datagram);

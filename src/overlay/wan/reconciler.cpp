@@ -117,11 +117,11 @@ void Reconciler::run() {
 
 void Reconciler::run_repair(HostIndex host, Goal& goal) {
   goal.gaps = find_gaps(host, goal.digest, Scope::Needed);
-  if (!goal.gaps.needs_request() &&
+  Partner* partner = partners_.find_partner(host);
+  if (!goal.gaps.needs_request() && !context_.membership->is_same_site(context_.self, host) &&
       context_.logs.relayed.get_entries().size() < kMaxRepairedRelayCount) {
     goal.gaps = find_gaps(host, goal.digest, Scope::All);
   }
-  Partner* partner = partners_.find_partner(host);
   if (goal.gaps.needs_request() &&
       (partner != nullptr ? partners_.try_charge_budget(partner->request_budget,
                                                         kSiteRepairInterval, kRepairBurstCount)

@@ -11,8 +11,8 @@ constexpr Duration kSiteReplyInterval = 60ms;
 constexpr std::int64_t kReplyBurstCount = 3;
 constexpr double kReplyAllowanceCount = 32;
 constexpr Duration kMinPartnerInterval = 250ms;
-constexpr Duration kLanInterval = 2s;
-constexpr Duration kUrgentLanDelay = 500ms;  // The flood is usually over by then.
+constexpr Duration kLanInterval = 5s;
+constexpr Duration kHintDelay = 700ms;
 constexpr Duration kUrgentLanInterval = 100ms;
 constexpr std::size_t kUrgentLanCount = 16;
 constexpr std::size_t kMaxBuildTagCount = 32;
@@ -28,9 +28,22 @@ void SummaryExchange::announce_state() {
   schedule_run();
 }
 
-void SummaryExchange::announce_alert() {
-  if (urgent_site_count_ == 0) next_site_time_ = get_time() + kUrgentLanDelay;
+void SummaryExchange::announce_claim(const Claim& claim) {
+  hint_ = {compute_build_key(claim.service, claim.build_id), compute_claim_key(claim)};
+  hint_time_ = std::min(hint_time_, get_time() + kHintDelay);
+  urgent_site_count_ = 0;
+  schedule_run(hint_time_);
+}
+
+void SummaryExchange::handle_hint(const ClaimHint& hint) {
+  const auto is_hinted = [&](const LocalService& service) {
+    return service.keys.build_key == hint.build_key;
+  };
+  if (std::ranges::none_of(context_.services, is_hinted) ||
+      context_.logs.verified.contains_key(hint.claim_key))
+    return;
   urgent_site_count_ = kUrgentLanCount;
+  next_site_time_ = std::min(next_site_time_, get_time() + kUrgentLanInterval);
   schedule_run(next_site_time_);
 }
 
@@ -69,6 +82,7 @@ void SummaryExchange::send_summary(Partner& partner, const Summary& summary) {
 void SummaryExchange::run() {
   if (await_time(next_partner_time_)) contact_next_partner();
   if (await_time(next_site_time_)) contact_site_host();
+  if (await_time(hint_time_)) send_hints();
   schedule_run(std::min(next_partner_time_, next_site_time_));
 }
 
@@ -100,15 +114,25 @@ void SummaryExchange::contact_next_partner() {
 }
 
 void SummaryExchange::contact_site_host() {
-  const FleetLayout& layout = context_.membership->get_layout();
-  const auto hosts = layout.get_cell_hosts(layout.get_cell(context_.self));
-  next_site_time_ = kNever;
-  if (hosts.size() <= context_.settings.neighbour_count + 1) return;
-  const std::size_t offset = 1 + context_.random.draw_index(hosts.size() - 1);
-  send_datagram(context_, hosts[(layout.get_rank(context_.self) + offset) % hosts.size()],
-                Summary{index_.get_digest(), context_.membership->get_version()});
+  send_to_site_host(Summary{index_.get_digest(), context_.membership->get_version()},
+                    DatagramSecurity::Sealed);
   if (urgent_site_count_ > 0) --urgent_site_count_;
   next_site_time_ = get_time() + (urgent_site_count_ > 0 ? kUrgentLanInterval : kLanInterval);
+}
+
+void SummaryExchange::send_hints() {
+  hint_time_ = kNever;
+  for (std::size_t count = 0; count < kUrgentLanCount; ++count)
+    send_to_site_host(hint_, DatagramSecurity::Plain);
+}
+
+void SummaryExchange::send_to_site_host(const Datagram& datagram, DatagramSecurity security) {
+  const FleetLayout& layout = context_.membership->get_layout();
+  const auto hosts = layout.get_cell_hosts(layout.get_cell(context_.self));
+  if (hosts.size() <= context_.settings.neighbour_count + 1) return;
+  const std::size_t offset = 1 + context_.random.draw_index(hosts.size() - 1);
+  send_datagram(context_, hosts[(layout.get_rank(context_.self) + offset) % hosts.size()], datagram,
+                security);
 }
 
 Summary SummaryExchange::make_summary() {

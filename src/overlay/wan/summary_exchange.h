@@ -7,7 +7,7 @@ namespace tocsin::overlay::wan {
 
 // Compares this host's alerts and roster with those of others, to repair what a flood missed. The
 // hosts of a site together send their partners 8 summaries per second. Each also sends one to a
-// random host of its own site every 2 s, in case all its neighbours are hostile.
+// random host of its own site every 5 s, in case all its neighbours are hostile.
 class SummaryExchange : public Component {
  public:
   SummaryExchange(Context& context, PartnerTable& partners, ClaimIndex& index, Uploader& uploader,
@@ -21,14 +21,20 @@ class SummaryExchange : public Component {
 
   // Sends every partner a summary, at 80 per second for the site: the builds or roster changed.
   void announce_state();
-  // Sends 16 hosts of the site a summary within about 2 s: this host has proved an alert.
-  void announce_alert();
+  // This host has proved a claim. Once the flood should be over, it sends 16 hosts of the site a
+  // hint.
+  void announce_claim(const Claim& claim);
+  // If the claim is unknown, sends 16 hosts of the site a summary within 1.6 s.
+  void handle_hint(const ClaimHint& hint);
   void handle_summary(HostIndex sender, Summary summary);
 
  private:
   void run() override;
   void contact_next_partner();
   void contact_site_host();
+  void send_hints();
+  // Does nothing in a site whose hosts are all neighbours.
+  void send_to_site_host(const Datagram& datagram, DatagramSecurity security);
   void send_reply(HostIndex requester, Partner* partner);
   void send_summary(Partner& partner, const Summary& summary);
   [[nodiscard]] Summary make_summary();
@@ -46,6 +52,8 @@ class SummaryExchange : public Component {
   std::size_t urgent_site_count_ = 0;
   TimePoint next_partner_time_ = kNever;
   TimePoint next_site_time_ = kNever;
+  ClaimHint hint_;
+  TimePoint hint_time_ = kNever;
 };
 
 }  // namespace tocsin::overlay::wan

@@ -16,8 +16,11 @@ WanOverlay::WanOverlay(Context& context, AlertRouter& router, const CheckSchedul
 void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
   if (sender && context_.is_muted(*sender)) return;
   Result<Datagram> datagram = decode_datagram(payload);
-  if (!datagram || (!sender && !std::holds_alternative<IndexNode>(*datagram))) {
+  if (!datagram || (!sender && !std::holds_alternative<IndexNode>(*datagram) &&
+                    !std::holds_alternative<ClaimHint>(*datagram))) {
     ++context_.counters.malformed_message_count;
+  } else if (const auto* hint = std::get_if<ClaimHint>(&*datagram)) {
+    summaries.handle_hint(*hint);
   } else if (auto* summary = std::get_if<Summary>(&*datagram)) {
     if (!context_.settings.is_flooding_enabled) summary->alert_digest = {};
     summaries.handle_summary(*sender, std::move(*summary));
@@ -40,7 +43,8 @@ void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView paylo
 
 void WanOverlay::spread_newest_record(LogKind log, const Bytes& encoded_alert, bool is_origin) {
   spreader.spread_newest_record(log, encoded_alert, is_origin);
-  if (log == LogKind::Verified) summaries.announce_alert();
+  if (log == LogKind::Verified)
+    summaries.announce_claim(context_.logs.verified.get_entries().back().to_offer().claim);
 }
 
 void WanOverlay::handle_service_change() {
