@@ -10,6 +10,7 @@ namespace {
 constexpr int kMaxScore = 4;
 // Each fragment translates these again.
 constexpr std::size_t kMaxEarlierBytes = 2048;
+constexpr std::size_t kMaxDividedValueBytes = 64;
 
 // The offset in binary data, and the preceding bytes in text.
 std::size_t hash_position(ByteView request, std::size_t offset) {
@@ -37,8 +38,9 @@ void Translator::add_replies(const Scope& scope, ByteView live_reply, ByteView r
     trial.reset();
   }
   for (const ValuePair& value : find_chosen_values(live_reply, replica_reply)) {
-    index_.add_value(scope, live_reply, replica_reply, value);
+    index_.add_value(scope, live_reply, replica_reply, value, reply_count_);
   }
+  ++reply_count_;
 }
 
 std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView request) {
@@ -61,9 +63,27 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
   return apply_substitutions(request, substitutions);
 }
 
+bool Translator::is_value_divided(const Scope& scope, ByteView first, ByteView second) {
+  if (index_.get_used_bytes() == 0 || first.empty()) return false;
+  first.remove_prefix(first.size() - std::min(first.size(), kMaxDividedValueBytes));
+  const Bytes input = Bytes(first).append(second.substr(0, kMaxDividedValueBytes));
+  return std::ranges::any_of(index_.find_matches(scope, input), [&](const ValueMatch& match) {
+    return !match.is_ambiguous && match.range.begin < first.size() &&
+           first.size() < match.range.end;
+  });
+}
+
+void FragmentTranslator::end_request() {
+  earlier_input_.clear();
+  earlier_output_.clear();
+}
+
 std::optional<Bytes> FragmentTranslator::translate_fragment(Translator& translator,
                                                             const Scope& scope, ByteView fragment,
                                                             ByteView lookahead) {
+  if (std::exchange(has_reply_, false) &&
+      !translator.is_value_divided(scope, earlier_input_, fragment))
+    end_request();
   const Bytes input = Bytes(earlier_input_).append(fragment).append(lookahead);
   Bytes output = translator.translate_request(scope, input).value_or(input);
   if (!output.starts_with(earlier_output_)) {

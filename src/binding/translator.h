@@ -23,6 +23,8 @@ class Translator {
   void add_replies(const Scope& scope, ByteView live_reply, ByteView replica_reply);
   // Returns std::nullopt if the request needs no change.
   [[nodiscard]] std::optional<Bytes> translate_request(const Scope& scope, ByteView request);
+  // Whether a value starts near the end of `first` and ends in `second`.
+  [[nodiscard]] bool is_value_divided(const Scope& scope, ByteView first, ByteView second);
 
  private:
   // One ambiguous match in a connection's latest request.
@@ -35,6 +37,7 @@ class Translator {
   ValueIndex index_;
   std::array<std::int8_t, 4096> scores_{};          // By position.
   std::array<std::optional<Trial>, 256> trials_{};  // By connection.
+  std::size_t reply_count_ = 0;
   std::size_t trial_count_ = 0;
 };
 
@@ -45,15 +48,15 @@ class FragmentTranslator {
   // wrong. The stream must then start again, with the fragment as their `lookahead`.
   [[nodiscard]] std::optional<Bytes> translate_fragment(Translator& translator, const Scope& scope,
                                                         ByteView fragment, ByteView lookahead = {});
-  // Call it when the live service replies: no value spans two requests.
-  void end_request() {
-    earlier_input_.clear();
-    earlier_output_.clear();
-  }
+  // Call it when the live service replies. The next fragment then starts a request, unless it
+  // completes a value: the reply may answer an earlier, pipelined request.
+  void mark_reply() { has_reply_ = true; }
+  void end_request();
 
  private:
   Bytes earlier_input_;  // Of the current request, while that is short.
   Bytes earlier_output_;
+  bool has_reply_ = false;
 };
 
 }  // namespace tocsin::binding

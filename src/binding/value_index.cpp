@@ -51,8 +51,28 @@ std::vector<ValueTransform> list_transforms(ByteView value, bool is_text) {
   return {DecodeBase64, EncodePercent};
 }
 
+// A replica that runs a session again chooses another value for the same live one. The two matches
+// can differ in their context.
+void remove_superseded(std::vector<ValueMatch>& matches) {
+  std::multimap<std::size_t, std::pair<std::size_t, std::size_t>> ends_and_sources;  // By offset.
+  for (const ValueMatch& match : matches) {
+    if (!match.is_ambiguous)
+      ends_and_sources.insert({match.range.begin, {match.range.end, match.source_index}});
+  }
+  std::erase_if(matches, [&](const ValueMatch& match) {
+    const ByteRange range = match.range;
+    return std::any_of(
+        ends_and_sources.lower_bound(range.begin - std::min(range.begin, kMaxTextContextBytes)),
+        ends_and_sources.upper_bound(range.begin + kBinaryContextBytes), [&](const auto& entry) {
+          return entry.second.second > match.source_index && entry.first < range.end &&
+                 entry.second.first + kBinaryContextBytes >= range.end;
+        });
+  });
+}
+
 std::vector<ValueMatch> remove_overlaps(std::vector<ValueMatch> matches) {
   if (matches.size() < 2) return matches;
+  remove_superseded(matches);
   std::ranges::stable_sort(matches, std::greater(), [](const ValueMatch& match) {
     return std::pair(!match.is_ambiguous, match.rank);
   });
@@ -284,7 +304,8 @@ std::vector<ValueMatch> ValueIndex::find_matches(const Scope& scope, ByteView re
       --remaining_attempt_count;
       auto match = match_entry(request, range, entry->second);
       if (match && (matches.empty() || matches.back().range != match->range ||
-                    matches.back().rank < match->rank)) {
+                    matches.back().rank < match->rank ||
+                    matches.back().source_index != match->source_index)) {
         matches.push_back(std::move(*match));
       }
     }

@@ -41,6 +41,7 @@ class ValueIndex {
   ValueIndex(ValueIndex&&) = default;
   ValueIndex& operator=(ValueIndex&&) = default;
 
+  // source_index must not decrease from one call to the next.
   void add_value(const Scope& scope, ByteView live_reply, ByteView replica_reply,
                  const ValuePair& value, std::size_t source_index = 0);
   // Returns at most kMaxBindingCount matches, sorted and without overlaps, in linear time.

@@ -181,6 +181,7 @@ TEST_P(TokenFormats, translator_follows_a_token_to_another_connection) {
     const Exchange replica = draw_exchange();
     SCOPED_TRACE(escape_bytes(live.reply) + " " + escape_bytes(replica.reply));
     ASSERT_TRUE(have_same_shape(live.reply, replica.reply));
+    translator.add_replies({1, 2 * trial}, live.reply, draw_exchange().reply);  // An earlier run.
     translator.add_replies({1, 2 * trial}, live.reply, replica.reply);
     ASSERT_EQ(translator.translate_request({1, 2 * trial + 1}, live.request), replica.request)
         << "trial=" << trial;

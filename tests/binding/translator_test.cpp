@@ -78,6 +78,19 @@ TEST(FragmentTranslator, every_division_of_a_request_has_the_same_translation) {
   }
 }
 
+TEST(FragmentTranslator, value_can_span_the_reply_to_a_pipelined_request) {
+  Translator translator;
+  translator.add_replies({}, "ID 4f1c9a77e2\n", "ID 0b3d8c55a1\n");
+  FragmentTranslator stream;
+  EXPECT_EQ(stream.translate_fragment(translator, {}, "PING\nUSE 4f1c"), "PING\nUSE 4f1c");
+  stream.mark_reply();
+  EXPECT_EQ(stream.translate_fragment(translator, {}, "9a77e2\n"), std::nullopt);
+  EXPECT_EQ(stream.translate_fragment(translator, {}, "PING\nUSE 4f1c", "9a77e2\n"),
+            "PING\nUSE 0b3d");
+  stream.mark_reply();
+  EXPECT_EQ(stream.translate_fragment(translator, {}, "9a77e2\n"), "8c55a1\n");
+}
+
 TEST(ReplyShape, differs_when_the_result_differs) {
   EXPECT_TRUE(have_same_shape("HTTP/1.1 200 OK\r\n\r\n[1]", "HTTP/1.1 200 OK\r\n\r\n[]"));
   EXPECT_TRUE(have_same_shape(":120\r\n", ":1\r\n"));

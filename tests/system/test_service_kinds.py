@@ -1,4 +1,4 @@
-"""Alerts for services with tokens, logins on other connections, TLS and several listeners."""
+"""Alerts for services with tokens, logins on other connections and TLS."""
 
 import base64
 import contextlib
@@ -10,7 +10,7 @@ import pytest
 
 from harness.cluster import TOY_DIRECTORY, wait_until
 from toys import load_all_toys
-from toys.client import count_failed_requests, run_session
+from toys.client import count_failed_requests, read_bug_evidence, run_session
 from toys.services import web
 from toys.traffic import get_tls_paths
 
@@ -19,7 +19,7 @@ TOYS = load_all_toys()
 
 @contextlib.contextmanager
 def send_benign_load(toy, host):
-    """Keep the host busy from the attacker's own address, and yield the requests sent."""
+    """Keep the host busy from the attacker's own address."""
     requests = []
     is_finished = threading.Event()
 
@@ -35,7 +35,7 @@ def send_benign_load(toy, host):
         thread.start()
     try:
         wait_until(lambda: len(requests) > 300)
-        yield requests
+        yield
     finally:
         is_finished.set()
         for thread in threads:
@@ -49,11 +49,11 @@ def export_alert(host):
 
 
 @pytest.mark.parametrize(
-    ("name", "connection_count", "binding_count"),
+    ("name", "connection_count", "token_count"),
     [("docks", 1, 1), ("weighbridge", 1, 1), ("drivers", 2, 2), ("seals", 1, 0), ("portal", 2, 1)],
 )
 def test_one_trigger_on_a_busy_host_protects_its_peer(
-    create_cluster, name, connection_count, binding_count
+    create_cluster, name, connection_count, token_count
 ):
     toy = TOYS[name]
     origin, peer = create_cluster(2, toy)
@@ -63,13 +63,17 @@ def test_one_trigger_on_a_busy_host_protects_its_peer(
 
     encoded_alert, alert = export_alert(peer)
     assert len({route["connection_index"] for route in alert["routes"]}) == connection_count
-    assert len({(binding["source"], binding["length"]) for binding in alert["bindings"]}) == binding_count
+    assert len({binding["length"] for binding in alert["bindings"]}) == token_count
     for binding in alert["bindings"]:
         message = bytes.fromhex(alert["messages"][binding["message_index"]])
         assert message[binding["offset"] :][: binding["length"]] not in live_replies
     with open(get_tls_paths(TOY_DIRECTORY)["key"], "rb") as key_file:
         key_line = key_file.read().splitlines()[2]
     assert key_line not in encoded_alert and base64.b64decode(key_line) not in encoded_alert
+    evidence = wait_until(lambda: read_bug_evidence(toy, peer.port))
+    for variant in toy.generate_variants(5, 30):
+        run_session(toy, peer.port, variant, timeout=5)
+    assert read_bug_evidence(toy, peer.port) == evidence
     for session in toy.generate_benign_sessions(7, 20):
         assert count_failed_requests(toy, peer.port, session) == 0
 

@@ -1,4 +1,4 @@
-"""A TLS service that reports what it observes. Usage: tls_service.py PORT CERTIFICATE KEY [proxy]"""
+"""A TLS service that reports what it observes. Arguments: PORT CERTIFICATE KEY [proxy]"""
 
 import contextlib
 import hashlib

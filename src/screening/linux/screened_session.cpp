@@ -42,7 +42,7 @@ void ScreenedSession::prepare_step() {
     if (operation.has_input() || operation.has_end_input()) return;
     ++operation_index_;
     if (Connection* connection = find_connection(operation.connection_index())) {
-      connection->fragment_translator.end_request();
+      connection->fragment_translator.mark_reply();
       Bytes& reply = connection->live_reply;
       reply.append(operation.live_reply(), 0,
                    ReplicaConnection::kMaxRetainedReplyBytes - reply.size());
@@ -125,9 +125,16 @@ std::optional<Bytes> ScreenedSession::translate_input(Connection& connection, By
   ByteView lookahead;
   if (connection.socket.is_datagram()) {
     connection.fragment_translator.end_request();
-  } else if (operation_index_ < request.operations_size()) {
-    const Operation& next = request.operations(operation_index_);
-    if (find_connection(next.connection_index()) == &connection) lookahead = next.input();
+  } else {
+    const auto first = request.operations().begin() + operation_index_;
+    const auto next = std::find_if_not(first, request.operations().end(),
+                                       std::mem_fn(&Operation::has_live_reply));
+    if (next != request.operations().end() &&
+        find_connection(next->connection_index()) == &connection &&
+        (next == first ||
+         context_.translator.is_value_divided(connection.scope, input, next->input()))) {
+      lookahead = next->input();
+    }
   }
   const auto translate = [&] {
     return connection.fragment_translator.translate_fragment(context_.translator, connection.scope,
