@@ -81,6 +81,7 @@ TEST(LeaseModel, deadline_equals_the_specification_and_no_date_follows_its_evide
       ASSERT_LE(records[witness].get_date(time), release_times[witness]) << "seed=" << seed;
 
       std::vector<TimePoint> dates;
+      dates.reserve(kWitnessCount);
       std::multiset<TimePoint, std::greater<>> expected_dates;
       for (const WitnessRecord& record : records) dates.push_back(record.get_date(time));
       for (const ReferenceRecord& record : references) expected_dates.insert(record.get_date());

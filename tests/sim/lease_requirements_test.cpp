@@ -131,7 +131,8 @@ class LeaseRequirement : public FleetFixture {
 
   void expect_opening_after_heal(double loss, Duration timeout) {
     start_congested_fleet(loss);
-    turn_hostile_in(select_first_site(), 30, "silent", "silent");
+    const std::string_view behaviours = GetParam() % 2 == 0 ? "silent" : "silent,lie,flood-lease";
+    turn_hostile_in(select_first_site(), 30, behaviours, behaviours);
     const Duration duration = 4s + random_.draw_index(12'000) * 1ms;
     isolate_hosts(select_first_site(), duration);
     fleet_->run_for(duration);
@@ -155,6 +156,19 @@ TEST_P(LeaseRequirement, cut_off_third_closes_and_stays_closed_despite_liars) {
   expect_traffic_below(kCeilingMegabits, get_soak_duration());
   EXPECT_EQ(count_serving(is_isolated), 0);
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), lapse_count);
+}
+
+// Its own witnesses and the hostile ones are a quorum that reports no alert.
+TEST_P(LeaseRequirement, third_that_returns_waits_for_a_slow_alert) {
+  start_congested_fleet(0.15);
+  const IndexPredicate is_isolated = select_third();
+  HostIndex origin = fleet_->get_hosts().size() - 1;
+  while (is_isolated(origin)) --origin;
+  turn_hostile("withhold", [&](HostIndex host) { return !is_isolated(host) && host != origin; });
+  isolate_hosts(is_isolated, 12s);
+  get_host(origin).send_trigger({}, 20'000);
+  fleet_->run_for(12s);
+  EXPECT_TRUE(wait_until_rejoined(is_isolated, 15s));
 }
 
 TEST_P(LeaseRequirement, sites_that_cannot_receive_close) {

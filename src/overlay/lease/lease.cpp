@@ -8,10 +8,15 @@ namespace {
 
 // Once a quorum is caught up, other sources of alerts may delay opening by this much.
 constexpr Duration kCatchUpGracePeriod = 500ms;
-// A bare quorum may consist of hosts that were cut off too, and of hostile ones. The host waits
-// this long for more statements, or for the alerts of those that it has.
+// A quorum may consist of hosts that were cut off too, and of hostile ones. The host then waits for
+// more statements, or for the alerts of those that it has. It waits longest if it has lost its
+// lease and a quarter of the witnesses report alerts; after a start that would let liars delay the
+// fleet.
 constexpr Duration kStatementGracePeriod = 2s;
-constexpr Duration kFetchGracePeriod = 5s;
+constexpr Duration kFetchGracePeriod = 4s;
+constexpr Duration kRejoinGracePeriod = 30s;
+// A witness that served when this host closed may have been cut off with it.
+constexpr Duration kServingClaimLifetime = 10s;
 // A shorter lease would probably end before it is renewed.
 constexpr Duration kMinOpeningRemainder = 1s;
 constexpr Duration kCatchUpPollInterval = 50ms;
@@ -70,6 +75,7 @@ void Lease::close_lease() {
   context_.is_lease_open = false;
   context_.lease_close_time = get_time();
   catch_up_.handle_lease_closed();
+  relay_.restart_turns();
   caught_up_time_ = kNever;
   for (WitnessEntry& entry : state_.table.get_entries()) entry.attestation = {};
   client_.reset_backoff();
@@ -192,28 +198,21 @@ void Lease::detect_lapse() {
 }
 
 void Lease::try_open_lease() {
-  bool has_pending_witness = false;
   for (WitnessEntry& entry : state_.table.get_entries()) {
     Attestation& attestation = entry.attestation;
     if (attestation.is_caught_up || !state_.table.is_attested(entry)) continue;
     attestation.is_caught_up = catch_up_.catch_up_with(entry.host, attestation.alert_digest);
-    has_pending_witness |= !attestation.is_caught_up;
+    if (!attestation.is_caught_up) evaluation_time_ = get_time() + kCatchUpPollInterval;
   }
-  Assurance assurance = Assurance::None;
+  Duration delay = Duration::max();
   for (const auto& committee : state_.table.get_committees()) {
-    assurance = std::max(assurance, assess_committee(committee));
+    delay = std::min(delay, compute_opening_delay(committee));
   }
-  if (assurance == Assurance::None) {
+  if (delay == Duration::max()) {
     caught_up_time_ = kNever;
-    if (has_pending_witness) evaluation_time_ = get_time() + kCatchUpPollInterval;
     return;
   }
   caught_up_time_ = std::min(caught_up_time_, get_time());
-  Duration delay = has_pending_witness ? kFetchGracePeriod : kStatementGracePeriod;
-  if (assurance == Assurance::MainPart) {
-    // An alert whose origin has gone may be known to few hosts.
-    delay = has_pending_witness || catch_up_.has_optional_work() ? kCatchUpGracePeriod : 0ms;
-  }
   if (get_time() < caught_up_time_ + delay ||
       state_.table.compute_deadline() < get_time() + kMinOpeningRemainder ||
       catch_up_.has_required_work(caught_up_time_ + std::max(delay, kCatchUpGracePeriod))) {
@@ -224,22 +223,36 @@ void Lease::try_open_lease() {
   set_deadline(state_.table.compute_deadline());
 }
 
-Lease::Assurance Lease::assess_committee(const WitnessTable::CommitteeView& committee) const {
-  const auto count_caught_up = [&](bool must_be_serving) {
-    return state_.table.count_witnesses(committee, [&](const WitnessEntry& entry) {
-      return entry.host == context_.self ||
-             (entry.attestation.is_caught_up && state_.table.is_attested(entry) &&
-              (entry.attestation.is_serving || !must_be_serving));
-    });
-  };
-  const std::size_t count = count_caught_up(false);
-  if (count < committee.quorum) return Assurance::None;
-  // A cut-off third and the hostile hosts outside it are 53%. Of those, only the hostile 30% can
-  // claim to be serving.
-  return count >= committee.witness_count * 5 / 8 ||
-                 2 * count_caught_up(true) >= committee.witness_count
-             ? Assurance::MainPart
-             : Assurance::Quorum;
+Duration Lease::compute_opening_delay(const WitnessTable::CommitteeView& committee) const {
+  std::size_t caught_up_count = 0;
+  std::size_t serving_count = 0;
+  std::size_t pending_count = 0;
+  for (const WitnessEntry& entry : state_.table.get_entries()) {
+    if ((entry.committee_mask & committee.mask) == 0) continue;
+    const Attestation& attestation = entry.attestation;
+    if (entry.host == context_.self) {
+      ++caught_up_count;
+      ++serving_count;
+    } else if (state_.table.is_attested(entry)) {
+      ++(attestation.is_caught_up ? caught_up_count : pending_count);
+      const bool is_recent = get_time() < attestation.arrival_time + kServingClaimLifetime;
+      if (attestation.is_caught_up && attestation.is_serving && is_recent) ++serving_count;
+    }
+  }
+  if (caught_up_count < committee.quorum) return Duration::max();
+  // A cut-off third and the hostile hosts are at most 63%, and only the hostile 30% claim to serve.
+  if (caught_up_count >= committee.witness_count * 3 / 4 ||
+      2 * serving_count >= committee.witness_count) {
+    // An alert whose origin has gone may be known to few hosts.
+    return pending_count > 0 || catch_up_.has_optional_work() ? kCatchUpGracePeriod : 0ms;
+  }
+  if (context_.counters.lease_lapse_count > 0 && 4 * pending_count >= committee.witness_count) {
+    return kRejoinGracePeriod;
+  }
+  // From 30% to half of the committee, it gets ever less likely that the serving ones are hostile.
+  const Duration max_delay = pending_count > 0 ? kFetchGracePeriod : kStatementGracePeriod;
+  const auto percent = static_cast<Duration::rep>(100 * serving_count / committee.witness_count);
+  return std::clamp(max_delay * (50 - percent) / 20, kCatchUpGracePeriod, max_delay);
 }
 
 void Lease::update_deadline() {

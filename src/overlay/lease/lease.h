@@ -32,16 +32,14 @@ class Lease : public Component {
   void fill_status(NodeStatus& status, TimePoint current_time) const;
 
  private:
-  // How well the witnesses that this host has caught up with represent the fleet.
-  enum class Assurance : std::uint8_t { None, Quorum, MainPart };
-
   void run() override;
   void run_tick();
   void dispatch_datagram(HostIndex sender, Datagram& datagram);
   void dispatch_site_datagram(HostIndex sender, Datagram& datagram);
   void detect_lapse();
   void try_open_lease();
-  [[nodiscard]] Assurance assess_committee(const WitnessTable::CommitteeView& committee) const;
+  // Counted from caught_up_time_. Returns Duration::max() unless a quorum is caught up.
+  [[nodiscard]] Duration compute_opening_delay(const WitnessTable::CommitteeView& committee) const;
   void update_deadline();
   void set_deadline(TimePoint deadline);
 

@@ -105,10 +105,12 @@ void Relay::schedule_turn() {
 
 void Relay::take_turn() {
   const Duration period = scale_interval(state_.get_plan().round_interval);
-  // Turns keep their phase until every relay's share has recovered.
-  turn_time_ = get_time() > urgent_demand_time_ + 2 * period
-                   ? kNever
-                   : std::max(turn_time_ + period, get_time() + period / 2);
+  // Turns continue until every relay's share has recovered. A phase that another host's demand has
+  // set is not kept, for the same reason as in restart_turns().
+  const Duration delay = demands_.contains(context_.self)
+                             ? std::max(turn_time_ + period - get_time(), period / 2)
+                             : period / 2 + context_.random.draw_duration(period);
+  turn_time_ = get_time() > urgent_demand_time_ + 2 * period ? kNever : get_time() + delay;
   if (!state_.is_relay(context_.self)) return demands_.clear();
   if (is_boost_due()) return send_boost_requests();
 

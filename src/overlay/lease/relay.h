@@ -20,6 +20,11 @@ class Relay : public Role {
 
   // Required at start, and after Context::membership changes.
   void reset_rounds();
+  // Required when the lease closes. A hostile host may have timed its demands to bunch the turns.
+  void restart_turns() {
+    turn_time_ = kNever;
+    used_turn_time_ = kDistantPast;
+  }
   void handle_demand(HostIndex host, StatementDemand demand);
   void handle_reply(const StatementReply& reply);
   // Asks the witnesses for a boost at this relay's next turn, if one is due.

@@ -61,7 +61,9 @@ void Witness::send_statement(HostIndex relay, const StatementRequest& request,
       .clock_ms = static_cast<std::uint64_t>((get_time() - state_.clock_origin) / 1ms),
       .element = position.element,
       .next_commitment = position.next_commitment,
-      .is_serving = context_.is_lease_open,
+      // A witness that is cut off together with the asking host has little of its lease left.
+      .is_serving =
+          context_.is_lease_open && state_.table.compute_deadline() > get_time() + 3 * kTick,
       .alert_digest = alert_digest};
   const Bytes signature =
       context_.network.sign_statement(encode_signed_statement(request.nonce_root, content));

@@ -99,13 +99,6 @@ std::span<WitnessEntry> WitnessTable::find_entries(WitnessTag tag) {
   return get_entries().subspan(first, last - first);
 }
 
-std::size_t WitnessTable::count_witnesses(const CommitteeView& committee,
-                                          const Predicate& predicate) const {
-  return std::ranges::count_if(entries_, [&](const WitnessEntry& entry) {
-    return (entry.committee_mask & committee.mask) != 0 && predicate(entry);
-  });
-}
-
 void WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on) {
   std::size_t wasted_hash_count = 0;
   const auto add_heartbeat = [&](WitnessEntry& entry, const Heartbeat& heartbeat) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <array>
 #include <span>
 #include <vector>
 
@@ -53,7 +53,6 @@ class WitnessTable {
     std::size_t witness_count = 0;
     std::size_t quorum = 0;
   };
-  using Predicate = std::function<bool(const WitnessEntry&)>;
 
   explicit WitnessTable(const Context& context) : context_(context) {}
 
@@ -69,8 +68,6 @@ class WitnessTable {
   [[nodiscard]] WitnessEntry* find_own_entry() const { return own_entry_; }
   // The committees that count, starting with the current one.
   [[nodiscard]] std::span<const CommitteeView> get_committees() const { return committees_; }
-  [[nodiscard]] std::size_t count_witnesses(const CommitteeView& committee,
-                                            const Predicate& predicate) const;
 
   // Checks untrusted heartbeats, with a bounded number of hashes. If `must_pass_on` is set, marks
   // the entries for which they are the newest.
