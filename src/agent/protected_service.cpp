@@ -228,9 +228,10 @@ void ProtectedService::start_pool() {
       .on_detection = [this](Detection detection) { handle_detection(std::move(detection)); },
       .on_known_bug_reached = std::bind_front(&ProtectedService::handle_known_bug_reached, this),
       .on_analysis_finished = [this] { serve_deferred_build(); },
-      .on_variant = [this](
-                        const Bug& bug,
-                        const ReplayScript& script) { input_filters_->offer_input(bug, script); },
+      .on_variant =
+          [this](const Bug& bug, const ReplayScript& script, bool was_forwarded) {
+            input_filters_->offer_input(bug, script, was_forwarded);
+          },
       .on_unexplained_crash =
           [this](const std::string& reason) {
             context_.events.write_event("crash_unexplained",

@@ -9,7 +9,7 @@ struct CheckAttempt {
   std::uint32_t index = 0;  // The number of inconclusive attempts before it.
   // A retry of an alert that many peers sent. Any other retry is probably a forgery that hangs, and
   // yields the CPU to other work.
-  bool is_corroborated = false;
+  bool has_many_senders = false;
 };
 
 }  // namespace tocsin

@@ -160,7 +160,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
         raise_alert(result.check.bug, session, source);
       } else if (result.check.verdict == Verdict::Verified && !session.is_truncated) {
         if (handlers_.on_variant)
-          handlers_.on_variant(result.check.bug, list_replay_scripts(session).front());
+          handlers_.on_variant(result.check.bug, list_replay_scripts(session).front(),
+                               source != DetectionSource::Screening);
         if (source != DetectionSource::Screening) report_known_bug(result.check.bug, session);
       }
       handler(std::move(result));
@@ -251,6 +252,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void report_result(const Analysis& analysis, AnalysisResult result) {
     for (const auto& [bug, candidate_index] : result.known_bug_matches) {
       const Candidate& candidate = analysis.candidates[candidate_index];
+      if (handlers_.on_variant && !is_stopped_)
+        handlers_.on_variant(bug, candidate.script, analysis.source != DetectionSource::Screening);
       if (candidate.is_complete && analysis.source != DetectionSource::Screening) {
         report_known_bug(bug, *candidate.session);
       }

@@ -63,8 +63,8 @@ class Detector {
     // Optional. is_analysing has become false. It runs from the event loop, after any
     // on_detection, and may destroy the detector.
     std::function<void()> on_analysis_finished;
-    // Optional. A screened or sampled session commits the violation of a known bug.
-    std::function<void(const Bug&, const ReplayScript&)> on_variant;
+    // Optional. A session commits the violation of a known bug.
+    std::function<void(const Bug&, const ReplayScript&, bool was_forwarded)> on_variant;
     std::function<void(const std::string& reason)> on_unexplained_crash;  // Optional.
     std::function<void(Filter)> on_filter;  // Optional. It follows each on_detection.
   };

@@ -33,6 +33,8 @@ struct SlotWatch {
   // Stack and Canary: up to four functions that may own the slot. If there are any, a task's watch
   // starts when it enters one, which skips the stores of a parser or a handshake to the same words.
   std::vector<std::uint64_t> owner_entries;
+  // The addresses count from the stack pointer at the owner's entry, because the crash has lost it.
+  bool is_relative_to_entry = false;
 };
 
 [[nodiscard]] inline SlotWatch make_return_slot_watch(std::uint64_t slot,

@@ -5,7 +5,8 @@ tocsin_add_library(verifier_core
   DEPENDS tocsin_call_policy tocsin_filter)
 tocsin_add_library(verifier
   SOURCES bug_identity.cpp candidate_violation.cpp challenge_plan.cpp challenger.cpp input_filter.cpp
-    minimiser.cpp path_evaluator.cpp prover.cpp replayer.cpp traced_model.cpp verifier.cpp
+    masked_bytes.cpp minimiser.cpp
+    path_evaluator.cpp prover.cpp replayer.cpp traced_model.cpp verifier.cpp
   DEPENDS tocsin_verifier_core tocsin_alert tocsin_binding tocsin_derivation tocsin_platform)
 tocsin_add_library(replica_backend SOURCES linux/replica_backend.cpp
   DEPENDS tocsin_execution_filter_linux tocsin_sandbox tocsin_trace tocsin_verifier)

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "verifier/masked_bytes.h"
 #include "verifier/traced_model.h"
 
 namespace tocsin {
@@ -115,7 +116,9 @@ std::vector<ChallengePlan> make_encoding_plans(const Observation& observation,
     const bool is_first_alphabet = plans.empty();
     for (const EncodingMatch& match : matches) {
       const auto make_model = [&observation, &candidate, match] {
-        return make_encoding_model(observation.input, get_values(candidate.sink), match);
+        const auto make =
+            match.encoding >= Encoding::Added ? make_masked_model : make_encoding_model;
+        return make(observation.input, get_values(candidate.sink), match);
       };
       if (!is_number(match.encoding)) {
         plans.push_back({make_model, make_sink_alphabets(candidate, alphabet, false)});

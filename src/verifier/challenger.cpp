@@ -6,6 +6,7 @@
 #include "platform/random.h"
 #include "verifier/call_policy.h"
 #include "verifier/challenge_plan.h"
+#include "verifier/masked_bytes.h"
 
 namespace tocsin {
 namespace {
@@ -15,6 +16,8 @@ constexpr double kMinRandomBitCount = 2.5;
 // A traced plan misses only by bad luck, such as a random address that is mapped.
 constexpr std::size_t kMaxTracedMissCount = 2;
 constexpr std::size_t kMaxGuessCount = 4;
+// int3, and the one-byte opcodes that are invalid in 64-bit mode.
+constexpr ByteView kTrappingOpcodes = "\xcc\x06\x07\x0e\x16\x17\x1e\x1f\x37\x3f\x60\x61";
 constexpr std::uint64_t kPageOffsetMask = 0xfff;
 
 // The input range that the plan's challenges may modify.
@@ -53,9 +56,11 @@ class Challenger {
     for (const ChallengePlan& plan : make_traced_plans(observation_, candidate_)) {
       if (Result<bool> result = run_plan(plan); !result || *result) return result;
     }
-    TOCSIN_ASSIGN_OR_RETURN(matches, guess_encodings());
-    for (const ChallengePlan& plan : make_encoding_plans(observation_, candidate_, matches)) {
-      if (Result<bool> result = run_plan(plan); !result || *result) return result;
+    for (const Encoding family : {Encoding::Raw, Encoding::Added, Encoding::Xored}) {
+      TOCSIN_ASSIGN_OR_RETURN(matches, guess_encodings(family));
+      for (const ChallengePlan& plan : make_encoding_plans(observation_, candidate_, matches)) {
+        if (Result<bool> result = run_plan(plan); !result || *result) return result;
+      }
     }
     return false;
   }
@@ -180,16 +185,25 @@ class Challenger {
     return has_same_page_offset(transfer.stack_pointer, candidate_.context_address);
   }
 
-  Result<std::vector<EncodingMatch>> guess_encodings() {
-    std::vector<EncodingMatch> matches = find_sink_encodings(observation_.input, candidate_);
+  // The family Raw stands for all encodings of encoding_models.h.
+  [[nodiscard]] static std::vector<EncodingMatch> find_matches(ByteView input,
+                                                               const CandidateViolation& candidate,
+                                                               Encoding family) {
+    if (family == Encoding::Raw) return find_sink_encodings(input, candidate);
+    if (candidate.bug.type == ViolationType::FunctionArgument) return {};
+    return find_masked_bytes(input, get_values(candidate.sink), family);
+  }
+
+  Result<std::vector<EncodingMatch>> guess_encodings(Encoding family) {
+    std::vector<EncodingMatch> matches = find_matches(observation_.input, candidate_, family);
     InputRange likely_range = claim_.range;
     const bool has_claimed_match = std::ranges::any_of(matches, [&](const EncodingMatch& match) {
       return match.input_begin == claim_.range.begin && claim_.range.end > claim_.range.begin;
     });
     if (matches.size() > kMaxGuessCount && !has_claimed_match &&
         claim_.matching != ClaimMatching::Exact &&
-        candidate_.bug.type == ViolationType::ExecutionControl && remaining_run_count_ > 0) {
-      TOCSIN_ASSIGN_OR_RETURN(located_range, locate_among_repeats(matches));
+        candidate_.bug.type != ViolationType::FunctionArgument && remaining_run_count_ > 0) {
+      TOCSIN_ASSIGN_OR_RETURN(located_range, locate_among_repeats(matches, family));
       likely_range = located_range.value_or(likely_range);
     }
     std::ranges::stable_sort(matches, std::greater(), [&](const EncodingMatch& match) {
@@ -201,21 +215,29 @@ class Challenger {
 
   // Filler makes the target occur at many offsets. One run with all of them randomised finds the
   // one that counts.
-  Result<std::optional<InputRange>> locate_among_repeats(
-      const std::vector<EncodingMatch>& matches) {
+  Result<std::optional<InputRange>> locate_among_repeats(const std::vector<EncodingMatch>& matches,
+                                                         Encoding family) {
+    const bool is_code = candidate_.bug.type == ViolationType::CodeExecution;
     Bytes input = observation_.input;
     for (const EncodingMatch& match : matches) {
-      for (std::size_t offset = match.input_begin; offset < match.input_end; ++offset) {
-        if (input[offset] == observation_.input[offset]) {
-          input[offset] = generate_similar_character(input[offset]);
-        }
+      if (is_code && match.encoding != family) continue;
+      for (std::size_t offset = match.input_begin; offset < match.input_end;
+           offset += match.stride) {
+        if (input[offset] != observation_.input[offset]) continue;
+        input[offset] =
+            is_code
+                ? encode_masked_byte(
+                      match, kTrappingOpcodes[generate_random_uint64() % kTrappingOpcodes.size()])
+                : generate_similar_character(input[offset]);
       }
     }
+    if (input == observation_.input) return std::nullopt;
     --remaining_run_count_;
-    TOCSIN_ASSIGN_OR_RETURN(outcome,
-                            replayer_.replay_script(replace_input(observation_.script, input)));
-    if (!outcome.transfer) return std::nullopt;
-    const auto new_matches = find_encoded_address(input, encode_address(outcome.transfer->target));
+    TOCSIN_ASSIGN_OR_RETURN(
+        located, replayer_.observe_script(replace_input(observation_.script, input), false));
+    if (located.candidates.empty() || located.candidates.front().bug.type != candidate_.bug.type)
+      return std::nullopt;
+    const auto new_matches = find_matches(input, located.candidates.front(), family);
     if (new_matches.empty()) return std::nullopt;
     return InputRange{new_matches.front().input_begin, new_matches.front().input_end};
   }

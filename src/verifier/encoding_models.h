@@ -24,6 +24,8 @@ enum class Encoding : std::uint8_t {
   Base64Phase2,
   DecimalNumber,
   HexNumber,
+  Added,  // These two are in masked_bytes.h.
+  Xored,
 };
 
 [[nodiscard]] constexpr bool is_number(Encoding encoding) {
@@ -37,6 +39,8 @@ struct EncodingMatch {
   std::size_t input_end = 0;
   std::size_t sink_begin = 0;
   std::size_t sink_length = 0;
+  std::uint8_t stride = 1;  // These two apply to Added and Xored.
+  std::uint8_t key = 0;
 };
 
 inline constexpr std::size_t kMaxEncodingMatchCount = 4096;

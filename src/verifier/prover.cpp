@@ -23,7 +23,7 @@ bool has_visible_damage(const ReplayOutcome& outcome) {
 
 void make_thorough(SlotWatch& watch) {
   watch.includes_system_calls = true;
-  watch.owner_entries.clear();
+  if (!watch.is_relative_to_entry) watch.owner_entries.clear();
 }
 
 bool is_hijack(const ReplayOutcome& outcome) {

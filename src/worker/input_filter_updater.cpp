@@ -22,21 +22,22 @@ InputFilterUpdater::InputFilterUpdater(asio::io_context& io_context, WorkerPool&
       delay_(delay),
       timer_(std::make_shared<asio::steady_timer>(io_context)) {}
 
-void InputFilterUpdater::offer_input(const Bug& bug, const ReplayScript& script) {
-  const std::size_t input_bytes = count_session_bytes(script.messages);
-  if (const auto progress = progress_by_bug_.find(bug); progress != progress_by_bug_.end()) {
-    const auto& [shortest_input_bytes, failure_count, has_traced_filter] = progress->second;
-    if (input_bytes > shortest_input_bytes / 2 &&
-        (has_traced_filter || failure_count >= kMaxFailureCount))
-      return;
-  }
+void InputFilterUpdater::offer_input(const Bug& bug, const ReplayScript& script,
+                                     bool has_passed_filters) {
   const auto pending = pending_inputs_.find(bug);
-  if (pending == pending_inputs_.end()
-          ? pending_inputs_.size() == kMaxPendingInputCount
-          : count_session_bytes(pending->second.messages) <= input_bytes) {
-    return;
-  }
-  pending_inputs_[bug] = script;
+  if (pending == pending_inputs_.end() && pending_inputs_.size() == kMaxPendingInputCount) return;
+  BugProgress& progress = progress_by_bug_[bug];
+  has_passed_filters = has_passed_filters && progress.bypass_count++ < kMaxFailureCount;
+  const std::size_t input_bytes = count_session_bytes(script.messages);
+  const bool can_improve =
+      input_bytes <= progress.shortest_input_bytes / 2 ||
+      (!progress.has_traced_filter && progress.failure_count < kMaxFailureCount);
+  const bool has_better_pending_input =
+      pending != pending_inputs_.end() &&
+      (pending->second.has_passed_filters ||
+       count_session_bytes(pending->second.script.messages) <= input_bytes);
+  if (!has_passed_filters && (!can_improve || has_better_pending_input)) return;
+  pending_inputs_[bug] = {script, has_passed_filters};
   if (!std::exchange(is_busy_, true)) schedule_derivation(0);
 }
 
@@ -55,16 +56,17 @@ void InputFilterUpdater::start_derivation() {
   const auto input = pending_inputs_.extract(pending_inputs_.begin());
   BugProgress& progress = progress_by_bug_[input.key()];
   progress.shortest_input_bytes =
-      std::min(progress.shortest_input_bytes, count_session_bytes(input.mapped().messages));
-  pool_.derive_input_filter(input.mapped(), [this, &progress, timer = std::weak_ptr(timer_)](
-                                                std::optional<Filter> filter) {
-    if (timer.expired()) return;
-    progress.has_traced_filter |= filter && is_traced(*filter);
-    if (!progress.has_traced_filter) ++progress.failure_count;
-    is_busy_ = !pending_inputs_.empty();
-    if (is_busy_) schedule_derivation(0);
-    if (filter) handler_(std::move(*filter));
-  });
+      std::min(progress.shortest_input_bytes, count_session_bytes(input.mapped().script.messages));
+  pool_.derive_input_filter(
+      input.mapped().script, input.mapped().has_passed_filters,
+      [this, &progress, timer = std::weak_ptr(timer_)](std::optional<Filter> filter) {
+        if (timer.expired()) return;
+        progress.has_traced_filter |= filter && is_traced(*filter);
+        if (!progress.has_traced_filter) ++progress.failure_count;
+        is_busy_ = !pending_inputs_.empty();
+        if (is_busy_) schedule_derivation(0);
+        if (filter) handler_(std::move(*filter));
+      });
 }
 
 }  // namespace tocsin

@@ -15,22 +15,30 @@ namespace tocsin {
 class InputFilterUpdater {
  public:
   static constexpr Duration kDefaultDelay = std::chrono::seconds(1);
-  // Without a traced filter, this many inputs of a bug are tried whatever their length.
+  // This many inputs that pass the filters, or that give no traced filter, are tried whatever their
+  // length.
   static constexpr std::size_t kMaxFailureCount = 4;
   static constexpr std::size_t kMaxPendingInputCount = 16;
 
-  // The handler receives a filter without an execution filter.
   InputFilterUpdater(asio::io_context& io_context, WorkerPool& pool,
                      std::function<void(Filter)> handler, Duration delay = kDefaultDelay);
 
-  // `script` has been proven to commit the violation of `bug`.
-  void offer_input(const Bug& bug, const ReplayScript& script);
+  // `script` has been proven to commit the violation of `bug`. If it has done so in the live
+  // service despite the bug's filter, it may use another store, so its execution filter is derived
+  // too.
+  void offer_input(const Bug& bug, const ReplayScript& script, bool has_passed_filters = false);
 
  private:
   struct BugProgress {
     std::size_t shortest_input_bytes = SIZE_MAX;  // Among those that were traced.
     std::size_t failure_count = 0;
     bool has_traced_filter = false;
+    std::size_t bypass_count = 0;
+  };
+
+  struct PendingInput {
+    ReplayScript script;
+    bool has_passed_filters = false;
   };
 
   void schedule_derivation(int deferral_count);
@@ -41,7 +49,7 @@ class InputFilterUpdater {
   Duration delay_;
   std::shared_ptr<asio::steady_timer> timer_;  // Handlers hold it weakly.
   std::map<Bug, BugProgress> progress_by_bug_;
-  std::map<Bug, ReplayScript> pending_inputs_;
+  std::map<Bug, PendingInput> pending_inputs_;
   bool is_busy_ = false;
 };
 

@@ -9,7 +9,7 @@ JobQueue::JobClass JobQueue::classify_job(const Job& job) {
   const std::uint32_t level = job.request.budget_level();
   switch (job.kind) {
     case JobKind::Check:
-      if (level > 0 && job.is_corroborated) return CorroboratedCheck;
+      if (level > 0 && job.has_many_senders) return WidelySentCheck;
       return std::array{QuickCheck, SlowCheck, SlowestCheck}.at(level);
     case JobKind::Analysis:
       return level == 0 ? Analysis : SlowAnalysis;

@@ -16,7 +16,7 @@ struct Job {
   // Receives the report of the last attempt; for a verified check, both of its reports.
   std::function<void(WorkerReport)> on_report;
   bool is_retried_by_caller = false;  // Then the pool retries only after the loss of a worker.
-  bool is_corroborated = false;       // As in CheckAttempt.
+  bool has_many_senders = false;      // As in CheckAttempt.
   TimePoint queue_time;
   Duration busy_duration{};  // Summed over attempts.
   std::size_t failure_count = 0;
@@ -30,7 +30,7 @@ struct Job {
 //   class                             running at most
 //   checks at budget level 0          every worker
 //   analyses at level 0               1, so that the next one sees the last one's bug as known
-//   corroborated checks above level 0 1
+//   widely sent checks above level 0  1
 //   checks at level 1                 1, so that inputs that hang use little of the host
 //   analyses above level 0            1
 //   checks at level 2                 1
@@ -56,7 +56,7 @@ class JobQueue {
   [[nodiscard]] std::optional<Job> start_job(bool is_primary_worker);
   void finish_job(const Job& job);
 
-  // Uncorroborated checks above budget level 0 that were queued after cutoff_time do not start.
+  // Checks with few senders above budget level 0 that were queued after cutoff_time do not start.
   void set_slow_check_cutoff(TimePoint cutoff_time) { slow_check_cutoff_ = cutoff_time; }
   [[nodiscard]] bool has_waiting_slow_check() const {
     return !waiting_jobs_[SlowCheck].empty() || !waiting_jobs_[SlowestCheck].empty();
@@ -69,7 +69,7 @@ class JobQueue {
   enum JobClass {
     QuickCheck,
     Analysis,
-    CorroboratedCheck,
+    WidelySentCheck,
     SlowCheck,
     SlowAnalysis,
     SlowestCheck,

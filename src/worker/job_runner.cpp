@@ -139,9 +139,15 @@ Result<JobRunner::Report> JobRunner::run_derivation(
   Report report;
   set_verdict(report, verification.result);
   if (!verification.proof) return report;
+  std::optional<Filter> proof_filter;
+  if (request.needs_execution_filter())
+    proof_filter =
+        make_proof_filter(replayer_, verification.observation.script, *verification.proof);
   TOCSIN_ASSIGN_OR_RETURN(
       filter,
       derive_input_filter(replayer_, std::move(verification.observation), *verification.proof));
+  if (filter && proof_filter) filter->execution = proof_filter->execution;
+  if (!filter) filter = std::move(proof_filter);
   if (filter) report.set_filter(encode_filter(*filter));
   return report;
 }

@@ -49,9 +49,9 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
   job.request.set_traces_harmless_runs(!attempt);
   if (attempt) {
     const std::size_t index = attempt->index;
-    job.is_corroborated = attempt->is_corroborated;
+    job.has_many_senders = attempt->has_many_senders;
     job.request.set_budget_level(std::min(index, kReplayBudgets.size() - 1));
-    job.request.set_use_low_priority(!job.is_corroborated && index > 0 &&
+    job.request.set_use_low_priority(!job.has_many_senders && index > 0 &&
                                      index < kReplayBudgets.size());
   }
   worker_protocol::CheckRequest& request = *job.request.mutable_check();
@@ -98,7 +98,7 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
 void WorkerPool::classify_session(JobKind kind, const std::vector<ReplayScript>& scripts,
                                   SessionHandler handler) {
   Job job{.kind = kind};
-  job.request.set_traces_harmless_runs(true);
+  job.request.set_traces_harmless_runs(kind != JobKind::Screening);
   encode_scripts(scripts, *job.request.mutable_classification()->mutable_scripts());
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
     handler(std::move(report.result));
@@ -106,10 +106,11 @@ void WorkerPool::classify_session(JobKind kind, const std::vector<ReplayScript>&
   scheduler_->submit_job(std::move(job));
 }
 
-void WorkerPool::derive_input_filter(const ReplayScript& script,
+void WorkerPool::derive_input_filter(const ReplayScript& script, bool needs_execution_filter,
                                      std::function<void(std::optional<Filter>)> handler) {
   Job job{.kind = JobKind::Derivation};
   job.request.mutable_derivation()->set_script(encode_script(script));
+  job.request.mutable_derivation()->set_needs_execution_filter(needs_execution_filter);
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
     const bool is_proven = report.filter && report.result.check.verdict == Verdict::Verified &&
                            report.filter->site == report.result.check.bug.site;

@@ -100,7 +100,7 @@ class WorkerPool {
                         SessionHandler handler);
 
   // Traces a proven input at the lowest priority. The handler receives no filter if that fails.
-  void derive_input_filter(const ReplayScript& script,
+  void derive_input_filter(const ReplayScript& script, bool needs_execution_filter,
                            std::function<void(std::optional<Filter>)> handler);
 
   // `samples` are sessions that the live service has answered. They stand in for a probe request.

@@ -33,7 +33,14 @@ std::vector<Session> generate_sessions(const std::string& toy, const std::string
   return sessions;
 }
 
-class Variants : public testing::TestWithParam<ToyAlert> {};
+class Variants : public testing::TestWithParam<ToyAlert> {
+ protected:
+  void SetUp() override {
+    if (GetParam().program.ends_with("avx512") && !__builtin_cpu_supports("avx512vl")) {
+      GTEST_SKIP() << "the processor has no AVX-512";
+    }
+  }
+};
 
 TEST_P(Variants, each_yields_alert_that_another_host_verifies) {
   PoolFixture receiver(GetParam().make_options());
@@ -49,7 +56,7 @@ TEST_P(Variants, each_yields_alert_that_another_host_verifies) {
     EXPECT_TRUE(has_verdict(result, Verdict::Verified));
     EXPECT_EQ(result.bug.site, analysis.finding->bug.site);
     identities.insert(result.bug.site);
-    EXPECT_TRUE(has_verdict(receiver.screen_session(variant).check, Verdict::Verified));
+    EXPECT_TRUE(has_verdict(receiver.classify_session(variant).check, Verdict::Verified));
   }
   // Each fortify check is a bug of its own, and dispatchd appends to its buffer with two calls.
   EXPECT_THAT(identities, testing::SizeIs(GetParam().name == "dispatch" ? 2 : 1));
@@ -59,7 +66,7 @@ TEST_P(Variants, each_yields_alert_that_another_host_verifies) {
 TEST_P(Variants, benign_sessions_commit_no_violation) {
   PoolFixture fixture(GetParam().make_options());
   for (const Session& session : generate_sessions(GetParam().name, "benign")) {
-    EXPECT_TRUE(has_verdict(fixture.screen_session(session).check, Verdict::Refuted))
+    EXPECT_TRUE(has_verdict(fixture.classify_session(session).check, Verdict::Refuted))
         << testing::PrintToString(session);
   }
   RecordProperty("screening_run_count", static_cast<int>(fixture.count_runs(JobKind::Screening)));
@@ -73,8 +80,14 @@ INSTANTIATE_TEST_SUITE_P(
                     ToyAlert{"tracking-hardened", "trackingd-hardened"},
                     ToyAlert{"telemetry", "telemetryd", {}, "", Protocol::Udp},
                     ToyAlert{"spooler", "spoolerd"}, ToyAlert{"customs", "customsd"},
-                    ToyAlert{"sorter", "sorterd"}, ToyAlert{"dispatch", "dispatchd"},
-                    ToyAlert{"gatehouse", "gatehoused", {}, "", Protocol::Udp}));
+                    ToyAlert{"sorter", "sorterd"}, ToyAlert{"sorter", "sorterd-avx512"},
+                    ToyAlert{"dispatch", "dispatchd"},
+                    ToyAlert{"gatehouse", "gatehoused", {}, "", Protocol::Udp}),
+    [](const auto& toy) {
+      std::string name = toy.param.name + (toy.param.program.ends_with("avx512") ? "_avx512" : "");
+      std::ranges::replace(name, '-', '_');
+      return name;
+    });
 
 }  // namespace
 }  // namespace tocsin

@@ -305,12 +305,12 @@ TEST_F(NodeTest, quarter_of_the_peers_overtakes_a_retry_that_yields_the_cpu) {
   finish_check(CheckVerdict::Inconclusive);
   advance_time(100ms);
   ASSERT_EQ(checked_variants_.size(), 2);
-  EXPECT_FALSE(last_attempt_.is_corroborated);
+  EXPECT_FALSE(last_attempt_.has_many_senders);
   for (int count = 0; count < 2; ++count) ASSERT_TRUE(push_record(2, make_record(1)));
   ASSERT_EQ(checked_variants_.size(), 2);
   for (const HostIndex peer : {3, 6}) ASSERT_TRUE(push_record(peer, make_record(1)));
   ASSERT_EQ(checked_variants_.size(), 3);
-  EXPECT_TRUE(last_attempt_.is_corroborated);
+  EXPECT_TRUE(last_attempt_.has_many_senders);
   EXPECT_EQ(last_attempt_.index, 1);
 
   Record relayed = make_record(2);

@@ -15,6 +15,7 @@ add_trace_fixture(trace_fixture -O2)
 add_trace_fixture(trace_fixture_unoptimised -O0 -fno-pie -no-pie)
 add_trace_fixture(trace_fixture_static -O3 -static)
 add_trace_fixture(trace_fixture_avx2 -O3 -march=x86-64-v3)
+add_trace_fixture(trace_fixture_avx512 -O3 -march=x86-64-v4 -mprefer-vector-width=512)
 add_trace_fixture(trace_fixture_hardened -O2 -fstack-protector-strong -D_FORTIFY_SOURCE=2)
 
 add_executable(stateful_fixture stateful_service.c)

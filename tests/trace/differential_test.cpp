@@ -48,7 +48,7 @@ Bytes predict_reply(const Trace& trace, ByteView request) {
 }
 
 // The traced request and its variants go to one native run, whose replies the trace must predict.
-void check_routine(TracedService& service, int routine_index, int seed) {
+void check_routine(TracedService& service, int routine_index, int seed, bool may_pin_all) {
   SCOPED_TRACE(fmt::format("routine_index={} seed={}", routine_index, seed));
   std::mt19937 generator(seed);
   Session session{Bytes(1, static_cast<char>(routine_index))};
@@ -61,7 +61,7 @@ void check_routine(TracedService& service, int routine_index, int seed) {
   while (session.size() <= kVariantCount) {
     session.push_back(mutate_on_path(trace, session.back(), generator));
   }
-  EXPECT_NE(session.front(), session.back()) << "the conditions pin every byte";
+  EXPECT_TRUE(may_pin_all || session.front() != session.back()) << "the conditions pin every byte";
   const ReplayOutcome native = service.replay_natively(session);
   for (std::size_t index = 0; index < session.size(); ++index) {
     const Bytes predicted = predict_reply(trace, session[index]);
@@ -76,11 +76,15 @@ TEST_P(Differential, predicts_native_output_for_inputs_on_the_traced_path) {
   if (GetParam().ends_with("avx2") && !__builtin_cpu_supports("avx2")) {
     GTEST_SKIP() << "the processor has no AVX2";
   }
+  if (GetParam().ends_with("avx512") && !__builtin_cpu_supports("avx512vl")) {
+    GTEST_SKIP() << "the processor has no AVX-512";
+  }
   TracedService service = start_fixture("compute", GetParam());
   const int first_seed = GTEST_FLAG_GET(random_seed) * kSeedCount;
   for (int routine_index = 0; routine_index < kFixtureRoutineCount; ++routine_index) {
     for (int seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-      check_routine(service, routine_index, seed);
+      // AVX-512 instructions run natively, and pin their operands.
+      check_routine(service, routine_index, seed, GetParam().ends_with("avx512"));
     }
   }
 }
@@ -88,7 +92,7 @@ TEST_P(Differential, predicts_native_output_for_inputs_on_the_traced_path) {
 INSTANTIATE_TEST_SUITE_P(Builds, Differential,
                          testing::Values("trace_fixture", "trace_fixture_unoptimised",
                                          "trace_fixture_static", "trace_fixture_avx2",
-                                         "trace_fixture_hardened"),
+                                         "trace_fixture_avx512", "trace_fixture_hardened"),
                          [](const auto& information) { return information.param; });
 
 }  // namespace

@@ -39,7 +39,7 @@ TEST_P(ToyCheck, analysis_and_check_agree_on_bug) {
   ASSERT_TRUE(analysis.finding) << analysis.error;
   PoolFixture receiver(GetParam().make_options());
   EXPECT_EQ(receiver.check_alert(analysis.finding->alert).bug, analysis.finding->bug);
-  EXPECT_EQ(receiver.screen_session(GetParam().alert.messages).check.bug, analysis.finding->bug);
+  EXPECT_EQ(receiver.classify_session(GetParam().alert.messages).check.bug, analysis.finding->bug);
 }
 
 INSTANTIATE_TEST_SUITE_P(Toys, ToyCheck, testing::ValuesIn(list_toy_alerts()));
@@ -71,7 +71,7 @@ TEST_P(FreightCheck, refutes_plain_crash_under_every_type) {
     EXPECT_TRUE(has_verdict(fixture.check_peer_alert(alert), Verdict::Refuted));
   }
   EXPECT_LE(fixture.count_runs(JobKind::Check), 8);
-  EXPECT_TRUE(has_verdict(fixture.screen_session(alert.messages).check, Verdict::Refuted));
+  EXPECT_TRUE(has_verdict(fixture.classify_session(alert.messages).check, Verdict::Refuted));
 }
 
 TEST_P(FreightCheck, refutes_input_that_hangs) {
@@ -108,9 +108,9 @@ INSTANTIATE_TEST_SUITE_P(Tracing, FreightCheck, testing::Bool());
 
 TEST(Screening, reports_replay_that_ends_before_last_message) {
   PoolFixture fixture(make_pool_options("toys/freightd"));
-  EXPECT_TRUE(fixture.screen_session({freight::build_crash_request(), encode_request('P')})
+  EXPECT_TRUE(fixture.classify_session({freight::build_crash_request(), encode_request('P')})
                   .has_ended_early);
-  EXPECT_FALSE(fixture.screen_session({encode_request('P'), freight::build_crash_request()})
+  EXPECT_FALSE(fixture.classify_session({encode_request('P'), freight::build_crash_request()})
                    .has_ended_early);
 }
 
@@ -118,7 +118,7 @@ TEST(Screening, blocks_every_length_that_reaches_return_address) {
   PoolFixture fixture(make_pool_options("toys/freightd"));
   const Bug bug = fixture.check_peer_alert(make_label_alert()).bug;
   const auto screen_label = [&](std::size_t length) {
-    return fixture.screen_session({encode_request('L', encode_field('N', Bytes(length, 'x')))});
+    return fixture.classify_session({encode_request('L', encode_field('N', Bytes(length, 'x')))});
   };
   EXPECT_TRUE(has_verdict(screen_label(freight::kLabelBytes).check, Verdict::Refuted));
   for (const std::size_t length : {73, 74, 78, 80, 1000}) {

@@ -93,7 +93,7 @@ TEST(DesignedBehaviour, is_no_violation) {
     for (const Bytes request :
          {"rFshort", "rSordinary argument", "rSecho /bin/sh", "rQa; toy_marker", "rAuptime",
           "rAtoy_marker", "rGreport", "rJa", "rKa"}) {
-      EXPECT_TRUE(has_verdict(fixture.screen_session({request}).check, Verdict::Refuted))
+      EXPECT_TRUE(has_verdict(fixture.classify_session({request}).check, Verdict::Refuted))
           << request << " use_tracing=" << use_tracing;
     }
   }
@@ -103,7 +103,7 @@ TEST(DesignedBehaviour, does_not_hide_later_violation) {
   PoolFixture fixture(make_options(true));
   for (const Bytes first : {"rAuptime", "rSordinary", "rJa", "rKa"}) {
     for (const Bytes& second : {Bytes("rS;toy_marker"), "rF" + kCanonicalOverflow}) {
-      EXPECT_TRUE(has_verdict(fixture.screen_session({first, second}).check, Verdict::Verified))
+      EXPECT_TRUE(has_verdict(fixture.classify_session({first, second}).check, Verdict::Verified))
           << first << ", then " << second;
     }
   }
@@ -113,8 +113,8 @@ TEST(DesignedBehaviour, includes_programs_that_operator_allows) {
   WorkerPoolOptions options = make_options(true);
   options.call_policy.allowed_programs = {"/toy/report"};
   PoolFixture fixture(options);
-  EXPECT_TRUE(has_verdict(fixture.screen_session({"rP/toy/report"}).check, Verdict::Refuted));
-  EXPECT_TRUE(has_verdict(fixture.screen_session({"rP/toy/marker"}).check, Verdict::Verified));
+  EXPECT_TRUE(has_verdict(fixture.classify_session({"rP/toy/report"}).check, Verdict::Refuted));
+  EXPECT_TRUE(has_verdict(fixture.classify_session({"rP/toy/marker"}).check, Verdict::Verified));
 }
 
 TEST(Substitution, cannot_turn_benign_request_into_exploit) {

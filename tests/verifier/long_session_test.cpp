@@ -15,7 +15,7 @@ Session insert_padding(Session session, std::ptrdiff_t message_index) {
 class LongSession : public testing::Test {
  protected:
   testing::AssertionResult is_judged_as(const Session& session, Verdict expected) {
-    return has_verdict(fixture_.screen_session(session).check, expected);
+    return has_verdict(fixture_.classify_session(session).check, expected);
   }
 
   PoolFixture fixture_{make_pool_options("toys/freightd")};
@@ -40,10 +40,10 @@ TEST_F(LongSession, proves_hijack_whose_target_long_precedes_its_use) {
 }
 
 TEST_F(LongSession, traces_benign_session_to_its_end) {
-  const SessionResult result = fixture_.screen_session(insert_padding({}, 0));
+  const SessionResult result = fixture_.classify_session(insert_padding({}, 0));
   EXPECT_TRUE(has_verdict(result.check, Verdict::Refuted));
   EXPECT_FALSE(result.has_ended_early);
-  EXPECT_GT(fixture_.get_counters(JobKind::Screening).traced_run_count, 2);
+  EXPECT_GT(fixture_.get_counters(JobKind::Test).traced_run_count, 2);
   EXPECT_EQ(fixture_.pool.get_status().tracing_error, "");
 }
 

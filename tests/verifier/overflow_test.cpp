@@ -41,9 +41,9 @@ class OverflowProof : public testing::TestWithParam<std::pair<const char*, const
 
 TEST_P(OverflowProof, gives_each_overflow_its_own_alert_that_a_peer_verifies) {
   PoolFixture origin(make_options());
-  for (const char command : std::string_view("mslzkrch")) {
+  for (const char command : std::string_view("mslazkrch")) {
     SCOPED_TRACE(command);
-    const AnalysisResult analysis = origin.analyse_session(make_request(command, 120));
+    const AnalysisResult analysis = origin.analyse_session(make_request(command, 160));
     ASSERT_TRUE(analysis.finding) << analysis.error;
     EXPECT_THAT(analysis.finding->bug.site, testing::EndsWith(command == 'h' ? "/heap" : "/stack"));
     EXPECT_NE(origin.filter->write_location, "");

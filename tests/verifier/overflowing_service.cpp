@@ -40,6 +40,13 @@ volatile std::uintptr_t wild_address = 0x4242'4242'4242;
   for (volatile char* cursor = start; length > 0; --length) *cursor++ = *data++;
 }
 
+// A variable-length array beside an aligned one makes the function realign its stack.
+[[gnu::noipa]] void copy_in_realigned_frame(const std::string& data) {
+  alignas(32) char buffer[kBufferBytes];
+  use_buffer(__builtin_alloca(data.size()));
+  use_buffer(std::memcpy(buffer, data.data(), data.size()));
+}
+
 [[gnu::noipa]] void decompress_to_stack(const std::string& stream) {
   Bytef buffer[kBufferBytes];
   uLongf length = 4096;
@@ -109,6 +116,7 @@ void run_command(int connection, char command, const std::string& stream) {
   if (command == 'm') copy_with_memcpy(data);
   if (command == 's') copy_with_sprintf(data);
   if (command == 'l') copy_in_leaf_loop(data.data(), data.size());
+  if (command == 'a') copy_in_realigned_frame(data);
   if (command == 'z') decompress_to_stack(stream);
   if (command == 'k') read_to_stack(connection, data.size());
   if (command == 'r') use_saved_register(data);

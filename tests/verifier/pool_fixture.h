@@ -77,9 +77,9 @@ struct PoolFixture {
     return result;
   }
 
-  SessionResult screen_session(const Session& session) {
+  SessionResult classify_session(const Session& session) {
     return wait_for_result<SessionResult>([&](const auto& handler) {
-      pool.classify_session(JobKind::Screening, {{.messages = session}}, handler);
+      pool.classify_session(JobKind::Test, {{.messages = session}}, handler);
     });
   }
 

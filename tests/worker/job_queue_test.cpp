@@ -46,14 +46,14 @@ TEST(JobQueue, runs_slow_checks_one_at_a_time_and_not_on_primary_worker) {
   EXPECT_TRUE(queue.start_job(false));
 }
 
-TEST(JobQueue, does_not_defer_corroborated_slow_check) {
+TEST(JobQueue, does_not_defer_slow_check_with_many_senders) {
   JobQueue queue(4);
   queue.set_slow_check_cutoff(TimePoint::min());
   queue.add_job(make_job(JobKind::Check, 1));
   Job job = make_job(JobKind::Check, 1);
-  job.is_corroborated = true;
+  job.has_many_senders = true;
   queue.add_job(job);
-  EXPECT_TRUE(queue.start_job(false).value().is_corroborated);
+  EXPECT_TRUE(queue.start_job(false).value().has_many_senders);
   EXPECT_FALSE(queue.start_job(false));
 }
 

@@ -43,10 +43,10 @@ TEST(WorkerPool, screens_a_service_whose_main_thread_has_exited) {
   PoolFixture fixture({.service = "fixture",
                        .replica_spec = require_value(
                            make_replica_spec({program, "leaderless", "{port}"}, Protocol::Tcp))});
-  EXPECT_TRUE(has_verdict(fixture.screen_session({"echo a"}).check, Verdict::Refuted));
-  EXPECT_TRUE(
-      has_verdict(fixture.screen_session({fmt::format("call {}", freight::kUnmappedAddress)}).check,
-                  Verdict::Verified));
+  EXPECT_TRUE(has_verdict(fixture.classify_session({"echo a"}).check, Verdict::Refuted));
+  EXPECT_TRUE(has_verdict(
+      fixture.classify_session({fmt::format("call {}", freight::kUnmappedAddress)}).check,
+      Verdict::Verified));
 }
 
 TEST(WorkerPool, proves_a_decimal_target_with_every_challenge_without_tracing) {
@@ -57,7 +57,7 @@ TEST(WorkerPool, proves_a_decimal_target_with_every_challenge_without_tracing) {
                        .use_tracing = false});
   const Session session = {fmt::format("call {}", freight::kUnmappedAddress)};
   for (int count = 0; count < 100; ++count) {
-    ASSERT_TRUE(has_verdict(fixture.screen_session(session).check, Verdict::Verified));
+    ASSERT_TRUE(has_verdict(fixture.classify_session(session).check, Verdict::Verified));
   }
 }
 

@@ -169,7 +169,7 @@ bool CheckScheduler::has_unchecked_priority_alert(TimePoint max_arrival_time) co
       return false;
     }
     const CheckAttempt attempt = get_next_attempt(entry);
-    return attempt.index == 0 || attempt.is_corroborated;
+    return attempt.index == 0 || attempt.has_many_senders;
   });
 }
 
@@ -325,8 +325,8 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
   TimePoint last_start_time = kDistantPast;
   for (const RunningCheck& check : running_checks_) {
     // A retry with few senders yields the CPU, so it must not hold up one with many.
-    const bool is_yielding = check.attempt.index > 0 && !check.attempt.is_corroborated;
-    if (is_yielding && attempt.is_corroborated) continue;
+    const bool is_yielding = check.attempt.index > 0 && !check.attempt.has_many_senders;
+    if (is_yielding && attempt.has_many_senders) continue;
     if (check.entry->record.alert_id == entry.record.alert_id ||
         check.entry->record.origin_id == entry.record.origin_id) {
       return kNever;

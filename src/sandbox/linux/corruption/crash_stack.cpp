@@ -124,6 +124,12 @@ void inspect_crash_stack(StackUnwinder& unwinder, int task_id, const Fault& faul
     }
     return;
   }
+  if (!frames.empty() && frames.back().return_slot != 0 &&
+      modules.find_mapping(frames.back().return_slot) == nullptr) {
+    SlotWatch watch{.addresses = {-kSlotBytes, 0}, .is_relative_to_entry = true};
+    add_owner_entry(frames.back(), outcome.call_stack.back(), watch);
+    if (!watch.owner_entries.empty()) watches.push_back(std::move(watch));
+  }
   if (const std::uint64_t slot = frames.empty() ? 0 : frames.back().return_slot;
       slot != 0 && !is_executable(modules, read_task_word(task_id, slot).value_or(registers.rip))) {
     watches.push_back(make_return_slot_watch(slot, registers.fs_base));

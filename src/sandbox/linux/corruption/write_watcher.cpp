@@ -73,7 +73,7 @@ void WriteWatcher::arm_task(int task_id) {
     }
   }
   // A corrupted stack pointer can lie outside user space.
-  if (std::ranges::max(addresses) >= kMappableEnd) return;
+  if (!watch_.is_relative_to_entry && std::ranges::max(addresses) >= kMappableEnd) return;
   for (const std::uint64_t address : addresses) {
     task.words.push_back({address, watch_.region == SlotWatch::Region::Heap
                                        ? read_task_word(task_id, address).value_or(0)
@@ -86,6 +86,10 @@ void WriteWatcher::arm_task(int task_id) {
 
 void WriteWatcher::start_watching(WatchedTask& task) {
   task.awaits_owner = false;
+  if (watch_.is_relative_to_entry) {
+    for (WatchedWord& word : task.words)
+      word.address += read_registers(task.id).value_or(Registers{}).rsp;
+  }
   std::vector<std::uint64_t> addresses(task.words.size());
   std::ranges::transform(task.words, addresses.begin(), &WatchedWord::address);
   if (status_) status_ = set_write_watchpoints(task.id, addresses);
@@ -215,6 +219,13 @@ std::optional<ObservedWrite> WriteWatcher::find_control_slot(int task_id, std::u
                                                              const Registers& registers) {
   const ModuleMap& modules = get_modules(task_id, registers.rip);
   auto frames = unwinder_.list_frames(task_id, registers, modules, kMaxCallStackDepth);
+  // A function that realigns the stack finds its return address through a slot that is now
+  // corrupted.
+  for (StackFrame& frame :
+       std::span(frames).first(watch_.is_relative_to_entry ? frames.size() : 0)) {
+    if (modules.find_mapping(frame.return_slot) != nullptr) continue;
+    frame.return_slot = frame.first_saved_slot = tasks_.at(task_id).words.back().address;
+  }
   const auto owner = std::ranges::find_if(frames, [&](const StackFrame& frame) {
     return frame.return_slot == 0 || frame.return_slot >= address;
   });

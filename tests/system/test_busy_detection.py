@@ -1,0 +1,93 @@
+"""Each detector finds its exploit among benign sessions, and status says when none can."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import TOY_DIRECTORY, wait_until
+from tests.system.freight import FREIGHT
+from toys import client, load_all_toys
+from toys.freight.traffic import CRASH_REQUEST
+from toys.traffic import Exchange, Session, Variation
+
+TOYS = load_all_toys()
+CLIENT_COUNT = 4
+
+
+@contextlib.contextmanager
+def keep_busy(host, toy):
+    is_finished = threading.Event()
+
+    def send_benign_sessions(seed):
+        for session in toy.generate_benign_sessions(seed, count=1_000_000):
+            if is_finished.is_set():
+                return
+            client.run_session(toy, host.port, session)
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        try:
+            executor.map(send_benign_sessions, range(CLIENT_COUNT))
+            wait_until(lambda: host.get_service_status()["guard"]["session_count"] > 100)
+            yield
+        finally:
+            is_finished.set()
+
+
+@pytest.mark.parametrize(
+    "toy_name, detector",
+    [
+        ("bookings", "crash_monitor"),
+        ("scans", "crash_monitor"),
+        ("pallets", "crash_monitor"),
+        ("spooler", "exec_monitor"),
+        ("labels", "exec_monitor"),  # Its trigger names a program that it also runs by design.
+    ],
+)
+def test_monitor_finds_one_trigger_on_a_busy_host(create_cluster, toy_name, detector):
+    toy = TOYS[toy_name]
+    origin, receiver = create_cluster(2, toy, shadow_share=0.0)
+    with keep_busy(origin, toy):
+        client.run_session(toy, origin.port, toy.build_trigger())
+        receiver.wait_for_filter_count()
+    assert [event["detector"] for event in origin.read_events("alert_raised")] == [detector]
+    assert receiver.get_service_status()["sandbox_jobs"]["check"]["traced_run_count"] == 0
+
+
+def test_shadow_replay_finds_a_hijack_without_a_crash_on_a_busy_host(create_cluster):
+    origin, receiver = create_cluster(2, FREIGHT, shadow_share=1.0, shadow_cpu_share=1.0)
+    (hijack,) = FREIGHT.generate_variants(1, 1, Variation.MARKER)
+
+    def send_hijack():
+        # Samples beyond the CPU budget are skipped.
+        client.run_session(FREIGHT, origin.port, hijack)
+        return origin.read_events("alert_raised")
+
+    with keep_busy(origin, FREIGHT):
+        (event,) = wait_until(send_hijack)
+        receiver.wait_for_filter_count()
+    assert event["detector"] == "shadow_replay" and not origin.read_events("service_crashed")
+    assert origin.get_service_status()["replay_fidelity"] > 0.9
+    assert receiver.get_service_status()["sandbox_jobs"]["check"]["traced_run_count"] == 0
+
+
+def test_status_warns_of_a_crash_without_an_alert_until_it_is_acknowledged(create_cluster):
+    (host,) = create_cluster(1, FREIGHT)
+    client.run_session(FREIGHT, host.port, Session((Exchange(CRASH_REQUEST),), "crash"))
+    host.wait_for_status(lambda status: "without an alert" in "".join(status["warnings"]))
+    assert host.get_service_status()["detector"]["unexplained_crash_count"] == 1
+    assert "crashes a replica too" in host.read_events("crash_unexplained")[0]["reason"]
+    host.run("alert", "acknowledge")
+    assert "without an alert" not in "".join(host.get_status()["warnings"])
+
+
+def test_status_warns_of_replicas_that_lack_their_back_end(create_cluster):
+    toy = TOYS["tariffs"]
+    (host,) = cluster = create_cluster(1)
+    replica = dict(toy.get_service_settings(TOY_DIRECTORY, host.listen)["replica"])
+    del replica["backend_stubs"]
+    host.add_toy(toy, replica=replica, shadow_share=1.0, shadow_cpu_share=1.0)
+    cluster.start()
+    with keep_busy(host, toy):
+        host.wait_for_status(lambda status: "low replay fidelity" in "".join(status["warnings"]))
