@@ -69,7 +69,10 @@ void HeartbeatExchange::handle_list(HostIndex host, const HeartbeatList& list) {
   const std::size_t index = std::ranges::find(state_.relays, host) - state_.relays.begin();
   const bool is_other_relay = index != parent_index_ && index < state_.relays.size();
   const TimePoint previous_deadline = is_other_relay ? state_.table.compute_deadline() : kNever;
-  state_.table.add_heartbeats(list.heartbeats, false);
+  const std::size_t valid_count = state_.table.add_heartbeats(list.heartbeats, false);
+  // A parent with little to offer is replaced like a silent one. Closed hosts all have little.
+  if (context_.is_lease_open && valid_count < state_.table.get_committees().front().quorum / 4)
+    return;
   if (is_other_relay &&
       (is_inner_node() ? index < parent_index_
                        : state_.table.compute_deadline() >= previous_deadline + 2 * kTick)) {

@@ -8,7 +8,7 @@ namespace tocsin::overlay::lease {
 //
 // Normally the cell is a tree: a host polls one relay, and relays and senders of bundles poll the
 // first relay that answers. A poll carries new heartbeats up, and its answer carries all of them
-// down. Nothing detects a hostile parent. It makes the lease run low, as loss and delay do, and
+// down. A hostile parent that passes for useful makes the lease run low, as loss and delay do, and
 // then the host passes heartbeats to every relay at once and polls random hosts too.
 class HeartbeatExchange {
  public:

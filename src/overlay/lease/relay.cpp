@@ -16,13 +16,15 @@ constexpr Duration kMaxDemandAge = 750ms;
 // In each cell. These rounds renew old statements and find witnesses that have restarted.
 constexpr Duration kPeriodicRoundInterval = 4s;
 // One in this many offers every statement, in case a hostile relay delayed the hosts' last nonces.
-constexpr std::uint64_t kRefreshDivisor = 4;
+constexpr std::uint64_t kRefreshDivisor = 8;
 
 // A boost hides the loss that called for it, so it is kept for a while.
 constexpr Duration kBoostRetention = 5min;
 // Each partial batch costs one datagram per host, so a larger round waits longer for a full one.
 constexpr Duration kMinDeliveryDelay = 2ms;
 constexpr Duration kDeliveryDelayPerHost = 100us;
+// After this many hosts the agent handles other events, so that a round delays no alert.
+constexpr std::size_t kDeliveryStepSize = 32;
 
 }  // namespace
 
@@ -65,14 +67,7 @@ void Relay::handle_reply(const StatementReply& reply) {
       round.undelivered_entries.push_back(
           {static_cast<std::uint32_t>(context_.get_host_id(pending.mapped())), reply.statement});
     }
-    if (round.undelivered_entries.size() == kMaxBatchEntryCount ||
-        round.pending_witnesses.empty()) {
-      return deliver_statements(round);
-    }
-    const auto host_count = static_cast<Duration::rep>(round.demands.size());
-    round.delivery_time = std::min(
-        round.delivery_time, get_time() + kMinDeliveryDelay + host_count * kDeliveryDelayPerHost);
-    return schedule_run(round.delivery_time);
+    return schedule_delivery(round);
   }
 }
 
@@ -206,11 +201,25 @@ std::size_t Relay::take_requests(WitnessEntry& entry, std::size_t max_count) {
   return count;
 }
 
+void Relay::schedule_delivery(Round& round) {
+  if (round.undelivered_entries.empty()) return;
+  const bool is_ready = round.next_leaf_index > 0 || round.pending_witnesses.empty() ||
+                        round.undelivered_entries.size() >= kMaxBatchEntryCount;
+  const auto host_count = static_cast<Duration::rep>(round.demands.size());
+  const Duration delay = is_ready ? 1us : kMinDeliveryDelay + host_count * kDeliveryDelayPerHost;
+  round.delivery_time = std::min(round.delivery_time, get_time() + delay);
+  schedule_run(round.delivery_time);
+}
+
 void Relay::deliver_statements(Round& round) {
-  for (std::size_t leaf_index = 0; leaf_index < round.demands.size(); ++leaf_index) {
+  auto& entries = round.undelivered_entries;
+  std::size_t& leaf_index = round.next_leaf_index;
+  if (leaf_index == 0) round.batch_size = std::min(entries.size(), kMaxBatchEntryCount);
+  const std::size_t end_index = std::min(leaf_index + kDeliveryStepSize, round.demands.size());
+  for (; leaf_index < end_index; ++leaf_index) {
     const auto& [host, demand] = round.demands[leaf_index];
     StatementBatch batch{demand.nonce, static_cast<std::uint16_t>(leaf_index)};
-    for (const StatementBatch::Entry& entry : round.undelivered_entries) {
+    for (const StatementBatch::Entry& entry : std::span(entries).first(round.batch_size)) {
       const auto tag = static_cast<WitnessTag>(entry.witness_id);
       if (round.is_refresh || std::ranges::binary_search(demand.witness_tags, tag)) {
         batch.entries.push_back(entry);
@@ -220,8 +229,12 @@ void Relay::deliver_statements(Round& round) {
     batch.path = round.tree.get_path(leaf_index);
     state_.send_datagram(host, std::move(batch));
   }
-  round.undelivered_entries.clear();
+  if (leaf_index == round.demands.size()) {
+    leaf_index = 0;
+    entries.erase(entries.begin(), entries.begin() + static_cast<std::ptrdiff_t>(round.batch_size));
+  }
   round.delivery_time = kNever;
+  schedule_delivery(round);
 }
 
 bool Relay::is_boost_due() const {

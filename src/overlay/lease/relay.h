@@ -43,6 +43,9 @@ class Relay : public Role {
     NonceTree tree;
     std::map<std::uint32_t, HostIndex> pending_witnesses;  // By cookie.
     std::vector<StatementBatch::Entry> undelivered_entries;
+    // The first batch_size of those have been sent to the hosts before next_leaf_index.
+    std::size_t batch_size = 0;
+    std::size_t next_leaf_index = 0;
     TimePoint delivery_time = kNever;
   };
 
@@ -53,6 +56,7 @@ class Relay : public Role {
   void send_requests();
   // Returns how many requests the witness's budget allows now, up to `max_count`.
   [[nodiscard]] std::size_t take_requests(WitnessEntry& entry, std::size_t max_count);
+  void schedule_delivery(Round& round);
   void deliver_statements(Round& round);
   [[nodiscard]] bool is_boost_due() const;
   void send_boost_requests();

@@ -99,7 +99,7 @@ std::span<WitnessEntry> WitnessTable::find_entries(WitnessTag tag) {
   return get_entries().subspan(first, last - first);
 }
 
-void WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on) {
+std::size_t WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on) {
   std::size_t wasted_hash_count = 0;
   const auto add_heartbeat = [&](WitnessEntry& entry, const Heartbeat& heartbeat) {
     const auto distance = static_cast<std::uint8_t>(heartbeat.index - entry.position.index);
@@ -114,15 +114,18 @@ void WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, bool mu
                                context_.current_time);
     return true;
   };
+  std::size_t valid_count = 0;
   for (const Heartbeat& heartbeat : heartbeats) {
     for (WitnessEntry& entry : find_entries(heartbeat.witness_tag)) {
-      if (entry.record.has_statement() && add_heartbeat(entry, heartbeat) && must_pass_on &&
-          entry.received_element != heartbeat.element) {
+      if (!entry.record.has_statement() || !add_heartbeat(entry, heartbeat)) continue;
+      ++valid_count;
+      if (must_pass_on && entry.received_element != heartbeat.element) {
         entry.received_element = heartbeat.element;
         entry.needs_push = entry.needs_broadcast = true;
       }
     }
   }
+  return valid_count;
 }
 
 bool WitnessTable::is_useful(const WitnessEntry& entry, const StatementContent& content,

@@ -70,8 +70,8 @@ class WitnessTable {
   [[nodiscard]] std::span<const CommitteeView> get_committees() const { return committees_; }
 
   // Checks untrusted heartbeats, with a bounded number of hashes. If `must_pass_on` is set, marks
-  // the entries for which they are the newest.
-  void add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on);
+  // the entries for which they are the newest. Returns the number of those entries.
+  std::size_t add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on);
   // Whether the statement would change enough to be worth a signature check.
   [[nodiscard]] bool is_useful(const WitnessEntry& entry, const StatementContent& content,
                                TimePoint nonce_time) const;
