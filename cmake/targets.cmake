@@ -117,7 +117,7 @@ function(tocsin_add_tests name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS")
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp ${TOCSIN_OS}/*_test.cpp)
   tocsin_add_executable(${name}_tests SOURCES ${sources}
-    DEPENDS ${argument_DEPENDS} tocsin_platform GTest::gmock GTest::gtest_main rapidcheck)
+    DEPENDS ${argument_DEPENDS} tocsin_test_support GTest::gtest_main rapidcheck)
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
     DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
 endfunction()

@@ -3,7 +3,7 @@
 set(TOCSIN_EXCLUDED_DIRECTORIES benchmarks drill packaging sim src/adoption
   src/trace tests/derivation
   tests/detector tests/drill tests/execution_filter tests/fuzz tests/limits tests/overlay
-  tests/promises tests/sandbox tests/sim tests/supervisor tests/trace tests/trickle tests/verifier
+  tests/pcap tests/promises tests/sandbox tests/sim tests/supervisor tests/trace tests/trickle tests/verifier
   tests/wall_clock tests/worker)
 list(TRANSFORM TOCSIN_EXCLUDED_DIRECTORIES PREPEND ${PROJECT_SOURCE_DIR}/)
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/time.h"
+
 namespace tocsin {
 
 // Owns a file descriptor and closes it on destruction or move assignment.
@@ -24,6 +26,9 @@ class FileDescriptor {
  private:
   int descriptor_ = -1;
 };
+
+// Returns false after the timeout. End of stream counts as readable. Windows accepts only a socket.
+[[nodiscard]] bool wait_until_readable(int descriptor, Duration timeout);
 
 // Raises this process's soft limit on open descriptors to the hard limit.
 void raise_descriptor_limit();

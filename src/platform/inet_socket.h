@@ -35,6 +35,9 @@ enum class SocketError : std::uint8_t {
 template <typename T>
 using SocketResult = tl::expected<T, SocketError>;
 
+// Returns an unbound socket of the address's family, or an invalid descriptor.
+[[nodiscard]] FileDescriptor open_socket(Protocol protocol, const SocketAddress& address);
+
 // Accepted connections inherit TCP_NODELAY and keepalive. "[::]" also accepts IPv4. On Linux the
 // address need not be assigned to the host yet.
 [[nodiscard]] Result<FileDescriptor> open_listener(Protocol protocol, const SocketAddress& address);

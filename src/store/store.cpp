@@ -29,8 +29,9 @@ Result<Path> move_damaged_database(const Path& path) {
   } while (std::filesystem::exists(destination, error));
   // The database moves last, so an interruption cannot pair its log with a new database.
   for (const char* suffix : {"-wal", "-shm", "-journal", ""}) {
-    std::filesystem::rename(path.string() + suffix, destination.string() + suffix, error);
-    if (error && error != std::errc::no_such_file_or_directory) {
+    if (std::filesystem::exists(path.string() + suffix, error))
+      std::filesystem::rename(path.string() + suffix, destination.string() + suffix, error);
+    if (error) {
       return make_error("cannot rename damaged {}{}: {}", path.string(), suffix, error.message());
     }
   }

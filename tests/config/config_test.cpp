@@ -27,6 +27,8 @@ Result<Config> parse_with_host_keys(const std::string& text) {
   return parse_config(kHostKeys + text, "/fleet/host/tocsin.toml");
 }
 
+std::string get_native_path(Path path) { return path.make_preferred().string(); }
+
 TEST(Config, applies_defaults_to_minimal_service) {
   const Config config = require_value(parse_with_host_keys(kService));
   EXPECT_EQ(config.roster_file, "/fleet/roster.signed");
@@ -72,8 +74,9 @@ flooding = false
   EXPECT_EQ(service.guard.hold_timeout, std::chrono::milliseconds(250));
   EXPECT_THAT(service.call_policy.allowed_programs, ElementsAre("gzip"));
   const ReplicaSettings& replica = service.supervisor.replica;
-  EXPECT_THAT(replica.files, ElementsAre("/fleet/host/service.conf"));
-  EXPECT_THAT(replica.seed_data, ElementsAre(SeedData{"/fleet/host/seed", "/var/lib/service"}));
+  EXPECT_THAT(replica.files, ElementsAre(get_native_path("/fleet/host/service.conf")));
+  EXPECT_THAT(replica.seed_data, ElementsAre(SeedData{get_native_path("/fleet/host/seed"),
+                                                      get_native_path("/var/lib/service")}));
   EXPECT_EQ(replica.backend_stubs.at(0).reply, Bytes("\0\xff", 2));
   EXPECT_EQ(replica.probe_request, "PING\r\n");
   EXPECT_FALSE(config.overlay.is_flooding_enabled);

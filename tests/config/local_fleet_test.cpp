@@ -5,6 +5,7 @@
 
 #include "config/host_identity.h"
 #include "tests/roster/sample_roster.h"
+#include "tests/support/operating_system.h"
 
 namespace tocsin {
 namespace {
@@ -44,6 +45,7 @@ TEST_F(LocalFleetTest, refuses_ports_above_65535) {
 }
 
 TEST_F(LocalFleetTest, saves_readable_roster_under_strict_umask) {
+  TOCSIN_SKIP_ON_WINDOWS("there is no umask");
   const mode_t previous_umask = umask(0077);
   EXPECT_TRUE(save_first_roster(config, *require_value(load_newest_roster(config))));
   umask(previous_umask);

@@ -1,7 +1,5 @@
 #include "tests/guard/guard_fixture.h"
 
-#include <poll.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <array>
@@ -68,8 +66,7 @@ Bytes TestSocket::receive_datagram() {
 }
 
 bool TestSocket::has_input() const {
-  pollfd entry{.fd = get_descriptor(), .events = POLLIN};
-  return poll(&entry, 1, 0) == 1;
+  return wait_until_readable(get_descriptor(), Duration::zero());
 }
 
 void TestConnection::exchange_messages(ByteView request, ByteView reply) {
@@ -153,21 +150,18 @@ std::vector<ObservedSession> GuardFixture::get_recent_sessions() {
 }
 
 std::size_t GuardFixture::count_guard_descriptors() {
-  using Iterator = std::filesystem::directory_iterator;
-  return std::distance(Iterator(fmt::format("/proc/{}/fd", guard_->get_guard_pid().value())), {});
+  return count_open_descriptors(guard_->get_guard_pid().value());
 }
 
 TestSocket GuardFixture::connect_client(const std::string& source_address) {
   const SocketAddress destination = require_value(to_socket_address(settings_.listen));
-  const int type = settings_.protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
-  FileDescriptor descriptor(
-      socket(destination.data()->sa_family, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  FileDescriptor descriptor = open_socket(settings_.protocol, destination);
   if (!source_address.empty()) {
     const SocketAddress source = require_value(to_socket_address({source_address, 0}));
     EXPECT_EQ(bind(descriptor.get(), source.data(), source.size()), 0);
   }
   EXPECT_TRUE(connect(descriptor.get(), destination.data(), destination.size()) == 0 ||
-              errno == EINPROGRESS);
+              kIsWindows || errno == EINPROGRESS);
   return {io_context_, std::move(descriptor)};
 }
 

@@ -10,6 +10,7 @@
 #include "guard/control/guard_client.h"
 #include "platform/linux/network/inet_socket.h"
 #include "tests/guard/fake_screener.h"
+#include "tests/support/operating_system.h"
 #include "tests/support/result_matchers.h"
 #include "tests/support/wait_until.h"
 

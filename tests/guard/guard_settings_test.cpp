@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "guard/control/guard_wire.h"
+#include "tests/support/operating_system.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {
@@ -32,6 +33,7 @@ TEST(IpNetworkTest, matches_a_link_local_client_on_any_interface_unless_a_zone_i
   EXPECT_TRUE(is_in_network("::/0", "fe80::1%2"));
   EXPECT_TRUE(is_in_network("fe80::%2/64", "fe80::1%2"));
   EXPECT_FALSE(is_in_network("fe80::%1/64", "fe80::1%2"));
+  if (kIsWindows) return;  // Zones are numbers there.
   EXPECT_EQ(to_string(require_value(parse_ip_network("fe80::%lo/64"))), "fe80::%1/64");
 }
 

@@ -128,6 +128,7 @@ TEST_F(ScreeningTest, resets_instead_of_ending_a_stream_whose_earlier_input_is_a
 }
 
 TEST_F(ScreeningTest, forwards_a_batch_only_after_the_service_has_read_the_previous_one) {
+  TOCSIN_SKIP_ON_WINDOWS("the guard cannot see the service's receive queue");
   add_filter();
   auto [client, service] = open_connection();
   client.send_bytes("first");

@@ -1,6 +1,3 @@
-#include <sys/socket.h>
-
-#include <csignal>
 #include <random>
 
 #include "platform/linux/process/child_process.h"
@@ -198,11 +195,11 @@ TEST_F(TcpProxyTest, passes_a_service_reset_only_if_it_precedes_the_end_of_the_r
   for (const bool is_reply_complete : {false, true}) {
     TestConnection connection = open_connection();
     connection.exchange_messages();
-    ASSERT_EQ(kill(guard_pid, SIGSTOP), 0);
+    set_process_paused(guard_pid, true);
     connection.service.send_bytes("reply");
     if (is_reply_complete) connection.service.end_output();
     reset_connection(connection.service);
-    ASSERT_EQ(kill(guard_pid, SIGCONT), 0);
+    set_process_paused(guard_pid, false);
     EXPECT_EQ(connection.client.receive_until_end(), is_reply_complete ? "reply" : "reply<reset>");
   }
 }
@@ -308,7 +305,8 @@ TEST_F(TcpProxyTest, closes_a_client_that_the_service_keeps_refusing) {
 }
 
 TEST_F(TcpProxyTest, serves_every_client_when_descriptors_run_out) {
-  options_.guard_command = {"prlimit", "--nofile=40", get_sibling_path("tocsin-guard")};
+  TOCSIN_SKIP_ON_WINDOWS("there is no limit on descriptors");
+  options_.guard_command = {"prlimit", "--nofile=40", get_sibling_path("tocsin-guard").string()};
   start_guard();
   std::vector<TestSocket> clients;
   clients.reserve(100);

@@ -39,6 +39,7 @@ class UdpProxyTest : public GuardFixture {
 
   // The service reads nothing until the guard has had the opportunity to overflow its buffer.
   void check_release(int flow_count, int datagrams_per_flow, std::size_t datagram_bytes = 16) {
+    TOCSIN_SKIP_ON_WINDOWS("the guard cannot see the service's receive queue");
     start_guard();
     set_default_receive_buffer();
     hold_datagrams(flow_count, datagrams_per_flow, datagram_bytes);
@@ -81,6 +82,7 @@ TEST_F(UdpProxyTest, applies_a_new_filter_and_keeps_the_order_during_a_release) 
 }
 
 TEST_F(UdpProxyTest, counts_held_datagrams_that_a_stalled_service_never_receives) {
+  TOCSIN_SKIP_ON_WINDOWS("the guard cannot see the service's receive queue");
   start_guard();
   set_default_receive_buffer();
   hold_datagrams(1, 1000);

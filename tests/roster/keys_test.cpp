@@ -4,6 +4,7 @@
 
 #include "platform/files.h"
 #include "tests/roster/sample_roster.h"
+#include "tests/support/operating_system.h"
 
 namespace tocsin {
 namespace {
@@ -24,9 +25,10 @@ TEST(Keys, generates_file_once_with_mode_0600) {
   const Path path = directory.get_path() / "host.key";
   const PublicKey first_key = require_value(PrivateKey::load_or_generate(path)).get_public_key();
   EXPECT_EQ(require_value(PrivateKey::load_or_generate(path)).get_public_key(), first_key);
-  EXPECT_EQ(status(path).permissions(), perms{0600});
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 1);
 
+  if (kIsWindows) return;  // See tests/platform/windows.
+  EXPECT_EQ(status(path).permissions(), perms{0600});
   permissions(path, perms{0640});
   EXPECT_TRUE(has_error(PrivateKey::load(path), "mode=0640, expected 0600"));
 }

@@ -1,6 +1,7 @@
 #include <random>
 
 #include "tests/store/store_fixture.h"
+#include "tests/support/operating_system.h"
 
 namespace tocsin {
 namespace {
@@ -51,6 +52,7 @@ TEST_F(StoreTest, keeps_log_and_sequence_across_restart) {
   EXPECT_EQ(alert.entry.key, make_filter_key(2));
   EXPECT_EQ(alert.entry.first_seen_unix_ms, 1234);
   EXPECT_EQ(alert.encoded_alert, Bytes(1000, 'a'));
+  if (kIsWindows) return;  // The files inherit the directory's ACL.
   for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
     EXPECT_EQ(entry.status().permissions(), std::filesystem::perms{0600}) << entry;
   }
@@ -94,7 +96,10 @@ TEST_F(StoreTest, is_unsynced_after_restart_until_sync_succeeds) {
   commit_alerts(1);
   // The copy is what a killed agent leaves: a log that has been written and never synced.
   const TemporaryDirectory killed_directory;
-  std::filesystem::copy(directory.get_path(), killed_directory.get_path());
+  for (const char* name : {"store.db", "store.db-wal"}) {
+    require_value(write_file(killed_directory.get_path() / name,
+                             require_value(read_file(directory.get_path() / name))));
+  }
   disk.is_sync_failing = true;
   const auto restarted_store = require_value(Store::open(killed_directory.get_path()));
   EXPECT_EQ(count_filters(restarted_store->get_reader()), 1);
@@ -105,6 +110,7 @@ TEST_F(StoreTest, is_unsynced_after_restart_until_sync_succeeds) {
   require_value(restarted_store->commit_transaction({}));
   EXPECT_TRUE(restarted_store->is_synced());
   const TemporaryDirectory recovered_directory;
+  store.reset();
   std::filesystem::remove_all(directory.get_path());
   disk.write_synced_files(recovered_directory.get_path());
   const auto recovered_store = require_value(Store::open(recovered_directory.get_path()));

@@ -1,5 +1,3 @@
-#include <netinet/in.h>
-
 #include <asio/ip/udp.hpp>
 
 #include "tests/transport/transport_fixture.h"
@@ -107,6 +105,7 @@ TEST_F(DatagramTest, follows_a_roster_that_removes_a_host) {
 }
 
 TEST_F(DatagramTest, marks_every_socket_with_the_dscp) {
+  TOCSIN_SKIP_ON_WINDOWS("a QoS policy decides the marking");
   limits.dscp = 46;
   TestNode& node = start_node(0);
   start_node(1);
@@ -115,7 +114,7 @@ TEST_F(DatagramTest, marks_every_socket_with_the_dscp) {
   for (int descriptor = 0; descriptor < 256; ++descriptor) {
     int type_of_service = 0;
     socklen_t size = sizeof(type_of_service);
-    getsockopt(descriptor, IPPROTO_IP, IP_TOS, &type_of_service, &size);
+    getsockopt(descriptor, IPPROTO_IP, IP_TOS, reinterpret_cast<char*>(&type_of_service), &size);
     if (type_of_service >> 2 == 46) ++marked_socket_count;
   }
   // Each host has a listener, a UDP socket and one end of the link.

@@ -104,6 +104,7 @@ TEST_F(TransportTest, postpones_handshakes_of_an_address_that_abandons_them) {
 }
 
 TEST_F(TransportTest, silent_peer_acknowledges_and_full_peer_does_not) {
+  TOCSIN_SKIP_ON_WINDOWS("Wine has no TCP statistics");
   TestNode& node = start_node(0);
   const RawPeer peer = connect_raw_peer(node, 1);
   const std::uint64_t sent_bytes = node.transport->get_status().sent_bytes;

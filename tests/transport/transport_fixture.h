@@ -9,6 +9,7 @@
 #include <map>
 
 #include "tests/roster/sample_roster.h"
+#include "tests/support/operating_system.h"
 #include "tests/support/wait_until.h"
 #include "transport/frames.h"
 #include "transport/tls.h"
@@ -115,6 +116,7 @@ class TransportTest : public testing::Test {
           .first->second.bind({asio::ip::address_v4::loopback(), port}, error);
       if (!error) return port;
     }
+    if (kIsWindows) port_reservations.clear();  // There a transport binds its port exclusively.
   }
 
   TestNode& start_node(std::size_t index) { return start_node_at(index, hosts[index].address); }

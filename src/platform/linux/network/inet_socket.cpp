@@ -16,11 +16,6 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kKeepaliveIdleSeconds = 300;
 constexpr int kUdpReceiveBufferBytes = 4 << 20;  // The kernel caps it at net.core.rmem_max.
 
-FileDescriptor open_socket(Protocol protocol, const SocketAddress& address) {
-  const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
-  return FileDescriptor(socket(address.data()->sa_family, type | kSocketFlags, 0));
-}
-
 tl::unexpected<Error> make_socket_error(std::string_view operation, Protocol protocol,
                                         const SocketAddress& address) {
   const std::error_code code(errno, std::generic_category());  // to_endpoint clears errno.
@@ -77,6 +72,11 @@ bool bind_transparently(int descriptor, const asio::ip::address& source) {
 }
 
 }  // namespace
+
+FileDescriptor open_socket(Protocol protocol, const SocketAddress& address) {
+  const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
+  return FileDescriptor(socket(address.data()->sa_family, type | kSocketFlags, 0));
+}
 
 Result<FileDescriptor> open_listener(Protocol protocol, const SocketAddress& address) {
   FileDescriptor listener = open_socket(protocol, address);

@@ -30,8 +30,6 @@ class SignalReceiver {
 
 // Returns false after the timeout; Duration::max() never expires. Negative descriptors are ignored.
 bool poll_descriptors(std::span<pollfd> descriptors, Duration timeout);
-// End of stream counts as readable.
-[[nodiscard]] bool wait_until_readable(int descriptor, Duration timeout);
 
 // The ID of any of the process's threads is accepted too.
 void signal_process(int process_id, int signal_number);

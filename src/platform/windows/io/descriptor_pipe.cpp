@@ -86,7 +86,7 @@ DescriptorPipe::~DescriptorPipe() {
 
 Result<> DescriptorPipe::send_descriptor(int descriptor, int number) const {
   DescriptorRecord record{.number = number};
-  if (is_socket(descriptor)
+  if (get_option(descriptor, SO_TYPE)
           ? WSADuplicateSocketW(descriptor, GetProcessId(process_), &record.socket) != 0
           : !DuplicateHandle(GetCurrentProcess(), to_handle(descriptor), process_, &record.handle,
                              0, FALSE, DUPLICATE_SAME_ACCESS)) {

@@ -21,12 +21,6 @@ void control_socket(int socket, DWORD control_code, Value value) {
   WSAIoctl(socket, control_code, &value, sizeof(value), nullptr, 0, &length, nullptr, nullptr);
 }
 
-FileDescriptor open_socket(Protocol protocol, const SocketAddress& address) {
-  const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
-  return adopt_socket(
-      WSASocketW(address.data()->sa_family, type, 0, nullptr, 0, kSocketCreationFlags));
-}
-
 // Without SO_EXCLUSIVEADDRUSE another process could bind the port too, and take its traffic.
 bool bind_exclusively(int socket, const SocketAddress& address) {
   return set_option(socket, SOL_SOCKET, SO_EXCLUSIVEADDRUSE) &&
@@ -110,14 +104,16 @@ FileDescriptor adopt_socket(SOCKET socket) {
   return FileDescriptor(static_cast<int>(socket));
 }
 
-bool is_socket(int descriptor) {
-  int type = 0;
-  int length = sizeof(type);
-  return getsockopt(descriptor, SOL_SOCKET, SO_TYPE, reinterpret_cast<char*>(&type), &length) == 0;
+std::optional<int> get_option(int socket, int option) {
+  int value = 0;
+  int length = sizeof(value);
+  if (getsockopt(socket, SOL_SOCKET, option, reinterpret_cast<char*>(&value), &length) != 0)
+    return std::nullopt;
+  return value;
 }
 
-bool wait_until_readable(int socket, Duration timeout) {
-  return wait_for_socket(socket, /*is_output=*/false, timeout);
+bool wait_until_readable(int descriptor, Duration timeout) {
+  return wait_for_socket(descriptor, /*is_output=*/false, timeout);
 }
 
 bool wait_until_writable(int socket, Duration timeout) {
@@ -126,13 +122,18 @@ bool wait_until_writable(int socket, Duration timeout) {
 
 Result<FileDescriptor> connect_tcp(const SocketAddress& destination, Duration timeout) {
   TOCSIN_ASSIGN_OR_RETURN(socket, start_connect(Protocol::Tcp, destination));
-  int error_code = WSAETIMEDOUT;
-  int length = sizeof(error_code);
-  if (wait_until_writable(socket.get(), timeout))
-    getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, reinterpret_cast<char*>(&error_code), &length);
+  const int error_code = wait_until_writable(socket.get(), timeout)
+                             ? get_option(socket.get(), SO_ERROR).value_or(WSAENOTSOCK)
+                             : WSAETIMEDOUT;
   if (error_code == 0) return socket;
   SetLastError(error_code);
   return make_socket_error("connect to", Protocol::Tcp, destination);
+}
+
+FileDescriptor open_socket(Protocol protocol, const SocketAddress& address) {
+  const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
+  return adopt_socket(
+      WSASocketW(address.data()->sa_family, type, 0, nullptr, 0, kSocketCreationFlags));
 }
 
 Result<FileDescriptor> open_listener(Protocol protocol, const SocketAddress& address) {
@@ -147,16 +148,17 @@ Result<FileDescriptor> open_listener(Protocol protocol, const SocketAddress& add
 }
 
 SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer) {
-  if (peer == nullptr) {  // See listen_local_socket.
+  if (peer == nullptr && get_option(listener, SO_ACCEPTCONN) == 0) {  // See listen_local_socket.
     int client = -1;
     const auto length = receive_some(listener, {reinterpret_cast<char*>(&client), sizeof(client)});
     if (length == sizeof(client)) return FileDescriptor(client);
     return tl::make_unexpected(length ? SocketError::Failed : length.error());
   }
-  auto length = static_cast<int>(peer->capacity());
-  FileDescriptor client = adopt_socket(accept(listener, peer->data(), &length));
+  SocketAddress address;
+  auto length = static_cast<int>(address.capacity());
+  FileDescriptor client = adopt_socket(accept(listener, address.data(), &length));
   if (!client.is_valid()) return classify_last_error();
-  *peer = unmap_address(*peer);
+  if (peer != nullptr) *peer = unmap_address(address);
   return client;
 }
 
@@ -210,7 +212,14 @@ int get_incoming_cpu(int /*descriptor*/) { return -1; }
 
 SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer) {
   resume_input_poll(descriptor);
-  return to_transfer_result(recv(descriptor, buffer.data(), static_cast<int>(buffer.size()), 0));
+  const int length = recv(descriptor, buffer.data(), static_cast<int>(buffer.size()), 0);
+  // Under Wine, recv reports a reset that a poll has already seen as the end of the stream.
+  WSAPOLLFD state{static_cast<SOCKET>(descriptor), POLLRDNORM};
+  if (length == 0 && WSAPoll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0)
+    return tl::make_unexpected(get_option(descriptor, SO_ERROR) == WSAECONNREFUSED
+                                   ? SocketError::Failed
+                                   : SocketError::Reset);
+  return to_transfer_result(length);
 }
 
 SocketResult<std::size_t> send_some(int descriptor, ByteView data) {

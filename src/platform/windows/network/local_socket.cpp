@@ -144,10 +144,8 @@ Result<FileDescriptor> open_pipe(const Path& path) {
 }
 
 Duration get_socket_timeout(int socket) {
-  DWORD timeout_ms = 0;
-  int length = sizeof(timeout_ms);
-  getsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, reinterpret_cast<char*>(&timeout_ms), &length);
-  return timeout_ms == 0 ? Duration::max() : std::chrono::milliseconds(timeout_ms);
+  const int timeout_ms = get_option(socket, SO_RCVTIMEO).value_or(0);
+  return timeout_ms <= 0 ? Duration::max() : std::chrono::milliseconds(timeout_ms);
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ struct TcpInformation {
   ULONG min_round_trip_us;
   ULONG in_flight_bytes;
   ULONG congestion_window_bytes;
-  std::array<ULONG, 13> unused_fields;
+  ULONG send_window_bytes;
+  std::array<ULONG, 12> unused_fields;
 };
 static_assert(sizeof(TcpInformation) == 88);
 
@@ -72,7 +73,10 @@ void reset_on_close_if_stalled(NativeSocket descriptor) {
 
 bool is_tcp_stalled(NativeSocket descriptor) {
   const TcpInformation information = read_tcp_information(descriptor);
-  return information.state == kSynSentState || has_timed_out(information);
+  if (information.state == 0)
+    return !wait_until_writable(static_cast<int>(descriptor), Duration::zero());
+  return information.state == kSynSentState || information.send_window_bytes == 0 ||
+         has_timed_out(information);
 }
 
 // Options that were set before ConnectEx take effect only with this one.

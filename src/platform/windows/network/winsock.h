@@ -1,6 +1,7 @@
 #pragma once
 
 #include "platform/inet_socket.h"
+#include "platform/socket_option.h"
 #include "platform/windows/win32.h"
 
 // Every socket is non-blocking, because Winsock has no MSG_DONTWAIT.
@@ -8,20 +9,14 @@ namespace tocsin {
 
 inline constexpr DWORD kSocketCreationFlags = WSA_FLAG_OVERLAPPED | WSA_FLAG_NO_HANDLE_INHERIT;
 
-template <typename Value = int>
-bool set_option(int socket, int level, int option, const Value& value = 1) {
-  return setsockopt(socket, level, option, reinterpret_cast<const char*>(&value), sizeof(value)) ==
-         0;
-}
-
 // Makes the socket non-blocking. The result is invalid for INVALID_SOCKET.
 [[nodiscard]] FileDescriptor adopt_socket(SOCKET socket);
 
-[[nodiscard]] bool is_socket(int descriptor);
+// Reads an option of the level SOL_SOCKET.
+[[nodiscard]] std::optional<int> get_option(int socket, int option);
 [[nodiscard]] SocketAddress get_peer_address(int socket);
 
-// Both return false after the timeout. An error or the end of the stream counts as readiness.
-[[nodiscard]] bool wait_until_readable(int socket, Duration timeout);
+// Returns false after the timeout. A failed connection counts as writable.
 [[nodiscard]] bool wait_until_writable(int socket, Duration timeout);
 
 // Fails unless the TCP connection is established within the timeout.
