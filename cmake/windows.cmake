@@ -1,7 +1,7 @@
 # The Windows build: its directories, and its counterpart of dependencies.cmake.
 
-set(TOCSIN_EXCLUDED_DIRECTORIES benchmarks drill packaging sim src/adoption
-  src/trace tests/derivation
+set(TOCSIN_EXCLUDED_DIRECTORIES benchmarks sim src/adoption
+  tests/derivation
   tests/detector tests/drill tests/execution_filter tests/fuzz tests/limits tests/overlay
   tests/pcap tests/promises tests/sandbox tests/sim tests/supervisor tests/trace tests/trickle tests/verifier
   tests/wall_clock tests/worker)

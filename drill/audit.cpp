@@ -29,7 +29,7 @@ Json select_counters(const Json& status) {
 }
 
 Result<Json> read_first_alert(const DrillContext& context, std::size_t host) {
-  const Json& bug_id = context.record.get_history().scenario.at("bug_ids").at(0);
+  const Json& bug_id = context.record.get_history().get_bug_ids(host).at(0);
   TOCSIN_ASSIGN_OR_RETURN(
       filter, context.fleet.send_request(host, {{"command", "filter_show"}, {"id", bug_id}}));
   TOCSIN_ASSIGN_OR_RETURN(alert, context.fleet.send_request(host, {{"command", "alert_show"},

@@ -54,6 +54,7 @@ Json describe_scenario(const DrillPlan& plan, const ServiceIdentity& identity) {
   Json hosts = Json::array();
   for (std::size_t host = 0; host < plan.placements.size(); ++host) {
     hosts.push_back({{"site", plan.layout.hosts[host].site},
+                     {"is_windows", plan.layout.hosts[host].is_windows},
                      {"role", to_string(plan.get_role(host))},
                      {"address", plan.placements[host].peer_endpoint.address}});
   }
@@ -75,6 +76,7 @@ Json describe_scenario(const DrillPlan& plan, const ServiceIdentity& identity) {
           {"origin", plan.layout.origin},
           {"build_id", identity.build_id},
           {"bug_ids", identity.bug_ids},
+          {"windows_bug_ids", identity.windows_bug_ids},
           {"hosts", hosts}};
 }
 

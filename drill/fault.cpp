@@ -55,12 +55,14 @@ Result<std::vector<std::size_t>> select_hosts(const std::string& target,
   std::erase_if(hosts, [&](std::size_t host) {
     return target != "all" && target != fmt::format("host-{}", host) &&
            target != fmt::format("site-{}", layout.hosts[host].site) &&
+           (target != "windows" || !layout.hosts[host].is_windows) &&
            (target != "origin" || host != layout.origin) &&
            (target != "origin-site" || layout.hosts[host].site != layout.hosts[layout.origin].site);
   });
   if (hosts.empty()) {
     return make_error(
-        "target={} is not all, origin, origin-site, 1%..100%, site-0..site-{} or host-0..host-{}",
+        "target={} is not all, origin, origin-site, windows, 1%..100%, site-0..site-{} or "
+        "host-0..host-{}",
         target, layout.site_count - 1, layout.hosts.size() - 1);
   }
   return hosts;

@@ -8,6 +8,7 @@
 #include "drill/client.h"
 #include "drill/fleet_files.h"
 #include "drill/require.h"
+#include "drill/wine_host.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/network/local_socket.h"
 
@@ -37,6 +38,40 @@ std::string read_lines(const Path& path, std::uint64_t offset) {
   return text;
 }
 
+Result<ServiceIdentity> identify_build(const DrillPlan& plan, EventLoop& loop, bool is_windows) {
+  DrillPlan single_host_plan{.layout = {.hosts = {{.is_windows = is_windows}}, .site_count = 1},
+                             .placements = {plan.placements[plan.local_hosts.front()]},
+                             .local_hosts = {0},
+                             .toy = plan.toy};
+  single_host_plan.options.machine_index = plan.options.machine_index;
+  single_host_plan.options.scenario.seed = ~plan.options.scenario.seed;
+  const TemporaryDirectory directory;
+  TOCSIN_RETURN_IF_ERROR(write_fleet_files(single_host_plan, directory.get_path()));
+  Fleet fleet(single_host_plan, directory.get_path(), {});
+  fleet.start_host(0);
+  TOCSIN_RETURN_IF_ERROR(fleet.wait_until_ready(loop));
+
+  TOCSIN_ASSIGN_OR_RETURN(status, fleet.send_request(0, {{"command", "status"}}));
+  ServiceIdentity identity{status.at("services").at(0).at("build_id")};
+  for (std::size_t bug_index = 0; bug_index < plan.get_bug_count(); ++bug_index) {
+    Client::create(loop.get_io_context(),
+                   {.protocol = plan.toy->get_settings().protocol,
+                    .server = single_host_plan.placements[0].service_endpoint,
+                    .timeout = kFirstFilterTimeout})
+        ->start_session(std::make_shared<Exchanges>(plan.toy->get_numbered_variant(0, bug_index)),
+                        [](const SessionResult& /*result*/) {});
+    const auto has_filter = [&] {
+      identity.bug_ids = fleet.list_saved_filter_ids(0);
+      return identity.bug_ids.size() > bug_index;
+    };
+    if (!loop.wait_until(has_filter, kFirstFilterTimeout)) {
+      return make_error("a single host saved no filter for bug {} of toy={}: {}", bug_index + 1,
+                        plan.options.toy_name, fleet.read_log_tail(0));
+    }
+  }
+  return identity;
+}
+
 }  // namespace
 
 Fleet::Fleet(const DrillPlan& plan, Path directory, ServiceIdentity identity)
@@ -56,12 +91,19 @@ void Fleet::start_host(std::size_t host) {
   if (entry.process) return;
   const FileDescriptor log =
       require_success(open_for_append(get_host_directory(host) / kLogFileName, 0600));
+  FileDescriptor input;
+  if (plan_.layout.hosts[host].is_windows && !entry.is_hostile)
+    std::tie(entry.wine_channel, input) = require_success(create_socket_pair());
   entry.process = require_success(ChildProcess::spawn(
       {.arguments = entry.is_hostile ? build_hostile_command(host) : build_agent_command(host),
-       .descriptors = {{0, activation_socket_.second.get()}, {1, log.get()}, {2, log.get()}}}));
+       .descriptors = {{0, (input.is_valid() ? input : activation_socket_.second).get()},
+                       {1, log.get()},
+                       {2, log.get()}}}));
 }
 
 std::vector<std::string> Fleet::build_agent_command(std::size_t host) const {
+  if (plan_.layout.hosts[host].is_windows)
+    return build_wine_command(get_host_config_path(directory_, host));
   std::vector<std::string> command{get_sibling_path("tocsin"), "agent", "-c",
                                    get_host_config_path(directory_, host)};
   if (plan_.has_fault(host, FaultKind::SlowDisk) || plan_.has_fault(host, FaultKind::FailingDisk)) {
@@ -75,14 +117,16 @@ std::vector<std::string> Fleet::build_hostile_command(std::size_t host) const {
   const scenario::ScenarioOptions& options = plan_.options.scenario;
   const std::size_t behaviour_index =
       plan_.layout.hosts[host].behaviour_index % plan_.behaviours.size();
+  // In a mixed fleet, every second hostile host claims the Windows build.
+  const bool claims_windows = !identity_.windows_bug_ids.empty() && host % 2 == 1;
   return {get_sibling_path("tocsin-hostile"),
           "--config=" + get_host_config_path(directory_, host).string(),
           fmt::format("--behaviour={}", to_string(plan_.behaviours[behaviour_index])),
           "--service=" + plan_.toy->get_settings().service_name,
           "--sessions",
           plan_.toy->get_settings().session_directory,
-          "--build-id=" + identity_.build_id,
-          "--bug-id=" + identity_.bug_ids.front(),
+          "--build-id=" + (claims_windows ? identity_.windows_build_id : identity_.build_id),
+          "--bug-id=" + (claims_windows ? identity_.windows_bug_ids : identity_.bug_ids).front(),
           fmt::format("--seed={}", options.seed),
           fmt::format("--variants={}", options.variant_count)};
 }
@@ -166,6 +210,8 @@ std::vector<std::string> Fleet::list_saved_filter_ids(std::size_t host) const {
 }
 
 Result<Json> Fleet::send_request(std::size_t host, const Json& request) const {
+  if (plan_.layout.hosts[host].is_windows)
+    return send_wine_request(hosts_.at(host).wine_channel.get(), request);
   return send_control_request(get_data_directory(host) / "control.sock", request);
 }
 
@@ -205,37 +251,10 @@ std::optional<int> Fleet::get_process_id(std::size_t host) const {
 }
 
 Result<ServiceIdentity> identify_service(const DrillPlan& plan, EventLoop& loop) {
-  DrillPlan single_host_plan{.layout = {.hosts = {{}}, .site_count = 1},
-                             .placements = {plan.placements[plan.local_hosts.front()]},
-                             .local_hosts = {0},
-                             .toy = plan.toy};
-  single_host_plan.options.machine_index = plan.options.machine_index;
-  single_host_plan.options.scenario.seed = ~plan.options.scenario.seed;
-  const TemporaryDirectory directory;
-  TOCSIN_RETURN_IF_ERROR(write_fleet_files(single_host_plan, directory.get_path()));
-  Fleet fleet(single_host_plan, directory.get_path(), {});
-  fleet.start_host(0);
-  TOCSIN_RETURN_IF_ERROR(fleet.wait_until_ready(loop));
-
-  TOCSIN_ASSIGN_OR_RETURN(status, fleet.send_request(0, {{"command", "status"}}));
-  ServiceIdentity identity{status.at("services").at(0).at("build_id")};
-  for (std::size_t bug_index = 0; bug_index < plan.get_bug_count(); ++bug_index) {
-    Client::create(loop.get_io_context(),
-                   {.protocol = plan.toy->get_settings().protocol,
-                    .server = single_host_plan.placements[0].service_endpoint,
-                    .timeout = kFirstFilterTimeout})
-        ->start_session(std::make_shared<Exchanges>(plan.toy->get_numbered_variant(0, bug_index)),
-                        [](const SessionResult& /*result*/) {});
-    const auto has_filter = [&] {
-      identity.bug_ids = fleet.list_saved_filter_ids(0);
-      return identity.bug_ids.size() > bug_index;
-    };
-    if (!loop.wait_until(has_filter, kFirstFilterTimeout)) {
-      return make_error("a single host saved no filter for bug {} of toy={}: {}", bug_index + 1,
-                        plan.options.toy_name, fleet.read_log_tail(0));
-    }
-  }
-  return identity;
+  TOCSIN_ASSIGN_OR_RETURN(identity, identify_build(plan, loop, /*is_windows=*/false));
+  if (plan.options.windows_count == 0) return identity;
+  TOCSIN_ASSIGN_OR_RETURN(windows, identify_build(plan, loop, /*is_windows=*/true));
+  return ServiceIdentity{identity.build_id, identity.bug_ids, windows.build_id, windows.bug_ids};
 }
 
 }  // namespace tocsin::drill

@@ -13,6 +13,8 @@ namespace tocsin::drill {
 struct ServiceIdentity {
   std::string build_id;
   std::vector<std::string> bug_ids;
+  std::string windows_build_id;  // These two are empty without Windows hosts.
+  std::vector<std::string> windows_bug_ids;
 };
 
 // The processes of this machine's hosts: an agent for each honest host, and tocsin-hostile for each
@@ -61,6 +63,7 @@ class Fleet {
  private:
   struct HostProcess {
     std::optional<ChildProcess> process;
+    FileDescriptor wine_channel;
     bool is_hostile = false;
     std::uint64_t event_log_offset = 0;
   };

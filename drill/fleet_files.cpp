@@ -2,6 +2,8 @@
 
 #include "config/local_fleet.h"
 #include "drill/history.h"
+#include "drill/require.h"
+#include "drill/wine_host.h"
 #include "platform/linux/process/child_process.h"
 
 namespace tocsin::drill {
@@ -15,12 +17,13 @@ Result<PrivateKey> derive_key(const DrillPlan& plan, std::string_view name) {
 std::string format_host_config(const DrillPlan& plan, const Path& directory, std::size_t host) {
   const bool is_patched = plan.get_role(host) == scenario::Role::Patched;
   const ToySettings& toy = plan.toy->get_settings();
+  const std::string& keys = is_patched ? toy.patched_service_config : toy.service_config;
   // A JSON string is also a TOML basic string.
-  std::string config =
-      fmt::format("[[service]]\nlisten = \"{}\"\nworking_directory = {}\n{}",
-                  to_string(plan.placements[host].service_endpoint),
-                  Json(get_marker_log_path(directory, host).parent_path().string()).dump(),
-                  is_patched ? toy.patched_service_config : toy.service_config);
+  std::string config = fmt::format(
+      "[[service]]\nlisten = \"{}\"\nworking_directory = {}\n{}",
+      to_string(plan.placements[host].service_endpoint),
+      Json(get_marker_log_path(directory, host).parent_path().string()).dump(),
+      plan.layout.hosts[host].is_windows ? require_success(select_windows_toy(keys)) : keys);
   if (plan.options.scenario.is_flooding_disabled) config += "\n[overlay]\nflooding = false\n";
   return config;
 }

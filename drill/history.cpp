@@ -5,7 +5,7 @@ namespace {
 
 void apply_bug_event(FleetHistory& history, HostHistory& host, const std::string& name,
                      const Json& event) {
-  const Json& bug_ids = history.scenario.at("bug_ids");
+  const Json& bug_ids = history.get_bug_ids(&host - history.hosts.data());
   const auto entry = std::find(bug_ids.begin(), bug_ids.end(), event.at("filter_id"));
   if (entry != bug_ids.end() && host.role == "vulnerable") {
     host.bug_event_times.at(entry - bug_ids.begin()).try_emplace(name, get_event_time(event));

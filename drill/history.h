@@ -93,6 +93,11 @@ struct FleetHistory {
   // The first event must be "drill_started". Throws a std::exception for a malformed event.
   void apply_event(const Json& event);
 
+  // The filter IDs of the planted bugs on the build that the host runs.
+  [[nodiscard]] const Json& get_bug_ids(std::size_t host) const {
+    return scenario.at(scenario.at("hosts").at(host).value("is_windows", false) ? "windows_bug_ids"
+                                                                                : "bug_ids");
+  }
   [[nodiscard]] const std::vector<Json>& get_events(const std::string& name) const;
   [[nodiscard]] std::size_t get_bug_count() const { return scenario.at("bug_ids").size(); }
   [[nodiscard]] bool has_all_filters(const HostHistory& host) const;

@@ -20,6 +20,14 @@ constexpr int kSetupErrorStatus = 2;
 void add_run_options(CLI::App& parser, DrillOptions& options) {
   parser.add_option("--toy", options.toy_name, "The service and its build; see toys/README.md")
       ->capture_default_str();
+  CLI::Option* windows = parser
+                             .add_option("--windows", options.windows_count,
+                                         "Honest hosts that run the Windows agent, under Wine")
+                             ->check(CLI::Range(1, 256));
+  parser
+      .add_flag("--windows-origin", options.is_origin_windows,
+                "One of them catches the first trigger")
+      ->needs(windows);
   parser
       .add_option("--benign-rate", options.benign_sessions_per_second,
                   "Benign sessions per second, over the whole fleet")
@@ -45,7 +53,8 @@ void add_fault_options(CLI::App& parser, DrillOptions& options) {
       .add_option("--fault", options.faults,
                   "A fault; repeatable. KIND: partition, inbound-partition, outbound-partition,\n"
                   "flapping-partition, transit, pause, crash, empty-disk, old-disk, damaged-disk,\n"
-                  "full-disk, slow-disk. TARGET: all, origin, origin-site, site-I, host-I, N%.\n"
+                  "full-disk, slow-disk. TARGET: all, origin, origin-site, site-I, host-I, N%,\n"
+                  "windows. "
                   "START and END: 2s (after the release), saved[+1s], protected[+1s]")
       ->type_name("KIND:TARGET:START:END");
 }
@@ -72,7 +81,8 @@ void add_machine_options(CLI::App& parser, DrillOptions& options) {
       ->capture_default_str()
       ->needs(machines);
   machines->needs("--machine-index", "--start-time", "--directory", "--record");
-  machines->excludes("--loss", "--wan-mbit", "--wan-rtt", "--wan-loss", "--scan-load", "--fault");
+  machines->excludes("--windows", "--loss", "--wan-mbit", "--wan-rtt", "--wan-loss", "--scan-load",
+                     "--fault");
 }
 
 // Returns an error message, or an empty string.

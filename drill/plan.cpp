@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "drill/wine_host.h"
+
 namespace tocsin::drill {
 namespace {
 
@@ -111,6 +113,7 @@ Result<DrillPlan> make_plan(const DrillOptions& options) {
   DrillPlan plan{.options = options};
   TOCSIN_RETURN_IF_ERROR(plan.is_multi_machine() ? place_on_machines(plan)
                                                  : place_on_loopback(plan));
+  TOCSIN_RETURN_IF_ERROR(choose_windows_hosts(options, plan.layout));
   for (std::size_t host = 0; host < plan.placements.size(); ++host) {
     if (plan.is_local(host)) plan.local_hosts.push_back(host);
   }

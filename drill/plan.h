@@ -20,6 +20,8 @@ inline constexpr std::uint16_t kServicePort = 7000;
 struct DrillOptions {
   scenario::ScenarioOptions scenario;
   std::string toy_name{kServiceName};
+  std::size_t windows_count = 0;
+  bool is_origin_windows = false;
   std::size_t benign_sessions_per_second = 100;
   std::optional<Duration> duration;
   Duration timeout = std::chrono::seconds(30);

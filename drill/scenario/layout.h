@@ -16,6 +16,7 @@ struct PlannedHost {
   bool is_detecting = false;  // A worm probe crashes its service instead of infecting it.
   // Once hostile, the host uses behaviours[behaviour_index % behaviours.size()].
   std::size_t behaviour_index = 0;
+  bool is_windows = false;  // Only a drill sets it.
 };
 
 // Invariants: hosts are ordered by site, no site is empty, and both origins are vulnerable and

@@ -2,8 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "config/config.h"
-
 namespace tocsin {
 
 void exit_if_error(const Result<>& result) {
@@ -19,7 +17,7 @@ CLI::App& add_command_group(CLI::App& parent, const std::string& name,
 }
 
 CLI::Option* add_config_option(CLI::App& parser, std::string& config_path) {
-  config_path = kDefaultConfigPath;
+  config_path = get_default_config_path();
   return parser.add_option("-c,--config", config_path, "Configuration file")
       ->type_name("FILE")
       ->capture_default_str();

@@ -37,7 +37,8 @@ Command<Options> add_command(CLI::App& parent, const std::string& name,
 CLI::App& add_command_group(CLI::App& parent, const std::string& name,
                             const std::string& description);
 
-// Adds -c/--config, which defaults to kDefaultConfigPath.
+[[nodiscard]] std::string get_default_config_path();
+// Adds -c/--config, which defaults to that.
 CLI::Option* add_config_option(CLI::App& parser, std::string& config_path);
 void add_json_flag(CLI::App& parser, bool& is_json);
 

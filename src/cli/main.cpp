@@ -18,7 +18,7 @@ void add_commands(CLI::App& program) {
   add_key_commands(program);
   add_roster_commands(program);
   add_config_commands(program);
-  add_exec_command(program);
+  add_system_commands(program);
   add_sibling_commands(program);
 }
 

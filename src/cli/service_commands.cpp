@@ -59,7 +59,6 @@ Result<> restart_service(const ServiceOptions& options) {
 void add_service_commands(CLI::App& program) {
   CLI::App& group =
       add_command_group(program, "service", "Adopt, list, test and restart protected services");
-  add_adopt_command(group);
   add_agent_command(group, "list", "List the protected services", list_services);
   const auto test = add_agent_command(
       group, "test", "Prove that a replica starts and answers the probe or a recent request",

@@ -1,6 +1,10 @@
 #pragma once
 
-#include <asio/detail/socket_types.hpp>
+#ifdef _WIN32
+#include <winsock2.h>
+#else
+#include <sys/socket.h>
+#endif
 
 namespace tocsin {
 

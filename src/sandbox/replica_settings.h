@@ -90,4 +90,8 @@ struct ReplicaSettings {
   bool operator==(const ReplicaSettings&) const = default;
 };
 
+// Returns `arguments` with every "{port}" replaced.
+[[nodiscard]] std::vector<std::string> substitute_port(std::vector<std::string> arguments,
+                                                       std::uint16_t port);
+
 }  // namespace tocsin

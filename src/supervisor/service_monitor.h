@@ -47,7 +47,8 @@ class ServiceMonitor {
                                                                       Handlers handlers);
   virtual ~ServiceMonitor() = default;
 
-  // Reads the seed data again too. The service runs on; on_ready follows if either may have changed.
+  // Reads the seed data again too. The service runs on; on_ready follows if either may have
+  // changed.
   virtual void update_replica_settings(const ReplicaSettings& settings) = 0;
   // If is_forced, the service is killed at once, for example because an exploit reached it.
   virtual void restart_service(bool is_forced) = 0;
@@ -60,11 +61,13 @@ class ServiceMonitor {
   [[nodiscard]] virtual const std::map<BugId, std::string>* get_filter_failures() const = 0;
 };
 
-[[nodiscard]] Path get_supervisor_socket_path(const Path& socket_directory,
-                                              const std::string& service_name);
+[[nodiscard]] inline Path get_supervisor_socket_path(const Path& socket_directory,
+                                                     const std::string& service_name) {
+  return socket_directory / (service_name + ".sock");
+}
 
-// Implements `tocsin exec`: replaces this process by a supervisor that runs `command`. Returns only
-// on failure.
+// Linux only. Implements `tocsin exec`: replaces this process by a supervisor that runs `command`.
+// Returns only on failure.
 [[nodiscard]] Error exec_supervisor(const Path& socket_directory, const std::string& service_name,
                                     const std::vector<std::string>& command);
 

@@ -1,4 +1,5 @@
-tocsin_add_library(call_policy SOURCES call_policy.cpp shell_lexer.cpp DEPENDS tocsin_common)
+tocsin_add_library(call_policy SOURCES call_policy.cpp cmd_lexer.cpp shell_lexer.cpp
+  DEPENDS tocsin_common)
 # The agent links only verifier_core. Only replica_backend needs the sandbox and the tracer.
 tocsin_add_library(verifier_core
   SOURCES challenge_solver.cpp encoding_models.cpp session_input.cpp verdict.cpp
@@ -8,5 +9,5 @@ tocsin_add_library(verifier
     masked_bytes.cpp minimiser.cpp
     path_evaluator.cpp prover.cpp replayer.cpp traced_model.cpp verifier.cpp
   DEPENDS tocsin_verifier_core tocsin_alert tocsin_binding tocsin_derivation tocsin_platform)
-tocsin_add_library(replica_backend SOURCES linux/replica_backend.cpp
-  DEPENDS tocsin_execution_filter_linux tocsin_sandbox tocsin_trace tocsin_verifier)
+tocsin_add_library(replica_backend SOURCES ${TOCSIN_OS}/replica_backend.cpp
+  DEPENDS tocsin_execution_filter_${TOCSIN_OS} tocsin_sandbox tocsin_verifier tocsin_trace)

@@ -5,6 +5,8 @@
 #include <span>
 #include <sstream>
 
+#include "verifier/cmd_lexer.h"
+
 namespace tocsin {
 namespace {
 
@@ -101,6 +103,10 @@ void collect_command_names(Words words, std::size_t depth, std::vector<SourceTex
       if (const SourceText* script = find_shell_script(words)) {
         collect_script_names(*script, depth, names);
       }
+    }
+    if (is_cmd_interpreter(program) && depth < kMaxScriptDepth && !words.empty()) {
+      for (const ShellCommand& command : split_cmd_commands(join_words(words.subspan(1))))
+        collect_command_names(command, depth + 1, names);
     }
     const auto* const wrapper = std::ranges::find(kWrappers, base_name, &Wrapper::name);
     if (wrapper == kWrappers.end()) return;

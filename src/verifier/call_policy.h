@@ -19,8 +19,8 @@ struct CallPolicy {
 [[nodiscard]] Bytes flatten_exec_call(const std::string& path,
                                       const std::vector<std::string>& arguments);
 
-// Returns the path, the command words of a `sh -c` script, and the programs that wrappers such as
-// env, eval or timeout run. Offsets refer to the result of flatten_exec_call.
+// Returns the path, the command words of a `sh -c` or `cmd /c` script, and the programs that
+// wrappers such as env, eval or timeout run. Offsets refer to the result of flatten_exec_call.
 [[nodiscard]] std::vector<SourceText> find_program_names(const std::string& path,
                                                          const std::vector<std::string>& arguments);
 

@@ -151,6 +151,7 @@ TEST_F(TcpProxyTest, delivers_a_reply_that_precedes_a_service_reset) {
 }
 
 TEST_F(TcpProxyTest, delays_a_service_reset_until_a_slow_client_has_the_reply) {
+  TOCSIN_SKIP_ON_WINDOWS("Wine has no TCP statistics");
   start_guard();
   const Bytes reply = generate_payload(kQueuedReplyBytes);
   for (const bool has_client_input_ended : {false, true}) {
@@ -190,6 +191,7 @@ TEST_F(TcpProxyTest, passes_a_service_reset_that_races_with_transfers) {
 }
 
 TEST_F(TcpProxyTest, passes_a_service_reset_only_if_it_precedes_the_end_of_the_reply) {
+  TOCSIN_SKIP_ON_WINDOWS("Winsock also reports a reset that follows the end of the stream");
   start_guard();
   const pid_t guard_pid = guard_->get_guard_pid().value();
   for (const bool is_reply_complete : {false, true}) {

@@ -6,7 +6,11 @@
 
 namespace tocsin {
 
-extern const bool kIsWindows;
+#ifdef _WIN32
+inline constexpr bool kIsWindows = true;
+#else
+inline constexpr bool kIsWindows = false;
+#endif
 
 [[nodiscard]] std::size_t count_open_descriptors(int process_id);
 void set_process_paused(int process_id, bool is_paused);

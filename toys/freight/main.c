@@ -12,6 +12,10 @@
 #include "common/toy.h"
 #include "freight/requests.h"
 
+#ifndef FREIGHT_MARKER_SECTION
+#define FREIGHT_MARKER_SECTION ".marker"
+#endif
+
 enum { MAX_EVENT_COUNT = 64 };
 enum SessionState { SESSION_OPEN, SESSION_ENDED, SESSION_MARKED };
 
@@ -27,7 +31,8 @@ static _Thread_local int current_connection;
 
 // No code calls this function: it runs only when a trigger supplies its address. It stands for an
 // exploit that succeeds without a crash: it sends a "MARKER" frame and ends the session.
-__attribute__((used, section(".marker"), force_align_arg_pointer)) static void run_marker(void) {
+__attribute__((used, section(FREIGHT_MARKER_SECTION), force_align_arg_pointer)) static void
+run_marker(void) {
   static const char frame[] = "\0\0\0\6MARKER";
   toy_send_all(current_connection, frame, sizeof frame - 1);
   _longjmp(marker_continuation, 1);

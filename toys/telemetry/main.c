@@ -83,7 +83,8 @@ static bool convert_samples(struct ConverterPage* page, const uint8_t* datagram,
   for (size_t index = 0; index < conversion.sample_count; ++index) {
     sum += conversion.samples[index];
   }
-  uint32_t (*multiply)(uint32_t, uint32_t) = (uint32_t(*)(uint32_t, uint32_t))page->routine;
+  typedef __attribute__((sysv_abi)) uint32_t Routine(uint32_t, uint32_t);
+  Routine* multiply = (Routine*)page->routine;
   *result = multiply(sum, conversion.gain);
   return true;
 }

@@ -7,7 +7,6 @@
 
 #include "platform/clock.h"
 #include "platform/linux/network/replica_network.h"
-#include "verifier/call_policy.h"
 
 namespace tocsin {
 namespace {
@@ -32,9 +31,9 @@ Result<std::unique_ptr<LongLivedReplica>> LongLivedReplica::start(
 }
 
 LongLivedReplica::LongLivedReplica(Replica replica, const ScreenerSettings& settings)
-    : replica_(std::move(replica)),
+    : ReplicaRound(settings),
+      replica_(std::move(replica)),
       sandbox_(replica_.get_sandbox()),
-      settings_(settings),
       limits_(settings.limits),
       scanner_(sandbox_),
       initial_process_ids_(sandbox_.get_tasks().get_process_ids()),
@@ -72,7 +71,7 @@ bool LongLivedReplica::is_full() const {
 
 void LongLivedReplica::clear_round() {
   if (has_ended()) return;
-  round_.Clear();
+  clear_result();
   monitor_.emplace(sandbox_);
 }
 
@@ -102,16 +101,10 @@ bool LongLivedReplica::handle_events() {
 void LongLivedReplica::handle_event(const TaskEvent& event) {
   if (event.is_termination()) scanner_.forget_task(event.task_id);
   const EnforcerResponse response = enforcer_->handle_event(event);
-  if (response.hit) record_hit(*response.hit);
+  if (response.hit) record_hit(*response.hit, is_initial_process(response.hit->process_id));
   if (response.is_consumed) return resume_task(event.task_id);
   const std::optional<ReplayOutcome> outcome = monitor_->observe_event(event);
-  for (const ObservedExec& call : monitor_->take_exec_calls()) {
-    Bytes signature = get_exec_signature(call.path, call.arguments);
-    if (round_.exec_signatures_size() < kMaxExecSignatureCount &&
-        std::ranges::count(round_.exec_signatures(), signature) == 0) {
-      round_.add_exec_signatures(std::move(signature));
-    }
-  }
+  for (const ObservedExec& call : monitor_->take_exec_calls()) record_exec(call);
   if (outcome && outcome->end == ReplayEnd::LimitExceeded) {
     record_failure(screening_wire::TIMEOUT, true);
   } else if (outcome) {
@@ -126,21 +119,6 @@ void LongLivedReplica::handle_event(const TaskEvent& event) {
 // A forking service outlives any other process, such as the child that serves one connection.
 bool LongLivedReplica::is_initial_process(int process_id) const {
   return std::ranges::count(initial_process_ids_, process_id) > 0;
-}
-
-void LongLivedReplica::record_hit(const ExecutionFilterHit& hit) {
-  if (hit.action == HitAction::EndedProcess)
-    record_failure(screening_wire::CRASH, is_initial_process(hit.process_id));
-  if (settings_.disabled_bug_ids.contains(hit.bug_id.as_bytes())) return;
-  if (round_.hit_count() == 0) round_.set_bug_id(Bytes(hit.bug_id.as_bytes()));
-  round_.set_outcome(screening_wire::HIT);
-  round_.set_hit_count(round_.hit_count() + 1);
-}
-
-// A hit explains any failure that follows it.
-void LongLivedReplica::record_failure(screening_wire::Outcome outcome, bool has_replica_ended) {
-  if (round_.outcome() == screening_wire::CLEAN) round_.set_outcome(outcome);
-  if (has_replica_ended) round_.set_has_replica_ended(true);
 }
 
 bool LongLivedReplica::check_idle(int hop_count) {

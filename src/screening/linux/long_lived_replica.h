@@ -9,23 +9,15 @@
 #include "execution_filter/linux/enforcer.h"
 #include "sandbox/linux/replay/violation_monitor.h"
 #include "screening/linux/idle_scanner.h"
-#include "screening/screening.pb.h"
+#include "screening/replica_round.h"
 
 namespace tocsin {
-
-struct ScreenerSettings {
-  ExecutionFilterSet filters;
-  std::set<Bytes, std::less<>> disabled_bug_ids;
-  ReplicaLimits limits;
-};
 
 // A running replica that serves many sessions under the service's execution filters. The caller
 // divides its life into rounds: it sends input, waits until the replica is idle, and takes the
 // round's result. The replica's limits on time and CPU apply to each round.
-class LongLivedReplica {
+class LongLivedReplica : public ReplicaRound {
  public:
-  static constexpr int kMaxExecSignatureCount = 64;
-
   // `replica` is frozen. `settings` must outlive the result.
   [[nodiscard]] static Result<std::unique_ptr<LongLivedReplica>> start(
       Replica replica, const ScreenerSettings& settings);
@@ -44,10 +36,10 @@ class LongLivedReplica {
   bool wait_for_activity(pollfd& entry, Duration timeout);
   // Returns whether every task is blocked. Ends the replica if the round has exceeded a limit.
   [[nodiscard]] bool check_idle(int hop_count);
-  // Returns what the replica has done since clear_round.
-  [[nodiscard]] const screening_wire::Result& get_round() const { return round_; }
+  // See IdleScanner.
+  void restart_scan() { scanner_.restart_scan(); }
+  void learn_background_sleeps() { scanner_.learn_background_sleeps(); }
 
-  [[nodiscard]] bool has_ended() const { return round_.has_replica_ended(); }
   // Whether another connection could bring the service to its limit on tasks or descriptors.
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] Sandbox& get_sandbox() const { return sandbox_; }
@@ -63,14 +55,11 @@ class LongLivedReplica {
  private:
   bool handle_events();
   void handle_event(const TaskEvent& event);
-  void record_hit(const ExecutionFilterHit& hit);
   [[nodiscard]] bool is_initial_process(int process_id) const;
-  void record_failure(screening_wire::Outcome outcome, bool has_replica_ended);
   void check_accumulated_state();
 
   Replica replica_;
   Sandbox& sandbox_;
-  const ScreenerSettings& settings_;
   const ReplicaLimits& limits_;
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
       ExecutionFilterEnforcer::create(EnforcementMode::Screening);
@@ -82,7 +71,6 @@ class LongLivedReplica {
   TimePoint next_state_check_time_;
 
   std::optional<ViolationMonitor> monitor_;
-  screening_wire::Result round_;
   TimePoint round_start_time_;
   std::optional<Duration> round_initial_cpu_time_;  // Sampled only in a slow round.
 };

@@ -1,9 +1,6 @@
 // tocsin-screener: confines itself, then runs the guard's input in a long-lived replica.
-#include <fmt/core.h>
-
 #include "platform/linux/process/child_process.h"
-#include "platform/message_framing.h"
-#include "screening/linux/screener.h"
+#include "screening/screener.h"
 #include "screening/screener_launcher.h"
 
 namespace tocsin {
@@ -15,15 +12,8 @@ constexpr Duration kLifetimeCpuLimit = std::chrono::hours(24);
 Result<> run_screener() {
   raise_descriptor_limit();
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
-  TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(kChannelDescriptor));
-  screening_wire::Setup setup;
-  if (!setup.ParseFromString(payload))
-    return make_error("the agent sent an invalid setup of length={}", payload.size());
-  TOCSIN_ASSIGN_OR_RETURN(filters, decode_execution_filter_set(setup.execution_filters()));
-  const ScreenerSettings settings{
-      std::move(filters),
-      {setup.disabled_bug_ids().begin(), setup.disabled_bug_ids().end()},
-      spec.settings.limits};
+  TOCSIN_ASSIGN_OR_RETURN(settings,
+                          receive_screener_settings(kChannelDescriptor, spec.settings.limits));
   spec.settings.limits.replay_cpu_limit = kLifetimeCpuLimit;
   TOCSIN_ASSIGN_OR_RETURN(
       pool, ReplicaPool::create(std::move(spec), {.warm_count = 0, .confine_caller = true}));
@@ -34,11 +24,5 @@ Result<> run_screener() {
 }  // namespace tocsin
 
 int main() {
-  const tocsin::Result<> status = tocsin::run_screener();
-  if (status) return 0;
-  if (!tocsin::send_message(tocsin::kChannelDescriptor, status.error().message)) {
-    fmt::print(stderr, "tocsin-screener (a helper that `tocsin agent` starts): {}\n",
-               status.error().message);
-  }
-  return 1;
+  return tocsin::report_screener_exit(tocsin::kChannelDescriptor, tocsin::run_screener());
 }

@@ -43,7 +43,9 @@ class ReplicaConnection {
   [[nodiscard]] pollfd get_poll_entry() const;
 
  private:
-  [[nodiscard]] bool has_unsent() const { return !is_connected_ || !unsent_.empty() || is_end_unsent_; }
+  [[nodiscard]] bool has_unsent() const {
+    return !is_connected_ || !unsent_.empty() || is_end_unsent_;
+  }
   bool send_data();
   bool receive_data();
   void retain_reply(ByteView data);
@@ -60,6 +62,13 @@ class ReplicaConnection {
   bool is_connected_;
   bool is_end_unsent_ = false;
   bool is_closed_ = false;
+};
+
+// The timeouts for which a step waits.
+struct StepWaits {
+  // Both are absent until the first idle replica. A later wait belongs to other input.
+  std::optional<std::set<TimedWait::Key>> wait_keys;
+  std::optional<IdlePolicy> policy;
 };
 
 }  // namespace tocsin

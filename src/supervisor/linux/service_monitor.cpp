@@ -269,10 +269,6 @@ Result<std::unique_ptr<ServiceMonitor>> ServiceMonitor::create(asio::io_context&
   return client;
 }
 
-Path get_supervisor_socket_path(const Path& socket_directory, const std::string& service_name) {
-  return socket_directory / (service_name + ".sock");
-}
-
 Error exec_supervisor(const Path& socket_directory, const std::string& service_name,
                       const std::vector<std::string>& command) {
   const Path program = get_sibling_path(kSupervisorProgram);

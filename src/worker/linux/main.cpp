@@ -8,7 +8,7 @@
 #include "platform/system_load.h"
 #include "verifier/linux/replica_backend.h"
 #include "worker/job_runner.h"
-#include "worker/protocol.h"
+#include "worker/worker_channel.h"
 
 namespace tocsin {
 namespace {
@@ -16,21 +16,6 @@ namespace {
 constexpr Duration kReplenishDelay = std::chrono::seconds(3);
 constexpr Duration kEmptyPoolReplenishDelay = std::chrono::milliseconds(300);
 constexpr Duration kTracerIdleTimeout = std::chrono::seconds(10);
-
-Result<worker_protocol::Setup> receive_setup() {
-  TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(kChannelDescriptor));
-  worker_protocol::Setup setup;
-  if (!setup.ParseFromString(payload) || setup.version() != kWorkerProtocolVersion) {
-    return make_error("the agent sent worker protocol version={}, expected {}", setup.version(),
-                      kWorkerProtocolVersion);
-  }
-  return setup;
-}
-
-// A failure means that the agent is gone, which the next receive_message reports.
-void send_report(const worker_protocol::Report& report) {
-  std::ignore = send_message(kChannelDescriptor, report.SerializeAsString());
-}
 
 std::string get_search_path(const ReplicaSpec& spec) {
   constexpr std::string_view kPrefix = "PATH=";
@@ -51,7 +36,7 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
     setup_report.set_error(status.error().message);
   }
   if (setup.is_primary() && replenish_time == TimePoint()) std::ignore = replicas.replenish();
-  send_report(setup_report);
+  send_worker_report(kChannelDescriptor, setup_report);
 
   worker_protocol::Job job;
   JobRunner runner(backend, setup, get_search_path(replicas.get_spec()),
@@ -59,7 +44,7 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
                      if (!report.filter().empty() && !job.has_derivation())
                        replenish_time = get_current_time() + kReplenishDelay;
                      report.set_replica_error(backend.get_replica_error());
-                     send_report(report);
+                     send_worker_report(kChannelDescriptor, report);
                    });
   while (true) {
     const Duration delay =
@@ -80,7 +65,7 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
 Result<> run_worker() {
   raise_descriptor_limit();
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
-  TOCSIN_ASSIGN_OR_RETURN(setup, receive_setup());
+  TOCSIN_ASSIGN_OR_RETURN(setup, receive_worker_setup(kChannelDescriptor));
   ReplicaPoolOptions options{.confine_caller = true};
   if (!setup.is_primary()) options.warm_count = 1;
   TOCSIN_ASSIGN_OR_RETURN(replicas, ReplicaPool::create(std::move(spec), options));
@@ -91,13 +76,4 @@ Result<> run_worker() {
 }  // namespace
 }  // namespace tocsin
 
-int main() {
-  const tocsin::Result<> status = tocsin::run_worker();
-  if (status) return 0;
-  tocsin::worker_protocol::Report report;
-  report.set_error(status.error().message);
-  if (!tocsin::send_message(tocsin::kChannelDescriptor, report.SerializeAsString())) {
-    fmt::print(stderr, "tocsin-worker (a helper that `tocsin agent` starts): {}\n", report.error());
-  }
-  return 1;
-}
+int main() { return tocsin::report_worker_exit(tocsin::kChannelDescriptor, tocsin::run_worker()); }

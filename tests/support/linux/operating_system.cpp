@@ -5,8 +5,6 @@
 
 namespace tocsin {
 
-const bool kIsWindows = false;
-
 std::size_t count_open_descriptors(int process_id) {
   return std::distance(
       std::filesystem::directory_iterator("/proc/" + std::to_string(process_id) + "/fd"), {});

@@ -9,8 +9,6 @@
 
 namespace tocsin {
 
-const bool kIsWindows = true;
-
 // Wine's GetProcessHandleCount always reports 0.
 std::size_t count_open_descriptors(int process_id) {
   constexpr auto kSystemHandleInformation = static_cast<SYSTEM_INFORMATION_CLASS>(16);

@@ -13,28 +13,6 @@ using std::string_view;
 
 constexpr std::uint64_t kMaxDecodedBytes = 128 << 10;
 constexpr std::uint64_t kMaxLiteralBytes = 4096;
-constexpr std::size_t kVectorBytes = 16;
-
-string_view get_text_prefix(ByteView bytes) {
-  const auto* const end = std::ranges::find_if(bytes, [](char byte) {
-    return (byte < ' ' || byte > '~') && byte != '\n' && byte != '\r' && byte != '\t';
-  });
-  return {bytes.begin(), end};
-}
-
-void add_string(ByteView bytes, std::vector<string_view>& literals) {
-  string_view text = get_text_prefix(bytes);
-  // A vector constant has no terminator, and any other text without one is binary data.
-  if (text.size() >= kVectorBytes) literals.push_back(text.substr(0, kVectorBytes));
-  if (text.size() < bytes.size() && bytes[text.size()] != '\0') return;
-  for (std::size_t index = 0; (index = text.find('%')) != string_view::npos;) {
-    literals.push_back(text.substr(0, index));
-    const std::size_t last_index = text.find_first_of("diouxXeEfFgGaAcspnm%", index + 1);
-    text.remove_prefix(std::min(last_index, text.size() - 1) + 1);
-    if (text == ";") return;  // It ends a record, not a command that another one follows.
-  }
-  literals.push_back(text);
-}
 
 std::vector<string_view> list_function_literals(const ModuleImage& image, std::uint64_t offset) {
   const std::uint64_t link_address = image.get_frame_table().get_link_address();
@@ -47,7 +25,7 @@ std::vector<string_view> list_function_literals(const ModuleImage& image, std::u
       reference = address - link_address;
     }
     if (reference && image.get_code(*reference, 1).empty()) {
-      add_string(image.get_bytes(*reference, kMaxLiteralBytes), literals);
+      append_string_literals(image.get_bytes(*reference, kMaxLiteralBytes), literals);
     }
     // One character is usually a number or an operand of a comparison, unless it is stored.
     const string_view text = get_text_prefix(instruction.immediate);

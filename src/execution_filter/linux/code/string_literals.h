@@ -5,10 +5,9 @@
 
 #include "common/violation.h"
 #include "execution_filter/linux/code/module_image.h"
+#include "execution_filter/program_origin.h"
 
 namespace tocsin {
-
-using FunctionLiterals = std::vector<std::string_view>;
 
 // Returns the text that the functions of these return addresses, and their direct callees, refer
 // to: strings, cut at printf conversions, and the immediate operands into which compilers turn

@@ -25,6 +25,7 @@ constexpr ULONG kConnectFailureEvent = 0x100;
 
 constexpr ULONG kErrorEvents = kAbortEvent | kConnectFailureEvent;
 constexpr ULONG kInputEvents = kReceiveEvent | kAcceptEvent | kDisconnectEvent | kErrorEvents;
+constexpr ULONG kStreamEvents = kReceiveEvent | kSendEvent | kDisconnectEvent | kErrorEvents;
 
 // AFD_POLL_INFO with one entry.
 struct PollRequest {
@@ -45,6 +46,13 @@ struct Registration : OVERLAPPED {
   ULONG interest = 0;
   ULONG polled_events = 0;  // Not 0 while a request is pending.
   std::unordered_set<Registration*>* changed_registrations = nullptr;
+
+  // Either input event makes the reader continue until it would block, so the two are polled only
+  // together. With just one of them, Wine's server loops while the other is pending.
+  [[nodiscard]] ULONG get_needed_events() const {
+    constexpr ULONG kReadEvents = kReceiveEvent | kDisconnectEvent;
+    return (interest & kReadEvents) == kReadEvents ? interest : interest & ~kReadEvents;
+  }
 
   void set_interest(ULONG events) {
     interest = events;
@@ -84,7 +92,7 @@ EventLoop::Readiness convert_events(ULONG events) {
 struct EventLoop::Poller {
   void submit_requests() {
     for (Registration* registration : changed_registrations) {
-      if ((registration->interest & ~registration->polled_events) == 0) continue;
+      if ((registration->get_needed_events() & ~registration->polled_events) == 0) continue;
       if (registration->polled_events == 0) {
         submit_request(*registration);
       } else {
@@ -96,7 +104,7 @@ struct EventLoop::Poller {
 
   void submit_request(Registration& registration) const {
     static_cast<OVERLAPPED&>(registration) = {};
-    registration.polled_events = registration.interest | kLocalCloseEvent;
+    registration.polled_events = registration.get_needed_events() | kLocalCloseEvent;
     PollRequest& request = registration.request = {.socket = registration.base_socket,
                                                    .events = registration.polled_events};
     if (!DeviceIoControl(to_handle(driver), kAfdPollControlCode, &request, sizeof(request),
@@ -154,7 +162,7 @@ Result<> EventLoop::Watch::open(FileDescriptor descriptor, Trigger trigger) {
   registration->watch = this;
   registration->is_edge_triggered = trigger == Trigger::OnChange;
   registration->changed_registrations = &loop_.poller_->changed_registrations;
-  registration->set_interest(kInputEvents | (trigger == Trigger::OnChange ? kSendEvent : 0));
+  registration->set_interest(trigger == Trigger::OnChange ? kStreamEvents : kInputEvents);
   Registration* key = get_thread_registrations()[descriptor.get()] = registration.get();
   loop_.poller_->registrations[key] = std::move(registration);
   descriptor_ = std::move(descriptor);

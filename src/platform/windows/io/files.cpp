@@ -56,6 +56,19 @@ Result<FileDescriptor> open_file(const Path& path, DWORD access, DWORD dispositi
   return file;
 }
 
+Path get_final_path(const FileDescriptor& file) {
+  std::wstring path(32768, L'\0');
+  path.resize(
+      GetFinalPathNameByHandleW(to_handle(file), path.data(), static_cast<DWORD>(path.size()), 0));
+  if (path.starts_with(LR"(\\?\UNC\)")) return LR"(\\)" + path.substr(8);
+  return path.starts_with(LR"(\\?\)") ? path.substr(4) : path;
+}
+
+Path get_final_path(const Path& path) {
+  const Result<FileDescriptor> file = open_file(path, FILE_READ_ATTRIBUTES);
+  return file ? get_final_path(*file) : Path();
+}
+
 bool read_exactly(int descriptor, void* buffer, std::size_t length) {
   for (DWORD offset = 0, count = 0; offset < length; offset += count) {
     if (!ReadFile(to_handle(descriptor), static_cast<char*>(buffer) + offset,

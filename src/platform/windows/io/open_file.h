@@ -14,4 +14,8 @@ namespace tocsin {
 // Blocks until the buffer is full. Returns false after an error or the end of the file or pipe.
 [[nodiscard]] bool read_exactly(int descriptor, void* buffer, std::size_t length);
 
+// Both resolve links, and have the case of the file system. The result is empty on failure.
+[[nodiscard]] Path get_final_path(const FileDescriptor& file);
+[[nodiscard]] Path get_final_path(const Path& path);
+
 }  // namespace tocsin

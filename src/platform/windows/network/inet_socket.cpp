@@ -85,50 +85,7 @@ void disable_connect_retries(int socket) {
   control_socket(socket, _WSAIOW(IOC_VENDOR, 17), InitialTimeout());  // SIO_TCP_INITIAL_RTO
 }
 
-// Before Windows 10 version 2004, WSAPoll does not report a failed connect.
-bool wait_for_socket(int socket, bool is_output, Duration timeout) {
-  fd_set sockets{1, {static_cast<SOCKET>(socket)}};
-  fd_set failed_sockets = sockets;
-  const DWORD timeout_ms = to_timeout_ms(timeout);
-  timeval limit{static_cast<long>(timeout_ms / 1000), static_cast<long>(timeout_ms % 1000 * 1000)};
-  return select(0, is_output ? nullptr : &sockets, is_output ? &sockets : nullptr,
-                is_output ? &failed_sockets : nullptr,
-                timeout_ms == INFINITE ? nullptr : &limit) != 0;
-}
-
 }  // namespace
-
-FileDescriptor adopt_socket(SOCKET socket) {
-  u_long is_non_blocking = 1;
-  if (socket != INVALID_SOCKET) ioctlsocket(socket, static_cast<long>(FIONBIO), &is_non_blocking);
-  return FileDescriptor(static_cast<int>(socket));
-}
-
-std::optional<int> get_option(int socket, int option) {
-  int value = 0;
-  int length = sizeof(value);
-  if (getsockopt(socket, SOL_SOCKET, option, reinterpret_cast<char*>(&value), &length) != 0)
-    return std::nullopt;
-  return value;
-}
-
-bool wait_until_readable(int descriptor, Duration timeout) {
-  return wait_for_socket(descriptor, /*is_output=*/false, timeout);
-}
-
-bool wait_until_writable(int socket, Duration timeout) {
-  return wait_for_socket(socket, /*is_output=*/true, timeout);
-}
-
-Result<FileDescriptor> connect_tcp(const SocketAddress& destination, Duration timeout) {
-  TOCSIN_ASSIGN_OR_RETURN(socket, start_connect(Protocol::Tcp, destination));
-  const int error_code = wait_until_writable(socket.get(), timeout)
-                             ? get_option(socket.get(), SO_ERROR).value_or(WSAENOTSOCK)
-                             : WSAETIMEDOUT;
-  if (error_code == 0) return socket;
-  SetLastError(error_code);
-  return make_socket_error("connect to", Protocol::Tcp, destination);
-}
 
 FileDescriptor open_socket(Protocol protocol, const SocketAddress& address) {
   const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;

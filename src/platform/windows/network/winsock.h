@@ -19,8 +19,16 @@ inline constexpr DWORD kSocketCreationFlags = WSA_FLAG_OVERLAPPED | WSA_FLAG_NO_
 // Returns false after the timeout. A failed connection counts as writable.
 [[nodiscard]] bool wait_until_writable(int socket, Duration timeout);
 
-// Fails unless the TCP connection is established within the timeout.
+// Both fail unless the connection is established within the timeout.
+[[nodiscard]] Result<> wait_until_connected(int socket, Duration timeout);
 [[nodiscard]] Result<FileDescriptor> connect_tcp(const SocketAddress& destination,
                                                  Duration timeout);
+
+// Returns a loopback port that was unused a moment ago.
+[[nodiscard]] Result<std::uint16_t> find_free_port(Protocol protocol);
+
+// Call it before the process exits. That resets its connections, and Windows then discards the data
+// that a peer has not read.
+void finish_sending(int socket);
 
 }  // namespace tocsin

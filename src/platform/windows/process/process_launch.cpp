@@ -106,9 +106,9 @@ Result<LaunchedProcess> launch_process(const LaunchOptions& options) {
   attributes.push_back({kJobListAttribute, &job_handle, sizeof(job_handle)});
   TOCSIN_ASSIGN_OR_RETURN(attribute_list, make_attribute_list(attributes));
 
-  std::wstring desktop = to_utf16(options.desktop);
+  std::wstring desktop = to_utf16(options.desktop.value_or(""));
   STARTUPINFOEXW startup{{.cb = sizeof(startup),
-                          .lpDesktop = desktop.empty() ? nullptr : desktop.data(),
+                          .lpDesktop = options.desktop ? desktop.data() : nullptr,
                           .dwFlags = STARTF_USESTDHANDLES,
                           .hStdInput = to_handle(streams[0]),
                           .hStdOutput = to_handle(streams[1]),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,8 +27,8 @@ struct LaunchOptions {
   std::vector<HANDLE> inherited_handles;
   DWORD creation_flags = 0;
   std::vector<ProcessAttribute> attributes;
-  HANDLE token = nullptr;  // Null: the caller's.
-  std::string desktop;     // STATION\DESKTOP. Empty: the caller's.
+  HANDLE token = nullptr;              // Null: the caller's.
+  std::optional<std::string> desktop;  // STATION\DESKTOP. Absent: the caller's.
   JOBOBJECT_EXTENDED_LIMIT_INFORMATION limits{};
 };
 

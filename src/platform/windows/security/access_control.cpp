@@ -88,11 +88,32 @@ Result<ObjectSecurity> read_object_security(HANDLE object) {
 }
 
 Result<> set_low_integrity(HANDLE token) {
-  const LocalMemory<void> level = parse_sid("S-1-16-4096");
+  const LocalMemory<void> level = parse_sid(kLowIntegritySid);
   TOKEN_MANDATORY_LABEL label{{level.get(), SE_GROUP_INTEGRITY}};
   if (!SetTokenInformation(token, TokenIntegrityLevel, &label,
                            sizeof(label) + GetLengthSid(level.get()))) {
     return make_win32_error("cannot lower the integrity level");
+  }
+  return {};
+}
+
+Result<> set_tree_security(const Path& directory, const std::string& sddl) {
+  SecurityAttributes attributes(sddl);
+  PACL dacl = nullptr;
+  PACL label = nullptr;
+  BOOL unused_flag = FALSE;
+  GetSecurityDescriptorDacl(attributes.get()->lpSecurityDescriptor, &unused_flag, &dacl,
+                            &unused_flag);
+  GetSecurityDescriptorSacl(attributes.get()->lpSecurityDescriptor, &unused_flag, &label,
+                            &unused_flag);
+  std::wstring name = directory.native();
+  if (const DWORD code =
+          SetNamedSecurityInfoW(name.data(), SE_FILE_OBJECT,
+                                DACL_SECURITY_INFORMATION | PROTECTED_DACL_SECURITY_INFORMATION |
+                                    LABEL_SECURITY_INFORMATION,
+                                nullptr, nullptr, dacl, label)) {
+    return make_error("cannot set the ACL of {}: {}", directory.string(),
+                      describe_win32_error(code));
   }
   return {};
 }

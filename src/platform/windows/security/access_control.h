@@ -22,6 +22,7 @@ class SecurityAttributes {
 
 inline constexpr const char* kLocalSystemSid = "S-1-5-18";
 inline constexpr const char* kAdministratorsSid = "S-1-5-32-544";
+inline constexpr const char* kLowIntegritySid = "S-1-16-4096";
 
 // The user of this process.
 [[nodiscard]] const std::string& get_user_sid();
@@ -51,5 +52,8 @@ struct ObjectSecurity {
 [[nodiscard]] Result<ObjectSecurity> read_object_security(HANDLE object);
 
 [[nodiscard]] Result<> set_low_integrity(HANDLE token);
+
+// Sets the DACL and the integrity label of a directory, from which its content inherits them.
+[[nodiscard]] Result<> set_tree_security(const Path& directory, const std::string& sddl);
 
 }  // namespace tocsin

@@ -6,13 +6,6 @@
 
 namespace tocsin {
 
-std::string_view to_string(ReplayEnd end) {
-  constexpr std::array kNames = {
-      "completed", "bad control transfer", "trap",    "hardening abort",
-      "crash",     "limit exceeded",       "timeout", "finished by handler"};
-  return kNames.at(static_cast<std::size_t>(end));
-}
-
 void Replica::Releaser::operator()(Sandbox* sandbox) const { sandbox->release_replica(); }
 
 Result<ReplayOutcome> Replica::replay(const Session& session, const ReplayOptions& options) {

@@ -15,17 +15,6 @@ std::vector<PrivateListener> list_replica_listeners(const ReplicaSpec& spec) {
   return listeners;
 }
 
-std::vector<std::string> substitute_port(std::vector<std::string> arguments, std::uint16_t port) {
-  constexpr std::string_view kPlaceholder = "{port}";
-  for (std::string& argument : arguments) {
-    for (std::size_t index = 0;
-         (index = argument.find(kPlaceholder, index)) != std::string::npos;) {
-      argument.replace(index, kPlaceholder.size(), std::to_string(port));
-    }
-  }
-  return arguments;
-}
-
 Result<ReplicaSpec> make_replica_spec(const std::vector<std::string>& command, Protocol protocol,
                                       const ReplicaSettings& settings) {
   TOCSIN_ASSIGN_OR_RETURN(spec, describe_command(command));

@@ -73,10 +73,6 @@ struct ReplicaSpec {
 // By listener index. No port is 0.
 [[nodiscard]] std::vector<PrivateListener> list_replica_listeners(const ReplicaSpec& spec);
 
-// Returns `arguments` with every "{port}" replaced.
-[[nodiscard]] std::vector<std::string> substitute_port(std::vector<std::string> arguments,
-                                                       std::uint16_t port);
-
 // Transfers a spec with its open files over a Unix socket. Sending writes a few bytes only, so it
 // does not block on an idle socket. Receiving blocks, and reads nothing past the spec.
 [[nodiscard]] Result<> send_replica_spec(int socket, const ReplicaSpec& spec);

@@ -3,12 +3,9 @@
 #include <vector>
 
 #include "sandbox/linux/spec/replica_spec.h"
-#include "sandbox/replica_spec.pb.h"
+#include "sandbox/settings_encoding.h"
 
 namespace tocsin {
-
-[[nodiscard]] sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings);
-[[nodiscard]] ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message);
 
 // Appends the spec's open files to `descriptors`, which must accompany the message.
 [[nodiscard]] sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec,

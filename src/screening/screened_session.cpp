@@ -1,10 +1,10 @@
-#include "screening/linux/screened_session.h"
+#include "screening/screened_session.h"
 
 #include <algorithm>
 
 #include "binding/reply_comparison.h"
 #include "platform/clock.h"
-#include "platform/linux/network/socket_diagnostics.h"
+#include "platform/socket_queues.h"
 
 namespace tocsin {
 
@@ -152,31 +152,6 @@ void ScreenedSession::compare_replies(Connection& connection) {
   if (!binding::have_same_shape(connection.live_reply, connection.socket.get_reply()))
     results.set_diverged_count(results.diverged_count() + 1);
   connection.live_reply.clear();
-}
-
-ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) {
-  const std::optional<InputProgress> progress = step_->connection->socket.read_progress();
-  if (!progress) return StepState::Waiting;
-  const StepState final_state =
-      progress == InputProgress::Unread ? StepState::Unread : StepState::Complete;
-  IdleScanner& scanner = context_.replica->get_scanner();
-  std::vector<TimedWait> waits = progress == InputProgress::Answered ? scanner.get_request_sleeps()
-                                                                     : scanner.list_timed_waits();
-  // Unread input more probably waits for another connection than for a timeout, unless a task
-  // polls.
-  const bool may_be_queued = progress == InputProgress::Unread && !is_only_connection;
-  std::erase_if(waits, [&](const TimedWait& wait) {
-    return (may_be_queued && !wait.is_sleep) ||
-           (step_->wait_keys && !step_->wait_keys->contains(wait.key));
-  });
-  if (waits.empty()) return final_state;
-  step_->wait_keys.emplace();
-  for (const TimedWait& wait : waits) step_->wait_keys->insert(wait.key);
-  if (!step_->policy) step_->policy.emplace(scanner.list_periodic_waits());
-  return step_->policy->is_idle(waits, may_be_queued ? InputProgress::Unanswered : *progress,
-                                get_current_time())
-             ? final_state
-             : StepState::Waiting;
 }
 
 void ScreenedSession::finish_step() {

@@ -3,8 +3,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "sandbox/linux/replay/replica_pool.h"
-#include "screening/linux/screened_session.h"
+#include "screening/screened_session.h"
 
 namespace tocsin {
 

@@ -15,7 +15,7 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
   TOCSIN_RETURN_IF_ERROR(options.replica_spec.send_to_worker(sockets.first.get()));
   const SpawnOptions spawn_options{
       .arguments = options.worker_command.empty()
-                       ? std::vector<std::string>{get_sibling_path("tocsin-worker")}
+                       ? std::vector<std::string>{get_sibling_path("tocsin-worker").string()}
                        : options.worker_command,
       .descriptors = {{kChannelDescriptor, sockets.second.get()}}};
   TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(spawn_options));

@@ -1,10 +1,9 @@
-#include "screening/linux/screener.h"
-
-#include <sched.h>
+#include "screening/screener.h"
 
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <thread>
 
 #include "platform/clock.h"
 #include "platform/linux/network/inet_socket.h"
@@ -12,6 +11,8 @@
 
 namespace tocsin {
 namespace {
+
+using PolledSocket = decltype(pollfd::fd);
 
 // Half of the default receive buffer of a UDP socket.
 constexpr std::ptrdiff_t kRoundDatagramBytes = 96 << 10;
@@ -72,7 +73,7 @@ Duration Screener::get_receive_timeout() const {
 }
 
 bool Screener::receive_requests() {
-  pollfd entry{channel_, POLLIN, 0};
+  pollfd entry{static_cast<PolledSocket>(channel_), POLLIN, 0};
   context_.replica->wait_for_activity(entry, get_receive_timeout());
   if (entry.revents == 0) return true;
   std::array<char, std::size_t{256} << 10> buffer;
@@ -114,7 +115,7 @@ void Screener::start_steps() {
   // What happened between two rounds is the work of the steps that are still waiting.
   if (round_sessions_.empty()) {
     context_.replica->clear_round();
-    context_.replica->get_scanner().learn_background_sleeps();
+    context_.replica->learn_background_sleeps();
   }
   ++context_.round_id;
   context_.datagram_budget_bytes = kRoundDatagramBytes;
@@ -155,13 +156,14 @@ void Screener::wait_until_idle() {
     return has_woken_task;
   };
   TimePoint activity_time = get_current_time();
-  replica.get_scanner().restart_scan();
+  replica.restart_scan();
   for (int yield_count = 0; !replica.has_ended();) {
     const ReplicaConnection* awaited = find_unsettled_connection();
     if (awaited == nullptr && yield_count++ < kMaxYieldCount) {
-      if (yield_count > 1) sched_yield();
+      if (yield_count > 1) std::this_thread::yield();
     } else {
-      pollfd entry = awaited != nullptr ? awaited->get_poll_entry() : pollfd{.fd = -1};
+      pollfd entry = awaited != nullptr ? awaited->get_poll_entry()
+                                        : pollfd{.fd = static_cast<PolledSocket>(-1)};
       const bool has_events =
           replica.wait_for_activity(entry, get_scan_interval(get_current_time() - activity_time));
       const bool has_woken_task = transfer_data(false);
@@ -169,7 +171,7 @@ void Screener::wait_until_idle() {
       awaited = find_unsettled_connection();
       if (has_woken_task || has_events || has_settled) {
         activity_time = get_current_time();
-        replica.get_scanner().restart_scan();
+        replica.restart_scan();
         replica.check_round_limits();
         if (awaited != nullptr) continue;
       }

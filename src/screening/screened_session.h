@@ -6,7 +6,7 @@
 
 #include "binding/authentication_skipper.h"
 #include "binding/translator.h"
-#include "screening/linux/replica_connection.h"
+#include "screening/system_replica.h"
 
 namespace tocsin {
 
@@ -74,9 +74,7 @@ class ScreenedSession {
     Connection* connection = nullptr;
     bool is_history = false;
     bool is_end_of_input = false;
-    // Both are absent until the first idle replica. A later wait belongs to other input.
-    std::optional<std::set<TimedWait::Key>> wait_keys;
-    std::optional<IdlePolicy> policy;
+    StepWaits waits;
   };
 
   [[nodiscard]] Connection* find_connection(std::uint32_t connection_index);

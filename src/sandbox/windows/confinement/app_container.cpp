@@ -1,0 +1,184 @@
+// Follows "Launch an AppContainer" in Microsoft's documentation.
+#undef NOGDI  // CreateDesktop needs a type of GDI.
+#include <mutex>
+
+#include "common/digest.h"
+#include "platform/random.h"
+#include "platform/windows/security/access_control.h"
+#include "sandbox/windows/confinement/confinement.h"
+#include "sandbox/windows/confinement/network_filters.h"
+
+namespace tocsin {
+namespace {
+
+constexpr DWORD_PTR kChildProcessAttribute = 0x2000e;  // PROC_THREAD_ATTRIBUTE_CHILD_PROCESS_POLICY
+constexpr DWORD_PTR kAllPackagesAttribute = 0x2000f;   // ..._ALL_APPLICATION_PACKAGES_POLICY
+
+using CreateProfile = HRESULT WINAPI(PCWSTR, PCWSTR, PCWSTR, PSID_AND_ATTRIBUTES, DWORD, PSID*);
+using DeleteProfile = HRESULT WINAPI(PCWSTR);
+using DeriveCapabilitySids = BOOL WINAPI(LPCWSTR, PSID**, DWORD*, PSID**, DWORD*);
+
+void delete_profile(const std::wstring& name) {
+  if (auto* function = find_system_function<DeleteProfile>(L"userenv", "DeleteAppContainerProfile"))
+    function(name.c_str());
+}
+
+// Returns the package SID. A previous profile's directory and registry key are deleted.
+Result<std::string> create_profile(const std::wstring& name) {
+  auto* function = find_system_function<CreateProfile>(L"userenv", "CreateAppContainerProfile");
+  if (function == nullptr) return make_error("this system has no AppContainers");
+  delete_profile(name);
+  PSID sid = nullptr;
+  if (const HRESULT code = function(name.c_str(), name.c_str(), name.c_str(), nullptr, 0, &sid);
+      FAILED(code))
+    return make_error("cannot create an AppContainer profile: {}", describe_win32_error(code));
+  std::string text = format_sid(sid);
+  FreeSid(sid);
+  return text;
+}
+
+// Winsock reads its catalogue from the registry.
+Result<LocalMemory<void>> derive_registry_capability() {
+  auto* function =
+      find_system_function<DeriveCapabilitySids>(L"kernelbase", "DeriveCapabilitySidsFromName");
+  PSID* group_sids = nullptr;
+  PSID* capability_sids = nullptr;
+  DWORD count = 0;
+  if (function == nullptr ||
+      !function(L"registryRead", &group_sids, &count, &capability_sids, &count))
+    return make_win32_error("cannot derive the capability registryRead");
+  const std::array<LocalMemory<void>, 3> allocations = {LocalMemory<void>(*group_sids),
+                                                        LocalMemory<void>(group_sids),
+                                                        LocalMemory<void>(capability_sids)};
+  return LocalMemory<void>(*capability_sids);
+}
+
+// An AppContainer needs access both as its user and as its package.
+std::string make_shared_sddl(const std::string& package_sid, bool is_writable) {
+  return fmt::format(
+      "D:P(A;OICI;GA;;;SY)(A;OICI;GA;;;BA)(A;OICI;GA;;;{})(A;OICI;{};;;{})S:(ML;OICI;NW;;;{})",
+      get_user_sid(), is_writable ? "GRGWGXSD" : "GRGX", package_sid, is_writable ? "LW" : "ME");
+}
+
+class AppContainer final : public Confinement {
+ public:
+  ~AppContainer() override {
+    if (!profile_name_.empty()) delete_profile(profile_name_);
+  }
+
+  Result<LaunchedProcess> launch_confined(LaunchOptions options,
+                                          const ConfinementPolicy& policy) override {
+    TOCSIN_RETURN_IF_ERROR(prepare_resources(policy));
+    TOCSIN_ASSIGN_OR_RETURN(desktop_name, create_desktop());
+    TOCSIN_ASSIGN_OR_RETURN(capability_sid, derive_registry_capability());
+    const LocalMemory<void> package_sid = parse_sid(package_sid_);
+    SID_AND_ATTRIBUTES capability{capability_sid.get(), SE_GROUP_ENABLED};
+    SECURITY_CAPABILITIES capabilities{package_sid.get(), &capability, 1};
+    DWORD is_restricted = 1;
+    options.attributes = {
+        {PROC_THREAD_ATTRIBUTE_SECURITY_CAPABILITIES, &capabilities, sizeof(capabilities)},
+        {kAllPackagesAttribute, &is_restricted, sizeof(is_restricted)},
+        {kChildProcessAttribute, &is_restricted, sizeof(is_restricted)}};
+    options.desktop = desktop_name;
+    options.limits.BasicLimitInformation = {
+        .LimitFlags = JOB_OBJECT_LIMIT_ACTIVE_PROCESS | JOB_OBJECT_LIMIT_JOB_MEMORY,
+        .ActiveProcessLimit = 1};
+    options.limits.JobMemoryLimit = policy.max_memory_bytes;
+    TOCSIN_ASSIGN_OR_RETURN(launched, launch_process(options));
+    TOCSIN_RETURN_IF_ERROR(restrict_job(launched));
+    TOCSIN_ASSIGN_OR_RETURN(
+        token, open_process_token(to_handle(launched.process), TOKEN_QUERY | TOKEN_DUPLICATE));
+    token_ = std::move(token);
+    TOCSIN_RETURN_IF_ERROR(verify_token());
+    return launched;
+  }
+
+  // Loopback connects only sockets of one package, and a socket keeps its creator's identity.
+  Result<FileDescriptor> connect_socket(Protocol protocol, const SocketAddress& address) override {
+    if (!ImpersonateLoggedOnUser(to_handle(token_)))
+      return make_win32_error("cannot impersonate a replica");
+    const std::shared_ptr<void> impersonation(nullptr, [](void* /*unused*/) {
+      if (!RevertToSelf()) std::abort();
+    });
+    return start_connect(protocol, address);
+  }
+
+ private:
+  Result<> prepare_resources(const ConfinementPolicy& policy) {
+    // The name repeats, so that the profiles of killed workers do not accumulate.
+    profile_name_ = to_utf16(
+        "tocsin.replica." + compute_sha256(policy.image_directory.string()).to_hex().substr(0, 32));
+    TOCSIN_ASSIGN_OR_RETURN(package_sid, create_profile(profile_name_));
+    package_sid_ = package_sid;
+    TOCSIN_ASSIGN_OR_RETURN(filters,
+                            block_package_traffic(parse_sid(package_sid).get(), policy.port));
+    resources_.push_back(std::move(filters));
+    TOCSIN_RETURN_IF_ERROR(set_tree_security(policy.image_directory,
+                                             make_shared_sddl(package_sid, /*is_writable=*/false)));
+    return set_tree_security(policy.work_directory,
+                             make_shared_sddl(package_sid, /*is_writable=*/true));
+  }
+
+  // Returns the name for STARTUPINFO.
+  Result<std::string> create_desktop() {
+    SecurityAttributes attributes(make_shared_sddl(package_sid_, /*is_writable=*/true));
+    const std::string name = fmt::format("tocsin-{:x}", generate_random_uint64());
+    const HWINSTA station =
+        CreateWindowStationA(name.c_str(), CWF_CREATE_ONLY, GENERIC_ALL, attributes.get());
+    if (station == nullptr) return make_win32_error("cannot create a window station");
+    resources_.emplace_back(station, CloseWindowStation);
+    // A desktop is created in the window station of the whole process.
+    static std::mutex mutex;
+    const std::lock_guard lock(mutex);
+    const HWINSTA own_station = GetProcessWindowStation();
+    const HDESK desktop =
+        SetProcessWindowStation(station)
+            ? CreateDesktopA("replica", nullptr, nullptr, 0, GENERIC_ALL, attributes.get())
+            : nullptr;
+    const auto error = make_win32_error("cannot create a desktop");
+    SetProcessWindowStation(own_station);
+    if (desktop == nullptr) return error;
+    resources_.emplace_back(desktop, CloseDesktop);
+    return name + "\\replica";
+  }
+
+  static Result<> restrict_job(const LaunchedProcess& launched) {
+    JOBOBJECT_BASIC_UI_RESTRICTIONS restrictions{JOB_OBJECT_UILIMIT_ALL};
+    JOBOBJECT_EXTENDED_LIMIT_INFORMATION limits{};
+    BOOL is_in_job = FALSE;
+    if (!SetInformationJobObject(to_handle(launched.job), JobObjectBasicUIRestrictions,
+                                 &restrictions, sizeof(restrictions)) ||
+        !QueryInformationJobObject(to_handle(launched.job), JobObjectExtendedLimitInformation,
+                                   &limits, sizeof(limits), nullptr) ||
+        !IsProcessInJob(to_handle(launched.process), to_handle(launched.job), &is_in_job)) {
+      return make_win32_error("cannot restrict a replica's job");
+    }
+    if (!is_in_job || limits.JobMemoryLimit == 0 ||
+        limits.BasicLimitInformation.ActiveProcessLimit != 1)
+      return make_error("a replica lacks its job limits");
+    return {};
+  }
+
+  [[nodiscard]] Result<> verify_token() const {
+    TOCSIN_ASSIGN_OR_RETURN(package_sid, read_token_sid(to_handle(token_), TokenAppContainerSid));
+    TOCSIN_ASSIGN_OR_RETURN(integrity_sid, read_token_sid(to_handle(token_), TokenIntegrityLevel));
+    TOCSIN_ASSIGN_OR_RETURN(capabilities,
+                            read_token_information(to_handle(token_), TokenCapabilities));
+    const DWORD capability_count = reinterpret_cast<TOKEN_GROUPS*>(capabilities.get())->GroupCount;
+    if (package_sid == package_sid_ && integrity_sid == kLowIntegritySid && capability_count == 1)
+      return {};
+    return make_error("a replica has package=\"{}\", integrity={} and capability_count={}",
+                      package_sid, integrity_sid, capability_count);
+  }
+
+  std::wstring profile_name_;
+  std::string package_sid_;
+  std::vector<std::shared_ptr<void>> resources_;
+  FileDescriptor token_;
+};
+
+}  // namespace
+
+std::unique_ptr<Confinement> make_app_container() { return std::make_unique<AppContainer>(); }
+
+}  // namespace tocsin

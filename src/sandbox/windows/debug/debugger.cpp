@@ -1,0 +1,110 @@
+#include "sandbox/windows/debug/debugger.h"
+
+namespace tocsin {
+
+void Debugger::start_process(Launcher launcher) {
+  thread_ = std::thread(&Debugger::run_event_loop, this, std::move(launcher));
+}
+
+void Debugger::stop_process() {
+  if (!thread_.joinable()) return;
+  {
+    const auto lock = lock_state();
+    is_stopping_ = true;
+    if (process_.get_process_id() != 0) process_.kill_process();
+  }
+  thread_.join();
+}
+
+void Debugger::run_event_loop(const Launcher& launcher) {
+  Result<LaunchedProcess> launched = launcher(DEBUG_ONLY_THIS_PROCESS);
+  {
+    const auto lock = lock_state();
+    if (!launched) return observer_.handle_exit(launched.error().message);
+    process_.launched_ = std::move(*launched);
+    ResumeThread(to_handle(process_.launched_.thread));
+  }
+  // A process that is killed while it starts may end without any event.
+  constexpr DWORD kExitPollIntervalMs = 250;
+  for (DEBUG_EVENT event{}; event.dwDebugEventCode != EXIT_PROCESS_DEBUG_EVENT;) {
+    if (!WaitForDebugEvent(&event,
+                           has_passed_loader_breakpoint_ ? INFINITE : kExitPollIntervalMs)) {
+      if (WaitForSingleObject(process_.get_handle(), 0) != WAIT_TIMEOUT) break;
+      continue;
+    }
+    const auto lock = lock_state();
+    const bool is_handled = handle_event(event);
+    if (is_stopping_) process_.kill_process();
+    ContinueDebugEvent(event.dwProcessId, event.dwThreadId,
+                       is_handled ? DBG_CONTINUE : DBG_EXCEPTION_NOT_HANDLED);
+  }
+  WaitForSingleObject(process_.get_handle(), INFINITE);
+  DWORD exit_code = 0;
+  GetExitCodeProcess(process_.get_handle(), &exit_code);
+  const auto lock = lock_state();
+  process_.threads_.clear();
+  observer_.handle_exit(fmt::format("it ended with exit_code={:#x}", exit_code));
+}
+
+bool Debugger::handle_event(const DEBUG_EVENT& event) {
+  switch (event.dwDebugEventCode) {
+    case CREATE_PROCESS_DEBUG_EVENT:
+      observer_.handle_thread(
+          process_.add_thread(event.dwThreadId, event.u.CreateProcessInfo.hThread));
+      add_module(event.u.CreateProcessInfo.hFile, event.u.CreateProcessInfo.lpBaseOfImage);
+      break;
+    case CREATE_THREAD_DEBUG_EVENT:
+      observer_.handle_thread(process_.add_thread(event.dwThreadId, event.u.CreateThread.hThread));
+      break;
+    case EXIT_THREAD_DEBUG_EVENT:
+      process_.threads_.erase(event.dwThreadId);
+      std::ignore = breakpoints_.finish_step(event.dwThreadId);
+      break;
+    case EXIT_PROCESS_DEBUG_EVENT:
+      process_.threads_.clear();
+      break;
+    case LOAD_DLL_DEBUG_EVENT:
+      add_module(event.u.LoadDll.hFile, event.u.LoadDll.lpBaseOfDll);
+      break;
+    case UNLOAD_DLL_DEBUG_EVENT:
+      if (const auto entry = process_.modules_.extract(
+              reinterpret_cast<std::uint64_t>(event.u.UnloadDll.lpBaseOfDll)))
+        breakpoints_.forget_module(entry.mapped());
+      break;
+    case EXCEPTION_DEBUG_EVENT:
+      return handle_exception(event.dwThreadId, event.u.Exception);
+  }
+  return true;
+}
+
+bool Debugger::handle_exception(DWORD thread_id, const EXCEPTION_DEBUG_INFO& information) {
+  const auto entry = process_.threads_.find(thread_id);
+  if (entry == process_.threads_.end()) return false;
+  const auto [handle, initial_stack_pointer] = entry->second;
+  StoppedThread thread{
+      thread_id, initial_stack_pointer, {.ContextFlags = CONTEXT_CONTROL | CONTEXT_INTEGER}};
+  const EXCEPTION_RECORD& exception = information.ExceptionRecord;
+  const bool was_stepping = breakpoints_.finish_step(thread_id);
+  const bool is_debug_trap = exception.ExceptionCode == EXCEPTION_SINGLE_STEP;
+  if (was_stepping && is_debug_trap) return true;
+  if (is_debug_trap) thread.registers.ContextFlags |= CONTEXT_DEBUG_REGISTERS;
+  if (!GetThreadContext(handle, &thread.registers)) return false;
+  if (is_debug_trap && observer_.handle_watchpoint(thread)) return true;
+  if (exception.ExceptionCode == EXCEPTION_BREAKPOINT) {
+    if (breakpoints_.handle_hit(thread,
+                                reinterpret_cast<std::uint64_t>(exception.ExceptionAddress)))
+      return SetThreadContext(handle, &thread.registers);
+    if (!std::exchange(has_passed_loader_breakpoint_, true)) return true;
+  }
+  observer_.handle_fault(thread, exception, information.dwFirstChance != 0);
+  if (information.dwFirstChance == 0) process_.kill_process();
+  return false;
+}
+
+void Debugger::add_module(HANDLE file, void* base) {
+  if (const LoadedModule* module =
+          process_.add_module(adopt_handle(file), reinterpret_cast<std::uint64_t>(base)))
+    observer_.handle_module(*module);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,83 @@
+#include "sandbox/windows/debug/service_hooks.h"
+
+#include "platform/inet_socket.h"
+#include "sandbox/windows/debug/stack_unwinder.h"
+#include "verifier/cmd_lexer.h"
+
+namespace tocsin {
+namespace {
+
+std::wstring read_wide_string(const TargetProcess& process, std::uint64_t address) {
+  constexpr std::size_t kMaxCommandLineLength = 32768;
+  std::wstring text;
+  for (const std::size_t length : {std::size_t{1024}, kMaxCommandLineLength}) {
+    const Bytes data = process.read_memory(address, length * sizeof(wchar_t));
+    text.assign(data.size() / sizeof(wchar_t), L'\0');
+    std::memcpy(text.data(), data.data(), text.size() * sizeof(wchar_t));
+    text.resize(std::wcslen(text.c_str()));
+    if (text.size() < length) break;
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<> ServiceHooks::add_hooks(const LoadedModule& module) {
+  const auto add_hook = [&](std::string_view name, auto handler) {
+    return breakpoints_.add_export_breakpoint(module, name, this, std::bind_front(handler, this));
+  };
+  if (!module.is_system_library) return {};
+  // Every form of CreateProcess, and so also system() and WinExec, calls this function. Unlike
+  // NtCreateUserProcess it is reached even if the program does not exist.
+  if (module.name == "kernelbase.dll")
+    return add_hook("CreateProcessInternalW", &ServiceHooks::handle_process_creation);
+  if (module.name != "ws2_32.dll") return {};
+  TOCSIN_RETURN_IF_ERROR(add_hook("bind", &ServiceHooks::handle_bind));
+  return add_hook("listen", &ServiceHooks::handle_listen);
+}
+
+void ServiceHooks::handle_bind(StoppedThread& thread) {
+  SocketAddress address;
+  process_.read_memory(thread.registers.Rdx, address.capacity())
+      .copy(reinterpret_cast<char*>(address.data()), address.capacity());
+  const int family = address.data()->sa_family;
+  if ((family != AF_INET && family != AF_INET6) || address.port() != mapping_.requested_port)
+    return;
+  if (!address.address().is_loopback())
+    address.address(asio::ip::make_address(family == AF_INET ? "127.0.0.1" : "::1"));
+  address.port(mapping_.private_port);
+  thread.registers.Rdx =
+      process_.add_constant({reinterpret_cast<const char*>(address.data()), address.size()});
+  endpoints_by_socket_[thread.registers.Rcx] = to_endpoint(address);
+  if (mapping_.protocol == Protocol::Udp) handle_listen(thread);
+}
+
+void ServiceHooks::handle_listen(const StoppedThread& thread) {
+  const auto entry = endpoints_by_socket_.extract(thread.registers.Rcx);
+  if (entry && !endpoint_) endpoint_ = entry.mapped();
+}
+
+void ServiceHooks::handle_process_creation(StoppedThread& thread) {
+  ObservedExec call = describe_process_creation(read_wide_string(process_, thread.registers.Rdx),
+                                                read_wide_string(process_, thread.registers.R8));
+  call.call_stack =
+      to_call_frames(list_stack_frames(process_, to_branch_registers(thread.registers)));
+  call.site = to_string(find_service_address(call.call_stack));
+  if (!on_exec_(call, thread)) breakpoints_.skip_function(thread, FALSE);
+}
+
+ObservedExec describe_process_creation(const std::wstring& program,
+                                       const std::wstring& command_line) {
+  ObservedExec call{to_utf8(program), split_command_line(command_line)};
+  if (call.arguments.empty()) return call;
+  if (call.path.empty()) call.path = call.arguments.front();
+  if (!is_cmd_interpreter(call.path)) return call;
+  const std::string line = to_utf8(command_line);
+  const std::size_t index =
+      std::min({line.find(" /c"), line.find(" /C"), line.find(" /k"), line.find(" /K")});
+  if (index != std::string::npos)
+    call.arguments = {call.arguments.front(), "/c", line.substr(index + 3)};
+  return call;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,133 @@
+#include "sandbox/windows/debug/target_process.h"
+
+#include <algorithm>
+
+#include "platform/windows/io/open_file.h"
+#include "sandbox/pages.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kConstantRegionBytes = 65536;
+
+std::string to_lower_case(std::wstring text) {
+  CharLowerBuffW(text.data(), static_cast<DWORD>(text.size()));
+  return to_utf8(text);
+}
+
+bool is_system_path(const Path& path) {
+  std::wstring directory(MAX_PATH, L'\0');
+  directory.resize(GetSystemWindowsDirectoryW(directory.data(), MAX_PATH));
+  const std::string name = to_lower_case(path.native());
+  return name.starts_with(to_lower_case(directory + LR"(\system32\)")) ||
+         name.starts_with(to_lower_case(directory + LR"(\winsxs\)"));
+}
+
+}  // namespace
+
+BranchRegisters to_branch_registers(const CONTEXT& registers) {
+  BranchRegisters result{.rip = registers.Rip};
+  std::memcpy(result.general.data(), &registers.Rax, sizeof(result.general));
+  return result;
+}
+
+const LoadedModule* TargetProcess::find_module(std::uint64_t address) const {
+  const auto next = modules_.upper_bound(address);
+  if (next == modules_.begin()) return nullptr;
+  const LoadedModule& module = std::prev(next)->second;
+  return address - module.base < module.image->get_size_bytes() ? &module : nullptr;
+}
+
+const LoadedModule* TargetProcess::find_module(std::string_view name) const {
+  for (const auto& [base, module] : modules_) {
+    if (module.name == name) return &module;
+  }
+  return nullptr;
+}
+
+CodeAddress TargetProcess::to_code_address(std::uint64_t address) const {
+  const LoadedModule* module = find_module(address);
+  return module == nullptr ? CodeAddress() : CodeAddress{module->name, address - module->base};
+}
+
+Bytes TargetProcess::read_memory(std::uint64_t address, std::size_t length) const {
+  Bytes data(length, '\0');
+  const auto read_range = [&](std::size_t offset, std::size_t count) {
+    return ReadProcessMemory(get_handle(), reinterpret_cast<void*>(address + offset), &data[offset],
+                             count, nullptr);
+  };
+  if (read_range(0, length)) return data;
+  std::size_t offset = 0;
+  for (std::size_t count = kPageSize - address % kPageSize;
+       offset + count < length && read_range(offset, count); count = kPageSize) {
+    offset += count;
+  }
+  return data.substr(0, offset);
+}
+
+std::optional<std::uint64_t> TargetProcess::read_word(std::uint64_t address) const {
+  return decode_value<std::uint64_t>(read_memory(address, sizeof(std::uint64_t)));
+}
+
+MemoryReader TargetProcess::make_memory_reader() const {
+  return std::bind_front(&TargetProcess::read_memory, this);
+}
+
+// WriteProcessMemory lifts the protection of code for the duration of the write.
+bool TargetProcess::write_memory(std::uint64_t address, ByteView data) const {
+  void* destination = reinterpret_cast<void*>(address);
+  return WriteProcessMemory(get_handle(), destination, data.data(), data.size(), nullptr) &&
+         FlushInstructionCache(get_handle(), destination, data.size());
+}
+
+bool TargetProcess::is_executable(std::uint64_t address) const {
+  if (const LoadedModule* module = find_module(address))
+    return module->image->is_executable(address - module->base);
+  constexpr DWORD kExecutable =
+      PAGE_EXECUTE | PAGE_EXECUTE_READ | PAGE_EXECUTE_READWRITE | PAGE_EXECUTE_WRITECOPY;
+  MEMORY_BASIC_INFORMATION region{};
+  VirtualQueryEx(get_handle(), reinterpret_cast<void*>(address), &region, sizeof(region));
+  return region.State == MEM_COMMIT && (region.Protect & kExecutable) != 0;
+}
+
+std::uint64_t TargetProcess::add_constant(const Bytes& data) {
+  if (const auto entry = constants_.find(data); entry != constants_.end()) return entry->second;
+  const std::size_t aligned_bytes = (data.size() + 15) / 16 * 16;
+  if (free_constant_bytes_ < aligned_bytes) {
+    next_constant_address_ = reinterpret_cast<std::uint64_t>(VirtualAllocEx(
+        get_handle(), nullptr, kConstantRegionBytes, MEM_COMMIT | MEM_RESERVE, PAGE_EXECUTE_READ));
+    free_constant_bytes_ = next_constant_address_ == 0 ? 0 : kConstantRegionBytes;
+  }
+  if (free_constant_bytes_ < aligned_bytes || !write_memory(next_constant_address_, data)) return 0;
+  free_constant_bytes_ -= aligned_bytes;
+  return constants_[data] =
+             std::exchange(next_constant_address_, next_constant_address_ + aligned_bytes);
+}
+
+void TargetProcess::kill_process() const {
+  TerminateProcess(get_handle(), ERROR_PROCESS_ABORTED);
+  TerminateJobObject(to_handle(launched_.job), ERROR_PROCESS_ABORTED);
+}
+
+const LoadedModule* TargetProcess::add_module(const FileDescriptor& file, std::uint64_t base) {
+  Result<std::shared_ptr<const PeImage>> image = PeImage::open(file);
+  if (!image) return nullptr;
+  const Path path = get_final_path(file);
+  std::string name = to_lower_case(path.filename().native());
+  // Wine keeps its system libraries elsewhere, all in one directory.
+  const LoadedModule* ntdll = find_module("ntdll.dll");
+  const bool is_system_library =
+      is_system_path(path) ||
+      (ntdll == nullptr ? name == "ntdll.dll"
+                        : Path(ntdll->path).parent_path() == path.parent_path());
+  return &(modules_[base] = {base, path.string(), std::move(name), is_system_library,
+                             std::move(*image)});
+}
+
+const TargetThread& TargetProcess::add_thread(DWORD thread_id, HANDLE handle) {
+  CONTEXT registers{.ContextFlags = CONTEXT_CONTROL};
+  GetThreadContext(handle, &registers);
+  return threads_[thread_id] = {handle, registers.Rsp};
+}
+
+}  // namespace tocsin

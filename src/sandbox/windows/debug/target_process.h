@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+
+#include "common/violation.h"
+#include "platform/windows/process/process_launch.h"
+#include "sandbox/branch_analysis.h"
+#include "sandbox/windows/debug/pe_image.h"
+
+namespace tocsin {
+
+struct LoadedModule {
+  std::uint64_t base = 0;
+  std::string path;
+  std::string name;                // In lower case.
+  bool is_system_library = false;  // It is in the system directory or in WinSxS.
+  std::shared_ptr<const PeImage> image;
+};
+
+struct TargetThread {
+  HANDLE handle = nullptr;  // The debug API owns it.
+  // Stacks are randomised, but a frame's distance from this is the same in every process.
+  std::uint64_t initial_stack_pointer = 0;
+};
+
+struct StoppedThread {
+  DWORD id = 0;
+  std::uint64_t initial_stack_pointer = 0;
+  CONTEXT registers{};
+};
+
+[[nodiscard]] BranchRegisters to_branch_registers(const CONTEXT& registers);
+
+// The memory, modules and threads of a process under a Debugger. Not thread-safe.
+class TargetProcess {
+ public:
+  [[nodiscard]] int get_process_id() const { return launched_.process_id; }
+  [[nodiscard]] HANDLE get_handle() const { return to_handle(launched_.process); }
+  [[nodiscard]] const std::map<DWORD, TargetThread>& get_threads() const { return threads_; }
+  [[nodiscard]] const std::map<std::uint64_t, LoadedModule>& get_modules() const {
+    return modules_;
+  }
+  [[nodiscard]] const LoadedModule* find_module(std::uint64_t address) const;
+  [[nodiscard]] const LoadedModule* find_module(std::string_view name) const;
+  [[nodiscard]] CodeAddress to_code_address(std::uint64_t address) const;
+
+  // The result ends at the first unreadable page.
+  [[nodiscard]] Bytes read_memory(std::uint64_t address, std::size_t length) const;
+  [[nodiscard]] std::optional<std::uint64_t> read_word(std::uint64_t address) const;
+  [[nodiscard]] MemoryReader make_memory_reader() const;
+  bool write_memory(std::uint64_t address, ByteView data) const;
+  [[nodiscard]] bool is_executable(std::uint64_t address) const;
+  // Returns the address of an executable, read-only copy of `data` in the process, or 0.
+  [[nodiscard]] std::uint64_t add_constant(const Bytes& data);
+
+  // Ends the process and its descendants.
+  void kill_process() const;
+
+ private:
+  friend class Debugger;
+  // Returns null if the file is not an x86-64 image.
+  const LoadedModule* add_module(const FileDescriptor& file, std::uint64_t base);
+  const TargetThread& add_thread(DWORD thread_id, HANDLE handle);
+
+  LaunchedProcess launched_;
+  std::map<DWORD, TargetThread> threads_;
+  std::map<std::uint64_t, LoadedModule> modules_;  // By base address.
+  std::map<Bytes, std::uint64_t> constants_;
+  std::uint64_t next_constant_address_ = 0;
+  std::size_t free_constant_bytes_ = 0;
+};
+
+}  // namespace tocsin

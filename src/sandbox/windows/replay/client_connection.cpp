@@ -1,0 +1,78 @@
+#include "sandbox/windows/replay/client_connection.h"
+
+namespace tocsin {
+
+ClientConnection::ClientConnection(Replica& replica, std::size_t max_reply_bytes)
+    : protocol_(replica.get_spec().protocol),
+      max_reply_bytes_(max_reply_bytes),
+      preamble_(replica.get_spec().settings.connection_preamble) {
+  if (Result<FileDescriptor> socket = replica.connect_socket()) socket_ = std::move(*socket);
+  is_closed_ = !has_socket();
+}
+
+void ClientConnection::send_input(ByteView input) {
+  reply_.clear();
+  transfer_time_ = get_current_time();
+  if (is_datagram()) {
+    std::ignore = send_some(socket_.get(), Bytes(preamble_).append(input));
+    return;
+  }
+  unsent_.append(std::exchange(preamble_, {})).append(input);
+  send_data();
+}
+
+void ClientConnection::end_input() {
+  reply_.clear();
+  transfer_time_ = get_current_time();
+  is_end_unsent_ = !is_datagram();
+  send_data();
+}
+
+void ClientConnection::close() {
+  if (has_socket() && !is_datagram()) enable_reset_on_close(socket_.get());
+  socket_.reset();
+  is_closed_ = true;
+}
+
+bool ClientConnection::transfer_data() {
+  if (is_closed_) return false;
+  const bool has_received = receive_data();
+  if (!send_data() && !has_received) return false;
+  transfer_time_ = get_current_time();
+  return true;
+}
+
+bool ClientConnection::send_data() {
+  std::size_t sent_bytes = 0;
+  if (!unsent_.empty()) {
+    const SocketResult<std::size_t> length = send_some(socket_.get(), unsent_);
+    is_closed_ |= !length && length.error() != SocketError::WouldBlock;
+    unsent_.erase(0, sent_bytes = length.value_or(0));
+  }
+  if (!unsent_.empty() || !std::exchange(is_end_unsent_, false)) return sent_bytes > 0;
+  shut_down_output(socket_.get());
+  return true;
+}
+
+bool ClientConnection::receive_data() {
+  std::array<char, 65536> buffer;
+  const SocketResult<std::size_t> length = receive_some(socket_.get(), buffer);
+  is_closed_ |=
+      !is_datagram() && (length ? *length == 0 : length.error() != SocketError::WouldBlock);
+  reply_.append(buffer.data(), std::min(length.value_or(0), max_reply_bytes_ - reply_.size()));
+  has_ever_replied_ |= has_reply();
+  return length.value_or(0) > 0;
+}
+
+pollfd ClientConnection::get_poll_entry() const {
+  return {is_closed_ ? INVALID_SOCKET : static_cast<SOCKET>(socket_.get()),
+          static_cast<short>(POLLIN | (has_unsent() ? POLLOUT : 0))};
+}
+
+void wait_for_entry(pollfd& entry, Duration timeout) {
+  entry.revents = 0;
+  if (entry.fd == INVALID_SOCKET) return Sleep(to_timeout_ms(timeout));
+  WSAPoll(&entry, 1, static_cast<int>(to_timeout_ms(timeout)));
+}
+
+}  // namespace tocsin

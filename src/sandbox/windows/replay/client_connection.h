@@ -1,0 +1,63 @@
+#pragma once
+
+#include "platform/clock.h"
+#include "sandbox/windows/replay/replica.h"
+
+namespace tocsin {
+
+// The client's end of one TCP connection or UDP flow to a replica. Only construction blocks.
+class ClientConnection {
+ public:
+  // Windows does not show whether another process has read its input. So a replica that has not
+  // answered counts as finished only if it is blocked this long after the input.
+  static constexpr Duration kSilencePeriod = std::chrono::milliseconds(50);
+
+  // A connection that cannot be opened is closed from the start.
+  ClientConnection(Replica& replica, std::size_t max_reply_bytes);
+  ClientConnection(const ClientConnection&) = delete;
+  ClientConnection& operator=(const ClientConnection&) = delete;
+  ~ClientConnection() { close(); }
+
+  // These two start a new reply.
+  void send_input(ByteView input);
+  void end_input();
+  // Resets the connection.
+  void close();
+
+  // Sends and receives what it can. Returns true if any data moved.
+  bool transfer_data();
+
+  // Whether the last input has been sent whole, and answered or rejected.
+  [[nodiscard]] bool is_settled() const { return is_closed_ || (has_reply() && !has_unsent()); }
+  [[nodiscard]] bool is_silent() const {
+    return get_current_time() - transfer_time_ >= kSilencePeriod;
+  }
+  [[nodiscard]] bool is_datagram() const { return protocol_ == Protocol::Udp; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool has_socket() const { return socket_.is_valid(); }
+  [[nodiscard]] bool has_unsent() const { return !unsent_.empty() || is_end_unsent_; }
+  [[nodiscard]] bool has_reply() const { return !reply_.empty(); }
+  [[nodiscard]] bool has_ever_replied() const { return has_ever_replied_; }
+  [[nodiscard]] const Bytes& get_reply() const { return reply_; }
+  [[nodiscard]] pollfd get_poll_entry() const;
+
+ private:
+  bool send_data();
+  bool receive_data();
+
+  Protocol protocol_;
+  std::size_t max_reply_bytes_;
+  Bytes preamble_;
+  FileDescriptor socket_;
+  Bytes unsent_;
+  Bytes reply_;
+  TimePoint transfer_time_ = get_current_time();
+  bool is_end_unsent_ = false;
+  bool is_closed_ = false;
+  bool has_ever_replied_ = false;
+};
+
+// Like poll for one entry. If its descriptor is negative, this only sleeps.
+void wait_for_entry(pollfd& entry, Duration timeout);
+
+}  // namespace tocsin

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "sandbox/windows/confinement/confinement.h"
+#include "sandbox/windows/debug/debugger.h"
+#include "sandbox/windows/debug/service_hooks.h"
+#include "sandbox/windows/replay/idle_scan.h"
+#include "sandbox/windows/replay/write_watcher.h"
+#include "sandbox/windows/spec/build_files.h"
+
+namespace tocsin {
+
+// What a replica has done.
+struct ReplicaEvents {
+  std::vector<ObservedExec> exec_calls;
+  // Present once it has ended. ReplayEnd::Completed means that it has exited.
+  std::optional<ReplayOutcome> outcome;
+};
+
+// Further breakpoints in a replica. Its functions run with the debugger's lock held.
+class ReplicaExtension {
+ public:
+  virtual ~ReplicaExtension() = default;
+  virtual void handle_module(const LoadedModule& module) = 0;
+  // Returns false if the call is a violation.
+  virtual bool check_exec(const ObservedExec& call, const StoppedThread& thread) = 0;
+};
+
+// One confined process of a build. Its attempts to create a process fail. Destruction ends it.
+class Replica final : private Debugger::Observer {
+ public:
+  // Starts the process in the background. `spec` and `files` must outlive the replica.
+  Replica(const ReplicaSpec& spec, const BuildFiles& files, std::shared_ptr<const StagingSlot> slot,
+          std::unique_ptr<Confinement> confinement, std::uint16_t port);
+  ~Replica() override { debugger_.stop_process(); }
+
+  // Waits until the service has opened its port and is idle.
+  [[nodiscard]] Result<> wait_until_ready();
+  // Returns a connected socket.
+  [[nodiscard]] Result<FileDescriptor> connect_socket();
+
+  void watch_slots(const SlotWatch& watch);
+  [[nodiscard]] std::optional<ObservedWrite> get_observed_write();
+  void add_extension(
+      const std::function<std::shared_ptr<ReplicaExtension>(Debugger&)>& make_extension);
+
+  // The outcome remains, and each exec call is returned once.
+  [[nodiscard]] ReplicaEvents take_events();
+  [[nodiscard]] Activity scan_threads();
+  // The threads that slept at the last scan are periodic jobs from now on.
+  void ignore_current_sleeps() { scanner_.ignore_current_sleeps(); }
+  [[nodiscard]] Duration read_cpu_time();
+
+  [[nodiscard]] const ReplicaSpec& get_spec() const { return spec_; }
+  [[nodiscard]] std::unique_lock<std::mutex> lock_state() { return debugger_.lock_state(); }
+
+ private:
+  void handle_module(const LoadedModule& module) override;
+  void handle_thread(const TargetThread& thread) override;
+  bool handle_watchpoint(const StoppedThread& thread) override;
+  void handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
+                    bool is_first_chance) override;
+  void handle_exit(const std::string& reason) override;
+  bool handle_exec(const ObservedExec& call, const StoppedThread& thread);
+  void end_replica(ReplayOutcome outcome);
+
+  const ReplicaSpec& spec_;
+  std::shared_ptr<const StagingSlot> slot_;
+  std::unique_ptr<Confinement> confinement_;
+  Debugger debugger_{*this};
+  ServiceHooks hooks_;
+  IdleScanner scanner_{debugger_.get_process()};
+  std::optional<WriteWatcher> watcher_;
+  std::shared_ptr<ReplicaExtension> extension_;
+  std::optional<SocketAddress> address_;
+  ReplicaEvents events_;
+  std::optional<ReplayOutcome> handled_fault_;  // It is the outcome if the service then exits.
+};
+
+}  // namespace tocsin

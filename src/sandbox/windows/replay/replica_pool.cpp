@@ -1,0 +1,54 @@
+#include "sandbox/windows/replay/replica_pool.h"
+
+#include <timeapi.h>
+
+#include "platform/windows/network/winsock.h"
+
+namespace tocsin {
+
+Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
+                                                         ConfinementFactory make_confinement,
+                                                         std::size_t warm_count) {
+  if (!spec.setup_error.empty()) return make_error("{}", spec.setup_error);
+  timeBeginPeriod(1);  // Replays poll, and the default resolution of a timeout is 15.6 ms.
+  auto pool =
+      std::make_unique<ReplicaPool>(std::move(spec), std::move(make_confinement), warm_count);
+  TOCSIN_ASSIGN_OR_RETURN(files, BuildFiles::read(pool->spec_));
+  pool->files_ = std::move(files);
+  pool->recycle_replicas();
+  return pool;
+}
+
+Result<std::unique_ptr<Replica>> ReplicaPool::acquire() {
+  // One more starts meanwhile, so that a long series of runs does not wait for each start.
+  while (replicas_.size() < 2) TOCSIN_RETURN_IF_ERROR(start_replica());
+  std::unique_ptr<Replica> replica = std::move(replicas_.front());
+  replicas_.pop_front();
+  TOCSIN_RETURN_IF_ERROR(replica->wait_until_ready());
+  return replica;
+}
+
+// The next call of acquire reports a failure that persists.
+void ReplicaPool::recycle_replicas() {
+  while (replicas_.size() < warm_count_ && start_replica()) {
+  }
+}
+
+Result<> ReplicaPool::start_replica() {
+  TOCSIN_ASSIGN_OR_RETURN(slot, find_free_slot());
+  TOCSIN_ASSIGN_OR_RETURN(port, find_free_port(spec_.protocol));
+  replicas_.push_back(
+      std::make_unique<Replica>(spec_, *files_, std::move(slot), make_confinement_(), port));
+  return {};
+}
+
+Result<std::shared_ptr<const StagingSlot>> ReplicaPool::find_free_slot() {
+  for (const auto& slot : slots_) {
+    if (slot.use_count() == 1) return slot;
+  }
+  TOCSIN_ASSIGN_OR_RETURN(slot, StagingSlot::acquire(spec_.staging_directory));
+  TOCSIN_RETURN_IF_ERROR(files_->write_image(slot));
+  return slots_.emplace_back(std::make_shared<const StagingSlot>(std::move(slot)));
+}
+
+}  // namespace tocsin

@@ -1,0 +1,101 @@
+#include "sandbox/windows/spec/build_files.h"
+
+#include <set>
+
+namespace tocsin {
+namespace {
+
+// C:\a\b becomes ROOT\C\a\b.
+Path get_mirror_path(const Path& root, const Path& path) {
+  std::string volume = path.root_name().string();
+  std::erase_if(volume, [](unsigned char character) { return std::isalnum(character) == 0; });
+  return root / volume / path.lexically_normal().relative_path();
+}
+
+Result<> write_mirror(const Path& root, const std::map<Path, Bytes>& contents) {
+  for (const auto& [path, content] : contents) {
+    const Path copy_path = get_mirror_path(root, path);
+    std::error_code ignored_error;
+    create_directories(copy_path.parent_path(), ignored_error);
+    TOCSIN_RETURN_IF_ERROR(write_file(copy_path, content));
+  }
+  return {};
+}
+
+// The path may follow "OPTION=".
+void redirect_argument(std::string& argument, const StagingSlot& slot) {
+  const std::size_t index = argument.find('=') + 1;
+  const Path path = argument.substr(index);
+  for (const Path& root : {slot.get_work_directory(), slot.get_image_directory()}) {
+    if (std::error_code error;
+        !path.has_root_directory() || !exists(get_mirror_path(root, absolute(path)), error))
+      continue;
+    argument.replace(index, std::string::npos, get_mirror_path(root, absolute(path)).string());
+    return;
+  }
+}
+
+}  // namespace
+
+Result<BuildFiles> BuildFiles::read(const ReplicaSpec& spec) {
+  BuildFiles files(spec);
+  for (const auto& [digests, contents] :
+       {std::pair(&spec.code_files, &files.code_),
+        std::pair(&spec.configuration_files, &files.configuration_)}) {
+    for (const auto& [path, digest] : *digests) {
+      TOCSIN_ASSIGN_OR_RETURN(content, files.read_content(path));
+      if (compute_sha256(content) != digest)
+        return make_error("{} has changed since the service started; restart the service", path);
+      contents->emplace(path, std::move(content));
+    }
+  }
+  for (const SeedData& seed : spec.settings.seed_data) {
+    TOCSIN_ASSIGN_OR_RETURN(paths, list_files(seed.source));
+    for (const Path& path : paths) {
+      TOCSIN_ASSIGN_OR_RETURN(content, files.read_content(path));
+      files.seed_data_[seed.destination + path.string().substr(seed.source.size())] =
+          std::move(content);
+    }
+  }
+  return files;
+}
+
+Result<Bytes> BuildFiles::read_content(const Path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(content, read_file(path, kMaxCopiedFileBytes - total_bytes_));
+  total_bytes_ += content.size();
+  return content;
+}
+
+Result<> BuildFiles::write_image(const StagingSlot& slot) const {
+  TOCSIN_RETURN_IF_ERROR(write_mirror(slot.get_image_directory(), code_));
+  return write_mirror(slot.get_image_directory(), configuration_);
+}
+
+Result<LaunchOptions> BuildFiles::prepare_launch(const StagingSlot& slot,
+                                                 std::uint16_t port) const {
+  const Path work_directory = slot.get_work_directory();
+  TOCSIN_RETURN_IF_ERROR(slot.clear_work_directory());
+  TOCSIN_RETURN_IF_ERROR(write_mirror(work_directory, configuration_));
+  TOCSIN_RETURN_IF_ERROR(write_mirror(work_directory, seed_data_));
+  std::error_code ignored_error;
+  for (const std::string& directory : spec_->settings.scratch_directories)
+    create_directories(get_mirror_path(work_directory, directory), ignored_error);
+
+  LaunchOptions options =
+      slot.make_launch_options(substitute_port(spec_->arguments, port), spec_->environment);
+  options.working_directory = get_mirror_path(work_directory, spec_->working_directory).string();
+  std::filesystem::create_directories(options.working_directory, ignored_error);
+  options.arguments.front() =
+      get_mirror_path(slot.get_image_directory(), options.arguments.front()).string();
+  for (std::string& argument : std::span(options.arguments).subspan(1))
+    redirect_argument(argument, slot);
+  std::set<Path> library_directories;
+  for (const auto& [path, content] : code_)
+    library_directories.insert(get_mirror_path(slot.get_image_directory(), path.parent_path()));
+  std::string search_path = "PATH=";
+  for (const Path& directory : library_directories) search_path += directory.string() + ';';
+  set_variable(options.environment, search_path);
+  return options;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "sandbox/windows/confinement/staging_slot.h"
+#include "sandbox/windows/spec/replica_spec.h"
+
+namespace tocsin {
+
+// The content of a build's files. A slot's image directory mirrors the code and the configuration,
+// and its work directory mirrors the configuration and the data. An argument that is the absolute
+// path of a mirrored file refers to the copy.
+class BuildFiles {
+ public:
+  // Fails if a file has changed since the service started. `spec` must outlive the result.
+  [[nodiscard]] static Result<BuildFiles> read(const ReplicaSpec& spec);
+
+  [[nodiscard]] Result<> write_image(const StagingSlot& slot) const;
+  // Restores the work directory.
+  [[nodiscard]] Result<LaunchOptions> prepare_launch(const StagingSlot& slot,
+                                                     std::uint16_t port) const;
+
+ private:
+  using Contents = std::map<Path, Bytes>;
+
+  explicit BuildFiles(const ReplicaSpec& spec) : spec_(&spec) {}
+  [[nodiscard]] Result<Bytes> read_content(const Path& path);
+
+  const ReplicaSpec* spec_;
+  Contents code_;
+  Contents configuration_;
+  Contents seed_data_;
+  std::size_t total_bytes_ = 0;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,143 @@
+#include "sandbox/windows/spec/replica_spec.h"
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "platform/message_framing.h"
+#include "sandbox/opaque_replica_spec.h"
+#include "sandbox/settings_encoding.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxConfigurationTextBytes = std::size_t{1} << 20;
+
+Result<> check_is_public(const Path& path, const std::vector<std::string>& private_paths) {
+  for (Path ancestor = path; ancestor.has_relative_path(); ancestor = ancestor.parent_path()) {
+    for (const std::string& private_path : private_paths) {
+      if (std::error_code error; equivalent(ancestor, private_path, error))
+        return make_error("replica path={} is private to the agent", path.string());
+    }
+  }
+  return {};
+}
+
+Result<> add_configured_files(ReplicaSpec& spec, const std::vector<std::string>& private_paths) {
+  const ReplicaSettings& settings = spec.settings;
+  if (settings.tls || !settings.extra_listeners.empty() || !settings.backend_stubs.empty())
+    return make_error(
+        "on Windows, replicas support neither tls, further listeners nor back-end stubs");
+  for (const std::string& listed_path : settings.files) {
+    TOCSIN_ASSIGN_OR_RETURN(paths, list_files(listed_path));
+    for (const Path& path : paths) {
+      TOCSIN_RETURN_IF_ERROR(check_is_public(path, private_paths));
+      TOCSIN_ASSIGN_OR_RETURN(content, read_file(path, kMaxCopiedFileBytes));
+      spec.configuration_files[path.string()] = compute_sha256(content);
+    }
+  }
+  for (const SeedData& seed : settings.seed_data) {
+    TOCSIN_ASSIGN_OR_RETURN(paths, list_files(seed.source));
+    for (const Path& path : paths) TOCSIN_RETURN_IF_ERROR(check_is_public(path, private_paths));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<Path>> list_files(const Path& path) try {
+  if (!is_directory(path)) return std::vector{path};
+  std::vector<Path> paths;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
+    if (entry.is_regular_file()) paths.push_back(entry.path());
+  }
+  return paths;
+} catch (const std::filesystem::filesystem_error& error) {
+  return make_error("cannot list {}: {}", path.string(), error.code().message());
+}
+
+void apply_replica_settings(ReplicaSpec& spec, const ReplicaSettings& settings,
+                            const std::vector<std::string>& private_paths) {
+  spec.settings = settings;
+  spec.configuration_files.clear();
+  const Result<> result = add_configured_files(spec, private_paths);
+  spec.setup_error = result ? "" : result.error().message;
+}
+
+BuildId compute_build_id(const ReplicaSpec& spec) {
+  std::multiset<Bytes> files;
+  for (const auto& [path, digest] : spec.code_files)
+    files.insert(Path(path).filename().string().append(digest.as_bytes()));
+  for (const auto& [path, digest] : spec.configuration_files) files.emplace(digest.as_bytes());
+  Bytes identity;
+  for (const Bytes& file : files) append_framed_message(identity, file);
+  for (const std::string& argument : spec.arguments) {
+    const bool is_local = argument.find('\\') != std::string::npos ||
+                          argument.find(":/") != std::string::npos ||
+                          argument == std::to_string(spec.fixed_port);
+    append_framed_message(identity, is_local ? "" : argument);
+  }
+  return {compute_sha256(identity).bytes};
+}
+
+std::vector<Bytes> read_configuration_texts(const ReplicaSpec& spec) {
+  std::vector<Bytes> texts = spec.arguments;
+  texts.insert(texts.end(), spec.environment.begin(), spec.environment.end());
+  for (const auto& [path, digest] : spec.configuration_files)
+    texts.push_back(read_file(path, kMaxConfigurationTextBytes).value_or(""));
+  return texts;
+}
+
+Result<ReplicaSpec> receive_replica_spec(int socket) {
+  TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(socket));
+  sandbox_wire::Spec message;
+  if (!message.ParseFromString(payload) || message.arguments().empty())
+    return make_error("replica spec of payload_bytes={} is malformed", payload.size());
+  ReplicaSpec spec{.arguments = {message.arguments().begin(), message.arguments().end()},
+                   .environment = {message.environment().begin(), message.environment().end()},
+                   .working_directory = message.working_directory(),
+                   .protocol = message.is_udp() ? Protocol::Udp : Protocol::Tcp,
+                   .fixed_port = static_cast<std::uint16_t>(message.port()),
+                   .staging_directory = message.staging_directory(),
+                   .setup_error = message.setup_error(),
+                   .settings = decode_replica_settings(message.settings())};
+  for (const sandbox_wire::File& file : message.files()) {
+    TOCSIN_ASSIGN_OR_RETURN(digest, Digest::from_bytes(file.digest()));
+    (file.is_executable() ? spec.code_files : spec.configuration_files)[file.path()] = digest;
+  }
+  return spec;
+}
+
+OpaqueReplicaSpec::OpaqueReplicaSpec() : OpaqueReplicaSpec(ReplicaSpec()) {}
+
+OpaqueReplicaSpec::OpaqueReplicaSpec(ReplicaSpec spec)
+    : settings(spec.settings), spec_(std::make_shared<const ReplicaSpec>(std::move(spec))) {}
+
+nlohmann::json OpaqueReplicaSpec::describe_build() const {
+  nlohmann::json files = nlohmann::json::array();
+  for (const auto& [path, digest] : spec_->code_files) files.push_back(path);
+  return {{"arguments", spec_->arguments}, {"files", files}};
+}
+
+// Winsock buffers a send of any usual length.
+Result<> OpaqueReplicaSpec::send_to_worker(int channel) const {
+  sandbox_wire::Spec message;
+  message.mutable_arguments()->Assign(spec_->arguments.begin(), spec_->arguments.end());
+  message.mutable_environment()->Assign(spec_->environment.begin(), spec_->environment.end());
+  message.set_working_directory(spec_->working_directory);
+  message.set_is_udp(spec_->protocol == Protocol::Udp);
+  message.set_port(spec_->fixed_port);
+  message.set_staging_directory(spec_->staging_directory);
+  message.set_setup_error(spec_->setup_error);
+  *message.mutable_settings() = encode_replica_settings(settings);
+  for (const auto* files : {&spec_->code_files, &spec_->configuration_files}) {
+    for (const auto& [path, digest] : *files) {
+      sandbox_wire::File& file = *message.add_files();
+      file.set_path(path);
+      file.set_is_executable(files == &spec_->code_files);
+      file.set_digest(Bytes(digest.as_bytes()));
+    }
+  }
+  return send_message(channel, message.SerializeAsString());
+}
+
+}  // namespace tocsin

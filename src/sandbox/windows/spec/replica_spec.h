@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "common/digest.h"
+#include "platform/files.h"
+#include "sandbox/replica_settings.h"
+
+namespace tocsin {
+
+// A worker keeps the files of its build in memory.
+inline constexpr std::size_t kMaxCopiedFileBytes = std::size_t{512} << 20;
+
+// Everything needed to start replicas of one build of a service. Paths are absolute.
+struct ReplicaSpec {
+  std::vector<std::string> arguments;  // From the program on; "{port}" stands for the private port.
+  std::vector<std::string> environment;
+  std::string working_directory;
+  Protocol protocol = Protocol::Tcp;
+  std::uint16_t fixed_port = 0;  // If not 0, the port that the service binds.
+  // Both are part of the build's identity. Code leaves out the system libraries.
+  std::map<std::string, Digest> code_files;
+  std::map<std::string, Digest> configuration_files;
+  std::string staging_directory;  // Private. It receives the replicas' copies of the files.
+  // If not empty, the reason why the spec is incomplete. No pool is created from it.
+  std::string setup_error;
+  ReplicaSettings settings;
+};
+
+// Lists `path` itself, or the files in and below it if it is a directory.
+[[nodiscard]] Result<std::vector<Path>> list_files(const Path& path);
+
+// Replaces spec.settings, configuration_files and setup_error.
+void apply_replica_settings(ReplicaSpec& spec, const ReplicaSettings& settings,
+                            const std::vector<std::string>& private_paths);
+
+// Leaves out what differs between hosts with the same build: directories, ports and the
+// environment.
+[[nodiscard]] BuildId compute_build_id(const ReplicaSpec& spec);
+
+// The arguments, the environment, and the content of the small configuration files.
+[[nodiscard]] std::vector<Bytes> read_configuration_texts(const ReplicaSpec& spec);
+
+// Blocks until the result of OpaqueReplicaSpec::send_to_worker has arrived.
+[[nodiscard]] Result<ReplicaSpec> receive_replica_spec(int socket);
+
+}  // namespace tocsin

@@ -1,0 +1,31 @@
+#include "platform/clock.h"
+#include "screening/screened_session.h"
+
+namespace tocsin {
+
+ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) {
+  const std::optional<InputProgress> progress = step_->connection->socket.read_progress();
+  if (!progress) return StepState::Waiting;
+  const StepState final_state =
+      progress == InputProgress::Unread ? StepState::Unread : StepState::Complete;
+  IdleScanner& scanner = context_.replica->get_scanner();
+  std::vector<TimedWait> waits = progress == InputProgress::Answered ? scanner.get_request_sleeps()
+                                                                     : scanner.list_timed_waits();
+  // Unread input more probably waits for another connection than for a timeout, unless a task
+  // polls.
+  const bool may_be_queued = progress == InputProgress::Unread && !is_only_connection;
+  std::erase_if(waits, [&](const TimedWait& wait) {
+    return (may_be_queued && !wait.is_sleep) ||
+           (step_->waits.wait_keys && !step_->waits.wait_keys->contains(wait.key));
+  });
+  if (waits.empty()) return final_state;
+  step_->waits.wait_keys.emplace();
+  for (const TimedWait& wait : waits) step_->waits.wait_keys->insert(wait.key);
+  if (!step_->waits.policy) step_->waits.policy.emplace(scanner.list_periodic_waits());
+  return step_->waits.policy->is_idle(waits, may_be_queued ? InputProgress::Unanswered : *progress,
+                                      get_current_time())
+             ? final_state
+             : StepState::Waiting;
+}
+
+}  // namespace tocsin

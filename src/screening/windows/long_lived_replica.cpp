@@ -1,0 +1,97 @@
+#include "screening/windows/long_lived_replica.h"
+
+#include "execution_filter/windows/enforcer.h"
+#include "screening/screened_session.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kSlowRoundDuration = std::chrono::milliseconds(50);
+// A loop of short sleeps counts as periodic after this time.
+constexpr Duration kMaxSleepLoopTime = std::chrono::seconds(1);
+
+}  // namespace
+
+Result<std::unique_ptr<LongLivedReplica>> LongLivedReplica::start(
+    std::unique_ptr<Replica> replica, const ScreenerSettings& settings) {
+  return std::make_unique<LongLivedReplica>(std::move(replica), settings);
+}
+
+LongLivedReplica::LongLivedReplica(std::unique_ptr<Replica> replica,
+                                   const ScreenerSettings& settings)
+    : ReplicaRound(settings), limits_(settings.limits), replica_(std::move(replica)) {
+  replica_->add_extension([&](Debugger& debugger) {
+    auto enforcer = std::make_shared<ExecutionFilterEnforcer>(
+        debugger, EnforcementMode::Screening, read_configuration_texts(replica_->get_spec()),
+        [this](const ExecutionFilterHit& hit) { hits_.push_back(hit); });
+    enforcer->set_filters(settings.filters);
+    return enforcer;
+  });
+}
+
+void LongLivedReplica::restart_limits() {
+  round_start_time_ = get_current_time();
+  round_initial_cpu_time_.reset();
+}
+
+void LongLivedReplica::check_round_limits() {
+  const Duration duration = get_current_time() - round_start_time_;
+  if (duration < kSlowRoundDuration) return;
+  const Duration cpu_time = replica_->read_cpu_time();
+  if (!round_initial_cpu_time_) round_initial_cpu_time_ = cpu_time;
+  if (cpu_time - *round_initial_cpu_time_ > limits_.replay_cpu_limit ||
+      duration > limits_.replay_timeout)
+    record_failure(screening_wire::TIMEOUT, true);
+}
+
+bool LongLivedReplica::wait_for_activity(pollfd& entry, Duration timeout) {
+  wait_for_entry(entry, timeout);
+  return handle_events();
+}
+
+bool LongLivedReplica::handle_events() {
+  const ReplicaEvents events = replica_->take_events();
+  std::vector<ExecutionFilterHit> hits;
+  {
+    const auto lock = replica_->lock_state();
+    hits.swap(hits_);
+  }
+  for (const ExecutionFilterHit& hit : hits) record_hit(hit, /*is_initial_process=*/true);
+  for (const ObservedExec& call : events.exec_calls) record_exec(call);
+  if (events.outcome)
+    record_failure(events.outcome->end == ReplayEnd::LimitExceeded ? screening_wire::TIMEOUT
+                                                                   : screening_wire::CRASH,
+                   true);
+  return !hits.empty() || !events.exec_calls.empty() || events.outcome;
+}
+
+bool LongLivedReplica::check_idle(int hop_count) {
+  Activity activity = Activity::Blocked;
+  while (blocked_scan_count_ < hop_count &&
+         (activity = replica_->scan_threads()) == Activity::Blocked)
+    ++blocked_scan_count_;
+  has_seen_sleep_ |= activity == Activity::Sleeping;
+  if (activity == Activity::Sleeping && get_current_time() - round_start_time_ > kMaxSleepLoopTime)
+    replica_->ignore_current_sleeps();
+  restart_scan();
+  const bool is_idle = !handle_events() && activity == Activity::Blocked;
+  if (!is_idle) check_round_limits();
+  return is_idle;
+}
+
+void LongLivedReplica::learn_background_sleeps() {
+  if (std::exchange(has_seen_sleep_, false) && replica_->scan_threads() == Activity::Sleeping)
+    replica_->ignore_current_sleeps();
+}
+
+ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) {
+  const ReplicaConnection& socket = step_->connection->socket;
+  if (socket.is_settled()) return StepState::Complete;
+  if (!socket.is_silent()) return StepState::Waiting;
+  // A service that serves one client at a time has not even accepted this connection.
+  const bool may_be_queued =
+      !socket.is_datagram() && !is_only_connection && !socket.has_ever_replied();
+  return socket.has_unsent() || may_be_queued ? StepState::Unread : StepState::Complete;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "sandbox/windows/replay/client_connection.h"
+#include "screening/replica_round.h"
+
+namespace tocsin {
+
+// A running replica that serves many sessions under the service's execution filters. The functions
+// are those that screening/linux/long_lived_replica.h describes.
+class LongLivedReplica : public ReplicaRound {
+ public:
+  // `settings` must outlive the result.
+  [[nodiscard]] static Result<std::unique_ptr<LongLivedReplica>> start(
+      std::unique_ptr<Replica> replica, const ScreenerSettings& settings);
+  LongLivedReplica(std::unique_ptr<Replica> replica, const ScreenerSettings& settings);
+
+  void clear_round() { clear_result(); }
+  void restart_limits();
+  void check_round_limits();
+  bool wait_for_activity(pollfd& entry, Duration timeout);
+  // hop_count scans in a row must find every thread blocked.
+  [[nodiscard]] bool check_idle(int hop_count);
+  void restart_scan() { blocked_scan_count_ = 0; }
+  void learn_background_sleeps();
+
+  [[nodiscard]] bool is_full() const { return connection_token_.use_count() > kMaxConnectionCount; }
+  [[nodiscard]] const ReplicaSpec& get_spec() const { return replica_->get_spec(); }
+
+ private:
+  friend class ReplicaConnection;
+  // Below the default of max_task_count, for a service with a thread for each connection.
+  static constexpr long kMaxConnectionCount = 256;
+
+  bool handle_events();
+
+  const ReplicaLimits& limits_;
+  std::vector<ExecutionFilterHit> hits_;  // The replica's lock protects them.
+  std::unique_ptr<Replica> replica_;
+  std::shared_ptr<bool> connection_token_ = std::make_shared<bool>();
+  int blocked_scan_count_ = 0;
+  bool has_seen_sleep_ = false;
+  TimePoint round_start_time_;
+  std::optional<Duration> round_initial_cpu_time_;  // Sampled only in a slow round.
+};
+
+class ReplicaConnection : public ClientConnection {
+ public:
+  static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
+
+  ReplicaConnection(LongLivedReplica& replica, std::size_t /*listener_index*/)
+      : ClientConnection(*replica.replica_, kMaxRetainedReplyBytes),
+        token_(replica.connection_token_) {}
+
+  void complete_reply() { transfer_data(); }
+
+ private:
+  std::shared_ptr<bool> token_;
+};
+
+// A step on Windows waits for silence, and not for particular timeouts.
+struct StepWaits {};
+
+// Timeouts have a resolution of a millisecond.
+[[nodiscard]] inline Duration get_scan_interval(Duration /*quiet_time*/) {
+  return std::chrono::milliseconds(1);
+}
+
+}  // namespace tocsin

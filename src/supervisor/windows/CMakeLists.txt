@@ -1,0 +1,1 @@
+tocsin_add_library(supervisor DEPENDS tocsin_execution_filter_windows)

@@ -1,0 +1,180 @@
+#include "supervisor/service_monitor.h"
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "platform/clock.h"
+#include "platform/windows/network/winsock.h"
+#include "supervisor/windows/background_stop.h"
+#include "supervisor/windows/service_run.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kStartupPollInterval = std::chrono::milliseconds(5);
+// A service that is never idle counts as ready this long after it has opened its port.
+constexpr Duration kMaxSettleTime = std::chrono::seconds(2);
+// A run that was ready is restarted at once, because a worm decides how long it lasts.
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(5);
+
+template <typename Handler, typename... Arguments>
+void call_if_set(const Handler& handler, const Arguments&... arguments) {
+  if (handler) handler(arguments...);
+}
+
+class DebuggingMonitor final : public ServiceMonitor {
+ public:
+  DebuggingMonitor(asio::io_context& io_context, SupervisorSettings settings, Handlers handlers)
+      : io_context_(io_context),
+        settings_(std::move(settings)),
+        handlers_(std::move(handlers)),
+        timer_(io_context) {
+    start_timer(Duration::zero(), &DebuggingMonitor::start_run);
+  }
+  ~DebuggingMonitor() override { end_run(settings_.stop_timeout); }
+
+  void update_replica_settings(const ReplicaSettings& settings) override {
+    settings_.replica = settings;
+    if (!run_) return;
+    run_->update_replica_settings(settings_);
+    link_->post_event(BuildChange{});
+  }
+
+  void restart_service(bool is_forced) override {
+    end_run(is_forced ? Duration::zero() : settings_.stop_timeout);
+    link_->post_event(ServiceEnd{"it was restarted"});
+  }
+
+  void set_execution_filters(const ExecutionFilterSet& filters) override {
+    filters_ = filters;
+    if (run_) run_->set_filters(filters);
+    failures_ = run_ ? run_->get_filter_failures() : std::map<BugId, std::string>();
+    link_->post_call([this] { call_if_set(handlers_.on_filter_report); });
+  }
+
+  [[nodiscard]] const std::map<BugId, std::string>* get_filter_failures() const override {
+    return &failures_;
+  }
+
+ private:
+  // Carries the events of one run to the event loop, until the monitor abandons that run.
+  class EventLink : public std::enable_shared_from_this<EventLink> {
+   public:
+    explicit EventLink(DebuggingMonitor& monitor) : monitor_(&monitor) {}
+
+    void post_call(std::function<void()> function) {
+      const std::lock_guard lock(mutex_);
+      if (monitor_ == nullptr) return;
+      asio::post(monitor_->io_context_,
+                 [self = shared_from_this(), function = std::move(function)] {
+                   if (self->is_open()) function();
+                 });
+    }
+    void post_event(ServiceEvent event) {
+      post_call([this, event = std::move(event)] {
+        std::visit([this](const auto& value) { monitor_->handle_event(value); }, event);
+      });
+    }
+    // Only the event loop calls these two.
+    [[nodiscard]] bool is_open() const { return monitor_ != nullptr; }
+    void close() {
+      const std::lock_guard lock(mutex_);
+      monitor_ = nullptr;
+    }
+
+   private:
+    std::mutex mutex_;
+    DebuggingMonitor* monitor_;
+  };
+
+  void start_run() {
+    if (const Result<> result = create_run(); !result)
+      return handle_event(ServiceEnd{result.error().message});
+    start_time_ = get_current_time();
+    settle_deadline_.reset();
+    poll_startup();
+  }
+
+  Result<> create_run() {
+    TOCSIN_ASSIGN_OR_RETURN(spec, describe_command(settings_));
+    TOCSIN_ASSIGN_OR_RETURN(
+        port, settings_.backend ? settings_.backend->port : find_free_port(settings_.protocol));
+    run_ = std::make_shared<ServiceRun>(settings_, std::move(spec), port, filters_,
+                                        std::bind_front(&EventLink::post_event, link_));
+    return {};
+  }
+
+  void poll_startup() {
+    if (!settle_deadline_ && run_->has_opened_port())
+      settle_deadline_ = get_current_time() + kMaxSettleTime;
+    if (settle_deadline_ && (run_->is_idle() || get_current_time() > *settle_deadline_)) {
+      is_ready_ = true;
+      retry_delay_ = {};
+      return handle_event(BuildChange{});
+    }
+    const Duration timeout = settings_.replica.limits.startup_timeout;
+    const bool is_late = get_current_time() - start_time_ > timeout;
+    start_timer(is_late ? kMinRetryDelay : kStartupPollInterval, &DebuggingMonitor::poll_startup);
+    if (is_late)
+      call_if_set(handlers_.on_stopped,
+                  fmt::format("it did not open its port within startup_timeout={}ms",
+                              to_milliseconds(timeout)));
+  }
+
+  void end_run(Duration stop_timeout) {
+    std::exchange(link_, std::make_shared<EventLink>(*this))->close();
+    is_ready_ = false;
+    if (run_) stop_in_background(std::exchange(run_, nullptr), stop_timeout);
+  }
+
+  void handle_event(const BuildChange& /*change*/) {
+    if (!is_ready_) return;
+    failures_ = run_->get_filter_failures();
+    call_if_set(handlers_.on_ready, run_->describe_service());
+  }
+  void handle_event(const ServiceCrash& crash) const { call_if_set(handlers_.on_crash, crash); }
+  void handle_event(const ServiceExec& exec) const { call_if_set(handlers_.on_exec, exec); }
+  void handle_event(const ExecutionFilterHit& hit) const {
+    call_if_set(handlers_.on_filter_hit, hit);
+  }
+  void handle_event(const ServiceEnd& end) {
+    end_run(Duration::zero());
+    start_timer(retry_delay_, &DebuggingMonitor::start_run);
+    retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+    call_if_set(handlers_.on_stopped, end.reason);
+  }
+
+  void start_timer(Duration delay, void (DebuggingMonitor::*handler)()) {
+    timer_.expires_after(delay);
+    timer_.async_wait([this, handler, link = link_](std::error_code error) {
+      if (!error && link->is_open()) (this->*handler)();
+    });
+  }
+
+  asio::io_context& io_context_;
+  SupervisorSettings settings_;
+  Handlers handlers_;
+  asio::steady_timer timer_;
+  ExecutionFilterSet filters_;
+  std::map<BugId, std::string> failures_;
+  std::shared_ptr<EventLink> link_ = std::make_shared<EventLink>(*this);
+  std::shared_ptr<ServiceRun> run_;
+  TimePoint start_time_;
+  std::optional<TimePoint> settle_deadline_;
+  Duration retry_delay_{};
+  bool is_ready_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ServiceMonitor>> ServiceMonitor::create(asio::io_context& io_context,
+                                                               SupervisorSettings settings,
+                                                               const Path& /*socket_directory*/,
+                                                               Handlers handlers) {
+  if (settings.command.empty()) return make_error("on Windows a service needs the key `command`");
+  return std::make_unique<DebuggingMonitor>(io_context, std::move(settings), std::move(handlers));
+}
+
+}  // namespace tocsin

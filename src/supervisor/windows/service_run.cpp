@@ -1,0 +1,183 @@
+#include "supervisor/windows/service_run.h"
+
+#include "platform/clock.h"
+#include "platform/private_files.h"
+#include "platform/windows/io/open_file.h"
+#include "platform/windows/security/access_control.h"
+#include "sandbox/windows/debug/fault_analysis.h"
+
+namespace tocsin {
+namespace {
+
+// A crash handler that takes longer has recovered.
+constexpr Duration kMaxCrashHandlerTime = std::chrono::seconds(5);
+
+// Under an agent that runs as SYSTEM, a service runs as LocalService without privileges, and so
+// cannot reach the agent's files or processes. Otherwise the result is invalid: it runs as the
+// agent's user.
+Result<FileDescriptor> create_service_token() {
+  if (get_user_sid() != kLocalSystemSid) return FileDescriptor();
+  HANDLE token = nullptr;
+  if (!LogonUserW(L"LocalService", L"NT AUTHORITY", nullptr, LOGON32_LOGON_SERVICE,
+                  LOGON32_PROVIDER_DEFAULT, &token))
+    return make_win32_error("cannot log on as LocalService");
+  const FileDescriptor full_token = adopt_handle(token);
+  if (!CreateRestrictedToken(to_handle(full_token), DISABLE_MAX_PRIVILEGE, 0, nullptr, 0, nullptr,
+                             0, nullptr, &token))
+    return make_win32_error("cannot remove the privileges of LocalService");
+  return adopt_handle(token);
+}
+
+}  // namespace
+
+Result<ReplicaSpec> describe_command(const SupervisorSettings& settings) {
+  const Path directory = std::filesystem::absolute(
+      settings.working_directory.empty() ? "." : settings.working_directory);
+  ReplicaSpec spec{
+      .arguments = settings.command,
+      .environment = get_environment(),
+      .working_directory = directory.string(),
+      .protocol = settings.protocol,
+      .fixed_port = settings.service_port != 0 ? settings.service_port
+                                               : settings.backend.value_or(Endpoint()).port,
+      .staging_directory = Path(settings.lock_directory).replace_extension(".replicas").string()};
+  const Path name = settings.command.at(0);
+  TOCSIN_ASSIGN_OR_RETURN(
+      program, find_program((name.has_parent_path() ? directory / name : name).string()));
+  spec.arguments.front() = get_final_path(program).string();
+  // A debugger otherwise changes the layout of the heap.
+  set_variable(spec.environment, "_NO_DEBUG_HEAP=1");
+  for (const std::string& assignment : settings.environment)
+    set_variable(spec.environment, assignment);
+  apply_replica_settings(spec, settings.replica, settings.private_paths);
+  return spec;
+}
+
+ServiceRun::ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec,
+                       std::uint16_t private_port, const ExecutionFilterSet& filters,
+                       std::function<void(ServiceEvent)> on_event)
+    : spec_(std::move(spec)),
+      on_event_(std::move(on_event)),
+      hooks_(
+          debugger_.get_process(), debugger_.get_breakpoints(),
+          {spec_.protocol, spec_.fixed_port != 0 ? spec_.fixed_port : private_port, private_port},
+          std::bind_front(&ServiceRun::handle_exec, this)),
+      enforcer_(debugger_, EnforcementMode::Live, read_configuration_texts(spec_),
+                [this](const ExecutionFilterHit& hit) {
+                  is_ending_ |= hit.action == HitAction::EndedProcess;
+                  on_event_(hit);
+                }) {
+  enforcer_.set_filters(filters);
+  const LaunchOptions options{
+      .arguments =
+          substitute_port(spec_.arguments, spec_.fixed_port != 0 ? spec_.fixed_port : private_port),
+      .environment = spec_.environment,
+      .working_directory = spec_.working_directory,
+      .standard_handles = {nullptr, GetStdHandle(STD_ERROR_HANDLE),
+                           GetStdHandle(STD_ERROR_HANDLE)}};
+  debugger_.start_process(
+      std::bind_front(&ServiceRun::launch_service, this, Path(settings.lock_directory), options));
+}
+
+Result<LaunchedProcess> ServiceRun::launch_service(const Path& lock_path, LaunchOptions options,
+                                                   DWORD creation_flags) {
+  TOCSIN_RETURN_IF_ERROR(create_private_directory(lock_path));
+  Result<FileDescriptor> lock = lock_directory(lock_path);
+  if (!lock) return make_error("its previous process is still stopping");
+  predecessor_lock_ = std::move(*lock);
+  TOCSIN_ASSIGN_OR_RETURN(token, create_service_token());
+  if (token.is_valid()) {
+    options.token = to_handle(token);
+    options.desktop = "";  // Windows selects the window station of the new logon session.
+  }
+  options.creation_flags =
+      creation_flags | CREATE_NEW_PROCESS_GROUP | (GetConsoleCP() == 0 ? DETACHED_PROCESS : 0);
+  return launch_process(options);
+}
+
+bool ServiceRun::has_opened_port() {
+  const auto lock = debugger_.lock_state();
+  return hooks_.get_endpoint().has_value();
+}
+
+bool ServiceRun::is_idle() {
+  const auto lock = debugger_.lock_state();
+  const TargetProcess& process = debugger_.get_process();
+  return !process.get_threads().empty() && IdleScanner(process).scan_threads() != Activity::Running;
+}
+
+RunningService ServiceRun::describe_service() {
+  const auto lock = debugger_.lock_state();
+  is_ready_ = true;
+  return {compute_build_id(spec_), spec_, hooks_.get_endpoint().value(),
+          debugger_.get_process().get_process_id()};
+}
+
+void ServiceRun::update_replica_settings(const SupervisorSettings& settings) {
+  const auto lock = debugger_.lock_state();
+  apply_replica_settings(spec_, settings.replica, settings.private_paths);
+}
+
+void ServiceRun::set_filters(const ExecutionFilterSet& filters) {
+  const auto lock = debugger_.lock_state();
+  enforcer_.set_filters(filters);
+}
+
+std::map<BugId, std::string> ServiceRun::get_filter_failures() {
+  const auto lock = debugger_.lock_state();
+  // Breakpoints cannot be set in a process that is ending, and it needs none.
+  if (is_ending_ || debugger_.get_process().get_threads().empty()) return {};
+  return enforcer_.get_failures();
+}
+
+void ServiceRun::request_stop(Duration timeout) {
+  auto lock = debugger_.lock_state();
+  const TargetProcess& process = debugger_.get_process();
+  if (process.get_threads().empty()) return;
+  lock.unlock();
+  if (GetConsoleCP() != 0 && GenerateConsoleCtrlEvent(CTRL_BREAK_EVENT, process.get_process_id()))
+    WaitForSingleObject(process.get_handle(), to_timeout_ms(timeout));
+}
+
+void ServiceRun::handle_module(const LoadedModule& module) {
+  if (const Result<> result = hooks_.add_hooks(module); !result)
+    on_event_(ServiceEnd{result.error().message});
+  enforcer_.handle_module(module);
+  if (module.is_system_library || spec_.code_files.contains(module.path)) return;
+  spec_.code_files[module.path] = compute_sha256(module.image->get_file_content());
+  if (is_ready_) on_event_(BuildChange{});
+}
+
+void ServiceRun::handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
+                              bool is_first_chance) {
+  if (is_ending_ || (is_first_chance && !is_processor_fault(exception))) return;
+  const ReplayOutcome fault = analyze_fault(debugger_.get_process(), thread, exception);
+  const ServiceCrash crash{get_current_time(), debugger_.get_process().get_process_id(),
+                           fault.signal_number, fault.transfer};
+  // A catch-all handler must not hide a hijack, so that is reported at the first chance.
+  const bool is_hijack = fault.end == ReplayEnd::BadControlTransfer || fault.end == ReplayEnd::Trap;
+  is_ending_ = !is_first_chance;
+  handled_fault_.reset();
+  if (is_hijack == is_first_chance) {
+    on_event_(crash);
+  } else if (is_first_chance) {
+    handled_fault_ = crash;
+  }
+}
+
+void ServiceRun::handle_exit(const std::string& reason) {
+  if (handled_fault_ && !is_ending_ &&
+      get_current_time() - handled_fault_->time < kMaxCrashHandlerTime)
+    on_event_(*handled_fault_);
+  predecessor_lock_.reset();
+  on_event_(ServiceEnd{reason});
+}
+
+bool ServiceRun::handle_exec(const ObservedExec& call, const StoppedThread& thread) {
+  if (!enforcer_.check_exec(call, thread)) return false;
+  if (is_ready_)
+    on_event_(ServiceExec{get_current_time(), debugger_.get_process().get_process_id(), call});
+  return true;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <variant>
+
+#include "execution_filter/windows/enforcer.h"
+#include "supervisor/events.h"
+#include "supervisor/settings.h"
+
+namespace tocsin {
+
+// The service has loaded another module. See ServiceRun::describe_service.
+struct BuildChange {};
+struct ServiceEnd {
+  std::string reason;
+};
+using ServiceEvent =
+    std::variant<BuildChange, ServiceCrash, ServiceExec, ExecutionFilterHit, ServiceEnd>;
+
+// Describes `settings.command` without its code files.
+[[nodiscard]] Result<ReplicaSpec> describe_command(const SupervisorSettings& settings);
+
+// One run of a live service under the debug API. Destruction kills it.
+class ServiceRun final : private Debugger::Observer {
+ public:
+  // on_event runs on another thread, and must not call this object.
+  ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec, std::uint16_t private_port,
+             const ExecutionFilterSet& filters, std::function<void(ServiceEvent)> on_event);
+  ~ServiceRun() override { debugger_.stop_process(); }
+
+  [[nodiscard]] bool has_opened_port();
+  [[nodiscard]] bool is_idle();
+  // Requires an open port. From then on the service counts as ready.
+  [[nodiscard]] RunningService describe_service();
+  void update_replica_settings(const SupervisorSettings& settings);
+  void set_filters(const ExecutionFilterSet& filters);
+  [[nodiscard]] std::map<BugId, std::string> get_filter_failures();
+
+  // Sends Ctrl-Break, and waits up to `timeout` for the service to exit.
+  void request_stop(Duration timeout);
+
+ private:
+  [[nodiscard]] Result<LaunchedProcess> launch_service(const Path& lock_path, LaunchOptions options,
+                                                       DWORD creation_flags);
+  void handle_module(const LoadedModule& module) override;
+  void handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
+                    bool is_first_chance) override;
+  void handle_exit(const std::string& reason) override;
+  bool handle_exec(const ObservedExec& call, const StoppedThread& thread);
+
+  ReplicaSpec spec_;
+  std::function<void(ServiceEvent)> on_event_;
+  FileDescriptor predecessor_lock_;
+  Debugger debugger_{*this};
+  ServiceHooks hooks_;
+  ExecutionFilterEnforcer enforcer_;
+  std::optional<ServiceCrash> handled_fault_;  // It counts as a crash if the service then exits.
+  bool is_ready_ = false;
+  bool is_ending_ = false;
+};
+
+}  // namespace tocsin

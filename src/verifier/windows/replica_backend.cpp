@@ -1,0 +1,64 @@
+#include "verifier/windows/replica_backend.h"
+
+#include <atomic>
+
+#include "execution_filter/windows/check_selection.h"
+#include "execution_filter/windows/enforcer.h"
+#include "sandbox/windows/replay/replay.h"
+
+namespace tocsin {
+
+Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
+                                                    const RunProbes& probes,
+                                                    const RunLimits& limits) {
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
+  if (probes.watch) replica->watch_slots(*probes.watch);
+  return run_replay(*replica, script, limits.cpu_limit);
+}
+
+Result<Trace> ReplicaBackend::trace_session(const Session& /*session*/,
+                                            const TraceOptions& /*options*/) {
+  Trace trace;
+  trace.end = TraceEnd::Unsupported;
+  trace.end_description = "Windows has no tracer";
+  return trace;
+}
+
+Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation& violation,
+                                                                const ReplayScript& script) {
+  ExecutionFilter filter;
+  std::atomic<bool> has_hit = false;
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
+  replica->add_extension([&](Debugger& debugger) {
+    const auto enforcer = std::make_shared<ExecutionFilterEnforcer>(
+        debugger, EnforcementMode::Live, read_configuration_texts(replicas_.get_spec()),
+        [&](const ExecutionFilterHit& /*hit*/) { has_hit = true; });
+    if (const auto checks = select_checks(violation, debugger.get_process())) {
+      filter.checks = *checks;
+    } else {
+      filter.limitation = checks.error().message;
+    }
+    enforcer->set_filters({{{BugId(), filter}}});
+    for (const auto& [bug_id, reason] : enforcer->get_failures()) filter.limitation = reason;
+    return enforcer;
+  });
+  if (filter.limitation.empty()) {
+    TOCSIN_ASSIGN_OR_RETURN(outcome,
+                            run_replay(*replica, script, get_settings().limits.replay_cpu_limit));
+    if (outcome.end == ReplayEnd::Timeout)
+      return make_error("the trial of the execution filter reached {}", outcome.detail);
+    filter.covers_bug = has_hit || outcome.end == ReplayEnd::HardeningAbort;
+    if (filter.covers_bug) return filter;
+    filter.limitation = "its checks did not stop the exploit in a replica";
+  }
+  return ExecutionFilter{
+      .limitation = escape_bytes(filter.limitation).substr(0, kMaxExecutionFilterTextBytes)};
+}
+
+Result<std::unique_ptr<Replica>> ReplicaBackend::acquire_replica() {
+  Result<std::unique_ptr<Replica>> replica = replicas_.acquire();
+  replica_error_ = replica ? "" : replica.error().message;
+  return replica;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "sandbox/windows/replay/replica_pool.h"
+#include "verifier/replay_backend.h"
+
+namespace tocsin {
+
+// Runs each script in a new replica under the debug API. It has no tracer and inspects no heap.
+class ReplicaBackend final : public ReplayBackend {
+ public:
+  explicit ReplicaBackend(ReplicaPool& replicas) : replicas_(replicas) {}
+
+  Result<ReplayOutcome> replay_script(const ReplayScript& script, const RunProbes& probes,
+                                      const RunLimits& limits) override;
+  Result<Trace> trace_session(const Session& session, const TraceOptions& options) override;
+  Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
+                                                  const ReplayScript& script) override;
+  [[nodiscard]] const ReplicaSettings& get_settings() const override {
+    return replicas_.get_spec().settings;
+  }
+
+  // Why the last replica did not start; empty if it did.
+  [[nodiscard]] const std::string& get_replica_error() const { return replica_error_; }
+
+ private:
+  [[nodiscard]] Result<std::unique_ptr<Replica>> acquire_replica();
+
+  ReplicaPool& replicas_;
+  std::string replica_error_;
+};
+
+}  // namespace tocsin
