@@ -433,7 +433,7 @@ void ProtectedService::screen_session(ObservedSession session,
                                       GuardClient::VerdictSender send_verdict) {
   if (!detector_) return send_verdict({ScreeningOutcome::Inconclusive});
   detector_->screen_session(std::move(session), [this, send_verdict = std::move(send_verdict)](
-                                                    SessionResult result) {
+                                                    const SessionResult& result) {
     if (result.check.verdict == Verdict::Inconclusive)
       return send_verdict({ScreeningOutcome::Inconclusive});
     if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});

@@ -1,4 +1,4 @@
-// The limits of docs/sandbox.md and docs/tracing.md, at their defaults, under ten times the demand.
+// The limits of docs/sandbox.md and of TraceOptions, at their defaults, under ten times the demand.
 
 #include "platform/linux/process/child_process.h"
 #include "sandbox/linux/replay/replica_pool.h"

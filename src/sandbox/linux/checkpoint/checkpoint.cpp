@@ -127,6 +127,12 @@ bool Checkpoint::is_initial_task(int task_id) const {
       processes_, [&](const auto& entry) { return entry.second.threads.contains(task_id); });
 }
 
+std::optional<ModuleMap> Checkpoint::get_modules(int task_id) const {
+  const auto process = processes_.find(tasks_.get_tasks().at(task_id).process_id);
+  if (process == processes_.end() || process->second.has_changed_mappings) return std::nullopt;
+  return process->second.memory.get_modules();
+}
+
 void Checkpoint::observe_event(const TaskEvent& event) {
   if (!is_valid()) return;
   if (event.kind == TaskEventKind::Signal || event.kind == TaskEventKind::Interrupted) {

@@ -42,6 +42,9 @@ class Checkpoint {
   void invalidate() { processes_.clear(); }
 
   [[nodiscard]] bool is_valid() const { return !processes_.empty(); }
+  // Returns the mappings of a task's process without a system call, or std::nullopt if the run has
+  // changed them. Growth of the heap or the stack is missing.
+  [[nodiscard]] std::optional<ModuleMap> get_modules(int task_id) const;
 
   // Interrupts the tasks that are running, without waiting for them.
   void interrupt_tasks();

@@ -86,6 +86,11 @@ Result<> Sandbox::make_checkpoint() {
   return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
 }
 
+ModuleMap Sandbox::read_modules(int task_id) const {
+  auto saved = replica_.checkpoint ? replica_.checkpoint->get_modules(task_id) : std::nullopt;
+  return saved ? std::move(*saved) : ModuleMap(task_id);
+}
+
 void Sandbox::release_replica() {
   state_ = State::Used;
   is_reused_ = true;

@@ -79,6 +79,8 @@ class Sandbox {
   // For the replay of a replica that is InUse.
   [[nodiscard]] SandboxContext& get_context() const { return context_; }
   [[nodiscard]] Checkpoint* get_checkpoint() const { return replica_.checkpoint.get(); }
+  // The result may lack growth of the heap or the stack.
+  [[nodiscard]] ModuleMap read_modules(int task_id) const;
   [[nodiscard]] TaskTable& get_tasks() { return tasks_; }
   [[nodiscard]] const ReplayDescriptors& get_descriptors() const { return replica_.descriptors; }
   [[nodiscard]] const Endpoint& get_server_endpoint() const {

@@ -77,6 +77,23 @@ void find_entering_call(StackUnwinder& unwinder, int task_id, Registers register
   outcome.call_stack = std::move(call_stack);
 }
 
+// Alignment can put up to two words between the canary and the saved registers.
+std::optional<SlotWatch> find_canary(const std::vector<StackFrame>& frames,
+                                     const ReplayOutcome& outcome, std::uint64_t thread_pointer) {
+  for (std::size_t index = 0; index < outcome.call_stack.size(); ++index) {
+    if (frames[index].return_slot == 0 ||
+        to_string(outcome.call_stack[index].address) != outcome.site)
+      continue;
+    const std::uint64_t top = frames[index].first_saved_slot;
+    SlotWatch watch{SlotWatch::Region::Canary,
+                    {top - 3 * kSlotBytes, top - 2 * kSlotBytes, top - kSlotBytes},
+                    thread_pointer};
+    add_owner_entry(frames[index], outcome.call_stack[index], watch);
+    return watch;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void inspect_crash_stack(StackUnwinder& unwinder, int task_id, const Fault& fault,
@@ -113,19 +130,11 @@ void inspect_crash_stack(StackUnwinder& unwinder, int task_id, const Fault& faul
   const auto frames = unwinder.list_frames(task_id, registers, modules, kMaxCallStackDepth);
   outcome.call_stack = unwinder.describe_frames(task_id, frames, modules);
   if (outcome.end == ReplayEnd::HardeningAbort) {
-    // Alignment can put up to two words between the canary and the saved registers.
-    for (const StackFrame& frame : frames) {
-      if (frame.return_slot == 0 || modules.describe_site(frame.address) != outcome.site) continue;
-      const std::uint64_t top = frame.first_saved_slot;
-      outcome.filter_slot = {SlotWatch::Region::Canary,
-                             {top - 3 * kSlotBytes, top - 2 * kSlotBytes, top - kSlotBytes},
-                             registers.fs_base};
-      add_owner_entry(frame, outcome.call_stack.at(&frame - frames.data()), *outcome.filter_slot);
-    }
+    outcome.filter_slot = find_canary(frames, outcome, registers.fs_base);
     return;
   }
   if (!frames.empty() && frames.back().return_slot != 0 &&
-      modules.find_mapping(frames.back().return_slot) == nullptr) {
+      !read_task_word(task_id, frames.back().return_slot)) {
     SlotWatch watch{.addresses = {-kSlotBytes, 0}, .is_relative_to_entry = true};
     add_owner_entry(frames.back(), outcome.call_stack.back(), watch);
     if (!watch.owner_entries.empty()) watches.push_back(std::move(watch));

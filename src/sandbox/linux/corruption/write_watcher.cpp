@@ -211,7 +211,7 @@ void WriteWatcher::observe_plain_store(const WatchedTask& task, WatchedWord& wor
     frames.erase(owner + 1, frames.end());
     slot = {SlotKind::SavedRegister, word.address, frames.size() - 1};
   }
-  word.write = {{slot, unwinder_.describe_frames(task.id, frames, modules)}};
+  word.write = ObservedWrite{{slot, unwinder_.describe_frames(task.id, frames, modules)}};
   word.write_hit = task.hit_count;
 }
 
@@ -223,7 +223,7 @@ std::optional<ObservedWrite> WriteWatcher::find_control_slot(int task_id, std::u
   // corrupted.
   for (StackFrame& frame :
        std::span(frames).first(watch_.is_relative_to_entry ? frames.size() : 0)) {
-    if (modules.find_mapping(frame.return_slot) != nullptr) continue;
+    if (read_task_word(task_id, frame.return_slot)) continue;
     frame.return_slot = frame.first_saved_slot = tasks_.at(task_id).words.back().address;
   }
   const auto owner = std::ranges::find_if(frames, [&](const StackFrame& frame) {
@@ -249,7 +249,8 @@ std::optional<ObservedWrite> WriteWatcher::find_control_slot(int task_id, std::u
 }
 
 const ModuleMap& WriteWatcher::get_modules(int task_id, std::uint64_t code_address) {
-  if (!modules_ || modules_->find_mapping(code_address) == nullptr) modules_.emplace(task_id);
+  if (!modules_ || modules_->find_mapping(code_address) == nullptr)
+    modules_ = read_modules_(task_id);
   return *modules_;
 }
 

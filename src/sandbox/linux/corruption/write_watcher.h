@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -15,9 +16,11 @@ namespace tocsin {
 // to a word after a call or push has written it.
 class WriteWatcher {
  public:
+  using ModuleReader = std::function<ModuleMap(int task_id)>;
+
   // `unwinder` must outlive the watcher.
-  WriteWatcher(StackUnwinder& unwinder, SlotWatch watch)
-      : unwinder_(unwinder), watch_(std::move(watch)) {}
+  WriteWatcher(StackUnwinder& unwinder, ModuleReader read_modules, SlotWatch watch)
+      : unwinder_(unwinder), read_modules_(std::move(read_modules)), watch_(std::move(watch)) {}
 
   // Call for every event before its task is resumed. Returns true for a watchpoint's trap, which
   // must not be delivered.
@@ -61,6 +64,7 @@ class WriteWatcher {
   [[nodiscard]] const ModuleMap& get_modules(int task_id, std::uint64_t code_address);
 
   StackUnwinder& unwinder_;
+  ModuleReader read_modules_;
   SlotWatch watch_;
   std::map<int, WatchedTask> tasks_;
   std::optional<ModuleMap> modules_;

@@ -32,7 +32,9 @@ class Replay final : public InputSource {
   Result<ReplayOutcome> run_to_end() {
     const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
     if (frozen_ids.empty()) return make_error("the replica has already been used");
-    if (options_.watch) watcher_.emplace(sandbox_.get_context().unwinder, *options_.watch);
+    if (options_.watch)
+      watcher_.emplace(sandbox_.get_context().unwinder,
+                       std::bind_front(&Sandbox::read_modules, &sandbox_), *options_.watch);
     if (watcher_ || handler_ != nullptr || checkpoint_ != nullptr)
       pinning_.emplace(tasks_.get_task_ids());
     if (handler_ != nullptr) handler_->attach_tasks(*this);

@@ -110,7 +110,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const 
 
 void ViolationMonitor::inspect_memory(int task_id, const Fault& fault,
                                       ReplayOutcome& outcome) const {
-  const ModuleMap modules(task_id);
+  const ModuleMap modules = sandbox_.read_modules(task_id);
   inspect_crash_stack(sandbox_.get_context().unwinder, task_id, fault, modules, outcome);
   if (outcome.end == ReplayEnd::HardeningAbort &&
       !failed_checks_by_task_.at(task_id).is_stack_protector)
@@ -118,7 +118,7 @@ void ViolationMonitor::inspect_memory(int task_id, const Fault& fault,
   std::vector<SlotWatch>& slots = outcome.damaged_slots;
   if (outcome.end == ReplayEnd::HardeningAbort || (!slots.empty() && !slots.front().is_guess))
     return;
-  if (auto damage = find_heap_damage(task_id, modules))
+  if (auto damage = find_heap_damage(task_id, ModuleMap(task_id)))
     slots.insert(slots.begin(), std::move(*damage));
 }
 
