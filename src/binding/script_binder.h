@@ -14,7 +14,8 @@ class ScriptBinder {
  public:
   // `login` is the host's replica login, and must outlive the binder. A login message that it
   // lacks is empty, so that a forged reference costs no more than any other forgery.
-  ScriptBinder(const ReplayScript& script, const Session& login, ByteView authentication_prefix = {});
+  ScriptBinder(const ReplayScript& script, const Session& login,
+               ByteView authentication_prefix = {});
 
   // Call it for each message in turn. replies[i] is the replica's reply to message i.
   [[nodiscard]] Bytes prepare_message(std::size_t message_index, std::span<const Bytes> replies);

@@ -2,9 +2,7 @@
 
 import base64
 import contextlib
-import socket
 import threading
-from dataclasses import replace
 
 import pytest
 
