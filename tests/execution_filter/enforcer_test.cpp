@@ -119,11 +119,27 @@ TEST_P(BuildTest, frame_check_alone_stops_return_to_marker) {
   }
 }
 
-TEST_P(BuildTest, ends_screening_process_after_write_of_unknown_function) {
+TEST_P(BuildTest, ends_screening_process_after_unchecked_write) {
   CheckedProcess process(GetParam(), EnforcementMode::Screening);
   process.set_checks(process.make_overflow_checks("stack", "sscanf"));
   EXPECT_EQ(process.run_command("stack_sscanf", make_text(400)), std::nullopt);
   EXPECT_THAT(process.hits, ElementsAre(HitAction::EndedProcess));
+}
+
+TEST_P(BuildTest, undoes_overflow_of_proven_call_of_unknown_function_in_screening) {
+  CheckedProcess process(GetParam(), EnforcementMode::Screening);
+  const auto expected_reply = process.run_command("stack_sscanf", make_text(kCapacity - 1));
+  ExecutionCheck check = process.make_check(Frame, "stack_sscanf");
+  const ModuleImage& image = *process.get_images().find_module(check.location.module);
+  for (const Instruction& call : require_value(decode_fragment(image, check.location.offset))) {
+    if (find_imported_callee(image, call).ends_with("sscanf")) check.location.offset = call.offset;
+  }
+  process.set_checks({check});
+  for (const std::size_t length : {400, 2000}) {
+    ASSERT_TRUE(process.run_command("stack_sscanf", make_text(length)));
+    EXPECT_EQ(process.run_command("stack_sscanf", make_text(kCapacity - 1)), expected_reply);
+    EXPECT_THAT(std::exchange(process.hits, {}), ElementsAre(HitAction::Skipped));
+  }
 }
 
 TEST_P(BuildTest, checks_frame_that_is_older_than_filter) {

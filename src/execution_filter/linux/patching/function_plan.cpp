@@ -51,6 +51,7 @@ class HookSelector {
   Result<> select_hooks(const CodeFragment& fragment, Position position) {
     switch (current_->check.kind) {
       case CheckKind::Frame:
+        add_stack_backup(fragment, position);
         return add_frame_exit(*position);
       case CheckKind::Transfer:
       case CheckKind::CodeEntry:
@@ -77,7 +78,8 @@ class HookSelector {
               has_canary_};
       if (frame_check_ != plan_.checks.end()) {
         hook.frame = image_.find_frame_rule(instruction.offset);
-        bugs_by_step[runtime::kRecordFrame] = frame_check_->bug_id;
+        bugs_by_step[runtime::kRecordFrame] = bugs_by_step[runtime::kVerifyFrame] =
+            frame_check_->bug_id;
       }
     }
     hook.steps |= step;
@@ -121,6 +123,17 @@ class HookSelector {
       add_step(instruction, runtime::kFailFrame);
     }
     return {};
+  }
+
+  void add_stack_backup(const CodeFragment& fragment, Position position) {
+    if (options_.mode == EnforcementMode::Live || position->flow != ControlFlow::Call ||
+        position->offset != current_->check.location.offset || position + 1 == fragment.end()) {
+      return;
+    }
+    const std::string_view callee = find_imported_callee(image_, *position);
+    if (callee.empty() || find_library_copy(callee)) return;
+    add_step(*position, runtime::kSaveStack);
+    add_step(position[1], runtime::kRestoreStack);
   }
 
   Result<> add_branch(const Instruction& instruction) {

@@ -64,11 +64,13 @@ constexpr std::uint32_t kWriteSteps =
 bool run_steps(Context& context, const Hook& hook, ThreadRecord& thread) {
   const std::uint32_t steps = hook.steps;
   if (steps & kVerifyInput) verify_input(context, thread);
+  if (steps & kRestoreStack) restore_stack(context, hook);
   if (steps & kRecordFrame) record_frame(context, hook);
   if (steps & kEnterWriter) thread.allocation_end = 0;
   if (steps & kEndSkipping) thread.skip_end = 0;
   if (steps & kVerifyFrame) verify_frame(context, hook, thread);
   if (steps & kFailFrame) call_tracer(Request::ReportHit, hook, kVerifyFrame);
+  if (steps & kSaveStack) save_stack(context, hook);
   bool is_skipped = (steps & kWriteSteps) && check_write(context, hook, thread);
   if ((steps & (kVerifyTarget | kVerifyCode)) && check_target(context, hook)) {
     context.registers[kRax] = 0;

@@ -1,6 +1,8 @@
 // A shadow copy of the return address and the callee-saved registers of one function. Records are
 // keyed by stack address, so threads, coroutines, exceptions and longjmp need no special handling:
 // a record that was never released is replaced when its address is used again.
+#include <algorithm>
+
 #include "execution_filter/linux/runtime/support.h"
 
 namespace tocsin::runtime {
@@ -64,6 +66,45 @@ void release_frame(const Context& context, ThreadRecord& thread) {
   if (const FrameRecord* const record = find_value(runtime_state.frames, context.registers[kRsp])) {
     remove_value(runtime_state.frames, *record);
   }
+}
+
+void save_stack(const Context& context, const Hook& hook) {
+  const std::uint64_t begin = context.registers[kRsp];
+  const ActiveFrame frame = locate_frame(context, hook);
+  const std::uint64_t end =
+      std::min(get_region(hook, begin).end, begin + sizeof(StackBackup::words));
+  if (end <= frame.return_slot) return;
+  StackBackup* const backup = find_or_add_value(runtime_state.stack_backups, begin);
+  if (backup == nullptr) return;
+  backup->first_protected_index = (find_frame_limit(frame, begin, end) - begin) / kWordBytes;
+  backup->last_protected_index = (frame.return_slot - begin) / kWordBytes;
+  backup->word_count = (end - begin) / kWordBytes;
+  for (std::size_t index = 0; index < backup->word_count; ++index) {
+    backup->words[index] = access_memory(begin + index * kWordBytes);
+  }
+}
+
+void restore_stack(Context& context, const Hook& hook) {
+  const StackBackup* const backup =
+      find_value(runtime_state.stack_backups, context.registers[kRsp]);
+  if (backup == nullptr) return;
+  volatile std::uint64_t* const stack = &access_memory(context.registers[kRsp]);
+  bool is_intact = true;
+  for (std::size_t index = backup->first_protected_index; index <= backup->last_protected_index;
+       ++index) {
+    is_intact &= stack[index] == backup->words[index];
+  }
+  if (!is_intact) {
+    const std::size_t last_index = backup->word_count - 1;
+    const bool is_reversible = stack[last_index] == backup->words[last_index];
+    if (call_tracer(Request::ReportHit, hook, is_reversible ? kRestoreStack : kVerifyFrame)) {
+      for (std::size_t index = 0; index < last_index; ++index) {
+        if (stack[index] != backup->words[index]) stack[index] = backup->words[index];
+      }
+      context.registers[kRax] = 0;
+    }
+  }
+  remove_value(runtime_state.stack_backups, *backup);
 }
 
 std::uint64_t find_frame_limit(const ActiveFrame& frame, std::uint64_t begin, std::uint64_t end) {

@@ -76,6 +76,11 @@ std::uint64_t get_limit(std::uint64_t size_word, std::uint64_t address) {
 
 }  // namespace
 
+Region get_region(const Hook& hook, std::uint64_t address) {
+  const Region region = find_region(address);
+  return region.end != 0 ? region : load_region(hook, address);
+}
+
 std::uint64_t find_allocation_limit(const Hook& hook, ThreadRecord& thread, std::uint64_t begin,
                                     std::uint64_t end) {
   if (end - begin <= kMaxUnclassifiedBytes && !may_contain_size_word(begin, end)) return kNoLimit;
@@ -83,8 +88,7 @@ std::uint64_t find_allocation_limit(const Hook& hook, ThreadRecord& thread, std:
       access_memory(thread.allocation_begin - kWordBytes) == thread.allocation_header) {
     return kNoLimit;
   }
-  Region heap = find_region(begin);
-  if (heap.end == 0) heap = load_region(hook, begin);
+  Region heap = get_region(hook, begin);
   if (heap.first_size_word == 0 || (end <= heap.end && !may_contain_size_word(begin, end))) {
     return kNoLimit;
   }

@@ -24,21 +24,24 @@ inline constexpr std::array<Register, 6> kCalleeSavedRegisters = {kRbx, kRbp, 12
 
 // What a hook does, in this order.
 enum Step : std::uint32_t {
-  kVerifyInput = 1U << 0,  // Follows a call with WriteLength::Input.
-  kRecordFrame = 1U << 1,
-  kEnterWriter = 1U << 2,
-  kEndSkipping = 1U << 3,
-  kVerifyFrame = 1U << 4,
-  kFailFrame = 1U << 5,  // The stack protector has found the overflow.
-  kLimitToObjectSize = 1U << 6,
-  kLimitToFrame = 1U << 7,
-  kLimitToAllocation = 1U << 8,
-  kProtectCode = 1U << 9,
-  kMarkData = 1U << 10,
-  kMarkEmitted = 1U << 11,
-  kVerifyTarget = 1U << 12,
-  kVerifyCode = 1U << 13,
-  kReleaseFrame = 1U << 14,
+  kVerifyInput = 1U << 0,   // Follows a call with WriteLength::Input.
+  kRestoreStack = 1U << 1,  // Follows a call with kSaveStack.
+  kRecordFrame = 1U << 2,
+  kEnterWriter = 1U << 3,
+  kEndSkipping = 1U << 4,
+  kVerifyFrame = 1U << 5,
+  kFailFrame = 1U << 6,  // The stack protector has found the overflow.
+  kSaveStack =
+      1U << 7,  // Screening: the call has no WriteRule, so its overflow is undone afterwards.
+  kLimitToObjectSize = 1U << 8,
+  kLimitToFrame = 1U << 9,
+  kLimitToAllocation = 1U << 10,
+  kProtectCode = 1U << 11,
+  kMarkData = 1U << 12,
+  kMarkEmitted = 1U << 13,
+  kVerifyTarget = 1U << 14,
+  kVerifyCode = 1U << 15,
+  kReleaseFrame = 1U << 16,
 };
 
 // base + index * scale + displacement, or the word at that address.
@@ -126,6 +129,13 @@ struct alignas(64) FrameRecord {
   std::array<std::uint64_t, 6> saved_registers;
 };
 
+// The stack before a call. The key is the stack pointer, at which `words` starts.
+struct StackBackup {
+  std::uint64_t word_count;
+  std::uint64_t first_protected_index, last_protected_index;
+  std::array<std::uint64_t, 8192> words;
+};
+
 struct ActiveFrame {
   std::uint64_t return_slot;
   std::uint64_t first_saved_slot;
@@ -173,6 +183,7 @@ struct State {
   Table<bool, 256> known_targets;
   Table<ThreadRecord, 1024> threads;
   Table<FrameRecord, 4096> frames;
+  Table<StackBackup, 4> stack_backups;
   std::array<HeapAnchor, 16384> heap_anchors;
   Table<MarkedPage, 256> marked_pages;
 };

@@ -83,11 +83,15 @@ ActiveFrame locate_frame(const Context& context, const Hook& hook);
 void record_frame(const Context& context, const Hook& hook);
 void verify_frame(const Context& context, const Hook& hook, ThreadRecord& thread);
 void release_frame(const Context& context, ThreadRecord& thread);
+void save_stack(const Context& context, const Hook& hook);
+void restore_stack(Context& context, const Hook& hook);
 // Both return the end of the object that contains `begin`, or kNoLimit if it is not before `end`.
 std::uint64_t find_frame_limit(const ActiveFrame& frame, std::uint64_t begin, std::uint64_t end);
 // heap.cpp
 std::uint64_t find_allocation_limit(const Hook& hook, ThreadRecord& thread, std::uint64_t begin,
                                     std::uint64_t end);
+// Returns the mapping or heap that contains `address`, or zeros.
+Region get_region(const Hook& hook, std::uint64_t address);
 
 // writes.cpp and targets.cpp. They return true if the instruction must be skipped.
 bool check_write(Context& context, const Hook& hook, ThreadRecord& thread);
