@@ -90,6 +90,8 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
         (!operation.has_input() && connection->socket.has_socket())) {
       return connection;
     }
+    // An evicted connection has lost the history that was sent on it.
+    if (!connection->socket.has_socket() && requests_.front().session_id() != 0) return nullptr;
   }
   // The guard repeats the request with its history. If the replica closes the connection even then,
   // the rest is sent on a new one: the live service has read it, or may do so.

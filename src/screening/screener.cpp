@@ -21,6 +21,7 @@ constexpr int kMaxYieldCount = 4;
 // How often work can move between tasks without escaping IdleScanner, before and after its reply.
 constexpr int kUnansweredHopCount = 5;
 constexpr int kAnsweredHopCount = 2;
+constexpr std::size_t kMaxBacklogRoundCount = 16;
 constexpr double kMaxFailedRoundShare = 0.1;
 constexpr Duration kSlowStepDuration = std::chrono::microseconds(500);
 constexpr double kSampleWeight = 1.0 / 128;
@@ -108,7 +109,8 @@ bool Screener::send_results() {
 // That does not hold for slow steps, which need the replica's concurrency.
 std::size_t Screener::get_max_step_count() const {
   if (hit_share_ < kSampleWeight || slow_share_ > 0.5) return SIZE_MAX;
-  return static_cast<std::size_t>(std::max(1.0, kMaxFailedRoundShare / hit_share_));
+  return std::max(1 + busy_session_ids_.size() / kMaxBacklogRoundCount,
+                  static_cast<std::size_t>(kMaxFailedRoundShare / hit_share_));
 }
 
 void Screener::start_steps() {
@@ -176,7 +178,8 @@ void Screener::wait_until_idle() {
         if (awaited != nullptr) continue;
       }
     }
-    if (!replica.check_idle(awaited != nullptr ? kUnansweredHopCount : kAnsweredHopCount)) continue;
+    const int hop_count = awaited != nullptr ? kUnansweredHopCount : kAnsweredHopCount;
+    if (!replica.check_idle(round_sessions_.empty() ? 1 : hop_count)) continue;
     if (!transfer_data(true)) return;
     activity_time = get_current_time();
     yield_count = 0;
@@ -208,7 +211,8 @@ void Screener::complete_steps() {
   std::erase_if(round_sessions_, has_no_step);
   is_stalled_ = step_count > 0 && round_sessions_.size() == step_count;
   // A service with a fixed number of workers reads a connection only once another has closed.
-  const bool is_deadlocked = is_stalled_ && unread_sessions.size() == step_count;
+  const bool is_deadlocked = is_stalled_ && unread_sessions.size() == step_count &&
+                             unread_sessions.back()->get_last_round_id() != context_.round_id;
   for (std::size_t count = 0; count < unread_sessions.size() && evict_connection(true); ++count)
     is_stalled_ = false;
   if (is_deadlocked && std::exchange(is_stalled_, false) && !evict_connection(false)) {

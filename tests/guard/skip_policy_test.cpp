@@ -23,12 +23,15 @@ class SkipPolicyTest : public testing::Test {
 
   ScreeningAction review_input(const asio::ip::address& client, Duration wait_duration,
                                std::size_t backlog_count) {
-    return policy_.review_input({client, wait_duration, backlog_count, 4000, true}, current_time_);
+    return policy_.review_input({client, wait_duration, backlog_count, 4000, true, false, false,
+                                 false, is_replica_starting_},
+                                current_time_);
   }
   [[nodiscard]] bool should_skip(const asio::ip::address& client, bool is_cut_off = false) const {
     return policy_.should_skip(client, is_cut_off, current_time_);
   }
 
+  bool is_replica_starting_ = false;
   TimePoint current_time_{1h};
   GuardServiceSettings settings_;
   ClientHistory clients_;
@@ -49,6 +52,9 @@ TEST_F(SkipPolicyTest, skips_only_clean_clients_and_only_during_an_overload) {
 }
 
 TEST_F(SkipPolicyTest, sheds_a_proven_attacker_where_another_client_passes) {
+  EXPECT_EQ(review_input(kUnknownClient, 4s, 1000), ScreeningAction::Retry);
+  is_replica_starting_ = true;
+  EXPECT_EQ(review_input(kUnknownClient, 30s, 10), ScreeningAction::Retry);
   EXPECT_EQ(review_input(kUnknownClient, 4s, 1000), ScreeningAction::PassUnscreened);
   EXPECT_EQ(review_input(kAttacker, 4s, 1000), ScreeningAction::Shed);
   EXPECT_EQ(review_input(kAttacker, 50ms, 2001), ScreeningAction::Shed);

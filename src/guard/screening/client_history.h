@@ -27,6 +27,7 @@ class ClientHistory {
   void mark_attacker(const asio::ip::address& client, std::size_t frame_bytes,
                      TimePoint current_time);
   void record_pass(const asio::ip::address& client);
+  void forget_passes(const asio::ip::address& client) { pass_counts_.erase(client); }
 
   // The size classes of the client's blocked frames.
   [[nodiscard]] SizeClassSet get_exploit_classes(const asio::ip::address& client,

@@ -4,6 +4,13 @@
 #include "platform/clock.h"
 
 namespace tocsin {
+namespace {
+
+// In a flood of such rounds all input would run twice, so probable exploits are isolated first.
+constexpr std::size_t kMinCrowdedRoundCount = 6;
+constexpr Duration kFloodPrecheckPeriod = std::chrono::seconds(2);
+
+}  // namespace
 
 // `job` is null if its session has ended. A batch of results has at most one round.
 void ScreeningPipeline::join_failed_round(ScreeningJob* job, const RunResult& result) {
@@ -20,6 +27,9 @@ void ScreeningPipeline::join_failed_round(ScreeningJob* job, const RunResult& re
   if (job == nullptr) return;
   job->round_id = *joinable_round_id_;
   round.job_ids.push_back(job->entry.screening_id);
+  if (round.follows_hit && round.job_ids.size() >= kMinCrowdedRoundCount &&
+      failed_rounds_.size() > 1)
+    precheck_end_time_ = std::max(precheck_end_time_, get_current_time() + kFloodPrecheckPeriod);
   enter_stage(*job, ScreeningStage::Candidate);
 }
 

@@ -353,7 +353,8 @@ void ScreeningPipeline::review_backlog() {
             job.stage == ScreeningStage::Shared && !job.is_running && job.retry_count == 0,
         .is_cut_off = job.input.is_cut_off,
         .has_failed_alone = job.has_failed_alone,
-        .has_client_gone = sessions_.at(job.session->session_id).has_client_gone};
+        .has_client_gone = sessions_.at(job.session->session_id).has_client_gone,
+        .is_replica_starting = !shared_pool_.is_ready()};
     if (input.wait_duration < SkipPolicy::kMinCleanClientWait) break;
     if (job.is_running) continue;
     const ScreeningAction action = skip_policy_.review_input(input, current_time);

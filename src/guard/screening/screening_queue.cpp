@@ -30,7 +30,7 @@ ScreeningQueue::Queues::iterator ScreeningQueue::find_next_queue() {
   if (next == turns_.end()) return queues_.end();
   if (++dequeued_count_ % kFairTurnPeriod == 0) {
     for (const ExploitSimilarity similarity :
-         {ExploitSimilarity::SameAddress, ExploitSimilarity::SameSize}) {
+         {ExploitSimilarity::None, ExploitSimilarity::SameAddress, ExploitSimilarity::SameSize}) {
       const auto oldest = turns_.lower_bound({similarity, 0});
       if (oldest == turns_.end()) break;
       if (oldest->first.second < next->first.second) next = oldest;
@@ -74,7 +74,9 @@ ExploitSimilarity ScreeningQueue::get_lowest_similarity(const asio::ip::address&
                                                         SizeClassSet size_classes,
                                                         TimePoint current_time) const {
   const SizeClassSet exploit_classes = clients_.get_exploit_classes(client, current_time);
-  if (exploit_classes.none()) return ExploitSimilarity::None;
+  if (exploit_classes.none())
+    return clients_.is_clean(client, current_time) ? ExploitSimilarity::CleanClient
+                                                   : ExploitSimilarity::None;
   return (size_classes & ~exploit_classes).any() ? ExploitSimilarity::SameAddress
                                                  : ExploitSimilarity::SameSize;
 }

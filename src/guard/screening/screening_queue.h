@@ -18,6 +18,7 @@ struct ScreeningEntry {
 
 // In order of decreasing priority.
 enum class ExploitSimilarity : std::uint8_t {
+  CleanClient,
   None,
   SameAddress,  // An exploit came from the address, which benign clients may share.
   SameSize,     // And its blocked frame was in the same size class (half an octave).

@@ -32,6 +32,7 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
     if (++job.retry_count > kMaxRetryCount) return finish_unscreened(job);
     return enter_stage(job, job.stage, job.scope);
   }
+  if (result.outcome() == screening_wire::HIT) skip_policy_.record_attack(get_current_time());
   job.discards_history |= result.has_skipped_history();
   const bool is_failure = has_failed(job, result);
   if (is_failure && job.stage != ScreeningStage::Shared)
@@ -86,6 +87,7 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
   leave_failed_round(job, std::max(result.hit_count(), 1U));
   const bool is_new_program = result.outcome() == screening_wire::CLEAN;
   job.has_failed_alone = !is_new_program;
+  if (job.has_failed_alone) clients_.forget_passes(job.entry.client);
   job.bug_id = BugId::from_bytes(result.bug_id()).value_or(BugId());
   job.exec_signatures.assign(result.exec_signatures().begin(), result.exec_signatures().end());
   if (job.input.frame_count > 1 && job.on_decision && !is_new_program)

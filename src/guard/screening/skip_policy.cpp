@@ -28,8 +28,8 @@ bool SkipPolicy::should_skip(const asio::ip::address& client, bool is_cut_off,
   if (is_replica_unavailable(current_time)) return may_pass_unscreened(client, current_time);
   return (current_time < overload_end_time_ ||
           settings_.skip_screening == ScreeningSkip::CleanClients) &&
-         protection.is_covered && allows_optional_skipping(is_cut_off) &&
-         clients_.is_clean(client, current_time);
+         current_time >= suspension_end_time_ && protection.is_covered &&
+         allows_optional_skipping(is_cut_off) && clients_.is_clean(client, current_time);
 }
 
 ScreeningAction SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time) {
@@ -39,9 +39,9 @@ ScreeningAction SkipPolicy::review_input(const WaitingInput& input, TimePoint cu
         input.wait_duration * static_cast<std::int64_t>(input.backlog_count) >= kMaxTotalWait;
     if (is_overloaded) record_overload(current_time);
     if (should_skip(input.client, input.is_cut_off, current_time) ||
-        (allows_optional_skipping(input.is_cut_off) &&
-         ((is_overloaded && input.wait_duration >= kMinUnknownClientWait) ||
-          input.backlog_count > input.max_backlog_count))) {
+        (allows_optional_skipping(input.is_cut_off) && input.is_replica_starting &&
+         current_time >= attack_end_time_ && input.backlog_count >= kMinUnknownClientBacklogCount &&
+         is_overloaded && input.wait_duration >= kMinUnknownClientWait)) {
       return ScreeningAction::PassUnscreened;
     }
   }
@@ -53,6 +53,11 @@ ScreeningAction SkipPolicy::review_input(const WaitingInput& input, TimePoint cu
                                               input.wait_duration >= kMaxAttackerWait)
                                        : input.backlog_count > input.max_backlog_count;
   return must_shed ? ScreeningAction::Shed : ScreeningAction::Retry;
+}
+
+void SkipPolicy::record_attack(TimePoint current_time) {
+  if (std::exchange(attack_end_time_, current_time + kAttackPeriod) <= current_time)
+    suspension_end_time_ = current_time + kSuspensionPeriod;
 }
 
 void SkipPolicy::record_overload(TimePoint current_time) {

@@ -18,6 +18,7 @@ struct WaitingInput {
   bool is_cut_off = false;            // As in ScreeningInput.
   bool has_failed_alone = false;
   bool has_client_gone = false;  // The client has closed or reset the connection.
+  bool is_replica_starting = false;
 };
 
 // Decides which input passes unscreened and which is shed. No I/O. Invariants:
@@ -32,9 +33,15 @@ class SkipPolicy {
   static constexpr Duration kMaxTotalWait = std::chrono::seconds(5);
   static constexpr Duration kMinCleanClientWait = std::chrono::milliseconds(20);
   static constexpr Duration kMinUnknownClientWait = std::chrono::milliseconds(500);
+  // A client without a history may be the worm, so it skips only a long wait for a replica to
+  // start.
+  static constexpr std::size_t kMinUnknownClientBacklogCount = 64;
   // Clean clients skip for this long after an overload. It doubles while overloads recur.
   static constexpr Duration kMinOverloadPeriod = std::chrono::seconds(1);
   static constexpr Duration kMaxOverloadPeriod = std::chrono::seconds(16);
+  // When an attack begins nobody skips for this long, because a clean client may be its source.
+  static constexpr Duration kSuspensionPeriod = std::chrono::seconds(1);
+  static constexpr Duration kAttackPeriod = std::chrono::seconds(10);  // After each failed run.
   // A smaller backlog sheds nothing before hold_timeout.
   static constexpr std::size_t kMinShedBacklogCount = 128;
   static constexpr Duration kMaxAttackerWait = std::chrono::seconds(3);
@@ -51,6 +58,7 @@ class SkipPolicy {
                                  TimePoint current_time) const;
   // Returns PassUnscreened, Shed, or Retry if the input goes on waiting.
   [[nodiscard]] ScreeningAction review_input(const WaitingInput& input, TimePoint current_time);
+  void record_attack(TimePoint current_time);
   void set_replica_availability(bool is_available, TimePoint current_time);
 
   // True without a proven bug.
@@ -63,6 +71,8 @@ class SkipPolicy {
 
   const GuardServiceSettings& settings_;
   const ClientHistory& clients_;
+  TimePoint attack_end_time_;
+  TimePoint suspension_end_time_;
   TimePoint overload_end_time_;
   Duration overload_period_{};
   std::optional<TimePoint> outage_start_time_;

@@ -46,6 +46,7 @@ bool IdleScanner::scan_tasks(int hop_count) {
   restart_scan();
   blocked_tasks_.clear();
   for (const auto& [task_id, files] : task_files_) {
+    if (files.is_in_futex) continue;
     if (const auto call = read_blocked_syscall(files.syscall)) {
       blocked_tasks_.push_back({task_id, *call});
     } else if (std::ranges::count(request_sleeps_, task_id,
@@ -70,8 +71,15 @@ void IdleScanner::learn_background_sleeps() {
 
 bool IdleScanner::scan_task(int task_id) {
   TaskFiles& files = task_files_[task_id];
+  files.is_in_futex = false;
   if (!files.stat.is_valid())
-    files = {open_task_file(task_id, "stat"), open_task_file(task_id, "syscall")};
+    files = {{}, open_task_file(task_id, "stat"), open_task_file(task_id, "syscall")};
+  // Most tasks of a large pool are in this wait, which one read shows at a quarter of the cost.
+  if (task_files_.size() >= kMinPollingTaskCount) {
+    if (!files.wait_channel.is_valid()) files.wait_channel = open_task_file(task_id, "wchan");
+    files.is_in_futex = is_waiting_for_futex(files.wait_channel);
+    if (files.is_in_futex) return true;
+  }
   // The syscall file alone would not do: it shows a task that is being woken as blocked.
   const char state = read_task_state(files.stat);
   // A main thread that called pthread_exit stays a zombie while its other threads run.
@@ -110,6 +118,10 @@ void IdleScanner::classify_sleeps() {
 const std::vector<TimedWait>& IdleScanner::list_timed_waits() {
   if (timed_waits_) return *timed_waits_;
   timed_waits_.emplace();
+  for (const auto& [task_id, files] : task_files_) {
+    if (const auto call = files.is_in_futex ? read_blocked_syscall(files.syscall) : std::nullopt)
+      blocked_tasks_.push_back({task_id, *call});
+  }
   std::map<std::size_t, int> task_counts;
   for (const auto& [task_id, call] : blocked_tasks_)
     ++task_counts[get_page_offset({task_id, call.stack_pointer})];

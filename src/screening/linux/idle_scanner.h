@@ -50,8 +50,10 @@ class IdleScanner {
   static constexpr std::size_t kPageBytes = 4096;
 
   struct TaskFiles {
+    FileDescriptor wait_channel;
     FileDescriptor stat;
     FileDescriptor syscall;
+    bool is_in_futex = false;  // At its last scan. Its syscall is then read only on demand.
   };
   struct BlockedTask {
     int task_id = 0;

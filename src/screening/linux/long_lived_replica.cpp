@@ -14,6 +14,8 @@ namespace {
 // The service's soft limit is 1,024 descriptors.
 constexpr std::size_t kMaxOpenSocketCount = 768;
 constexpr Duration kSlowRoundDuration = std::chrono::milliseconds(10);
+// A round that uses little CPU time is slow only because the host is overloaded.
+constexpr Duration kMinRoundTimeout = std::chrono::seconds(30);
 constexpr Duration kStateCheckInterval = std::chrono::milliseconds(100);
 constexpr int kMaxEventBatchCount = 256;
 
@@ -101,7 +103,7 @@ bool LongLivedReplica::handle_events() {
 void LongLivedReplica::handle_event(const TaskEvent& event) {
   if (event.is_termination()) scanner_.forget_task(event.task_id);
   const EnforcerResponse response = enforcer_->handle_event(event);
-  if (response.hit) record_hit(*response.hit, is_initial_process(response.hit->process_id));
+  if (response.hit) record_hit(*response.hit, is_only_process(response.hit->process_id));
   if (response.is_consumed) return resume_task(event.task_id);
   const std::optional<ReplayOutcome> outcome = monitor_->observe_event(event);
   for (const ObservedExec& call : monitor_->take_exec_calls()) record_exec(call);
@@ -110,15 +112,15 @@ void LongLivedReplica::handle_event(const TaskEvent& event) {
   } else if (outcome) {
     const int process_id =
         event.is_termination() ? event.task_id : replica_.get_process_id(event.task_id);
-    record_failure(screening_wire::CRASH, is_initial_process(process_id));
+    record_failure(screening_wire::CRASH, is_only_process(process_id));
     if (!event.is_termination()) signal_process(process_id, SIGKILL);
   }
   if (!has_ended()) resume_replica_task(event);
 }
 
-// A forking service outlives any other process, such as the child that serves one connection.
-bool LongLivedReplica::is_initial_process(int process_id) const {
-  return std::ranges::count(initial_process_ids_, process_id) > 0;
+// A forking service may outlive any one process. check_idle finds out whether it has replaced it.
+bool LongLivedReplica::is_only_process(int process_id) const {
+  return initial_process_ids_ == std::vector{process_id};
 }
 
 bool LongLivedReplica::check_idle(int hop_count) {
@@ -126,6 +128,10 @@ bool LongLivedReplica::check_idle(int hop_count) {
   pollfd no_entry{.fd = -1};
   const bool is_idle = scanner_.scan_tasks(hop_count) && !wait_for_activity(no_entry, {});
   if (!is_idle) check_round_limits();
+  if (is_idle && get_round().outcome() != screening_wire::CLEAN &&
+      sandbox_.get_tasks().get_process_ids().size() < initial_process_ids_.size()) {
+    record_failure(screening_wire::CRASH, true);
+  }
   check_accumulated_state();
   return is_idle;
 }
@@ -136,7 +142,7 @@ void LongLivedReplica::check_round_limits() {
   const Duration cpu_time = sum_cpu_times(sandbox_.get_tasks().get_process_ids());
   if (!round_initial_cpu_time_) round_initial_cpu_time_ = cpu_time;
   if (cpu_time - *round_initial_cpu_time_ > limits_.replay_cpu_limit ||
-      duration > limits_.replay_timeout) {
+      duration > std::max(limits_.replay_timeout, kMinRoundTimeout)) {
     record_failure(screening_wire::TIMEOUT, true);
   }
 }

@@ -55,7 +55,7 @@ class LongLivedReplica : public ReplicaRound {
  private:
   bool handle_events();
   void handle_event(const TaskEvent& event);
-  [[nodiscard]] bool is_initial_process(int process_id) const;
+  [[nodiscard]] bool is_only_process(int process_id) const;
   void check_accumulated_state();
 
   Replica replica_;

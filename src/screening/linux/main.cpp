@@ -1,4 +1,6 @@
 // tocsin-screener: confines itself, then runs the guard's input in a long-lived replica.
+#include <sys/prctl.h>
+
 #include "platform/linux/process/child_process.h"
 #include "screening/screener.h"
 #include "screening/screener_launcher.h"
@@ -17,6 +19,8 @@ Result<> run_screener() {
   spec.settings.limits.replay_cpu_limit = kLifetimeCpuLimit;
   TOCSIN_ASSIGN_OR_RETURN(
       pool, ReplicaPool::create(std::move(spec), {.warm_count = 0, .confine_caller = true}));
+  // The default of 50 us would double the wait for input that has no reply.
+  prctl(PR_SET_TIMERSLACK, 1000);
   return Screener(*pool, settings, kScreenerGuardDescriptor).serve_requests();
 }
 

@@ -127,6 +127,10 @@ std::vector<int> list_task_descriptors(int task_id) {
 
 char read_task_state(int task_id) { return read_task_state(open_task_file(task_id, "stat")); }
 
+bool is_waiting_for_futex(const FileDescriptor& wchan_file) {
+  return read_short_file(wchan_file).find("futex") != std::string::npos;
+}
+
 char read_task_state(const FileDescriptor& stat_file) {
   const std::string content = read_short_file(stat_file);
   const std::size_t name_end = content.rfind(") ");  // The name may itself contain ") ".
