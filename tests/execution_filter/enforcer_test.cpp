@@ -328,6 +328,20 @@ TEST(EnforcerTest, leaves_stopped_process_stopped_and_patches_it_when_it_continu
   EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped));
 }
 
+TEST(EnforcerTest, keeps_generated_code_intact_in_screening_before_and_after_it_has_run) {
+  CheckedProcess process("o2", EnforcementMode::Screening);
+  const auto expected_reply = process.run_command("run_generated_code", make_text(kCapacity));
+  ExecutionCheck entry = process.make_check(Transfer, "run_generated_code");
+  entry.kind = CodeEntry;
+  process.set_checks({entry, process.make_check(CodeOverwrite, "decode_shared")});
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(process.run_command("run_generated_code", Bytes(300, '\xcc' ^ 1)));
+    EXPECT_THAT(std::exchange(process.hits, {}), testing::Contains(HitAction::Skipped));
+    EXPECT_EQ(process.run_command("run_generated_code", make_text(kCapacity)), expected_reply);
+    EXPECT_THAT(process.hits, IsEmpty());
+  }
+}
+
 TEST(EnforcerTest, finds_allocation_limit_in_large_heap) {
   CheckedProcess process("o2", EnforcementMode::Screening);
   process.set_checks(process.make_overflow_checks("heap", "memcpy"));

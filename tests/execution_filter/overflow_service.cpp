@@ -5,6 +5,7 @@
 #include <immintrin.h>
 #include <netinet/in.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -223,6 +224,19 @@ EXPORTED long jump_to_pointer(Request request) {
 }
 
 EXPORTED long call_jumping_function(Request request) { return 1 + jump_to_pointer(request); }
+
+// The text is stored directly below a generated function.
+EXPORTED long run_generated_code(Request request) {
+  static char* const page = [] {
+    void* const memory =
+        mmap(nullptr, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    copy_shared(static_cast<char*>(memory) + kCapacity,
+                {"\x48\x89\xf8\xc3", 4});  // mov rax, rdi; ret
+    return static_cast<char*>(memory);
+  }();
+  decode_shared(page, request);
+  return 1 + reinterpret_cast<long (*)(long)>(page + kCapacity)(sum_bytes(page, request.length));
+}
 
 EXPORTED long run_shell(const std::string& command) { return system(command.c_str()); }
 

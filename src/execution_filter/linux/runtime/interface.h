@@ -166,6 +166,7 @@ struct HeapAnchor {
 enum ByteMark : std::uint8_t { kData = 1, kEmitted = 2, kExecuted = 4 };
 struct MarkedPage {
   std::array<std::uint8_t, 4096> marks;
+  std::array<std::uint8_t, 4096> original_bytes;  // What kProtectCode let data replace.
   std::uint64_t verified_entry, verified_version;
 };
 

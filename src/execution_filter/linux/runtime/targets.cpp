@@ -20,6 +20,15 @@ MarkedPage& get_marked_page(std::uint64_t page_address) {
   return table.values[index];
 }
 
+// Code that has never run is unknown, so a write to it cannot be skipped, only undone.
+void restore_code(MarkedPage& page, std::uint64_t entry) {
+  for (std::size_t index = entry % kPageBytes; index < kPageBytes; ++index, ++entry) {
+    if (page.marks[index] != kData) continue;
+    access_memory<std::uint8_t>(entry) = page.original_bytes[index];
+    page.marks[index] = 0;
+  }
+}
+
 bool verify_code(const Hook& hook, std::uint64_t entry) {
   MarkedPage* const page = find_value(runtime_state.marked_pages, entry & -kPageBytes);
   const std::uint64_t version = runtime_state.code_version;
@@ -30,7 +39,10 @@ bool verify_code(const Hook& hook, std::uint64_t entry) {
   if (!hook.may_enter_unmarked_code && (page->marks[entry % kPageBytes] & kEmitted) == 0) {
     return false;
   }
-  if (call_tracer(Request::VerifyCode, hook, entry)) return true;
+  if (call_tracer(Request::VerifyCode, hook, entry)) {
+    if (hook.may_enter_unmarked_code) restore_code(*page, entry);
+    return true;
+  }
   page->verified_entry = entry;
   page->verified_version = version;
   return false;
@@ -50,6 +62,9 @@ bool mark_bytes(const Hook& hook, std::uint64_t begin, std::uint64_t end) {
         return call_tracer(Request::ReportHit, hook, kProtectCode);
       }
       __atomic_add_fetch(&runtime_state.code_version, 1, __ATOMIC_RELAXED);
+    }
+    if (mark != kData && (hook.steps & kProtectCode) != 0) {
+      page->original_bytes[address % kPageBytes] = access_memory<std::uint8_t>(address);
     }
     mark = (hook.steps & kMarkData) != 0 ? kData : kEmitted;
   }
