@@ -32,13 +32,8 @@ std::size_t count_hints(const ObservedSession& session, const std::vector<Bytes>
   if (hints.empty()) return 0;
   const Bytes input = concatenate_messages(session.messages);
   const std::size_t tail_offset = input.size() - std::min(input.size(), kMaxSearchedTailBytes);
-  std::size_t count = 0;
-  for (const Bytes& hint : hints) {
-    for (std::size_t offset = input.find(hint, tail_offset); offset != Bytes::npos;
-         offset = input.find(hint, offset + 1))
-      ++count;
-  }
-  return count;
+  return std::ranges::count_if(
+      hints, [&](const Bytes& hint) { return input.find(hint, tail_offset) != Bytes::npos; });
 }
 
 // An overflow makes a request long.
@@ -74,6 +69,15 @@ std::vector<Candidate> list_candidates(const std::shared_ptr<const ObservedSessi
   for (ReplayScript& script : scripts)
     candidates.push_back({std::move(script), session, !session->is_truncated});
   return candidates;
+}
+
+std::vector<Bytes> list_name_contexts(ByteView flat_call, const SourceText& name) {
+  std::vector<Bytes> contexts;
+  for (const std::size_t margin : {1, 3, 10}) {
+    const std::size_t begin = name.offsets.front() - std::min(name.offsets.front(), margin);
+    contexts.emplace_back(flat_call.substr(begin, name.offsets.back() + 1 + margin - begin));
+  }
+  return contexts;
 }
 
 bool contains_program_name(const ObservedSession& session, const std::set<Bytes>& names) {

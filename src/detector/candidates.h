@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "guard/inspection/observed_session.h"
+#include "verifier/shell_lexer.h"
 
 namespace tocsin {
 
@@ -22,10 +23,14 @@ struct Candidate {
 [[nodiscard]] std::vector<Candidate> list_candidates(
     const std::shared_ptr<const ObservedSession>& session);
 
-// Sorts the sessions by how often each contains `hints` (a faulting address, program names), most
+// Sorts the sessions by how many `hints` each contains (a faulting address, program names), most
 // first. Among the rest, unanswered sessions with a longer last message come first. Other ties keep
 // the order of SessionLog::get_recent_sessions.
 void rank_sessions(std::vector<ObservedSession>& sessions, const std::vector<Bytes>& hints);
+
+// Returns a program's name with more and more of the text around it in the flattened call. Input
+// that chose the program holds that text too, unlike input that merely mentions it.
+[[nodiscard]] std::vector<Bytes> list_name_contexts(ByteView flat_call, const SourceText& name);
 
 // Whether the input holds one of the names, in any encoding that a challenge can use.
 [[nodiscard]] bool contains_program_name(const ObservedSession& session,

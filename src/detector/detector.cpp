@@ -101,6 +101,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void report_crash(std::optional<std::uint64_t> target_address) {
     ++counters_.crash_count;
+    if (pending_events_.count_events() == 0) pending_events_.hints.clear();
     ++pending_events_.crash_count;
     pending_events_.last_report_time = get_current_time();
     if (target_address) add_hint(encode_address(*target_address).substr(0, kAddressHintBytes));
@@ -114,7 +115,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     if (!was_pending) pending_events_.first_exec_time = current_time;
     const std::vector<SourceText> names = find_program_names(path, arguments);
     // The first of several names is a shell or a wrapper, whose short name most input contains.
-    for (const SourceText& name : std::span(names).subspan(names.size() > 1 ? 1 : 0)) {
+    const auto commands = std::span(names).subspan(names.size() > 1 ? 1 : 0);
+    for (const SourceText& name : commands) {
       add_program_name(name.text.substr(name.text.rfind('/') + 1));
     }
     Bytes signature = get_exec_signature(path, arguments);
@@ -122,9 +124,17 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     if ((designed == designed_signatures_.end() || current_time >= designed->second) &&
         pending_events_.exec_signatures.size() < EventBatch::kMaxExecSignatureCount) {
       mark_designed(signature, current_time + kUnexplainedExecTimeout);
+      // The hints of calls that the service makes by design give way.
+      if (pending_events_.count_events() == 0) pending_events_.hints.clear();
       pending_events_.exec_signatures.push_back(std::move(signature));
     } else if (was_pending) {
       return;
+    }
+    // An injected command is more likely to be a later one.
+    const Bytes flat_call = flatten_exec_call(path, arguments);
+    for (std::size_t index = commands.size(); index-- > 0;) {
+      for (Bytes& context : list_name_contexts(flat_call, commands[index]))
+        add_hint(std::move(context));
     }
     advance_search();
   }
@@ -188,7 +198,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void add_program_name(const Bytes& name) {
     if (name.empty() || pending_events_.program_names.size() == EventBatch::kMaxHintCount) return;
-    if (pending_events_.program_names.insert(name).second) add_hint(name);
+    pending_events_.program_names.insert(name);
   }
 
   void mark_designed(ByteView signature, TimePoint deadline) {

@@ -53,7 +53,9 @@ SessionSearch::SessionSearch(EventBatch events, std::vector<ObservedSession> ses
       leading_sessions_.push_back(shared_session);
     for (Candidate& candidate : list_candidates(shared_session)) {
       candidate.names_program = names_program;
+      const bool is_last_form = candidate.is_complete && events_.count_events() == 0;
       candidates_.push_back(std::move(candidate));
+      if (is_last_form) break;
     }
   }
   has_skipped_sessions_ = named_count > kMaxCrashSessionCount;

@@ -220,6 +220,27 @@ TEST(ExecMonitor, analyses_designed_command_once_and_still_catches_injection) {
   EXPECT_EQ(fixture.detections[0].finding.alert.type, ViolationType::FunctionArgument);
 }
 
+TEST(ExecMonitor, catches_injection_behind_many_sessions_that_mention_the_program) {
+  DetectorFixture fixture("spoolerd");
+  fixture.log_session({"PRINT a';echo 'b\n"});
+  for (int count = 0; count < 300; ++count) fixture.log_session({"NOTE echo echo echo\n"});
+  fixture.report_shell_command("echo PRINT 'a';echo 'b'");
+  fixture.wait_for_detections(1);
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).job_count, 1);
+}
+
+TEST(ExecMonitor, catches_injection_whose_call_equals_a_designed_one) {
+  DetectorFixture fixture(make_pool_options("fixtures/decoding-service"), {});
+  for (const Bytes request : {"rAuptime", "rPuptime"}) {
+    EXPECT_TRUE(fixture.detections.empty());
+    fixture.log_session({request});
+    for (int count = 0; count < 40; ++count) fixture.log_session({"rAuptime"});
+    fixture.detector.report_exec("/usr/bin/uptime", {"uptime"});
+    fixture.run_until([&] { return !fixture.detector.is_analysing(); });
+  }
+  EXPECT_EQ(fixture.detections.size(), 1);
+}
+
 TEST(ShadowReplay, catches_hijack_that_does_not_crash) {
   DetectorFixture fixture;
   fixture.detector.submit_shadow_sample(
