@@ -31,11 +31,11 @@ void copy_output(int socket, HANDLE stream) {
 }
 
 // Winsock does not accept a socket of another wineserver.
-int convert_to_socket(DWORD stream_id) {
+int convert_to_socket(int linux_descriptor) {
   auto [own_end, relayed_end] = create_socket_pair().value();
   const int socket = relayed_end.release();
-  std::thread(copy_input, open_duplex_stream(stream_id), socket).detach();
-  std::thread(copy_output, socket, open_duplex_stream(stream_id)).detach();
+  std::thread(copy_input, open_duplex_stream(linux_descriptor), socket).detach();
+  std::thread(copy_output, socket, open_duplex_stream(linux_descriptor)).detach();
   return own_end.release();
 }
 
@@ -44,11 +44,11 @@ int convert_to_socket(DWORD stream_id) {
 
 int main(int argument_count, char** arguments) {
   using namespace tocsin;
-  HelperContext context{.agent_channel = convert_to_socket(STD_INPUT_HANDLE),
+  HelperContext context{.agent_channel = convert_to_socket(STDIN_FILENO),
                         .select_confinement = [](const Path& /*staging_directory*/) {
                           return make_null_confinement;
                         }};
   if (argument_count == 2 && std::string_view(arguments[1]) == "worker") return run_worker(context);
-  context.guard_channel = convert_to_socket(STD_OUTPUT_HANDLE);
+  context.guard_channel = convert_to_socket(STDOUT_FILENO);
   return run_screener(context);
 }

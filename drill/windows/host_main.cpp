@@ -14,7 +14,7 @@ namespace tocsin {
 namespace {
 
 void relay_requests(const Path& socket_path) {
-  const int channel = HandleToLong(open_duplex_stream(STD_INPUT_HANDLE));
+  const int channel = HandleToLong(open_duplex_stream(STDIN_FILENO));
   for (Bytes header(kMessageHeaderBytes, '\0');
        read_exactly(channel, header.data(), header.size());) {
     Bytes payload(decode_message_header(header, kMaxLocalMessageBytes).value(), '\0');

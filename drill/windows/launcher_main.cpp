@@ -21,8 +21,8 @@ int main() {
   find_system_function<PEB*()>(L"ntdll", "RtlGetCurrentPeb")()->ProcessParameters->Reserved2[1] =
       nullptr;
   PROCESS_INFORMATION process{};
-  return CreateProcessW(nullptr, command.data(), nullptr, nullptr, FALSE, 0, nullptr, nullptr,
-                        &startup, &process)
+  return CreateProcessW(nullptr, command.data(), nullptr, nullptr, FALSE, DETACHED_PROCESS, nullptr,
+                        nullptr, &startup, &process)
              ? 0
              : 1;
 }

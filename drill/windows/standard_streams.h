@@ -5,10 +5,11 @@
 namespace tocsin {
 
 // Wine opens a standard stream in one direction, even if it is a socket.
-[[nodiscard]] inline HANDLE open_duplex_stream(DWORD stream_id) {
+[[nodiscard]] inline HANDLE open_duplex_stream(int linux_descriptor) {
   HANDLE stream = nullptr;
-  DuplicateHandle(GetCurrentProcess(), GetStdHandle(stream_id), GetCurrentProcess(), &stream,
-                  GENERIC_READ | GENERIC_WRITE | SYNCHRONIZE, FALSE, 0);
+  find_system_function<LONG(int, unsigned, unsigned, HANDLE*)>(
+      L"ntdll", "wine_server_fd_to_handle")(linux_descriptor,
+                                            GENERIC_READ | GENERIC_WRITE | SYNCHRONIZE, 0, &stream);
   return stream;
 }
 

@@ -17,7 +17,7 @@ function(tocsin_add_windows_toy name)
     target_include_directories(${target} PRIVATE .. ${CMAKE_CURRENT_BINARY_DIR}/include)
     target_compile_options(${target} PRIVATE -std=gnu17 -include windows/posix_shim.h
       -Wno-incompatible-pointer-types ${toy_FLAGS})
-    target_link_options(${target} PRIVATE -s -pthread ${toy_FLAGS})
+    target_link_options(${target} PRIVATE -s -pthread -Wl,--no-insert-timestamp ${toy_FLAGS})
     target_link_libraries(${target} PRIVATE ws2_32)
     set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin/toys)
     add_dependencies(toys ${target})

@@ -18,6 +18,7 @@ class ReplicaBackend final : public ReplayBackend {
   [[nodiscard]] const ReplicaSettings& get_settings() const override {
     return replicas_.get_spec().settings;
   }
+  [[nodiscard]] const ServiceProfile& get_profile() const override { return profile_; }
 
   // Why the last replica did not start; empty if it did.
   [[nodiscard]] const std::string& get_replica_error() const { return replica_error_; }
@@ -26,6 +27,7 @@ class ReplicaBackend final : public ReplayBackend {
   [[nodiscard]] Result<std::unique_ptr<Replica>> acquire_replica();
 
   ReplicaPool& replicas_;
+  ServiceProfile profile_;  // Empty: replicas differ in their addresses.
   std::string replica_error_;
 };
 
