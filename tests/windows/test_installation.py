@@ -1,0 +1,92 @@
+"""The shipped programs, whose confinement self-test must fail under Wine."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from harness.cluster import ROOT_DIRECTORY, Cluster, wait_until
+from tests.windows.wine import WINDOWS_DIRECTORY, exchange, run_wine
+from toys import load_toys
+
+PING = b"\0\0\0\1P"
+TRIGGER = b"\0\0\0\x54LN\0\x50" + b"A" * 72 + b"BBBBBB\0\0"  # It returns to an unmapped address.
+
+
+@pytest.fixture
+def install_directory(tmp_path, monkeypatch):
+    prefix = tmp_path / "prefix"
+    monkeypatch.setenv("WINEPREFIX", str(prefix))
+    # Wine stops its services once no other program is running.
+    session = subprocess.Popen([ROOT_DIRECTORY / "scripts/windows/wine", "cmd"], stdin=subprocess.PIPE)
+    yield prefix / "drive_c/Program Files/Tocsin"
+    subprocess.run(["/usr/lib/wine/wineserver", "--kill"])
+    session.communicate()
+    shutil.rmtree(prefix)
+
+
+def install_package(directory, version, check=True):
+    command = [ROOT_DIRECTORY / "packaging/windows/build-msi.sh", directory, version]
+    package = "Z:" + subprocess.check_output(command, text=True).strip().replace("/", "\\")
+    return package, run_wine("msiexec", "/qn", "/i", package, check=check).returncode
+
+
+def test_installed_service_relays_only_and_survives_an_upgrade(tmp_path, install_directory, request):
+    cluster = Cluster(tmp_path / "fleet", 3)
+    request.addfinalizer(cluster.close)
+    windows_host, *linux_hosts = cluster.hosts
+    toy = load_toys()["freight"]
+    for host in linux_hosts:
+        host.add_toy(toy)
+        host.start()
+    windows_host.add_toy(toy, command=[r"C:\Program Files\Tocsin\toys\freightd.exe", "{port}"])
+
+    def run_tocsin(*arguments):
+        return run_wine(install_directory / "tocsin.exe", *arguments, check=False).stdout
+
+    def read_service_status():
+        status = json.loads(run_tocsin("status", "--json") or "{}")
+        return status.get("serving") and status["services"][0]["verification_error"] and status
+
+    install_package(tmp_path, "1.0.0")
+    assert "RUNNING" in run_wine("sc", "query", "Tocsin").stdout
+    public_key = run_tocsin("key", "generate", f"Z:{tmp_path}/clé 東.key")
+    assert public_key == run_tocsin("key", "show", f"Z:{tmp_path}/clé 東.key") != ""
+    shutil.copytree(windows_host.directory, install_directory, dirs_exist_ok=True)
+    status = wait_until(read_service_status)
+    assert not status["services"][0]["can_verify"]
+    assert any("no alert protects it: the confinement self-test" in w for w in status["warnings"])
+    assert exchange(windows_host, PING).endswith(b"PONG")
+    assert 'tocsin_service_can_verify{service="freight"} 0' in run_tocsin("metrics", "show")
+
+    linux_hosts[0].wait_until_serving()
+    exchange(linux_hosts[0], TRIGGER)
+    linux_hosts[1].wait_for_filter_count()
+    assert read_service_status()["filter_count"] == 0
+
+    package, _ = install_package(tmp_path, "1.1.0")
+    wait_until(read_service_status)
+    events = (install_directory / "data/events.jsonl").read_text()
+    assert events.count('"agent_started"') == 2
+    assert install_package(tmp_path, "1.0.1", check=False)[1] != 0
+
+    run_wine("msiexec", "/qn", "/x", package)
+    assert not list(install_directory.rglob("tocsin*.exe"))
+    assert (install_directory / "data/store.db").exists()
+    with pytest.raises(ConnectionRefusedError):
+        exchange(windows_host, PING)
+
+
+def test_self_test_fails_and_starts_no_replica():
+    result = run_wine(WINDOWS_DIRECTORY / "tocsin.exe", "selftest", check=False)
+    assert result.returncode == 1
+    assert "FAIL a confined probe" in result.stdout
+    assert "PASS three agents connect" in result.stdout
+    assert "FAIL each starts a replica: the confinement self-test failed" in result.stdout
+
+
+def test_self_test_passes_the_main_job_with_replicas_in_linux_namespaces():
+    command = [WINDOWS_DIRECTORY / "wine/run-wine.sh", "host", "tocsin.exe", "selftest"]
+    output = subprocess.run(command, capture_output=True, text=True, timeout=600).stdout
+    assert (output.count("FAIL"), output.count("PASS")) == (1, 5), output
