@@ -53,6 +53,7 @@ def test_installed_service_relays_only_and_survives_an_upgrade(tmp_path, install
     assert "RUNNING" in run_wine("sc", "query", "Tocsin").stdout
     public_key = run_tocsin("key", "generate", f"Z:{tmp_path}/clé 東.key")
     assert public_key == run_tocsin("key", "show", f"Z:{tmp_path}/clé 東.key") != ""
+    shutil.copy(cluster.directory / "roster.signed", install_directory.parent)
     shutil.copytree(windows_host.directory, install_directory, dirs_exist_ok=True)
     status = wait_until(read_service_status)
     assert not status["services"][0]["can_verify"]

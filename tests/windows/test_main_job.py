@@ -69,7 +69,7 @@ def test_execution_filter_stops_an_unscreened_variant(cluster, command):
     assert set(replies) == {b"0\n"}
     exchange(host, make_trigger(command, 1))
     hit = wait_until(lambda: host.read_events("execution_filter_hit"))[0]
-    assert hit["action"] == ("failed-call" if command == "S" else "ended-process")
+    assert hit["action"] == ("failed_call" if command == "S" else "ended_process")
     assert exchange(host, b"P\n") == b"0\n"
 
 

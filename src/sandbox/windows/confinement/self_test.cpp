@@ -116,6 +116,7 @@ Result<ReachedResources> run_probe(Confinement& confinement, const Path& staging
       confinement.launch_confined(
           slot.make_launch_options({program.string(), std::to_string(port)}, get_environment()),
           policy));
+  ResumeThread(to_handle(probe.thread));
   const TimePoint deadline = get_current_time() + kProbeTimeout;
   Result<ProbeReport> report;
   do {
