@@ -133,6 +133,11 @@ class Challenger {
     TOCSIN_ASSIGN_OR_RETURN(
         outcome, replayer_.replay_script(
                      script, {.watch = needs_write ? std::optional(slots.front()) : std::nullopt}));
+    // Padding can make the watch too expensive, which must not cost the proof.
+    if (needs_write && outcome.end == ReplayEnd::LimitExceeded) {
+      TOCSIN_ASSIGN_OR_RETURN(unwatched_outcome, replayer_.replay_script(script));
+      outcome = std::move(unwatched_outcome);
+    }
     if (!is_challenge_observed(outcome, challenge)) return false;
     if (outcome.transfer && !outcome.transfer->site.empty())
       proof_.bug.site = outcome.transfer->site;

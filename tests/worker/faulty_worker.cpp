@@ -20,8 +20,17 @@ Result<> run_worker(std::string_view fault) {
   if (fault == "none" || fault == "hang") std::this_thread::sleep_for(std::chrono::hours(1));
   if (fault == "exit" || (fault == "exit-while-tracing" && job.use_tracing())) return {};
   if (fault == "garble") return send_message(kChannelDescriptor, "\xff\xff");
-  // Any other fault reports a proof, and exits before the filter.
   worker_protocol::Report report;
+  if (fault == "no-replica") {
+    report.set_native_run_count(1);
+    report.set_error("no replica");
+    report.set_replica_error("no replica");
+    while (send_message(kChannelDescriptor, report.SerializeAsString()) &&
+           receive_message(kChannelDescriptor)) {
+    }
+    return {};
+  }
+  // Any other fault reports a proof, and exits before the filter.
   *report.mutable_bug() = encode_bug({.site = "toy+0x1"});
   report.set_is_filter_pending(true);
   return send_message(kChannelDescriptor, report.SerializeAsString());

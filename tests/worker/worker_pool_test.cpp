@@ -95,6 +95,12 @@ TEST(WorkerPool, reports_missing_worker_and_recovers_when_it_appears) {
   EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
 }
 
+TEST(WorkerPool, reports_an_error_while_replicas_fail_after_a_good_start) {
+  PoolFixture fixture(make_faulty_options("no-replica"));
+  EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Inconclusive));
+  EXPECT_EQ(fixture.pool.get_status().error, "no replica");
+}
+
 TEST(WorkerPool, verifies_alert_before_earlier_hanging_checks_finish) {
   WorkerPoolOptions options = make_pool_options("toys/freightd");
   options.replica_spec.settings.limits.replay_cpu_limit = 1min;

@@ -56,7 +56,6 @@ struct BlockedSyscall {
 // Returns the state letter of proc(5), such as 'R' or 'S', or 'X' if the task does not exist.
 [[nodiscard]] char read_task_state(int task_id);
 [[nodiscard]] bool is_waiting_for_futex(const FileDescriptor& wchan_file);
-[[nodiscard]] char read_task_state(const FileDescriptor& stat_file);
 // Returns the initial program break, or 0.
 [[nodiscard]] std::uint64_t read_heap_start(int task_id);
 // Returns std::nullopt unless the task sleeps or is stopped inside a syscall.
