@@ -8,6 +8,7 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kTopAddressByteIndex = 5;
 constexpr std::size_t kMinCodeMatchBytes = 2;
 
 SinkAlphabet make_alphabet(unsigned first, unsigned last) {
@@ -57,6 +58,12 @@ std::vector<SinkAlphabet> make_sink_alphabets(const CandidateViolation& candidat
       continue;
     }
     alphabets[index] = allows_original ? alphabets[index] | alphabet : alphabet;
+  }
+  // A target with bit 47 set is not canonical, and so faults at the branch, which identifies it.
+  if (candidate.bug.type == ViolationType::ExecutionControl && !allows_original) {
+    SinkAlphabet& top_byte = alphabets.at(kTopAddressByteIndex);
+    if (const SinkAlphabet high_values = top_byte & make_alphabet(0x80, 0xff); high_values.any())
+      top_byte = high_values;
   }
   if (candidate.bug.type == ViolationType::CodeExecution)
     alphabets[0].reset().set(static_cast<std::uint8_t>(kTrapOpcode));

@@ -136,6 +136,13 @@ class Prover {
                               watch_slots(challenge->script, outcome.damaged_slots, false));
       if (watched) outcome.write = std::move(watched->write);
     }
+    // Without call frame information, only a trace tells a return to a canonical address from
+    // another.
+    if (!outcome.write && challenge->bug.site == kUnknownSite && tracing_ != TracingPolicy::Never) {
+      TOCSIN_ASSIGN_OR_RETURN(is_traced, replayer_.add_trace(observation_));
+      if (is_traced && observation_.trace->violation)
+        challenge->bug.site = observation_.trace->violation->site;
+    }
     Proof proof = make_proof(challenge->bug, outcome);
     proof.range = challenge->range;
     proof.challenge = std::move(challenge->script);

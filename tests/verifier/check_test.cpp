@@ -106,6 +106,18 @@ TEST_P(FreightCheck, locates_controlling_bytes_that_span_messages) {
 
 INSTANTIATE_TEST_SUITE_P(Tracing, FreightCheck, testing::Bool());
 
+TEST(BugIdentity, is_stable_for_code_without_call_frame_information) {
+  PoolFixture fixture(make_pool_options("toys/witnessd", "single"));
+  std::set<std::string> sites;
+  for (int count = 0; count < 10; ++count) {
+    for (const Bytes& target : {Bytes("BCDEFG\0\0", 8), Bytes("BCDEF")}) {
+      const Bytes request = freight::encode_frame(Bytes("B\0\0", 3) + Bytes(72, 'A') + target);
+      sites.insert(fixture.check_peer_alert(make_forged_alert(request)).bug.site);
+    }
+  }
+  EXPECT_THAT(sites, testing::ElementsAre(testing::StartsWith("witnessd+0x")));
+}
+
 TEST(Screening, reports_replay_that_ends_before_last_message) {
   PoolFixture fixture(make_pool_options("toys/freightd"));
   EXPECT_TRUE(fixture.classify_session({freight::build_crash_request(), encode_request('P')})
