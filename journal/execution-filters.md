@@ -1,0 +1,82 @@
+# Execution filters
+
+## Problem
+
+In 0.3.0 safety rested on classifying input, so every request that was not known to be safe had to be
+traced. A check inside the service makes safety independent of encoding, and lets screening be skipped.
+It must work on stripped code, never fire on a benign request, and be applied under load.
+
+All figures are from real processes on a 32-core machine with a load average of 20 to 65, so only large
+ratios mean anything. `build/bin/execution_filter_benchmark` repeats most of them.
+
+## Breakpoints or jumps
+
+Both are built (02e3110; `HookEntry`). They share trampolines and checks. Microseconds for one call:
+
+| Checked function | Unchecked | Jumps, live | Jumps, screening | Breakpoints, live |
+|---|---|---|---|---|
+| `memcpy` to the stack, 190 bytes | 0.79 | 0.93 | 0.94 | 118 |
+| `sprintf` to the stack | 0.96 | 1.5 | 1.8 | 138 |
+| Byte loop to the stack | 0.82 | 0.88 | 6.8 | 70 |
+| `memcpy` to the heap | 0.78 | 0.85 | 0.80 | 63 |
+| Byte loop to the heap | 0.90 | 2.0 | 1.5 | 6,155 |
+| Request that inflates 3 x 8,000 bytes, heap checks in zlib | 284 | 301 | 337 | 569,000 |
+
+Jumps won. The usual difficulty, that something may jump into the five replaced bytes, is not solved by
+analysis: every displacement byte is a trapping opcode, and the tracer redirects a thread that arrives
+there. That also makes patching under load safe. Moving whole functions was rejected without being built,
+because it breaks exceptions and crash locations.
+
+## Stack overflows: check the frame, not the write
+
+The design intended a bounds check on the corrupting write. That needs a model of every writer, and costs
+time for each byte. A shadow copy of the return address and saved registers, compared whenever control
+leaves the function, needs no model and costs about 0.1 us a call. It alone stops zlib, `sscanf` and vector
+loops. Records are keyed by stack address: a shadow stack for each thread would be wrong for coroutines.
+
+Write checks remain for the heap, where a forged size word would pass a later comparison, and for
+screening replicas, which must survive. A runtime call for each store cost 22 ns (zlib row: 700 us). An
+inline first test (0aa3f0b) removed most of that. Stores within 384 bytes of a checked return address still
+take the slow path in screening. With `sscanf` each hit ended the replica, so the stack is now saved around
+an unmodelled call (de0f90f).
+
+## Heap limits
+
+Tracking `malloc` would miss older allocations and slow every caller. Reading the word before the
+destination fails for interior pointers, and a client can forge it. So a write that covers no plausible
+size word passes, and any other is decided by walking the arena. Past 1 MiB a walk starts from a cached
+chunk, which can be stale: that can miss an overflow but cannot invent one.
+
+## Wrong guesses
+
+- Placing every template in every function of Redis, Python and SQLite found one false hit. A frame older
+  than its filter was validated by reading the caller's code, which was patched too (6be9eac).
+- The first search for taken addresses scanned whole segments. It accepted a marker function because a
+  program header held its address (4a84717).
+- Any address in generated code was a valid target, and the toys' marker is one. The rule that such a target
+  must be aligned was added after reading that marker. An aligned address still passes.
+- Any literal of the calling functions could justify a shell operator. A status format that ended in `;`
+  let every injection of the service's own program pass on the labels toy. Now only the function that starts
+  the command counts (4a84717). The rule remains a heuristic: it has no knowledge of the input.
+- "Bytes of the proven writer must not run" would stop every real code generator. It now applies only if the
+  same function emits the entry and stores data elsewhere, or if the code existed before any input.
+- A tail-called `memcpy`, and a tail jump through a pointer, leave no frame. The trial reported both as
+  uncovered. Derivation now follows tail calls (d31f88a).
+- Skipping writes to function pointers in screening was rejected: such a write is no violation by itself, so
+  the request would be forwarded and the replica would then miss the call.
+
+## Time on the critical path
+
+Milliseconds on a receiving host, medians of 5 to 7 runs, from the proof to the filter and from there to
+its enforcement:
+
+| | 0.3.0 | First version | ae4a692 |
+|---|---|---|---|
+| freight | 0.1 + 0.2 | 3.3 + 2.3 | 1.0 + 1.5 |
+| dispatch (nine processes) | 1.3 + 0.4 | 40 + 13 | 4.3 + 9.6 |
+| gatehouse (static) | | 19 + 1.0 | 4.2 + 0.7 |
+
+Replacing `PTRACE_POKETEXT` saved 1.5 ms or more for each process of a trial. Patching only the processes
+that wake saved eight of nine updates for dispatch. Indexing a static executable's functions saved 14 ms.
+The live service is still patched one process after another, about 1 ms each. A trial that finds no unused
+replica waits for one to start: 40 ms for the JSON API.
