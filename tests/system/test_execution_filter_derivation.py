@@ -45,7 +45,7 @@ def assert_hits_filter(host, port, command, text):
 @pytest.mark.parametrize(
     "command",
     [
-        *(f"stack_{writer}" for writer in ("recv", "movs", "zlib", "library")),
+        *(f"stack_{writer}" for writer in ("recv", "movs", "zlib", "realigned", "library")),
         *(f"heap_{writer}" for writer in ("sprintf", "recv", "loop", "masked", "helper", "zlib")),
     ],
 )

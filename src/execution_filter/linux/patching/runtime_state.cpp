@@ -108,6 +108,8 @@ bool RuntimeState::verify_generated_code(std::uint64_t entry) const {
 
 bool RuntimeState::is_return_address_changed(std::uint32_t function_id,
                                              std::uint64_t return_slot) const {
+  // A realigned frame stores the address of its slot, so an overflow can replace that too.
+  if (return_slot != 0 && !read_task_word(task_id_, return_slot)) return true;
   const auto record = read_task_value<runtime::FrameRecord>(
       task_id_,
       find_value<decltype(State::frames)>(offsetof(State, frames), return_slot).value_or(0));
