@@ -23,6 +23,11 @@ class Translator {
   void add_replies(const Scope& scope, ByteView live_reply, ByteView replica_reply);
   // Returns std::nullopt if the request needs no change.
   [[nodiscard]] std::optional<Bytes> translate_request(const Scope& scope, ByteView request);
+  // True, once, if the request repeats a token whose translation has been evicted. The session that
+  // issued it must then run again.
+  [[nodiscard]] bool take_evicted_tokens(ByteView request) {
+    return index_.take_evicted_tokens(request);
+  }
   // Whether a value starts near the end of `first` and ends in `second`.
   [[nodiscard]] bool is_value_divided(const Scope& scope, ByteView first, ByteView second);
 

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <map>
 
+#include "binding/token_keys.h"
 #include "binding/value_transform.h"
 
 namespace tocsin::binding {
@@ -12,6 +13,8 @@ namespace {
 constexpr std::size_t kLongKeyBytes = 8;
 constexpr std::size_t kBinaryKeyBytes = 4;
 constexpr std::ptrdiff_t kMaxEntriesPerKey = 4;
+constexpr std::size_t kEvictedBucketCount = std::size_t{1} << 15;
+constexpr std::size_t kTagsPerBucket = 8;
 constexpr std::size_t kHandleBytes = 2;
 constexpr std::size_t kMinUnambiguousTextBytes = 5;
 constexpr std::size_t kMaxKeyedBinaryBytes = 32;
@@ -96,11 +99,35 @@ bool is_part_of_dotted_number(ByteView request, ByteRange range) {
          (after.size() == 2 && after[0] == '.' && is_digit(after[1]));
 }
 
+// The latest tag is first, and 0 is an empty entry.
+std::span<std::uint32_t> get_bucket(std::vector<std::uint32_t>& tags, std::uint64_t token_key) {
+  return std::span(tags).subspan(token_key % kEvictedBucketCount * kTagsPerBucket, kTagsPerBucket);
+}
+
+std::uint32_t make_tag(std::uint64_t token_key) { return token_key >> 32 | 1; }
+
 }  // namespace
 
 std::size_t ValueIndex::Pattern::count_bytes() const {
   constexpr std::size_t kBytesPerKey = 64;
   return sizeof(Pattern) + live.size() + replica.size() + kBytesPerKey * (keys.size() + 1);
+}
+
+ByteView ValueIndex::Pattern::get_token() const {
+  return widen_range(live, core, is_word_byte).slice(live);
+}
+
+bool ValueIndex::take_evicted_tokens(ByteView request) {
+  if (evicted_token_tags_.empty()) return false;
+  bool has_evicted_token = false;
+  for (const std::uint64_t token_key : list_repeated_keys(request)) {
+    for (std::uint32_t& tag : get_bucket(evicted_token_tags_, token_key)) {
+      if (tag != make_tag(token_key)) continue;
+      tag = 0;
+      has_evicted_token = true;
+    }
+  }
+  return has_evicted_token;
 }
 
 void ValueIndex::add_value(const Scope& scope, ByteView live_reply, ByteView replica_reply,
@@ -252,6 +279,12 @@ void ValueIndex::evict_pattern() {
     entries_.erase(entry);
     std::uint8_t& count = key_counts_[key >> (64 - kKeyCountBits)];
     if (count < UINT8_MAX) --count;
+  }
+  evicted_token_tags_.resize(kEvictedBucketCount * kTagsPerBucket);
+  for (const std::uint64_t token_key : list_repeated_keys(patterns.front().get_token())) {
+    const auto bucket = get_bucket(evicted_token_tags_, token_key);
+    std::shift_right(bucket.begin(), bucket.end(), 1);
+    bucket.front() = make_tag(token_key);
   }
   used_bytes_ -= patterns.front().count_bytes();
   patterns.pop_front();

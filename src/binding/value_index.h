@@ -46,6 +46,9 @@ class ValueIndex {
                  const ValuePair& value, std::size_t source_index = 0);
   // Returns at most kMaxBindingCount matches, sorted and without overlaps, in linear time.
   [[nodiscard]] std::vector<ValueMatch> find_matches(const Scope& scope, ByteView request);
+  // Whether the request repeats a token that was evicted, among about the last 100,000. Reports
+  // each eviction once.
+  [[nodiscard]] bool take_evicted_tokens(ByteView request);
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
 
  private:
@@ -61,6 +64,8 @@ class ValueIndex {
     std::vector<std::uint64_t> keys;
 
     [[nodiscard]] std::size_t count_bytes() const;
+    // The core, extended to whole words.
+    [[nodiscard]] ByteView get_token() const;
   };
   struct Entry {
     Pattern* pattern = nullptr;
@@ -85,7 +90,8 @@ class ValueIndex {
   std::size_t used_bytes_ = 0;
   std::array<std::list<Pattern>, 32> patterns_by_label_;  // Oldest first.
   std::unordered_multimap<std::uint64_t, Entry> entries_;
-  std::vector<std::uint8_t> key_counts_;  // By a key's first bits; spares most look-ups.
+  std::vector<std::uint8_t> key_counts_;           // By a key's first bits; spares most look-ups.
+  std::vector<std::uint32_t> evicted_token_tags_;  // A hash table of token_keys.h keys.
   bool has_binary_keys_ = false;
   bool has_long_keys_ = false;
   bool has_short_text_keys_ = false;

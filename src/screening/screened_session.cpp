@@ -124,6 +124,10 @@ bool ScreenedSession::send_inputs(Connection& connection) {
 
 std::optional<Bytes> ScreenedSession::translate_input(Connection& connection, ByteView input) {
   const screening_wire::Request& request = requests_.front();
+  // The guard repeats a lost request with the sessions that issued its tokens.
+  if (request.session_id() != 0 && !step_->is_history &&
+      context_.translator.take_evicted_tokens(input))
+    return std::nullopt;
   ByteView lookahead;
   if (connection.socket.is_datagram()) {
     connection.fragment_translator.end_request();

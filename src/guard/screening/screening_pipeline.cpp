@@ -256,7 +256,8 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
     for (const ObservedSession& source : history.sources) {
       const LoggedSession* logged = context_.log.find_session(source.session_id);
       if (!is_shared || logged == nullptr ||
-          std::exchange(logged->replica_number, replica_number_) != replica_number_)
+          std::exchange(logged->replica_number, replica_number_) != replica_number_ ||
+          job.retry_count > 0)
         add_history_operations(request, source, ++connection_index);
     }
     if (job.scope.has_recent_sessions) {
