@@ -46,6 +46,13 @@ Variants that restarted the protected service (real processes, loaded machine):
 Withholding a possible token prefix from the replica would hide an exploit's last bytes from it. The
 screener instead runs the session again once a later frame shows that it sent wrong bytes.
 
+At 1,000 variants/s one of `drivers` waited in the screening queue until its cookie had left the
+translator's 4 MiB. The replica refused the request, so it passed. The translator now reports evicted
+tokens, the login runs again, and the log keeps a login while a session that uses it is open. In one run
+each on a loaded machine, 14,000 variants then restarted `drivers` in no phase of
+`benchmarks.protected_load`, and `docks` in its coverage phase only, for an unknown reason. Both still
+failed benign sessions in that phase: 4 of 1,281 and 113 of 716.
+
 ## Which connections
 
 The guard indexes token-like words of replies by client address, so a stolen cookie never brings in another

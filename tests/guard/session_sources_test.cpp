@@ -19,7 +19,7 @@ class SessionSources : public testing::Test {
     session->record.append_frame(request, true, true);
     log_.enforce_limits(session, {8192, 64});
     session->replies.add_input(request.size());
-    log_.find_sources(*session, request);
+    log_.retain_sources(*session, request);
     log_.add_output(session, reply);
   }
 
@@ -68,6 +68,18 @@ TEST_F(SessionSources, login_in_use_outlasts_other_logins_within_bounded_memory)
   EXPECT_THAT(run_session("USE 4f1c9a77e2", "").messages, ElementsAre("LOGIN", "USE 4f1c9a77e2"));
   EXPECT_LE(log_.get_allocated_bytes(),
             SessionLog::kMaxClosedBytes + 2 * SessionLog::kMaxTokenBytes);
+}
+
+TEST_F(SessionSources, login_stays_while_a_session_that_repeats_its_token_is_open) {
+  run_session("LOGIN", "sid=4f1c9a77e2");
+  const auto waiting_session = open_session();
+  add_exchange(waiting_session, "USE 4f1c9a77e2", "");
+  for (int index = 0; index < 20000; ++index) {
+    const Bytes token = compute_sha256(std::to_string(index)).to_hex();
+    run_session("LOGIN other", token);
+    run_session("USE " + token, "OK");
+  }
+  EXPECT_THAT(make_script(waiting_session).messages, ElementsAre("LOGIN", "USE 4f1c9a77e2"));
 }
 
 TEST_F(SessionSources, script_waits_for_a_greeting_only_if_it_may_repeat_it) {

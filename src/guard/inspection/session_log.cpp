@@ -119,6 +119,7 @@ void SessionLog::enforce_limits(Handle session, RetentionLimits limits) {
 }
 
 void SessionLog::close_session(Handle session) {
+  release_sources(*session);
   if (session->record.empty()) return erase_session(session);
   // A frame that was classified and not forwarded has enlarged the record without enforce_limits.
   if (session->record.get_allocated_bytes() > session->accounted_bytes)
@@ -157,7 +158,16 @@ void SessionLog::evict_sessions() {
     }
   }
   for (Tier* tier : {&get_tier(Retention::IssuedToken), &get_tier(Retention::RepeatedToken)}) {
-    while (tier->used_bytes > kMaxTokenBytes) erase_session(tier->sessions.begin());
+    while (tier->used_bytes > kMaxTokenBytes) {
+      if (const auto oldest = tier->sessions.begin(); oldest->reference_count == 0) {
+        erase_session(oldest);
+      } else {
+        move_session(oldest, Retention::Referenced);
+      }
+    }
+  }
+  for (Tier& tier = get_tier(Retention::Referenced); tier.used_bytes > kMaxReferencedBytes;) {
+    erase_session(tier.sessions.begin());
   }
 }
 
@@ -203,6 +213,26 @@ std::vector<std::uint64_t> SessionLog::find_sources(const LoggedSession& session
     if (source->retention >= Retention::IssuedToken) move_session(source, Retention::RepeatedToken);
   }
   return session_ids;
+}
+
+void SessionLog::retain_sources(LoggedSession& session, ByteView input) {
+  for (const std::uint64_t source_id : find_sources(session, input)) {
+    if (session.source_ids.size() == kMaxScriptConnectionCount ||
+        std::ranges::count(session.source_ids, source_id) > 0)
+      continue;
+    session.source_ids.push_back(source_id);
+    ++issuing_sessions_by_id_.at(source_id)->reference_count;
+  }
+}
+
+void SessionLog::release_sources(LoggedSession& session) {
+  for (const std::uint64_t source_id : std::exchange(session.source_ids, {})) {
+    const auto entry = issuing_sessions_by_id_.find(source_id);
+    if (entry != issuing_sessions_by_id_.end() && --entry->second->reference_count == 0 &&
+        entry->second->retention == Retention::Referenced) {
+      move_session(entry->second, Retention::RepeatedToken);
+    }
+  }
 }
 
 const LoggedSession* SessionLog::find_session(std::uint64_t session_id) const {

@@ -19,6 +19,7 @@ enum class Retention : std::uint8_t {
   RecentlyClosed,
   IssuedToken,    // One of its replies seems to hold a token.
   RepeatedToken,  // And another session has repeated that token.
+  Referenced,     // An open session has repeated it, and its input may be waiting for screening.
 };
 
 struct LoggedSession {
@@ -31,6 +32,8 @@ struct LoggedSession {
   std::size_t accounted_bytes = 0;
   ReplyRecord replies;
   std::vector<std::uint64_t> token_keys;
+  std::vector<std::uint64_t> source_ids;  // Each has this session in its reference_count.
+  std::uint32_t reference_count = 0;
   std::uint8_t listener_index = 0;
   std::uint8_t indexed_output_count = 0;
   Retention retention = Retention::Open;
@@ -53,6 +56,7 @@ class SessionLog {
   static constexpr std::size_t kMaxClosedBytes = std::size_t{4} << 20;
   static constexpr std::size_t kMaxClosedSessionCount = 2048;
   static constexpr std::size_t kMaxTokenBytes = std::size_t{2} << 20;
+  static constexpr std::size_t kMaxReferencedBytes = std::size_t{32} << 20;
   static constexpr std::size_t kOpenBudgetBytes = std::size_t{128} << 20;
   static constexpr std::size_t kReducedSessionBytes = std::size_t{32} << 10;
   static constexpr std::size_t kMaxReportedBytes = std::size_t{16} << 20;
@@ -68,6 +72,8 @@ class SessionLog {
   // Returns the other sessions from the same address whose replies hold a token that `frame`
   // repeats, and keeps them in the log for longer. It costs a few hash look-ups.
   std::vector<std::uint64_t> find_sources(const LoggedSession& session, ByteView frame);
+  // find_sources, which also keeps the first few of them until the session closes.
+  void retain_sources(LoggedSession& session, ByteView input);
   // Returns null unless the session has issued a token and is still in the log.
   [[nodiscard]] const LoggedSession* find_session(std::uint64_t session_id) const;
   // Sets observed.sources, also to the sources of those. `observed` describes `session`.
@@ -95,10 +101,11 @@ class SessionLog {
                                                     ByteView frame) const;
   void update_used_bytes(Handle session);
   void move_session(Handle session, Retention retention);
+  void release_sources(LoggedSession& session);
   void evict_sessions();
   void erase_session(Handle session);
 
-  std::array<Tier, 4> tiers_;
+  std::array<Tier, 5> tiers_;
   std::unordered_map<std::uint64_t, Handle> sessions_by_token_key_;
   std::unordered_map<std::uint64_t, Handle> issuing_sessions_by_id_;
 };

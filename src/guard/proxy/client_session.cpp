@@ -85,7 +85,7 @@ bool ClientSession::take_backend_change() {
 void ClientSession::forward_input(ByteView input) {
   send_to_backend(input);
   LoggedSession& session = inspector_.get_session();
-  if (session.replies.get_input_bytes() == 0) service_.log.find_sources(session, input);
+  if (session.replies.get_input_bytes() == 0) service_.log.retain_sources(session, input);
   session.replies.add_input(input.size());
   hold_timer_.cancel();
   if (shadow_delay_) shadow_timer_.start_if_idle(*shadow_delay_);
@@ -111,8 +111,11 @@ void ClientSession::report_output(ByteView output) {
 void ClientSession::end_history() { service_.screening.end_session(inspector_.get_session()); }
 
 void ClientSession::request_screening() {
-  service_.screening.submit_input(inspector_.get_session(),
-                                  inspector_.start_screening(get_current_time()),
+  ScreeningInput input = inspector_.start_screening(get_current_time());
+  LoggedSession& session = inspector_.get_session();
+  if (session.record.empty() && !input.messages.empty())
+    service_.log.retain_sources(session, input.messages.front());
+  service_.screening.submit_input(session, std::move(input),
                                   [this](const ScreeningDecision& decision) {
                                     inspector_.apply_decision(decision);
                                     resume_timer_.start();
