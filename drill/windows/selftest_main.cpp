@@ -60,7 +60,7 @@ class LocalFleet {
 
   Result<> check_replicas() {
     TOCSIN_RETURN_IF_ERROR(wait_for_services([](const json& service) {
-      return service.at("can_verify") == true || service.at("verification_error") != "";
+      return service.at("can_verify") == true || !service.value("verification_error", "").empty();
     }));
     for (std::size_t host = 0; host < kHostCount; ++host) {
       TOCSIN_ASSIGN_OR_RETURN(status, read_status(host));

@@ -6,6 +6,7 @@
 
 #include "config/service_config.h"
 #include "overlay/types.h"
+#include "platform/descriptor_transfer.h"
 #include "supervisor/service_monitor.h"
 
 namespace tocsin {
@@ -66,6 +67,8 @@ void read_config(TableReader& reader, Config& config) {
   config.control_socket = config.data_directory / kControlSocketName;
   reader.read_parsed("control_socket", config.control_socket, parse_path);
   reader.read_parsed("guard_socket", config.guard_socket, parse_path);
+  if (config.guard_socket && !kCanPassDescriptorsByPath)
+    reader.report_error("guard_socket", "this operating system has no detached guard");
   config.supervisor_socket_directory = kDefaultSupervisorSocketDirectory;
   reader.read_parsed("supervisor_socket_directory", config.supervisor_socket_directory, parse_path);
   reader.read_table("overlay",

@@ -9,6 +9,9 @@
 // Windows descriptors travel only from a parent to its child, on the child's kChannelDescriptor.
 namespace tocsin {
 
+// Whether descriptors also travel on a connection from connect_local_socket.
+extern const bool kCanPassDescriptorsByPath;
+
 // Never blocks. `payload` must not be empty.
 [[nodiscard]] SocketResult<std::size_t> send_some_with_descriptors(
     int socket, ByteView payload, std::span<const int> descriptors);

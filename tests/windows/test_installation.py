@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from harness.cluster import ROOT_DIRECTORY, Cluster, wait_until
-from tests.windows.wine import WINDOWS_DIRECTORY, exchange, run_wine
+from tests.windows.wine import WINDOWS_DIRECTORY, WINE, exchange, run_wine
 from toys import load_toys
 
 PING = b"\0\0\0\1P"
@@ -19,7 +19,7 @@ def install_directory(tmp_path, monkeypatch):
     prefix = tmp_path / "prefix"
     monkeypatch.setenv("WINEPREFIX", str(prefix))
     # Wine stops its services once no other program is running.
-    session = subprocess.Popen([ROOT_DIRECTORY / "scripts/windows/wine", "cmd"], stdin=subprocess.PIPE)
+    session = subprocess.Popen([WINE, "cmd"], stdin=subprocess.PIPE)
     yield prefix / "drive_c/Program Files/Tocsin"
     subprocess.run(["/usr/lib/wine/wineserver", "--kill"])
     session.communicate()
@@ -32,7 +32,7 @@ def install_package(directory, version, check=True):
     return package, run_wine("msiexec", "/qn", "/i", package, check=check).returncode
 
 
-def test_installed_service_relays_only_and_survives_an_upgrade(tmp_path, install_directory, request):
+def test_installed_service_only_relays_and_can_be_upgraded(tmp_path, install_directory, request):
     cluster = Cluster(tmp_path / "fleet", 3)
     request.addfinalizer(cluster.close)
     windows_host, *linux_hosts = cluster.hosts
@@ -52,7 +52,8 @@ def test_installed_service_relays_only_and_survives_an_upgrade(tmp_path, install
     install_package(tmp_path, "1.0.0")
     assert "RUNNING" in run_wine("sc", "query", "Tocsin").stdout
     public_key = run_tocsin("key", "generate", f"Z:{tmp_path}/clé 東.key")
-    assert public_key == run_tocsin("key", "show", f"Z:{tmp_path}/clé 東.key") != ""
+    assert public_key == run_tocsin("key", "show", f"Z:{tmp_path}/clé 東.key")
+    assert (tmp_path / "clé 東.key").exists()
     shutil.copy(cluster.directory / "roster.signed", install_directory.parent)
     shutil.copytree(windows_host.directory, install_directory, dirs_exist_ok=True)
     status = wait_until(read_service_status)
@@ -73,7 +74,9 @@ def test_installed_service_relays_only_and_survives_an_upgrade(tmp_path, install
     assert install_package(tmp_path, "1.0.1", check=False)[1] != 0
 
     run_wine("msiexec", "/qn", "/x", package)
-    assert not list(install_directory.rglob("tocsin*.exe"))
+    # Wine's installer does not wait for the service's process, whose file may still be in use.
+    assert {path.name for path in install_directory.glob("*.exe")} <= {"tocsin.exe"}
+    wait_until(lambda: run_wine("sc", "query", "Tocsin", check=False).returncode != 0)
     assert (install_directory / "data/store.db").exists()
     with pytest.raises(ConnectionRefusedError):
         exchange(windows_host, PING)

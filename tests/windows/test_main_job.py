@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import random
+import socket
 
 import pytest
 
@@ -61,11 +62,11 @@ def test_one_trigger_protects_another_host(cluster, command, protocol):
 
 @pytest.mark.parametrize("command", ["R", "F", "S"])
 def test_execution_filter_stops_an_unscreened_variant(cluster, command):
-    host, _ = start_services(cluster, screening="never")
-    exchange(host, make_trigger(command, 0))
+    origin, host = start_services(cluster, skip_screening="clean-clients")
+    exchange(origin, make_trigger(command, 0))
     host.wait_for_filter_count()
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
-        replies = pool.map(exchange, [host] * 20, [command.encode() + b"benign\n"] * 20)
+        replies = pool.map(exchange, [host] * 40, [command.encode() + b"benign\n"] * 40)
     assert set(replies) == {b"0\n"}
     exchange(host, make_trigger(command, 1))
     hit = wait_until(lambda: host.read_events("execution_filter_hit"))[0]
@@ -88,10 +89,15 @@ def test_stops_1000_variants_among_10000_benign_requests_after_a_restart(cluster
     host.wait_for_filter_count()
     host.stop()
     cluster.start([host])
-    requests = [make_trigger("R", seed) for seed in range(1, 1001)]
-    requests += [b"Rlabel-%d\n" % index for index in range(10000)]
-    random.Random(1).shuffle(requests)
+
+    def run_client(client_index):
+        with socket.create_connection(("127.0.0.1", host.port), timeout=120) as connection:
+            for index in range(100):
+                connection.sendall(b"Rlabel-%d\n" % index)
+                assert connection.recv(16) == b"0\n"
+                if index % 10 == 0:
+                    assert exchange(host, make_trigger("R", 100 * client_index + index + 1)) == b""
+
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
-        replies = list(pool.map(lambda request: exchange(host, request), requests))
-    assert replies == [b"" if UNMAPPED_ADDRESS in request else b"0\n" for request in requests]
+        list(pool.map(run_client, range(100)))
     assert exchange(host, b"#\n") == b"10001\n"

@@ -3,6 +3,7 @@
 import json
 import socket
 import subprocess
+import tempfile
 
 from harness.cluster import ROOT_DIRECTORY, TIMEOUT_SECONDS, Host
 
@@ -12,8 +13,12 @@ WINE = ROOT_DIRECTORY / "scripts/windows/wine"
 
 def run_wine(*arguments, check=True):
     command = [WINE, *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=600)
-    assert not check or result.returncode == 0, f"{command}: {result.stdout}{result.stderr}"
+    # Wine's background processes would keep a pipe open.
+    with tempfile.TemporaryFile("w+") as output:
+        result = subprocess.run(command, stdout=output, timeout=600)
+        output.seek(0)
+        result.stdout = output.read()
+    assert not check or result.returncode == 0, f"{command}: {result.stdout}"
     return result
 
 

@@ -30,7 +30,7 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
   std::atomic<bool> has_hit = false;
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
   replica->add_extension([&](Debugger& debugger) {
-    const auto enforcer = std::make_shared<ExecutionFilterEnforcer>(
+    auto enforcer = std::make_shared<ExecutionFilterEnforcer>(
         debugger, EnforcementMode::Live, read_configuration_texts(replicas_.get_spec()),
         [&](const ExecutionFilterHit& /*hit*/) { has_hit = true; });
     if (const auto checks = select_checks(violation, debugger.get_process())) {

@@ -21,5 +21,11 @@ TEST(PrivateFiles, accepts_its_own_acl_and_rejects_one_that_lets_everyone_read) 
   EXPECT_TRUE(has_error(check_file_is_private(public_path), "is accessible to sid=S-1-1-0"));
 }
 
+TEST(Path, is_utf8_in_both_directions) {
+  EXPECT_EQ(Path("é 東 𐐷").native(), L"é 東 𐐷");
+  EXPECT_EQ(Path(L"é 東 𐐷").string(), "é 東 𐐷");
+}
+
 }  // namespace
+
 }  // namespace tocsin

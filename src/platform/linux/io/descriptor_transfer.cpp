@@ -19,6 +19,8 @@ tl::unexpected<SocketError> get_socket_error() {
 
 }  // namespace
 
+const bool kCanPassDescriptorsByPath = true;
+
 SocketResult<std::size_t> send_some_with_descriptors(int socket, ByteView payload,
                                                      std::span<const int> descriptors) {
   assert(!payload.empty() && descriptors.size() <= kMaxDescriptorsPerMessage);

@@ -97,6 +97,8 @@ Result<> DescriptorPipe::send_descriptor(int descriptor, int number) const {
 
 int get_inherited_descriptor(int number) { return get_receiver().find_numbered_descriptor(number); }
 
+const bool kCanPassDescriptorsByPath = false;
+
 SocketResult<std::size_t> send_some_with_descriptors(int socket, ByteView payload,
                                                      std::span<const int> descriptors) {
   // The caller repeats a send that would block, which must not repeat its descriptors.

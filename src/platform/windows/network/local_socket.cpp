@@ -41,7 +41,8 @@ class HandshakePipe {
 
   // Returns false once cancel_event is set.
   bool wait_for_client(HANDLE cancel_event) {
-    DisconnectNamedPipe(to_handle(pipe_));
+    // The first client may have connected already.
+    if (std::exchange(has_had_client_, true)) DisconnectNamedPipe(to_handle(pipe_));
     OVERLAPPED operation{.hEvent = to_handle(event_)};
     if (!ConnectNamedPipe(to_handle(pipe_), &operation) && GetLastError() == ERROR_IO_PENDING) {
       const std::array events{operation.hEvent, cancel_event};
@@ -79,6 +80,7 @@ class HandshakePipe {
 
   FileDescriptor pipe_;
   FileDescriptor event_ = adopt_handle(CreateEventW(nullptr, TRUE, FALSE, nullptr));
+  bool has_had_client_ = false;
 };
 
 Result<FileDescriptor> run_server_handshake(HandshakePipe& pipe) {

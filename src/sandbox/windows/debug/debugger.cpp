@@ -81,8 +81,8 @@ bool Debugger::handle_exception(DWORD thread_id, const EXCEPTION_DEBUG_INFO& inf
   const auto entry = process_.threads_.find(thread_id);
   if (entry == process_.threads_.end()) return false;
   const auto [handle, initial_stack_pointer] = entry->second;
-  StoppedThread thread{
-      thread_id, initial_stack_pointer, {.ContextFlags = CONTEXT_CONTROL | CONTEXT_INTEGER}};
+  StoppedThread thread{thread_id, initial_stack_pointer, {.ContextFlags = CONTEXT_CONTROL}};
+  thread.registers.ContextFlags |= CONTEXT_INTEGER;
   const EXCEPTION_RECORD& exception = information.ExceptionRecord;
   const bool was_stepping = breakpoints_.finish_step(thread_id);
   const bool is_debug_trap = exception.ExceptionCode == EXCEPTION_SINGLE_STEP;
