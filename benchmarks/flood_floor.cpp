@@ -19,7 +19,7 @@
 #include <thread>
 
 #include "platform/clock.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 
 namespace tocsin {
 namespace {

@@ -10,7 +10,7 @@
 #include "drill/require.h"
 #include "drill/wine_host.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 
 namespace tocsin::drill {
 namespace {

@@ -5,7 +5,7 @@
 #include "drill/event_loop.h"
 #include "drill/plan.h"
 #include "drill/record.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 
 namespace tocsin::drill {
 

@@ -4,7 +4,7 @@
 #include "drill/history.h"
 #include "drill/require.h"
 #include "drill/wine_host.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 
 namespace tocsin::drill {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "drill/require.h"
 #include "drill/session_files.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 
 namespace tocsin::drill {
 namespace {

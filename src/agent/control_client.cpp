@@ -1,6 +1,6 @@
 #include "agent/control_client.h"
 
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 #include "platform/message_framing.h"
 
 namespace tocsin {

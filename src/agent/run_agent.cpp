@@ -9,7 +9,7 @@
 #include "agent/control_requests.h"
 #include "config/tls_identities.h"
 #include "platform/heap.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 #include "platform/signals.h"
 
 namespace tocsin {

@@ -7,7 +7,7 @@
 #include "agent/control_requests.h"
 #include "cli/candidate_build.h"
 #include "platform/clock.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 
 namespace tocsin {
 namespace {

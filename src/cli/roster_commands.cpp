@@ -4,7 +4,7 @@
 #include "cli/command_groups.h"
 #include "cli/file_arguments.h"
 #include "config/host_identity.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 #include "roster/inventory.h"
 #include "roster/roster_update.h"
 #include "roster/unsigned_roster.h"

@@ -1,8 +1,8 @@
 #include <array>
 
 #include "cli/command_groups.h"
-#include "platform/linux/process/child_process.h"
-#include "platform/linux/process/replace_process.h"
+#include "platform/child_process.h"
+#include "platform/replace_process.h"
 
 namespace tocsin {
 namespace {

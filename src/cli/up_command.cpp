@@ -6,8 +6,8 @@
 #include "cli/command_groups.h"
 #include "config/config.h"
 #include "config/local_fleet.h"
+#include "platform/child_process.h"
 #include "platform/clock.h"
-#include "platform/linux/process/child_process.h"
 
 namespace tocsin {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "guard/control/agent_channel.h"
 #include "guard/service_table.h"
-#include "platform/linux/io/event_loop.h"
+#include "platform/event_loop.h"
 
 namespace tocsin {
 

@@ -8,7 +8,7 @@
 #include <charconv>
 
 #include "common/bytes.h"
-#include "platform/linux/network/inet_socket.h"
+#include "platform/inet_socket.h"
 
 namespace tocsin {
 namespace {

@@ -1,9 +1,9 @@
 #include <CLI/CLI.hpp>
 
 #include "guard/guard_server.h"
-#include "platform/linux/confinement/proxy_confinement.h"
-#include "platform/linux/network/local_socket.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
+#include "platform/local_socket.h"
+#include "platform/proxy_confinement.h"
 
 namespace tocsin {
 namespace {

@@ -9,9 +9,9 @@
 #include "guard/inspection/block_statistics.h"
 #include "guard/inspection/session_inspector.h"
 #include "guard/screening/screening_pipeline.h"
-#include "platform/linux/io/event_loop.h"
-#include "platform/linux/network/splice_pipe.h"
+#include "platform/event_loop.h"
 #include "platform/socket_queues.h"
+#include "platform/splice_pipe.h"
 
 namespace tocsin {
 

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "platform/clock.h"
-#include "platform/linux/network/inet_socket.h"
+#include "platform/inet_socket.h"
 #include "platform/message_framing.h"
 
 namespace tocsin {

@@ -1,7 +1,7 @@
 #include "screening/screener_launcher.h"
 
-#include "platform/linux/network/local_socket.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
+#include "platform/local_socket.h"
 #include "platform/message_channel.h"
 
 namespace tocsin {

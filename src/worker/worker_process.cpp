@@ -2,8 +2,8 @@
 
 #include <asio/io_context.hpp>
 
-#include "platform/linux/network/local_socket.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
+#include "platform/local_socket.h"
 #include "worker/protocol.h"
 
 namespace tocsin {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "filter/filter_set.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "tests/support/result_matchers.h"
 #include "verifier/input_filter.h"
 #include "verifier/linux/replica_backend.h"

@@ -4,10 +4,10 @@
 #include <sys/syscall.h>
 
 #include "execution_filter/linux/code/function_code.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/child_process.h"
 #include "platform/linux/network/replica_network.h"
 #include "platform/linux/network/service_socket.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/local_socket.h"
 #include "sandbox/linux/replay/fault_analysis.h"
 #include "supervisor/linux/service_launcher.h"
 #include "tests/support/result_matchers.h"

@@ -1,5 +1,5 @@
 #include "execution_filter/linux/filter_plans.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/result_matchers.h"
 

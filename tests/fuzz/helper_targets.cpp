@@ -2,7 +2,7 @@
 
 #include "guard/control/guard_wire.h"
 #include "guard/guard_server.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 #include "platform/message_framing.h"
 #include "sandbox/linux/confinement/descriptor_message.h"
 #include "supervisor/linux/protocol.h"

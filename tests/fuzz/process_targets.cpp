@@ -3,7 +3,7 @@
 #include "alert/alert.h"
 #include "filter/filter_set.h"
 #include "guard/control/guard_wire.h"
-#include "platform/linux/network/inet_socket.h"
+#include "platform/inet_socket.h"
 #include "sandbox/linux/spec/spec_encoding.h"
 #include "supervisor/linux/protocol.h"
 #include "supervisor/protocol.pb.h"

@@ -5,8 +5,8 @@
 #include <array>
 
 #include "filter/filter.h"
-#include "platform/linux/network/datagram_batch.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/datagram_batch.h"
+#include "platform/local_socket.h"
 
 namespace tocsin {
 namespace {

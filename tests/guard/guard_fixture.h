@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "guard/control/guard_client.h"
-#include "platform/linux/network/inet_socket.h"
+#include "platform/inet_socket.h"
 #include "tests/guard/fake_screener.h"
 #include "tests/support/operating_system.h"
 #include "tests/support/result_matchers.h"

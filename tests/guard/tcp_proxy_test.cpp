@@ -1,6 +1,6 @@
 #include <random>
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {

@@ -1,4 +1,4 @@
-#include "platform/linux/network/socket_option.h"
+#include "platform/socket_option.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {

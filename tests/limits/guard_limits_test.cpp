@@ -1,6 +1,6 @@
 // The limits of docs/guard.md under ten times the demand.
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "tests/guard/guard_fixture.h"
 #include "tests/limits/resource_cap.h"
 

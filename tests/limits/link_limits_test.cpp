@@ -1,7 +1,7 @@
 // The limits of TransportLimits, at their defaults, under ten times the demand from peers that
 // hold valid keys.
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "tests/limits/resource_cap.h"
 #include "tests/transport/transport_fixture.h"
 

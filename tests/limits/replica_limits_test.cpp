@@ -1,6 +1,6 @@
 // The limits of docs/sandbox.md and of TraceOptions, at their defaults, under ten times the demand.
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "sandbox/linux/replay/replica_pool.h"
 #include "tests/limits/resource_cap.h"
 #include "trace/tracer.h"

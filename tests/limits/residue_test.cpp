@@ -1,4 +1,4 @@
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "sandbox/linux/replay/replica_pool.h"
 #include "tests/support/result_matchers.h"
 

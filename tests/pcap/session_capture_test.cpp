@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {

@@ -1,4 +1,4 @@
-#include "platform/linux/network/datagram_batch.h"
+#include "platform/datagram_batch.h"
 
 #include <gmock/gmock.h>
 

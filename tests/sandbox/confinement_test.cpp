@@ -16,12 +16,12 @@
 
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/replica_network.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
+#include "platform/local_socket.h"
 #include "tests/sandbox/fixture_pool.h"
 #include "tests/support/wait_until.h"
 

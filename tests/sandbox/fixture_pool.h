@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "sandbox/linux/replay/replica_pool.h"
 #include "tests/support/result_matchers.h"
 

@@ -7,8 +7,8 @@
 #include "platform/files.h"
 #include "platform/linux/confinement/seccomp.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/local_socket.h"
 #include "tests/sandbox/fixture_pool.h"
 
 namespace tocsin {

@@ -6,8 +6,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/local_socket.h"
 #include "sandbox/linux/spec/spec_builder.h"
 #include "tests/sandbox/fixture_pool.h"
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 #include "sandbox/linux/confinement/descriptor_message.h"
 #include "tests/sandbox/fixture_pool.h"
 

@@ -3,9 +3,9 @@
 
 #include <csignal>
 
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/procfs.h"
+#include "platform/local_socket.h"
 #include "supervisor/linux/protocol.h"
 #include "tests/supervisor/supervised_service.h"
 

@@ -2,8 +2,8 @@
 
 #include <csignal>
 
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/process/procfs.h"
+#include "platform/local_socket.h"
 #include "tests/supervisor/supervised_service.h"
 
 namespace tocsin {

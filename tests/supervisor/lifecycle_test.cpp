@@ -3,7 +3,7 @@
 #include <asio/ip/tcp.hpp>
 
 #include "platform/linux/network/service_socket.h"
-#include "platform/linux/process/shared_flag.h"
+#include "platform/shared_flag.h"
 #include "tests/supervisor/supervised_service.h"
 
 namespace tocsin {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <stdexcept>
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "sandbox/linux/spec/replica_spec.h"
 #include "tests/support/result_matchers.h"
 #include "tests/support/wait_until.h"

@@ -1,7 +1,7 @@
 // A stand-in for tocsin-worker that fails each job in the way that its argument names.
 #include <thread>
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "platform/message_framing.h"
 #include "sandbox/linux/spec/replica_spec.h"
 #include "worker/protocol.h"

@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "config/config.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 
 namespace tocsin {
 namespace {

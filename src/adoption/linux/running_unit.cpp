@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
+#include "platform/child_process.h"
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/network/service_socket.h"
-#include "platform/linux/process/child_process.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/linux/spec/spec_builder.h"

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "platform/linux/io/descriptor_transfer.h"
+#include "platform/descriptor_transfer.h"
 #include "platform/message_framing.h"
 
 namespace tocsin {

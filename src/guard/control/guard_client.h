@@ -11,7 +11,7 @@
 #include "guard/inspection/observed_session.h"
 #include "guard/screening/screening_verdict.h"
 #include "platform/files.h"
-#include "platform/linux/process/shared_flag.h"
+#include "platform/shared_flag.h"
 
 namespace asio {
 class io_context;  // NOLINT(readability-identifier-naming): Asio's name.

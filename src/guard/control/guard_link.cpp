@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "platform/clock.h"
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 
 namespace tocsin {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "guard/control/guard_client.h"
 #include "guard/guard.pb.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "platform/message_channel.h"
 
 namespace tocsin {

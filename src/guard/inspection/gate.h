@@ -5,7 +5,7 @@
 #include "common/time.h"
 #include "guard/control/guard_reports.h"
 #include "guard/guard_settings.h"
-#include "platform/linux/process/shared_flag.h"
+#include "platform/shared_flag.h"
 
 namespace tocsin {
 

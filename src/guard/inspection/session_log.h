@@ -9,7 +9,7 @@
 #include "guard/inspection/observed_session.h"
 #include "guard/inspection/reply_record.h"
 #include "guard/inspection/session_record.h"
-#include "platform/linux/network/inet_socket.h"
+#include "platform/inet_socket.h"
 
 namespace tocsin {
 

@@ -4,7 +4,7 @@
 
 #include "common/bytes.h"
 #include "guard/guard_settings.h"
-#include "platform/linux/network/inet_socket.h"
+#include "platform/inet_socket.h"
 
 // Versions 1 and 2 of HAProxy's PROXY protocol, for TCP over IPv4 and IPv6.
 namespace tocsin {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <span>
 
-#include "platform/linux/io/event_loop.h"
-#include "platform/linux/network/inet_socket.h"
+#include "platform/event_loop.h"
+#include "platform/inet_socket.h"
 #include "tls/stream.h"
 
 namespace tocsin {

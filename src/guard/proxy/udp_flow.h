@@ -6,7 +6,7 @@
 
 #include "guard/proxy/client_session.h"
 #include "guard/proxy/udp_side_port.h"
-#include "platform/linux/network/datagram_batch.h"
+#include "platform/datagram_batch.h"
 #include "platform/socket_queues.h"
 
 namespace tocsin {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "guard/proxy/client_session.h"
-#include "platform/linux/network/datagram_batch.h"
+#include "platform/datagram_batch.h"
 
 namespace tocsin {
 

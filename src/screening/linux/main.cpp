@@ -1,7 +1,7 @@
 // tocsin-screener: confines itself, then runs the guard's input in a long-lived replica.
 #include <sys/prctl.h>
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "screening/screener.h"
 #include "screening/screener_launcher.h"
 

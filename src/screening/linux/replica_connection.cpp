@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "platform/linux/network/inet_socket.h"
+#include "platform/inet_socket.h"
 #include "platform/linux/network/replica_network.h"
 
 namespace tocsin {
@@ -18,7 +18,8 @@ constexpr int kMaxReadCount = 16;
 ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index)
     : replica_(replica),
       listener_(replica.get_listener(listener_index)),
-      protocol_(listener_.protocol), is_connected_(is_datagram()) {
+      protocol_(listener_.protocol),
+      is_connected_(is_datagram()) {
   if (Result<FileDescriptor> socket = replica.open_socket(listener_)) socket_ = std::move(*socket);
   is_closed_ = !has_socket();
   if (protocol_ == Protocol::Tcp) unsent_ = replica.get_spec().settings.connection_preamble;
@@ -58,7 +59,8 @@ bool ReplicaConnection::transfer_data() {
   // again only after a second.
   if (!is_connected_) {
     if (send_data()) return true;
-    is_closed_ = !disconnect_socket(socket_.get()) || !connect_to_ipv4(socket_.get(), replica_.get_endpoint(listener_));
+    is_closed_ = !disconnect_socket(socket_.get()) ||
+                 !connect_to_ipv4(socket_.get(), replica_.get_endpoint(listener_));
     return send_data();
   }
   const bool has_unblocked_writer = receive_data();

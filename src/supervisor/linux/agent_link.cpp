@@ -4,9 +4,9 @@
 
 #include "platform/clock.h"
 #include "platform/linux/confinement/namespaces.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/local_socket.h"
 
 namespace tocsin {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/digest.h"
-#include "platform/linux/process/shared_flag.h"
+#include "platform/shared_flag.h"
 
 namespace tocsin {
 

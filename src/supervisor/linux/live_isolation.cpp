@@ -6,9 +6,9 @@
 #include <array>
 #include <set>
 
+#include "platform/child_process.h"
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/process/child_process.h"
 #include "platform/linux/process/process_control.h"
 
 namespace tocsin {

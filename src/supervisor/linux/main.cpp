@@ -3,7 +3,7 @@
 
 #include <sys/stat.h>
 
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "platform/linux/process/process_control.h"
 #include "supervisor/linux/supervisor.h"
 

@@ -4,7 +4,7 @@
 
 #include "execution_filter/execution_filter.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/process/shared_flag.h"
+#include "platform/shared_flag.h"
 #include "sandbox/linux/spec/replica_spec.h"
 #include "supervisor/events.h"
 #include "supervisor/settings.h"

@@ -8,8 +8,8 @@
 #include <cstdlib>
 
 #include "platform/linux/confinement/namespaces.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/process/ptrace.h"
+#include "platform/local_socket.h"
 
 namespace tocsin {
 namespace {

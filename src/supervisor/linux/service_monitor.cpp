@@ -6,12 +6,12 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "platform/child_process.h"
 #include "platform/clock.h"
 #include "platform/linux/confinement/namespaces.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/replica_network.h"
-#include "platform/linux/process/child_process.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/local_socket.h"
 #include "platform/random.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "supervisor/linux/authentication.h"

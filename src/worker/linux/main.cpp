@@ -1,8 +1,8 @@
 // tocsin-worker: confines itself, then runs the agent's sandbox jobs for one build of one service.
 #include <fmt/core.h>
 
+#include "platform/child_process.h"
 #include "platform/clock.h"
-#include "platform/linux/process/child_process.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/message_framing.h"
 #include "platform/system_load.h"

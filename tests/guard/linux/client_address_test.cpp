@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "guard/proxy/proxy_protocol.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {

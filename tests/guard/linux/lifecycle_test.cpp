@@ -4,8 +4,8 @@
 #include <csignal>
 
 #include "filter/filter.h"
-#include "platform/linux/confinement/proxy_confinement.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/child_process.h"
+#include "platform/proxy_confinement.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {

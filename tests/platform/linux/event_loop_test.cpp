@@ -1,4 +1,4 @@
-#include "platform/linux/io/event_loop.h"
+#include "platform/event_loop.h"
 
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>

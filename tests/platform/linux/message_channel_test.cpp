@@ -2,10 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "platform/linux/io/descriptor_transfer.h"
+#include "platform/child_process.h"
+#include "platform/descriptor_transfer.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/network/local_socket.h"
-#include "platform/linux/process/child_process.h"
+#include "platform/local_socket.h"
 #include "tests/support/result_matchers.h"
 #include "tests/support/wait_until.h"
 

@@ -1,4 +1,4 @@
-#include "platform/linux/process/shared_flag.h"
+#include "platform/shared_flag.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

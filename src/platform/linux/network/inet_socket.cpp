@@ -7,7 +7,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "platform/linux/network/socket_option.h"
+#include "platform/socket_option.h"
 
 namespace tocsin {
 namespace {

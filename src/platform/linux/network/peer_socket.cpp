@@ -5,7 +5,7 @@
 #include <sys/socket.h>
 
 #include "platform/file_descriptor.h"
-#include "platform/linux/network/socket_option.h"
+#include "platform/socket_option.h"
 
 namespace tocsin {
 namespace {

@@ -12,7 +12,7 @@
 
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/network/socket_diagnostics.h"
-#include "platform/linux/network/socket_option.h"
+#include "platform/socket_option.h"
 
 namespace tocsin {
 namespace {

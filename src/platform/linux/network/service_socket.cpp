@@ -6,7 +6,7 @@
 #include <array>
 #include <cstring>
 
-#include "platform/linux/network/socket_option.h"
+#include "platform/socket_option.h"
 
 namespace tocsin {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/local_socket.h"
 
 // A message is a header (payload length and descriptor count, 32 bits each) with the first
 // descriptors, the payload if it is small, and one byte for each further batch of descriptors.

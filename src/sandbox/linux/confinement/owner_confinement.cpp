@@ -4,9 +4,9 @@
 
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace.h"
+#include "platform/local_socket.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/confinement/sandbox_launcher.h"
 #include "sandbox/linux/confinement/syscall_policy.h"

@@ -8,8 +8,8 @@
 
 #include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/replica_network.h"
+#include "platform/local_socket.h"
 #include "sandbox/linux/confinement/sandbox_launcher.h"
 
 namespace tocsin {

@@ -8,11 +8,11 @@
 
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/replica_network.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace.h"
+#include "platform/local_socket.h"
 #include "sandbox/linux/confinement/scratch_space.h"
 #include "sandbox/linux/confinement/stub_server.h"
 

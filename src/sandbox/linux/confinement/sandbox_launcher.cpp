@@ -3,9 +3,9 @@
 #include <cstdlib>
 
 #include "platform/linux/confinement/namespaces.h"
-#include "platform/linux/network/local_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace.h"
+#include "platform/local_socket.h"
 #include "platform/message_framing.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/confinement/sandbox_init.h"

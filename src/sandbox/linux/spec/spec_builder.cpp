@@ -5,9 +5,9 @@
 #include <array>
 #include <deque>
 
+#include "platform/child_process.h"
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/io/open_file.h"
-#include "platform/linux/process/child_process.h"
 #include "platform/linux/process/process_control.h"
 #include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
