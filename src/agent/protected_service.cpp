@@ -247,7 +247,15 @@ void ProtectedService::start_pool() {
   schedule_reverification(Duration::zero());
 }
 
+void ProtectedService::call_when_abandoned(const std::shared_ptr<std::function<void()>>& handler) {
+  std::erase_if(abandonment_handlers_, [](const auto& entry) { return entry.expired(); });
+  abandonment_handlers_.push_back(handler);
+}
+
 void ProtectedService::abandon_checks() {
+  for (const auto& entry : std::exchange(abandonment_handlers_, {})) {
+    if (const auto handler = entry.lock()) asio::post(context_.io_context, *handler);
+  }
   input_filters_.reset();
   detector_.reset();
   pool_.reset();

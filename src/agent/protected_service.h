@@ -38,6 +38,8 @@ class ProtectedService {
   void update_config(ServiceConfig config);
   // Completes every check that is in progress. Call it before destruction in a running agent.
   void abandon_checks();
+  // Calls `handler` from the event loop if the pool, and so each of its jobs, ends while it exists.
+  void call_when_abandoned(const std::shared_ptr<std::function<void()>>& handler);
 
   // Calls `handler` once, from the event loop. A proof leads to a filter.
   void check_alert(const Alert& alert, ClaimMatching matching, VerdictHandler handler,
@@ -121,6 +123,7 @@ class ProtectedService {
   ServiceConfig config_;
   std::function<void()> on_build_changed_;
   std::optional<RunningService> last_start_;
+  std::vector<std::weak_ptr<std::function<void()>>> abandonment_handlers_;
   bool is_seed_data_outdated_ = false;
   std::string stop_reason_ = "the service has not started";
   std::array<std::uint64_t, 3> check_counts_{};  // Indexed by Verdict.

@@ -73,7 +73,25 @@ void remove_superseded(std::vector<ValueMatch>& matches) {
   });
 }
 
-std::vector<ValueMatch> remove_overlaps(std::vector<ValueMatch> matches) {
+// Neighbouring binary values share the padding between them, and `other` keeps it.
+void trim_shared_context(ValueMatch& match, ByteRange other, ByteView request) {
+  ByteRange& range = match.range;
+  Bytes& value = match.replica_value;
+  if (match.is_ambiguous || match.transform != ValueTransform::Identity ||
+      value.size() != range.size())
+    return;
+  while (range.overlaps(other) && range.end > other.end && value.front() == request[range.begin]) {
+    value.erase(0, 1);
+    ++range.begin, ++match.source_range.begin;
+  }
+  while (range.overlaps(other) && range.begin < other.begin &&
+         value.back() == request[range.end - 1]) {
+    value.pop_back();
+    --range.end, --match.source_range.end;
+  }
+}
+
+std::vector<ValueMatch> remove_overlaps(std::vector<ValueMatch> matches, ByteView request) {
   if (matches.size() < 2) return matches;
   remove_superseded(matches);
   std::ranges::stable_sort(matches, std::greater(), [](const ValueMatch& match) {
@@ -81,6 +99,10 @@ std::vector<ValueMatch> remove_overlaps(std::vector<ValueMatch> matches) {
   });
   std::map<std::size_t, ValueMatch> selected;  // By the end of the range.
   for (ValueMatch& match : matches) {
+    for (auto other = selected.upper_bound(match.range.begin);
+         other != selected.end() && other->second.range.overlaps(match.range); ++other) {
+      trim_shared_context(match, other->second.range, request);
+    }
     const auto next = selected.upper_bound(match.range.begin);
     if (next == selected.end() || !next->second.range.overlaps(match.range)) {
       selected.emplace(match.range.end, std::move(match));
@@ -229,6 +251,10 @@ void ValueIndex::add_binary_keys(const Scope& scope, Pattern& pattern) {
   const auto add_window = [&](std::size_t begin, std::size_t size) {
     if (begin > pattern.live.size() || begin + size > pattern.live.size()) return;
     const ByteRange window{begin, begin + size};
+    // A status of zero is no handle, and would match all padding.
+    if (core.size() > kHandleBytes &&
+        window.slice(pattern.live).find_first_not_of('\0') == ByteView::npos)
+      return;
     const bool is_ambiguous =
         core.size() <= kHandleBytes || std::ranges::count(window.slice(pattern.live), '\0') > 1;
     add_key(pattern, window, get_seed(scope, is_ambiguous), is_ambiguous);
@@ -376,7 +402,7 @@ std::vector<ValueMatch> ValueIndex::find_matches(const Scope& scope, ByteView re
     try_windows.operator()<kBinaryKeyBytes>(kMaxAmbiguousBinaryOffset, connection_seed);
     try_windows.operator()<kHandleBytes>(kMaxAmbiguousBinaryOffset, connection_seed);
   }
-  return remove_overlaps(std::move(matches));
+  return remove_overlaps(std::move(matches), request);
 }
 
 }  // namespace tocsin::binding

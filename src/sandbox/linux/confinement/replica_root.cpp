@@ -171,6 +171,21 @@ Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
   return add_runtime_directories(spec);
 }
 
+// A listed directory is read-only even inside scratch space, as daemons require of a chroot.
+Result<> protect_listed_directories(const ReplicaSpec& spec) {
+  for (const std::string& path : spec.settings.files) {
+    const auto is_inside = [&](const std::string& scratch) {
+      return is_within_directory(scratch, path);
+    };
+    if (spec.directory_modes.contains(path) &&
+        is_within_any_directory(path, spec.scratch_directories) &&
+        std::ranges::none_of(spec.scratch_directories, is_inside)) {
+      TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(get_staged_path(path), get_staged_path(path)));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool is_within_directory(std::string_view path, std::string_view directory) {
@@ -204,6 +219,7 @@ Result<> enter_replica_root(const ReplicaSpec& spec, RootPurpose purpose) {
     if (is_within_any_directory(path, spec.runtime_directories)) continue;
     TOCSIN_RETURN_IF_ERROR(add_symlink(path, link_target));
   }
+  if (purpose == RootPurpose::Replica) TOCSIN_RETURN_IF_ERROR(protect_listed_directories(spec));
   TOCSIN_RETURN_IF_ERROR(
       mount_proc(get_staged_path("/proc"), /*is_read_only=*/true,
                  purpose == RootPurpose::Replica ? "subset=pid,hidepid=ptraceable" : ""));
