@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -57,9 +56,8 @@ struct ReplayOutcome {
   // The whole script, with the replica's own values in the messages that were sent and with the
   // bindings that the replay found. It has no recorded replies, and no bytes of a replaced login.
   ReplayScript sent_script;
-  std::set<std::size_t> withheld_message_indices;  // Those of the client's login.
-  std::size_t ambiguous_match_count = 0;           // See ReplayScript::ambiguous_match_mask.
-  std::size_t sent_message_count = 0;              // Includes a message that was written in part.
+  std::size_t ambiguous_match_count = 0;  // See ReplayScript::ambiguous_match_mask.
+  std::size_t sent_message_count = 0;     // Includes a message that was written in part.
   // In order, at most 4096. An exec does not end the replay. Unless the operator listed the
   // program, it does not run and the calling process exits with status 0.
   std::vector<ObservedExec> exec_calls;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "binding/reply_comparison.h"
+#include "verifier/divergence.h"
 #include "verifier/session_input.h"
 
 namespace tocsin {
@@ -42,28 +43,27 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const 
 
 Result<Observation> Replayer::observe_script(const ReplayScript& script, bool inspects_heap) {
   TOCSIN_ASSIGN_OR_RETURN(outcome, replay_script(script, {.inspects_heap = inspects_heap}));
-  // If the live service did not survive the last message, or answered it otherwise, a harmless run
+  // If the live service did not survive the last message, or answered any otherwise, a harmless run
   // may have bound a wrong number.
-  const bool has_diverged =
-      !script.recorded_replies.empty() && !outcome.replies.empty() &&
-      (script.recorded_replies.back().empty() ||
-       !binding::have_same_shape(script.recorded_replies.back(), outcome.replies.back()));
-  const std::size_t match_count =
-      has_diverged ? std::min(outcome.ambiguous_match_count, kMaxAmbiguousMatchCount) : 0;
-  for (std::size_t index = 0; match_count > 0 && index <= match_count && shows_nothing(outcome);
+  std::optional<std::string> divergence = describe_divergence(script, outcome);
+  const bool is_unanswered =
+      !script.recorded_replies.empty() && script.recorded_replies.back().empty();
+  const std::size_t match_count = std::min(outcome.ambiguous_match_count, kMaxAmbiguousMatchCount);
+  for (std::size_t index = 0; match_count > 0 && index <= match_count &&
+                              (divergence || is_unanswered) && shows_nothing(outcome);
        ++index) {
     ReplayScript alternative = script;
     alternative.ambiguous_match_mask = (1U << index) >> 1;
     TOCSIN_ASSIGN_OR_RETURN(other_outcome,
                             replay_script(alternative, {.inspects_heap = inspects_heap}));
-    if (!shows_nothing(other_outcome)) outcome = std::move(other_outcome);
-  }
-  const Session& sent = outcome.sent_script.messages;
-  for (std::size_t index = 0; index < std::min(sent.size(), script.messages.size()); ++index) {
-    if (sent[index].empty() && !script.messages[index].empty())
-      outcome.withheld_message_indices.insert(index);
+    std::optional<std::string> other_divergence = describe_divergence(script, other_outcome);
+    if (!shows_nothing(other_outcome) || (divergence && !other_divergence)) {
+      outcome = std::move(other_outcome);
+      divergence = std::move(other_divergence);
+    }
   }
   Observation observation{.script = std::move(outcome.sent_script)};
+  observation.divergence = std::move(divergence);
   observation.input = concatenate_messages(observation.script.messages);
   observation.candidates = find_native_candidates(outcome, observation.input, call_policy_);
   observation.outcome = std::move(outcome);

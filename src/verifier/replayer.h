@@ -33,6 +33,7 @@ struct Observation {
   ReplayOutcome outcome;
   std::optional<Trace> trace;
   std::vector<CandidateViolation> candidates;  // Those of `trace` if it is set, else of `outcome`.
+  std::optional<std::string> divergence;       // See describe_divergence.
 };
 
 // Runs the replays of one job within its budget. An error means that a run was inconclusive.

@@ -126,7 +126,7 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
     set_verdict(report, verification.result);
     if (report.has_bug()) break;
     if (outcome.sent_message_count < script.messages.size()) report.set_has_ended_early(true);
-    if (is_faithful_replay(script, outcome)) report.set_is_faithful(true);
+    if (!verification.observation.divergence) report.set_is_faithful(true);
   }
   return report;
 }

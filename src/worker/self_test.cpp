@@ -1,42 +1,10 @@
 #include "worker/self_test.h"
 
-#include "binding/reply_comparison.h"
 #include "platform/clock.h"
 #include "verifier/session_input.h"
 
 namespace tocsin {
 namespace {
-
-std::optional<std::string> describe_divergence(const ReplayScript& script,
-                                               const ReplayOutcome& outcome) {
-  constexpr std::size_t kQuotedBytes = 80;
-  // A reply that overtakes the next request can be attributed to either.
-  if (outcome.end == ReplayEnd::Completed && !script.recorded_replies.empty() &&
-      count_session_bytes(outcome.replies) == count_session_bytes(script.recorded_replies) &&
-      !std::ranges::equal(outcome.replies, script.recorded_replies, {}, &Bytes::size,
-                          &Bytes::size)) {
-    return std::nullopt;
-  }
-  const auto is_withheld = [&](std::size_t index) {
-    return outcome.withheld_message_indices.contains(index);
-  };
-  for (std::size_t index = 0;
-       index < std::min(script.recorded_replies.size(), outcome.replies.size()); ++index) {
-    if (is_withheld(index) || is_withheld(index + 1)) continue;  // A client's login, or its prompt.
-    // Only the start of a reply is recorded.
-    const Bytes& recorded = script.recorded_replies[index];
-    const ByteView reply = outcome.replies[index];
-    if (!recorded.empty() && !binding::have_same_shape(recorded, reply) &&
-        !binding::have_same_shape(recorded, reply.substr(0, recorded.size()))) {
-      return fmt::format(R"(the reply to message_index={} is "{}" instead of "{}")", index,
-                         escape_bytes(reply, kQuotedBytes), escape_bytes(recorded, kQuotedBytes));
-    }
-  }
-  if (outcome.end == ReplayEnd::Completed && outcome.sent_message_count >= script.messages.size())
-    return std::nullopt;
-  return fmt::format("the replay ended after message_count={}: {} {}", outcome.sent_message_count,
-                     to_string(outcome.end), outcome.detail);
-}
 
 Result<Observation> replay_request(Replayer& replayer, const ReplayScript& script,
                                    worker_protocol::SelfTestReport& report) {
@@ -67,20 +35,18 @@ Result<Observation> replay_probe(Replayer& replayer, const ReplicaSettings& sett
 
 Result<Observation> replay_samples(Replayer& replayer, std::span<const ReplayScript> samples,
                                    worker_protocol::SelfTestReport& report) {
-  std::optional<ReplayOutcome> latest_outcome;
+  std::optional<Observation> latest;
   for (const ReplayScript& sample : samples) {
     TOCSIN_ASSIGN_OR_RETURN(observation, replay_request(replayer, sample, report));
-    if (!report.reply().empty() && is_faithful_replay(sample, observation.outcome))
-      return observation;
-    if (!latest_outcome) latest_outcome = observation.outcome;
+    if (!report.reply().empty() && !observation.divergence) return observation;
+    if (!latest) latest = std::move(observation);
   }
-  if (latest_outcome) {
-    report.set_reply(concatenate_messages(latest_outcome->replies));
+  if (latest) {
+    report.set_reply(concatenate_messages(latest->outcome.replies));
     return make_error(
         "the replica answers none of sample_count={} recent sessions as the live service did; in "
         "the latest, {}{}",
-        samples.size(),
-        describe_divergence(samples[0], *latest_outcome).value_or("it sends nothing"),
+        samples.size(), latest->divergence.value_or("it sends nothing"),
         replayer.get_backend().explain_replay(samples[0]));
   }
   TOCSIN_RETURN_IF_ERROR(replay_request(replayer, {}, report));
@@ -90,10 +56,6 @@ Result<Observation> replay_samples(Replayer& replayer, std::span<const ReplayScr
 }
 
 }  // namespace
-
-bool is_faithful_replay(const ReplayScript& script, const ReplayOutcome& outcome) {
-  return !describe_divergence(script, outcome);
-}
 
 Result<> test_service(Replayer& replayer, const ReplicaSettings& settings,
                       std::span<const ReplayScript> samples,

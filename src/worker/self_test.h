@@ -8,9 +8,6 @@
 // Evidence that replicas behave like the live service. Runs in the worker.
 namespace tocsin {
 
-// Whether the replica got as far as the live service did, according to script.recorded_replies.
-[[nodiscard]] bool is_faithful_replay(const ReplayScript& script, const ReplayOutcome& outcome);
-
 // Succeeds if the probe request gets its reply or, without a probe, if one of the samples of live
 // traffic is replayed faithfully. A service that cannot be traced passes.
 [[nodiscard]] Result<> test_service(Replayer& replayer, const ReplicaSettings& settings,

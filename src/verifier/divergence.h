@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sandbox/replay_outcome.h"
+
+namespace tocsin {
+
+// Returns std::nullopt if the replica got as far with a recorded script as the live service did.
+[[nodiscard]] std::optional<std::string> describe_divergence(const ReplayScript& script,
+                                                             const ReplayOutcome& outcome);
+
+}  // namespace tocsin
