@@ -13,12 +13,6 @@ Result<> handle_reload_request(Agent& agent, const Json& /*request*/,
   return {};
 }
 
-Result<> handle_alert_verify_request(Agent& agent, const Json& request,
-                                     const ReplySender& send_reply) {
-  TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
-  return handle_sandbox_request(*service->get_pool(), request, send_reply);
-}
-
 Result<> handle_acknowledge_request(Agent& agent, const Json& /*request*/,
                                     const ReplySender& send_reply) {
   agent.get_incidents().acknowledge_attacks();
@@ -37,7 +31,7 @@ void handle_control_request(Agent& agent, const Json& request, const ReplySender
       {"alert_list", handle_alert_list_request},
       {"alert_show", handle_alert_show_request},
       {"alert_submit", handle_alert_submit_request},
-      {"alert_verify", handle_alert_verify_request},
+      {"alert_verify", handle_running_build_request},
       {"attacks_acknowledge", handle_acknowledge_request},
       {"directive_apply", handle_directive_request},
       {"filter_disable", handle_filter_disable_request},

@@ -28,6 +28,8 @@ ControlHandler handle_gate_open_request;
 ControlHandler handle_service_describe_request;
 ControlHandler handle_service_restart_request;
 ControlHandler handle_service_test_request;
+// handle_sandbox_request on the running build. It starts again if the build changes meanwhile.
+ControlHandler handle_running_build_request;
 
 // Handles "alert_verify" and "service_test", which change nothing and so need only a worker pool.
 // The command line calls it with its own pool to test a build that is not running.

@@ -31,7 +31,24 @@ void collect_test_samples(Agent& agent, const ProtectedService& service, bool is
       });
 }
 
+void run_on_running_build(Agent& agent, const Json& request, const ReplySender& send_reply) {
+  // A reload may have removed the service meanwhile.
+  const Result<> status = handle_running_build_request(agent, request, send_reply);
+  if (!status) send_reply(forward_error(status));
+}
+
 }  // namespace
+
+Result<> handle_running_build_request(Agent& agent, const Json& request,
+                                      const ReplySender& send_reply) {
+  TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
+  const auto retry = std::make_shared<std::function<void()>>(
+      [&agent, request, send_reply] { run_on_running_build(agent, request, send_reply); });
+  service->call_when_abandoned(retry);
+  return handle_sandbox_request(
+      *service->get_pool(), request,
+      [retry, send_reply](Result<Json> reply) { send_reply(std::move(reply)); });
+}
 
 Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
                                 const ReplySender& send_reply) {
@@ -86,13 +103,7 @@ Result<> handle_service_test_request(Agent& agent, const Json& request,
         if (samples.empty() && request.value("recent", false))
           return send_reply(make_error("the service has answered no recent session"));
         request["samples"] = std::move(samples);
-        // A reload may have removed the service meanwhile.
-        const Result<> status =
-            select_started_service(agent, request.value("service", ""))
-                .and_then([&](ProtectedService* current) {
-                  return handle_sandbox_request(*current->get_pool(), request, send_reply);
-                });
-        if (!status) send_reply(forward_error(status));
+        run_on_running_build(agent, request, send_reply);
       });
   return {};
 }

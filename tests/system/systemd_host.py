@@ -58,7 +58,7 @@ class SystemdHost(PackagedHost):
 @contextlib.contextmanager
 def create_control_group():
     mounts = [line.split() for line in Path("/proc/mounts").read_text().splitlines()]
-    roots = [path for _, path, kind, options, *_ in mounts if kind == "cgroup2" and options[:2] == "rw"]
+    roots = [fields[1] for fields in mounts if fields[2] == "cgroup2" and fields[3][:2] == "rw"]
     if not roots:
         pytest.skip("systemd needs a writable cgroup2 hierarchy")
     own_path = Path("/proc/self/cgroup").read_text().rpartition("0::")[2].strip()

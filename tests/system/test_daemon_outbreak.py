@@ -42,7 +42,10 @@ def test_one_trigger_protects_every_host(public_directory, create_cluster, daemo
 
     stop_event = threading.Event()
     with ThreadPoolExecutor() as executor:
-        loads = [executor.submit(send_requests_until, stop_event, daemon, host.port) for host in other_hosts]
+        loads = [
+            executor.submit(send_requests_until, stop_event, daemon, host.port)
+            for host in other_hosts
+        ]
         try:
             assert daemon.request_checksum(origin.port, b"A") == "65"
             daemon.send_trigger(origin.port)

@@ -1,4 +1,4 @@
-"""Debian's Apache with the toy module: set-up, benign requests and inert triggers, all with curl."""
+"""Debian's Apache with the toy module: set-up, benign requests and inert triggers, with curl."""
 
 import random
 import subprocess

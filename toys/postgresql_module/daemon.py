@@ -16,7 +16,8 @@ from toys.traffic import UNMAPPED_ADDRESS
 PROGRAM_DIRECTORY = "/usr/lib/postgresql/15/bin"
 PASSWORD = "toy-password"
 # PostgreSQL refuses to run as root.
-USER_PREFIX = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"] if os.geteuid() == 0 else []
+NOBODY_PREFIX = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
+USER_PREFIX = NOBODY_PREFIX if os.geteuid() == 0 else []
 
 
 def run_psql(port: int, *statements: str) -> str:
@@ -30,12 +31,12 @@ def create_instance(directory: Path, toy_directory: Path) -> dict[str, object]:
     """Return the service's settings. Every user must be able to write to `directory`."""
 
     def run_as_owner(*command: str, text: str = "") -> None:
-        arguments = [*USER_PREFIX, *command]
-        subprocess.run(arguments, cwd=directory, input=text.encode(), check=True, capture_output=True)
+        subprocess.check_output([*USER_PREFIX, *command], cwd=directory, input=text.encode())
 
     module = shutil.copy(toy_directory / "postgresql-parcel.so", directory)
     server = f"{PROGRAM_DIRECTORY}/postgres"
-    run_as_owner(f"{PROGRAM_DIRECTORY}/initdb", "-NU", "postgres", "--no-locale", "--wal-segsize=1", "seed")
+    options = ["--no-sync", "--username=postgres", "--auth=trust", "--no-locale", "--wal-segsize=1"]
+    run_as_owner(f"{PROGRAM_DIRECTORY}/initdb", *options, "seed")
     schema = (
         f"CREATE FUNCTION parcel_label(bytea) RETURNS bigint AS '{module}' LANGUAGE C STRICT\n"
         "CREATE USER clerk\n"
@@ -44,7 +45,8 @@ def create_instance(directory: Path, toy_directory: Path) -> dict[str, object]:
     )
     run_as_owner(server, "--single", "-F", "-D", "seed", "postgres", text=schema)
     run_as_owner("cp", "-a", "seed", "data")
-    run_as_owner(server, "--single", "-F", "-D", "data", "postgres", text=f"ALTER USER clerk PASSWORD '{PASSWORD}'")
+    statement = f"ALTER USER clerk PASSWORD '{PASSWORD}'"
+    run_as_owner(server, "--single", "-F", "-D", "data", "postgres", text=statement)
     (directory / "data/pg_hba.conf").write_text("host all all 127.0.0.0/8 scram-sha-256\n")
     options = ["-F", "-k", "", "-p", "{port}", f"--shared_preload_libraries={module}"]
     seed = {"source": str(directory / "seed"), "destination": str(directory / "data")}
@@ -71,4 +73,4 @@ def send_variants(port: int, seed: int) -> None:
     run_psql(port, f"SELECT parcel_label({value})")
     run_psql(port, "SELECT parcel_label(repeat('A', 200)::bytea)")
     run_psql(port, "PREPARE label AS SELECT parcel_label($1)", f"EXECUTE label({value})")
-    run_psql(port, f"CREATE TEMP TABLE texts AS SELECT {value} AS text", "SELECT parcel_label(text) FROM texts")
+    run_psql(port, f"SELECT {value} AS text INTO TEMP texts; SELECT parcel_label(text) FROM texts")

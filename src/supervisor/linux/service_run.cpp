@@ -58,7 +58,7 @@ ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort p
 }
 
 ServiceRun::~ServiceRun() {
-  for (const int task_id : task_ids_) signal_process(task_id, SIGKILL);
+  for (const int task_id : task_ids_) kill_tracee(task_id);
   if (is_init_released_) return;
   signal_process(init_process_id_, SIGKILL);
   while (const auto event = wait_for_task_event(0)) {

@@ -130,6 +130,11 @@ void resume_transparently(const TaskEvent& event, ResumeMode mode) {
 
 void interrupt_task(int task_id) { ptrace(PTRACE_INTERRUPT, task_id, nullptr, nullptr); }
 
+void kill_tracee(int task_id) {
+  signal_process(task_id, SIGKILL);
+  ptrace(PTRACE_KILL, task_id, nullptr, nullptr);
+}
+
 bool is_syscall_interrupted(const Registers& registers) {
   const auto result = static_cast<std::int64_t>(registers.rax);
   return is_in_syscall(registers) &&

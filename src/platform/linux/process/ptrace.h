@@ -77,6 +77,8 @@ void resume_task(int task_id, ResumeMode mode = ResumeMode::Continue, int signal
 // Lets the task behave as if it were not traced: delivers its signal or keeps its group-stop.
 void resume_transparently(const TaskEvent& event, ResumeMode mode = ResumeMode::Continue);
 void interrupt_task(int task_id);
+// Unlike kill, this needs no permission over the tracee's user.
+void kill_tracee(int task_id);
 // Whether the task is leaving a syscall that a signal or an interrupt cut short.
 [[nodiscard]] bool is_syscall_interrupted(const Registers& registers);
 // At an Interrupted stop: moves a task that was blocked back to its `syscall` instruction.

@@ -71,6 +71,8 @@ Result<> Sandbox::start_replica() {
                         context_.spec.settings.extra_listeners);
   if (context_.has_start_failed) replica_.failure_log.emplace(context_.spec.absent_paths);
   state_ = State::Starting;
+  // An orphan's SIGCHLD may have stopped the init process while the sandbox was vacant.
+  std::ignore = tasks_.poll_event(++context_.event_generation);
   // If the init process has failed, advance_state reports its reason.
   const Result<> requested = request_replica(channel_.get());
   return requested || wait_until_readable(channel_.get(), {}) ? Result<>() : requested;
