@@ -46,6 +46,6 @@ def send_variants(port: int, seed: int) -> None:
     generator = random.Random(seed)
     text = bytes(generator.choices(range(1, 256), k=RETURN_ADDRESS_OFFSET)) + UNMAPPED_ADDRESS
     request_checksum(port, text.rstrip(b"\0"))
-    for options in [[], ["--http1.0"], ["-H", "Transfer-Encoding: chunked"], ["-X", "PUT"]]:
+    for options in [["-v"], ["--http1.0"], ["-H", "Transfer-Encoding: chunked"], ["-X", "PUT"]]:
         body = text + generator.randbytes(generator.randrange(200))
         run_curl(port, "/%6cabel", "--data-binary", "@-", *options, body=body)
