@@ -33,20 +33,24 @@ Result<Observation> replay_probe(Replayer& replayer, const ReplicaSettings& sett
   return observation;
 }
 
-Result<Observation> replay_samples(Replayer& replayer, std::span<const ReplayScript> samples,
+Result<Observation> replay_samples(Replayer& replayer, std::vector<ReplayScript> samples,
                                    worker_protocol::SelfTestReport& report) {
-  std::optional<Observation> latest;
+  // A connection with only a handshake is the weakest evidence.
+  std::ranges::stable_sort(samples, std::greater(), [](const ReplayScript& sample) {
+    return count_session_bytes(sample.messages);
+  });
+  std::optional<Observation> largest;
   for (const ReplayScript& sample : samples) {
     TOCSIN_ASSIGN_OR_RETURN(observation, replay_request(replayer, sample, report));
     if (!report.reply().empty() && !observation.divergence) return observation;
-    if (!latest) latest = std::move(observation);
+    if (!largest) largest = std::move(observation);
   }
-  if (latest) {
-    report.set_reply(concatenate_messages(latest->outcome.replies));
+  if (largest) {
+    report.set_reply(concatenate_messages(largest->outcome.replies));
     return make_error(
         "the replica answers none of sample_count={} recent sessions as the live service did; in "
-        "the latest, {}{}",
-        samples.size(), latest->divergence.value_or("it sends nothing"),
+        "the largest, {}{}",
+        samples.size(), largest->divergence.value_or("it sends nothing"),
         replayer.get_backend().explain_replay(samples[0]));
   }
   TOCSIN_RETURN_IF_ERROR(replay_request(replayer, {}, report));
@@ -60,9 +64,10 @@ Result<Observation> replay_samples(Replayer& replayer, std::span<const ReplayScr
 Result<> test_service(Replayer& replayer, const ReplicaSettings& settings,
                       std::span<const ReplayScript> samples,
                       worker_protocol::SelfTestReport& report) {
-  TOCSIN_ASSIGN_OR_RETURN(observation, settings.probe_request.empty() || !samples.empty()
-                                           ? replay_samples(replayer, samples, report)
-                                           : replay_probe(replayer, settings, report));
+  TOCSIN_ASSIGN_OR_RETURN(observation,
+                          settings.probe_request.empty() || !samples.empty()
+                              ? replay_samples(replayer, {samples.begin(), samples.end()}, report)
+                              : replay_probe(replayer, settings, report));
   report.set_has_answered(true);
   const TimePoint start_time = get_current_time();
   if (!replayer.add_trace(observation).value_or(false)) return {};

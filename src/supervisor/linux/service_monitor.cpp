@@ -191,7 +191,9 @@ class Client final : public ServiceMonitor {
     }
     Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
     if (!event) return handle_loss(event.error());
+    if (const auto* stop = std::get_if<ServiceStop>(&*event)) stop_reason_ = stop->reason + "; ";
     if (auto* service = std::get_if<RunningService>(&*event)) {
+      stop_reason_.clear();
       service->replica_spec =
           remove_private_directories(service->replica_spec, settings_.private_paths);
       if (!std::exchange(accepts_filter_updates_, service->accepts_filter_updates).has_value())
@@ -211,7 +213,8 @@ class Client final : public ServiceMonitor {
     accepts_filter_updates_.reset();
     filter_report_.reset();
     if (!settings_.command.empty()) call_after_delay(&Client::respawn_supervisor);
-    dispatch_event(ServiceStop{"the service's supervisor was lost: " + error.message});
+    dispatch_event(ServiceStop{std::exchange(stop_reason_, "") +
+                               "the service's supervisor was lost: " + error.message});
   }
 
   void respawn_supervisor() {
@@ -246,6 +249,7 @@ class Client final : public ServiceMonitor {
   std::optional<bool> accepts_filter_updates_;  // Known once that supervisor has reported a start.
   std::optional<ChildProcess> process_;
   std::optional<std::uint32_t> service_user_id_;
+  std::string stop_reason_;  // `tocsin exec` exits just after it has reported one.
   TimePoint next_warning_time_;
 };
 
