@@ -17,7 +17,7 @@ struct EmulatedCredentials {
   IdSet user_ids{};
   IdSet group_ids{};
   Bytes supplementary_groups;  // An array of gid_t.
-  int session_id = 0;  // Also the process group. The real one stays that of the sandbox.
+  int session_id = 0;          // Also the process group. The real one stays that of the sandbox.
 };
 
 // Both handle a Seccomp stop, and ignore other syscalls than their own.
