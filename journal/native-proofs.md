@@ -70,3 +70,6 @@ reading `/proc`, 0.3 ms of page faults, and 35 context switches at about 12 us e
 execution filter took 830 `PTRACE_POKETEXT` calls of 1,157 system calls in its first version; the verdict
 takes about 200. A refutation takes four context switches for each message, where two are the minimum. A pool of 64 threads
 adds about 700 system calls to each restore.
+
+Reading only `/proc/PID/syscall` for threads in `futex` halved the reads of an idle scan, and was withdrawn: a
+thread that is being woken still shows its call, so a run could end before it began.

@@ -181,8 +181,7 @@ Duration Sandbox::get_advance_timeout() const {
   return replica_.start_time + context_.spec.settings.limits.startup_timeout - current_time;
 }
 
-std::optional<std::vector<TimedWait>> Sandbox::scan_tasks(int excluded_task_id,
-                                                          bool has_stopped_tasks) {
+std::optional<std::vector<TimedWait>> Sandbox::scan_tasks(int excluded_task_id) {
   std::vector<int> task_ids = tasks_.get_task_ids();
   std::erase(task_ids, excluded_task_id);
   std::vector<int> process_ids = tasks_.get_process_ids();
@@ -191,12 +190,7 @@ std::optional<std::vector<TimedWait>> Sandbox::scan_tasks(int excluded_task_id,
     process_ids.push_back(tasks_.get_init_process_id());
   }
   if (task_ids.empty()) return std::vector<TimedWait>();
-  const bool detects_all_stops = has_stopped_tasks || task_ids.size() == 1;
-  auto waits = replica_.scanner.scan_tasks(std::move(task_ids), process_ids, detects_all_stops);
-  if (waits && !detects_all_stops &&
-      wait_until_readable(context_.child_signals.get_descriptor(), {}))
-    return std::nullopt;
-  return waits;
+  return replica_.scanner.scan_tasks(std::move(task_ids), process_ids);
 }
 
 void Sandbox::handle_startup_event(const TaskEvent& event) {

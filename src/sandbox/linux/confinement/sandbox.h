@@ -89,10 +89,8 @@ class Sandbox {
   [[nodiscard]] const std::vector<TimedWait>& get_initial_waits() const { return replica_.waits; }
   [[nodiscard]] std::set<int> take_frozen_tasks() { return std::exchange(replica_.frozen_ids, {}); }
   [[nodiscard]] bool has_signal_descriptor() const { return replica_.has_signal_descriptor; }
-  // Scans the service and its back-end stubs. Unless has_stopped_tasks, the caller must have
-  // resumed every task whose event it has received.
-  [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(int excluded_task_id = 0,
-                                                                 bool has_stopped_tasks = true);
+  // Scans the service and its back-end stubs.
+  [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(int excluded_task_id = 0);
   // Call at each Seccomp stop; see syscall_emulation.h.
   void observe_syscall(int task_id, const Registers& registers);
 

@@ -104,25 +104,23 @@ std::optional<TimedWait> describe_timed_wait(int task_id, const BlockedSyscall& 
                    read_status_number(task_id, "voluntary_ctxt_switches")};
 }
 
-bool BlockedTaskScanner::scan_task(int task_id, bool detects_all_stops,
-                                   std::vector<TimedWait>& waits) {
+bool BlockedTaskScanner::scan_task(int task_id, std::vector<TimedWait>& waits) {
   TaskFiles& files = files_by_task_[task_id];
-  if (!files.syscall.is_valid()) files.syscall = open_task_file(task_id, "syscall");
-  const auto blocked = read_blocked_syscall(files.syscall);
-  if (!blocked || blocked->number != SYS_futex || detects_all_stops) {
-    if (!files.stat.is_valid()) files.stat = open_task_file(task_id, "stat");
-    const char state = read_task_state(files.stat);
-    if (state == 'X') files_by_task_.erase(task_id);  // The ID may have been reused.
-    // A main thread that called pthread_exit stays a zombie while its other threads run.
-    if (state == 'Z' && read_status_field(task_id, "Threads") != "1") return true;
-    if (state != 'S' || !blocked) return false;
-  }
+  if (!files.stat.is_valid())
+    files = {open_task_file(task_id, "syscall"), open_task_file(task_id, "stat")};
+  // The syscall file alone would show a task that is stopped, or is being woken, as blocked.
+  const char state = read_task_state(files.stat);
+  // A main thread that called pthread_exit stays a zombie while its other threads run.
+  if (state == 'Z' && read_status_field(task_id, "Threads") != "1") return true;
+  const auto blocked = state == 'S' ? read_blocked_syscall(files.syscall) : std::nullopt;
+  if (state == 'X') files_by_task_.erase(task_id);  // The ID may have been reused.
+  if (!blocked) return false;
   if (const auto wait = describe_timed_wait(task_id, *blocked)) waits.push_back(*wait);
   return true;
 }
 
 std::optional<std::vector<TimedWait>> BlockedTaskScanner::scan_tasks(
-    std::vector<int> task_ids, const std::vector<int>& process_ids, bool detects_all_stops) {
+    std::vector<int> task_ids, const std::vector<int>& process_ids) {
   if (files_by_task_.size() > 2 * task_ids.size()) files_by_task_.clear();
   std::rotate(task_ids.begin(), std::find(task_ids.begin(), task_ids.end(), last_running_task_id_),
               task_ids.end());
@@ -131,7 +129,7 @@ std::optional<std::vector<TimedWait>> BlockedTaskScanner::scan_tasks(
   const Duration initial_cpu_time = sum_cpu_times(process_ids);
   std::vector<TimedWait> waits;
   for (const int task_id : task_ids) {
-    if (scan_task(task_id, detects_all_stops, waits)) continue;
+    if (scan_task(task_id, waits)) continue;
     last_running_task_id_ = task_id;
     return std::nullopt;
   }

@@ -36,11 +36,9 @@ struct TimedWait {
 class BlockedTaskScanner {
  public:
   // If there was an instant at which all the tasks were blocked, returns those of their waits that
-  // have a timeout. process_ids must cover the tasks. Unless detects_all_stops, a task that is
-  // stopped inside a futex call counts as blocked, which halves the cost of a thread pool.
+  // have a timeout. process_ids must cover the tasks.
   [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(
-      std::vector<int> task_ids, const std::vector<int>& process_ids,
-      bool detects_all_stops = true);
+      std::vector<int> task_ids, const std::vector<int>& process_ids);
 
  private:
   struct TaskFiles {
@@ -48,7 +46,7 @@ class BlockedTaskScanner {
     FileDescriptor stat;
   };
 
-  [[nodiscard]] bool scan_task(int task_id, bool detects_all_stops, std::vector<TimedWait>& waits);
+  [[nodiscard]] bool scan_task(int task_id, std::vector<TimedWait>& waits);
 
   std::map<int, TaskFiles> files_by_task_;
   int last_running_task_id_ = 0;

@@ -138,7 +138,6 @@ class Replay final : public InputSource {
     bool has_resumed_task = false;
     for (int count = 0; count < 16 && !outcome_; ++count) {
       const auto event = tasks_.poll_event(sandbox_.get_context().event_generation);
-      has_unread_events_ = event.has_value();
       if (!event) break;
       handle_event(*event);
       has_resumed_task = !event->is_termination();
@@ -174,7 +173,7 @@ class Replay final : public InputSource {
     const auto delivery = feeder_.read_delivery_state();
     if (!delivery) return false;
     const TimePoint scan_time = get_current_time();
-    auto waits = sandbox_.scan_tasks(call.task_id, handler_ != nullptr || has_unread_events_);
+    auto waits = sandbox_.scan_tasks(call.task_id);
     if (!waits || (call.descriptor >= 0 && wait_until_readable(call.descriptor, {}))) return false;
     if (call.wait) waits->push_back(*call.wait);
     const bool is_any_task_resumed = call.descriptor < 0 || tasks_.get_tasks().size() > 1;
@@ -273,7 +272,6 @@ class Replay final : public InputSource {
   bool has_sent_end_of_input_ = false;
   std::optional<WriteWatcher> watcher_;
   std::vector<SlotWatch> heap_damage_;
-  bool has_unread_events_ = false;
   bool has_exceeded_time_ = false;
   StopHandler* const handler_ = options_.stop_handler;
   Checkpoint* const checkpoint_ = sandbox_.get_checkpoint();
