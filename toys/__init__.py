@@ -17,8 +17,8 @@ def load_toys(package: str = "toys") -> dict[str, Toy]:
 
 
 def load_all_toys() -> dict[str, Toy]:
-    """Return the basic toys and those in services/, which use third-party libraries."""
-    return load_toys() | load_toys("toys.services")
+    """Return the basic toys and those in services/ and held_out/."""
+    return load_toys() | load_toys("toys.services") | load_toys("toys.held_out")
 
 
 def list_bugs(toy: Toy) -> list[Toy]:

@@ -18,10 +18,11 @@ from tests.system.execution_filters import (
     wait_for_service,
 )
 from tests.system.freight import FREIGHT, TRIGGER, TRIGGER_LOCATION, VALID_ALERT
-from toys import client, load_all_toys
+from toys import client, load_all_toys, load_toys
 from toys.traffic import MARKER_LOG_NAME, Variation
 
 TOYS = load_all_toys()
+HELD_OUT_TOYS = load_toys("toys.held_out")
 # TOCSIN_VARIANT_COUNT=200 is the thorough form, which also uses every build of every toy.
 VARIANT_COUNT = int(os.environ.get("TOCSIN_VARIANT_COUNT", 5))
 TOY_NAMES = [
@@ -29,7 +30,7 @@ TOY_NAMES = [
     for name in TOYS
     if "TOCSIN_VARIANT_COUNT" in os.environ
     or name.startswith("bookings")
-    or not name.endswith(("-o3", "-hardened"))
+    or not (name.endswith(("-o3", "-hardened")) or name in HELD_OUT_TOYS)
 ]
 MARKER_VARIANT = FREIGHT.build_variant(Random(1), Variation.MARKER)
 
