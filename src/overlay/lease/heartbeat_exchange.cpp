@@ -14,6 +14,8 @@ constexpr Duration kLowRemainder = 1650ms;
 constexpr Duration kCriticalRemainder = 3 * kTick;
 
 constexpr Duration kRedundancyRetention = 10s;
+// A lease that stays low for longer has a cause on the WAN.
+constexpr std::size_t kLocalRepairTickCount = 2;
 
 }  // namespace
 
@@ -23,10 +25,16 @@ void HeartbeatExchange::run_tick() {
   const bool is_low = remainder < (is_inner_node() ? kLowRemainder : kLowRemainder - kTick);
   if (!context_.is_lease_open) last_closed_time_ = current_time;
   // A lease starts with a bare quorum, which says nothing about the path.
-  if (is_low && current_time > last_closed_time_ + 1s) state_.low_lease_time = current_time;
+  low_tick_count_ = is_low && current_time > last_closed_time_ + 1s ? low_tick_count_ + 1 : 0;
+  if (low_tick_count_ > 0) redundancy_end_time_ = current_time + kRedundancyRetention;
+  // A boost would add work for agents that are starting on saturated cores.
+  const bool is_starting_late =
+      state_.lateness > kTick / 10 && current_time < last_closed_time_ + 5s;
+  if (low_tick_count_ > kLocalRepairTickCount && !is_starting_late)
+    state_.low_lease_time = current_time;
+  is_starved_ = is_low || !context_.is_lease_open || current_time < redundancy_end_time_;
   // A cell that asks this witness for a boost also depends on the heartbeats that it repeats.
-  is_redundant_ = is_low || !context_.is_lease_open || current_time < state_.boost_end_time ||
-                  current_time < state_.low_lease_time + kRedundancyRetention;
+  is_redundant_ = is_starved_ || current_time < state_.boost_end_time;
 
   const std::size_t relay_count = state_.relays.size();
   if (std::exchange(is_parent_awaited_, false) || parent_index_ >= relay_count) {
@@ -100,7 +108,7 @@ std::vector<HostIndex> HeartbeatExchange::select_poll_targets(Duration remainder
     random_host_count = kRelayCount / 2;
   } else if (is_redundant_) {
     targets.push_back(state_.draw_host(state_.relays));
-    random_host_count = is_inner_node() ? 3 : 1;
+    if (is_starved_) random_host_count = is_inner_node() ? 3 : 1;
   } else if (is_inner_node() && parent_index_ > 0 && context_.random.draw_index(8) == 0) {
     targets.push_back(state_.draw_host(std::span(state_.relays).first(parent_index_)));
   }

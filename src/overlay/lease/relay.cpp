@@ -18,7 +18,7 @@ constexpr Duration kPeriodicRoundInterval = 4s;
 // One in this many offers every statement, in case a hostile relay delayed the hosts' last nonces.
 constexpr std::uint64_t kRefreshDivisor = 8;
 
-// A boost hides the loss that called for it, so it is kept for a while.
+// A boost hides the loss that called for it, so it is renewed for this long if the loss recurs.
 constexpr Duration kBoostRetention = 5min;
 // Each partial batch costs one datagram per host, so a larger round waits longer for a full one.
 constexpr Duration kMinDeliveryDelay = 2ms;
@@ -242,12 +242,17 @@ bool Relay::is_boost_due() const {
   const Duration interval = get_time() < state_.low_lease_time + kLeaseDuration
                                 ? scale_interval(kBoostDuration / 2 / kRelayCount)
                                 : kBoostDuration / 2;
+  const Duration retention = state_.low_lease_time > first_boost_time_ + kBoostDuration / 2 &&
+                                     get_time() < boost_time_ + kBoostRetention
+                                 ? kBoostRetention
+                                 : kBoostDuration / 4;
   return context_.is_lease_open && state_.plans.size() > 1 &&
-         get_time() < state_.low_lease_time + kBoostRetention &&
-         get_time() >= boost_time_ + interval && state_.is_relay(context_.self);
+         get_time() < state_.low_lease_time + retention && get_time() >= boost_time_ + interval &&
+         state_.is_relay(context_.self);
 }
 
 void Relay::send_boost_requests() {
+  if (get_time() >= boost_time_ + kBoostRetention) first_boost_time_ = get_time();
   boost_time_ = used_turn_time_ = get_time();
   for (const WitnessEntry& entry : state_.table.get_entries()) {
     if (entry.cell == state_.get_cell()) continue;

@@ -73,6 +73,7 @@ class Relay : public Role {
   RateLimiter courtesy_limiter_;  // Turns that only other hosts need.
   TimePoint periodic_round_time_ = kNever;
   TimePoint boost_time_ = kDistantPast;
+  TimePoint first_boost_time_ = kDistantPast;  // Of the current series.
 
   // While hosts answer a call:
   TimePoint request_time_ = kNever;

@@ -20,7 +20,7 @@ struct SharedState {
   std::vector<HostIndex> relays;  // Of this host's cell, in rank order. Never empty.
   // The longest recent delay of a timer. A late host must act while more of its lease remains.
   Duration lateness{};
-  TimePoint low_lease_time = kDistantPast;  // When the open lease last ran low.
+  TimePoint low_lease_time = kDistantPast;  // When the open lease last stayed low.
   TimePoint boost_end_time = kDistantPast;  // Until when any cell has a boost from this witness.
   // One host may have several roles. What they send each other waits here.
   std::deque<Datagram> local_datagrams;
