@@ -5,7 +5,9 @@
 namespace tocsin {
 namespace {
 
-constexpr std::uint16_t kProtocolVersion = 1;
+// Raise it with the overlay's version: a peer refuses another version here without a penalty, but
+// mutes a host whose first overlay message it cannot read.
+constexpr std::uint16_t kProtocolVersion = 2;
 
 }  // namespace
 

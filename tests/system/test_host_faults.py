@@ -60,7 +60,7 @@ def connect_as_peer(peer, target):
     context.load_cert_chain(certificate_path, key_path)
     address = ("127.0.0.1", target.peer_port)
     connection = context.wrap_socket(socket.create_connection(address, TIMEOUT_SECONDS))
-    connection.sendall(struct.pack(">IBH8sQH", 21, 1, 1, os.urandom(8), 1, peer.peer_port))
+    connection.sendall(struct.pack(">IBH8sQH", 21, 1, 2, os.urandom(8), 1, peer.peer_port))
     assert connection.recv(1)
     return connection
 

@@ -92,6 +92,8 @@ def test_upgrade_with_exempt_networks_stops_no_service(create_cluster, monkeypat
             assert {other.get_status()["lease"]["state"] for other in cluster} == {"no_quorum"}
         for other in cluster:
             freight.assert_protected(other)
+            overlay = other.get_status()["overlay"]
+            assert (overlay["muted_hosts"], overlay["penalty_count"]) == ([], 0)
     for host in cluster:
         host.wait_for_status(lambda status: status["lease"]["state"] == "open")
         replace_config_text(host, EXEMPTION, "")

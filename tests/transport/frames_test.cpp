@@ -44,14 +44,14 @@ TEST(LinkFrames, decodes_valid_and_modified_streams_equally_in_any_segmentation)
   }));
 }
 
-TEST(LinkFrames, encodes_hello_version_1) {
+TEST(LinkFrames, encodes_hello_version_2) {
   const LinkHello hello{.incarnation = 2, .sequence = 3, .listen_port = 4};
   Bytes payload = encode_link_hello(hello);
-  EXPECT_EQ(encode_hex(payload), "0001000000000000000200000000000000030004");
+  EXPECT_EQ(encode_hex(payload), "0002000000000000000200000000000000030004");
   EXPECT_EQ(require_value(decode_link_hello(payload)), hello);
   EXPECT_TRUE(has_error(decode_link_hello(payload.substr(0, 19)), "listen_port"));
-  payload[1] = 2;
-  EXPECT_TRUE(has_error(decode_link_hello(payload), "protocol_version=2"));
+  payload[1] = 1;
+  EXPECT_TRUE(has_error(decode_link_hello(payload), "protocol_version=1"));
 }
 
 TEST(WarningLog, limits_repetition_and_rate) {
