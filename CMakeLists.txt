@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tocsin VERSION 0.3.0 LANGUAGES C CXX)
+project(tocsin VERSION 0.4.0 LANGUAGES C CXX)
 
 include(cmake/compiler.cmake)
 if(WIN32)
@@ -9,7 +9,10 @@ else()
 endif()
 include(cmake/targets.cmake)
 
-tocsin_add_subdirectories(src/* toys sim drill benchmarks packaging)
+tocsin_add_subdirectories(src/* toys scenario sim drill benchmarks packaging)
+
+add_custom_target(check_modules ALL ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/cmake/modules.cmake)
+add_dependencies(programs check_modules)
 
 option(TOCSIN_BUILD_TESTS "Build the unit tests" ON)
 if(TOCSIN_BUILD_TESTS)

@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "drill/scenario/seeded_random.h"
+#include "scenario/seeded_random.h"
 #include "sim/simulated_fleet.h"
 
 namespace tocsin::sim {

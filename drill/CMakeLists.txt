@@ -1,4 +1,3 @@
-add_subdirectory(scenario)
 add_subdirectory(trickle)
 
 tocsin_add_library(drill

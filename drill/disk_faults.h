@@ -1,7 +1,7 @@
 #pragma once
 
-#include "drill/scenario/seeded_random.h"
 #include "platform/files.h"
+#include "scenario/seeded_random.h"
 
 // Faults of one host's data directory. All leave the event log alone, since the drill reads it, and
 // throw a std::exception on failure.

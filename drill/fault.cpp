@@ -4,7 +4,7 @@
 #include <numeric>
 #include <regex>
 
-#include "drill/scenario/seeded_random.h"
+#include "scenario/seeded_random.h"
 
 namespace tocsin::drill {
 namespace {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "drill/scenario/layout.h"
+#include "scenario/layout.h"
 
 namespace tocsin::drill {
 

@@ -5,7 +5,7 @@
 #include <cassert>
 #include <memory>
 
-#include "drill/scenario/seeded_random.h"
+#include "scenario/seeded_random.h"
 
 namespace tocsin::drill {
 namespace {

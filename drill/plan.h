@@ -6,8 +6,8 @@
 
 #include "common/endpoint.h"
 #include "drill/fault.h"
-#include "drill/scenario/layout.h"
 #include "drill/toy.h"
+#include "scenario/layout.h"
 #include "sim/hostile/behaviour.h"
 
 namespace tocsin::drill {

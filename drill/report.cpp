@@ -3,7 +3,7 @@
 #include <set>
 
 #include "drill/report_details.h"
-#include "drill/scenario/summary.h"
+#include "scenario/summary.h"
 
 namespace tocsin::drill {
 namespace {

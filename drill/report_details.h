@@ -2,7 +2,7 @@
 
 #include "drill/history.h"
 
-// The parts of a report that describe a run without judging it.
+// The parts of a report that describe a run without classifying it.
 namespace tocsin::drill {
 
 // Returns the keys hosts, sites, timeline, stages_ms, sources, alert, faults, max_per_host,

@@ -1,5 +1,5 @@
 #include "drill/report.h"
-#include "drill/scenario/summary.h"
+#include "scenario/summary.h"
 
 namespace tocsin::drill {
 namespace {

@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "common/time.h"
-#include "drill/scenario/options.h"
 #include "drill/traffic.h"
 #include "platform/files.h"
+#include "scenario/options.h"
 
 namespace tocsin::drill {
 

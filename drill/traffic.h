@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "alert/alert.h"
-#include "drill/scenario/seeded_random.h"
 #include "drill/session.h"
+#include "scenario/seeded_random.h"
 
 // The drill's sessions for the freight toy (toys/README.md). No I/O.
 namespace tocsin::drill {

@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "drill/plan.h"
-#include "drill/scenario/link_queue.h"
-#include "drill/scenario/seeded_random.h"
-#include "drill/scenario/wan_meter.h"
 #include "platform/file_descriptor.h"
+#include "scenario/link_queue.h"
+#include "scenario/seeded_random.h"
+#include "scenario/wan_meter.h"
 
 namespace tocsin::drill {
 

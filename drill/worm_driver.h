@@ -1,7 +1,7 @@
 #pragma once
 
 #include "drill/context.h"
-#include "drill/scenario/worm.h"
+#include "scenario/worm.h"
 
 namespace tocsin::drill {
 

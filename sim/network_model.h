@@ -4,8 +4,8 @@
 #include <functional>
 #include <vector>
 
-#include "drill/scenario/link_queue.h"
 #include "overlay/hashing.h"
+#include "scenario/link_queue.h"
 #include "sim/event_queue.h"
 
 namespace tocsin::sim {

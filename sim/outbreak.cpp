@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "drill/scenario/summary.h"
-#include "drill/scenario/worm.h"
 #include "report/outbreak.h"
+#include "scenario/summary.h"
+#include "scenario/worm.h"
 #include "sim/simulated_fleet.h"
 
 namespace tocsin::sim {

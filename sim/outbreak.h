@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "drill/scenario/options.h"
+#include "scenario/options.h"
 #include "sim/service_model.h"
 #include "sim/world.h"
 

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "drill/scenario/summary.h"
+#include "scenario/summary.h"
 #include "sim/outbreak.h"
 
 namespace tocsin::sim {

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <utility>
 
-#include "drill/scenario/seeded_random.h"
+#include "scenario/seeded_random.h"
 
 namespace tocsin::sim {
 namespace {

@@ -7,9 +7,9 @@
 #include <optional>
 #include <vector>
 
-#include "drill/scenario/wan_meter.h"
 #include "overlay/settings.h"
 #include "overlay/topology/membership.h"
+#include "scenario/wan_meter.h"
 #include "sim/machine.h"
 #include "sim/network_model.h"
 #include "sim/thread_pool.h"

@@ -9,10 +9,10 @@
 #include <nlohmann/json.hpp>
 
 #include "drill/client.h"
-#include "drill/scenario/seeded_random.h"
 #include "drill/session_files.h"
 #include "platform/clock.h"
 #include "platform/file_descriptor.h"
+#include "scenario/seeded_random.h"
 
 namespace tocsin::drill {
 namespace {

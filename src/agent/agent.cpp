@@ -85,6 +85,7 @@ Result<> Agent::start(CompletionHandler handler) {
       TOCSIN_RETURN_IF_ERROR(get_catalog(service.name).load_build(entry->second, entries));
     }
   }
+  schedule_guard_poll();
   events_.write_event("agent_started", {{"version", TOCSIN_VERSION}});
   spdlog::info("started with stored_alert_count={}", entries.size());
   node_.start({}, stored_alerts, get_current_time(),
@@ -95,6 +96,22 @@ Result<> Agent::start(CompletionHandler handler) {
 ProtectedService* Agent::find_service(std::string_view name) const {
   const auto entry = services_.find(name);
   return entry == services_.end() ? nullptr : entry->second.get();
+}
+
+GuardServiceStatus Agent::get_recent_guard_status(std::string_view service) const {
+  const auto entry = std::ranges::find(guard_statuses_, service, &GuardServiceStatus::name);
+  return entry == guard_statuses_.end() ? GuardServiceStatus() : *entry;
+}
+
+void Agent::schedule_guard_poll() {
+  guard_poll_timer_.expires_after(std::chrono::seconds(5));
+  guard_poll_timer_.async_wait([this](std::error_code error) {
+    if (error) return;
+    guard_.get_status([this](const Result<std::vector<GuardServiceStatus>>& statuses) {
+      if (statuses) guard_statuses_ = *statuses;
+      schedule_guard_poll();
+    });
+  });
 }
 
 FilterCatalog& Agent::get_catalog(const std::string& service) {
@@ -278,7 +295,8 @@ void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, 
                         CheckAttempt attempt) {
   const auto report_result = [this, check_id](const CheckResult& result) {
     node_.handle_check_result(check_id, to_overlay_verdict(result.verdict),
-                              compute_bug_id(result.bug.type, result.bug.site), get_current_time());
+                              compute_bug_id(result.bug.type, result.bug.code_location),
+                              get_current_time());
   };
   ProtectedService* service = find_service(alert.service);
   if (service == nullptr)

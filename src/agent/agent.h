@@ -42,6 +42,8 @@ class Agent final : private overlay::HostEnvironment {
   [[nodiscard]] const OverlayNetwork& get_network() const { return network_; }
   [[nodiscard]] const ServiceMap& get_services() const { return services_; }
   [[nodiscard]] ProtectedService* find_service(std::string_view name) const;
+  // Up to 5 s old. A peer's fleet query cannot wait for the guard.
+  [[nodiscard]] GuardServiceStatus get_recent_guard_status(std::string_view service) const;
   // Why the last reload was refused; empty if it succeeded.
   [[nodiscard]] const std::string& get_reload_error() const { return reload_error_; }
 
@@ -64,6 +66,7 @@ class Agent final : private overlay::HostEnvironment {
   void configure_services(Config config, CompletionHandler handler);
   Result<> replace_services();
   void announce_builds();
+  void schedule_guard_poll();
   // These four are in directive_effects.cpp.
   [[nodiscard]] const Directive* find_directive(DirectiveKind kind, std::string_view service,
                                                 std::string_view filter_id = {}) const;
@@ -97,6 +100,8 @@ class Agent final : private overlay::HostEnvironment {
   bool has_announced_build_ = false;
   bool is_lease_recorded_open_ = false;
   asio::steady_timer lease_timer_;
+  asio::steady_timer guard_poll_timer_{lease_timer_.get_executor()};
+  std::vector<GuardServiceStatus> guard_statuses_;
 };
 
 }  // namespace tocsin

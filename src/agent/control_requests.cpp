@@ -92,9 +92,10 @@ Result<> require_unique_match(std::string_view kind, std::string_view prefix,
 Json describe_check_result(const CheckResult& result) {
   Json description{{"verdict", to_string(result.verdict)}, {"description", result.description}};
   if (result.verdict == Verdict::Verified) {
-    description.update({{"type", to_string(result.bug.type)},
-                        {"site", result.bug.site},
-                        {"filter_id", compute_bug_id(result.bug.type, result.bug.site).to_hex()}});
+    description.update(
+        {{"type", to_string(result.bug.type)},
+         {"site", result.bug.code_location},
+         {"filter_id", compute_bug_id(result.bug.type, result.bug.code_location).to_hex()}});
   }
   return description;
 }

@@ -19,7 +19,7 @@ constexpr Duration kResendInterval = std::chrono::milliseconds(500);
 BugId get_demoted_filter_id(const AlertId& alert_id) { return {alert_id.bytes}; }
 
 Bytes encode_demoted_filter(const Bug& bug) {
-  return encode_filter(demote_to_screening({.type = bug.type, .site = bug.site}));
+  return encode_filter(demote_to_screening({.type = bug.type, .code_location = bug.code_location}));
 }
 
 }  // namespace
@@ -120,7 +120,8 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
     spdlog::warn("stored filter={} is invalid and will be derived again: {}", bug_id.to_hex(),
                  filter.error().message);
   }
-  const Bug bug = filter ? Bug{filter->type, filter->site} : Bug{.site = "unknown"};
+  const Bug bug =
+      filter ? Bug{filter->type, filter->code_location} : Bug{.code_location = "unknown"};
   if (filter && stored.key.build_id == build_id_) {
     const bool needs_sync = is_saved && !context_.store.is_synced();
     records_[bug_id] = {stored.alert_id, bug, take_first_seen_time(bug_id), is_saved && !needs_sync,
@@ -162,7 +163,7 @@ void FilterCatalog::report_unsaved_filter(const FilterKey& key, const Error& err
 }
 
 void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
-  const FilterKey key = make_key(compute_bug_id(filter.type, filter.site));
+  const FilterKey key = make_key(compute_bug_id(filter.type, filter.code_location));
   update_suspension(key.bug_id);
   // Version 0.3.0 may have given the same alert's bug another identity.
   if (const auto old = underived_bugs_.find(alert.id);
@@ -170,7 +171,8 @@ void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
     improve_record(make_key(old->second), alert, {.execution = filter.execution});
   }
   if (!records_.contains(key.bug_id)) {
-    records_[key.bug_id] = {alert.id, {filter.type, filter.site}, take_first_seen_time(key.bug_id)};
+    records_[key.bug_id] = {
+        alert.id, {filter.type, filter.code_location}, take_first_seen_time(key.bug_id)};
     write_filter_event("filter_derived", key.bug_id, {{"alert_id", alert.id.to_hex()}});
     return save_and_enforce(key, std::move(alert), std::move(filter));
   }
@@ -345,7 +347,7 @@ void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag
   if (record.is_saved && record.is_enforced) {
     write_filter_event("filter_saved", key.bug_id, {{"alert_id", record.alert_id.to_hex()}});
     spdlog::info("service={} has a saved filter for {} at {}", service_, to_string(record.bug.type),
-                 record.bug.site);
+                 record.bug.code_location);
   }
 }
 
@@ -366,7 +368,7 @@ void FilterCatalog::resolve_demoted_filter(const AlertId& alert_id,
   } else if (const DisabledFilter* previous_disablement = find_disablement(previous_bug_id)) {
     // The same bug has another site, and so another ID, in this build.
     DisabledFilter disablement = *previous_disablement;
-    disablement.bug_id = compute_bug_id(proven_bug->type, proven_bug->site);
+    disablement.bug_id = compute_bug_id(proven_bug->type, proven_bug->code_location);
     submission = apply_disablement(disablement, {});
   }
   update_live_filters();
@@ -444,7 +446,7 @@ Result<FilterVerdict> FilterCatalog::classify_session(const Session& session) co
 
 Bytes FilterCatalog::load_guard_filter(const BugId& filter_id) const {
   return context_.archive.find_encoded_filter(make_key(filter_id))
-      .value_or(encode_demoted_filter({.site = "unknown"}));
+      .value_or(encode_demoted_filter({.code_location = "unknown"}));
 }
 
 void FilterCatalog::restore_guard_filters(const BugId& bug_id) {

@@ -46,7 +46,7 @@ Json describe_listed_filter(const ListedFilter& filter) {
   Json description{{"id", filter.key.bug_id.to_hex()},
                    {"service", filter.key.service},
                    {"type", to_string(filter.record.bug.type)},
-                   {"site", filter.record.bug.site},
+                   {"site", filter.record.bug.code_location},
                    {"alert_id", filter.record.alert_id.to_hex()},
                    {"saved", filter.record.is_saved},
                    {"state", filter.is_demoted ? "demoted" : "enforced"}};

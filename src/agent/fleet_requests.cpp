@@ -28,7 +28,8 @@ bool is_unknown_service(const std::vector<overlay::HostReport>& answers,
 void add_bug_reports(const Agent& agent, fleet_wire::SelfReport& report) {
   const auto& history = agent.get_incidents().get_bugs();
   std::vector<fleet_wire::BugReport> bugs(history.rbegin(), history.rend());
-  std::stable_partition(bugs.begin(), bugs.end(), [](const auto& bug) { return bug.reach_time() != 0; });
+  std::stable_partition(bugs.begin(), bugs.end(),
+                        [](const auto& bug) { return bug.reach_time() != 0; });
   for (fleet_wire::BugReport& bug : bugs) {
     const ProtectedService* service = agent.find_service(bug.service());
     const Result<BugId> bug_id = BugId::from_bytes(bug.filter_id());
@@ -68,7 +69,8 @@ fleet_wire::SelfReport make_self_report(const Agent& agent) {
     entry.set_has_retired_filter(std::ranges::any_of(
         agent.get_incidents().get_bugs(),
         [&](const auto& bug) { return bug.service() == entry.name() && bug.is_retired(); }));
-    entry.set_has_warning(!list_service_warnings(*service).empty());
+    entry.set_has_warning(
+        !list_service_warnings(*service, agent.get_recent_guard_status(name)).empty());
   }
   if (const auto directives = agent.get_directives().get_set().get_entries(); !directives.empty())
     report.set_newest_directive_unix_ms(directives.front().directive.issue_unix_ms);

@@ -327,14 +327,14 @@ void ProtectedService::handle_detection(Detection detection) {
 
 void ProtectedService::handle_detection_filter(Filter filter) {
   const auto check = std::ranges::find_if(pending_checks_, [&](const PendingCheck& entry) {
-    return entry.is_detection && entry.proof->bug.site == filter.site;
+    return entry.is_detection && entry.proof->bug.code_location == filter.code_location;
   });
   install_filter(std::move(check->proof->alert), std::move(filter));
   pending_checks_.erase(check);
 }
 
 void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {
-  const BugId bug_id = compute_bug_id(bug.type, bug.site);
+  const BugId bug_id = compute_bug_id(bug.type, bug.code_location);
   context_.events.write_event("known_bug_reached",
                               {{"service", config_.name},
                                {"filter_id", bug_id.to_hex()},
@@ -347,9 +347,10 @@ void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSe
                             config_.guard.mode != GuardMode::Observe &&
                             session.last_input_time > last_filter_time_ + kEnforcementMargin;
   if (!was_enforced) return;
-  report_bypass(bug_id,
-                fmt::format("input from client={} reached {}", to_string(session.client), bug.site),
-                {{"client", to_string(session.client)}});
+  report_bypass(
+      bug_id,
+      fmt::format("input from client={} reached {}", to_string(session.client), bug.code_location),
+      {{"client", to_string(session.client)}});
 }
 
 void ProtectedService::report_bypass(const BugId& bug_id, std::string description,
@@ -363,7 +364,7 @@ void ProtectedService::report_bypass(const BugId& bug_id, std::string descriptio
 }
 
 ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const Bug& bug) {
-  Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.site)};
+  Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.code_location)};
   context_.archive.remember_alert(proof.alert);
   input_filters_->offer_input(bug, to_script(alert));
   return proof;
@@ -376,7 +377,7 @@ void ProtectedService::write_proof_event(std::string_view name, const Proof& pro
   fields["filter_id"] = proof.bug_id.to_hex();
   fields["first_seen_unix_ms"] = catalog_.record_first_seen_time(proof.bug_id);
   fields["type"] = to_string(proof.bug.type);
-  fields["site"] = proof.bug.site;
+  fields["site"] = proof.bug.code_location;
   context_.events.write_event(name, std::move(fields));
 }
 
@@ -386,7 +387,7 @@ void ProtectedService::publish_alert(const Proof& proof) {
 }
 
 void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
-  const Bug bug{filter.type, filter.site};
+  const Bug bug{filter.type, filter.code_location};
   const AlertId alert_id = alert.id;
   const bool has_execution_filter = filter.execution.is_derived();
   last_filter_time_ = get_current_time();
@@ -396,7 +397,8 @@ void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
 }
 
 void ProtectedService::install_input_filter(Filter filter) {
-  const auto record = catalog_.get_records().find(compute_bug_id(filter.type, filter.site));
+  const auto record =
+      catalog_.get_records().find(compute_bug_id(filter.type, filter.code_location));
   if (record == catalog_.get_records().end()) return;
   if (const Result<Alert> alert = context_.archive.load_alert(record->second.alert_id)) {
     catalog_.install_filter(EncodedAlert(*alert), std::move(filter));
@@ -446,9 +448,9 @@ void ProtectedService::screen_session(ObservedSession session,
       return send_verdict({ScreeningOutcome::Inconclusive});
     if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});
     if (result.check.verdict == Verdict::Refuted) return send_verdict({ScreeningOutcome::Pass});
-    const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.site);
+    const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.code_location);
     const bool is_disabled = catalog_.find_disablement(bug_id) != nullptr;
-    // The replay stops at a violation, so it has not judged the input after a disabled bug's.
+    // The replay stops at a violation, so it has not classified the input after a disabled bug's.
     send_verdict({is_disabled ? ScreeningOutcome::EndedEarly : ScreeningOutcome::Block, bug_id});
   });
 }

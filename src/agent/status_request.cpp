@@ -53,6 +53,13 @@ Json describe_guard(const GuardServiceStatus& guard) {
   return description;
 }
 
+std::string find_service_listener_fault(const ProtectedService& service,
+                                        const GuardServiceStatus& guard) {
+  const auto& start = service.get_last_start();
+  return find_listener_fault(service.get_config().guard, guard,
+                             start ? start->backend : Endpoint());
+}
+
 Json describe_service(const ProtectedService& service, const GuardServiceStatus& guard) {
   const GuardServiceSettings& settings = service.get_config().guard;
   const WorkerPoolStatus pool = service.get_pool_status();
@@ -61,8 +68,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       guard.gate != GateState::Starting &&
       (guard.gate != GateState::Holding || settings.mode == GuardMode::Observe);
   const auto& start = service.get_last_start();
-  const std::string listener_error =
-      find_listener_fault(settings, guard, start ? start->backend : Endpoint());
+  const std::string listener_error = find_service_listener_fault(service, guard);
   Json description{
       {"name", settings.name},
       {"listen", to_string(settings.listen)},
@@ -141,8 +147,6 @@ std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeSt
   const auto add_warning = [&](const std::string& subject, const std::string& reason) {
     if (!reason.empty()) warnings.push_back(subject + ": " + reason);
   };
-  for (const auto& [name, service] : agent.get_services())
-    std::ranges::move(list_service_warnings(*service), std::back_inserter(warnings));
   std::ranges::move(list_lease_warnings(node, *agent.get_network().get_identity().roster),
                     std::back_inserter(warnings));
   add_warning("the store cannot save", agent.get_context().store.get_status().last_error);
@@ -183,10 +187,8 @@ Json describe_host(const Agent& agent,
   Json services = Json::array();
   for (const auto& [name, service] : agent.get_services()) {
     services.push_back(describe_service(*service, guard_by_name[name]));
-    for (std::string& warning : service->get_screening().list_warnings(guard_by_name[name]))
+    for (std::string& warning : list_service_warnings(*service, guard_by_name[name]))
       status["warnings"].push_back(std::move(warning));
-    if (const std::string error = services.back().at("listener_error"); !error.empty())
-      status["warnings"].push_back(fmt::format("service={} serves no client: {}", name, error));
   }
 
   const auto sum_over_services = [&](const char* key) {
@@ -211,7 +213,8 @@ Json describe_host(const Agent& agent,
 
 }  // namespace
 
-std::vector<std::string> list_service_warnings(const ProtectedService& service) {
+std::vector<std::string> list_service_warnings(const ProtectedService& service,
+                                               const GuardServiceStatus& guard) {
   std::vector<std::string> warnings;
   const auto add_warning = [&](std::string_view condition, const std::string& reason) {
     if (!reason.empty())
@@ -230,6 +233,8 @@ std::vector<std::string> list_service_warnings(const ProtectedService& service) 
                 fmt::format("{} of {} sampled sessions replay as they ran live",
                             health.faithful_count, health.sample_count));
   }
+  add_warning("serves no client", find_service_listener_fault(service, guard));
+  std::ranges::move(service.get_screening().list_warnings(guard), std::back_inserter(warnings));
   return warnings;
 }
 

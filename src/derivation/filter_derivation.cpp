@@ -181,8 +181,8 @@ bool depends_on_end_of_input(const Trace& trace) {
 }  // namespace
 
 Filter derive_filter(const Trace& trace, const Session& session, ViolationType type,
-                     std::string_view site) {
-  Filter filter = make_exact_match_filter(type, site, session);
+                     std::string_view code_location) {
+  Filter filter = make_exact_match_filter(type, code_location, session);
   if (trace.corrupting_write) {
     filter.write_location = describe_location(trace, trace.corrupting_write->caller);
   }

@@ -21,7 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // After a finding, other variants that were in flight crash the service too. They wait, so that
-// they form one investigation that does not compete with saving and flooding the alert.
+// they form one analysis that does not compete with saving and flooding the alert.
 constexpr Duration kDelayAfterFinding = 500ms;
 // A call that no session explains, such as a periodic job, counts as designed for this long.
 constexpr Duration kUnexplainedExecTimeout = 10s;

@@ -88,8 +88,9 @@ std::string make_printable(std::string_view text) {
 
 }  // namespace
 
-Filter make_exact_match_filter(ViolationType type, std::string_view site, const Session& session) {
-  Filter filter{type, std::string(site)};
+Filter make_exact_match_filter(ViolationType type, std::string_view code_location,
+                               const Session& session) {
+  Filter filter{type, std::string(code_location)};
   if (!session.empty()) filter.specific = SpecificFilter::make_exact(session);
   return filter;
 }
@@ -104,7 +105,7 @@ Bytes encode_filter(const Filter& filter) {
   proto::Filter message;
   message.set_version(kFilterVersion);
   message.set_violation_type(static_cast<std::uint32_t>(filter.type));
-  message.set_site(make_printable(filter.site));
+  message.set_code_location(make_printable(filter.code_location));
   message.set_write_location(make_printable(filter.write_location));
   message.set_execution_filter(encode_execution_filter(filter.execution));
   message.set_depends_on_end_of_input(filter.depends_on_end_of_input);
@@ -131,10 +132,10 @@ Result<Filter> decode_filter(ByteView encoding) {
       message.violation_type() > static_cast<std::uint32_t>(ViolationType::BufferOverflow)) {
     return make_error("filter has unknown violation_type={}", message.violation_type());
   }
-  Filter filter{static_cast<ViolationType>(message.violation_type()), message.site(),
+  Filter filter{static_cast<ViolationType>(message.violation_type()), message.code_location(),
                 message.write_location()};
   filter.depends_on_end_of_input = message.depends_on_end_of_input();
-  for (const std::string& location : {filter.site, filter.write_location}) {
+  for (const std::string& location : {filter.code_location, filter.write_location}) {
     if (location != make_printable(location)) {
       return make_error("filter location=\"{}\" is not at most {} bytes of printable ASCII",
                         escape_bytes(location), kMaxFilterTextBytes);

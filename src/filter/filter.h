@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxFilterTextBytes = 512;
 // matches a specific filter is blocked, and all other input is screened.
 struct Filter {
   ViolationType type = ViolationType::ExecutionControl;
-  std::string site;  // The faulting instruction, such as "server+0x1234". Printable ASCII.
+  std::string code_location;  // The faulting instruction, such as "server+0x1234". Printable ASCII.
   std::string write_location;  // The first corrupting write; empty if unknown. Printable ASCII.
   std::optional<SpecificFilter> specific;  // Empty: the filter only screens.
   // False if the traced path also depends on time, randomness or the end of the input. Then
@@ -31,7 +31,7 @@ struct Filter {
 };
 
 // The fallback for a binary that cannot be traced: blocks exactly `session`.
-[[nodiscard]] Filter make_exact_match_filter(ViolationType type, std::string_view site,
+[[nodiscard]] Filter make_exact_match_filter(ViolationType type, std::string_view code_location,
                                              const Session& session);
 // For a filter of another build: the result blocks no input and does not cover its bug.
 [[nodiscard]] Filter demote_to_screening(Filter filter);

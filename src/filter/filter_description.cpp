@@ -86,7 +86,7 @@ std::string describe_specific_filter(const SpecificFilter& specific) {
 }  // namespace
 
 std::string describe_filter(const Filter& filter) {
-  std::string text = fmt::format("{} at {}\n", to_string(filter.type), filter.site);
+  std::string text = fmt::format("{} at {}\n", to_string(filter.type), filter.code_location);
   if (!filter.write_location.empty()) {
     text += fmt::format("first corrupting write at {}\n", filter.write_location);
   }

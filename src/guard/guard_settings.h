@@ -85,7 +85,7 @@ struct GuardServiceSettings {
 
   // TCP clients beyond the limit wait in the listen backlog; a UDP flow replaces the idlest one.
   std::size_t max_connection_count = 65536;
-  // A longer frame is judged and forwarded in fragments.
+  // A longer frame is classified and forwarded in fragments.
   std::size_t max_frame_bytes = std::size_t{64} * 1024;
   // A session beyond either limit retains its head and its tail.
   std::size_t max_session_bytes = std::size_t{512} * 1024;

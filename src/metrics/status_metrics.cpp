@@ -50,6 +50,8 @@ constexpr auto kServiceMetrics = std::to_array<MetricDefinition>({
     {"refuted_checks_total", "/refuted_check_count", "Alert checks that ended without proof."},
     {"inconclusive_checks_total", "/inconclusive_check_count", "Alert checks without a verdict."},
     {"service_crashes_total", "/detector/crash_count", "Crashes of the live service."},
+    {"unexplained_crashes_total", "/detector/unexplained_crash_count", "Crashes without an alert."},
+    {"replay_fidelity", "/replay_fidelity", "Share of sampled sessions that replay; NaN if none."},
     {"detections_total", "/detector/detection_count", "Exploits that this host detected."},
     {"guard_open_sessions", "/guard/open_session_count", "Open TCP connections or UDP flows."},
     {"guard_waiting_sessions", "/guard/waiting_session_count", "Sessions that are being held."},
@@ -73,7 +75,9 @@ void add_samples(FamiliesByName& families, std::span<const MetricDefinition> def
                  const json& object, const Labels& labels = {}) {
   for (const MetricDefinition& definition : definitions) {
     const json::json_pointer pointer(definition.json_pointer);
-    json value = object.contains(pointer) ? object.at(pointer) : json();
+    if (!object.contains(pointer)) continue;
+    json value = object.at(pointer);
+    if (value.is_null()) value = std::numeric_limits<double>::quiet_NaN();
     if (value.is_array()) value = value.size();
     if (!value.is_boolean() && !value.is_number()) {
       continue;

@@ -205,7 +205,8 @@ std::string render_html_report(const Json& outbreak) {
   page += render_section("Timeline", render_timeline_plot(outbreak));
   if (has_entries("sites")) page += render_section("Sites", render_sites(outbreak));
   if (has_entries("alert")) page += render_section("Alert", render_alert(outbreak["alert"]));
-  if (has_entries("sources")) page += render_section("Suspect sources", render_sources(outbreak));
+  if (has_entries("sources"))
+    page += render_section("Attacking addresses", render_sources(outbreak));
   if (has_entries("hosts")) page += render_affected_hosts(outbreak);
   return page + "</html>\n";
 }

@@ -18,9 +18,9 @@ struct BadControlTransfer {
   std::uint64_t target = 0;         // All 64 bits, also if non-canonical.
   std::uint64_t stack_pointer = 0;  // Its value after the transfer.
   // The branch instruction. A return or jump to a canonical address faults at the target, where the
-  // branch is no longer known: then branch_address is 0 and `site` is empty.
+  // branch is no longer known: then branch_address is 0 and `code_location` is empty.
   std::uint64_t branch_address = 0;
-  std::string site;
+  std::string code_location;
 };
 
 // An attempted execve or execveat. The arguments are truncated to kMaxExecArgumentBytes in total.
@@ -28,7 +28,7 @@ inline constexpr std::size_t kMaxExecArgumentBytes = std::size_t{128} << 10;
 struct ObservedExec {
   std::string path;
   std::vector<std::string> arguments;
-  std::string site;  // The return address in the first caller outside libc.
+  std::string code_location;  // The return address in the first caller outside libc.
   CallFrames call_stack;
 };
 
@@ -73,7 +73,7 @@ struct ReplayOutcome {
   // The rest is set for BadControlTransfer, Trap, HardeningAbort and Crash.
   int signal_number = 0;
   // The branch, the faulting instruction, or for an abort the first caller outside libc.
-  std::string site;
+  std::string code_location;
   std::optional<BadControlTransfer> transfer;
   CodeAddress branch;  // These two are as in Violation.
   CallFrames call_stack;

@@ -82,15 +82,15 @@ using TracedBytes = std::vector<TracedByte>;
 struct TracedExec {
   TracedBytes path;
   std::vector<TracedBytes> arguments;
-  std::string site;
+  std::string code_location;
   std::size_t condition_count = 0;
 };
 
 // Tracing stops at the violation, so all of Trace::conditions precede it.
 struct TracedViolation {
   ViolationType type{};
-  std::string site;     // Equal to the site that a native replay reports.
-  CodeLocation caller;  // As in PathCondition; for a buffer overflow, the call that failed.
+  std::string code_location;  // Equal to the code location that a native replay reports.
+  CodeLocation caller;        // As in PathCondition; for a buffer overflow, the call that failed.
   // Execution control: the 8 bytes of the target, least significant first.
   // Code execution: up to 64 input-derived bytes, from the first one that would execute.
   // Function argument: empty; the call is Trace::exec_calls.back(). Buffer overflow: empty.

@@ -7,14 +7,14 @@ namespace {
 
 constexpr std::size_t kMaxRetainedBlockCount = 16'000;  // About 1 KiB each.
 
-// The replay's sites replace the tracer's, so that they equal those of a native run.
-void adopt_exec_sites(Trace& trace, const ReplayOutcome& outcome) {
+// The replay's code locations replace the tracer's, so that they equal those of a native run.
+void adopt_exec_code_locations(Trace& trace, const ReplayOutcome& outcome) {
   if (outcome.exec_calls.size() != trace.exec_calls.size()) return;
   for (std::size_t index = 0; index < trace.exec_calls.size(); ++index) {
-    trace.exec_calls[index].site = outcome.exec_calls[index].site;
+    trace.exec_calls[index].code_location = outcome.exec_calls[index].code_location;
   }
   if (trace.violation && trace.violation->type == ViolationType::FunctionArgument) {
-    trace.violation->site = trace.exec_calls.back().site;
+    trace.violation->code_location = trace.exec_calls.back().code_location;
   }
 }
 
@@ -25,7 +25,8 @@ void adopt_replay_end(TraceState& state, const ReplayOutcome& outcome) {
       return;
     case ReplayEnd::HardeningAbort:
       state.copies.note_hardening_abort();
-      return state.report_violation({.type = ViolationType::BufferOverflow, .site = outcome.site});
+      return state.report_violation(
+          {.type = ViolationType::BufferOverflow, .code_location = outcome.code_location});
     case ReplayEnd::LimitExceeded:
       return state.end_trace(TraceEnd::LimitExceeded, outcome.detail);
     case ReplayEnd::Timeout:
@@ -33,9 +34,10 @@ void adopt_replay_end(TraceState& state, const ReplayOutcome& outcome) {
     case ReplayEnd::BadControlTransfer:
     case ReplayEnd::Trap:
     case ReplayEnd::Crash:
-      return state.end_trace(TraceEnd::Crash,
-                             fmt::format("{} with signal={} at site=\"{}\"", to_string(outcome.end),
-                                         outcome.signal_number, outcome.site));
+      return state.end_trace(
+          TraceEnd::Crash,
+          fmt::format("{} with signal={} at code_location=\"{}\"", to_string(outcome.end),
+                      outcome.signal_number, outcome.code_location));
   }
 }
 
@@ -59,7 +61,7 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
 
   adopt_replay_end(state, *outcome);
   scheduler.check_input_coverage();
-  adopt_exec_sites(state.trace, *outcome);
+  adopt_exec_code_locations(state.trace, *outcome);
   if (options.needs_partial_trace || state.trace.end != TraceEnd::LimitExceeded) {
     state.copies.finish_copies();
   }

@@ -43,9 +43,10 @@ Bug identify_bug(const Bug& use, const Violation& violation,
     names.push_back(describe_overflow(write->write));
     for (const CodeAddress& address : write->owner_returns) names.push_back(to_string(address));
   }
-  if (names.empty() || use.site != kUnknownSite) names.push_back(use.site);
+  if (names.empty() || use.code_location != kUnknownCodeLocation)
+    names.push_back(use.code_location);
   for (const std::string& name : names) {
-    if (const auto known = known_bugs.find({.site = name}); known != known_bugs.end())
+    if (const auto known = known_bugs.find({.code_location = name}); known != known_bugs.end())
       return *known;
   }
   return {use.type, names.front()};

@@ -84,11 +84,11 @@ DistanceRange measure_target_distances(const Trace& trace, std::size_t condition
   return range;
 }
 
-CandidateViolation make_exec_candidate(const std::string& site, TracedBytes flat_call,
+CandidateViolation make_exec_candidate(const std::string& code_location, TracedBytes flat_call,
                                        const SourceText& name, std::size_t first_client_index) {
   const std::span<const std::size_t> offsets = std::span(name.offsets).subspan(first_client_index);
   const auto challenged = offsets.first(std::min(offsets.size(), kMaxChallengedNameBytes));
-  return {.bug = {ViolationType::FunctionArgument, site},
+  return {.bug = {ViolationType::FunctionArgument, code_location},
           .sink = std::move(flat_call),
           .challenged_indices = {challenged.begin(), challenged.end()}};
 }
@@ -116,25 +116,26 @@ std::vector<CandidateViolation> guess_exec_candidates(const std::vector<Observed
     const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
     for (const SourceText& name : names) {
       if (searched_names.size() == kMaxSearchedNameCount) return candidates;
-      if (!searched_names.emplace(call.site, name.text).second) continue;
+      if (!searched_names.emplace(call.code_location, name.text).second) continue;
       const bool is_interpreter = names.size() > 1 && &name == &names.front();
       if (const auto index = guess_first_client_index(name.text, is_interpreter, input, policy)) {
         candidates.push_back(make_exec_candidate(
-            call.site, make_constant_bytes(flatten_exec_call(call.path, call.arguments)), name,
-            *index));
+            call.code_location, make_constant_bytes(flatten_exec_call(call.path, call.arguments)),
+            name, *index));
       }
     }
   }
   return candidates;
 }
 
-CandidateViolation make_candidate(ViolationType type, const std::string& site, TracedBytes sink) {
+CandidateViolation make_candidate(ViolationType type, const std::string& code_location,
+                                  TracedBytes sink) {
   if (type == ViolationType::CodeExecution) {
     sink.resize(std::min(sink.size(), kMaxChallengedCodeBytes));
   }
   std::vector<std::size_t> indices(sink.size());
   std::iota(indices.begin(), indices.end(), 0);
-  return {.bug = {type, site.empty() ? std::string(kUnknownSite) : site},
+  return {.bug = {type, code_location.empty() ? std::string(kUnknownCodeLocation) : code_location},
           .sink = std::move(sink),
           .challenged_indices = std::move(indices)};
 }
@@ -166,7 +167,7 @@ Bytes get_values(const TracedBytes& bytes) {
 }
 
 ObservedExec to_observed_exec(const TracedExec& call) {
-  ObservedExec observed{.path = get_values(call.path), .site = call.site};
+  ObservedExec observed{.path = get_values(call.path), .code_location = call.code_location};
   for (const TracedBytes& argument : call.arguments) {
     observed.arguments.push_back(get_values(argument));
   }
@@ -192,7 +193,7 @@ std::optional<CandidateViolation> find_chosen_program(const Trace& trace, const 
         std::ranges::find_if(name.offsets, is_free) - name.offsets.begin();
     if (!is_program_chosen_by_client(name.text, first_client_index, policy)) continue;
     CandidateViolation candidate =
-        make_exec_candidate(call.site, flat_call, name, first_client_index);
+        make_exec_candidate(call.code_location, flat_call, name, first_client_index);
     candidate.condition_count = call.condition_count;
     return candidate;
   }
@@ -223,7 +224,7 @@ std::vector<CandidateViolation> find_traced_candidates(const Trace& trace, const
     return candidate ? std::vector{*candidate} : std::vector<CandidateViolation>();
   }
   CandidateViolation candidate =
-      make_candidate(violation.type, violation.site, violation.sink_bytes);
+      make_candidate(violation.type, violation.code_location, violation.sink_bytes);
   candidate.condition_count = trace.conditions.size();
   candidate.transfer_kind = violation.transfer_kind;
   candidate.context_address = violation.stack_pointer;
@@ -237,14 +238,15 @@ std::vector<CandidateViolation> find_native_candidates(const ReplayOutcome& outc
       guess_exec_candidates(outcome.exec_calls, input, policy);
   if (outcome.end == ReplayEnd::HardeningAbort) {
     candidates.insert(candidates.begin(),
-                      make_candidate(ViolationType::BufferOverflow, outcome.site, {}));
+                      make_candidate(ViolationType::BufferOverflow, outcome.code_location, {}));
   } else if (outcome.end == ReplayEnd::Trap && !outcome.trap_code.empty()) {
-    candidates.insert(candidates.begin(), make_candidate(ViolationType::CodeExecution, outcome.site,
-                                                         make_constant_bytes(outcome.trap_code)));
+    candidates.insert(candidates.begin(),
+                      make_candidate(ViolationType::CodeExecution, outcome.code_location,
+                                     make_constant_bytes(outcome.trap_code)));
     candidates.front().context_address = outcome.trap_address;
   } else if (outcome.transfer) {
     CandidateViolation candidate =
-        make_candidate(ViolationType::ExecutionControl, outcome.transfer->site,
+        make_candidate(ViolationType::ExecutionControl, outcome.transfer->code_location,
                        make_constant_bytes(encode_address(outcome.transfer->target)));
     candidate.transfer_kind = outcome.transfer->kind;
     candidate.context_address = outcome.transfer->stack_pointer;

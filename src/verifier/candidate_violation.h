@@ -10,8 +10,8 @@
 
 namespace tocsin {
 
-// The site of a control transfer whose instruction a native replay cannot identify.
-inline constexpr std::string_view kUnknownSite = "unknown";
+// The code location of a control transfer whose instruction a native replay cannot identify.
+inline constexpr std::string_view kUnknownCodeLocation = "unknown";
 
 inline constexpr char kTrapOpcode = '\xcc';  // int3
 
@@ -25,7 +25,7 @@ struct CandidateViolation {
   // Set if the trace has expressions for the sink: the number of conditions before the event.
   std::optional<std::size_t> condition_count;
   BranchKind transfer_kind = BranchKind::Jump;
-  // Identifies the event where a native run has no site: the stack pointer after a control
+  // Identifies the event where a native run has no code location: the stack pointer after a control
   // transfer, or the address of injected code.
   std::uint64_t context_address = 0;
 };

@@ -120,7 +120,7 @@ class Challenger {
     if (!is_traced) return false;
     const std::optional<TracedViolation>& violation = observation.trace->violation;
     return violation && violation->type == candidate_.bug.type &&
-           violation->site == candidate_.bug.site &&
+           violation->code_location == candidate_.bug.code_location &&
            has_expected_sink(get_values(violation->sink_bytes), challenge);
   }
 
@@ -139,8 +139,8 @@ class Challenger {
       outcome = std::move(unwatched_outcome);
     }
     if (!is_challenge_observed(outcome, challenge)) return false;
-    if (outcome.transfer && !outcome.transfer->site.empty())
-      proof_.bug.site = outcome.transfer->site;
+    if (outcome.transfer && !outcome.transfer->code_location.empty())
+      proof_.bug.code_location = outcome.transfer->code_location;
     if (!proof_.outcome) {
       proof_.script = std::move(script);
       proof_.outcome = std::move(outcome);
@@ -158,7 +158,8 @@ class Challenger {
     }
     if (candidate_.bug.type == ViolationType::FunctionArgument) {
       return std::ranges::any_of(outcome.exec_calls, [&](const ObservedExec& call) {
-        return call.site == candidate_.bug.site && has_expected_name(call, challenge);
+        return call.code_location == candidate_.bug.code_location &&
+               has_expected_name(call, challenge);
       });
     }
     return outcome.transfer && is_same_transfer(*outcome.transfer) &&
@@ -184,8 +185,8 @@ class Challenger {
   }
 
   [[nodiscard]] bool is_same_transfer(const BadControlTransfer& transfer) const {
-    if (!transfer.site.empty() && candidate_.bug.site != kUnknownSite) {
-      return transfer.site == candidate_.bug.site;
+    if (!transfer.code_location.empty() && candidate_.bug.code_location != kUnknownCodeLocation) {
+      return transfer.code_location == candidate_.bug.code_location;
     }
     return has_same_page_offset(transfer.stack_pointer, candidate_.context_address);
   }

@@ -63,7 +63,7 @@ Result<std::optional<Filter>> derive_input_filter(Replayer& replayer, Observatio
   if (!observation.trace || !observation.trace->violation || !observation.trace->has_data_flow)
     return std::nullopt;
   Filter filter = derive_filter(*observation.trace, observation.script.messages,
-                                observation.trace->violation->type, proof.bug.site);
+                                observation.trace->violation->type, proof.bug.code_location);
   filter.type = proof.bug.type;
   if (!filter.specific) return std::nullopt;
   for (std::size_t count = 0; count < kSampleCount && filter.can_block; ++count) {

@@ -19,7 +19,8 @@ using Indices = std::span<const std::size_t>;
 bool has_same_effect(const Observation& trial, const Observation& original) {
   const auto describe_end = [](const Observation& observation) {
     const ReplayOutcome& outcome = observation.outcome;
-    return std::tuple(outcome.end, outcome.site, outcome.transfer ? outcome.transfer->target : 0,
+    return std::tuple(outcome.end, outcome.code_location,
+                      outcome.transfer ? outcome.transfer->target : 0,
                       outcome.damaged_slots.empty(), outcome.has_sent_end_of_input,
                       observation.candidates.empty() ? Bug() : observation.candidates.front().bug);
   };

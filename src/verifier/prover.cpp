@@ -44,7 +44,7 @@ class Prover {
     const ReplayOutcome& outcome = observation_.outcome;
     if (outcome.end == ReplayEnd::HardeningAbort &&
         claim_.accepts_type(ViolationType::BufferOverflow)) {
-      return make_proof({ViolationType::BufferOverflow, outcome.site}, outcome);
+      return make_proof({ViolationType::BufferOverflow, outcome.code_location}, outcome);
     }
     // The claimed proof is tried first.
     std::array steps = {&Prover::prove_by_challenge, &Prover::prove_damage_by_watch,
@@ -60,7 +60,8 @@ class Prover {
   [[nodiscard]] Proof make_proof(const Bug& use, const ReplayOutcome& outcome) const {
     Violation violation{.type = use.type};
     if (use.type == ViolationType::FunctionArgument) {
-      const auto call = std::ranges::find(outcome.exec_calls, use.site, &ObservedExec::site);
+      const auto call =
+          std::ranges::find(outcome.exec_calls, use.code_location, &ObservedExec::code_location);
       if (call != outcome.exec_calls.end()) violation.call_stack = call->call_stack;
     } else if (outcome.end == ReplayEnd::HardeningAbort || is_hijack(outcome)) {
       violation.branch = outcome.branch;
@@ -114,7 +115,7 @@ class Prover {
     TOCSIN_ASSIGN_OR_RETURN(
         outcome, watch_slots(observation_.script, watches, type == ViolationType::BufferOverflow));
     if (!outcome) return std::nullopt;
-    return make_proof({type, std::string(kUnknownSite)}, *outcome);
+    return make_proof({type, std::string(kUnknownCodeLocation)}, *outcome);
   }
 
   OptionalProof prove_damage_by_watch() {
@@ -138,10 +139,11 @@ class Prover {
     }
     // Without call frame information, only a trace tells a return to a canonical address from
     // another.
-    if (!outcome.write && challenge->bug.site == kUnknownSite && tracing_ != TracingPolicy::Never) {
+    if (!outcome.write && challenge->bug.code_location == kUnknownCodeLocation &&
+        tracing_ != TracingPolicy::Never) {
       TOCSIN_ASSIGN_OR_RETURN(is_traced, replayer_.add_trace(observation_));
       if (is_traced && observation_.trace->violation)
-        challenge->bug.site = observation_.trace->violation->site;
+        challenge->bug.code_location = observation_.trace->violation->code_location;
     }
     Proof proof = make_proof(challenge->bug, outcome);
     proof.range = challenge->range;

@@ -33,7 +33,7 @@ std::size_t count_overlapping_bytes(const InputRange& left, const InputRange& ri
 }
 
 Filter make_script_filter(const Bug& bug, const ReplayScript& script) {
-  Filter filter = make_exact_match_filter(bug.type, bug.site, script.messages);
+  Filter filter = make_exact_match_filter(bug.type, bug.code_location, script.messages);
   if (!script.layout.empty()) filter.specific.reset();
   return filter;
 }

@@ -17,10 +17,10 @@ enum class Verdict : std::uint8_t {
 // The arguments of compute_bug_id. See bug_identity.h.
 struct Bug {
   ViolationType type = ViolationType::ExecutionControl;  // That of the first proof.
-  std::string site;  // A code location in printable ASCII, such as "server+0x1234".
+  std::string code_location;  // A code location in printable ASCII, such as "server+0x1234".
 
-  bool operator==(const Bug& other) const { return site == other.site; }
-  bool operator<(const Bug& other) const { return site.compare(other.site) < 0; }
+  bool operator==(const Bug& other) const { return code_location == other.code_location; }
+  bool operator<(const Bug& other) const { return code_location.compare(other.code_location) < 0; }
 };
 
 struct CheckResult {

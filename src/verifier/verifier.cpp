@@ -7,7 +7,7 @@ std::string describe_refutation(const Observation& observation) {
   if (!observation.candidates.empty()) {
     const Bug& bug = observation.candidates.front().bug;
     return fmt::format("no challenge for the given type and location proves the candidate {} at {}",
-                       to_string(bug.type), bug.site);
+                       to_string(bug.type), bug.code_location);
   }
   if (observation.outcome.end == ReplayEnd::Completed) return "the input commits no violation";
   return fmt::format("the input commits no violation (replay outcome: {})",
@@ -23,7 +23,7 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
   CheckResult result{.verdict = Verdict::Refuted, .description = describe_refutation(observation)};
   if (proof)
     result = {Verdict::Verified, proof->bug,
-              fmt::format("{} at {}", to_string(proof->bug.type), proof->bug.site)};
+              fmt::format("{} at {}", to_string(proof->bug.type), proof->bug.code_location)};
   return Verification{std::move(result), std::move(proof), std::move(observation)};
 }
 

@@ -264,7 +264,7 @@ void JobScheduler::deliver_report(const Job& job, WorkerReport report) {
 }
 
 void JobScheduler::add_known_bug(const Bug& bug) {
-  // A site that a worker would reject must not make every later job fail.
+  // A code location that a worker would reject must not make every later job fail.
   if (!decode_bug(encode_bug(bug)) || is_known_bug(bug)) return;
   sorted_bug_indices_.insert(find_bug_position(bug), known_bugs_.size());
   known_bugs_.push_back(bug);

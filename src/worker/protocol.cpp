@@ -107,7 +107,7 @@ Result<std::vector<ReplayScript>> decode_scripts(const EncodedScripts& encodings
 worker_protocol::Bug encode_bug(const Bug& bug) {
   worker_protocol::Bug message;
   message.set_type(static_cast<std::uint32_t>(bug.type));
-  message.set_site(bug.site);
+  message.set_code_location(bug.code_location);
   return message;
 }
 
@@ -116,12 +116,13 @@ Result<Bug> decode_bug(const worker_protocol::Bug& message) {
       message.type() > static_cast<std::uint32_t>(ViolationType::BufferOverflow)) {
     return make_error("violation type={} is unknown", message.type());
   }
-  const std::string& site = message.site();
-  if (site.empty() || site.size() > kMaxFilterTextBytes || !is_printable_ascii(site)) {
-    return make_error("site=\"{}\" is not 1 to {} printable characters", escape_bytes(site),
-                      kMaxFilterTextBytes);
+  const std::string& code_location = message.code_location();
+  if (code_location.empty() || code_location.size() > kMaxFilterTextBytes ||
+      !is_printable_ascii(code_location)) {
+    return make_error("code_location=\"{}\" is not 1 to {} printable characters",
+                      escape_bytes(code_location), kMaxFilterTextBytes);
   }
-  return Bug{static_cast<ViolationType>(message.type()), site};
+  return Bug{static_cast<ViolationType>(message.type()), code_location};
 }
 
 Result<WorkerReport> decode_worker_report(ByteView payload, const worker_protocol::Job& job,

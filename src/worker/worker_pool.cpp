@@ -28,8 +28,8 @@ struct PendingFilter {
   ReplayScript script;
 
   [[nodiscard]] Filter take_filter(WorkerReport& report) const {
-    const bool is_usable =
-        report.filter && report.filter->type == bug.type && report.filter->site == bug.site;
+    const bool is_usable = report.filter && report.filter->type == bug.type &&
+                           report.filter->code_location == bug.code_location;
     return is_usable ? std::move(*report.filter) : make_script_filter(bug, script);
   }
 };
@@ -113,7 +113,7 @@ void WorkerPool::derive_input_filter(const ReplayScript& script, bool needs_exec
   job.request.mutable_derivation()->set_needs_execution_filter(needs_execution_filter);
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
     const bool is_proven = report.filter && report.result.check.verdict == Verdict::Verified &&
-                           report.filter->site == report.result.check.bug.site;
+                           report.filter->code_location == report.result.check.bug.code_location;
     handler(is_proven ? std::move(report.filter) : std::nullopt);
   };
   scheduler_->submit_job(std::move(job));

@@ -49,7 +49,7 @@ TEST_P(DerivedFilter, every_matching_input_reproduces_the_violation) {
     RC_ASSERT(service.filters.classify_session(session).action == FilterAction::Block);
     const ReplayOutcome outcome = service.replay_natively(session);
     RC_ASSERT(outcome.end == expected.end);
-    RC_ASSERT(outcome.site == expected.site);
+    RC_ASSERT(outcome.code_location == expected.code_location);
     RC_ASSERT(outcome.replies == expected.replies);
     RC_ASSERT(outcome.exec_calls.size() == expected.exec_calls.size());
     if (!expected.exec_calls.empty())
@@ -107,7 +107,7 @@ TEST(Derivation, falls_back_when_the_trace_does_not_support_a_specific_filter) {
   const auto derive_after = [&](const std::function<void(Trace&)>& modify_trace) {
     Trace trace = original;
     modify_trace(trace);
-    return derive_filter(trace, trigger, ViolationType::ExecutionControl, "site");
+    return derive_filter(trace, trigger, ViolationType::ExecutionControl, "code_location");
   };
   const auto classify_trigger = [&](const Filter& filter) {
     FilterSet filters;

@@ -6,7 +6,7 @@ namespace tocsin {
 namespace {
 
 // Two crashes and three sessions, latest first. Each session has two segmentations.
-class InvestigationTest : public testing::Test {
+class SessionSearchTest : public testing::Test {
  protected:
   static ObservedSession make_session(int index) {
     return {.session_id = static_cast<std::uint64_t>(index),
@@ -31,19 +31,19 @@ class InvestigationTest : public testing::Test {
       {.crash_count = 2}, {make_session(0), make_session(1), make_session(2)}, examined_sessions_};
 };
 
-TEST_F(InvestigationTest, two_forms_of_one_session_explain_one_crash) {
+TEST_F(SessionSearchTest, two_forms_of_one_session_explain_one_crash) {
   EXPECT_EQ(apply_result({.known_bug_matches = {{{}, 0}, {{}, 1}},
                           .examined_count = 2,
                           .explained_event_count = 2}),
             (std::set<std::uint64_t>{1, 2}));
 }
 
-TEST_F(InvestigationTest, continues_after_a_finding_that_the_pool_discarded_as_known) {
+TEST_F(SessionSearchTest, continues_after_a_finding_that_the_pool_discarded_as_known) {
   EXPECT_EQ(apply_result({.examined_count = 2, .explained_event_count = 1}),
             (std::set<std::uint64_t>{1, 2}));
 }
 
-TEST_F(InvestigationTest, ends_when_the_latest_sessions_explain_every_crash) {
+TEST_F(SessionSearchTest, ends_when_the_latest_sessions_explain_every_crash) {
   EXPECT_TRUE(apply_result({.known_bug_matches = {{{}, 0}, {{}, 2}},
                             .examined_count = 3,
                             .explained_event_count = 2})

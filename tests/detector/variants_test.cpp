@@ -54,8 +54,8 @@ TEST_P(Variants, each_yields_alert_that_another_host_verifies) {
     if (!analysis.finding) continue;
     const CheckResult result = receiver.check_peer_alert(analysis.finding->alert);
     EXPECT_TRUE(has_verdict(result, Verdict::Verified));
-    EXPECT_EQ(result.bug.site, analysis.finding->bug.site);
-    identities.insert(result.bug.site);
+    EXPECT_EQ(result.bug.code_location, analysis.finding->bug.code_location);
+    identities.insert(result.bug.code_location);
     EXPECT_TRUE(has_verdict(receiver.classify_session(variant).check, Verdict::Verified));
   }
   // Each fortify check is a bug of its own, and dispatchd appends to its buffer with two calls.

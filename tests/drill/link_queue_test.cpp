@@ -1,4 +1,4 @@
-#include "drill/scenario/link_queue.h"
+#include "scenario/link_queue.h"
 
 #include <gtest/gtest.h>
 

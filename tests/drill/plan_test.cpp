@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "drill/scenario/worm.h"
 #include "drill/traffic.h"
+#include "scenario/worm.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin::drill {

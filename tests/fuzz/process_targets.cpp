@@ -49,7 +49,7 @@ std::vector<Bytes> make_worker_seeds() {
   report.set_description("no violation");
   report.mutable_self_test()->set_reply("pong");
   const Bytes refutation = report.SerializeAsString();
-  *report.mutable_bug() = encode_bug({filter.type, filter.site});
+  *report.mutable_bug() = encode_bug({filter.type, filter.code_location});
   report.set_filter(encode_filter(filter));
   report.mutable_analysis()->set_alert(encode_alert({"toy", filter.type, {"ID"}, {0, 0, 1}}));
   (*report.mutable_analysis()->mutable_known_bugs_by_candidate())[1] = report.bug();
@@ -66,7 +66,8 @@ bool run_worker_report(ByteView input) {
   const Result<WorkerReport> report = decode_worker_report(input, job, "toy");
   if (!check_result(report)) return false;
   check_printable(report->tracing_error + report->result.check.description +
-                  report->result.check.bug.site + report->analysis.error + report->self_test.error);
+                  report->result.check.bug.code_location + report->analysis.error +
+                  report->self_test.error);
   const auto& finding = report->analysis.finding;
   check_invariant(!finding || finding->candidate_index < 2, "a finding names a candidate");
   return true;
@@ -135,7 +136,7 @@ std::vector<Bytes> make_supervisor_seeds() {
   message.mutable_ready()->set_backend_port(1);
   *message.mutable_ready()->mutable_spec() = encode_replica_spec(spec, descriptors);
   const Bytes ready = message.SerializeAsString();
-  message.mutable_crash()->mutable_transfer()->set_site("toy+0x10");
+  message.mutable_crash()->mutable_transfer()->set_code_location("toy+0x10");
   const Bytes crash = message.SerializeAsString();
   message.mutable_exec()->add_arguments("token");
   return {ready, crash, message.SerializeAsString()};

@@ -324,10 +324,10 @@ TEST_F(TcpProxyTest, lists_the_unanswered_session_first) {
   settings_.framing = Framing::Line;
   start_guard();
   const TimePoint start_time = get_current_time();
-  TestConnection suspect = open_connection("127.0.0.9");
-  suspect.exchange_messages("login\n");
-  suspect.client.send_bytes("a\nb\n");
-  suspect.service.receive_bytes(4);
+  TestConnection unanswered = open_connection("127.0.0.9");
+  unanswered.exchange_messages("login\n");
+  unanswered.client.send_bytes("a\nb\n");
+  unanswered.service.receive_bytes(4);
   open_connection().exchange_messages("older\n");
   open_connection().exchange_messages("newer\n");
 

@@ -246,7 +246,7 @@ TEST_F(ConfinementTest, confined_owner_replays_but_reaches_nothing_of_the_host) 
     const auto outcome = require_value(require_value(pool->acquire()).replay({"fill 64"}));
     const FileDescriptor client = require_value(create_replay_client(Protocol::Tcp));
     fmt::print(stderr, "{} at {}; read={} write={} connect={} signal={}", to_string(outcome.end),
-               outcome.site, read_file(key_path_).has_value(),
+               outcome.code_location, read_file(key_path_).has_value(),
                write_file("/tmp/marker", "").has_value(),
                connect_to_ipv4(client.get(), listener_endpoint_).has_value(), can_signal);
     std::_Exit(7);

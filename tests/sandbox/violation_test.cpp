@@ -30,8 +30,8 @@ TEST_P(ViolationTest, describes_canonical_and_non_canonical_targets_alike) {
     EXPECT_EQ(at_branch.kind, kind);
     EXPECT_EQ(at_target.kind, kind);
     EXPECT_EQ(at_branch.stack_pointer, at_target.stack_pointer);
-    EXPECT_THAT(at_branch.site, StartsWith("fixture_service"));
-    EXPECT_EQ(at_target.site, kind == BranchKind::Call ? at_branch.site : "");
+    EXPECT_THAT(at_branch.code_location, StartsWith("fixture_service"));
+    EXPECT_EQ(at_target.code_location, kind == BranchKind::Call ? at_branch.code_location : "");
   }
 }
 
@@ -55,15 +55,15 @@ TEST_P(ViolationTest, sees_through_the_signal_handler_of_the_service) {
   EXPECT_EQ(pool_.run_command("recover"), "ok");
 }
 
-TEST_P(ViolationTest, gives_each_hardening_check_its_own_stable_site) {
+TEST_P(ViolationTest, gives_each_hardening_check_its_own_stable_code_location) {
   const ReplayOutcome protector = pool_.replay_session({"fill 48"});
   const ReplayOutcome fortify = pool_.replay_session({"copy " + std::string(32, 'A')});
   for (const ReplayOutcome& outcome : {protector, fortify}) {
     EXPECT_EQ(outcome.end, ReplayEnd::HardeningAbort);
-    EXPECT_THAT(outcome.site, StartsWith("fixture_service"));
+    EXPECT_THAT(outcome.code_location, StartsWith("fixture_service"));
   }
-  EXPECT_NE(protector.site, fortify.site);
-  EXPECT_EQ(pool_.replay_session({"fill 400"}).site, protector.site);
+  EXPECT_NE(protector.code_location, fortify.code_location);
+  EXPECT_EQ(pool_.replay_session({"fill 400"}).code_location, protector.code_location);
   EXPECT_EQ(pool_.run_command("copy " + std::string(31, 'A')), "ok");
 }
 
@@ -86,10 +86,10 @@ TEST_P(ViolationTest, records_exec_calls_without_running_them_and_continues) {
   EXPECT_EQ(calls[0].path, "/bin/sh");
   EXPECT_EQ(calls[0].arguments.back(), "exit 1");
   EXPECT_THAT(calls[1].arguments, ElementsAre("/bin/false", "token"));
-  EXPECT_THAT(calls[0].site, StartsWith("fixture_service"));
-  EXPECT_THAT(calls[1].site, StartsWith("fixture_service"));
-  EXPECT_NE(calls[0].site, calls[1].site);
-  EXPECT_EQ(calls[0].site, calls[2].site);
+  EXPECT_THAT(calls[0].code_location, StartsWith("fixture_service"));
+  EXPECT_THAT(calls[1].code_location, StartsWith("fixture_service"));
+  EXPECT_NE(calls[0].code_location, calls[1].code_location);
+  EXPECT_EQ(calls[0].code_location, calls[2].code_location);
 }
 
 TEST_P(ViolationTest, runs_a_listed_program) {

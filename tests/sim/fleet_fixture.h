@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <numeric>
 
-#include "drill/scenario/seeded_random.h"
+#include "scenario/seeded_random.h"
 #include "sim/simulated_fleet.h"
 
 namespace tocsin::sim {

@@ -31,7 +31,8 @@ TEST_P(CrashMonitorTest, reports_the_crash_and_serves_again_on_the_same_port) {
   const ServiceCrash crash = service.wait_for_event(service.crashes);
   EXPECT_EQ(crash.signal_number, SIGSEGV);
   EXPECT_EQ(crash.transfer.value().target, kNonCanonicalAddress);
-  EXPECT_EQ(crash.transfer->site, FixturePool(first.replica_spec).replay_session({trigger}).site);
+  EXPECT_EQ(crash.transfer->code_location,
+            FixturePool(first.replica_spec).replay_session({trigger}).code_location);
   if (GetParam() != "forking") {
     EXPECT_EQ(service.wait_for_start(1).build_id, first.build_id);
   }

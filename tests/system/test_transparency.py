@@ -108,6 +108,7 @@ def test_port_in_use_delays_only_its_own_service(create_cluster):
         host.wait_for_status(lambda status: "already in use" in "".join(status["warnings"]))
         assert exchange(host.port, b"address\n") == (b"127.0.0.1", "closed")
         assert not host.get_status()["serving"]
+        wait_until(lambda: host.query("fleet", "status")["totals"]["warning_count"])
     host.wait_until_serving()
     assert exchange(port, b"address\n") == (b"127.0.0.1", "closed")
 

@@ -31,7 +31,7 @@ TEST(Violation, reports_an_overwritten_return_address_like_a_native_run) {
   EXPECT_EQ(violation.type, ViolationType::ExecutionControl);
   EXPECT_EQ(violation.transfer_kind, BranchKind::Return);
   EXPECT_EQ(violation.target_address, kMarkerAddress);
-  EXPECT_EQ(violation.site, native.site);
+  EXPECT_EQ(violation.code_location, native.code_location);
   EXPECT_EQ(violation.stack_pointer, native.stack_pointer);
   EXPECT_TRUE(is_on_path(trace, Bytes(100, 'B')));
 
@@ -107,7 +107,7 @@ TEST(Violation, pins_a_target_that_the_policy_accepts) {
 TEST(Violation, reports_input_that_replaces_code_which_has_already_run) {
   const Trace trace = start_fixture("execute_input").trace_session({"\xcc\xcc\xcc"});
   EXPECT_EQ(trace.violation.value().type, ViolationType::CodeExecution);
-  EXPECT_THAT(trace.violation->site, StartsWith("trace_fixture+0x"));
+  EXPECT_THAT(trace.violation->code_location, StartsWith("trace_fixture+0x"));
   EXPECT_THAT(list_input_offsets(trace, trace.violation->sink_bytes), ElementsAre(0, 1, 2));
 }
 
@@ -120,7 +120,7 @@ TEST(Violation, records_exec_calls_that_the_policy_accepts) {
   EXPECT_TRUE(is_on_path(trace, "xy"));
 }
 
-TEST(Violation, reports_an_exec_that_the_policy_rejects_at_the_native_site) {
+TEST(Violation, reports_an_exec_that_the_policy_rejects_at_the_native_code_location) {
   const auto has_input = [](const Trace&, const TracedExec& exec) {
     return exec.arguments.back().back().expression.has_value();
   };
@@ -128,7 +128,8 @@ TEST(Violation, reports_an_exec_that_the_policy_rejects_at_the_native_site) {
     TracedService service = start_fixture("run_commands", build);
     const Trace trace = service.trace_session({"ab"}, {.is_exec_violation = has_input});
     EXPECT_EQ(trace.violation.value().type, ViolationType::FunctionArgument);
-    EXPECT_EQ(trace.violation->site, service.replay_natively({"ab"}).exec_calls.at(1).site);
+    EXPECT_EQ(trace.violation->code_location,
+              service.replay_natively({"ab"}).exec_calls.at(1).code_location);
   }
 }
 
@@ -137,7 +138,8 @@ TEST(Violation, reports_a_stack_protector_failure_with_the_write_to_the_canary) 
     TracedService service = start_fixture("overflow_stack", "trace_fixture_hardened", protocol);
     const Trace trace = service.trace_session(make_filler(100));
     EXPECT_EQ(trace.violation.value().type, ViolationType::BufferOverflow);
-    EXPECT_EQ(trace.violation->site, service.replay_natively(make_filler(100)).site);
+    EXPECT_EQ(trace.violation->code_location,
+              service.replay_natively(make_filler(100)).code_location);
     EXPECT_EQ(trace.corrupting_write.value().object, CorruptedObject::StackCanary);
   }
 }
@@ -146,7 +148,7 @@ TEST(Violation, reports_a_fortify_failure_with_its_caller) {
   const Trace trace = start_fixture("overflow_with_memcpy", "trace_fixture_hardened")
                           .trace_session(make_filler(33));
   EXPECT_EQ(trace.violation.value().type, ViolationType::BufferOverflow);
-  EXPECT_EQ(describe_location(trace, trace.violation->caller), trace.violation->site);
+  EXPECT_EQ(describe_location(trace, trace.violation->caller), trace.violation->code_location);
   EXPECT_FALSE(trace.corrupting_write);
 }
 

@@ -108,14 +108,14 @@ INSTANTIATE_TEST_SUITE_P(Tracing, FreightCheck, testing::Bool());
 
 TEST(BugIdentity, is_stable_for_code_without_call_frame_information) {
   PoolFixture fixture(make_pool_options("toys/witnessd", "single"));
-  std::set<std::string> sites;
+  std::set<std::string> code_locations;
   for (int count = 0; count < 10; ++count) {
     for (const Bytes& target : {Bytes("BCDEFG\0\0", 8), Bytes("BCDEF")}) {
       const Bytes request = freight::encode_frame(Bytes("B\0\0", 3) + Bytes(72, 'A') + target);
-      sites.insert(fixture.check_peer_alert(make_forged_alert(request)).bug.site);
+      code_locations.insert(fixture.check_peer_alert(make_forged_alert(request)).bug.code_location);
     }
   }
-  EXPECT_THAT(sites, testing::ElementsAre(testing::StartsWith("witnessd+0x")));
+  EXPECT_THAT(code_locations, testing::ElementsAre(testing::StartsWith("witnessd+0x")));
 }
 
 TEST(Screening, reports_replay_that_ends_before_last_message) {
@@ -136,7 +136,7 @@ TEST(Screening, blocks_every_length_that_reaches_return_address) {
   for (const std::size_t length : {73, 74, 78, 80, 1000}) {
     const CheckResult result = screen_label(length).check;
     EXPECT_TRUE(has_verdict(result, Verdict::Verified)) << "length=" << length;
-    EXPECT_EQ(result.bug.site, bug.site) << "length=" << length;
+    EXPECT_EQ(result.bug.code_location, bug.code_location) << "length=" << length;
   }
 }
 

@@ -14,7 +14,7 @@ Session insert_padding(Session session, std::ptrdiff_t message_index) {
 
 class LongSession : public testing::Test {
  protected:
-  testing::AssertionResult is_judged_as(const Session& session, Verdict expected) {
+  testing::AssertionResult is_classified_as(const Session& session, Verdict expected) {
     return has_verdict(fixture_.classify_session(session).check, expected);
   }
 
@@ -24,19 +24,19 @@ class LongSession : public testing::Test {
 };
 
 TEST_F(LongSession, proves_hijack_that_does_not_crash) {
-  EXPECT_TRUE(is_judged_as(marker_session_, Verdict::Verified));
+  EXPECT_TRUE(is_classified_as(marker_session_, Verdict::Verified));
 }
 
 TEST_F(LongSession, proves_hijack_in_middle_of_one_message) {
   const Bytes message =
       concatenate_messages(insert_padding(marker_session_, std::ssize(marker_session_)));
-  EXPECT_TRUE(is_judged_as({message}, Verdict::Verified));
+  EXPECT_TRUE(is_classified_as({message}, Verdict::Verified));
 }
 
 TEST_F(LongSession, proves_hijack_whose_target_long_precedes_its_use) {
   EXPECT_TRUE(
-      is_judged_as(insert_padding(freight::build_manifest_trigger(freight::kMarkerAddress), 4),
-                   Verdict::Verified));
+      is_classified_as(insert_padding(freight::build_manifest_trigger(freight::kMarkerAddress), 4),
+                       Verdict::Verified));
 }
 
 TEST_F(LongSession, traces_benign_session_to_its_end) {

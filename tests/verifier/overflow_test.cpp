@@ -45,7 +45,8 @@ TEST_P(OverflowProof, gives_each_overflow_its_own_alert_that_a_peer_verifies) {
     SCOPED_TRACE(command);
     const AnalysisResult analysis = origin.analyse_session(make_request(command, 160));
     ASSERT_TRUE(analysis.finding) << analysis.error;
-    EXPECT_THAT(analysis.finding->bug.site, testing::EndsWith(command == 'h' ? "/heap" : "/stack"));
+    EXPECT_THAT(analysis.finding->bug.code_location,
+                testing::EndsWith(command == 'h' ? "/heap" : "/stack"));
     EXPECT_NE(origin.filter->write_location, "");
     EXPECT_EQ(fixture_.check_peer_alert(analysis.finding->alert).bug, analysis.finding->bug);
   }

@@ -31,7 +31,7 @@ Result<> run_worker(std::string_view fault) {
     return {};
   }
   // Any other fault reports a proof, and exits before the filter.
-  *report.mutable_bug() = encode_bug({.site = "toy+0x1"});
+  *report.mutable_bug() = encode_bug({.code_location = "toy+0x1"});
   report.set_is_filter_pending(true);
   return send_message(kChannelDescriptor, report.SerializeAsString());
 }

@@ -42,7 +42,7 @@ TEST(InputFilterUpdater, traces_a_padded_alert_without_its_padding) {
   UpdaterFixture fixture;
   fixture.offer_and_wait(make_padded_trigger());
   ASSERT_EQ(fixture.filters.size(), 1);
-  EXPECT_EQ(fixture.filters.back().site, fixture.bug.site);
+  EXPECT_EQ(fixture.filters.back().code_location, fixture.bug.code_location);
   EXPECT_TRUE(fixture.filters.back().specific->matches_session(kVariant));
 }
 

@@ -34,7 +34,7 @@ TEST(WorkerProtocol, rejects_invalid_fields) {
   using Mutation = std::function<void(worker_protocol::Report&)>;
   const std::vector<std::pair<Mutation, std::string>> cases = {
       {[](auto& report) { report.mutable_bug()->set_type(9); }, "type=9"},
-      {[](auto& report) { report.mutable_bug()->set_site("a\nb"); }, "printable"},
+      {[](auto& report) { report.mutable_bug()->set_code_location("a\nb"); }, "printable"},
       {[](auto& report) { report.mutable_analysis()->set_candidate_index(1); },
        "candidate_index=1"},
       {[](auto& report) { report.mutable_analysis()->set_examined_count(2); }, "examined_count=2"},

@@ -35,7 +35,7 @@ TEST(WorkerPool, verifies_an_alert_for_a_program_whose_name_is_not_ascii) {
   PoolFixture fixture(make_pool_options(program));
   const CheckResult result = fixture.check_alert(make_label_alert());
   ASSERT_TRUE(has_verdict(result, Verdict::Verified));
-  EXPECT_THAT(result.bug.site, HasSubstr("fr\\xc3\\xa4chter+0x"));
+  EXPECT_THAT(result.bug.code_location, HasSubstr("fr\\xc3\\xa4chter+0x"));
 }
 
 TEST(WorkerPool, screens_a_service_whose_main_thread_has_exited) {

@@ -17,7 +17,7 @@ enum class FrameKind : std::uint8_t {
   Chunk,  // Bytes with unknown request boundaries.
 };
 
-// The unit in which client input is judged.
+// The unit in which client input is classified.
 struct Frame {
   std::uint32_t size : 24;
   FrameKind kind;

@@ -80,7 +80,7 @@ class SessionInspector {
   void hold_input(ByteView input);
   // Classifies the held frames again, after any change of the gate or the filters, or a verdict.
   void release_frames(TimePoint current_time);
-  // Makes an incomplete request a frame; release_frames judges it.
+  // Makes an incomplete request a frame; release_frames classifies it.
   void flush_partial_frame();
   // The end of the stream is then screened like a frame. Requires state Idle and no held input.
   void hold_end_of_input() { state_ = State::NeedsScreening; }

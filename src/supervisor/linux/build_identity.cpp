@@ -72,7 +72,7 @@ BuildId BuildHasher::compute_build_id(const ReplicaSpec& spec) {
     if (file.role != FileRole::Code && file.role != FileRole::Configuration) continue;
     const Digest digest = file.descriptor ? hash_open_file(path, file.descriptor->get())
                                           : hash_configuration(spec, path, file.content);
-    // Sites, and therefore bug identities, contain the names of code files.
+    // Code locations, and therefore bug identities, contain the names of code files.
     const std::string name = file.role == FileRole::Code ? Path(path).filename() : "";
     entries.insert(Bytes(digest.as_bytes()) + name + '\0');
   }

@@ -84,7 +84,7 @@ struct EventEncoder {
     transfer.set_target(crash.transfer->target);
     transfer.set_stack_pointer(crash.transfer->stack_pointer);
     transfer.set_branch_address(crash.transfer->branch_address);
-    transfer.set_site(crash.transfer->site);
+    transfer.set_code_location(crash.transfer->code_location);
   }
 
   void operator()(const ServiceExec& exec) {
@@ -141,7 +141,7 @@ Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash
     return make_error("control transfer has an unknown kind={}", transfer.kind());
   }
   crash.transfer = {static_cast<BranchKind>(transfer.kind()), transfer.target(),
-                    transfer.stack_pointer(), transfer.branch_address(), transfer.site()};
+                    transfer.stack_pointer(), transfer.branch_address(), transfer.code_location()};
   return crash;
 }
 

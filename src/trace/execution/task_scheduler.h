@@ -83,7 +83,8 @@ class TaskScheduler final : public StopHandler {
   Interpreter interpreter_;
   SystemCalls system_calls_;
   std::map<int, ScheduledTask> tasks_;
-  // The task whose exec ended the trace. It runs on until the replay has recorded the call's site.
+  // The task whose exec ended the trace. It runs on until the replay has recorded the call's code
+  // location.
   std::optional<int> violating_task_id_;
   CallStack empty_call_stack_;
 };

@@ -32,14 +32,14 @@ void TraceState::report_violation(TracedViolation violation) {
   const CodeContext context = point.get_context();
   violation.caller = context.caller;
   end_trace(TraceEnd::Violation,
-            fmt::format("{} at {}", to_string(violation.type), violation.site));
+            fmt::format("{} at {}", to_string(violation.type), violation.code_location));
   trace.violation = std::move(violation);
 }
 
 TracedViolation TraceState::describe_transfer(ViolationType type, const ControlTransfer& transfer,
                                               ShadowedPointer sink, std::size_t sink_size) {
   TracedViolation violation{.type = type,
-                            .site = describe_location(trace, transfer.location),
+                            .code_location = describe_location(trace, transfer.location),
                             .transfer_kind = transfer.kind,
                             .target_address = transfer.target_address,
                             .stack_pointer = transfer.stack_pointer,

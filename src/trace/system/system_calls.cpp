@@ -204,11 +204,12 @@ void SystemCalls::record_exec(AddressSpace& memory, const SystemCall& call) {
                   read_exec_strings(memory, addresses[1])};
   read_exec_strings(memory, addresses[2]);  // The environment is exported, but not recorded.
   Trace& trace = state_.trace;
-  exec.site = describe_location(trace, state_.point.get_context().caller);
+  exec.code_location = describe_location(trace, state_.point.get_context().caller);
   exec.condition_count = trace.conditions.size();
   const TracedExec& recorded = trace.exec_calls.emplace_back(std::move(exec));
   if (state_.options.is_exec_violation && state_.options.is_exec_violation(trace, recorded)) {
-    state_.report_violation({.type = ViolationType::FunctionArgument, .site = recorded.site});
+    state_.report_violation(
+        {.type = ViolationType::FunctionArgument, .code_location = recorded.code_location});
   }
   state_.enforce_limit("expression_count", exec_byte_count_, state_.options.max_expression_count);
 }

@@ -30,7 +30,7 @@ TEST_F(GateTest, serves_nobody_before_the_agent_has_supplied_filters) {
   EXPECT_EQ(accept_from_guard().receive_bytes(5), "early");
 }
 
-TEST_F(GateTest, judges_held_input_by_the_filters_that_arrive_during_the_hold) {
+TEST_F(GateTest, classifies_held_input_by_the_filters_that_arrive_during_the_hold) {
   start_guard();
   auto [client, service] = open_connection();
   close_gate();

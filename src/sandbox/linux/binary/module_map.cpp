@@ -51,18 +51,18 @@ CodeAddress ModuleMap::to_code_address(std::uint64_t address) const {
   return {get_module_name(*module), address - module->start};
 }
 
-std::string ModuleMap::describe_site(std::uint64_t address) const {
+std::string ModuleMap::describe_code_location(std::uint64_t address) const {
   return to_string(to_code_address(address));
 }
 
 std::string get_module_name(const MemoryMapping& module) {
-  // A site is printable ASCII of at most 512 bytes, and an escaped byte takes 4.
+  // A code location is printable ASCII of at most 512 bytes, and an escaped byte takes 4.
   constexpr std::size_t kMaxEscapedNameBytes = 96;
   const std::string_view name = get_file_name(module.path);
   return is_printable_ascii(name) ? std::string(name) : escape_bytes(name, kMaxEscapedNameBytes);
 }
 
-std::string format_site(std::string_view module_name, std::uint64_t offset) {
+std::string format_code_location(std::string_view module_name, std::uint64_t offset) {
   return module_name.empty() ? "anonymous" : fmt::format("{}+{:#x}", module_name, offset);
 }
 

@@ -10,9 +10,9 @@
 
 namespace tocsin {
 
-// A snapshot of one process's mappings. It names code addresses by site: the file name and the
-// offset from the file's lowest mapping, as in "server+0x1234". A site does not depend on address
-// randomisation, so it is equal on all hosts that run the same build.
+// A snapshot of one process's mappings. It names code addresses by code location: the file name and
+// the offset from the file's lowest mapping, as in "server+0x1234". A code location does not depend
+// on address randomisation, so it is equal on all hosts that run the same build.
 class ModuleMap {
  public:
   explicit ModuleMap(int task_id) : mappings_(read_memory_mappings(task_id)) {}
@@ -25,7 +25,7 @@ class ModuleMap {
 
   [[nodiscard]] CodeAddress to_code_address(std::uint64_t address) const;
   // Returns "anonymous" for an address outside every file.
-  [[nodiscard]] std::string describe_site(std::uint64_t address) const;
+  [[nodiscard]] std::string describe_code_location(std::uint64_t address) const;
   // True inside libc, the dynamic loader, libstdc++, libgcc and the vDSO.
   [[nodiscard]] bool is_runtime_library(std::uint64_t address) const;
 
@@ -40,6 +40,6 @@ class ModuleMap {
 
 [[nodiscard]] std::string get_module_name(const MemoryMapping& module);
 // An empty module_name stands for memory outside every file.
-[[nodiscard]] std::string format_site(std::string_view module_name, std::uint64_t offset);
+[[nodiscard]] std::string format_code_location(std::string_view module_name, std::uint64_t offset);
 
 }  // namespace tocsin

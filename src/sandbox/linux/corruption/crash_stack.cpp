@@ -82,7 +82,7 @@ std::optional<SlotWatch> find_canary(const std::vector<StackFrame>& frames,
                                      const ReplayOutcome& outcome, std::uint64_t thread_pointer) {
   for (std::size_t index = 0; index < outcome.call_stack.size(); ++index) {
     if (frames[index].return_slot == 0 ||
-        to_string(outcome.call_stack[index].address) != outcome.site)
+        to_string(outcome.call_stack[index].address) != outcome.code_location)
       continue;
     const std::uint64_t top = frames[index].first_saved_slot;
     SlotWatch watch{SlotWatch::Region::Canary,

@@ -16,7 +16,8 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxFrameCount = 32;
-// A static executable does not show where libc ends, so its site is a chain of this many callers.
+// A static executable does not show where libc ends, so its code location is a chain of this many
+// callers.
 constexpr std::size_t kStaticChainLength = 8;
 // __libc_message, __fortify_fail, and __stack_chk_fail or __chk_fail.
 constexpr std::size_t kReportFrameCount = 3;
@@ -36,23 +37,24 @@ std::vector<std::string> read_string_array(int task_id, std::uint64_t address) {
   return strings;
 }
 
-std::string find_caller_site(StackUnwinder& unwinder, int task_id, const Registers& registers,
-                             const ModuleMap& modules, std::size_t static_skip_count,
-                             std::size_t static_chain_length) {
+std::string find_caller_code_location(StackUnwinder& unwinder, int task_id,
+                                      const Registers& registers, const ModuleMap& modules,
+                                      std::size_t static_skip_count,
+                                      std::size_t static_chain_length) {
   if (modules.is_runtime_library(registers.rip)) {
     const auto frames = unwinder.list_frames(task_id, registers, modules, kMaxFrameCount,
                                              /*stop_outside_runtime=*/true);
-    return modules.describe_site(frames.back().address);
+    return modules.describe_code_location(frames.back().address);
   }
   const auto frames =
       unwinder.list_frames(task_id, registers, modules, static_skip_count + static_chain_length);
-  if (frames.size() <= static_skip_count) return modules.describe_site(registers.rip);
-  std::string site = modules.describe_site(frames[static_skip_count].address);
+  if (frames.size() <= static_skip_count) return modules.describe_code_location(registers.rip);
+  std::string code_location = modules.describe_code_location(frames[static_skip_count].address);
   for (std::size_t index = static_skip_count + 1; index < frames.size(); ++index) {
-    site += fmt::format(",{:#x}",
-                        frames[index].address - modules.find_module(frames[index].address)->start);
+    code_location += fmt::format(
+        ",{:#x}", frames[index].address - modules.find_module(frames[index].address)->start);
   }
-  return site;
+  return code_location;
 }
 
 }  // namespace
@@ -91,7 +93,8 @@ std::uint64_t read_shared_allocation_bytes(int task_id, const Registers& registe
 void locate_call(StackUnwinder& unwinder, int task_id, const Registers& registers,
                  ObservedExec& call) {
   const ModuleMap modules(task_id);
-  call.site = find_caller_site(unwinder, task_id, registers, modules, 0, kStaticChainLength);
+  call.code_location =
+      find_caller_code_location(unwinder, task_id, registers, modules, 0, kStaticChainLength);
   call.call_stack = unwinder.describe_frames(
       task_id, unwinder.list_frames(task_id, registers, modules, kMaxCallStackDepth), modules);
 }
@@ -120,9 +123,9 @@ std::optional<FailedCheck> find_failed_check(StackUnwinder& unwinder, int task_i
   }
   // The frames above a smashed one hold input.
   const std::size_t chain_length = reason == kStackProtectorReason ? 1 : kStaticChainLength;
-  return FailedCheck{
-      find_caller_site(unwinder, task_id, registers, modules, kReportFrameCount, chain_length),
-      reason == kStackProtectorReason};
+  return FailedCheck{find_caller_code_location(unwinder, task_id, registers, modules,
+                                               kReportFrameCount, chain_length),
+                     reason == kStackProtectorReason};
 }
 
 }  // namespace tocsin

@@ -10,7 +10,7 @@
 // Interprets the syscalls at which seccomp stops a task.
 namespace tocsin {
 
-// Returns std::nullopt unless the syscall is execve or execveat. `site` is left empty.
+// Returns std::nullopt unless the syscall is execve or execveat. `code_location` is left empty.
 [[nodiscard]] std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registers);
 
 // Returns the address argument of bind.
@@ -20,13 +20,13 @@ namespace tocsin {
 // such an object stay allocated after they have left every resident set.
 [[nodiscard]] std::uint64_t read_shared_allocation_bytes(int task_id, const Registers& registers);
 
-// Sets the call's stack, and its site: the first caller outside the runtime libraries. In a static
-// executable that is a chain of callers, as in "server+0x9a10,0x1234".
+// Sets the call's stack, and its code location: the first caller outside the runtime libraries. In
+// a static executable that is a chain of callers, as in "server+0x9a10,0x1234".
 void locate_call(StackUnwinder& unwinder, int task_id, const Registers& registers,
                  ObservedExec& call);
 
 struct FailedCheck {
-  std::string site;
+  std::string code_location;
   bool is_stack_protector =
       false;  // Otherwise it is a fortify check, which has prevented the write.
 };

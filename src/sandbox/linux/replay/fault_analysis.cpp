@@ -46,10 +46,12 @@ std::optional<Fault> analyze_fault(const TaskEvent& event) {
     fault.is_null_dereference = info.code != SI_KERNEL && info.address < kMinMappedAddress;
   }
   if (!fault.transfer) {
-    fault.site = ModuleMap(event.task_id).describe_site(fault.instruction_address);
+    fault.code_location =
+        ModuleMap(event.task_id).describe_code_location(fault.instruction_address);
   } else if (fault.transfer->branch_address != 0) {
-    fault.site = ModuleMap(event.task_id).describe_site(fault.transfer->branch_address);
-    fault.transfer->site = fault.site;
+    fault.code_location =
+        ModuleMap(event.task_id).describe_code_location(fault.transfer->branch_address);
+    fault.transfer->code_location = fault.code_location;
   }
   return fault;
 }

@@ -14,7 +14,8 @@ struct Fault {
   Registers registers{};
   std::optional<BadControlTransfer> transfer;
   std::uint64_t instruction_address = 0;
-  std::string site;  // Of the branch if `transfer` is set, otherwise of instruction_address.
+  std::string
+      code_location;  // Of the branch if `transfer` is set, otherwise of instruction_address.
   bool is_null_dereference = false;
 };
 

@@ -79,7 +79,7 @@ bool ViolationMonitor::is_listed_program(const Path& path) const {
 std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const Fault& fault) {
   ReplayOutcome outcome{.end = ReplayEnd::Crash,
                         .signal_number = fault.signal_number,
-                        .site = fault.site,
+                        .code_location = fault.code_location,
                         .transfer = fault.transfer};
   const int number = fault.signal_number;
   const int process_id = sandbox_.get_tasks().get_tasks().at(task_id).process_id;
@@ -91,14 +91,15 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const 
     outcome.trap_code = read_task_memory(task_id, fault.instruction_address, kTrapCodeBytes);
   } else if (number == SIGABRT && failed_checks_by_task_.contains(task_id)) {
     outcome.end = ReplayEnd::HardeningAbort;
-    outcome.site = failed_checks_by_task_.at(task_id).site;
+    outcome.code_location = failed_checks_by_task_.at(task_id).code_location;
   } else if (fault.is_from_instruction && has_signal_handler(task_id, number)) {
     // A virtual machine handles faults of its generated code all the time, for null checks.
     const auto earlier = handled_faults_by_process_.find(process_id);
     const std::string generated_code = to_string(CodeAddress());
-    if (earlier != handled_faults_by_process_.end() && earlier->second.site != generated_code)
+    if (earlier != handled_faults_by_process_.end() &&
+        earlier->second.code_location != generated_code)
       return std::nullopt;
-    if (fault.site != generated_code) inspect_memory(task_id, fault, outcome);
+    if (fault.code_location != generated_code) inspect_memory(task_id, fault, outcome);
     handled_faults_by_process_[process_id] = std::move(outcome);
     return std::nullopt;
   } else if (auto entry = handled_faults_by_process_.extract(process_id)) {

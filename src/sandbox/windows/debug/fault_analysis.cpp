@@ -32,7 +32,7 @@ class FaultAnalysis {
   ReplayOutcome analyze_exception(const EXCEPTION_RECORD& exception) {
     const auto address = reinterpret_cast<std::uint64_t>(exception.ExceptionAddress);
     outcome_.signal_number = to_signal_number(exception.ExceptionCode);
-    outcome_.site = to_string(process_.to_code_address(address));
+    outcome_.code_location = to_string(process_.to_code_address(address));
     if (exception.ExceptionCode == EXCEPTION_ACCESS_VIOLATION)
       outcome_.transfer = find_bad_transfer();
     const bool is_trap = outcome_.signal_number == kTrapSignal ||
@@ -48,7 +48,7 @@ class FaultAnalysis {
       // The innermost frame is the compiler's report function.
       outcome_.end = ReplayEnd::HardeningAbort;
       outcome_.call_stack.erase(outcome_.call_stack.begin());
-      outcome_.site = to_string(find_service_address(outcome_.call_stack));
+      outcome_.code_location = to_string(find_service_address(outcome_.call_stack));
     }
     return std::move(outcome_);
   }
@@ -71,7 +71,8 @@ class FaultAnalysis {
   void describe_transfer(BadControlTransfer& transfer) {
     outcome_.end = ReplayEnd::BadControlTransfer;
     outcome_.branch = process_.to_code_address(transfer.branch_address);
-    outcome_.site = transfer.site = transfer.branch_address == 0 ? "" : to_string(outcome_.branch);
+    outcome_.code_location = transfer.code_location =
+        transfer.branch_address == 0 ? "" : to_string(outcome_.branch);
     if (transfer.kind == BranchKind::Return) {
       add_return_slot(transfer.stack_pointer - kSlotBytes);
     } else {

@@ -62,7 +62,7 @@ void ServiceHooks::handle_process_creation(StoppedThread& thread) {
                                                 read_wide_string(process_, thread.registers.R8));
   call.call_stack =
       to_call_frames(list_stack_frames(process_, to_branch_registers(thread.registers)));
-  call.site = to_string(find_service_address(call.call_stack));
+  call.code_location = to_string(find_service_address(call.call_stack));
   if (!on_exec_(call, thread)) breakpoints_.skip_function(thread, FALSE);
 }
 

@@ -1,9 +1,9 @@
-#include "drill/scenario/layout.h"
+#include "scenario/layout.h"
 
 #include <algorithm>
 #include <numeric>
 
-#include "drill/scenario/seeded_random.h"
+#include "scenario/seeded_random.h"
 
 namespace tocsin::scenario {
 namespace {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "drill/scenario/options.h"
+#include "scenario/options.h"
 
 namespace tocsin::scenario {
 

@@ -1,4 +1,4 @@
-#include "drill/scenario/summary.h"
+#include "scenario/summary.h"
 
 #include <fmt/core.h>
 

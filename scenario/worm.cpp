@@ -1,4 +1,4 @@
-#include "drill/scenario/worm.h"
+#include "scenario/worm.h"
 
 #include <algorithm>
 #include <numbers>

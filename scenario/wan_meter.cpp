@@ -1,4 +1,4 @@
-#include "drill/scenario/wan_meter.h"
+#include "scenario/wan_meter.h"
 
 #include <nlohmann/json.hpp>
 

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "drill/scenario/layout.h"
-#include "drill/scenario/seeded_random.h"
+#include "scenario/layout.h"
+#include "scenario/seeded_random.h"
 
 // The synthetic worm as data: who would probe whom, and when. Times count from its release.
 namespace tocsin::scenario {

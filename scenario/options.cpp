@@ -1,4 +1,4 @@
-#include "drill/scenario/options.h"
+#include "scenario/options.h"
 
 #include <CLI/CLI.hpp>
 
