@@ -90,22 +90,28 @@ void Spreader::assign_weights(Spread& spread) {
   spread.matching_weight = spread.other_weight = weight;
 }
 
+void Spreader::draw_targets(Spread& spread) {
+  const Record& record = spread.offer.record;
+  std::vector<Target>& targets = spread.targets;
+  targets.clear();
+  for (const Partner& partner : partners_.get_partners()) {
+    const double expected_count =
+        count_offering_pairs(record, partner) * std::max(spread.matching_weight, 1.0);
+    if (spread.is_origin || context_.random.draw_fraction() * partner.pair_count < expected_count) {
+      targets.push_back({partner.host});
+    }
+  }
+  const auto max_count = static_cast<std::size_t>(
+      std::max(kOfferedBytes / record.alert_bytes, kMinOfferingPairCount / 2));
+  for (; targets.size() > max_count; targets.pop_back()) {
+    std::swap(targets[context_.random.draw_index(targets.size())], targets.back());
+  }
+}
+
 void Spreader::run_round(Spread& spread) {
   const Record& record = spread.offer.record;
   const std::size_t round_index = spread.step_index % kRoundIntervals.size();
-  if (round_index == 0) {
-    spread.targets.clear();
-    for (const Partner& partner : partners_.get_partners()) {
-      const double expected_count =
-          count_offering_pairs(record, partner) * std::max(spread.matching_weight, 1.0);
-      const double pair_count = spread.is_origin
-                                    ? static_cast<double>(partners_.get_partners().size())
-                                    : partner.pair_count;
-      if (context_.random.draw_fraction() * pair_count < expected_count) {
-        spread.targets.push_back({partner.host});
-      }
-    }
-  }
+  if (round_index == 0) draw_targets(spread);
   for (Target& target : spread.targets) send_to_target(spread, target);
   if (spread.reaches_neighbours && round_index >= kFirstNeighbourRound)
     send_to_stalled_neighbours(spread);

@@ -45,6 +45,7 @@ class Spreader : public Component {
 
   void run() override;
   void assign_weights(Spread& spread);
+  void draw_targets(Spread& spread);
   void run_round(Spread& spread);
   void send_to_target(Spread& spread, Target& target);
   void send_to_stalled_neighbours(Spread& spread);
