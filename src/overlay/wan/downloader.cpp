@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kInitialWindowChunkCount = 36;
 constexpr std::size_t kWindowIncrement = 4;
+constexpr std::size_t kMaxProgressIncrement = 16;
 // A download ends after this many consecutive requests without a new chunk: the first, plus twice
 // its chunks.
 constexpr std::size_t kMinRetryCount = 3;
@@ -123,9 +124,12 @@ void Downloader::request_chunks(Download& download) {
   const bool has_seen_loss =
       is_first ? !download.chunks.empty() : download.received_count < download.requested_count;
   const std::size_t copy_count = has_seen_loss ? 2 : 1;
-  std::size_t window = download.received_count * 3 / 2 + kWindowIncrement;
+  // On a full link, shares follow the increments. The download that is furthest gets the largest.
+  const std::size_t increment =
+      kWindowIncrement + kMaxProgressIncrement * download.chunks.size() / chunk_count;
+  std::size_t window = download.received_count * 3 / 2 + increment;
   if (download.received_count == 0) {
-    window = is_first ? kInitialWindowChunkCount : download.requested_count / 2 + kWindowIncrement;
+    window = is_first ? kInitialWindowChunkCount : download.requested_count / 2 + increment;
   }
   window = std::min(
       {window, kMaxRequestedChunkCount, copy_count * (chunk_count - download.chunks.size())});

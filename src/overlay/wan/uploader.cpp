@@ -14,7 +14,7 @@ constexpr Duration kWitnessByteInterval = 50us;
 constexpr Duration kLanByteInterval = 1us;
 constexpr Duration kWitnessRetention = 3min;
 // At 50% loss a chunk takes two copies on average, and more behind a full queue.
-constexpr std::size_t kCreditPerChunk = 6;
+constexpr std::size_t kCreditPerChunk = 10;
 constexpr std::size_t kFirstChunkCredit = 2;
 
 std::uint64_t compute_credit_key(HostId host_id, bool is_relayed, std::uint64_t sequence) {
