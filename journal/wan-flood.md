@@ -52,6 +52,8 @@ behaviours, the median of 10 seeds went from 137 to 100 ms.
 | A pause without a limit | 2 of 104 seeds were late, although 1 MB at 50% loss was a sixth faster | 100 ms per missing chunk |
 | Datagrams only between sites | A host that could not send kept its lease, and lost its TLS links and so its alerts | Copies for neighbours with stalled links |
 | 16 sealed summaries inside the site after each proof | With forged relays present, about 30,000 datagrams in an 818-host site, most with a key derivation, while machines were still busy with the flood | Plain hints; only a host that lacks the claim sends summaries |
+| Equal window increments, and a credit of six | 1 MB at 15% loss took over 200 s in 3 of 200 seeds | An increment that grows with progress, and a credit of ten: none of 200. They were not measured apart. |
+| A new credit for every request by claim | A review calculated over 4 Mbit/s for hostile requests of one 16 kB alert | Chunks that were sent delay the next credit |
 | A window increment of 2 | 100 kB at 50% loss took over 30 s | 4 |
 | Partners only for counted hosts | A lone intermittent host's alert never left | Witnesses as fallback partners |
 
@@ -60,10 +62,10 @@ their site from a hostile one. Simulation of 75 hosts in 4 sites, 2 Mbit/s, 280 
 
 | Alert | 15% loss | 50% loss |
 |---|---|---|
-| 8 kB | | 1.6 to 2.6 s |
-| 30 kB | | 3.7 to 5.8 s |
-| 100 kB | 6 to 18 s | 11 to 36 s |
-| 1 MB | 72 to 159 s | 396 to 538 s |
+| 8 kB | | 2.0 to 2.6 s |
+| 30 kB | | 3.4 to 5.1 s |
+| 100 kB | 6 to 10 s | 9 to 26 s |
+| 1 MB | 53 to 166 s | 228 to 435 s |
 
 ## What forgers cost
 
@@ -75,6 +77,22 @@ Sharing refutations was not built. Checking one costs a check, which is what the
 its neighbours anyway, and an unchecked accusation is worthless among colluders. One budget did grow with the number of
 forgers: each neighbour that reported another build got 8 checks and then one per 4 s. It now shares a budget after
 three refutations.
+
+## Real machines
+
+32 machines with 6 cores, in sites of 14, 8, 6, 3 and 1, with an MTU of 1,500 and 30% mixed hostile hosts. Each run
+lasts 60 s after the trigger. The origin's site has 2 Mbit/s and 280 ms to each other site, so 140 ms of each time is
+one crossing, and the clocks' error bound is as large. No run had a closure after the release or a benign failure.
+
+| Hosts | Between other sites | Commit | Last host, seeds 1 to 3 |
+|---|---|---|---|
+| 1,000 | 10 to 200 Mbit/s, 20 to 150 ms; up to 5% loss | e4f764a | 457, 328, 322 ms |
+| 4,000 | The same | e4f764a | 2,328, 1,252, 967 ms |
+| 1,000 | 2 to 5 Mbit/s, 90 ms; everywhere 40 ms jitter and 15% loss | 49f8d86 | 354, 356, 408 ms |
+
+In the slowest run one machine had 51% CPU steal, and the others finished by 1,119 ms. Earlier runs failed. At c2879cf,
+machines stopped while two others were still auditing, so they now stay longer. At 79c1a66, a race in screening let a
+variant restart 1 to 3 services in five of six runs, and 4,000 hosts took 2.5 to 2.9 s on saturated processors.
 
 ## The link model
 

@@ -149,7 +149,9 @@ void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*aler
     cost += costs.refutation;
   }
   schedule_task(cost, costs.check_padding, [this, check_id, alert, exploit] {
-    if (exploit && exploit->triggers_build(build_)) {
+    if (network_.get_time() < replica_repair_time_) {
+      node_->handle_check_result(check_id, CheckVerdict::Inconclusive, {}, network_.get_time());
+    } else if (exploit && exploit->triggers_build(build_)) {
       derive_filter(*exploit, encode_alert(alert));
       node_->handle_check_result(check_id, CheckVerdict::Verified,
                                  make_claim(build_, exploit->bug_index).bug_id,

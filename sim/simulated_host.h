@@ -35,6 +35,8 @@ class SimulatedHost : private overlay::HostEnvironment {
   void erase_disk() { proofs_.clear(); }
   void store_proof(const Exploit& exploit);
 
+  // Makes every check inconclusive for `duration`.
+  void break_replicas(Duration duration) { replica_repair_time_ = world_.get_time() + duration; }
   void set_build(Build build);
   void install_roster(const Bytes& encoding);
   void issue_directive(ByteView encoding) {
@@ -119,6 +121,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   overlay::Counters final_honest_counters_;
   bool has_power_ = true;
   TimePoint resume_time_;
+  TimePoint replica_repair_time_;
   TimePoint lease_deadline_;
   std::size_t opening_filter_count_ = 0;
   bool is_analysing_ = false;

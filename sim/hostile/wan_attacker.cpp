@@ -33,7 +33,7 @@ void WanAttacker::send_record(const overlay::Record& record) {
 void WanAttacker::request_uploads(const overlay::Claim& claim) {
   broadcast_datagram(ClaimRequest{overlay::compute_claim_key(claim), kMaxEncodedAlertBytes});
   broadcast_datagram(ChunkRequest{false, 1, static_cast<std::uint16_t>(random_.draw_integer()),
-                                  std::vector<std::uint16_t>(8)});
+                                  std::vector<std::uint16_t>(32)});
 }
 
 void WanAttacker::broadcast_datagram(const Datagram& datagram) {

@@ -133,6 +133,37 @@ TEST_P(Wan, catch_up_covers_an_alert_that_only_relays_of_other_sites_hold) {
   EXPECT_TRUE(wait_until_rejoined([](HostIndex host) { return host == 0; }, 5s));
 }
 
+TEST_P(Wan, host_whose_replicas_fail_at_first_opens_only_with_the_filter) {
+  start_fleet(make_sites({5, 5}));
+  get_host(0).cut_power();
+  get_host(1).send_trigger({});
+  fleet_->run_for(4s);
+  get_host(0).break_replicas(10s);
+  get_host(0).start_agent();
+  EXPECT_TRUE(wait_until_rejoined([](HostIndex host) { return host == 0; }, 70s));
+}
+
+TEST_P(Wan, hostile_peers_cannot_keep_fetching_a_large_alert) {
+  start_fleet(make_sites({40, 40, 40}));
+  get_host(0).send_trigger({}, 16'000);
+  fleet_->run_for(15s);
+  const std::uint64_t idle_bytes = measure_wan_bytes([&] { fleet_->run_for(5s); }) / 5;
+  turn_hostile("lie");
+  fleet_->run_for(5s);
+  constexpr std::uint64_t kMegabitBytes = 125'000;
+  EXPECT_LT(measure_wan_bytes([&] { fleet_->run_for(10s); }) / 10, idle_bytes + kMegabitBytes);
+}
+
+TEST_P(Wan, lone_host_catches_up_on_several_large_alerts) {
+  start_fleet(make_sites({1, 4}));
+  get_host(0).cut_power();
+  for (std::uint32_t bug = 0; bug < 4; ++bug) get_host(1 + bug).send_trigger({bug}, 50'000);
+  fleet_->run_for(30s);
+  get_host(0).start_agent();
+  EXPECT_TRUE(wait_until_serving(10s));
+  EXPECT_EQ(get_host(0).get_last_opening_filter_count(), 4);
+}
+
 TEST_P(Wan, rare_build_is_protected_in_many_sites_while_forgers_fill_the_relays) {
   auto hosts = make_sites(std::vector<std::size_t>(6, 60));
   for (std::size_t index = 0; index < hosts.size(); ++index) {

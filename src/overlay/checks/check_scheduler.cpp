@@ -173,6 +173,13 @@ bool CheckScheduler::has_unchecked_priority_alert(TimePoint max_arrival_time) co
   });
 }
 
+bool CheckScheduler::awaits_verdict(const AlertId& alert_id) const {
+  const std::uint32_t attempt_count = histories_.get_value(alert_id).inconclusive_count;
+  return queue_.count_origins(alert_id) > 0 ||
+         (deferred_queue_.count_origins(alert_id) > 0 && attempt_count > 0 &&
+          attempt_count < kImmediateAttemptCount + 2);
+}
+
 bool CheckScheduler::has_runnable_alerts() const {
   return !running_checks_.empty() || (!queue_.empty() && get_due_time() < get_time() + 1s);
 }

@@ -69,6 +69,8 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool has_processed_other_build(std::uint64_t claim_key) const {
     return processed_other_builds_.get_value(claim_key);
   }
+  // True if the alert is queued, or if its checks have been inconclusive for under two minutes.
+  [[nodiscard]] bool awaits_verdict(const AlertId& alert_id) const;
   [[nodiscard]] const CheckQueue& get_queue() const { return queue_; }
 
  private:

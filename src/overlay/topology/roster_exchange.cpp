@@ -17,9 +17,14 @@ constexpr Duration kRemoteDelayPerSiteHost = 1s;
 }  // namespace
 
 // Liars can thus make a site dial twice per second, which costs it 60 kbit/s.
-void RosterExchange::handle_remote_version(HostIndex host) {
+void RosterExchange::handle_remote_version(HostIndex host, bool is_partner) {
   if (remote_release_time_ != kNever) return;
-  remote_host_ = host;
+  if (remote_dial_time_ == kNever) remote_salt_ = context_.random.draw_integer();
+  const std::pair rank(is_partner, mix_bits(remote_salt_ + host));
+  if (remote_dial_time_ == kNever || rank > remote_rank_) {
+    remote_host_ = host;
+    remote_rank_ = rank;
+  }
   if (remote_dial_time_ != kNever) return;
   const bool is_large = context_.host.get_roster_encoding().size() > 4 * kRosterChunkBytes;
   const auto other_count = static_cast<int>(context_.membership->get_site_size(context_.self)) - 1;

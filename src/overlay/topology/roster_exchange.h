@@ -16,7 +16,7 @@ class RosterExchange : public Component {
   RosterExchange(Context& context, LinkManager& links) : Component(context), links_(links) {}
 
   // A host without a link reports a newer version.
-  void handle_remote_version(HostIndex host);
+  void handle_remote_version(HostIndex host, bool is_partner);
   void handle_hello(const Peer& peer);
   void handle_request(const Peer& peer, const RosterRequest& request);
   void handle_chunk(const Peer& peer, const RosterChunk& chunk);
@@ -42,6 +42,9 @@ class RosterExchange : public Component {
   std::optional<Download> download_;
   std::map<HostIndex, AttemptHistory> histories_;
   HostIndex remote_host_ = 0;
+  // Reporters are ranked by a salted hash, so repeating a report gains nothing. Partners go first.
+  std::uint64_t remote_salt_ = 0;
+  std::pair<bool, std::uint64_t> remote_rank_;
   TimePoint remote_dial_time_ = kNever;
   TimePoint remote_release_time_ = kNever;
   TimePoint next_download_time_ = kDistantPast;

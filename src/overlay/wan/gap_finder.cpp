@@ -37,7 +37,7 @@ std::uint64_t GapFinder::compute_answer_key(HostId owner_id, std::uint64_t claim
 void GapFinder::visit_node(IndexHash hash, int depth, Search& search) {
   Gaps& gaps = search.gaps;
   if (gaps.node_hashes.size() + gaps.claim_keys.size() >= kMaxGapCount) return;
-  if (++search.visited_count > kMaxVisitedNodeCount || depth > kMaxDepth) {
+  if (++gaps.visited_count > kMaxVisitedNodeCount || depth > kMaxDepth) {
     gaps.is_waiting = true;
     return;
   }
@@ -64,7 +64,7 @@ void GapFinder::visit_entry(const IndexNode::Entry& entry, Search& search) {
   }
   if (const auto alert_id =
           answers_.get_value(compute_answer_key(search.owner_id, entry.claim_key))) {
-    search.gaps.is_waiting |= checks_.get_queue().count_origins(*alert_id) > 0;
+    search.gaps.is_waiting |= checks_.awaits_verdict(*alert_id);
   } else {
     search.gaps.claim_keys.push_back(entry.claim_key);
   }

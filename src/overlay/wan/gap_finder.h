@@ -9,7 +9,8 @@ namespace tocsin::overlay::wan {
 struct Gaps {
   std::vector<IndexHash> node_hashes;
   std::vector<std::uint64_t> claim_keys;
-  bool is_waiting = false;  // For the check of an alert that has arrived.
+  bool is_waiting = false;        // For the check of an alert that has arrived.
+  std::size_t visited_count = 0;  // Nodes.
 
   [[nodiscard]] bool needs_request() const { return !node_hashes.empty() || !claim_keys.empty(); }
 };
@@ -39,7 +40,6 @@ class GapFinder {
   struct Search {
     HostId owner_id = 0;
     Scope scope = Scope::Needed;
-    std::size_t visited_count = 0;
     Gaps gaps;
   };
 

@@ -29,6 +29,7 @@ struct Partner {
   // This pair's shares of the site's WAN budgets.
   RateLimiter summary_budget;
   RateLimiter request_budget;
+  RateLimiter upload_budget;
   RateLimiter download_budget;
 
   [[nodiscard]] bool runs_build(std::uint64_t build_key) const;

@@ -15,6 +15,9 @@ constexpr double kSiteRequestsPerTick = 10;
 constexpr double kSiteBytesPerTick = 10'000;
 constexpr double kClaimRequestCost = 4;
 constexpr Duration kCatchUpRetention = 1s;
+// A hostile host chooses the size of its index, so comparisons with it get a fixed share of the
+// CPU.
+constexpr Duration kComparisonDelayPerNode = 3ms;
 constexpr Duration kRepairRetention = 3s;
 constexpr Duration kRequestTimeout = 300ms;
 constexpr Duration kSiteRepairInterval = 30ms;
@@ -34,10 +37,9 @@ bool is_neighbour(const Peer& peer) { return peer.is_ready() && !peer.is_remote;
 
 bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
   const auto known = catch_ups_.find(witness);
-  const bool was_just_compared =
-      known != catch_ups_.end() && known->second.digest == digest &&
-      known->second.expiry_time > get_time() + kCatchUpRetention - kTick / 2;
-  if (was_just_compared && digest != index_.get_digest()) return false;
+  if (known != catch_ups_.end() && get_time() < known->second.next_comparison_time &&
+      digest != index_.get_digest())
+    return false;
   if (catch_ups_.empty()) {
     progress_ = {.start_time = get_time(),
                  .next_tick_time = get_time() + kTick / 2 + context_.random.draw_duration(kTick),
@@ -53,7 +55,10 @@ bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
   }
   notify_neighbours();
   Goal& goal = catch_ups_[witness];
-  goal = {digest, get_time() + kCatchUpRetention, goal.next_request_time, std::move(gaps)};
+  const TimePoint comparison_time =
+      get_time() + std::max<Duration>(kTick / 2, kComparisonDelayPerNode * gaps.visited_count);
+  goal = {digest, comparison_time + kCatchUpRetention, goal.next_request_time, std::move(gaps),
+          comparison_time};
   schedule_run(progress_.next_tick_time);
   return false;
 }
@@ -129,7 +134,8 @@ void Reconciler::run_repair(HostIndex host, Goal& goal) {
     send_request(host, goal, kMaxEncodedAlertBytes);
     schedule_run(goal.next_request_time);
   } else {
-    goal.expiry_time = get_time();
+    goal.expiry_time = goal.next_request_time =
+        get_time() + kComparisonDelayPerNode * static_cast<std::int64_t>(goal.gaps.visited_count);
   }
 }
 
@@ -214,12 +220,15 @@ double Reconciler::estimate_request_share() const {
       (closed_count + kPriorClosedCount) / (neighbour_count + kPriorClosedCount);
   const auto site_size = static_cast<double>(context_.membership->get_site_size(context_.self));
   const double share = 1 / (1 + closed_share * (site_size - 1));
-  if (closed_share >= 0.5) return share;
-  // A minority may be lying. If they were closed too, most nodes would arrive over the LAN.
+  // Neighbours may be lying. If they were catching up too, most nodes would arrive over the LAN.
   constexpr double kPriorSharedCount = 8;
-  return std::max(
-      share, progress_.fetched_node_count /
-                 (progress_.fetched_node_count + progress_.shared_node_count + kPriorSharedCount));
+  constexpr double kMaxShareAgainstMajority = 0.05;
+  const double fetched_share =
+      progress_.fetched_node_count /
+      (progress_.fetched_node_count + progress_.shared_node_count + kPriorSharedCount);
+  if (closed_share < 0.5) return std::max(share, fetched_share);
+  if (progress_.fetched_node_count <= progress_.shared_node_count) return share;
+  return std::max(share, std::min(fetched_share, kMaxShareAgainstMajority));
 }
 
 Gaps Reconciler::find_gaps(HostIndex host, const AlertDigest& digest, Scope scope) {

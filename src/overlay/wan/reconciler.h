@@ -40,6 +40,7 @@ class Reconciler : public Component {
     TimePoint expiry_time;
     TimePoint next_request_time = kDistantPast;
     Gaps gaps;
+    TimePoint next_comparison_time;
   };
 
   void run() override;

@@ -53,7 +53,8 @@ void SummaryExchange::handle_summary(HostIndex sender, Summary summary) {
   const std::uint64_t roster_version = context_.membership->get_version();
   if (partner != nullptr) partner->build_tags = std::move(summary.build_tags);
   if (is_expected && summary.allows_requests) reconciler_.repair_from(sender, summary.alert_digest);
-  if (summary.roster_version > roster_version) roster_.handle_remote_version(sender);
+  if (summary.roster_version > roster_version)
+    roster_.handle_remote_version(sender, partner != nullptr);
 
   const bool has_other_alerts = summary.alert_digest.claim_set != index_.get_digest().claim_set;
   if (!summary.is_reply && (summary.roster_version < roster_version ||

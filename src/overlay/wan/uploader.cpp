@@ -7,14 +7,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMeanAllowedAlertBytes = 16'000;
+constexpr std::size_t kMeanAllowedAlertBytes = 4000;
 constexpr Duration kAllowanceDuration = 3s;
-// Times per byte: for all witnesses of a site, and for one host on the LAN.
+// Times per byte: for all partners of a site, for all its witnesses, and for one host on the LAN.
+constexpr Duration kPartnerByteInterval = 100us;
 constexpr Duration kWitnessByteInterval = 50us;
 constexpr Duration kLanByteInterval = 1us;
+constexpr std::size_t kMaxBurstWitnessCount = 4;
+constexpr Duration kUploadBurst = 30s;
+constexpr Duration kUploadSlot = 500ms;
 constexpr Duration kWitnessRetention = 3min;
 // At 50% loss a chunk takes two copies on average, and more behind a full queue.
 constexpr std::size_t kCreditPerChunk = 10;
+constexpr std::size_t kRequestedCreditPerChunk = 3;
+// Any host that has had more replies leaves half of the budget to the others.
+constexpr std::uint32_t kPriorityReplyCount = 4;
 constexpr std::size_t kFirstChunkCredit = 2;
 
 std::uint64_t compute_credit_key(HostId host_id, bool is_relayed, std::uint64_t sequence) {
@@ -29,9 +36,9 @@ void Uploader::grant_allowance(Partner& partner) const {
 }
 
 void Uploader::grant_credit(HostIndex host, const RecordChunk& offer) {
-  credits_[compute_credit_key(context_.get_host_id(host), offer.is_relayed, offer.record.sequence)]
-      .chunk_count =
-      kFirstChunkCredit + kCreditPerChunk * (count_chunks(offer.record.alert_bytes) - 1);
+  credits_[compute_credit_key(context_.get_host_id(host), offer.is_relayed,
+                              offer.record.sequence)] = {
+      kFirstChunkCredit + kCreditPerChunk * (count_chunks(offer.record.alert_bytes) - 1)};
 }
 
 std::size_t Uploader::send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
@@ -61,9 +68,9 @@ void Uploader::handle_chunk_request(HostIndex requester, const ChunkRequest& req
   const Bytes encoded_alert = std::exchange(record->encoded_alert, {});
   const RecordChunk offer{request.is_relayed, *record, request.request_id};
   for (const std::size_t index : std::span(request.chunk_indexes).first(chunk_count)) {
-    if (index < count_chunks(encoded_alert.size())) {
-      send_chunk(requester, offer, encoded_alert, index);
-    }
+    if (index >= count_chunks(encoded_alert.size())) continue;
+    const std::size_t byte_count = send_chunk(requester, offer, encoded_alert, index);
+    if (credit.is_requested) charge_upload(requester, offer.get_log(), byte_count);
   }
 }
 
@@ -80,14 +87,16 @@ void Uploader::handle_claim_request(HostIndex requester, const ClaimRequest& req
   if (!record) return send_reply(requester, ClaimAbsence{request.claim_key});
   const Bytes encoded_alert = std::exchange(record->encoded_alert, {});
   if (encoded_alert.size() > request.max_alert_bytes ||
-      (encoded_alert.size() > kSmallAlertBytes &&
-       !admit_large_upload(requester, encoded_alert.size()))) {
+      (encoded_alert.size() > kChunkBytes && !admit_upload(requester, log, encoded_alert.size()))) {
     charge_bytes(requester, kChunkBytes);  // For loading it.
     return;
   }
   context_.sign_record(log, *record);
   const RecordChunk offer{is_relayed, *record};
-  if (encoded_alert.size() > kChunkBytes) grant_credit(requester, offer);
+  if (encoded_alert.size() > kChunkBytes) {
+    credits_[compute_credit_key(context_.get_host_id(requester), is_relayed, record->sequence)] = {
+        kRequestedCreditPerChunk * count_chunks(encoded_alert.size()), true};
+  }
   // The second term pays for the credit, and leaves index nodes a larger share of the budget.
   charge_bytes(requester, send_chunk(requester, offer, encoded_alert, 0) +
                               std::min(encoded_alert.size(), kSmallAlertBytes));
@@ -108,11 +117,14 @@ Partner* Uploader::find_allowed_partner(HostIndex requester) {
 }
 
 Duration Uploader::get_byte_interval(HostIndex requester) const {
-  const Membership& membership = *context_.membership;
-  if (membership.is_same_site(context_.self, requester)) return kLanByteInterval;
-  const std::size_t site_size = membership.get_site_size(context_.self);
-  return kWitnessByteInterval *
-         std::min(site_size, 1 + kMaxWitnessCount * site_size / membership.get_host_count());
+  if (context_.membership->is_same_site(context_.self, requester)) return kLanByteInterval;
+  return kWitnessByteInterval * estimate_site_witness_count();
+}
+
+std::size_t Uploader::estimate_site_witness_count() const {
+  const std::size_t site_size = context_.membership->get_site_size(context_.self);
+  return std::min(site_size,
+                  1 + kMaxWitnessCount * site_size / context_.membership->get_host_count());
 }
 
 bool Uploader::charge_bytes(HostIndex requester, std::size_t byte_count) {
@@ -122,8 +134,14 @@ bool Uploader::charge_bytes(HostIndex requester, std::size_t byte_count) {
   }
   RateLimiter& budget =
       context_.membership->is_same_site(context_.self, requester) ? site_budget_ : fleet_budget_;
-  return has_budget_for(requester) &&
-         budget.try_add_cost(context_.current_time, get_byte_interval(requester) * byte_count, 1s);
+  const TimePoint time = context_.current_time;
+  const bool has_priority =
+      reply_counts_.get_value(requester).get_count(time) < kPriorityReplyCount;
+  const bool is_admitted = has_budget_for(requester) &&
+                           budget.try_add_cost(time, get_byte_interval(requester) * byte_count,
+                                               has_priority ? 1000ms : 500ms);
+  if (is_admitted && byte_count > 0) reply_counts_[requester].add_event(time);
+  return is_admitted;
 }
 
 bool Uploader::has_budget_for(HostIndex requester) const {
@@ -131,14 +149,40 @@ bool Uploader::has_budget_for(HostIndex requester) const {
          context_.membership->is_same_site(context_.self, requester);
 }
 
-bool Uploader::admit_large_upload(HostIndex requester, std::size_t alert_bytes) {
-  // An allowance pays for the mean size.
-  if (find_allowed_partner(requester) != nullptr &&
+bool Uploader::admit_upload(HostIndex requester, LogKind log, std::size_t alert_bytes) {
+  if (context_.membership->is_same_site(context_.self, requester)) return true;
+  const TimePoint time = context_.current_time;
+  // All partners can use their first credit at once, so only its mean size is affordable.
+  Partner* partner = find_allowed_partner(requester);
+  if (partner != nullptr && partner->upload_budget.try_add_cost(time, {}, 1s) &&
       context_.random.draw_index(alert_bytes) < kMeanAllowedAlertBytes)
     return true;
-  const Duration cost = std::min<Duration>(get_byte_interval(requester) * alert_bytes, 1min);
+  if (partner != nullptr) partner->allowed_bytes = 0;
+
+  // The same holds for many witnesses. Each draws a size limit once per slot, whatever the demand.
+  if (time >= slot_end_time_) {
+    slot_end_time_ = time + kUploadSlot;
+    slot_alert_bytes_ = static_cast<double>(kUploadSlot / 2 / get_byte_interval(requester)) /
+                        (1 - context_.random.draw_fraction());
+  }
+  const bool allows_burst = estimate_site_witness_count() <= kMaxBurstWitnessCount;
+  // An advance keeps requesters from collecting many credits before they use one.
   return has_budget_for(requester) &&
-         large_upload_budget_.try_add_cost(context_.current_time, cost, {});
+         (allows_burst || alert_bytes <= kSmallAlertBytes ||
+          static_cast<double>(alert_bytes) <= slot_alert_bytes_) &&
+         upload_budgets_[log].try_add_cost(time, get_byte_interval(requester) * alert_bytes / 2,
+                                           allows_burst ? kUploadBurst : 1s);
+}
+
+void Uploader::charge_upload(HostIndex requester, LogKind log, std::size_t byte_count) {
+  RateLimiter& budget = context_.membership->is_same_site(context_.self, requester)
+                            ? site_budget_
+                            : upload_budgets_[log];
+  budget.add_cost(context_.current_time, get_byte_interval(requester) * byte_count);
+  if (Partner* partner = partners_.find_partner(requester)) {
+    partner->upload_budget.add_cost(
+        context_.current_time, kPartnerByteInterval * partners_.get_site_pair_count() * byte_count);
+  }
 }
 
 }  // namespace tocsin::overlay::wan

@@ -24,7 +24,7 @@ class Uploader {
 
   // Lets the partner fetch index nodes and an alert.
   void grant_allowance(Partner& partner) const;
-  // Lets `host` request each chunk of `offer` about six times.
+  // Lets `host` request each chunk of `offer` about ten times.
   void grant_credit(HostIndex host, const RecordChunk& offer);
   // Returns the bytes sent.
   std::size_t send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
@@ -39,16 +39,19 @@ class Uploader {
  private:
   struct Credit {
     std::size_t chunk_count = 0;
+    bool is_requested = false;                             // Its use then delays the next credit.
     std::pair<std::uint16_t, std::uint16_t> last_request;  // Its ID and first chunk.
   };
 
   [[nodiscard]] Partner* find_allowed_partner(HostIndex requester);
   // The time that each byte costs this host's budget.
   [[nodiscard]] Duration get_byte_interval(HostIndex requester) const;
+  [[nodiscard]] std::size_t estimate_site_witness_count() const;
   // Returns false, without a charge, if the budget is empty.
   bool charge_bytes(HostIndex requester, std::size_t byte_count);
   [[nodiscard]] bool has_budget_for(HostIndex requester) const;
-  [[nodiscard]] bool admit_large_upload(HostIndex requester, std::size_t alert_bytes);
+  [[nodiscard]] bool admit_upload(HostIndex requester, LogKind log, std::size_t alert_bytes);
+  void charge_upload(HostIndex requester, LogKind log, std::size_t byte_count);
 
   Context& context_;
   PartnerTable& partners_;
@@ -57,7 +60,10 @@ class Uploader {
   TimePoint witness_time_ = kDistantPast;
   RateLimiter site_budget_;
   RateLimiter fleet_budget_;
-  RateLimiter large_upload_budget_;
+  PerLog<RateLimiter> upload_budgets_;  // Separate, because forgers choose what is relayed.
+  TimePoint slot_end_time_ = kDistantPast;
+  double slot_alert_bytes_ = 0;
+  BoundedMap<HostIndex, RecentCount, 4096> reply_counts_;
 };
 
 }  // namespace tocsin::overlay::wan
