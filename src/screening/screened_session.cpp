@@ -65,6 +65,7 @@ bool ScreenedSession::start_step() {
   }
   step_ = {connection, operation.is_history(), operation.has_end_input()};
   last_round_id_ = context_.round_id;
+  ++step_count_;
   if (operation.has_input()) {
     if (!send_inputs(*connection)) report_lost_session();
   } else {
@@ -208,8 +209,7 @@ void ScreenedSession::finish_request() {
 
 bool ScreenedSession::close_idle_connection() {
   // The session's own connection goes last.
-  for (auto entry = connections_.rbegin(); entry != connections_.rend(); ++entry) {
-    Connection& connection = entry->second;
+  for (auto& [index, connection] : connections_) {
     if (!connection.socket.has_socket() || (step_ && step_->connection == &connection)) continue;
     connection.socket.close();
     return true;

@@ -54,6 +54,8 @@ class ScreenedSession {
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
   [[nodiscard]] bool has_connection() const;
   [[nodiscard]] std::uint64_t get_last_round_id() const { return last_round_id_; }
+  // The cost of following the session again.
+  [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
   // Whether a request has asked for another replica since the last call.
   [[nodiscard]] bool take_replacement() { return std::exchange(needs_replacement_, false); }
 
@@ -89,9 +91,10 @@ class ScreenedSession {
 
   ScreenerContext& context_;
   std::deque<screening_wire::Request> requests_;
-  std::map<std::uint32_t, Connection> connections_;  // By connection_index.
+  std::map<std::uint32_t, Connection, std::greater<>> connections_;  // By connection_index.
   std::optional<Step> step_;
   std::uint64_t last_round_id_ = 0;
+  std::uint64_t step_count_ = 0;
   bool needs_replacement_ = false;
 
   // Of the first request.

@@ -136,27 +136,27 @@ void Screener::start_steps() {
 }
 
 ReplicaConnection* Screener::find_unsettled_connection() const {
-  for (auto session = round_sessions_.rbegin(); session != round_sessions_.rend(); ++session) {
-    ReplicaConnection* const connection = (*session)->get_step_connection();
-    if ((*session)->get_last_round_id() == context_.round_id && !connection->is_settled())
-      return connection;
+  const auto match = std::find_if(round_sessions_.rbegin(), round_sessions_.rend(),
+                                  [this](const ScreenedSession* session) {
+                                    return session->get_last_round_id() == context_.round_id &&
+                                           !session->get_step_connection()->is_settled();
+                                  });
+  return match == round_sessions_.rend() ? nullptr : (*match)->get_step_connection();
+}
+
+bool Screener::transfer_data(bool includes_settled) {
+  bool has_woken_task = false;
+  for (const ScreenedSession* session : round_sessions_) {
+    ReplicaConnection& connection = *session->get_step_connection();
+    if (!connection.is_settled() || includes_settled) has_woken_task |= connection.transfer_data();
   }
-  return nullptr;
+  return has_woken_task;
 }
 
 // It sleeps on the input that was sent last, whose reply is usually the last one.
 void Screener::wait_until_idle() {
   LongLivedReplica& replica = *context_.replica;
   replica.restart_limits();
-  const auto transfer_data = [this](bool includes_settled) {
-    bool has_woken_task = false;
-    for (const ScreenedSession* session : round_sessions_) {
-      ReplicaConnection& connection = *session->get_step_connection();
-      if (!connection.is_settled() || includes_settled)
-        has_woken_task |= connection.transfer_data();
-    }
-    return has_woken_task;
-  };
   TimePoint activity_time = get_current_time();
   replica.restart_scan();
   for (int yield_count = 0; !replica.has_ended();) {
@@ -225,7 +225,9 @@ bool Screener::evict_connection(bool spares_busy_sessions) {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> candidates;
   for (const auto& [session_id, session] : sessions_) {
     if (session.has_connection() && !(spares_busy_sessions && session.has_requests()))
-      candidates.emplace_back(session.get_last_round_id(), session_id);
+      candidates.emplace_back(
+          context_.replica->is_full() ? session.get_last_round_id() : session.get_step_count(),
+          session_id);
   }
   while (!candidates.empty()) {
     const auto oldest = std::ranges::min_element(candidates);

@@ -28,11 +28,14 @@ class Screener {
   [[nodiscard]] Duration get_receive_timeout() const;
   [[nodiscard]] std::size_t get_max_step_count() const;
   void start_steps();
+  // Returns true if that may have woken a task.
+  bool transfer_data(bool includes_settled);
   void wait_until_idle();
   [[nodiscard]] ReplicaConnection* find_unsettled_connection() const;
   void complete_steps();
   void finish_round();
-  // Closes the least recently used connection that no step is using, or returns false.
+  // Closes a connection that no step is using, or returns false: the least recently used one if the
+  // replica is full, and otherwise the one with the shortest history.
   bool evict_connection(bool spares_busy_sessions);
 
   ReplicaPool& pool_;

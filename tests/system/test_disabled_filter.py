@@ -7,6 +7,7 @@ import pytest
 
 from tests.promises import witness
 from harness.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY
+from toys import client, load_toys
 from toys.freight.traffic import encode_frame
 
 
@@ -27,7 +28,6 @@ def exchange_messages(host, messages):
         ("length-prefixed", False),
         ("length-prefixed", True),
         ("stream", False),
-        ("stream", True),
     ],
 )
 def test_blocks_a_trigger_after_one_of_a_disabled_filter(create_cluster, framing, is_pipelined):
@@ -50,7 +50,22 @@ def test_blocks_a_trigger_after_one_of_a_disabled_filter(create_cluster, framing
     exchange_messages(host, [encode_frame(b"SE")])
 
     messages = [exempt + enforced] if is_pipelined else [exempt, enforced]
-    # Without framing, one read is one frame, and a frame is blocked as a whole.
-    is_one_frame = is_pipelined and framing == "stream"
-    assert exchange_messages(host, messages) == (b"" if is_one_frame else exempt)
+    assert exchange_messages(host, messages) == exempt
     assert not host.read_events("filter_bypassed")
+
+
+def test_blocks_a_trigger_that_shares_a_frame_with_one_of_a_disabled_filter(create_cluster):
+    toys = [load_toys()[name] for name in ["freight", "freight-manifest"]]
+    (host,) = create_cluster(1, toys[0], framing="stream")
+    filter_ids = []
+    for toy in toys:
+        client.run_session(toy, host.port, toy.build_trigger())
+        host.wait_for_filter_count(len(filter_ids) + 1)
+        host.wait_until_serving()
+        filter_ids += [e["id"] for e in host.query("filter", "list") if e["id"] not in filter_ids]
+    host.run("filter", "disable", filter_ids[0], "--for", "1h")
+    evidence = client.read_bug_evidence(toys[0], host.port)
+
+    frame = b"".join(message for toy in toys for message in toy.build_trigger().get_messages())
+    assert exchange_messages(host, [frame]) == b""
+    assert evidence is not None and client.read_bug_evidence(toys[0], host.port) == evidence

@@ -19,7 +19,12 @@
 
 #include "common/toy.h"
 
-enum { LINE_BYTES = 1024, LABEL_BYTES = 64, LATE_ITERATION_COUNT = 5000000, NAP_MICROSECONDS = 30000 };
+enum {
+  LINE_BYTES = 1024,
+  LABEL_BYTES = 64,
+  LATE_ITERATION_COUNT = 5000000,
+  NAP_MICROSECONDS = 30000
+};
 
 static char stored_text[LINE_BYTES];
 static volatile uint32_t checksum;

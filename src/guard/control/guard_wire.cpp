@@ -159,7 +159,6 @@ guard_wire::ObservedSession encode_message(const ObservedSession& session) {
   message.set_last_input_time(session.last_input_time.time_since_epoch().count());
   message.set_is_answered(session.is_answered);
   message.set_is_truncated(session.is_truncated);
-  message.set_history_bytes(session.history_bytes);
   return message;
 }
 
@@ -180,8 +179,7 @@ ObservedSession decode_message(const guard_wire::ObservedSession& message) {
           .start_time = TimePoint(Duration(message.start_time())),
           .last_input_time = TimePoint(Duration(message.last_input_time())),
           .is_answered = message.is_answered(),
-          .is_truncated = message.is_truncated(),
-          .history_bytes = message.history_bytes()};
+          .is_truncated = message.is_truncated()};
 }
 
 guard_wire::ServiceStatus encode_message(const GuardServiceStatus& status) {

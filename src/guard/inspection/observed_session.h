@@ -28,8 +28,6 @@ struct ObservedSession {
   TimePoint last_input_time;
   bool is_answered = false;   // The service sent data after the last message.
   bool is_truncated = false;  // Messages between the head and the tail are missing.
-  // In a screening request: the leading input that the filters or a screening have passed.
-  std::size_t history_bytes = 0;
 };
 
 // Returns the distinct ways in which the live service can have read the session: as the guard

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMinCrowdedRoundCount = 6;
 constexpr Duration kFloodPrecheckPeriod = std::chrono::seconds(2);
 
+bool is_in_isolation(const ScreeningJob* job) { return job->stage == ScreeningStage::Attribution; }
+
 }  // namespace
 
 // `job` is null if its session has ended. A batch of results has at most one round.
@@ -54,9 +56,6 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
   std::vector<ScreeningJob*> candidates;
   candidates.reserve(round.job_ids.size());
   for (const std::uint64_t job_id : round.job_ids) candidates.push_back(&jobs_.at(job_id));
-  const auto is_in_isolation = [](const ScreeningJob* job) {
-    return job->stage == ScreeningStage::Attribution;
-  };
   const Phase last_phase = round.outcome == screening_wire::HIT && !round.has_lost_candidate
                                ? Phase::RecentSessions
                                : Phase::LongSessions;
@@ -77,6 +76,11 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
   for (ScreeningJob* job : candidates) job->round_id = 0;
   if (round.unexplained_count > 0 && !round.has_lost_candidate)
     resolve_unexplained_round(round, candidates);
+  release_candidates(candidates);
+  return true;
+}
+
+void ScreeningPipeline::release_candidates(const std::vector<ScreeningJob*>& candidates) {
   for (ScreeningJob* job : candidates) {
     if (job->is_running || (is_in_isolation(job) && !job->has_complete_run)) continue;
     if (is_in_isolation(job)) isolation_pool_.cancel_request(job->entry);
@@ -87,7 +91,6 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
       ++job->retry_count;
     }
   }
-  return true;
 }
 
 // The cause is either input that the guard no longer retains, or state that other clients' input
@@ -107,10 +110,12 @@ void ScreeningPipeline::resolve_unexplained_round(const FailedRound& round,
            (!round.follows_hit ||
             !skip_policy_.may_pass_unscreened(job->entry.client, get_current_time()));
   };
-  const auto shed_jobs = std::ranges::partition(candidates, std::not_fn(must_shed));
-  for (ScreeningJob* job : shed_jobs) finish_job(*job, ScreeningAction::Shed);
-  if (shed_jobs.empty() && round.follows_hit) replace_reused_replicas();
-  candidates.erase(shed_jobs.begin(), shed_jobs.end());
+  const auto first_shed =
+      std::partition(candidates.begin(), candidates.end(), std::not_fn(must_shed));
+  if (first_shed == candidates.end() && round.follows_hit) replace_reused_replicas();
+  std::for_each(first_shed, candidates.end(),
+                [this](ScreeningJob* job) { finish_job(*job, ScreeningAction::Shed); });
+  candidates.erase(first_shed, candidates.end());
 }
 
 void ScreeningPipeline::replace_reused_replicas() {

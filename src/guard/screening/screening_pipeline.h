@@ -126,6 +126,7 @@ class ScreeningPipeline {
   // Returns true once the round needs no further run.
   bool advance_failed_round(FailedRound& round);
   void resolve_unexplained_round(const FailedRound& round, std::vector<ScreeningJob*>& candidates);
+  void release_candidates(const std::vector<ScreeningJob*>& candidates);
   void replace_reused_replicas();
 
   AgentChannel& agent_;
