@@ -63,7 +63,7 @@ bool ScreenedSession::start_step() {
     report_lost_session();
     return false;
   }
-  step_ = {connection, operation.is_history(), operation.has_end_input()};
+  step_ = {connection, operation.is_history(), operation.has_end_input(), get_current_time()};
   last_round_id_ = context_.round_id;
   ++step_count_;
   if (operation.has_input()) {
@@ -187,8 +187,11 @@ void ScreenedSession::record_round(const screening_wire::Result& round) {
   result_.set_has_replica_ended(round.has_replica_ended());
   result_.set_is_at_end_of_input(step_->is_end_of_input);
   result_.set_has_reply(step_->connection->socket.is_settled());
+  // Input that the replica has yet to read would fail a later round, so its connection is reset.
+  const bool is_incomplete =
+      operation_index_ < requests_.front().operations_size() ||
+      (!round.has_replica_ended() && check_step(false) != StepState::Complete);
   step_.reset();
-  const bool is_incomplete = operation_index_ < requests_.front().operations_size();
   result_.set_is_incomplete(is_incomplete || round.has_replica_ended());
   finish_request();
   if (is_incomplete) close_connections();

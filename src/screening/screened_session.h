@@ -76,6 +76,8 @@ class ScreenedSession {
     Connection* connection = nullptr;
     bool is_history = false;
     bool is_end_of_input = false;
+    TimePoint start_time;
+    bool was_consumed = false;  // At the previous check.
     StepWaits waits;
   };
 

@@ -22,6 +22,8 @@ constexpr int kMaxYieldCount = 4;
 constexpr int kUnansweredHopCount = 5;
 constexpr int kAnsweredHopCount = 2;
 constexpr std::size_t kMaxBacklogRoundCount = 16;
+// After this time the service is taken to be waiting for more input, as one that peeks does.
+constexpr Duration kUnreadTimeout = std::chrono::milliseconds(250);
 constexpr double kMaxFailedRoundShare = 0.1;
 constexpr Duration kSlowStepDuration = std::chrono::microseconds(500);
 constexpr double kSampleWeight = 1.0 / 128;
@@ -216,7 +218,8 @@ void Screener::complete_steps() {
   for (std::size_t count = 0; count < unread_sessions.size() && evict_connection(true); ++count)
     is_stalled_ = false;
   if (is_deadlocked && std::exchange(is_stalled_, false) && !evict_connection(false)) {
-    unread_sessions.front()->finish_step();
+    is_stalled_ = get_current_time() - last_progress_time_ < kUnreadTimeout;
+    if (!is_stalled_) unread_sessions.front()->finish_step();
     std::erase_if(round_sessions_, has_no_step);
   }
 }

@@ -61,6 +61,12 @@ TEST_F(SkipPolicyTest, sheds_a_proven_attacker_where_another_client_passes) {
   EXPECT_EQ(review_input(kAttacker, 30s, 10), ScreeningAction::Retry);
 }
 
+TEST_F(SkipPolicyTest, sheds_an_address_without_benign_sessions_before_a_shared_one) {
+  clients_.mark_attacker(kUnknownClient, 100, current_time_);
+  EXPECT_EQ(review_input(kUnknownClient, 50ms, 200), ScreeningAction::Shed);
+  EXPECT_EQ(review_input(kAttacker, 50ms, 200), ScreeningAction::Retry);
+}
+
 TEST_F(SkipPolicyTest, passes_nothing_unscreened_while_a_bug_is_uncovered) {
   settings_.skip_screening = ScreeningSkip::CleanClients;
   policy_.protection.is_covered = false;

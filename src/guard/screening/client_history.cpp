@@ -27,7 +27,12 @@ void ClientHistory::mark_attacker(const asio::ip::address& client, std::size_t f
 void ClientHistory::record_pass(const asio::ip::address& client) {
   if (pass_counts_.size() == kMaxClientCount) pass_counts_.clear();
   std::uint32_t& count = pass_counts_[client];
-  count = std::min(count + 1, kMinCleanPassCount);
+  if (count < kMinCleanPassCount && ++count == kMinCleanPassCount) record_benign_session(client);
+}
+
+void ClientHistory::record_benign_session(const asio::ip::address& client) {
+  if (benign_clients_.size() == kMaxClientCount) benign_clients_.clear();
+  benign_clients_.insert(client);
 }
 
 SizeClassSet ClientHistory::get_exploit_classes(const asio::ip::address& client,

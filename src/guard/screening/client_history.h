@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "common/time.h"
 
@@ -27,6 +28,8 @@ class ClientHistory {
   void mark_attacker(const asio::ip::address& client, std::size_t frame_bytes,
                      TimePoint current_time);
   void record_pass(const asio::ip::address& client);
+  // The session has ended, and all its screened input has passed.
+  void record_benign_session(const asio::ip::address& client);
   void forget_passes(const asio::ip::address& client) { pass_counts_.erase(client); }
 
   // The size classes of the client's blocked frames.
@@ -36,6 +39,9 @@ class ClientHistory {
     return get_exploit_classes(client, current_time).any();
   }
   [[nodiscard]] bool is_clean(const asio::ip::address& client, TimePoint current_time) const;
+  [[nodiscard]] bool has_benign_session(const asio::ip::address& client) const {
+    return benign_clients_.contains(client);
+  }
 
  private:
   struct Attacker {
@@ -46,6 +52,7 @@ class ClientHistory {
   std::unordered_map<asio::ip::address, Attacker> attackers_;
   std::deque<asio::ip::address> attacker_order_;  // The earliest is forgotten first.
   std::unordered_map<asio::ip::address, std::uint32_t> pass_counts_;
+  std::unordered_set<asio::ip::address> benign_clients_;
 };
 
 }  // namespace tocsin

@@ -158,6 +158,8 @@ void ScreeningPipeline::end_session(const LoggedSession& session) {
     return;
   }
   if (job != nullptr) remove_job(*job);
+  if (job == nullptr && !state->second.has_rejected_input)
+    clients_.record_benign_session(session.client.address());
   forget_session(session.session_id);
 }
 
@@ -316,6 +318,10 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
   if (action == ScreeningAction::Pass) {
     clients_.record_pass(finished.entry.client);
     if (finished.ends_request) sessions_.at(session.session_id).boundary_frame_count = end_index;
+  }
+  if (finished.has_failed_alone || action == ScreeningAction::Block ||
+      action == ScreeningAction::Shed) {
+    sessions_.at(session.session_id).has_rejected_input = true;
   }
   if (finished.on_decision) {
     if (action == ScreeningAction::Shed) ++context_.counters.shed_count;

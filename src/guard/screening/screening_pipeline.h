@@ -79,6 +79,7 @@ class ScreeningPipeline {
     std::size_t reply_bytes = 0;                        // Sent to it since the last input.
     std::optional<std::uint64_t> boundary_frame_count;  // See is_at_request_boundary.
     bool has_client_gone = false;
+    bool has_rejected_input = false;
   };
 
   // A round of the shared replica that ended in a hit, a crash, a timeout or a new program.
@@ -159,6 +160,8 @@ class ScreeningPipeline {
   std::array<TokenBucket<16, 200>, 2> confirmation_budgets_;
   TokenBucket<256, 200> classification_budget_;  // For input that has not failed.
   TokenBucket<1, 1000> replacement_budget_;
+  // The replica drops sessions when its workers are all busy. More of that is an overload.
+  TokenBucket<64, 10> eviction_budget_;
   double divergent_share_ = 0;  // Of recent exchanges.
 };
 

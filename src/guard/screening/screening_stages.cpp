@@ -29,6 +29,10 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
   if (job.stage == ScreeningStage::Shared && (is_lost || result.is_incomplete()))
     sessions_.at(job.session->session_id).followed_frame_count.reset();
   if (is_lost) {
+    if (!result.has_replica_ended() && shared_pool_.is_ready() &&
+        !eviction_budget_.try_take_tokens(get_current_time())) {
+      skip_policy_.record_overload(get_current_time());
+    }
     if (++job.retry_count > kMaxRetryCount) return finish_unscreened(job);
     return enter_stage(job, job.stage, job.scope);
   }

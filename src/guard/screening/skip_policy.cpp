@@ -45,6 +45,12 @@ ScreeningAction SkipPolicy::review_input(const WaitingInput& input, TimePoint cu
       return ScreeningAction::PassUnscreened;
     }
   }
+  // An address that has sent nothing but exploits gets only spare capacity.
+  if (input.backlog_count >= kMinShedBacklogCount &&
+      clients_.is_attacker(input.client, current_time) &&
+      !clients_.has_benign_session(input.client)) {
+    return ScreeningAction::Shed;
+  }
   const bool is_expendable = input.has_failed_alone || input.has_client_gone ||
                              clients_.is_attacker(input.client, current_time);
   // Expendable input gives way at half of the limit, so it never causes other input to be shed.

@@ -58,6 +58,7 @@ class SkipPolicy {
                                  TimePoint current_time) const;
   // Returns PassUnscreened, Shed, or Retry if the input goes on waiting.
   [[nodiscard]] ScreeningAction review_input(const WaitingInput& input, TimePoint current_time);
+  void record_overload(TimePoint current_time);
   void record_attack(TimePoint current_time);
   void set_replica_availability(bool is_available, TimePoint current_time);
 
@@ -67,7 +68,6 @@ class SkipPolicy {
  private:
   [[nodiscard]] bool allows_optional_skipping(bool is_cut_off) const;
   [[nodiscard]] bool is_replica_unavailable(TimePoint current_time) const;
-  void record_overload(TimePoint current_time);
 
   const GuardServiceSettings& settings_;
   const ClientHistory& clients_;

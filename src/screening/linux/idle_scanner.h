@@ -43,6 +43,9 @@ class IdleScanner {
   [[nodiscard]] const std::vector<TimedWait>& get_request_sleeps() const { return request_sleeps_; }
   // Those, and the other waits whose timeout is short enough to be worth awaiting.
   [[nodiscard]] const std::vector<TimedWait>& list_timed_waits();
+  [[nodiscard]] bool has_polling_task() const {
+    return background_sleep_offsets_.any() || !periodic_keys_.empty();
+  }
   // The waits that have been seen to repeat without input.
   [[nodiscard]] std::vector<TimedWait> list_periodic_waits() const;
 

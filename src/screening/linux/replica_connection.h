@@ -35,6 +35,7 @@ class ReplicaConnection {
   // Whether the last input has been sent whole, and answered or rejected.
   [[nodiscard]] bool is_settled() const { return is_closed_ || (has_reply() && !has_unsent()); }
   [[nodiscard]] bool is_datagram() const { return protocol_ == Protocol::Udp; }
+  [[nodiscard]] bool has_earlier_input() const { return input_count_ > 1; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool has_socket() const { return socket_.is_valid(); }
   [[nodiscard]] bool has_reply() const { return !reply_.empty(); }

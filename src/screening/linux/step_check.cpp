@@ -9,6 +9,16 @@ ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) 
   const StepState final_state =
       progress == InputProgress::Unread ? StepState::Unread : StepState::Complete;
   IdleScanner& scanner = context_.replica->get_scanner();
+  if (scanner.has_polling_task()) {
+    // Such a task can wake and read the input between the scan and read_progress.
+    if (progress == InputProgress::Unanswered && !std::exchange(step_->was_consumed, true))
+      return StepState::Waiting;
+    constexpr Duration kMaxPollingDelay = std::chrono::milliseconds(20);
+    if (progress == InputProgress::Unread && step_->connection->socket.has_earlier_input() &&
+        get_current_time() - step_->start_time < kMaxPollingDelay) {
+      return StepState::Waiting;
+    }
+  }
   std::vector<TimedWait> waits = progress == InputProgress::Answered ? scanner.get_request_sleeps()
                                                                      : scanner.list_timed_waits();
   // Unread input more probably waits for another connection than for a timeout, unless a task
