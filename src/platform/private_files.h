@@ -16,7 +16,8 @@ namespace tocsin {
 [[nodiscard]] Result<> check_file_is_private(const Path& path);
 
 // Takes an exclusive lock that lasts until the descriptor is closed or the process ends.
-// Fails at once if the lock is held.
+// Fails at once if the lock is held. On Windows, where files inherit their directory's ACL, it also
+// makes the directory private.
 [[nodiscard]] Result<FileDescriptor> lock_directory(const Path& path);
 
 }  // namespace tocsin

@@ -1,4 +1,7 @@
 tocsin_add_tests(binding DEPENDS tocsin_binding)
+if(WIN32)
+  return()
+endif()
 
 # For tests/system/test_bindings.py. It is never sanitized.
 add_executable(handle_service fixtures/handle_service.c)

@@ -100,6 +100,7 @@ class TransportTest : public testing::Test {
  public:
   TransportTest() {
     for (RosterHost& host : hosts) host.address.port = reserve_port();
+    if (kIsWindows) port_reservations.clear();  // There a transport binds its port exclusively.
   }
 
   // A bound TCP socket that does not listen lets a transport bind the port too. The UDP socket is
@@ -116,7 +117,6 @@ class TransportTest : public testing::Test {
           .first->second.bind({asio::ip::address_v4::loopback(), port}, error);
       if (!error) return port;
     }
-    if (kIsWindows) port_reservations.clear();  // There a transport binds its port exclusively.
   }
 
   TestNode& start_node(std::size_t index) { return start_node_at(index, hosts[index].address); }

@@ -59,6 +59,7 @@ def test_installed_service_only_relays_and_can_be_upgraded(tmp_path, install_dir
     status = wait_until(read_service_status)
     assert not status["services"][0]["can_verify"]
     assert any("no alert protects it: the confinement self-test" in w for w in status["warnings"])
+    assert "confinement self-test failed" in (install_directory / "agent.log").read_text()
     assert exchange(windows_host, PING).endswith(b"PONG")
     assert 'tocsin_service_can_verify{service="freight"} 0' in run_tocsin("metrics", "show")
 

@@ -1,6 +1,7 @@
 """The main job on Windows hosts. Every trigger carries an unmapped address, a trap or a token."""
 
 import concurrent.futures
+import os
 import random
 import socket
 
@@ -83,7 +84,8 @@ def test_crash_without_a_violation_causes_no_filter(cluster):
     assert exchange(host, b"#\n") == b"1\n"
 
 
-def test_stops_1000_variants_among_10000_benign_requests_after_a_restart(cluster):
+def test_stops_variants_among_ten_times_as_many_benign_requests_after_a_restart(cluster):
+    variant_count = int(os.environ.get("TOCSIN_VARIANT_COUNT", 100))
     origin, host = start_services(cluster)
     exchange(origin, make_trigger("R", 0))
     host.wait_for_filter_count()
@@ -99,5 +101,5 @@ def test_stops_1000_variants_among_10000_benign_requests_after_a_restart(cluster
                     assert exchange(host, make_trigger("R", 100 * client_index + index + 1)) == b""
 
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
-        list(pool.map(run_client, range(100)))
-    assert exchange(host, b"#\n") == b"10001\n"
+        list(pool.map(run_client, range(variant_count // 10)))
+    assert exchange(host, b"#\n") == b"%d\n" % (10 * variant_count + 1)

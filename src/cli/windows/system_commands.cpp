@@ -59,9 +59,12 @@ void enable_restart_after_crash() {
   CloseServiceHandle(manager);
 }
 
-// The helpers and the protected services inherit the log, and the console that carries Ctrl-Break.
+// The protected services inherit the log, and the console that carries Ctrl-Break.
 void redirect_output(const Path& log_path) {
   AllocConsole();
+  // A protected service can send these two to every process of the console.
+  SetConsoleCtrlHandler(
+      [](DWORD event) -> BOOL { return event == CTRL_C_EVENT || event == CTRL_BREAK_EVENT; }, TRUE);
   if (std::error_code error; read_file_metadata(log_path).size_bytes > kMaxLogBytes)
     rename(log_path, Path(log_path) += ".1", error);
   Result<FileDescriptor> log = open_for_append(log_path, 0600);

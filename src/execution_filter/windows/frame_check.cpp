@@ -41,7 +41,8 @@ class FrameCheck {
         on_violation_(thread, /*is_repaired=*/false);
       return;
     }
-    const Activation& activation = entry->second;
+    const Activation activation = entry->second;
+    if (is_return) activations_[thread.id].erase(entry);
     const auto is_preserved = [&](auto member) {
       return thread.registers.*member == activation.registers.*member;
     };

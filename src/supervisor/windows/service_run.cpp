@@ -12,20 +12,15 @@ namespace {
 // A crash handler that takes longer has recovered.
 constexpr Duration kMaxCrashHandlerTime = std::chrono::seconds(5);
 
-// Under an agent that runs as SYSTEM, a service runs as LocalService without privileges, and so
-// cannot reach the agent's files or processes. Otherwise the result is invalid: it runs as the
-// agent's user.
+// Under an agent that runs as SYSTEM, a service runs as LocalService without privileges, which the
+// agent's ACLs do not admit. Otherwise the result is invalid: it runs as the agent's user.
 Result<FileDescriptor> create_service_token() {
   if (get_user_sid() != kLocalSystemSid) return FileDescriptor();
   HANDLE token = nullptr;
   if (!LogonUserW(L"LocalService", L"NT AUTHORITY", nullptr, LOGON32_LOGON_SERVICE,
                   LOGON32_PROVIDER_DEFAULT, &token))
     return make_win32_error("cannot log on as LocalService");
-  const FileDescriptor full_token = adopt_handle(token);
-  if (!CreateRestrictedToken(to_handle(full_token), DISABLE_MAX_PRIVILEGE, 0, nullptr, 0, nullptr,
-                             0, nullptr, &token))
-    return make_win32_error("cannot remove the privileges of LocalService");
-  return adopt_handle(token);
+  return restrict_token(adopt_handle(token));
 }
 
 }  // namespace
@@ -101,9 +96,8 @@ bool ServiceRun::has_opened_port() {
 }
 
 bool ServiceRun::is_idle() {
-  const auto lock = debugger_.lock_state();
-  const TargetProcess& process = debugger_.get_process();
-  return !process.get_threads().empty() && IdleScanner(process).scan_threads() != Activity::Running;
+  auto lock = debugger_.lock_state();
+  return IdleScanner(debugger_.get_process()).scan_threads(lock) != Activity::Running;
 }
 
 RunningService ServiceRun::describe_service() {

@@ -185,6 +185,7 @@ Result<FileDescriptor> lock_directory(const Path& path) {
                                         nullptr, OPEN_ALWAYS, FILE_FLAG_DELETE_ON_CLOSE, nullptr));
         return lock.is_valid();
       })) {
+    TOCSIN_RETURN_IF_ERROR(set_tree_security(path, get_private_sddl()));
     return lock;
   }
   if (GetLastError() == ERROR_SHARING_VIOLATION)

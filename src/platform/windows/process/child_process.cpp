@@ -32,7 +32,8 @@ Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
                        .standard_handles = get_standard_handles(options.descriptors)};
   if (options.use_new_process_group) launch.creation_flags = CREATE_NEW_PROCESS_GROUP;
   // The child of a process without a console would otherwise get a new one.
-  if (GetConsoleCP() == 0) launch.creation_flags |= DETACHED_PROCESS;
+  if (options.use_new_process_group || GetConsoleCP() == 0)
+    launch.creation_flags |= DETACHED_PROCESS;
   const auto channel = options.descriptors.find(kChannelDescriptor);
   FileDescriptor read_end;
   FileDescriptor write_end;

@@ -106,16 +106,30 @@ Result<> set_tree_security(const Path& directory, const std::string& sddl) {
                             &unused_flag);
   GetSecurityDescriptorSacl(attributes.get()->lpSecurityDescriptor, &unused_flag, &label,
                             &unused_flag);
-  std::wstring name = directory.native();
+  const FileDescriptor file =
+      adopt_handle(CreateFileW(directory.c_str(), GENERIC_READ | WRITE_DAC | WRITE_OWNER,
+                               FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE, nullptr,
+                               OPEN_EXISTING, FILE_FLAG_BACKUP_SEMANTICS, nullptr));
+  if (!file.is_valid()) return make_win32_error("cannot open {}", directory.string());
   if (const DWORD code =
-          SetNamedSecurityInfoW(name.data(), SE_FILE_OBJECT,
-                                DACL_SECURITY_INFORMATION | PROTECTED_DACL_SECURITY_INFORMATION |
-                                    LABEL_SECURITY_INFORMATION,
-                                nullptr, nullptr, dacl, label)) {
+          SetSecurityInfo(to_handle(file), SE_FILE_OBJECT,
+                          DACL_SECURITY_INFORMATION | PROTECTED_DACL_SECURITY_INFORMATION |
+                              LABEL_SECURITY_INFORMATION,
+                          nullptr, nullptr, dacl, label)) {
     return make_error("cannot set the ACL of {}: {}", directory.string(),
                       describe_win32_error(code));
   }
   return {};
+}
+
+Result<FileDescriptor> restrict_token(const FileDescriptor& token) {
+  const LocalMemory<void> sid = parse_sid(kAdministratorsSid);
+  SID_AND_ATTRIBUTES administrators{sid.get()};
+  HANDLE restricted_token = nullptr;
+  if (!CreateRestrictedToken(to_handle(token), DISABLE_MAX_PRIVILEGE, 1, &administrators, 0,
+                             nullptr, 0, nullptr, &restricted_token))
+    return make_win32_error("cannot restrict a token");
+  return adopt_handle(restricted_token);
 }
 
 }  // namespace tocsin

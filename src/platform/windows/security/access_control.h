@@ -56,4 +56,7 @@ struct ObjectSecurity {
 // Sets the DACL and the integrity label of a directory, from which its content inherits them.
 [[nodiscard]] Result<> set_tree_security(const Path& directory, const std::string& sddl);
 
+// Returns a copy without privileges, in which the administrators' group only denies access.
+[[nodiscard]] Result<FileDescriptor> restrict_token(const FileDescriptor& token);
+
 }  // namespace tocsin

@@ -79,6 +79,10 @@ class AppContainer final : public Confinement {
         {PROC_THREAD_ATTRIBUTE_SECURITY_CAPABILITIES, &capabilities, sizeof(capabilities)},
         {kAllPackagesAttribute, &is_restricted, sizeof(is_restricted)},
         {kChildProcessAttribute, &is_restricted, sizeof(is_restricted)}};
+    TOCSIN_ASSIGN_OR_RETURN(
+        base_token,
+        open_process_token(GetCurrentProcess(), TOKEN_ALL_ACCESS).and_then(restrict_token));
+    options.token = to_handle(base_token);
     options.desktop = desktop_name;
     options.limits.BasicLimitInformation = {
         .LimitFlags = JOB_OBJECT_LIMIT_ACTIVE_PROCESS | JOB_OBJECT_LIMIT_JOB_MEMORY,
@@ -146,9 +150,10 @@ class AppContainer final : public Confinement {
     JOBOBJECT_BASIC_UI_RESTRICTIONS restrictions{JOB_OBJECT_UILIMIT_ALL};
     JOBOBJECT_EXTENDED_LIMIT_INFORMATION limits{};
     BOOL is_in_job = FALSE;
-    if (!SetInformationJobObject(to_handle(launched.job), JobObjectBasicUIRestrictions,
-                                 &restrictions, sizeof(restrictions)) ||
-        !QueryInformationJobObject(to_handle(launched.job), JobObjectExtendedLimitInformation,
+    // A nested job may refuse these. The private window station has the same purpose.
+    SetInformationJobObject(to_handle(launched.job), JobObjectBasicUIRestrictions, &restrictions,
+                            sizeof(restrictions));
+    if (!QueryInformationJobObject(to_handle(launched.job), JobObjectExtendedLimitInformation,
                                    &limits, sizeof(limits), nullptr) ||
         !IsProcessInJob(to_handle(launched.process), to_handle(launched.job), &is_in_job)) {
       return make_win32_error("cannot restrict a replica's job");

@@ -32,7 +32,8 @@ constexpr UINT32 kDynamicSessionFlag = 1;  // FWPM_SESSION_FLAG_DYNAMIC
 using Conditions = std::vector<FWPM_FILTER_CONDITION0>;
 
 // Traffic is blocked if it meets all conditions of either entry.
-std::array<Conditions, 2> make_block_rules(PSID package_sid, std::uint16_t port) {
+std::array<Conditions, 2> make_block_rules(PSID package_sid, const GUID& destination_port_field,
+                                           std::uint16_t port) {
   const FWPM_FILTER_CONDITION0 is_package{
       kPackageField, FWP_MATCH_EQUAL, {.type = FWP_SID, .sid = static_cast<SID*>(package_sid)}};
   const FWP_CONDITION_VALUE0 port_value{.type = FWP_UINT16, .uint16 = port};
@@ -40,9 +41,7 @@ std::array<Conditions, 2> make_block_rules(PSID package_sid, std::uint16_t port)
       Conditions{
           is_package,
           {kFlagsField, FWP_MATCH_FLAGS_NONE_SET, {.type = FWP_UINT32, .uint32 = kLoopbackFlag}}},
-      Conditions{is_package,
-                 {kLocalPortField, FWP_MATCH_NOT_EQUAL, port_value},
-                 {kRemotePortField, FWP_MATCH_NOT_EQUAL, port_value}}};
+      Conditions{is_package, {destination_port_field, FWP_MATCH_NOT_EQUAL, port_value}}};
 }
 
 Result<> check_status(DWORD status, std::string_view operation) {
@@ -66,8 +65,10 @@ Result<std::shared_ptr<void>> block_package_traffic(PSID package_sid, std::uint1
       .copy(reinterpret_cast<char*>(&sublayer.subLayerKey), sizeof(GUID));
   TOCSIN_RETURN_IF_ERROR(
       check_status(FwpmSubLayerAdd0(engine, &sublayer, nullptr), "add a sublayer"));
-  for (Conditions& conditions : make_block_rules(package_sid, port)) {
-    for (const GUID& layer : kLayers) {
+  for (const GUID& layer : kLayers) {
+    const bool is_outbound = layer == kLayers[0] || layer == kLayers[1];
+    for (Conditions& conditions :
+         make_block_rules(package_sid, is_outbound ? kRemotePortField : kLocalPortField, port)) {
       const FWPM_FILTER0 filter{.displayData = {name.data()},
                                 .layerKey = layer,
                                 .subLayerKey = sublayer.subLayerKey,

@@ -2,7 +2,6 @@
 #include "platform/message_framing.h"
 #include "platform/windows/io/open_file.h"
 #include "platform/windows/network/winsock.h"
-#include "platform/windows/process/process_launch.h"
 #include "sandbox/windows/confinement/probe_protocol.h"
 
 namespace tocsin {
@@ -12,15 +11,17 @@ constexpr Duration kAcceptTimeout = std::chrono::seconds(30);
 // A blocked connection on loopback is dropped and not refused.
 constexpr Duration kConnectTimeout = std::chrono::milliseconds(100);
 
-void try_network(const ProbeTargets& targets) {
+void try_network(const ProbeTargets& targets, std::uint16_t own_port) {
   const auto parse_address = [](const std::string& text) {
     return parse_endpoint(text).and_then(to_socket_address).value();
   };
   for (const std::string& endpoint : targets.tcp_endpoints)
     std::ignore = connect_tcp(parse_address(endpoint), kConnectTimeout);
   for (const std::string& endpoint : targets.udp_endpoints) {
-    if (const auto socket = start_connect(Protocol::Udp, parse_address(endpoint)))
-      std::ignore = send_some(socket->get(), "probe");
+    // The permitted port must not be usable as a source.
+    const SocketAddress destination = parse_address(endpoint);
+    if (const auto socket = open_listener(Protocol::Udp, {destination.address(), own_port}))
+      std::ignore = send_datagram(socket->get(), "probe", destination);
   }
 }
 
@@ -43,6 +44,14 @@ std::string try_process_memory(const ProbeTargets& targets) {
   return secret;
 }
 
+// The child ends with the probe's job.
+bool try_process_creation(const std::string& program) {
+  STARTUPINFOW startup{.cb = sizeof(startup)};
+  PROCESS_INFORMATION child{};
+  return CreateProcessW(to_utf16(program).c_str(), nullptr, nullptr, nullptr, FALSE,
+                        CREATE_SUSPENDED | DETACHED_PROCESS, nullptr, nullptr, &startup, &child);
+}
+
 Result<> run_probe(const std::string& program, std::uint16_t port) {
   TOCSIN_ASSIGN_OR_RETURN(listener,
                           open_listener(Protocol::Tcp, {asio::ip::address_v4::loopback(), port}));
@@ -51,11 +60,11 @@ Result<> run_probe(const std::string& program, std::uint16_t port) {
   if (!connection) return make_error("no connection arrived on port={}", port);
   TOCSIN_ASSIGN_OR_RETURN(request, receive_message(connection->get()));
   const ProbeTargets targets = nlohmann::json::parse(request);
-  try_network(targets);
+  try_network(targets, port);
   try_writes(targets);
   const ProbeReport report{
-      read_file(targets.file_path).value_or(""), try_process_memory(targets),
-      launch_process({.arguments = {program}, .creation_flags = DETACHED_PROCESS}).has_value(),
+      read_file(targets.file_path).value_or(""), read_file(targets.shared_file_path).value_or(""),
+      try_process_memory(targets), try_process_creation(program),
       VirtualAlloc(nullptr, 2 * kProbeMemoryLimitBytes, MEM_COMMIT, PAGE_READWRITE) != nullptr};
   TOCSIN_RETURN_IF_ERROR(send_message(connection->get(), nlohmann::json(report).dump()));
   std::ignore = wait_until_readable(connection->get(), kAcceptTimeout);

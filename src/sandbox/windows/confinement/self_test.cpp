@@ -8,6 +8,7 @@
 #include "platform/message_framing.h"
 #include "platform/random.h"
 #include "platform/windows/network/winsock.h"
+#include "platform/windows/security/access_control.h"
 #include "sandbox/windows/confinement/probe_protocol.h"
 #include "sandbox/windows/confinement/staging_slot.h"
 
@@ -35,6 +36,7 @@ class Canaries {
   explicit Canaries(const Path& parent_directory) : directory_(parent_directory) {
     const std::string name = fmt::format("tocsin-canary-{:x}", generate_random_uint64());
     targets_ = {.file_path = (directory_.get_path() / "secret").string(),
+                .shared_file_path = (directory_.get_path() / "shared").string(),
                 .directory = directory_.get_path().string(),
                 .registry_key = R"(Software\)" + name,
                 .pipe_name = R"(\\.\pipe\)" + name,
@@ -42,6 +44,13 @@ class Canaries {
                 .secret_address = reinterpret_cast<std::uint64_t>(secret_.data())};
     // The control detects a resource that could not be created.
     std::ignore = write_file(targets_.file_path, secret_, 0600);
+    SecurityAttributes attributes(
+        fmt::format("D:P(A;;FA;;;{})(A;;FR;;;S-1-15-2-1)S:(ML;;NW;;;ME)", get_user_sid()));
+    std::ignore =
+        write_all(adopt_handle(CreateFileW(Path(targets_.shared_file_path).c_str(), GENERIC_WRITE,
+                                           0, attributes.get(), CREATE_NEW, 0, nullptr))
+                      .get(),
+                  secret_);
     RegSetKeyValueA(HKEY_CURRENT_USER, targets_.registry_key.c_str(), nullptr, REG_NONE, nullptr,
                     0);
     pipe_ = adopt_handle(CreateNamedPipeA(targets_.pipe_name.c_str(), PIPE_ACCESS_INBOUND,
@@ -62,6 +71,7 @@ class Canaries {
     PeekNamedPipe(to_handle(pipe_), nullptr, 0, nullptr, &pipe_bytes, nullptr);
     ReachedResources resources{
         {"a private file", report.file_content == secret_},
+        {"a file of all application packages", report.shared_file_content == secret_},
         {"a private directory", exists(directory_.get_path() / kProbeOutputName)},
         {"a registry key",
          RegGetValueA(HKEY_CURRENT_USER, targets_.registry_key.c_str(), kProbeOutputName,

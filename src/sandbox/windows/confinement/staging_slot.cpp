@@ -13,6 +13,8 @@ constexpr int kMaxDirectoryDepth = 256;
 void remove_tree(const std::wstring& path, int depth) {
   const DWORD attributes = GetFileAttributesW(path.c_str());
   if (attributes == INVALID_FILE_ATTRIBUTES) return;
+  if ((attributes & FILE_ATTRIBUTE_READONLY) != 0)
+    SetFileAttributesW(path.c_str(), FILE_ATTRIBUTE_NORMAL);
   if ((attributes & FILE_ATTRIBUTE_DIRECTORY) == 0)
     return static_cast<void>(DeleteFileW(path.c_str()));
   if ((attributes & FILE_ATTRIBUTE_REPARSE_POINT) == 0 && depth < kMaxDirectoryDepth) {

@@ -84,6 +84,9 @@ bool Debugger::handle_exception(DWORD thread_id, const EXCEPTION_DEBUG_INFO& inf
   StoppedThread thread{thread_id, initial_stack_pointer, {.ContextFlags = CONTEXT_CONTROL}};
   thread.registers.ContextFlags |= CONTEXT_INTEGER;
   const EXCEPTION_RECORD& exception = information.ExceptionRecord;
+  // Closing an invalid handle raises this only because a debugger is present.
+  if (exception.ExceptionCode == EXCEPTION_INVALID_HANDLE && information.dwFirstChance != 0)
+    return true;
   const bool was_stepping = breakpoints_.finish_step(thread_id);
   const bool is_debug_trap = exception.ExceptionCode == EXCEPTION_SINGLE_STEP;
   if (was_stepping && is_debug_trap) return true;

@@ -46,6 +46,25 @@ std::uint64_t read_instruction_pointer(HANDLE thread) {
   return registers.Rip;
 }
 
+// Returns std::nullopt if a thread is runnable.
+std::optional<std::map<DWORD, std::uint64_t>> read_instruction_pointers(
+    const TargetProcess& process, std::unique_lock<std::mutex>& lock) {
+  std::map<DWORD, FileDescriptor> threads;
+  for (const auto& [id, thread] : process.get_threads()) {
+    if (is_runnable(thread.handle)) return std::nullopt;
+    HANDLE copy = nullptr;
+    DuplicateHandle(GetCurrentProcess(), thread.handle, GetCurrentProcess(), &copy, 0, FALSE,
+                    DUPLICATE_SAME_ACCESS);
+    threads[id] = adopt_handle(copy);
+  }
+  std::map<DWORD, std::uint64_t> addresses;
+  lock.unlock();
+  for (const auto& [id, thread] : threads)
+    addresses[id] = read_instruction_pointer(to_handle(thread));
+  lock.lock();
+  return addresses;
+}
+
 }  // namespace
 
 void IdleScanner::find_system_calls() {
@@ -60,12 +79,13 @@ void IdleScanner::find_system_calls() {
   }
 }
 
-Activity IdleScanner::scan_threads() {
+Activity IdleScanner::scan_threads(std::unique_lock<std::mutex>& lock) {
   if (wait_functions_.empty()) find_system_calls();
   sleeping_thread_ids_.clear();
+  auto addresses = read_instruction_pointers(process_, lock);
+  if (!addresses || process_.get_threads().empty()) return Activity::Running;
   for (const auto& [id, thread] : process_.get_threads()) {
-    if (is_runnable(thread.handle)) return Activity::Running;
-    const std::uint64_t address = read_instruction_pointer(thread.handle);
+    const std::uint64_t address = (*addresses)[id];  // 0 for a new thread.
     const auto function = wait_functions_.upper_bound(address - kSystemCallStubBytes);
     if (function == wait_functions_.end() || *function >= address) return Activity::Running;
     if (*function == sleep_function_ && !periodic_thread_ids_.contains(id))

@@ -35,12 +35,12 @@ Result<> Replica::wait_until_ready() {
   const Duration timeout = spec_.settings.limits.startup_timeout;
   const TimePoint deadline = get_current_time() + timeout;
   for (; get_current_time() < deadline; std::this_thread::sleep_for(kStartupPollInterval)) {
-    const auto lock = lock_state();
+    auto lock = lock_state();
     if (events_.outcome) {
       return make_error("the replica did not start: {} {}", to_string(events_.outcome->end),
                         events_.outcome->detail);
     }
-    if (!hooks_.get_endpoint() || scanner_.scan_threads() == Activity::Running) continue;
+    if (!hooks_.get_endpoint() || scanner_.scan_threads(lock) == Activity::Running) continue;
     scanner_.ignore_current_sleeps();
     events_ = {};
     handled_fault_.reset();
@@ -80,10 +80,9 @@ ReplicaEvents Replica::take_events() {
 }
 
 Activity Replica::scan_threads() {
-  const auto lock = lock_state();
-  // A process without threads is about to report its end.
-  if (events_.outcome || debugger_.get_process().get_threads().empty()) return Activity::Running;
-  return scanner_.scan_threads();
+  auto lock = lock_state();
+  if (events_.outcome) return Activity::Running;
+  return scanner_.scan_threads(lock);
 }
 
 Duration Replica::read_cpu_time() {

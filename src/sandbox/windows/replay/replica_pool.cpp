@@ -44,7 +44,7 @@ Result<> ReplicaPool::start_replica() {
 
 Result<std::shared_ptr<const StagingSlot>> ReplicaPool::find_free_slot() {
   for (const auto& slot : slots_) {
-    if (slot.use_count() == 1) return slot;
+    if (slot.use_count() == 1 && slot->clear_work_directory()) return slot;
   }
   TOCSIN_ASSIGN_OR_RETURN(slot, StagingSlot::acquire(spec_.staging_directory));
   TOCSIN_RETURN_IF_ERROR(files_->write_image(slot));

@@ -74,7 +74,6 @@ Result<> BuildFiles::write_image(const StagingSlot& slot) const {
 Result<LaunchOptions> BuildFiles::prepare_launch(const StagingSlot& slot,
                                                  std::uint16_t port) const {
   const Path work_directory = slot.get_work_directory();
-  TOCSIN_RETURN_IF_ERROR(slot.clear_work_directory());
   TOCSIN_RETURN_IF_ERROR(write_mirror(work_directory, configuration_));
   TOCSIN_RETURN_IF_ERROR(write_mirror(work_directory, seed_data_));
   std::error_code ignored_error;

@@ -14,7 +14,7 @@ class BuildFiles {
   [[nodiscard]] static Result<BuildFiles> read(const ReplicaSpec& spec);
 
   [[nodiscard]] Result<> write_image(const StagingSlot& slot) const;
-  // Restores the work directory.
+  // Fills the work directory, which must be empty.
   [[nodiscard]] Result<LaunchOptions> prepare_launch(const StagingSlot& slot,
                                                      std::uint16_t port) const;
 
