@@ -18,8 +18,7 @@ class IdleScanner {
  public:
   explicit IdleScanner(const TargetProcess& process) : process_(process) {}
 
-  // Releases the debugger's lock meanwhile: a thread that is just reporting a debug event may not
-  // yield its registers until that has been handled.
+  // Releases the debugger's lock meanwhile, so that breakpoints are not delayed.
   [[nodiscard]] Activity scan_threads(std::unique_lock<std::mutex>& lock);
   // The threads that slept at the last scan are periodic jobs from now on.
   void ignore_current_sleeps() { periodic_thread_ids_.merge(sleeping_thread_ids_); }

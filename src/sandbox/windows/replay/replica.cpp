@@ -8,6 +8,7 @@ namespace tocsin {
 namespace {
 
 constexpr Duration kStartupPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kWatchedIdleTime = std::chrono::milliseconds(20);  // Above one tick of CPU time.
 constexpr std::size_t kMaxExecCallCount = 256;
 
 }  // namespace
@@ -82,7 +83,16 @@ ReplicaEvents Replica::take_events() {
 Activity Replica::scan_threads() {
   auto lock = lock_state();
   if (events_.outcome) return Activity::Running;
-  return scanner_.scan_threads(lock);
+  if (!watcher_) return scanner_.scan_threads(lock);
+  // Under Wine, a thread that is suspended while it reports a watchpoint never runs again.
+  const auto read_progress = [this] {
+    return std::pair(watchpoint_count_, sum_cpu_times(debugger_.get_process()));
+  };
+  const auto initial_progress = read_progress();
+  lock.unlock();
+  std::this_thread::sleep_for(kWatchedIdleTime);
+  lock.lock();
+  return read_progress() == initial_progress ? Activity::Blocked : Activity::Running;
 }
 
 Duration Replica::read_cpu_time() {
@@ -105,6 +115,7 @@ void Replica::handle_thread(const TargetThread& thread) {
 }
 
 bool Replica::handle_watchpoint(const StoppedThread& thread) {
+  ++watchpoint_count_;
   if (watcher_) watcher_->handle_watchpoint(thread);
   return watcher_.has_value();
 }

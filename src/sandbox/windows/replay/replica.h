@@ -70,6 +70,7 @@ class Replica final : private Debugger::Observer {
   ServiceHooks hooks_;
   IdleScanner scanner_{debugger_.get_process()};
   std::optional<WriteWatcher> watcher_;
+  std::size_t watchpoint_count_ = 0;
   std::shared_ptr<ReplicaExtension> extension_;
   std::optional<SocketAddress> address_;
   ReplicaEvents events_;
