@@ -135,14 +135,19 @@ void Fleet::kill_hosts(const std::vector<std::size_t>& hosts) {
   for (const std::size_t host : hosts) {
     if (const auto& process = hosts_.at(host).process) process->send_signal(SIGKILL);
   }
-  for (const std::size_t host : hosts) hosts_.at(host).process.reset();
+  for (const std::size_t host : hosts) {
+    HostProcess& entry = hosts_.at(host);
+    entry.process.reset();
+    if (entry.wine_channel.is_valid())
+      wait_for_wine_exit(std::exchange(entry.wine_channel, {}).get());
+  }
 }
 
 void Fleet::turn_hostile(std::size_t host) {
   HostProcess& entry = hosts_.at(host);
   entry.is_hostile = true;
   if (!entry.process) return;
-  entry.process.reset();
+  kill_hosts({host});
   start_host(host);
 }
 

@@ -66,4 +66,10 @@ Result<nlohmann::json> send_wine_request(int channel, const nlohmann::json& requ
   }
 }
 
+void wait_for_wine_exit(int channel) {
+  if (!set_socket_timeout(channel, kRequestTimeout)) return;
+  while (receive_message(channel)) {
+  }
+}
+
 }  // namespace tocsin::drill

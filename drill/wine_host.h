@@ -18,5 +18,7 @@ namespace tocsin::drill {
 // The command takes control requests on its standard input.
 [[nodiscard]] std::vector<std::string> build_wine_command(const Path& config_path);
 [[nodiscard]] Result<nlohmann::json> send_wine_request(int channel, const nlohmann::json& request);
+// After the command has been killed, waits until its processes have released their ports and files.
+void wait_for_wine_exit(int channel);
 
 }  // namespace tocsin::drill

@@ -15,6 +15,8 @@ if [[ $1 == isolated ]]; then
     --ro-bind "$template" "$template" --ro-bind "${directory%/*}" "${directory%/*}")
 else
   options=(--unshare-pid --die-with-parent --dev-bind / /)
+  # Every process inherits this, so the standard input is closed only once all have ended.
+  exec 3<&0
   # For root, bwrap covers parts of /proc, and the kernel then denies an isolated machine its own.
   if ((EUID == 0)); then wrapper=(unshare --mount-proc); fi
 fi
