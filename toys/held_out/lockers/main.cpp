@@ -75,7 +75,8 @@ TOY_OWN_FRAME std::uint32_t hash_signature(const std::string& base64) {
 }
 
 std::string handle_element(sqlite3* database, Element element) {
-  auto& [name, attributes] = element;
+  const std::string& name = element.name;
+  auto& attributes = element.attributes;
   if (name == "status") return "<status text=\"" + toy::format_status() + "\"/>";
   if (name == "login" && attributes["pin"] == "2468") {
     const std::string id = generate_uuid();
