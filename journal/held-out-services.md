@@ -1,0 +1,53 @@
+# Held-out services
+
+## Problem
+
+The engine was developed against the toys in `toys/services`, so their results say little about a service
+that it has not seen. `toys/held_out` has five more, written without reading `src/` and checked only
+without the agent (`tests/system/test_toys.py`) before the first run below. They share the traffic
+plumbing with the other toys. Their behaviour has not changed since.
+
+## Method
+
+Real processes on one 32-core machine with a load average of 40 to 68 from other work, one run each. The
+times show only the order of magnitude.
+
+    tocsin drill --toy NAME --hostile 0.3
+    python3 -m benchmarks.protected_load NAME --phases coverage --rate 100 --seconds 2 \
+        --variants 300 --requests 3000
+
+The drill has 48 hosts, of which 33 are honest and not infected at the start. The coverage phase sends its
+variants at 1,000/s.
+
+## First results, at 443438c
+
+These are the untuned figures. 6 of 10 drills and 5 of 10 coverage runs passed. Every build gave an alert,
+and no variant gained control of a host that had a filter.
+
+| Build | Drill | Last host | Coverage: failed benign sessions | Service harmed |
+|---|---|---|---|---|
+| `reefers` | passed | 464 ms | 0 of 1,057 | no |
+| `reefers-hardened` | passed | 1,555 ms | 0 of 1,057 | no |
+| `meters` | **32 of 33** | never | 0 of 1,027 | no |
+| `meters-hardened` | **32 of 33** | never | 0 of 1,027 | no |
+| `archives` | passed | 221 ms | **159 of 712** | no |
+| `archives-hardened` | passed | 1,674 ms | **48 of 710** | no |
+| `lockers` | passed | 226 ms | **7 of 775** | **yes** |
+| `lockers-hardened` | passed | 206 ms | 0 of 779 | no |
+| `invoices` | **2 of 29**; 4 more infected | never | **705 of 760** | **yes** |
+| `invoices-hardened` | **1 of 33** | never | **598 of 774** | no |
+
+1. **`invoices`: no other host could verify the alert.** The cookie is signed with a key that each process
+   draws at its start. The alert held a cookie from one of the origin's replicas as a literal, and no login.
+   The origin itself usually reported the bug as not covered. No event on any host showed the failure.
+2. **`meters`: one variant passed screening**, on the same host in both drills: seven benign datagrams and
+   then an overflow of 8 bytes. The execution filter ended the service. On a single host, that variant was
+   blocked 40 times of 40.
+3. **`lockers`: 2 of 300 variants passed screening**, and the execution filter ended the service. Sent one
+   at a time, 1 of 1,040 passed, and that one was then blocked 40 times of 40.
+4. **`archives`: benign sessions timed out** beside the variants. 100 sessions/s is 40% of its peak before
+   the alert, and each request starts a shell.
+5. **`invoices`: a variant passed screening and crashed the service**, whose bug was not covered. Most
+   failed sessions in the table come from a mistake in the method: 100 sessions/s was near or above the
+   peak before the alert (53 and 112). At a quarter of the peak, with 25 variants/s, none timed out, but the
+   crash recurred and failed 29 of 258.
