@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import csv
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -32,7 +34,7 @@ def wait_for_warning(host, text):
 
 
 def check_blocked_udp(directory):
-    """Block UDP to the third site. Requires a private network namespace."""
+    """Block UDP to the third site. Both sides must report it."""
     with contextlib.closing(Cluster(directory, 6, site_count=3)) as cluster:
         ports = ", ".join(str(host.peer_port) for host in cluster.hosts[2::3])
         chain = f"chain input {{ type filter hook input priority 0; udp dport {{{ports}}} drop; }}"
@@ -44,11 +46,6 @@ def check_blocked_udp(directory):
         wait_for_warning(cluster.hosts[0], f"no UDP datagram arrives from site {site}")
         lease = cluster.hosts[0].get_status()["lease"]
         assert (lease["state"], lease["unheard_sites"]) == ("open", [site])
-
-
-def test_status_reports_blocked_udp_on_both_sides(tmp_path):
-    command = [sys.executable, "-m", "tests.system.test_lease", tmp_path / "cluster"]
-    subprocess.run(command, cwd=ROOT_DIRECTORY, check=True)
 
 
 def test_agents_that_run_every_half_second_keep_their_leases(create_cluster):
@@ -68,6 +65,29 @@ def test_rolling_restart_closes_no_other_gate(create_cluster):
         cluster.start([host])
     time.sleep(LEASE_SECONDS)
     assert [host.get_status()["lease"]["lapse_count"] for host in cluster] == [0] * 5
+
+
+def mix_bits(value):
+    for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1)):
+        value = (value ^ value >> shift) * factor % 2**64
+    return value
+
+
+def check_standby_committee(directory):
+    """Of 2,500 hosts, run only 72 of the first standby committee. They need substitute relays."""
+    with contextlib.closing(Cluster(directory, 2500)) as cluster:
+        with (directory / "inventory.csv").open() as inventory:
+            host_ids = {row["name"]: int(row["public_key"][:16], 16) for row in csv.DictReader(inventory)}
+        salt = mix_bits(2**64 - 2)
+        hosts = sorted(cluster, key=lambda host: mix_bits(host_ids[host.directory.name] ^ salt))
+        cluster.start(hosts[:72])
+        assert {host.get_status()["lease"]["epoch"] for host in hosts[:72]} == {1}
+
+
+@pytest.mark.parametrize("check", [check_blocked_udp, check_standby_committee])
+def test_in_private_network(check, tmp_path):
+    command = [sys.executable, "-m", "tests.system.test_lease", check.__name__, tmp_path / "fleet"]
+    subprocess.run(command, cwd=ROOT_DIRECTORY, check=True)
 
 
 @pytest.mark.skipif(
@@ -104,4 +124,5 @@ def test_upgrade_with_exempt_networks_stops_no_service(create_cluster, monkeypat
 
 if __name__ == "__main__":
     network.enter_network_namespace()
-    check_blocked_udp(Path(sys.argv[1]))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    globals()[sys.argv[1]](Path(sys.argv[2]))
