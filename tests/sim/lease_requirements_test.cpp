@@ -299,6 +299,58 @@ TEST_P(LeaseRequirement, fleet_reopens_without_its_witnesses) {
   expect_no_closure(5s);
 }
 
+TEST_P(LeaseRequirement, boosts_leave_budget_for_statements) {
+  std::vector<std::size_t> sizes(8, 40);
+  sizes.resize(40, 2);
+  start_sites(sizes);
+  // Every site has a host that asks for boosts.
+  for (HostIndex host = 1; host < 384; host += host < 320 ? 4 : 2) {
+    get_host(host).turn_hostile(hostile::Behaviour::FloodLease);
+  }
+  fleet_->run_for(60s);
+  get_host(0).kill_agent();
+  get_host(0).start_agent();
+  EXPECT_TRUE(wait_until_serving(30s));
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+}
+
+TEST_P(LeaseRequirement, restarted_third_waits_for_a_slow_alert) {
+  start_congested_fleet(0.15);
+  const IndexPredicate is_restarted = select_third();
+  HostIndex origin = fleet_->get_hosts().size() - 1;
+  while (is_restarted(origin)) --origin;
+  turn_hostile("withhold", [&](HostIndex host) { return !is_restarted(host) && host != origin; });
+  for (HostIndex host = 0; host < fleet_->get_hosts().size(); ++host)
+    if (is_restarted(host)) get_host(host).kill_agent();
+  get_host(origin).send_trigger({}, 20'000);
+  fleet_->run_for(20s);
+  for (HostIndex host = 0; host < fleet_->get_hosts().size(); ++host)
+    if (is_restarted(host)) get_host(host).start_agent();
+  EXPECT_TRUE(wait_until_rejoined(is_restarted, 35s));
+}
+
+TEST_P(LeaseRequirement, site_opens_without_its_honest_relays) {
+  start_sites({200, 300, 300});
+  const auto ranked_hosts = get_membership().get_layout().get_cell_hosts(0);
+  for (std::size_t rank = 0; rank < 32; ++rank) {
+    SimulatedHost& relay = get_host(ranked_hosts[rank]);
+    rank % 3 == 2 ? relay.turn_hostile(hostile::Behaviour::Withhold) : relay.cut_power();
+  }
+  isolate_hosts(select_first_site(), 5s);
+  fleet_->run_for(5s);
+  EXPECT_TRUE(wait_until_serving(40s));
+  fleet_->run_for(5s);
+  EXPECT_EQ(count_serving(select_first_site()), 168);
+}
+
+TEST_P(LeaseRequirement, third_of_many_sites_closes) {
+  start_sites(std::vector<std::size_t>(300, 2));
+  const IndexPredicate is_isolated = [](HostIndex host) { return host < 200; };
+  isolate_hosts(is_isolated, 1h);
+  fleet_->run_for(6s);
+  EXPECT_EQ(count_serving(is_isolated), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, LeaseRequirement, list_seeds(1));
 
 }  // namespace

@@ -105,7 +105,9 @@ void CommitteeElection::announce_epoch() {
   if (!announcement_limiter_.try_add_cost(context_.current_time, interval, {})) return;
   const auto hosts =
       state_.get_layout().get_cell_hosts(context_.random.draw_index(state_.plans.size()));
-  announced_host_ = state_.draw_host(hosts);
+  // The new witnesses need it first, and are more likely to be running.
+  const auto& witnesses = state_.get_layout().get_committee(state_.epoch).witnesses;
+  announced_host_ = state_.draw_host(context_.random.draw_index(2) == 0 ? hosts : witnesses);
   state_.send_datagram(*announced_host_, EpochNotice{state_.epoch});
 }
 

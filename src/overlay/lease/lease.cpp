@@ -8,10 +8,9 @@ namespace {
 
 // Once a quorum is caught up, other sources of alerts may delay opening by this much.
 constexpr Duration kCatchUpGracePeriod = 500ms;
-// A quorum may consist of hosts that were cut off too, and of hostile ones. The host then waits for
-// more statements, or for the alerts of those that it has. It waits longest if it has lost its
-// lease and a quarter of the witnesses report alerts; after a start that would let liars delay the
-// fleet.
+// A quorum may consist of hosts that were absent too, and of hostile ones. The host then waits for
+// more statements, or for the alerts of those that it has: longest if a quarter of the witnesses
+// report some. No count can tell that from liars during a fleet restart, so the wait is bounded.
 constexpr Duration kStatementGracePeriod = 2s;
 constexpr Duration kFetchGracePeriod = 4s;
 constexpr Duration kRejoinGracePeriod = 30s;
@@ -246,7 +245,7 @@ Duration Lease::compute_opening_delay(const WitnessTable::CommitteeView& committ
     // An alert whose origin has gone may be known to few hosts.
     return pending_count > 0 || catch_up_.has_optional_work() ? kCatchUpGracePeriod : 0ms;
   }
-  if (context_.counters.lease_lapse_count > 0 && 4 * pending_count >= committee.witness_count) {
+  if (4 * pending_count >= committee.witness_count) {
     return kRejoinGracePeriod;
   }
   // From 30% to half of the committee, it gets ever less likely that the serving ones are hostile.

@@ -265,6 +265,8 @@ void Relay::send_boost_requests() {
 }
 
 Duration Relay::scale_interval(Duration cell_interval) const {
+  // Substitutes may act beside all other relays, so each has half a share.
+  if (state_.get_layout().get_rank(context_.self) >= kRelayCount) cell_interval *= 2;
   return cell_interval * static_cast<Duration::rep>(state_.get_plan().relay_count);
 }
 

@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kMinAnsweringCount = kRelayCount / 4;
 constexpr Duration kClosedSurveyInterval = 4s;
 constexpr Duration kSubstituteSurveyInterval = 30s;
+// After this long without a quorum, the relays that answer may all be hostile.
+constexpr Duration kRelayTimeout = 10s;
 
 }  // namespace
 
@@ -28,10 +30,12 @@ void RelaySurvey::run_tick() {
                                                       end_time_ + kClosedSurveyInterval);
     if (state_.get_cell_hosts().size() <= kRelayCount || (!is_due && !is_outdated_)) return;
     is_outdated_ = false;
+    discounts_relays_ |=
+        !context_.is_lease_open && current_time > context_.lease_close_time + kRelayTimeout;
     answering_ranks_.clear();
   }
   const auto unpolled_hosts = state_.get_cell_hosts().subspan(polled_count_);
-  if (answering_ranks_.size() >= kMinAnsweringCount || unpolled_hosts.empty()) {
+  if (count_answers_before(polled_count_) >= kMinAnsweringCount || unpolled_hosts.empty()) {
     end_time_ = current_time;
     return select_relays();
   }
@@ -50,14 +54,20 @@ void RelaySurvey::handle_answer(HostIndex host) {
   }
 }
 
+std::size_t RelaySurvey::count_answers_before(std::size_t end_rank) const {
+  return std::ranges::count_if(answering_ranks_, [&](std::size_t rank) {
+    return rank < end_rank && (rank >= kRelayCount || !discounts_relays_);
+  });
+}
+
 void RelaySurvey::select_relays() {
   polled_count_ = 0;
   const auto hosts = state_.get_cell_hosts();
   const auto ranked_relays = hosts.first(std::min(hosts.size(), kRelayCount));
   state_.relays.assign(ranked_relays.begin(), ranked_relays.end());
-  std::size_t count = 0;
   for (const std::size_t rank : answering_ranks_) {
-    if (++count <= kMinAnsweringCount && rank >= kRelayCount) state_.relays.push_back(hosts[rank]);
+    if (rank >= kRelayCount && count_answers_before(rank) < kMinAnsweringCount)
+      state_.relays.push_back(hosts[rank]);
   }
 }
 

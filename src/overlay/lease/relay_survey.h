@@ -7,8 +7,9 @@
 namespace tocsin::overlay::lease {
 
 // Chooses SharedState::relays: the first kRelayCount hosts of the cell by rank, and, if fewer than
-// 8 of them answer, the next hosts that do. Honest hosts answer everybody, so they reach the same
-// list without agreeing on it, and at most 8 of them act as substitutes.
+// 8 of them answer or the gate has been closed for 10 s, the next hosts that do. Honest hosts
+// answer everybody, so they reach the same list without agreeing on it, and at most 8 of them act
+// as substitutes.
 class RelaySurvey {
  public:
   explicit RelaySurvey(SharedState& state) : state_(state), context_(state.context) {}
@@ -20,6 +21,7 @@ class RelaySurvey {
 
  private:
   void select_relays();
+  [[nodiscard]] std::size_t count_answers_before(std::size_t end_rank) const;
 
   SharedState& state_;
   Context& context_;
@@ -27,6 +29,7 @@ class RelaySurvey {
   std::size_t polled_count_ = 0;  // Zero between surveys.
   TimePoint end_time_ = kDistantPast;
   bool is_outdated_ = false;
+  bool discounts_relays_ = false;  // Never reset: a hostile relay could earn that and fail again.
 };
 
 }  // namespace tocsin::overlay::lease

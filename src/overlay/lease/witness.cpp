@@ -7,7 +7,8 @@ namespace {
 
 // By then the tick's poll has brought the heartbeats of the cell's other witnesses.
 constexpr Duration kBundleDelay = 5ms;
-// Bundles may run further ahead of the byte budget than statements, which gives them priority.
+// Bundles may run further ahead of the byte budget than statements, which gives them priority. They
+// take at most three quarters of it, or boosts would let every statement expire.
 constexpr Duration kStatementBurst = 1s;
 constexpr Duration kBundleBurst = 2s;
 // Relays by rank get their full share, and all substitutes together a quarter more.
@@ -103,7 +104,9 @@ void Witness::run() {
       append_sample(heartbeats, cell_heartbeats, kMaxHeartbeatCount);
       append_sample(heartbeats, overloaded_heartbeats, plan.piggyback_count);
       const auto byte_count = static_cast<Duration::rep>(count_wire_bytes(bundle));
-      if (wan_limiter_.try_add_cost(get_time(), byte_count * plan.byte_interval, kBundleBurst)) {
+      const Duration cost = byte_count * plan.byte_interval;
+      if (bundle_limiter_.try_add_cost(get_time(), cost * 4 / 3, kStatementBurst) &&
+          wan_limiter_.try_add_cost(get_time(), cost, kBundleBurst)) {
         state_.send_datagram(draw_receiver(cell), bundle);
       }
     }

@@ -48,6 +48,7 @@ class Witness : public Role {
   std::optional<HashChain> chain_;
   std::vector<Destination> destinations_;  // By CellIndex. Empty until it is needed.
   std::unordered_map<HostIndex, RateLimiter> relay_limiters_;  // At most kRelayCount per cell.
+  RateLimiter bundle_limiter_;
   RateLimiter wan_limiter_;
 };
 

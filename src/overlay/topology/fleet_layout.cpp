@@ -21,7 +21,7 @@ constexpr std::size_t kLargeFleetQuorum = 56;
 
 using SiteCandidates = std::vector<std::vector<HostIndex>>;
 
-// The largest remainder method.
+// The largest remainder method. Ties go by hash, because neighbouring sites are cut off together.
 std::vector<std::size_t> apportion_witnesses(const SiteCandidates& sites, std::size_t host_count,
                                              std::size_t witness_count) {
   std::vector<std::size_t> counts;
@@ -29,7 +29,7 @@ std::vector<std::size_t> apportion_witnesses(const SiteCandidates& sites, std::s
   std::vector<std::size_t> order(sites.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater{}, [&](std::size_t site) {
-    return sites[site].size() * witness_count % host_count;
+    return std::pair(sites[site].size() * witness_count % host_count, mix_bits(site + 1));
   });
   order.resize(witness_count - std::reduce(counts.begin(), counts.end()));
   for (const std::size_t site : order) ++counts[site];
