@@ -43,6 +43,7 @@ struct CellLoad {
   std::size_t witness_count = 0;
   std::size_t fleet_witness_count = 0;
   std::size_t other_cell_count = 0;
+  std::size_t tiny_cell_count = 0;
   std::size_t piggyback_count = 0;
   double max_bundle_byte_rate = kMaxBundleByteRate;
 };
@@ -65,7 +66,14 @@ CellPlan compute_cell_plan(const CellLoad& load) {
   const double bundle_rate =
       std::min({heartbeat_byte_rate / count_bundle_bytes(load.witness_count),
                 kMaxBundleRate / witnesses, load.max_bundle_byte_rate * pair_share / bundle_bytes});
-  const double spare_byte_rate = kWitnessByteRate * pair_share - bundle_rate * bundle_bytes;
+  const double favoured_byte_rate = bundle_rate * bundle_bytes *
+                                    to_positive(load.other_cell_count + load.tiny_cell_count) /
+                                    to_positive(load.other_cell_count);
+  const bool favours_tiny_cells =
+      load.witness_count >= 4 && favoured_byte_rate <= load.max_bundle_byte_rate * pair_share;
+  const double spare_byte_rate =
+      kWitnessByteRate * pair_share -
+      (favours_tiny_cells ? favoured_byte_rate : bundle_rate * bundle_bytes);
   const double statement_rate =
       std::min(kReceivedRequestRate * pair_share,
                spare_byte_rate / static_cast<double>(count_wire_bytes(StatementReply{})));
@@ -80,6 +88,7 @@ CellPlan compute_cell_plan(const CellLoad& load) {
           .statement_interval = to_interval(statement_rate),
           .byte_interval = to_interval(kWitnessByteRate * witness_share),
           .is_overloaded = bundle_rate * witnesses < kMinBundleRate && load.piggyback_count == 0,
+          .favours_tiny_cells = favours_tiny_cells,
           .relay_count = std::min(load.host_count, kRelayCount),
           .round_interval = round_interval,
           .round_request_count =
@@ -91,12 +100,16 @@ CellPlan compute_cell_plan(const CellLoad& load) {
 std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout,
                                            std::span<const std::size_t> witness_counts) {
   const std::size_t fleet_count = std::reduce(witness_counts.begin(), witness_counts.end());
+  std::size_t tiny_cell_count = 0;
+  for (CellIndex cell = 0; cell < layout.get_cell_count(); ++cell) {
+    if (layout.get_cell_hosts(cell).size() <= kMaxTinyCellSize) ++tiny_cell_count;
+  }
   std::vector<CellLoad> loads;
   std::vector<CellPlan> plans;
   std::size_t overloaded_count = 0;
   for (CellIndex cell = 0; cell < layout.get_cell_count(); ++cell) {
     loads.push_back({layout.get_cell_hosts(cell).size(), witness_counts[cell], fleet_count,
-                     layout.get_cell_count() - 1});
+                     layout.get_cell_count() - 1, tiny_cell_count});
     plans.push_back(compute_cell_plan(loads.back()));
     if (plans.back().is_overloaded) overloaded_count += witness_counts[cell];
   }

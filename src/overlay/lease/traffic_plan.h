@@ -18,6 +18,9 @@ struct CellPlan {
   Duration byte_interval{};         // For bundles and statements together.
   // The cell has too many witnesses to reach every other cell often enough by itself.
   bool is_overloaded = false;
+  // A tiny cell may have one honest host, and a lost bundle costs it many witnesses at once. It
+  // gets twice the bundles without asking, if the budget allows.
+  bool favours_tiny_cells = false;
 
   // For its relays together:
   std::size_t relay_count = 0;
@@ -25,6 +28,7 @@ struct CellPlan {
   std::size_t round_request_count = 0;  // To other cells.
 };
 
+inline constexpr std::size_t kMaxTinyCellSize = 16;
 // The shortest CellPlan::round_interval.
 inline constexpr Duration kMinRoundInterval = 25ms;
 

@@ -98,7 +98,7 @@ void Witness::run() {
   for (std::size_t offset = 0; offset < state_.plans.size(); ++offset) {
     const auto cell = static_cast<CellIndex>((first_cell + offset) % state_.plans.size());
     if (cell == own_entry->cell) continue;
-    for (std::size_t count = count_due_bundles(get_destination(cell)); count > 0; --count) {
+    for (std::size_t count = count_due_bundles(cell); count > 0; --count) {
       Datagram bundle = HeartbeatBundle{{own_entry->get_heartbeat()}};
       auto& heartbeats = std::get<HeartbeatBundle>(bundle).heartbeats;
       append_sample(heartbeats, cell_heartbeats, kMaxHeartbeatCount);
@@ -113,13 +113,17 @@ void Witness::run() {
   }
 }
 
-std::size_t Witness::count_due_bundles(Destination& destination) {
-  Duration interval = state_.get_plan().bundle_interval;
+std::size_t Witness::count_due_bundles(CellIndex cell) {
+  const CellPlan& plan = state_.get_plan();
+  Destination& destination = get_destination(cell);
+  const bool is_tiny = state_.get_layout().get_cell_hosts(cell).size() <= kMaxTinyCellSize;
+  int factor = is_tiny && plan.favours_tiny_cells ? 2 : 1;
   if (get_time() < destination.boost_end_time) {
     // A small committee has fewer witnesses to spare, and more of the receiver's budget.
     const bool is_small = 2 * state_.table.get_entries().size() <= kMaxWitnessCount;
-    interval /= is_small || state_.get_plan().is_overloaded ? 4 : 2;
+    factor = is_small || plan.is_overloaded ? 4 : factor + 1;
   }
+  const Duration interval = plan.bundle_interval / factor;
   TimePoint& next_time = destination.next_bundle_time;
   if (next_time > get_time() + interval || next_time < get_time() - 3 * kTick) {
     next_time = get_time() - kTick + context_.random.draw_duration(interval);

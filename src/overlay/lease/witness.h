@@ -38,7 +38,7 @@ class Witness : public Role {
   };
 
   void run() override;
-  [[nodiscard]] std::size_t count_due_bundles(Destination& destination);
+  [[nodiscard]] std::size_t count_due_bundles(CellIndex cell);
   [[nodiscard]] HostIndex draw_receiver(CellIndex cell);
   // Appends up to `count` consecutive elements of `candidates`, from a random one on.
   void append_sample(std::vector<Heartbeat>& heartbeats, std::span<const Heartbeat> candidates,
