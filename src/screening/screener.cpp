@@ -225,18 +225,20 @@ void Screener::complete_steps() {
 }
 
 bool Screener::evict_connection(bool spares_busy_sessions) {
+  const bool is_full = context_.replica->is_full();
   std::vector<std::pair<std::uint64_t, std::uint64_t>> candidates;
   for (const auto& [session_id, session] : sessions_) {
     if (session.has_connection() && !(spares_busy_sessions && session.has_requests()))
-      candidates.emplace_back(
-          context_.replica->is_full() ? session.get_last_round_id() : session.get_step_count(),
-          session_id);
+      candidates.emplace_back(is_full ? session.get_last_round_id() : session.get_step_count(),
+                              session_id);
   }
   while (!candidates.empty()) {
     const auto oldest = std::ranges::min_element(candidates);
     ScreenedSession& session = sessions_.at(oldest->second);
     if (session.close_idle_connection()) {
-      if (!session.has_connection() && std::ranges::count(busy_session_ids_, oldest->second) == 0)
+      // Otherwise it stays, so that a token in its last live reply is still learned.
+      if (is_full && !session.has_connection() &&
+          std::ranges::count(busy_session_ids_, oldest->second) == 0)
         sessions_.erase(oldest->second);
       return true;
     }

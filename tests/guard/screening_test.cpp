@@ -214,6 +214,19 @@ TEST_F(ScreeningTest, continues_a_session_after_its_screener_has_died) {
   EXPECT_TRUE(is_stopped(connection, "GER"));
 }
 
+TEST_F(ScreeningTest, repeats_a_run_that_was_built_for_a_replica_that_has_since_ended) {
+  is_screening_automatic_ = false;
+  add_filter();
+  std::array connections{open_connection(), open_connection()};
+  connections[0].client.send_bytes("crash");
+  const ReplicaRun first_run = take_shared_run();
+  connections[1].client.send_bytes("TRIGGER");
+  const ReplicaRun stale_run = take_shared_run();
+  first_run.send_result(make_run_result(screening_wire::CRASH));
+  stale_run.send_result(make_run_result(screening_wire::CLEAN));
+  EXPECT_EQ(connections[1].service.receive_until_end(), "");
+}
+
 TEST_F(ScreeningTest, releases_waiting_sessions_whose_clients_have_gone) {
   is_screening_automatic_ = false;
   add_filter(kUncovered);

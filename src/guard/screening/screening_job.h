@@ -45,7 +45,8 @@ struct ScreeningJob {
   ScreeningStage stage = ScreeningStage::Shared;
   bool is_running = false;  // A screener has the stage's request.
   IsolationScope scope;
-  std::uint64_t round_id = 0;  // The failed round of which it is a candidate, or 0.
+  std::uint64_t round_id = 0;        // The failed round of which it is a candidate, or 0.
+  std::uint64_t replica_number = 0;  // The shared replica for which its request was built.
   std::uint64_t classification_id = 0;
   std::size_t retry_count = 0;
   bool has_complete_run = false;  // A replica has survived the whole input.

@@ -248,6 +248,7 @@ bool ScreeningPipeline::follow_session(const ScreeningJob& job) {
 void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request& request) {
   const bool is_shared = job.stage == ScreeningStage::Shared;
   job.is_running = true;
+  job.replica_number = replica_number_;
   request.set_client_key(std::hash<asio::ip::address>()(job.entry.client));
   request.set_replaces_replica(job.stage == ScreeningStage::Confirmation);
   request.set_session_id(is_shared ? job.session->session_id : 0);

@@ -26,8 +26,15 @@ bool ScreeningPipeline::has_failed(const ScreeningJob& job, const RunResult& res
 
 void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result) {
   const bool is_lost = result.outcome() == screening_wire::LOST;
-  if (job.stage == ScreeningStage::Shared && (is_lost || result.is_incomplete()))
+  // A request that was built for the previous replica lacks the logins that only that one had.
+  const bool is_stale =
+      job.stage == ScreeningStage::Shared && job.replica_number != replica_number_;
+  if (job.stage == ScreeningStage::Shared && (is_lost || result.is_incomplete())) {
     sessions_.at(job.session->session_id).followed_frame_count.reset();
+    job.session->replica_number = 0;
+  }
+  if (is_stale && result.outcome() == screening_wire::CLEAN)
+    return enter_stage(job, ScreeningStage::Attribution);
   if (is_lost) {
     if (!result.has_replica_ended() && shared_pool_.is_ready() &&
         !eviction_budget_.try_take_tokens(get_current_time())) {

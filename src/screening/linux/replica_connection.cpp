@@ -125,6 +125,7 @@ std::optional<InputProgress> ReplicaConnection::read_progress() const {
   if (has_unsent() && (!server || server->is_in_handshake)) return InputProgress::Unread;
   if (has_unsent() || (server && server->received_bytes < sent_sequence_bytes_))
     return std::nullopt;
+  if (tls_ && !tls_->is_established() && tls_->get_error().empty()) return std::nullopt;
   return has_reply() ? InputProgress::Answered : InputProgress::Unanswered;
 }
 
