@@ -54,6 +54,7 @@ behaviours, the median of 10 seeds went from 137 to 100 ms.
 | 16 sealed summaries inside the site after each proof | With forged relays present, about 30,000 datagrams in an 818-host site, most with a key derivation, while machines were still busy with the flood | Plain hints; only a host that lacks the claim sends summaries |
 | Equal window increments, and a credit of six | 1 MB at 15% loss took over 200 s in 3 of 200 seeds | An increment that grows with progress, and a credit of ten: none of 200. They were not measured apart. |
 | A new credit for every request by claim | A review calculated over 4 Mbit/s for hostile requests of one 16 kB alert | Chunks that were sent delay the next credit |
+| One count of relayed records for all builds and origins | With real processes, earlier forgeries left a true alert almost no copies at the only relay of a host, which got it after 3.9 s | A count per build, and a rate-limited minimum weight |
 | A window increment of 2 | 100 kB at 50% loss took over 30 s | 4 |
 | Partners only for counted hosts | A lone intermittent host's alert never left | Witnesses as fallback partners |
 

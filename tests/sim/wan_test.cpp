@@ -164,6 +164,29 @@ TEST_P(Wan, lone_host_catches_up_on_several_large_alerts) {
   EXPECT_EQ(get_host(0).get_last_opening_filter_count(), 4);
 }
 
+TEST_P(Wan, three_alerts_of_one_origin_cross_a_single_relay_among_forgers) {
+  auto hosts = make_sites({5, 5, 5, 5});
+  hosts[10].build = Build::Absent;
+  start_fleet(hosts);
+  for (const HostIndex host : {4, 9, 14, 19})
+    get_host(host).turn_hostile(hostile::Behaviour::ForgeRelayed);
+  fleet_->run_for(10s);
+  fleet_->cut_links(1h, [](HostIndex source, HostIndex destination) {
+    return std::min(source, destination) == 0 && std::max(source, destination) != 10;
+  });
+  for (std::uint32_t bug = 0; bug < 3; ++bug) {
+    get_host(5).send_trigger({bug});
+    fleet_->run_for(50ms);
+  }
+  EXPECT_TRUE(wait_until_all(
+      [](const SimulatedHost& host) {
+        return host.get_index() != 0 ||
+               std::max({host.get_protection_time(0), host.get_protection_time(1),
+                         host.get_protection_time(2)}) != kNever;
+      },
+      2850ms));
+}
+
 TEST_P(Wan, rare_build_is_protected_in_many_sites_while_forgers_fill_the_relays) {
   auto hosts = make_sites(std::vector<std::size_t>(6, 60));
   for (std::size_t index = 0; index < hosts.size(); ++index) {

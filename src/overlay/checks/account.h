@@ -40,7 +40,8 @@ struct Account {
   TokenBucket<256, 100> answered_sync_budget;
   TokenBucket<2048, 8> upload_budget;  // One token per 16 KiB of fetched alerts or roster.
   TokenBucket<8, 4000> other_build_check_budget;
-  TokenBucket<32, 30'000> relay_budget;  // As the signing origin.
+  TokenBucket<32, 30'000> relay_budget;      // As the signing origin.
+  TokenBucket<3, 5000> direct_relay_budget;  // Of those, the ones that skip the relay queue.
 
   RecentCount short_link_count;
   TimePoint redial_time = kDistantPast;

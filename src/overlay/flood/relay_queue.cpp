@@ -61,9 +61,11 @@ bool RelayQueue::has_record(std::uint64_t record_key) const {
 void RelayQueue::submit_record(const Record& record, std::uint64_t record_key, bool is_direct) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.record_key == record_key; });
   const std::uint32_t rank = compute_rank(record);
-  entries_.push_back({record, record_key, rank, !is_direct || rank > 0});
-  if (!entries_.back().is_rate_limited) schedule_run();
   Account& account = context_.get_account(record.origin_id);
+  const bool skips_queue =
+      is_direct && rank != kVariantRank && account.direct_relay_budget.try_take_tokens(get_time());
+  entries_.push_back({record, record_key, rank, !skips_queue});
+  if (!entries_.back().is_rate_limited) schedule_run();
   account.relay_budget.take_tokens(get_time());
   account.relay_count.add_event(get_time());
   claim_counts_[compute_claim_key(record.claim)].add_event(get_time());
@@ -88,8 +90,8 @@ void RelayQueue::run() {
   while (!entries_.empty()) {
     const auto best = std::min_element(entries_.begin(), entries_.end(),
                                        [](const Entry& first, const Entry& second) {
-                                         return std::pair(first.rank, first.is_rate_limited) <
-                                                std::pair(second.rank, second.is_rate_limited);
+                                         return std::pair(first.is_rate_limited, first.rank) <
+                                                std::pair(second.is_rate_limited, second.rank);
                                        });
     if (best->is_rate_limited && !take_token(best->rank)) break;
     relayed_keys_[best->record_key] = true;

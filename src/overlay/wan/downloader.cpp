@@ -21,6 +21,7 @@ constexpr Duration kRateSampleDuration = 1s;
 constexpr Duration kMinPausedDuration = 4s;
 constexpr Duration kMaxPausePerChunk = 100ms;  // The estimate rests on few chunks.
 constexpr Duration kSiteDownloadInterval = 60ms;
+constexpr std::int64_t kSiteDownloadBurstCount = 512;
 constexpr std::ptrdiff_t kMaxSenderDownloadCount = 2;
 constexpr std::size_t kMaxDownloadCount = 64;
 constexpr std::size_t kMaxStoredChunkCount = count_chunks(std::size_t{8} << 20);
@@ -80,8 +81,9 @@ Downloader::Download* Downloader::find_or_add_download(HostIndex sender, const R
   if (std::ranges::count(downloads_, sender, &Download::sender) == kMaxSenderDownloadCount ||
       router_.has_queued_record(offer.record) ||
       (partner != nullptr && !has_data &&
-       !partners_.try_charge_budget(partner->download_budget, kSiteDownloadInterval,
-                                    kMaxSenderDownloadCount))) {
+       !partners_.try_charge_budget(
+           partner->download_budget, kSiteDownloadInterval,
+           1 + kSiteDownloadBurstCount / partners_.get_site_pair_count()))) {
     return nullptr;
   }
   return &downloads_.emplace_back(Download{sender, offer, {}, get_time(), get_time()});

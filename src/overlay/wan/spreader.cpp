@@ -20,6 +20,8 @@ constexpr double kMinOfferingPairCount = 12;
 // proved the claim before.
 constexpr double kCatchUpWeight = 0.125;
 constexpr double kBlindRelayWeight = 0.25;  // From one relay to another.
+constexpr double kMinRelayWeight = 0.25;    // To a partner that runs the build, at a limited rate.
+constexpr std::uint32_t kMaxNewOriginRelayCount = 8;
 constexpr double kMaxRareBuildWeight = 8;
 // By then TCP has noticed that a neighbour does not acknowledge the record.
 constexpr std::size_t kFirstNeighbourRound = 3;
@@ -75,7 +77,17 @@ void Spreader::assign_weights(Spread& spread) {
     spread.matching_weight = spread.other_weight = kBlindRelayWeight / (rank * rank);
     spread.reaches_neighbours = rank <= kMaxNeighbourRelayCount;
     if (std::ranges::any_of(partners_.get_partners(), runs_build)) {
-      spread.matching_weight = 1.0 / (1 + matching_relay_count_.add_event(get_time()));
+      spread.matching_weight =
+          1.0 / (1 + matching_relay_counts_[spread.build_key].add_event(get_time()));
+      // Forgers that have sent many cannot use up the first budget.
+      const bool is_new_origin =
+          context_.get_account(spread.offer.record.origin_id).relay_count.get_count(get_time()) <=
+          kMaxNewOriginRelayCount;
+      const double min_weight = is_new_origin ? 1 : kMinRelayWeight;
+      if (spread.matching_weight < min_weight &&
+          min_weight_budgets_[is_new_origin ? 0 : 1].try_take_tokens(get_time())) {
+        spread.matching_weight = min_weight;
+      }
     }
     return;
   }

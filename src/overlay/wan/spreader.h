@@ -56,7 +56,8 @@ class Spreader : public Component {
   std::list<Spread> spreads_;
   BoundedMap<std::uint64_t, bool, 256> verified_claims_;
   TokenBucket<3, 1500> verified_budget_;
-  RecentCount matching_relay_count_;
+  BoundedMap<std::uint64_t, RecentCount, 1024> matching_relay_counts_;  // By build key.
+  std::array<TokenBucket<3, 3000>, 2> min_weight_budgets_;
   RecentCount relay_count_;
 };
 
