@@ -21,5 +21,6 @@
 #endif
 
 namespace spdlog {
+template class sinks::stdout_sink_base<details::console_mutex>;
 template std::shared_ptr<logger> stderr_logger_mt<synchronous_factory>(const std::string&);
 }  // namespace spdlog

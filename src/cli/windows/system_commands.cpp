@@ -68,13 +68,13 @@ void redirect_output(const Path& log_path) {
   if (std::error_code error; read_file_metadata(log_path).size_bytes > kMaxLogBytes)
     rename(log_path, Path(log_path) += ".1", error);
   Result<FileDescriptor> log = open_for_append(log_path, 0600);
-  if (!log || std::freopen("NUL", "wb", stderr) == nullptr) return;
+  if (!log) return;
   const int descriptor = log->release();
-  _dup2(_open_osfhandle(descriptor, 0), _fileno(stderr));
   for (const DWORD stream : {STD_OUTPUT_HANDLE, STD_ERROR_HANDLE})
     SetStdHandle(stream, to_handle(descriptor));
-  spdlog::drop_all();
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("tocsin"));
+  using StreamSink = spdlog::sinks::stdout_sink_base<spdlog::details::console_mutex>;
+  spdlog::default_logger()->sinks() = {
+      std::make_shared<StreamSink>(_fdopen(_open_osfhandle(descriptor, 0), "ab"))};
 }
 
 // The installer starts the service before the host is enrolled, so it waits for a configuration.

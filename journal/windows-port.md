@@ -1,0 +1,63 @@
+# The Windows port
+
+All figures are real processes under Wine 8.0, on a 32-core machine with a load average of 40 to 70.
+Nothing ran on Windows.
+
+## Problem
+
+The fleet is Windows and Linux. The overlay, store and verifier logic compile with MinGW, but the
+guard needed epoll, helpers needed Unix sockets with descriptor passing, and the engine needed ptrace,
+namespaces and `/proc`. Copying modules would have doubled the code.
+
+## Decisions
+
+| Need | Chosen | Rejected, without being built |
+|---|---|---|
+| Descriptors | `int` holds a handle or socket; only 32 bits are significant | A new handle type in every signature |
+| Guard's event loop | One AFD poll request for each socket; transfers re-arm it, which gives edge triggering | `WSAPoll` is linear in connections, and misses failed connects before version 2004 |
+| Local sockets | Loopback TCP, paired through a named pipe with an ACL | Pipes cannot be polled; Wine lacks `AF_UNIX` |
+| Reaching a confined replica | The worker creates the socket under impersonation | A relay process in each container. It is the fallback if the self-test fails on Windows. |
+| Execution filters | Breakpoints, with displaced instructions | Trampolines need unwind data for generated code, which Wine cannot validate |
+| Unwinding | 100 lines on `.pdata` from the file | DbgHelp takes over 100 ms to start |
+| Screening | The Linux rounds and sessions, on a replica class chosen at compile time | A second screener |
+| Confinement in tests | Replace two executables by builds that run in Linux namespaces | A switch in the shipped agent |
+
+The Frame check compares the return address and the callee-saved registers at entry and exit. A
+screening replica also restores 4 KiB of stack, and so survives a hit without checks on stores.
+
+## Measurements
+
+Drills of 48 hosts with `--windows 12`, seeds 1 to 5, at aabaaa8. All 20 passed, and blocked no benign request.
+
+| Further options | Last host, median (ms) | Maximum (ms) | Longest benign session (ms) |
+|---|---|---|---|
+| None | 170 | 541 | 708 |
+| `--hostile 0.3` | 209 | 614 | 531 |
+| `--windows-origin` | 210 | 607 | 1311 |
+| `--windows-origin --hostile 0.3` | 371 | 692 | 802 |
+
+With eight clients and one connection for each request, a threaded fixture served 193 requests/s before
+an alert and 92/s with a Frame check on every request and all input screened. One client's variants were
+blocked at 7/s, because a confirmation uses a new replica. The first screened request waits 0.5 s or more
+for a Wine machine to start. 1,000 variants among 10,000 benign requests took 110 s: all were stopped or
+answered, and the service never restarted (`TOCSIN_VARIANT_COUNT=1000`).
+
+## Failures and wrong guesses
+
+- GCC 12.2 converts a path to UTF-8, but constructs one through the C locale. The first test passed
+  because it created and opened the same wrong name. `mbrtowc` is now wrapped.
+- One drill seed hung on most runs. The first guess, a lock held during a thread scan, was wrong. A trace
+  of the wineserver showed that a thread which is suspended while it reports a watchpoint waits for its own
+  context. Runs with watchpoints now wait for 20 ms without events or CPU time instead.
+- Wine binds a UDP socket to the wildcard address if its address is on no interface, so hosts on
+  127.x.y.z collided. The test wineserver gets no interface list.
+- Wine's server loops while a poll asks only for a disconnect and data is unread. Two guard tests with
+  hundreds of held connections timed out after 76 and 89 s. With both events polled together, all 115 take 56 s.
+- Wine's `recv` returns 0 for a reset that a poll has seen, which failed nine guard tests.
+- `DisconnectNamedPipe` before the first wait dropped a client that had already connected.
+- A killed Wine host held its ports briefly, so an infected one could not restart as hostile.
+- A review against Microsoft's documentation found faults that Wine cannot show. The network filter let a
+  replica use its own port as a source. The probe's process check failed on opening `NUL`, and so proved nothing.
+  A nested job may refuse UI limits. A debugger turns closing an invalid handle into an exception. A service
+  could send Ctrl-C to the agent's console. One read-only file made a replica's directory unusable.
+  The fixes are as untested as the code that they fix.
