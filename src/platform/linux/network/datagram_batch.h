@@ -1,3 +1,0 @@
-#pragma once
-
-#include "platform/datagram_batch.h"

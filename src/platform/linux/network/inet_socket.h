@@ -1,3 +1,0 @@
-#pragma once
-
-#include "platform/inet_socket.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "platform/replace_process.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "platform/shared_flag.h"
