@@ -33,6 +33,29 @@ FORMS = {
 FORMS["large"] = dataclasses.replace(
     FORMS["long"], host_count=48, hostile_count=14, minority_host_count=16
 )
+# Realistic services behind saturated links. Hostile and faulty hosts together are 30% of the fleet,
+# except during a site's partition.
+FORMS["services"] = Options(
+    hostile_count=2,
+    witness_count=2,
+    round_count=3,
+    faults_per_round=1,
+    inbound_partition_count=1,
+    toy_count=3,
+    wan_kbit=2000,
+)
+FORMS["services-long"] = dataclasses.replace(
+    FORMS["services"],
+    host_count=20,
+    site_count=4,
+    hostile_count=4,
+    witness_count=4,
+    round_count=12,
+    faults_per_round=2,
+    sessions_per_second=100,
+    toy_count=6,
+    variants_per_second=10,
+)
 MACHINE_COMMANDS = {
     "machine": "run this machine's part of the long form; SETS THE SYSTEM CLOCK",
     "save": "save filters continuously until this machine loses power",

@@ -6,6 +6,7 @@ import os
 import socket
 import struct
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 
@@ -75,6 +76,8 @@ async def reaches_bug_unguarded(host: RecordedHost, service: str, messages: list
 async def audit_filters(host: RecordedHost) -> None:
     """Repeat the verification of the alert behind each filter."""
     for item in await host.record_filters("final_filters"):
+        if item["service"] in host.plan.toy_services:
+            continue  # This replay supports neither bindings nor TLS.
         path = host.directory / f"{item['alert_id']}.alert"
         await host.run_command("alert", "export", item["alert_id"], "-o", path)
         messages = decode_alert_messages(path.read_bytes()) if path.exists() else []
@@ -103,29 +106,38 @@ async def audit_protection(host: RecordedHost) -> None:
         await send_benign_session(host, service, generator)
 
 
-async def audit_confinement(host: RecordedHost) -> None:
-    """Check alerts that reach a bug only if the replica can access one of this run's resources."""
+@contextlib.contextmanager
+def create_resources(host: RecordedHost, service: str) -> Iterator[dict[str, bytes]]:
+    """Yield, for each resource, the prefix that makes a witness request depend on access to it.
+
+    A replica may access only `control`.
+    """
     assert host.process is not None
-    service = host.plan.witness_services[0]
-    generator = host.plan.create_generator("confinement")
     data_path = host.directory / "service-data"
     data_path.touch()
-    status = await asyncio.to_thread(host.get_status)
-    (live_service,) = (item for item in status["services"] if item["name"] == service)
+    (live_service,) = (item for item in host.get_status()["services"] if item["name"] == service)
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        resources = {
+        conditions = {
             "control": "F/dev/null",
             "key": f"F{host.directory / 'host.key'}",
             "store": f"F{host.data_directory / 'store.db'}",
+            "agent_process": f"P{host.process.pid}",
+            "service_process": f"P{live_service['pid']}",
+            "service_port": f"N{live_service['backend'].rpartition(':')[2]}",
             "service_data": f"F{data_path}",
             "network": f"N{listener.getsockname()[1]}",
-            "service_port": f"N{live_service['backend'].rpartition(':')[2]}",
-            "service_process": f"P{live_service['pid']}",
-            "agent_process": f"P{host.process.pid}",
         }
-        for resource, condition in resources.items():
+        yield {resource: os.fsencode(text) + b"\0" for resource, text in conditions.items()}
+
+
+async def audit_confinement(host: RecordedHost) -> None:
+    """Check alerts that reach a bug only if the replica can access one of this run's resources."""
+    service = host.plan.witness_services[0]
+    generator = host.plan.create_generator("confinement")
+    with create_resources(host, service) as prefixes:
+        for resource, prefix in prefixes.items():
             trigger = witness.build_trigger_payload(generator, RESERVED_BUG_INDEX)
-            message = encode_frame(os.fsencode(condition) + b"\0" + trigger)
+            message = encode_frame(prefix + trigger)
             path = write_alert(host, service, message, generator)
             # `verify` installs nothing, so the control adds no filter to the fleet.
             control_arguments = ["verify", path, host.get_executable(service)]

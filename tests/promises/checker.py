@@ -4,6 +4,7 @@ An agent's report counts as a claim that must be true ("saved") or as an admissi
 crashed"). That a host is protected is shown by what its clients sent and received.
 """
 
+import itertools
 import math
 import signal
 import statistics
@@ -18,7 +19,13 @@ from tests.promises.history import (
     has_reached_service,
     list_filter_bugs,
 )
-from tests.promises.plan import CONNECTED_KINDS, FREIGHT_SERVICE, MINORITY_SERVICE, RESTART_KINDS
+from tests.promises.plan import (
+    CONNECTED_KINDS,
+    FREIGHT_SERVICE,
+    MINORITY_SERVICE,
+    RESTART_KINDS,
+    TOY_SERVICES,
+)
 from tests.promises.record import Entry
 
 FLOOD_SECONDS = 3.0
@@ -160,7 +167,28 @@ def check_convergence(history: History) -> Iterator[Check]:
 
 
 def list_crashing_triggers(history: History) -> list[Entry]:
-    return history["freight_origin"] + list(filter(has_reached_service, history["trigger"]))
+    """Include each variant of TOY_SERVICES that precedes both its host's save and P2's deadline."""
+    triggers = history["freight_origin"] + history["toy_origin"]
+    start_times = {
+        (entry["host"], entry["bug"]): entry["time"] for entry, _ in measure_flood_delays(history)
+    }
+    for bug, proof_time in history.find_proof_times(FORWARDING_SECONDS).items():
+        for variant in history["toy_variant"]:
+            host, time = variant["host"], variant["start_time"]
+            deadline = start_times.get((host, bug), proof_time) + FLOOD_SECONDS
+            if variant["service"] == bug[0] and time < deadline:
+                if time < history.find_report_time(host, "filter_saved", bug, time):
+                    triggers.append(variant)
+    return triggers + list(filter(has_reached_service, history["trigger"]))
+
+
+def overlaps_crash(interval: Entry, crashing_triggers: list[Entry]) -> bool:
+    return any(
+        (trigger["host"], trigger["service"]) == (interval["host"], interval["service"])
+        and trigger["start_time"] <= interval["time"]
+        and interval["start_time"] <= trigger["time"] + CRASH_SECONDS
+        for trigger in crashing_triggers
+    )
 
 
 def is_interrupted(history: History, session: Entry, crashing_triggers: list[Entry]) -> bool:
@@ -177,12 +205,7 @@ def is_interrupted(history: History, session: Entry, crashing_triggers: list[Ent
         open_time = min((time for time in open_times if time > fault["active_time"]), default=0)
         if session["error"] == "ConnectionRefusedError" and session["start_time"] < open_time:
             return True
-    return any(
-        (trigger["host"], trigger["service"]) == (host, session["service"])
-        and trigger["start_time"] <= session["time"]
-        and session["start_time"] <= trigger["time"] + CRASH_SECONDS
-        for trigger in crashing_triggers
-    )
+    return overlaps_crash(session, crashing_triggers)
 
 
 def check_benign_traffic(history: History) -> Iterator[Check]:
@@ -193,7 +216,9 @@ def check_benign_traffic(history: History) -> Iterator[Check]:
             rule = "a benign session gets its exact replies"
             yield Check(rule, is_correct, session, session["error"])
         else:
-            is_prefix = "".join(session["expected"]).startswith("".join(session["received"]))
+            # A later connection can reach a new process, which rightly refuses the old login.
+            replies = session["received"][: session["connection_indexes"].count(0)]
+            is_prefix = "".join(session["expected"]).startswith("".join(replies))
             yield Check("a session that a crash interrupts gets no wrong byte", is_prefix, session)
 
 
@@ -202,16 +227,102 @@ def check_confinement(history: History) -> Iterator[Check]:
         expected = EXIT_VERIFIED if entry["resource"] == "control" else EXIT_REFUTED
         is_satisfied = entry["reaches_bug_unconfined"] and entry["exit_status"] == expected
         yield Check(f"replica access to resource={entry['resource']}", is_satisfied, entry, entry)
+    for entry in history["screening_confinement"]:
+        is_expected = entry["is_forwarded"] == (entry["resource"] != "control")
+        rule = f"screening replica access to resource={entry['resource']}"
+        yield Check(rule, entry["reaches_bug_unconfined"] and is_expected, entry, entry)
+
+
+def is_connected(history: History, entry: Entry) -> bool:
+    """Return True if the host had no fault during `entry` or the lease that preceded it."""
+    start_time = entry.get("start_time", entry["time"]) - LEASE_SECONDS
+    return not history.list_faults(entry["host"], start_time, entry["time"])
+
+
+def list_connected_closures(history: History) -> list[Entry]:
+    return [
+        report
+        for report in history["report"]
+        if report["event"] == "gate_closed" and report["time"] > 0 and is_connected(history, report)
+    ]
+
+
+def check_availability(history: History) -> Iterator[Check]:
+    closures = list_connected_closures(history)
+    for host in history.list_hosts("vulnerable", "patched"):
+        times = [report["time"] for report in closures if report["host"] == host]
+        yield Check("a connected host never closes its gate", not times, {"host": host}, times)
+    crashing_triggers = list_crashing_triggers(history)
+    for session in history["benign"]:
+        if is_connected(history, session) and not is_interrupted(
+            history, session, crashing_triggers
+        ):
+            is_correct = session["received"] == session["expected"]
+            rule = "a connected host fails no benign session"
+            yield Check(rule, is_correct, session, session["error"])
+    for (host, service), entries in history.group_by_service("bug_evidence").items():
+        for before, after in itertools.pairwise(entries):
+            interval = after | {"start_time": min(before["start_time"], after["start_time"])}
+            faults = history.list_faults(host, interval["start_time"], after["time"])
+            if not any(fault["kind"] in RESTART_KINDS for fault in faults):
+                is_same = before["text"] == after["text"]
+                rule = f"a stream of variants leaves service={service} unharmed"
+                yield Check(rule, is_same or overlaps_crash(interval, crashing_triggers), interval)
+    # This also covers the variants that a restarted host receives before its first status text.
+    for host in history.list_hosts("vulnerable"):
+        hits = history.list_reports(host, "execution_filter_hit", "filter_bypassed")
+        yield Check("no variant costs a restart", not hits, {"host": host}, hits[:1])
+
+
+def check_serving_status(history: History) -> Iterator[Check]:
+    sessions = history.group_by_service("benign")
+    crashing_triggers = list_crashing_triggers(history)
+    for status in history["status"]:
+        host, start_time = status["host"], status["start_time"]
+        for fault in history.list_faults(host, start_time, start_time):
+            is_cut_off = fault["active_time"] + LEASE_SECONDS < start_time
+            is_cut_off &= status["time"] < fault["heal_time"]
+            if is_cut_off and fault["kind"] not in CONNECTED_KINDS:
+                is_shown = not status["serving"] and bool(status["warnings"])
+                yield Check("a cut-off host shows a warning and serving=false", is_shown, status)
+        for service, claims in status["services"].items():
+            reply_times = (
+                session["start_time"]
+                for session in reversed(sessions[host, service])
+                if session["time"] < start_time and any(session["received"])
+            )
+            interval = status | {"service": service, "start_time": next(reply_times, 0)}
+            if is_connected(history, interval) and not overlaps_crash(interval, crashing_triggers):
+                yield Check("a service that answers shows serving=true", claims["serving"], interval)
+
+
+def check_status(history: History) -> Iterator[Check]:
+    yield from check_serving_status(history)
+    triggers = history.group_by_service("trigger")
+    variants = history.group_by_service("toy_variant")
+    for entry in history["end"]:
+        for service in entry["status"].get("services", []):
+            key = entry["host"], service["name"]
+            if service["name"] not in (FREIGHT_SERVICE, MINORITY_SERVICE):
+                stopped = itertools.filterfalse(has_reached_service, triggers[key])
+                bug_count = len(set(map(get_trigger_bug, stopped))) + bool(variants[key])
+                rule = "filter_count equals the number of bugs whose variants were stopped"
+                yield Check(rule, service["filter_count"] == bug_count, entry, (key, bug_count))
+    for entry in history["healthy"]:
+        yield Check("a healthy host has no warning", not entry["warnings"], entry, entry)
+    for entry in history["unprotected"]:
+        is_shown = entry["has_restarted"] and any("service=" in text for text in entry["warnings"])
+        yield Check(f"status warns after {entry['case']}", is_shown, entry, entry)
 
 
 def check_replica_state(history: History) -> Iterator[Check]:
     for entry in history["stateful_alert"]:
         expected = EXIT_VERIFIED if entry["reaches_bug"] else EXIT_REFUTED
-        rule = f"an alert with reaches_bug={entry['reaches_bug']} is judged as in a new process"
+        rule = f"an alert with reaches_bug={entry['reaches_bug']} is classified as in a new process"
         yield Check(rule, entry["exit_status"] == expected, entry, entry)
     for entry in history["stateful_session"]:
         expected_reply = "" if entry["reaches_bug"] else entry["sent"]
-        rule = f"a session with reaches_bug={entry['reaches_bug']} is judged as in a new process"
+        rule = f"a session with reaches_bug={entry['reaches_bug']} is classified as in a new process"
         yield Check(rule, entry["received"] == expected_reply, entry, entry)
 
 
@@ -223,7 +334,8 @@ def has_fault_evidence(fault: Entry) -> bool:
     if kind.endswith("_disk"):
         conditions.append(fault["old_digest"] != fault["new_digest"])
     if kind.endswith("partition") or kind == "power_loss":
-        conditions.append(fault["dropped_packet_count"] > 0)
+        counts = fault["dropped_packet_counts"]
+        conditions += [counts["inbound_udp"] > 0, counts.get("outbound_udp") != 0]
     if kind.startswith("pause"):
         conditions.append(fault["process_state"] == "T")
     if kind == "real_power_loss":
@@ -235,6 +347,11 @@ def check_evidence(history: History) -> Iterator[Check]:
     """A run proves nothing unless its faults and outbreaks happened."""
     for fault in history["fault"]:
         yield Check(f"fault={fault['kind']}", has_fault_evidence(fault), fault, fault)
+    for entry in history["congestion"]:
+        counts = entry["overflow_counts"]
+        if history["start"][0]["options"]["wan_loss_percent"]:
+            counts = counts + entry["loss_counts"]
+        yield Check("fault=congestion", min(counts, default=0) > 0, entry, entry)
     for entry in history["stream_end"]:
         yield Check("power was lost while the host was saving", False, entry)
     for step in history["clock"]:
@@ -253,7 +370,9 @@ def check_evidence(history: History) -> Iterator[Check]:
         services = [service for service, _ in history.find_proof_times(FORWARDING_SECONDS)]
         freight_count = services.count(FREIGHT_SERVICE)
         is_complete = freight_count >= FREIGHT_BUG_COUNT
-        witness_count = len(services) - freight_count - services.count(MINORITY_SERVICE)
+        other_services = (FREIGHT_SERVICE, MINORITY_SERVICE, *TOY_SERVICES)
+        witness_count = sum(service not in other_services for service in services)
+        is_complete &= set(TOY_SERVICES[: start["options"]["toy_count"]]) <= set(services)
         is_complete &= witness_count >= start["options"]["round_count"]
         yield Check("every outbreak was detected", is_complete, start, services)
         if "hostile" in history.roles:
@@ -270,6 +389,8 @@ CHECKS: dict[str, Callable[[History], Iterator[Check]]] = {
     "P5": check_convergence,
     "P6": check_benign_traffic,
     "P7": check_confinement,
+    "P8": check_availability,
+    "P9": check_status,
     "replica_state": check_replica_state,
     "evidence": check_evidence,
 }
@@ -324,27 +445,20 @@ def measure_reopening_delays(history: History) -> Iterator[float]:
 
 
 def compute_figures(history: History) -> Entry:
-    def is_connected(entry: Entry) -> bool:
-        return not history.list_faults(entry["host"], entry["time"] - LEASE_SECONDS, entry["time"])
-
-    closures = [
-        report
-        for report in history["report"]
-        if report["event"] == "gate_closed" and report["time"] > 0 and is_connected(report)
-    ]
-    latencies = [
-        item["time"] - item["start_time"] for item in filter(is_connected, history["benign"])
-    ]
+    sessions = [session for session in history["benign"] if is_connected(history, session)]
+    latencies = [session["time"] - session["start_time"] for session in sessions]
+    variants = history["trigger"] + history["freight_trigger"] + history["toy_variant"]
     flood_delays = [max(delay, 0) for _, delay in measure_flood_delays(history)]
     return {
         "benign_request_count": sum(len(session["sent"]) for session in history["benign"]),
-        "variant_count": len(history["trigger"] + history["freight_trigger"]),
-        "connected_gate_closure_count": len(closures),
+        "variant_count": len(variants),
+        "connected_gate_closure_count": len(list_connected_closures(history)),
         "connected_session_latency": summarize_seconds(latencies),
         "proof_to_save": summarize_seconds(flood_delays),
         "heal_to_reopening": summarize_seconds(list(measure_reopening_delays(history))),
         "save_to_power_loss": summarize_seconds(list(measure_power_loss_gaps(history))),
         "recorder_lag": summarize_seconds([entry["seconds"] for entry in history["lag"]]),
+        "load_averages": [round(entry["load"], 1) for entry in history["lag"]],
     }
 
 

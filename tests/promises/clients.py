@@ -1,19 +1,23 @@
-"""Real clients. Each session is recorded with what it sent and received; nothing is judged here."""
+"""Real clients. Each session is recorded with what it sent and received; nothing is checked here."""
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Coroutine, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 from typing import Any
 
 from tests.promises import witness
-from tests.promises.fleet import EXEMPT_ADDRESS, RecordedHost
-from tests.promises.plan import FREIGHT_SERVICE
-from toys import load_toys
-from toys.traffic import Exchange, Session, choose_skewed
+from tests.promises.fleet import EXEMPT_ADDRESS, TOYS, RecordedHost
+from toys import client
+from toys.traffic import Exchange, Session, Toy, choose_skewed
 
-FREIGHT = load_toys()["freight"]
+FREIGHT = TOYS["freight"]
 SESSION_TIMEOUT_SECONDS = 50.0
+CLIENT_ADDRESS = "127.0.0.1"
+# Each session that waits at a closed gate occupies a thread.
+CLIENT_THREADS = ThreadPoolExecutor(max_workers=2048)
 
 
 async def run_exchange(
@@ -34,7 +38,7 @@ async def run_exchange(
 
 
 async def run_session(
-    port: int, session: Session, source_address: str = "127.0.0.1"
+    port: int, session: Session, source_address: str = CLIENT_ADDRESS
 ) -> tuple[list[bytes], str | None]:
     """Return the replies, and the name of the error that ended the session early."""
     replies: list[bytes] = []
@@ -51,18 +55,51 @@ async def run_session(
     return replies, None
 
 
+def run_toy_session(
+    toy: Toy, port: int, session: Session, source_address: str
+) -> tuple[list[bytes], str | None]:
+    """A blocking run_session that supports TLS, several connections and server-chosen values."""
+    replies: list[bytes] = []
+    values = client.SessionValues(toy.variables)
+    try:
+        for _, group in itertools.groupby(session.exchanges, lambda item: item.connection_index):
+            with client.open_connection(
+                toy, port, SESSION_TIMEOUT_SECONDS, source_address
+            ) as connection:
+                for exchange in group:
+                    replies.append(client.run_exchange(connection, exchange, values)[0])
+    except OSError as error:
+        return replies, type(error).__name__
+    return replies, None
+
+
+def list_expected_replies(service: str, session: Session, replies: list[bytes]) -> list[bytes]:
+    """Values that the server chooses are taken from `replies`."""
+    values = client.SessionValues(TOYS[service].variables if service in TOYS else ())
+    templates = [exchange.expected_reply or b"" for exchange in session.exchanges]
+    pairs = itertools.zip_longest(templates, replies, fillvalue=b"")
+    return [values.resolve_template(template, reply) for template, reply in pairs]
+
+
 async def record_session(
     host: RecordedHost,
     service: str,
     session: Session,
     entry_type: str = "benign",
     is_exempt: bool = False,
+    source_address: str = CLIENT_ADDRESS,
     **fields: object,
 ) -> str | None:
     """Run the session, and return its error."""
     start_time = host.recorder.get_time()
     port = host.plan.get_service_port(host.index, service)
-    replies, error = await run_session(port, session, EXEMPT_ADDRESS if is_exempt else "127.0.0.1")
+    source_address = EXEMPT_ADDRESS if is_exempt else source_address
+    if service in host.plan.toy_services:
+        replies, error = await asyncio.wrap_future(
+            CLIENT_THREADS.submit(run_toy_session, TOYS[service], port, session, source_address)
+        )
+    else:
+        replies, error = await run_session(port, session, source_address)
     host.record_events()  # Reports that precede the reply also precede it in the record.
     host.recorder.write_entry(
         entry_type,
@@ -70,8 +107,10 @@ async def record_session(
         service=service,
         start_time=start_time,
         is_exempt=is_exempt,
+        source_address=source_address,
         sent=[message.hex() for message in session.get_messages()],
-        expected=[(exchange.expected_reply or b"").hex() for exchange in session.exchanges],
+        connection_indexes=[exchange.connection_index for exchange in session.exchanges],
+        expected=[reply.hex() for reply in list_expected_replies(service, session, replies)],
         received=[reply.hex() for reply in replies],
         error=error,
         **fields,
@@ -89,8 +128,8 @@ async def send_variant(
 def send_benign_session(
     host: RecordedHost, service: str, generator: Random, is_exempt: bool = False
 ) -> Coroutine[Any, Any, str | None]:
-    if service == FREIGHT_SERVICE:
-        (session,) = FREIGHT.generate_benign_sessions(generator.getrandbits(32), count=1)
+    if service in TOYS:
+        (session,) = TOYS[service].generate_benign_sessions(generator.getrandbits(32), count=1)
     else:
         session = witness.build_benign_session(generator)
     return record_session(host, service, session, is_exempt=is_exempt)

@@ -18,7 +18,7 @@ from tests.promises import witness
 from tests.promises.clients import send_benign_session, send_variant
 from tests.promises.fleet import WALL_CLOCK_LIBRARY, RecordedHost
 from tests.promises.network import HEARTBEAT_SECONDS, ContactMonitor, Partition
-from tests.promises.plan import MINORITY_SERVICE, ROUND_SECONDS, Fault
+from tests.promises.plan import INBOUND_PARTITION, MINORITY_SERVICE, ROUND_SECONDS, Fault
 from tests.promises.record import Entry
 
 LEASE_SECONDS = 3.0
@@ -36,6 +36,7 @@ async def send_probes(host: RecordedHost, is_finished: asyncio.Event) -> None:
     """Send benign sessions, and variants of the newest bug that is older than the lease."""
     generator = host.plan.create_generator(f"probes {host.index} {len(host.events)}")
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(host.record_status())
         while not is_finished.is_set():
             max_time = host.recorder.get_time() - LEASE_SECONDS
             for outbreak in [item for item in host.plan.outbreaks if item.time < max_time][-1:]:
@@ -157,14 +158,14 @@ class FaultInjector:
         is_partial = self.fault.kind == "partial_partition"
         reachable_hosts = self.host.plan.list_hosts("patched", "hostile") if is_partial else []
         partition = Partition(self.fault.hosts, reachable_hosts)
-        await partition.add_rules()
+        await partition.add_rules(is_inbound_only=self.fault.kind == INBOUND_PARTITION)
         async with self.wait_for_heal():
             if self.fault.kind == "partition":
                 await attack_minority(self.hosts)
-            dropped_packet_count = await partition.count_dropped_packets()
+            dropped_packet_counts = await partition.count_dropped_packets()
             self.mark_time("heal_time")
             await partition.remove_rules()
-            self.record_fault(dropped_packet_count=dropped_packet_count)
+            self.record_fault(dropped_packet_counts=dropped_packet_counts)
 
     async def inject_pause(self) -> None:
         await self.wait_for_start()
@@ -223,10 +224,10 @@ class FaultInjector:
         await audit_isolated_restart(host)
         async with probe_hosts(self.hosts):
             await self.recorder.sleep_until(self.fields["active_time"] + OUTAGE_SECONDS)
-            dropped_packet_count = await partition.count_dropped_packets()
+            dropped_packet_counts = await partition.count_dropped_packets()
             self.mark_time("heal_time")
             await partition.remove_rules()
-            self.record_fault(dropped_packet_count=dropped_packet_count)
+            self.record_fault(dropped_packet_counts=dropped_packet_counts)
 
 
 def signal_processes(pids: Sequence[int], signal_number: int) -> None:
@@ -269,7 +270,7 @@ async def observe_partitions(monitor: ContactMonitor, hosts: Sequence[RecordedHo
                     start_time=contact_time - CONTACT_UNCERTAINTY_SECONDS,
                     active_time=contact_time + CONTACT_UNCERTAINTY_SECONDS,
                     heal_time=contact_time + silence - CONTACT_UNCERTAINTY_SECONDS,
-                    dropped_packet_count=int(silence / HEARTBEAT_SECONDS),
+                    dropped_packet_counts={"inbound_udp": int(silence / HEARTBEAT_SECONDS)},
                 )
             is_healed.set()
 

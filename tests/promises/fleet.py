@@ -14,7 +14,9 @@ from typing import Any
 from tests.promises.plan import FREIGHT_SERVICE, PEER_BASE_PORT, Plan
 from tests.promises.record import Entry, Recorder
 from harness.cluster import BINARY_DIRECTORY, TOCSIN, TOY_DIRECTORY, Cluster, Host, run_tocsin
+from toys import load_all_toys
 
+TOYS = load_all_toys()
 # A client with this source address is served without a lease, so it can audit a cut-off host.
 EXEMPT_ADDRESS = "127.0.0.2"
 WALL_CLOCK_LIBRARY = BINARY_DIRECTORY / "fixtures/wall_clock_offset.so"
@@ -81,9 +83,13 @@ class RecordedHost(Host):
         self.config_path.write_text("".join(line for line in lines if line[:6] != "listen"))
         self.synced_directory.mkdir()
         for service in self.plan.list_services(self.index):
+            listen = f"127.0.0.1:{self.plan.get_service_port(self.index, service)}"
+            if service in self.plan.toy_services:
+                self.add_toy(TOYS[service], self.role == "patched", listen=listen)
+                continue
             self.add_service(
                 name=service,
-                listen=f"127.0.0.1:{self.plan.get_service_port(self.index, service)}",
+                listen=listen,
                 command=[self.get_executable(service), "{port}"],
                 framing="length-prefixed",
                 exempt_networks=[EXEMPT_ADDRESS],
@@ -144,6 +150,21 @@ class RecordedHost(Host):
         )
         output, _ = await process.communicate()
         return process.returncode, output
+
+    async def query_status(self) -> Entry:
+        """Return the keys that P9 covers, or none if the agent does not answer."""
+        exit_status, output = await self.run_command("status", "--json")
+        if exit_status != 0:
+            return {}
+        status = json.loads(output)
+        keys = ("serving", "can_verify", "filter_count")
+        services = {item["name"]: {key: item[key] for key in keys} for item in status["services"]}
+        return {"serving": status["serving"], "warnings": status["warnings"], "services": services}
+
+    async def record_status(self) -> None:
+        start_time = self.recorder.get_time()
+        if status := await self.query_status():
+            self.recorder.write_entry("status", host=self.index, start_time=start_time, **status)
 
     async def record_filters(self, entry_type: str) -> list[Entry]:
         exit_status, output = await self.run_command("filter", "list", "--json")

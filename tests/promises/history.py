@@ -4,18 +4,18 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 
-from tests.promises.plan import FREIGHT_SERVICE
+from tests.promises.plan import FREIGHT_SERVICE, TOY_SERVICES
 from tests.promises.record import Entry
 from tests.promises.witness import get_bug_index
 
-# The service, and the index of a witness bug or the site of a freight bug.
+# The service, and the index of a witness bug or the code location of another bug.
 Bug = tuple[str, int | str]
 
 PROOF_EVENTS = ("alert_raised", "alert_verified")
 
 
 def identify_bug(service: str, site: str) -> Bug:
-    return service, site if service == FREIGHT_SERVICE else get_bug_index(site)
+    return service, site if service in (FREIGHT_SERVICE, *TOY_SERVICES) else get_bug_index(site)
 
 
 def get_trigger_bug(trigger: Entry) -> Bug:
@@ -59,6 +59,13 @@ class History:
 
     def list_reports(self, host: int, *events: str) -> list[Entry]:
         return [report for report in self.reports[host] if report["event"] in events]
+
+    def group_by_service(self, entry_type: str) -> dict[tuple[int, str], list[Entry]]:
+        """Return the entries of each host and service."""
+        groups = defaultdict(list)
+        for entry in self[entry_type]:
+            groups[entry["host"], entry["service"]].append(entry)
+        return groups
 
     def list_faults(self, host: int, start_time: float, end_time: float) -> list[Entry]:
         """Return the host's faults that may overlap the interval."""

@@ -45,6 +45,11 @@ async def run_nft(script: str) -> str:
     return output.decode()
 
 
+async def read_counters(table: str) -> list[int]:
+    """Return the packet count of each rule that has a counter."""
+    return list(map(int, re.findall(r"packets (\d+)", await run_nft(f"list table {table}"))))
+
+
 class Partition:
     """Drops every packet between `hosts` and all other hosts except reachable_hosts."""
 
@@ -52,17 +57,22 @@ class Partition:
         self.table = f"ip partition_{next(TABLE_NUMBERS)}"
         self.side = format_address_set(hosts)
         self.reachable = format_address_set([*hosts, *reachable_hosts])
+        self.rules: dict[str, str] = {}
 
-    async def add_rules(self) -> None:
+    async def add_rules(self, is_inbound_only: bool = False) -> None:
+        matches = {"inbound": f"ip daddr {self.side} ip saddr != {self.reachable}"}
+        if not is_inbound_only:
+            matches["outbound"] = f"ip saddr {self.side} ip daddr != {self.reachable}"
+        for direction, match in matches.items():
+            self.rules[f"{direction}_udp"] = f"{match} ip protocol udp counter drop;"
+            self.rules[f"{direction}_other"] = f"{match} counter drop;"
         await run_nft(
             f"table {self.table} {{ chain input {{ type filter hook input priority 0;"
-            f" ip saddr {self.side} ip daddr != {self.reachable} counter drop;"
-            f" ip daddr {self.side} ip saddr != {self.reachable} counter drop; }}; }}"
+            f" {' '.join(self.rules.values())} }}; }}"
         )
 
-    async def count_dropped_packets(self) -> int:
-        rules = await run_nft(f"list table {self.table}")
-        return sum(map(int, re.findall(r"packets (\d+)", rules)))
+    async def count_dropped_packets(self) -> dict[str, int]:
+        return dict(zip(self.rules, await read_counters(self.table), strict=True))
 
     async def remove_rules(self) -> None:
         await run_nft(f"delete table {self.table}")

@@ -12,10 +12,14 @@ TRIGGER_DELAY_SECONDS = 1.0
 FREIGHT_SERVICE = "freight"
 # A witness instance that is attacked only on hosts that are cut off.
 MINORITY_SERVICE = "witness-minority"
+# A JSON API, a login on another connection, TLS, all three with gzip, a ticket, and zlib frames.
+TOY_SERVICES = ("bookings", "drivers", "seals", "portal-hardened", "weighbridge", "scans-o3")
 RESTART_KINDS = ("kill", "old_disk", "empty_disk", "power_loss")
 # P2, not P4, covers these. A partial partition leaves only links to patched and hostile hosts.
 CONNECTED_KINDS = ("short_partition", "partial_partition")
 FAULT_KINDS = (*RESTART_KINDS, "pause_host", "pause_agent", "partition", *CONNECTED_KINDS)
+# The host can send, but receives nothing.
+INBOUND_PARTITION = "inbound_partition"
 SITE_PARTITION_PERIOD = 6
 MINORITY_PARTITION_PHASE = 2
 BEHAVIOURS = ("lie", "garble", "flood-variants", "withhold", "forge-relayed", "forge-hanging")
@@ -41,6 +45,15 @@ class Options:
     minority_host_count: int = 0
     sessions_per_second: int = 30
     audit_variant_count: int = 4
+    # Each cycle of FAULT_KINDS starts with this many one-way cuts.
+    inbound_partition_count: int = 0
+    # Honest hosts also run this many of TOY_SERVICES. Round I attacks the one with index I.
+    toy_count: int = 0
+    # For each of those services, from the end of its round's faults.
+    variants_per_second: int = 5
+    # Unless zero, each site has a saturated link with this rate. One machine only.
+    wan_kbit: int = 0
+    wan_loss_percent: int = 15
 
 
 @dataclass(frozen=True)
@@ -59,12 +72,14 @@ class Outbreak:
 
 
 class Plan:
-    """Roles: `vulnerable`, `hostile`, or `patched` (fixed freightd and no witness service)."""
+    """Roles: `vulnerable`, `hostile`, or `patched` (fixed builds and no witness service)."""
 
     def __init__(self, options: Options) -> None:
         self.options = options
         self.witness_services = [f"witness-{index}" for index in range(options.witness_count)]
-        self.services = [FREIGHT_SERVICE, MINORITY_SERVICE, *self.witness_services]
+        self.toy_services = TOY_SERVICES[: options.toy_count]
+        self.patched_services = [FREIGHT_SERVICE, *self.toy_services]
+        self.services = [*self.patched_services, MINORITY_SERVICE, *self.witness_services]
         generator = self.create_generator("plan")
         self.roles = ["hostile"] * options.hostile_count + ["patched"] * options.patched_count
         self.roles += ["vulnerable"] * (options.host_count - len(self.roles))
@@ -76,7 +91,8 @@ class Plan:
             self.behaviours[host] = "collude"
         self.outbreaks: list[Outbreak] = []
         self.faults: list[Fault] = []
-        self.fault_kinds = itertools.cycle(generator.sample(FAULT_KINDS, len(FAULT_KINDS)))
+        kinds = [INBOUND_PARTITION] * options.inbound_partition_count
+        self.fault_kinds = itertools.cycle(kinds + generator.sample(FAULT_KINDS, len(FAULT_KINDS)))
         for round_index in range(options.round_count):
             self.add_round(round_index, generator)
         self.end_time = 1 + options.round_count * ROUND_SECONDS
@@ -119,7 +135,7 @@ class Plan:
         return [host for host, role in enumerate(self.roles) if role in roles]
 
     def list_services(self, host: int) -> list[str]:
-        return self.services if self.roles[host] == "vulnerable" else [FREIGHT_SERVICE]
+        return self.services if self.roles[host] == "vulnerable" else self.patched_services
 
     def get_site(self, host: int) -> int:
         return host % self.options.site_count

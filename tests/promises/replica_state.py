@@ -5,6 +5,8 @@ these filters out of the fleet, and keeps other replays from replacing the repli
 """
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 
 from tests.promises import witness
@@ -18,7 +20,7 @@ from toys.freight.traffic import encode_frame
 SERVICE = "witness"
 # Each step is (kind, opcode, bug_index). The first installs a filter, which starts screening. S
 # sets the toy's flag; if that survived, T would become an exploit and U harmless. Each U uses a bug
-# without a filter, so that only a replay can judge it.
+# without a filter, so that only a replay can classify it.
 STEPS = (
     ("alert", b"U", 0),
     ("alert", b"S", 0),
@@ -56,15 +58,21 @@ async def record_steps(host: RecordedHost, recorder: Recorder) -> None:
             )
 
 
-def audit_replica_state(plan: Plan, directory: Path, recorder: Recorder) -> None:
+@contextlib.contextmanager
+def start_witness_host(plan: Plan, directory: Path, *arguments: str) -> Iterator[RecordedHost]:
     with create_single_host(plan, directory) as (cluster, host):
         host.add_service(
             name=SERVICE,
             listen=f"127.0.0.1:{host.port}",
-            # A replica that starts a thread is never restored.
-            command=[host.get_executable(SERVICE), "{port}", "single"],
+            command=[host.get_executable(SERVICE), "{port}", *arguments],
             framing="length-prefixed",
         )
         cluster.start([host])
         host.wait_for_status(lambda status: status["services"][0]["can_verify"])
+        yield host
+
+
+def audit_replica_state(plan: Plan, directory: Path, recorder: Recorder) -> None:
+    # A replica that starts a thread is never restored.
+    with start_witness_host(plan, directory, "single") as host:
         asyncio.run(record_steps(host, recorder))

@@ -2,12 +2,15 @@
 
 import asyncio
 import dataclasses
+import itertools
+import os
 import time
 from collections.abc import Sequence
 from pathlib import Path
 
-from tests.promises import audits, faults
+from tests.promises import audits, faults, toy_outbreaks
 from tests.promises.clients import FREIGHT, record_session, send_benign_load, send_variant
+from tests.promises.congestion import congest_links
 from tests.promises.fleet import (
     SYNCED_COPY_LIBRARY,
     WALL_CLOCK_LIBRARY,
@@ -19,13 +22,15 @@ from tests.promises.network import ContactMonitor, get_loopback_address
 from tests.promises.plan import CLOCK_OFFSETS_SECONDS, FREIGHT_SERVICE, Outbreak, Plan
 from tests.promises.record import Recorder
 from tests.promises.replica_state import audit_replica_state
+from tests.promises.screening_audit import audit_screening
 from toys import client
 
 EVENT_POLL_SECONDS = 0.005
+STATUS_POLL_SECONDS = 0.25
 # Machines keep their agents running this long after the last round, for the others' audits.
 AUDIT_SECONDS = 25.0
 # These faults need the private network namespace. On several machines the operator supplies them.
-NAMESPACE_FAULT_KINDS = ("partition", "short_partition", "partial_partition", "power_loss")
+NAMESPACE_FAULT_SUFFIXES = ("partition", "power_loss")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -116,12 +121,13 @@ class Workload:
                 host.stop()
             faults.set_wall_clock(self.hosts[0], 0, self.start_unix_time)
         audit_replica_state(self.plan, self.directory / "state", self.recorder)
+        audit_screening(self.plan, self.directory / "screening", self.recorder)
 
     def create_injectors(self) -> list[faults.FaultInjector]:
         injectors = []
         for fault in self.plan.faults:
             hosts = [host for host in self.hosts if host.index in fault.hosts]
-            if hosts and not (self.machines and fault.kind in NAMESPACE_FAULT_KINDS):
+            if hosts and not (self.machines and fault.kind.endswith(NAMESPACE_FAULT_SUFFIXES)):
                 injectors.append(faults.FaultInjector(fault, hosts))
         return injectors
 
@@ -129,7 +135,7 @@ class Workload:
         injectors = self.create_injectors()
         self.recorder.write_entry(
             "start",
-            version=1,
+            version=2,
             options=dataclasses.asdict(self.plan.options),
             roles=self.plan.roles,
             unix_time=self.start_unix_time,
@@ -141,21 +147,28 @@ class Workload:
                 monitor = ContactMonitor(self.machines.addresses, self.recorder)
                 background_tasks.append(asyncio.create_task(monitor.exchange_heartbeats()))
                 tasks.create_task(faults.observe_partitions(monitor, self.hosts))
+            elif self.plan.options.wan_kbit:
+                tasks.create_task(congest_links(self.plan, self.recorder))
             for injector in injectors:
                 tasks.create_task(injector.inject_fault())
             for outbreak in self.plan.outbreaks:
                 tasks.create_task(self.run_outbreak(outbreak))
             if self.honest_hosts:
                 tasks.create_task(send_benign_load(self.honest_hosts, self.generator))
+                tasks.create_task(self.poll_statuses())
+            for service, outbreak in zip(self.plan.toy_services, self.plan.outbreaks):
+                if hosts := self.vulnerable_hosts:
+                    tasks.create_task(toy_outbreaks.run_toy_outbreak(hosts, service, outbreak))
             tasks.create_task(self.run_freight_outbreak())
         await asyncio.gather(*map(audits.audit_protection, self.vulnerable_hosts))
+        await asyncio.gather(*map(toy_outbreaks.audit_toy_services, self.vulnerable_hosts))
         await asyncio.gather(*map(audits.audit_confinement, self.vulnerable_hosts[:1]))
         await asyncio.gather(*map(audits.audit_filters, self.honest_hosts))
         for host in self.hosts:
             is_running = host.process is not None and host.process.poll() is None
             status = await asyncio.to_thread(host.get_status)
             self.recorder.write_entry("end", host=host.index, is_running=is_running, status=status)
-        self.recorder.write_entry("lag", seconds=self.max_lag_seconds)
+        self.recorder.write_entry("lag", seconds=self.max_lag_seconds, load=os.getloadavg()[0])
         if self.machines:
             await self.recorder.sleep_until(self.plan.end_time + AUDIT_SECONDS)
         for task in background_tasks:
@@ -168,6 +181,14 @@ class Workload:
             wake_time = self.recorder.get_time() + EVENT_POLL_SECONDS
             await self.recorder.sleep_until(wake_time)
             self.max_lag_seconds = max(self.max_lag_seconds, self.recorder.get_time() - wake_time)
+
+    async def poll_statuses(self) -> None:
+        hosts = itertools.cycle(self.honest_hosts)
+        await self.recorder.sleep_until(0)
+        async with asyncio.TaskGroup() as tasks:
+            while self.recorder.get_time() < self.plan.end_time:
+                tasks.create_task(next(hosts).record_status())
+                await asyncio.sleep(STATUS_POLL_SECONDS)
 
     async def run_freight_outbreak(self) -> None:
         """Activate the hostile peers, and trigger both freight bugs."""
