@@ -293,7 +293,8 @@ def check_serving_status(history: History) -> Iterator[Check]:
             )
             interval = status | {"service": service, "start_time": next(reply_times, 0)}
             if is_connected(history, interval) and not overlaps_crash(interval, crashing_triggers):
-                yield Check("a service that answers shows serving=true", claims["serving"], interval)
+                rule = "a service that answers shows serving=true"
+                yield Check(rule, claims["serving"], interval)
 
 
 def check_status(history: History) -> Iterator[Check]:
@@ -318,11 +319,11 @@ def check_status(history: History) -> Iterator[Check]:
 def check_replica_state(history: History) -> Iterator[Check]:
     for entry in history["stateful_alert"]:
         expected = EXIT_VERIFIED if entry["reaches_bug"] else EXIT_REFUTED
-        rule = f"an alert with reaches_bug={entry['reaches_bug']} is classified as in a new process"
+        rule = f"an alert with reaches_bug={entry['reaches_bug']} gets a new process's verdict"
         yield Check(rule, entry["exit_status"] == expected, entry, entry)
     for entry in history["stateful_session"]:
         expected_reply = "" if entry["reaches_bug"] else entry["sent"]
-        rule = f"a session with reaches_bug={entry['reaches_bug']} is classified as in a new process"
+        rule = f"a session with reaches_bug={entry['reaches_bug']} gets a new process's verdict"
         yield Check(rule, entry["received"] == expected_reply, entry, entry)
 
 

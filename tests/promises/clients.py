@@ -1,4 +1,4 @@
-"""Real clients. Each session is recorded with what it sent and received; nothing is checked here."""
+"""Real clients. Each session is recorded with what it sent and received, and is not checked."""
 
 import asyncio
 import contextlib
