@@ -264,7 +264,9 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       const Candidate& candidate = analysis.candidates[candidate_index];
       if (handlers_.on_variant && !is_stopped_)
         handlers_.on_variant(bug, candidate.script, analysis.source != DetectionSource::Screening);
-      if (candidate.is_complete && analysis.source != DetectionSource::Screening) {
+      // A part of a session suffices if the live service has crashed.
+      if (analysis.source == DetectionSource::CrashMonitor ||
+          (candidate.is_complete && analysis.source != DetectionSource::Screening)) {
         report_known_bug(bug, *candidate.session);
       }
     }

@@ -18,13 +18,18 @@ ExaminedSessions::Key ExaminedSessions::make_key(const ObservedSession& session)
   return {session.last_input_time, session.session_id, count_session_bytes(session.messages)};
 }
 
-void ExaminedSessions::add_session(const ObservedSession& session) {
-  keys_.insert(make_key(session));
-  if (keys_.size() > kMaxExaminedSessionCount) keys_.erase(keys_.begin());
+void ExaminedSessions::add_session(const ObservedSession& session, bool commits_violation) {
+  entries_[make_key(session)] |= commits_violation;
+  if (entries_.size() > kMaxExaminedSessionCount) entries_.erase(entries_.begin());
 }
 
 bool ExaminedSessions::has_session(const ObservedSession& session) const {
-  return keys_.contains(make_key(session));
+  return entries_.contains(make_key(session));
+}
+
+bool ExaminedSessions::has_violation(const ObservedSession& session) const {
+  const auto entry = entries_.find(make_key(session));
+  return entry != entries_.end() && entry->second;
 }
 
 SessionSearch::SessionSearch(EventBatch events, std::vector<ObservedSession> sessions,
@@ -87,7 +92,7 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
   std::size_t explained_count = result.explained_event_count;
   std::set<const ObservedSession*> causes;
   const auto add_cause = [&](const ObservedSession& session) {
-    examined_sessions_.add_session(session);
+    examined_sessions_.add_session(session, /*commits_violation=*/true);
     // The worker counts an event for each form of a session.
     if (!causes.insert(&session).second && explained_count > 0) --explained_count;
   };
@@ -123,7 +128,10 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
 }
 
 void SessionSearch::add_joined_candidates() {
-  const auto logged_sessions = std::exchange(logged_sessions_, {});
+  auto logged_sessions = std::exchange(logged_sessions_, {});
+  // An earlier exploit would seem to explain every later crash from its address.
+  std::erase_if(logged_sessions,
+                [this](const auto& session) { return examined_sessions_.has_violation(*session); });
   for (const auto& session : leading_sessions_) {
     std::ranges::move(join_preceding_sessions(session, logged_sessions),
                       std::back_inserter(candidates_));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 #include <tuple>
 #include <vector>
@@ -33,14 +34,15 @@ struct EventBatch {
 // entries, and forgets the sessions with the oldest input first.
 class ExaminedSessions {
  public:
-  void add_session(const ObservedSession& session);
+  void add_session(const ObservedSession& session, bool commits_violation = false);
   [[nodiscard]] bool has_session(const ObservedSession& session) const;
+  [[nodiscard]] bool has_violation(const ObservedSession& session) const;
 
  private:
   using Key = std::tuple<TimePoint, std::uint64_t, std::size_t>;
   static Key make_key(const ObservedSession& session);
 
-  std::set<Key> keys_;
+  std::map<Key, bool> entries_;  // The value is commits_violation.
 };
 
 // The search of the guard's session log for the causes of one batch of events. It splits the most
