@@ -247,8 +247,16 @@ def list_connected_closures(history: History) -> list[Entry]:
     ]
 
 
+def has_reachable_half(history: History, entry: Entry) -> bool:
+    """Fewer honest connected hosts than half of the fleet cannot exclude that they are cut off."""
+    hosts = history.list_hosts("vulnerable", "patched")
+    connected_count = sum(is_connected(history, entry | {"host": host}) for host in hosts)
+    return 2 * connected_count >= len(history.roles)
+
+
 def check_availability(history: History) -> Iterator[Check]:
     closures = list_connected_closures(history)
+    closures = [report for report in closures if has_reachable_half(history, report)]
     for host in history.list_hosts("vulnerable", "patched"):
         times = [report["time"] for report in closures if report["host"] == host]
         yield Check("a connected host never closes its gate", not times, {"host": host}, times)

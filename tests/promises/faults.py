@@ -15,11 +15,12 @@ from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 from tests.promises import witness
-from tests.promises.clients import send_benign_session, send_variant
+from tests.promises.clients import run_session, send_benign_session, send_variant
 from tests.promises.fleet import WALL_CLOCK_LIBRARY, RecordedHost
 from tests.promises.network import HEARTBEAT_SECONDS, ContactMonitor, Partition
 from tests.promises.plan import INBOUND_PARTITION, MINORITY_SERVICE, ROUND_SECONDS, Fault
 from tests.promises.record import Entry
+from toys.traffic import Session
 
 LEASE_SECONDS = 3.0
 OUTAGE_SECONDS = 4.2
@@ -98,6 +99,12 @@ async def audit_isolated_restart(host: RecordedHost) -> None:
     generator = host.plan.create_generator(f"restart {host.index}")
     saved_bugs = list_saved_bugs(host.events)
     deadline = host.recorder.get_time() + REPORT_TIMEOUT_SECONDS
+    # The killed agent's guard can listen for some milliseconds more, which a power loss excludes.
+    for service in host.plan.list_services(host.index):
+        port = host.plan.get_service_port(host.index, service)
+        while (await run_session(port, Session((), "connect")))[1] != "ConnectionRefusedError":
+            assert host.recorder.get_time() < deadline, f"the old guard still listens on {port=}"
+            await asyncio.sleep(0.005)
     host.start()
     for service, bug_index in reversed(saved_bugs[-MAX_AUDITED_BUG_COUNT:]):
         while host.recorder.get_time() < deadline:
