@@ -7,6 +7,7 @@
 #include <span>
 
 #include "platform/clock.h"
+#include "verifier/challenger.h"
 
 namespace tocsin {
 namespace {
@@ -33,6 +34,20 @@ std::optional<Observation> run_trial(Replayer& replayer, const ReplayScript& scr
       replayer.observe_script(script, original.outcome.end == ReplayEnd::Completed);
   if (!trial || !has_same_effect(*trial, original)) return std::nullopt;
   return std::move(*trial);
+}
+
+// A restored replica keeps the secrets that it drew at its start, so it would accept its own
+// earlier token without the request that issued it. No other replica would.
+ReplayScript scramble_orphaned_values(ReplayScript script, const std::vector<bool>& is_kept) {
+  for (const Binding& binding : script.layout.bindings) {
+    if (is_kept[binding.source_message_index]) continue;
+    const auto [message_index, offset, length] = binding.target;
+    for (char& byte : std::span(script.messages[message_index]).subspan(offset, length)) {
+      byte = std::isprint(static_cast<unsigned char>(byte)) != 0 ? generate_similar_character(byte)
+                                                                 : static_cast<char>(~byte);
+    }
+  }
+  return script;
 }
 
 // Calls try_removal for all the indices, and then, breadth first, for the halves of each part that
@@ -108,8 +123,10 @@ Observation drop_unneeded_messages(Replayer& replayer, Observation observation,
     if (indices.empty() || indices.size() == observation.script.messages.size()) return false;
     std::vector<bool> is_kept_in_trial = is_kept;
     for (const std::size_t index : indices) is_kept_in_trial[index] = false;
-    std::optional<Observation> trial =
-        run_trial(replayer, select_messages(script, is_kept_in_trial), observation);
+    std::optional<Observation> trial = run_trial(
+        replayer,
+        select_messages(scramble_orphaned_values(script, is_kept_in_trial), is_kept_in_trial),
+        observation);
     if (!trial) return false;
     observation = std::move(*trial);
     is_kept = std::move(is_kept_in_trial);
