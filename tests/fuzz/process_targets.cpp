@@ -51,6 +51,7 @@ std::vector<Bytes> make_worker_seeds() {
   const Bytes refutation = report.SerializeAsString();
   *report.mutable_bug() = encode_bug({filter.type, filter.code_location});
   report.set_filter(encode_filter(filter));
+  report.set_is_filter_pending(true);
   report.mutable_analysis()->set_alert(encode_alert({"toy", filter.type, {"ID"}, {0, 0, 1}}));
   (*report.mutable_analysis()->mutable_known_bugs_by_candidate())[1] = report.bug();
   return {refutation, report.SerializeAsString()};

@@ -39,6 +39,7 @@ def keep_busy(host, toy):
     "toy_name, detector",
     [
         ("bookings", "crash_monitor"),
+        ("invoices", "crash_monitor"),  # Each process signs cookies with a key of its own.
         ("scans", "crash_monitor"),
         ("pallets", "crash_monitor"),
         ("spooler", "exec_monitor"),

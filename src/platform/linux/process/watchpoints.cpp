@@ -33,6 +33,8 @@ Result<> set_write_watchpoints(int task_id, std::span<const std::uint64_t> addre
   return write_debug_register(task_id, kControlRegister, control);
 }
 
+void reserve_watchpoint(int task_id) { std::ignore = write_debug_register(task_id, 0, 0); }
+
 Result<> set_hardware_breakpoints(int task_id, std::span<const std::uint64_t> addresses) {
   const std::size_t count = std::min(addresses.size(), kWatchpointCount);
   // The types change first, because the kernel refuses an unaligned address for a watchpoint.

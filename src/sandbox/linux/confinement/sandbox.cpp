@@ -9,6 +9,7 @@
 #include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/network/replica_network.h"
+#include "platform/linux/process/watchpoints.h"
 #include "platform/local_socket.h"
 #include "sandbox/linux/confinement/sandbox_launcher.h"
 
@@ -80,6 +81,7 @@ Result<> Sandbox::start_replica() {
 
 Result<> Sandbox::make_checkpoint() {
   ++context_.checkpoint_failure_count;
+  reserve_watchpoint(tasks_.get_task_ids().back());
   if (context_.spec.protocol == Protocol::Tcp)
     TOCSIN_RETURN_IF_ERROR(disconnect_socket(replica_.descriptors.client.get()));
   discard_waiting_connections(tasks_.get_process_ids());
