@@ -162,7 +162,10 @@ void ScreenedSession::compare_replies(Connection& connection) {
 }
 
 void ScreenedSession::finish_step() {
-  if (!step_->is_end_of_input) result_.set_has_reply(step_->connection->socket.is_settled());
+  if (const ReplicaConnection& socket = step_->connection->socket; !step_->is_end_of_input) {
+    result_.set_has_reply(socket.is_settled());
+    if (socket.is_closed() && !socket.has_reply()) result_.set_is_refused(true);
+  }
   step_.reset();
   prepare_step();
 }

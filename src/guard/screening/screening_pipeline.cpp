@@ -87,6 +87,7 @@ void ScreeningPipeline::resume_screening() {
 
 void ScreeningPipeline::mark_attacker(const asio::ip::address& client, std::size_t frame_bytes) {
   clients_.mark_attacker(client, frame_bytes, get_current_time());
+  skip_policy_.record_attack(get_current_time());
 }
 
 void ScreeningPipeline::fill_status(GuardServiceStatus& status) const {

@@ -33,7 +33,8 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
     sessions_.at(job.session->session_id).followed_frame_count.reset();
     job.session->replica_number = 0;
   }
-  if (is_stale && result.outcome() == screening_wire::CLEAN)
+  const bool is_refused = job.stage == ScreeningStage::Shared && result.is_refused();
+  if ((is_stale || is_refused) && result.outcome() == screening_wire::CLEAN)
     return enter_stage(job, ScreeningStage::Attribution);
   if (is_lost) {
     if (!result.has_replica_ended() && shared_pool_.is_ready() &&
@@ -84,6 +85,13 @@ void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
     return enter_stage(job, ScreeningStage::EndProbe, {.has_end_of_input = true});
   // Without a check, a native run shows only the hijacks that crash or run a program. The agent can
   // find the others, but at hundreds of times the cost, so it gets a bounded share of the input.
+  // During an attack on such a bug it gets all input but that of clean clients.
+  const TimePoint current_time = get_current_time();
+  if (!skip_policy_.protection.is_checked && skip_policy_.is_under_attack(current_time) &&
+      !clients_.is_clean(job.entry.client, current_time)) {
+    job.has_complete_run = false;
+    return enter_stage(job, ScreeningStage::Classification);
+  }
   if ((job.input.is_cut_off || !skip_policy_.protection.is_checked) &&
       (job.has_short_history() || !is_stream) &&
       classifications_.get_request_count() < kMaxOptionalClassificationCount &&

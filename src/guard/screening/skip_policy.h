@@ -59,6 +59,9 @@ class SkipPolicy {
   // Returns PassUnscreened, Shed, or Retry if the input goes on waiting.
   [[nodiscard]] ScreeningAction review_input(const WaitingInput& input, TimePoint current_time);
   void record_overload(TimePoint current_time);
+  [[nodiscard]] bool is_under_attack(TimePoint current_time) const {
+    return current_time < attack_end_time_;
+  }
   void record_attack(TimePoint current_time);
   void set_replica_availability(bool is_available, TimePoint current_time);
 
