@@ -365,7 +365,7 @@ void ScreeningPipeline::review_backlog() {
         .has_client_gone = sessions_.at(job.session->session_id).has_client_gone,
         .is_replica_starting = !shared_pool_.is_ready()};
     if (input.wait_duration < SkipPolicy::kMinCleanClientWait) break;
-    if (job.is_running) continue;
+    if (job.is_running || !job.on_decision) continue;
     const ScreeningAction action = skip_policy_.review_input(input, current_time);
     if (action != ScreeningAction::Retry) finish_job(job, action);
   }
