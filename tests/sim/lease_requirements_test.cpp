@@ -296,7 +296,15 @@ TEST_P(LeaseRequirement, fleet_reopens_without_its_witnesses) {
   expect_closure([](HostIndex /*host*/) { return true; });
   expect_traffic_below(kCeilingMegabits, epoch * 10s);
   EXPECT_TRUE(wait_until_serving(15s));
-  expect_no_closure(5s);
+  // A new roster starts from the first committee again.
+  std::vector<overlay::Member> members(host_count);
+  for (HostIndex host = 0; host < host_count; ++host)
+    members[host] = get_membership().get_member(host);
+  const Bytes roster = fleet_->sign_roster(members);
+  for (SimulatedHost& host : fleet_->get_hosts()) host.install_roster(roster);
+  expect_no_closure(epoch * 10s + 5s);
+  EXPECT_TRUE(
+      wait_until_all([](const SimulatedHost& host) { return host.get_status().epoch > 0; }, 10s));
 }
 
 TEST_P(LeaseRequirement, boosts_leave_budget_for_statements) {

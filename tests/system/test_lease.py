@@ -77,7 +77,8 @@ def check_standby_committee(directory):
     """Of 2,500 hosts, run only 72 of the first standby committee. They need substitute relays."""
     with contextlib.closing(Cluster(directory, 2500)) as cluster:
         with (directory / "inventory.csv").open() as inventory:
-            host_ids = {row["name"]: int(row["public_key"][:16], 16) for row in csv.DictReader(inventory)}
+            rows = list(csv.DictReader(inventory))
+        host_ids = {row["name"]: int(row["public_key"][:16], 16) for row in rows}
         salt = mix_bits(2**64 - 2)
         hosts = sorted(cluster, key=lambda host: mix_bits(host_ids[host.directory.name] ^ salt))
         cluster.start(hosts[:72])

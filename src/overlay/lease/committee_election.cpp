@@ -17,10 +17,15 @@ constexpr Duration kCellAnnouncementInterval = 500ms;
 
 void CommitteeElection::run_tick() {
   if (state_.get_layout().get_committee_count() == 1) return;
-  const bool has_quorum = state_.table.compute_deadline() > context_.current_time;
+  // A new roster returns to the first committee, which must be replaced before the handover ends.
+  const bool has_quorum =
+      state_.table.compute_deadline(state_.table.get_committees().front()) > context_.current_time;
   stalled_tick_count_ = has_quorum ? 0 : stalled_tick_count_ + 1;
   if (stalled_tick_count_ >= kTicksPerAttempt) send_own_votes();
-  if (state_.epoch > 0 && state_.table.find_own_entry() != nullptr) announce_epoch();
+  // Hostile hosts can show a proof to one cell alone, which may have no honest witness.
+  if (state_.epoch > 0 &&
+      (state_.table.find_own_entry() != nullptr || state_.is_relay(context_.self)))
+    announce_epoch();
 }
 
 void CommitteeElection::observe_epoch(HostIndex host, Epoch epoch) {
@@ -100,8 +105,10 @@ void CommitteeElection::send_own_votes() {
 }
 
 void CommitteeElection::announce_epoch() {
-  const auto witness_count = static_cast<Duration::rep>(count_cell_witnesses(state_.epoch));
-  const Duration interval = std::max<Duration>(1s, witness_count * kCellAnnouncementInterval);
+  const auto sender_count = static_cast<Duration::rep>(state_.table.find_own_entry() != nullptr
+                                                           ? count_cell_witnesses(state_.epoch)
+                                                           : state_.relays.size());
+  const Duration interval = std::max<Duration>(1s, sender_count * kCellAnnouncementInterval);
   if (!announcement_limiter_.try_add_cost(context_.current_time, interval, {})) return;
   const auto hosts =
       state_.get_layout().get_cell_hosts(context_.random.draw_index(state_.plans.size()));

@@ -48,7 +48,7 @@ void HeartbeatExchange::run_tick() {
 
 void HeartbeatExchange::receive_heartbeats(std::span<const Heartbeat> heartbeats) {
   if (heartbeats.empty()) return;
-  state_.table.add_heartbeats(heartbeats, true);
+  state_.table.add_heartbeats(heartbeats, WitnessTable::Source::NewToCell);
   has_unpushed_heartbeats_ = true;
   if (is_redundant_) broadcast_heartbeats();
 }
@@ -77,7 +77,8 @@ void HeartbeatExchange::handle_list(HostIndex host, const HeartbeatList& list) {
   const std::size_t index = std::ranges::find(state_.relays, host) - state_.relays.begin();
   const bool is_other_relay = index != parent_index_ && index < state_.relays.size();
   const TimePoint previous_deadline = is_other_relay ? state_.table.compute_deadline() : kNever;
-  const std::size_t valid_count = state_.table.add_heartbeats(list.heartbeats, false);
+  const std::size_t valid_count =
+      state_.table.add_heartbeats(list.heartbeats, WitnessTable::Source::Polled);
   // A parent with little to offer is replaced like a silent one. Closed hosts all have little.
   if (context_.is_lease_open && valid_count < state_.table.get_committees().front().quorum / 4)
     return;

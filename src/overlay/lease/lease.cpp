@@ -154,7 +154,7 @@ void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
   if (const auto* bundle = std::get_if<HeartbeatBundle>(&datagram)) {
     exchange_.receive_heartbeats(bundle->heartbeats);
   } else if (const auto* forwarded = std::get_if<ForwardedHeartbeats>(&datagram)) {
-    state_.table.add_heartbeats(forwarded->heartbeats, false);
+    state_.table.add_heartbeats(forwarded->heartbeats, WitnessTable::Source::Forwarded);
   } else if (const auto* reply = std::get_if<StatementReply>(&datagram)) {
     relay_.handle_reply(*reply);
   } else if (const auto* request = std::get_if<StatementRequest>(&datagram)) {

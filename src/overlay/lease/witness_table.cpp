@@ -18,6 +18,8 @@ constexpr std::uint8_t kMaxChainDistance = 64;
 // datagram at the expense of honest ones.
 constexpr std::size_t kMaxWastedHashCount = 256;
 constexpr std::uint8_t kLeaseChainDistance = kLeaseDuration / kTick + 1;
+// Anybody can send a plain datagram. Above this rate, its first invalid heartbeat ends its check.
+constexpr Duration kWastedHashInterval = 10us;
 
 // A witness's alerts change, so catch-up with an old digest may never finish.
 constexpr Duration kAttestationRetryInterval = 2s;
@@ -99,8 +101,9 @@ std::span<WitnessEntry> WitnessTable::find_entries(WitnessTag tag) {
   return get_entries().subspan(first, last - first);
 }
 
-std::size_t WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on) {
+std::size_t WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, Source source) {
   std::size_t wasted_hash_count = 0;
+  bool is_rejected = false;
   const auto add_heartbeat = [&](WitnessEntry& entry, const Heartbeat& heartbeat) {
     const auto distance = static_cast<std::uint8_t>(heartbeat.index - entry.position.index);
     if (distance == 0) return heartbeat.element == entry.position.element;
@@ -108,6 +111,9 @@ std::size_t WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, 
     if (distance > (has_budget ? kMaxChainDistance : kLeaseChainDistance)) return false;
     if (!entry.position.try_advance(distance, heartbeat.element)) {
       wasted_hash_count += distance;
+      is_rejected = source != Source::Polled &&
+                    !wasted_hash_limiter_.try_add_cost(context_.current_time,
+                                                       distance * kWastedHashInterval, 1s);
       return false;
     }
     entry.record.add_heartbeat(static_cast<Duration::rep>(entry.position.index) * kTick,
@@ -116,10 +122,11 @@ std::size_t WitnessTable::add_heartbeats(std::span<const Heartbeat> heartbeats, 
   };
   std::size_t valid_count = 0;
   for (const Heartbeat& heartbeat : heartbeats) {
+    if (is_rejected) break;
     for (WitnessEntry& entry : find_entries(heartbeat.witness_tag)) {
       if (!entry.record.has_statement() || !add_heartbeat(entry, heartbeat)) continue;
       ++valid_count;
-      if (must_pass_on && entry.received_element != heartbeat.element) {
+      if (source == Source::NewToCell && entry.received_element != heartbeat.element) {
         entry.received_element = heartbeat.element;
         entry.needs_push = entry.needs_broadcast = true;
       }

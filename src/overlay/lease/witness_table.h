@@ -48,6 +48,7 @@ struct WitnessEntry {
 // quorum must come from one committee.
 class WitnessTable {
  public:
+  enum class Source : std::uint8_t { NewToCell, Forwarded, Polled };
   struct CommitteeView {
     std::uint8_t mask = 0;
     std::size_t witness_count = 0;
@@ -69,9 +70,9 @@ class WitnessTable {
   // The committees that count, starting with the current one.
   [[nodiscard]] std::span<const CommitteeView> get_committees() const { return committees_; }
 
-  // Checks untrusted heartbeats, with a bounded number of hashes. If `must_pass_on` is set, marks
-  // the entries for which they are the newest. Returns the number of those entries.
-  std::size_t add_heartbeats(std::span<const Heartbeat> heartbeats, bool must_pass_on);
+  // Checks untrusted heartbeats, with a bounded number of hashes. Returns for how many entries they
+  // are the newest, and marks those for passing on if they may be new to the cell.
+  std::size_t add_heartbeats(std::span<const Heartbeat> heartbeats, Source source);
   // Whether the statement would change enough to be worth a signature check.
   [[nodiscard]] bool is_useful(const WitnessEntry& entry, const StatementContent& content,
                                TimePoint nonce_time) const;
@@ -90,9 +91,9 @@ class WitnessTable {
   [[nodiscard]] bool needs_statement(const WitnessEntry& entry) const;
   // The end of the lease that the evidence supports, whether or not the gate is open.
   [[nodiscard]] TimePoint compute_deadline() const;
+  [[nodiscard]] TimePoint compute_deadline(const CommitteeView& committee) const;
 
  private:
-  [[nodiscard]] TimePoint compute_deadline(const CommitteeView& committee) const;
   [[nodiscard]] bool needs_attestation(const WitnessEntry& entry) const;
   // Removes entries without a committee, and restores the order by tag.
   void index_entries();
@@ -103,6 +104,7 @@ class WitnessTable {
   std::array<std::uint16_t, 256> first_indexes_{};  // Into those, by the high byte of the tag.
   WitnessEntry* own_entry_ = nullptr;
   std::vector<CommitteeView> committees_;
+  RateLimiter wasted_hash_limiter_;  // For all but Source::Polled.
   TimePoint handover_end_time_ = kNever;
   TimePoint no_quorum_time_;  // When the current committee last lacked a quorum in the handover.
 };
