@@ -76,6 +76,14 @@ TEST_F(SkipPolicyTest, passes_nothing_unscreened_while_a_bug_is_uncovered) {
   EXPECT_FALSE(should_skip(kCleanClient));
 }
 
+TEST_F(SkipPolicyTest, suspends_optional_skipping_during_an_attack) {
+  settings_.skip_screening = ScreeningSkip::CleanClients;
+  policy_.record_attack(current_time_);
+  EXPECT_FALSE(should_skip(kCleanClient));
+  current_time_ += SkipPolicy::kAttackPeriod;
+  EXPECT_TRUE(should_skip(kCleanClient));
+}
+
 TEST_F(SkipPolicyTest, ends_optional_skipping_after_a_live_hit) {
   settings_.skip_screening = ScreeningSkip::CleanClients;
   EXPECT_TRUE(should_skip(kCleanClient));

@@ -28,7 +28,7 @@ bool SkipPolicy::should_skip(const asio::ip::address& client, bool is_cut_off,
   if (is_replica_unavailable(current_time)) return may_pass_unscreened(client, current_time);
   return (current_time < overload_end_time_ ||
           settings_.skip_screening == ScreeningSkip::CleanClients) &&
-         current_time >= suspension_end_time_ && protection.is_covered &&
+         !is_under_attack(current_time) && protection.is_covered &&
          allows_optional_skipping(is_cut_off) && clients_.is_clean(client, current_time);
 }
 
@@ -40,7 +40,7 @@ ScreeningAction SkipPolicy::review_input(const WaitingInput& input, TimePoint cu
     if (is_overloaded) record_overload(current_time);
     if (should_skip(input.client, input.is_cut_off, current_time) ||
         (allows_optional_skipping(input.is_cut_off) && input.is_replica_starting &&
-         current_time >= attack_end_time_ && input.backlog_count >= kMinUnknownClientBacklogCount &&
+         !is_under_attack(current_time) && input.backlog_count >= kMinUnknownClientBacklogCount &&
          is_overloaded && input.wait_duration >= kMinUnknownClientWait)) {
       return ScreeningAction::PassUnscreened;
     }
@@ -62,8 +62,7 @@ ScreeningAction SkipPolicy::review_input(const WaitingInput& input, TimePoint cu
 }
 
 void SkipPolicy::record_attack(TimePoint current_time) {
-  if (std::exchange(attack_end_time_, current_time + kAttackPeriod) <= current_time)
-    suspension_end_time_ = current_time + kSuspensionPeriod;
+  attack_end_time_ = current_time + kAttackPeriod;
 }
 
 void SkipPolicy::record_overload(TimePoint current_time) {

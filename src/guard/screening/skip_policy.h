@@ -39,8 +39,7 @@ class SkipPolicy {
   // Clean clients skip for this long after an overload. It doubles while overloads recur.
   static constexpr Duration kMinOverloadPeriod = std::chrono::seconds(1);
   static constexpr Duration kMaxOverloadPeriod = std::chrono::seconds(16);
-  // When an attack begins nobody skips for this long, because a clean client may be its source.
-  static constexpr Duration kSuspensionPeriod = std::chrono::seconds(1);
+  // Nobody skips during an attack, because a clean client may be infected next.
   static constexpr Duration kAttackPeriod = std::chrono::seconds(10);  // After each failed run.
   // A smaller backlog sheds nothing before hold_timeout.
   static constexpr std::size_t kMinShedBacklogCount = 128;
@@ -75,7 +74,6 @@ class SkipPolicy {
   const GuardServiceSettings& settings_;
   const ClientHistory& clients_;
   TimePoint attack_end_time_;
-  TimePoint suspension_end_time_;
   TimePoint overload_end_time_;
   Duration overload_period_{};
   std::optional<TimePoint> outage_start_time_;
