@@ -61,3 +61,6 @@ answered, and the service never restarted (`TOCSIN_VARIANT_COUNT=1000`).
   A nested job may refuse UI limits. A debugger turns closing an invalid handle into an exception. A service
   could send Ctrl-C to the agent's console. One read-only file made a replica's directory unusable.
   The fixes are as untested as the code that they fix.
+- Unexplained: in one partition drill at 717fe1e, a Windows agent saved its filter after the heal and then
+  stopped answering status, and its service stayed unreachable. The machine was overloaded, and ran out of
+  process IDs two minutes later. The next 27 partition drills, with four Windows hosts each, passed.
