@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read `docs/lease.md`, `scripts/lease_model.py`, `src/overlay/{lease,wan}` and
 the datagram transport at about 1b4439d. It looked for what 30% colluding hosts, spoofed datagrams, cuts, pauses,
-restarts, roster changes and votes can do to P4, P8 and the WAN ceiling. States are those at b36fb28.
+restarts, roster changes and votes can do to P4, P8 and the WAN ceiling. States are those at 7d2df23.
 
 ## Reproduced in the simulator
 
@@ -29,9 +29,9 @@ Neither these findings nor their fixes were run in this review. Rates are calcul
 
 | Finding | State |
 |---|---|
-| Votes never expire, and only witnesses announced an epoch. A proof shown only to a site without witnesses would close it permanently | Fixed in 0077b39: relays announce too. Votes still do not expire |
-| A new roster returned to a silenced first committee, and voting began only after every gate had closed | Fixed in 0077b39 |
-| A spoofed 1.2 kB datagram cost 1,300 hashes, with no limit across datagrams | Fixed in 0077b39. Sealed lists from the own site remain unlimited |
+| Votes never expire, and only witnesses announced an epoch. A proof shown only to a site without witnesses would close it permanently | Fixed in 7d2df23: relays announce too. Votes still do not expire |
+| A new roster returned to a silenced first committee, and voting began only after every gate had closed | Fixed in 7d2df23 |
+| A spoofed 1.2 kB datagram cost 1,300 hashes, with no limit across datagrams | Fixed in 7d2df23. Sealed lists from the own site remain unlimited |
 | Requested chunks were not charged, so hostile partners could draw 2.4 Mbit/s from a site | Fixed in 65a2fb3 |
 | A hostile index of three nodes cost 100,000 entry visits per witness every 50 ms | Fixed in 65a2fb3 |
 | An alert that was deferred after four inconclusive checks counted as processed | 65a2fb3 waits for six attempts, and then opens |
