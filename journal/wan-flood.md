@@ -55,6 +55,7 @@ behaviours, the median of 10 seeds went from 137 to 100 ms.
 | Equal window increments, and a credit of six | 1 MB at 15% loss took over 200 s in 3 of 200 seeds | An increment that grows with progress, and a credit of ten: none of 200. They were not measured apart. |
 | A new credit for every request by claim | A review calculated over 4 Mbit/s for hostile requests of one 16 kB alert | Chunks that were sent delay the next credit |
 | One count of relayed records for all builds and origins | With real processes, earlier forgeries left a true alert almost no copies at the only relay of a host, which got it after 3.9 s | A count per build, and a rate-limited minimum weight |
+| Partners only, in fleets of any size | In 48 hosts, one that reached only two honest relays got an alert after 3.1 s. Version 0.3.0 had links to most of such a fleet. | Up to 128 hosts, one late offer to other hosts too |
 | A window increment of 2 | 100 kB at 50% loss took over 30 s | 4 |
 | Partners only for counted hosts | A lone intermittent host's alert never left | Witnesses as fallback partners |
 

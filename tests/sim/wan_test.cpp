@@ -187,6 +187,18 @@ TEST_P(Wan, three_alerts_of_one_origin_cross_a_single_relay_among_forgers) {
       2850ms));
 }
 
+TEST_P(Wan, host_of_a_small_fleet_gets_an_alert_from_any_relay_that_it_can_reach) {
+  auto hosts = make_sites({10, 10, 10, 9, 9});
+  const HostIndex relay = 20 + random_.draw_index(28);
+  hosts[relay].build = Build::Patched;
+  start_fleet(hosts);
+  fleet_->cut_links(1h, [relay](HostIndex source, HostIndex destination) {
+    return std::min(source, destination) == 0 && std::max(source, destination) != relay;
+  });
+  get_host(10).send_trigger({});
+  EXPECT_TRUE(wait_until_protected({}, 2s));
+}
+
 TEST_P(Wan, rare_build_is_protected_in_many_sites_while_forgers_fill_the_relays) {
   auto hosts = make_sites(std::vector<std::size_t>(6, 60));
   for (std::size_t index = 0; index < hosts.size(); ++index) {

@@ -158,7 +158,8 @@ Partner* PartnerTable::find_partner(HostIndex host) {
 
 bool PartnerTable::may_send_alerts(HostIndex host) {
   const Membership& membership = *context_.membership;
-  return find_partner(host) != nullptr || membership.is_same_site(context_.self, host) ||
+  return is_small_fleet() || find_partner(host) != nullptr ||
+         membership.is_same_site(context_.self, host) ||
          (!membership.get_member(host).is_counted &&
           std::ranges::count(membership.get_layout().get_committee(0).witnesses, context_.self) >
               0);

@@ -54,6 +54,10 @@ class PartnerTable {
 
   [[nodiscard]] std::vector<Partner>& get_partners() { return partners_; }
   [[nodiscard]] Partner* find_partner(HostIndex host);
+  // Every counted host is then a witness, and any host may send any other an alert.
+  [[nodiscard]] bool is_small_fleet() const {
+    return context_.membership->get_host_count() <= kMaxWitnessCount;
+  }
   // True for partners, hosts of this site, and hosts that may have this one as a fallback partner.
   [[nodiscard]] bool may_send_alerts(HostIndex host);
   [[nodiscard]] std::int64_t get_site_pair_count() const;

@@ -26,6 +26,8 @@ constexpr double kMaxRareBuildWeight = 8;
 // By then TCP has noticed that a neighbour does not acknowledge the record.
 constexpr std::size_t kFirstNeighbourRound = 3;
 constexpr double kMaxNeighbourRelayCount = 16;
+constexpr std::size_t kFleetOfferRound = 4;
+constexpr double kMaxFleetOfferCount = 512;  // For a site.
 constexpr std::size_t kMaxSpreadCount = 32;
 
 double count_offering_pairs(const Record& record, const Partner& partner) {
@@ -88,6 +90,8 @@ void Spreader::assign_weights(Spread& spread) {
           min_weight_budgets_[is_new_origin ? 0 : 1].try_take_tokens(get_time())) {
         spread.matching_weight = min_weight;
       }
+      // A partner's newest build may be unknown, and in a small fleet copies for all cost little.
+      if (partners_.is_small_fleet()) spread.other_weight = spread.matching_weight;
     }
     return;
   }
@@ -127,6 +131,7 @@ void Spreader::run_round(Spread& spread) {
   for (Target& target : spread.targets) send_to_target(spread, target);
   if (spread.reaches_neighbours && round_index >= kFirstNeighbourRound)
     send_to_stalled_neighbours(spread);
+  if (spread.step_index == kFleetOfferRound && partners_.is_small_fleet()) offer_to_fleet(spread);
 
   Duration interval = kRoundIntervals[round_index];
   if (++spread.step_index % kRoundIntervals.size() == 0) {
@@ -184,6 +189,25 @@ void Spreader::send_to_stalled_neighbours(Spread& spread) {
       continue;
     context_.sign_record(spread.offer.get_log(), spread.offer.record);
     push_alert(spread, peer->index);
+  }
+}
+
+// After a partial cut, the only honest hosts that a host can reach may not be its partners.
+void Spreader::offer_to_fleet(Spread& spread) {
+  if (spread.other_weight < 1 || spread.offer.record.alert_bytes > kSmallAlertBytes) return;
+  const Membership& membership = *context_.membership;
+  const std::size_t site_size = membership.get_site_size(context_.self);
+  const auto pair_count =
+      static_cast<double>(site_size * (membership.get_host_count() - site_size));
+  for (HostIndex host = 0; host < membership.get_host_count(); ++host) {
+    const Partner* partner = partners_.find_partner(host);
+    if (membership.is_same_site(context_.self, host) ||
+        (partner != nullptr && partner->received_claim_key == spread.claim_key) ||
+        context_.random.draw_fraction() * pair_count >= kMaxFleetOfferCount)
+      continue;
+    context_.sign_record(spread.offer.get_log(), spread.offer.record);
+    uploader_.grant_credit(host, spread.offer);
+    send_datagram(context_, host, spread.offer);
   }
 }
 

@@ -49,6 +49,7 @@ class Spreader : public Component {
   void run_round(Spread& spread);
   void send_to_target(Spread& spread, Target& target);
   void send_to_stalled_neighbours(Spread& spread);
+  void offer_to_fleet(Spread& spread);
   void push_alert(const Spread& spread, HostIndex host);
 
   PartnerTable& partners_;
