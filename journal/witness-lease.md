@@ -40,9 +40,27 @@ Simulation, unless it says otherwise.
 | A 10 s pause with a stopped clock closed nothing: queued heartbeats revealed it 250 ms at a time | Sum the corrections (d7e5e6a) | Closes |
 | Hosts that cannot send keep their lease, while their TLS links die: 31 of 104 seeds served without the alert | Alerts are pushed to such neighbours by datagram | Passes |
 | A returning third and the hostile witnesses made a quorum without the alert: 2 of 8 seeds | Longer waits, and a witness near its deadline does not claim to serve (cc30617) | 0 of 24 |
-| That change cost 3 of 80 heals their 3 s limit | The wait shrinks as more serving witnesses are caught up | See below |
+| That change cost 3 of 80 heals their 3 s limit | The wait shrinks as more serving witnesses are caught up | 0 of 400 |
 | Real machines: 81 of 4,000 gates closed just after they first opened, on saturated cores | Open only with 1 s of lease (1053946) | Not measured alone |
-| Real processes: a slow start boosted the whole fleet for 5 minutes, from 25 to 55 datagrams per host and second | Boost only for a lease that stays low, and for 5 minutes only if that recurs | See below |
+| Real processes: a slow start boosted the whole fleet for 5 minutes, from 25 to 55 datagrams per host and second | Boost only for a lease that stays low, and for 5 minutes only if that recurs | 8 to 9 in two runs; over 100 in a third, whose start took 15 s |
+| Hosts closed at 50% loss in 3 of 400 runs, probably in sites of 3 and 12 | Tiny sites get twice the bundles | 0 of 400 |
+| One seed each of 400: a paused host waited 1.1 s for a relay's turn; hosts lacked statements of a new committee; a host with only hostile neighbours got an alert late | Turns restart by rank after a quiet period; a handover makes statements urgent; 40 hints instead of 16 | Not measured alone |
+
+An independent review found these, and reproduced all but the last three:
+
+| Fault | Change |
+|---|---|
+| Boosts used a witness's whole budget, so statements expired and the fleet closed after 125 s | Statements keep a quarter |
+| A restarted third opened before a slow alert, in 2 of 20 seeds | The 30 s wait also applies after a start |
+| Hostile relays answered while the honest ones were off, so no substitute acted | Substitutes after 10 s of closure |
+| Of 300 equal sites, the first third held a quorum | Ties go by hash |
+| A site without witnesses could be left alone in a new epoch | Relays announce it too |
+| A new roster returned to a silenced committee | Votes start during the handover |
+| A spoofed datagram cost 1,300 hashes | A budget across datagrams |
+
+Two misses remain. If all hostile witnesses sign digests that cannot be fetched, the fleet opens 32 s after an outage of
+every site. A host cannot tell that from a returning third whose alerts are slow, and I chose P4. And a third that is
+scattered within sites kept its quorum in 1 of 400 seeds; a higher quorum would close honest sites under loss.
 
 ## A wrong guess
 
@@ -52,7 +70,7 @@ detector changed the oldest evidence from 2.06 to 1.98 s (median of 48 seeds), a
 
 The lone honest host in a site of five, at 50% loss, does close when all that begins at once: 9 of 400 seeds, and 4 of
 400 once a hostile relay could no longer draw a quarter of a tiny cell's heartbeats. Asking for boosts more often made no
-measurable difference there. This is beyond the required limits, and remains.
+measurable difference there. This is beyond the required limits, and was not measured again with doubled bundles.
 
 ## Cost
 

@@ -44,6 +44,10 @@ void Relay::handle_demand(HostIndex host, StatementDemand demand) {
     return;
   }
   if (demand.is_urgent) {
+    // After a quiet period, turns by rank are sooner than those with a random phase.
+    if (get_time() > urgent_demand_time_ + scale_interval(state_.get_plan().round_interval)) {
+      turn_time_ = kNever;
+    }
     urgent_demand_time_ = get_time();
     schedule_turn();
   }

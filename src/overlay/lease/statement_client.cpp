@@ -73,7 +73,9 @@ void StatementClient::handle_batch(HostIndex relay, const StatementBatch& batch)
 bool StatementClient::is_urgent() const {
   const WitnessTable& table = state_.table;
   if (get_time() < context_.lease_close_time) return false;
-  if (!context_.is_lease_open || table.compute_deadline() < get_time() + kUrgentRemainder) {
+  // The previous committee may vanish at any moment of a handover.
+  if (!context_.is_lease_open ||
+      table.compute_deadline(table.get_committees().front()) < get_time() + kUrgentRemainder) {
     return true;
   }
   // Periodic rounds have failed to renew an eighth of the statements, which will soon expire.

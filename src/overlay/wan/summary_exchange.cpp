@@ -13,8 +13,9 @@ constexpr double kReplyAllowanceCount = 32;
 constexpr Duration kMinPartnerInterval = 250ms;
 constexpr Duration kLanInterval = 5s;
 constexpr Duration kHintDelay = 700ms;
-constexpr Duration kUrgentLanInterval = 100ms;
-constexpr std::size_t kUrgentLanCount = 16;
+constexpr Duration kUrgentLanInterval = 40ms;
+// In a 75% hostile site, a host gets no hint, or asks only hostile hosts, with probability 6e-5.
+constexpr std::size_t kUrgentLanCount = 40;
 constexpr std::size_t kMaxBuildTagCount = 32;
 
 }  // namespace

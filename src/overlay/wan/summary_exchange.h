@@ -21,10 +21,10 @@ class SummaryExchange : public Component {
 
   // Sends every partner a summary, at 80 per second for the site: the builds or roster changed.
   void announce_state();
-  // This host has proved a claim. Once the flood should be over, it sends 16 hosts of the site a
+  // This host has proved a claim. Once the flood should be over, it sends 40 hosts of the site a
   // hint.
   void announce_claim(const Claim& claim);
-  // If the claim is unknown, sends 16 hosts of the site a summary within 1.6 s.
+  // If the claim is unknown, sends 40 hosts of the site a summary within 1.6 s.
   void handle_hint(const ClaimHint& hint);
   void handle_summary(HostIndex sender, Summary summary);
 
