@@ -26,6 +26,9 @@ class DatagramCipher {
 
   void set_roster(std::shared_ptr<const Roster> roster);
   [[nodiscard]] const Roster& get_roster() const { return *roster_; }
+  [[nodiscard]] std::optional<HostIndex> find_self() const {
+    return roster_->find_host_by_prefix(sender_field_);
+  }
 
   // Appends to `output`. Returns false if the roster's key for `peer` is not a valid curve point.
   [[nodiscard]] bool seal_payload(HostIndex peer, ByteView payload, Bytes& output);

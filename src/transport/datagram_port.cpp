@@ -24,7 +24,9 @@ DatagramPort::DatagramPort(asio::io_context& io_context, DatagramCipher cipher, 
       ipv6_socket_(io_context),
       cipher_(std::move(cipher)),
       dscp_(dscp),
-      handler_(std::move(handler)) {}
+      handler_(std::move(handler)) {
+  reset_roaming_budget();
+}
 
 Result<> DatagramPort::start_listening(const Endpoint& endpoint) {
   const std::error_code error =
@@ -37,6 +39,12 @@ Result<> DatagramPort::start_listening(const Endpoint& endpoint) {
 void DatagramPort::set_roster(std::shared_ptr<const Roster> roster) {
   unlisted_sources_.clear();
   cipher_.set_roster(std::move(roster));
+  reset_roaming_budget();
+}
+
+void DatagramPort::reset_roaming_budget() {
+  roaming_budget_.reset();
+  if (const auto self = cipher_.find_self()) roaming_budget_.emplace(cipher_.get_roster(), *self);
 }
 
 void DatagramPort::send_datagram(HostIndex peer, const std::optional<Endpoint>& observed_address,
@@ -51,13 +59,21 @@ void DatagramPort::send_datagram(HostIndex peer, const std::optional<Endpoint>& 
   const Endpoint address = observed_address.value_or(cipher_.get_roster().get_host(peer).address);
   std::error_code error;
   const SocketAddress destination(asio::ip::make_address(address.address, error), address.port);
-  if (!error) send_output(destination);
+  if (!error && observed_address) send_output_to_unlisted(peer, destination);
+  if (!error && !observed_address) send_output(destination);
   const auto unlisted = unlisted_sources_.find(peer);
   if (unlisted == unlisted_sources_.end()) return;
   if (unlisted->second.expiry_time <= get_current_time()) {
     unlisted_sources_.erase(unlisted);
   } else if (unlisted->second.address != destination) {
-    send_output(unlisted->second.address);
+    send_output_to_unlisted(peer, unlisted->second.address);
+  }
+}
+
+void DatagramPort::send_output_to_unlisted(HostIndex peer, const SocketAddress& destination) {
+  if (roaming_budget_ && roaming_budget_->try_send_bytes(peer, destination.address(),
+                                                         output_.size(), get_current_time())) {
+    send_output(destination);
   }
 }
 
@@ -138,6 +154,7 @@ bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& sou
     unlisted_sources_.erase(*sender);
   } else {
     unlisted_sources_[*sender] = {source, current_time + kUnlistedSourceRetention};
+    if (roaming_budget_) roaming_budget_->record_received_bytes(*sender, datagram.size());
   }
   handler_(sender, payload_);
   return true;

@@ -7,6 +7,7 @@
 
 #include "common/token_bucket.h"
 #include "transport/datagram_cipher.h"
+#include "transport/roaming_budget.h"
 #include "transport/transport.h"
 
 namespace tocsin {
@@ -44,12 +45,15 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   void receive_next_datagram(Socket& socket);
   void receive_pending_datagrams(Socket& socket);
   [[nodiscard]] bool dispatch_datagram(ByteView datagram, const SocketAddress& source);
+  void reset_roaming_budget();
+  void send_output_to_unlisted(HostIndex peer, const SocketAddress& destination);
   void send_output(const SocketAddress& destination);
 
   // The socket of the family that the host does not listen on opens on first use.
   Socket ipv4_socket_;
   Socket ipv6_socket_;
   DatagramCipher cipher_;
+  std::optional<RoamingBudget> roaming_budget_;  // Absent if the roster lacks this host.
   std::uint8_t dscp_;
   DatagramHandler handler_;
   DatagramCounters counters_;

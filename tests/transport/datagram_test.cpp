@@ -91,6 +91,26 @@ TEST_F(DatagramTest, sends_to_a_new_address_and_still_to_the_listed_one) {
   EXPECT_TRUE(wait_for_datagrams(listed_node, 1));
 }
 
+TEST_F(DatagramTest, limits_replies_to_a_host_of_the_site_only_in_another_sites_network) {
+  for (RosterHost& host : hosts) host.site = "north";
+  hosts[4].site = "south";
+  hosts[4].address.address = "127.9.0.1";
+  TestNode& sender = start_node(1);
+  const auto count_sent_bytes = [&](HostIndex peer, const std::string& address) {
+    const std::size_t datagram_count = sender.datagrams.size();
+    start_node_at(peer, {address, 0}).transport->send_datagram(1, "x", DatagramSecurity::Sealed);
+    EXPECT_TRUE(wait_for_datagrams(sender, datagram_count + 1));
+    const std::uint64_t initial_bytes = sender.transport->get_status().datagrams.sent_bytes;
+    for (int count = 0; count < 1000; ++count) {
+      sender.transport->send_datagram(peer, Bytes(999, 'x'), DatagramSecurity::Plain);
+    }
+    return sender.transport->get_status().datagrams.sent_bytes - initial_bytes;
+  };
+  // The roster address gets 1 MB in both cases.
+  EXPECT_EQ(count_sent_bytes(0, "127.0.0.2"), 2'000'000);
+  EXPECT_LT(count_sent_bytes(2, "127.9.0.2"), 1'250'000);
+}
+
 TEST_F(DatagramTest, follows_a_roster_that_removes_a_host) {
   TestNode& removed_node = start_node(0);
   TestNode& kept_node = start_node(1);
