@@ -41,6 +41,7 @@ void ScreeningPipeline::leave_failed_round(ScreeningJob& job, std::int64_t expla
   std::erase(round.job_ids, job.entry.screening_id);
   round.unexplained_count -= explained_count;
   round.has_lost_candidate |= explained_count == 0;
+  round.has_known_cause |= explained_count > 0;
   round_timer_.start_if_idle();
 }
 
@@ -74,7 +75,7 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
     }
   }
   for (ScreeningJob* job : candidates) job->round_id = 0;
-  if (round.unexplained_count > 0 && !round.has_lost_candidate)
+  if (!round.has_known_cause && !round.has_lost_candidate)
     resolve_unexplained_round(round, candidates);
   release_candidates(candidates);
   return true;

@@ -91,6 +91,7 @@ class ScreeningPipeline {
     std::vector<std::uint64_t> job_ids;
     Phase phase = Phase::New;
     bool has_lost_candidate = false;  // Its session ended before it had run in isolation.
+    bool has_known_cause = false;     // Some input has failed in isolation.
     bool follows_hit = false;         // The replica had skipped a write before.
   };
 
