@@ -38,15 +38,15 @@ built. The shared replica keeps about half.
 |---|---|
 | Clean addresses always skip | The peak is unchanged within noise (ratios 1.21 and 1.44 on nodes), but such an address's first variant restarts the service. Kept as `skip_screening = "clean-clients"`. |
 | Unknown addresses skip after 500 ms of backlog | A flood makes that backlog itself. docks, seals and the JVM toy were restarted. Removed. |
-| Clean addresses skip in overload, except for the first second of an attack | Same-address floods restarted 14 of the 25 toys that had a filter. |
-| Nobody skips within 10 s of an exploit (2b90de0) | 1 of 27. The default. |
+| Clean addresses skip in overload, except for the first second of an attack | Same-address floods restarted 12 of the 25 toys that had a filter. |
+| Nobody skips within 10 s of an exploit (2b90de0) | 1 of 27; tracking and bookings too in a later run. The default. |
 
 ## Finding the replica idle
 
 A reply is not the end of the work, so each round waits until every task is blocked. Four faults:
 
-- `/proc/PID/syscall` costs half as much as `stat`, but shows a task that is being woken as blocked. A few
-  variants in a thousand passed. The state now comes from `stat`, or from `wchan` for futex waits.
+- `/proc/PID/syscall` costs half as much as `stat`, but shows a task that is being woken as blocked. Runs
+  could end before they began. The state now comes from `stat`, or from `wchan` for futex waits.
 - 64 threads that poll every 10 ms leave no instant at which all are blocked. Rounds took about 100 ms. Large
   pools are now scanned in a bounded number of passes. The scan is still over half of the screener's CPU time there.
 - Awaiting those threads' 1 ms sleeps was part of a peak ratio of 0.10. With background sleeps ignored it was 0.50.
@@ -89,4 +89,6 @@ and labels lost benign sessions, and the other toys did not finish at that rate.
 - invoices had no execution filter for its bug and cannot be traced behind TLS. Variants gained control in
   three runs before 2b90de0.
 - A replica that cannot create a thread closes the connection. If the isolated one does too, the input passes.
+- Across a second bug, bookings timed out 1,311 of 4,740 sessions (one run).
+- Across its first alert, Redis reset about 540 connections, probably the listen queue of the crashed process.
 - A JVM is seldom idle: screening everything kept 3% of its peak.
