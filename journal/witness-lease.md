@@ -54,12 +54,13 @@ An independent review found these, and reproduced all but the last three:
 | A restarted third opened before a slow alert, in 2 of 20 seeds | The 30 s wait also applies after a start |
 | Hostile relays answered while the honest ones were off, so no substitute acted | Substitutes after 10 s of closure |
 | Of 300 equal sites, the first third held a quorum | Ties go by hash |
+| Liars that all signed random digests held the fleet closed for 32 s | Only a digest that resolves into a list of alerts extends the wait |
 | A site without witnesses could be left alone in a new epoch | Relays announce it too |
 | A new roster returned to a silenced committee | Votes start during the handover |
 | A spoofed datagram cost 1,300 hashes | A budget across datagrams |
 
-Two misses remain. If all hostile witnesses sign digests that cannot be fetched, the fleet opens 32 s after an outage of
-every site. A host cannot tell that from a returning third whose alerts are slow, and I chose P4. And a third that is
+Two misses remain. Hostile witnesses that all publish a well-formed list of alerts and withhold them can delay a closed fleet by
+30 s (by reading; not simulated). A host cannot tell that from a returning third whose alerts are slow, and I chose P4. And a third that is
 scattered within sites kept its quorum in 1 of 400 seeds; a higher quorum would close honest sites under loss.
 
 ## A wrong guess

@@ -9,9 +9,9 @@ namespace tocsin::hostile {
 namespace {
 
 // In the order of the enumerators.
-constexpr std::array<std::string_view, 12> kNames{
-    "silent",         "withhold", "garble",    "forge", "forge-hanging", "forge-relayed",
-    "flood-variants", "trickle",  "reconnect", "lie",   "collude",       "flood-lease"};
+constexpr std::array<std::string_view, 13> kNames{
+    "silent",  "withhold",  "garble", "forge",   "forge-hanging", "forge-relayed", "flood-variants",
+    "trickle", "reconnect", "lie",    "collude", "flood-lease",   "invent-digest"};
 
 }  // namespace
 

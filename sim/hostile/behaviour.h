@@ -24,9 +24,10 @@ enum class Behaviour : std::uint8_t {
   FloodVariants,  // Streams valid variants, once it has seen an honest alert.
   Trickle,        // Answers heartbeats, while its network sends frames one byte at a time.
   Reconnect,      // Forges, and reconnects after each forgery to reset its budget.
-  Lie,         // Offers alerts that it never delivers, falsifies its digest and replays evidence.
-  Collude,     // Streams the same hanging alerts as every other colluder.
-  FloodLease,  // Demands statements and boosts that it does not need.
+  Lie,           // Offers alerts that it never delivers, falsifies its digest and replays evidence.
+  Collude,       // Streams the same hanging alerts as every other colluder.
+  FloodLease,    // Demands statements and boosts that it does not need.
+  InventDigest,  // Signs a digest of alerts that do not exist.
 };
 
 inline constexpr Duration kTrickleByteInterval = std::chrono::milliseconds(50);

@@ -22,7 +22,9 @@ bool withhold_evidence(Datagram& datagram) {
 }  // namespace
 
 void LeaseAttacker::observe_datagram(ByteView payload) {
-  if (behaviour_ != Behaviour::Lie && behaviour_ != Behaviour::FloodLease) return;
+  if (behaviour_ != Behaviour::Lie && behaviour_ != Behaviour::FloodLease &&
+      behaviour_ != Behaviour::InventDigest)
+    return;
   const Datagram datagram = decode_datagram(payload).value_or(Datagram{});
   if (const auto* request = std::get_if<StatementRequest>(&datagram)) {
     nonce_root_ = request->nonce_root;
@@ -45,8 +47,10 @@ void LeaseAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
     }
     return network_.send_datagram(peer, garbled, get_security(datagram));
   }
-  if (behaviour_ == Behaviour::Lie) {
+  if (behaviour_ == Behaviour::Lie || behaviour_ == Behaviour::InventDigest) {
     if (auto* reply = std::get_if<StatementReply>(&datagram)) falsify_statement(reply->statement);
+  }
+  if (behaviour_ == Behaviour::Lie) {
     // Late evidence could hide a cut, and a late nonce makes later evidence look old.
     const bool is_request = std::holds_alternative<StatementRequest>(datagram);
     const bool is_batch = std::holds_alternative<StatementBatch>(datagram);
@@ -86,7 +90,7 @@ void LeaseAttacker::run_attack(TimePoint current_time) {
 void LeaseAttacker::falsify_statement(Statement& statement) {
   if (!false_digest_) {
     false_digest_ = statement.content.alert_digest;
-    if (random_.draw_index(2) == 0) {
+    if (behaviour_ == Behaviour::InventDigest || random_.draw_index(2) == 0) {
       false_digest_ = {{random_.draw_integer()}, {random_.draw_integer()}};
     }
   }

@@ -246,6 +246,24 @@ TEST_P(LeaseRequirement, sites_serve_within_ten_seconds_of_a_fleet_restart) {
   EXPECT_LE(openings.back(), 10s);
 }
 
+TEST_P(LeaseRequirement, invented_digests_do_not_hold_the_fleet_closed) {
+  start_congested_fleet(0.15);
+  turn_hostile("invent-digest");
+  fleet_->cut_links(6s, [&](HostIndex source, HostIndex destination) {
+    return !get_membership().is_same_site(source, destination);
+  });
+  fleet_->run_for(6s);
+  for (const bool is_restart : {false, true}) {
+    if (is_restart) {
+      for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
+      fleet_->start_agents(100ms);
+    }
+    const Duration opening = std::ranges::max(measure_openings());
+    fmt::print("max_opening_ms={}\n", to_milliseconds(opening));
+    EXPECT_LE(opening, is_restart ? 10s : 7s);
+  }
+}
+
 TEST_P(LeaseRequirement, traffic_stays_below_the_ceiling_in_every_state) {
   settings_.network.wan_round_trip = 280ms;
   start_sites(list_site_sizes());

@@ -21,6 +21,9 @@ class CatchUpMonitor {
   [[nodiscard]] bool catch_up_with(HostIndex witness, const wan::AlertDigest& alert_digest) {
     return wan_.catch_up_with(witness, alert_digest);
   }
+  [[nodiscard]] bool has_resolved_digest(HostIndex witness) const {
+    return wan_.reconciler.has_resolved_digest(witness);
+  }
   // True while other sources, which may be hostile, could still bring an alert.
   [[nodiscard]] bool has_optional_work() const;
   // True while a proof lacks its filter, or an alert that arrived by `max_arrival_time` is likely

@@ -9,8 +9,8 @@ namespace {
 // Once a quorum is caught up, other sources of alerts may delay opening by this much.
 constexpr Duration kCatchUpGracePeriod = 500ms;
 // A quorum may consist of hosts that were absent too, and of hostile ones. The host then waits for
-// more statements, or for the alerts of those that it has: longest if a quarter of the witnesses
-// report some. No count can tell that from liars during a fleet restart, so the wait is bounded.
+// more statements, and as long again for each digest to resolve into a list of alerts. It waits
+// longest if a quarter of the witnesses list alerts that it lacks, which may be large.
 constexpr Duration kStatementGracePeriod = 2s;
 constexpr Duration kFetchGracePeriod = 4s;
 constexpr Duration kRejoinGracePeriod = 30s;
@@ -226,30 +226,45 @@ Duration Lease::compute_opening_delay(const WitnessTable::CommitteeView& committ
   std::size_t caught_up_count = 0;
   std::size_t serving_count = 0;
   std::size_t pending_count = 0;
+  std::size_t resolved_count = 0;  // Of those.
+  std::size_t timed_out_count = 0;
+  const TimePoint quorum_time = std::min(caught_up_time_, get_time());
+  TimePoint newest_digest_time = quorum_time;
   for (const WitnessEntry& entry : state_.table.get_entries()) {
     if ((entry.committee_mask & committee.mask) == 0) continue;
     const Attestation& attestation = entry.attestation;
     if (entry.host == context_.self) {
       ++caught_up_count;
       ++serving_count;
-    } else if (state_.table.is_attested(entry)) {
-      ++(attestation.is_caught_up ? caught_up_count : pending_count);
+    } else if (!state_.table.is_attested(entry)) {
+      continue;
+    } else if (attestation.is_caught_up) {
+      ++caught_up_count;
       const bool is_recent = get_time() < attestation.arrival_time + kServingClaimLifetime;
-      if (attestation.is_caught_up && attestation.is_serving && is_recent) ++serving_count;
+      if (attestation.is_serving && is_recent) ++serving_count;
+    } else {
+      ++pending_count;
+      if (catch_up_.has_resolved_digest(entry.host)) {
+        ++resolved_count;
+      } else if (get_time() >= attestation.first_arrival_time + kStatementGracePeriod) {
+        ++timed_out_count;
+      }
+      newest_digest_time = std::max(newest_digest_time, attestation.first_arrival_time);
     }
   }
   if (caught_up_count < committee.quorum) return Duration::max();
   // A cut-off third and the hostile hosts are at most 63%, and only the hostile 30% claim to serve.
-  if (caught_up_count >= committee.witness_count * 3 / 4 ||
+  if (caught_up_count + timed_out_count >= committee.witness_count * 3 / 4 ||
       2 * serving_count >= committee.witness_count) {
     // An alert whose origin has gone may be known to few hosts.
     return pending_count > 0 || catch_up_.has_optional_work() ? kCatchUpGracePeriod : 0ms;
   }
-  if (4 * pending_count >= committee.witness_count) {
-    return kRejoinGracePeriod;
-  }
+  if (4 * resolved_count >= committee.witness_count) return kRejoinGracePeriod;
   // From 30% to half of the committee, it gets ever less likely that the serving ones are hostile.
-  const Duration max_delay = pending_count > 0 ? kFetchGracePeriod : kStatementGracePeriod;
+  const Duration max_delay =
+      resolved_count > 0
+          ? kFetchGracePeriod
+          : std::min(kFetchGracePeriod, newest_digest_time - quorum_time + kStatementGracePeriod);
   const auto percent = static_cast<Duration::rep>(100 * serving_count / committee.witness_count);
   return std::clamp(max_delay * (50 - percent) / 20, kCatchUpGracePeriod, max_delay);
 }

@@ -157,7 +157,9 @@ void WitnessTable::add_statement(WitnessEntry& entry, const StatementContent& co
   entry.record.add_statement(content.chain_id, get_clock(content), nonce_time,
                              context_.current_time);
   if (needs_attestation(entry) && nonce_time >= context_.lease_close_time) {
-    entry.attestation = {context_.current_time, content.alert_digest, content.is_serving};
+    entry.attestation = {
+        context_.current_time, content.alert_digest, content.is_serving,
+        is_attested(entry) ? entry.attestation.first_arrival_time : context_.current_time};
     entry.record.clear_slip();
   }
 }

@@ -17,7 +17,8 @@ struct Attestation {
   TimePoint arrival_time = kDistantPast;
   wan::AlertDigest alert_digest;
   bool is_serving = false;
-  bool is_caught_up = false;  // This host has processed those alerts.
+  TimePoint first_arrival_time = kDistantPast;  // Of the statements that this one replaces.
+  bool is_caught_up = false;                    // This host has processed those alerts.
 };
 
 // This host's state for one witness.

@@ -63,6 +63,12 @@ bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
   return false;
 }
 
+bool Reconciler::has_resolved_digest(HostIndex witness) const {
+  const auto found = catch_ups_.find(witness);
+  return found != catch_ups_.end() &&
+         std::ranges::count(found->second.gaps.node_hashes, found->second.digest.root) == 0;
+}
+
 void Reconciler::repair_from(HostIndex host, const AlertDigest& digest) {
   if (digest == AlertDigest() || digest == index_.get_digest()) return;
   if (partners_.find_partner(host) == nullptr && !site_repair_budget_.try_take_tokens(get_time())) {

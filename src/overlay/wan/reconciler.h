@@ -27,6 +27,9 @@ class Reconciler : public Component {
   [[nodiscard]] bool catch_up_with(HostIndex witness, const AlertDigest& digest);
   // `host` is a partner or is in this site.
   void repair_from(HostIndex host, const AlertDigest& digest);
+  // True if catch-up with `witness` has got past the root of its index, so the digest is not
+  // random.
+  [[nodiscard]] bool has_resolved_digest(HostIndex witness) const;
   [[nodiscard]] bool is_catching_up_with(HostIndex host) const { return catch_ups_.contains(host); }
   // Required when the roster or a build changes.
   void reset_goals();
