@@ -73,3 +73,30 @@ adds about 700 system calls to each restore.
 
 Reading only `/proc/PID/syscall` for threads in `futex` halved the reads of an idle scan, and was withdrawn: a
 thread that is being woken still shows its call, so a run could end before it began.
+
+## Against 0.3.0
+
+Real processes on an idle 32-core virtual machine, three alternating runs each.
+
+| | 0ff7a88 | Native |
+|---|---|---|
+| Refutation, CPU ms (f58040c) | 3.42, 3.16, 2.80 | 1.30, 1.15, 1.19 |
+| Valid check with its first filter | 1.55, 1.65, 1.66 | 2.32, 2.66, 2.43 |
+| Hanging forgery | 2.77, 2.29, 2.53 | 4.00, 3.81, 3.87 |
+| Last of 1,000 hosts, ms (36b6556) | 190, 172, 172 | 341, 341, 343 |
+| The same with 30% hostile | 405, 403, 386 | 577, 478, 494 |
+
+The time to the last host is **worse**. The check's extra 0.8 ms explains about 25 ms of the 170. The rest was
+not profiled; each host now also patches its live service, and the overlay and screening changed too.
+
+At f58040c the first filter of a drill took 41 to 252 ms. The first watchpoint on a host enables the kernel's
+perf hooks and waits for an RCU grace period. With one allocated ahead (36b6556) it took 12 to 37 ms, on
+another machine with less CPU steal.
+
+## Wrong answers on the way
+
+- Ranking an exec's sessions by how often they contain the program's name put benign ones first, and the
+  trigger left the log unexamined. The text around the name tells them apart (2dbc493).
+- A restored replica keeps its start-up secrets. It accepted its own earlier signed cookie, so minimisation
+  dropped the login and no peer could verify the alert (367dcd6).
+- Without call frame information, a challenge with a canonical target left the return unidentified (fe24f06).
