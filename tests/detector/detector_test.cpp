@@ -83,6 +83,15 @@ TEST(CrashMonitor, replays_session_with_faulting_address_first) {
   EXPECT_LE(fixture.count_runs(JobKind::Analysis), 3);
 }
 
+TEST(CrashMonitor, finds_session_behind_a_full_listen_queue) {
+  DetectorFixture fixture;
+  fixture.log_session(freight::build_label_trigger());
+  fixture.log_benign_sessions(1500);
+  fixture.detector.report_crash(freight::kUnmappedAddress);
+  fixture.run_until([&] { return !fixture.detector.is_analysing(); });
+  EXPECT_EQ(fixture.detections.size(), 1);
+}
+
 TEST(CrashMonitor, reports_end_of_each_analysis_after_its_detection) {
   DetectorFixture fixture;
   fixture.detector.report_crash(std::nullopt);

@@ -311,11 +311,12 @@ std::vector<ObservedSession> SessionLog::get_recent_sessions(TimePoint current_t
   std::size_t byte_count = 0;
   for (std::size_t rank = 0; rank < std::max(groups[0].size(), groups[1].size()); ++rank) {
     for (const auto& group : groups) {
-      if (rank >= group.size()) continue;
+      // Clients queue behind a crashing service, so the oldest unanswered session may be the cause.
+      if (rank >= group.size() || (&group == &groups.back() && rank >= kMaxReportedAnsweredCount))
+        continue;
       ObservedSession session = describe_session(*group[rank]);
       byte_count += count_reported_bytes(session);
-      if (byte_count > kMaxReportedBytes || result.size() == kMaxReportedSessionCount)
-        return result;
+      if (byte_count > kMaxReportedBytes) return result;
       result.push_back(std::move(session));
     }
   }

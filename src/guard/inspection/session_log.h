@@ -60,7 +60,7 @@ class SessionLog {
   static constexpr std::size_t kOpenBudgetBytes = std::size_t{128} << 20;
   static constexpr std::size_t kReducedSessionBytes = std::size_t{32} << 10;
   static constexpr std::size_t kMaxReportedBytes = std::size_t{16} << 20;
-  static constexpr std::size_t kMaxReportedSessionCount = 1024;
+  static constexpr std::size_t kMaxReportedAnsweredCount = 1024;
 
   [[nodiscard]] Handle open_session(std::uint64_t session_id, const SocketAddress& client,
                                     TimePoint current_time, std::size_t listener_index = 0);
