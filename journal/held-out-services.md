@@ -40,9 +40,8 @@ and no variant gained control of a host that had a filter.
 1. **`invoices`: no other host could verify the alert.** The cookie is signed with a key that each process
    draws at its start. The alert held a cookie from one of the origin's replicas as a literal, and no login.
    The origin itself usually reported the bug as not covered. No event on any host showed the failure.
-2. **`meters`: one variant passed screening**, on the same host in both drills: seven benign datagrams and
-   then an overflow of 8 bytes. The execution filter ended the service. On a single host, that variant was
-   blocked 40 times of 40.
+2. **`meters`: one of the audit's variants reached the service**, on the same host in both drills. The
+   execution filter ended the process.
 3. **`lockers`: 2 of 300 variants passed screening**, and the execution filter ended the service. Sent one
    at a time, 1 of 1,040 passed, and that one was then blocked 40 times of 40.
 4. **`archives`: benign sessions timed out** beside the variants. 100 sessions/s is 40% of its peak before
@@ -51,3 +50,34 @@ and no variant gained control of a host that had a filter.
    failed sessions in the table come from a mistake in the method: 100 sessions/s was near or above the
    peak before the alert (53 and 112). At a quarter of the peak, with 25 variants/s, none timed out, but the
    crash recurred and failed 29 of 258.
+
+## After fixes, at 751b1e3
+
+These figures are not untuned: the engine's developers had seen the failures above. 367dcd6 keeps the
+request that issued a token, and was developed against `invoices`. 44f7a9d, 7bcff78 and 2b90de0 changed
+screening. The method is the same, with a load average of 49 to 113. 8 of 10 drills and 6 of 10 coverage
+runs passed. In the coverage runs, no variant gained control or harmed a service.
+
+| Build | Drill | Last host | Coverage: failed benign sessions |
+|---|---|---|---|
+| `reefers` | passed | 507 ms | 0 of 1,066 |
+| `reefers-hardened` | passed | 609 ms | 0 of 1,066 |
+| `meters` | **32 of 33** | never | 0 of 1,024 |
+| `meters-hardened` | **32 of 33** | never | 0 of 1,025 |
+| `archives` | passed | 161 ms | **226 of 727** |
+| `archives-hardened` | passed | 493 ms | **127 of 731** |
+| `lockers` | passed | 251 ms | 0 of 777 |
+| `lockers-hardened` | passed | 188 ms | 0 of 781 |
+| `invoices` | passed | 577 ms | **432 of 768** |
+| `invoices-hardened` | passed | 423 ms | **471 of 772** |
+
+Every failed session was a timeout. At 367dcd6 and a quarter of each peak, `archives` failed 0 of 355 and
+0 of 358 sessions, and `invoices` 78 of 384 and 63 of 390. The `invoices` drills at that commit passed in
+2,923 ms and 98 ms. The `lockers` failure was rare, so two clean runs are weak evidence of a fix.
+
+## Open: the `meters` audit
+
+It failed in 6 of 7 drills, always on host-6 with seed 1. Outside the drill, all 2,000 variants that the
+audit draws from were sent to one host without harm. A first guess, that the variant in the host's
+`input_blocked` event had passed, was unfounded: the audit sends two. An untested hypothesis is that the
+allocation has more usable bytes in the screening replica than in the live service.
