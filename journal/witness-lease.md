@@ -44,6 +44,7 @@ Simulation, unless it says otherwise.
 | Real machines: 81 of 4,000 gates closed just after they first opened, on saturated cores | Open only with 1 s of lease (1053946) | Not measured alone |
 | Real processes: a slow start boosted the whole fleet for 5 minutes, from 25 to 55 datagrams per host and second | Boost only for a lease that stays low, and for 5 minutes only if that recurs | 8 to 9 in two runs; over 100 in a third, whose start took 15 s |
 | Hosts closed at 50% loss in 3 of 400 runs, probably in sites of 3 and 12 | Tiny sites get twice the bundles | 0 of 400 |
+| One seed of 200: 150 gates closed when 50% loss began. The site needed one large site, whose bundles each held all its witnesses | At most 12 witnesses per bundle, and more bundles | That seed passes |
 | One seed each of 400: a paused host waited 1.1 s for a relay's turn; hosts lacked statements of a new committee; a host with only hostile neighbours got an alert late | Turns restart by rank after a quiet period; a handover makes statements urgent; 40 hints instead of 16 | Not measured alone |
 
 An independent review found these, and reproduced all but the last three:
@@ -61,7 +62,7 @@ An independent review found these, and reproduced all but the last three:
 
 Two misses remain. Hostile witnesses that all publish a well-formed list of alerts and withhold them can delay a closed fleet by
 30 s (by reading; not simulated). A host cannot tell that from a returning third whose alerts are slow, and I chose P4. And a third that is
-scattered within sites kept its quorum in 1 of 400 seeds; a higher quorum would close honest sites under loss.
+scattered within sites kept its quorum in 2 of 600 seeds; a higher quorum would close honest sites under loss.
 
 ## A wrong guess
 

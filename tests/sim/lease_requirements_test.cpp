@@ -260,7 +260,7 @@ TEST_P(LeaseRequirement, invented_digests_do_not_hold_the_fleet_closed) {
     }
     const Duration opening = std::ranges::max(measure_openings());
     fmt::print("max_opening_ms={}\n", to_milliseconds(opening));
-    EXPECT_LE(opening, is_restart ? 10s : 7s);
+    EXPECT_LE(opening, is_restart ? 10s : 5s);
   }
 }
 

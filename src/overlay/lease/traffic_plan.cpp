@@ -14,7 +14,7 @@ constexpr double kReferenceCellSize = 700;
 
 // From one witness to one cell. With 128 witnesses, a cell receives 0.24 Mbit/s.
 constexpr double kHeartbeatByteRate = 230;
-// From one cell to another. More bundles would only wake their receivers.
+// Bundles that carry one witness to one cell. More would only wake their receivers.
 constexpr double kMaxBundleRate = 16;
 constexpr double kMinBundleRate = 4;
 
@@ -62,10 +62,11 @@ CellPlan compute_cell_plan(const CellLoad& load) {
 
   const double heartbeat_byte_rate =
       kHeartbeatByteRate * std::min(1.0, kMaxWitnessCount / fleet_witnesses);
-  const double bundle_bytes = count_bundle_bytes(load.witness_count + load.piggyback_count);
-  const double bundle_rate =
-      std::min({heartbeat_byte_rate / count_bundle_bytes(load.witness_count),
-                kMaxBundleRate / witnesses, load.max_bundle_byte_rate * pair_share / bundle_bytes});
+  const std::size_t bundled_count = std::min(load.witness_count, kMaxBundledWitnessCount);
+  const double bundle_bytes = count_bundle_bytes(bundled_count + load.piggyback_count);
+  const double bundle_rate = std::min({heartbeat_byte_rate / count_bundle_bytes(bundled_count),
+                                       kMaxBundleRate / to_positive(bundled_count),
+                                       load.max_bundle_byte_rate * pair_share / bundle_bytes});
   const double favoured_byte_rate = bundle_rate * bundle_bytes *
                                     to_positive(load.other_cell_count + load.tiny_cell_count) /
                                     to_positive(load.other_cell_count);
@@ -87,7 +88,8 @@ CellPlan compute_cell_plan(const CellLoad& load) {
           .piggyback_count = load.piggyback_count,
           .statement_interval = to_interval(statement_rate),
           .byte_interval = to_interval(kWitnessByteRate * witness_share),
-          .is_overloaded = bundle_rate * witnesses < kMinBundleRate && load.piggyback_count == 0,
+          .is_overloaded = bundle_rate * to_positive(bundled_count) < kMinBundleRate &&
+                           load.piggyback_count == 0,
           .favours_tiny_cells = favours_tiny_cells,
           .relay_count = std::min(load.host_count, kRelayCount),
           .round_interval = round_interval,
@@ -123,7 +125,9 @@ std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout,
       load.max_bundle_byte_rate /= 2;
     } else {
       load.piggyback_count =
-          (load.witness_count * overloaded_count + carrier_count - 1) / carrier_count;
+          (std::min(load.witness_count, kMaxBundledWitnessCount) * overloaded_count +
+           carrier_count - 1) /
+          carrier_count;
     }
     plans[cell] = compute_cell_plan(load);
   }

@@ -28,6 +28,8 @@ struct CellPlan {
   std::size_t round_request_count = 0;  // To other cells.
 };
 
+// Of the sender's cell. With larger, rarer bundles, a few losses would silence a whole cell.
+inline constexpr std::size_t kMaxBundledWitnessCount = 12;
 inline constexpr std::size_t kMaxTinyCellSize = 16;
 // The shortest CellPlan::round_interval.
 inline constexpr Duration kMinRoundInterval = 25ms;

@@ -101,7 +101,7 @@ void Witness::run() {
     for (std::size_t count = count_due_bundles(cell); count > 0; --count) {
       Datagram bundle = HeartbeatBundle{{own_entry->get_heartbeat()}};
       auto& heartbeats = std::get<HeartbeatBundle>(bundle).heartbeats;
-      append_sample(heartbeats, cell_heartbeats, kMaxHeartbeatCount);
+      append_sample(heartbeats, cell_heartbeats, kMaxBundledWitnessCount - 1);
       append_sample(heartbeats, overloaded_heartbeats, plan.piggyback_count);
       const auto byte_count = static_cast<Duration::rep>(count_wire_bytes(bundle));
       const Duration cost = byte_count * plan.byte_interval;
