@@ -278,3 +278,75 @@ were closed. The load average was 230 to 320, and included five other forms and 
 No form cuts off whole sites together with a liar of another site. Such a side is
 [known to serve for over 3 s](../docs/overlay.md#boundaries-of-the-promises), which the checker would reject.
 All services in the check use TCP with length-prefixed framing, and none changes its build.
+
+## Repetition for version 0.4.0
+
+A model that wrote none of the product's earlier code extended the check to P8 and P9. The unchanged short and
+long forms passed at 1b4439d. The old forms keep their seeds, faults and benign load, and now also poll status.
+
+| Addition | Method |
+|---|---|
+| UDP | A partition's evidence is dropped UDP packets in each cut direction. The record's version is 2. |
+| Realistic services | The `services` forms add a JSON API, a login, TLS, gzip, a ticket and zlib frames, with a stream of variants from 100 addresses, the benign clients' among them. The service's status text is read after each variant. |
+| Congestion | Each site's downlink has 2 Mbit/s, a 200 ms queue, 15% loss and 1.25 times its rate in cross traffic. The kernel had no `netem`, so there is no propagation delay. These forms also have one-way cuts. |
+| P7 for screening | A variant reaches its bug only with access to a resource, so the guard forwards it only if the replica lacks that access. |
+| P9 | Status is compared with cuts, replies and stopped variants. It must warn when input that replicas cannot reproduce ends the service. |
+
+### Runs (real processes, each once, on one 32-core machine shared with other work)
+
+| Commit | Form | Load average | Result | Proof to save: median, maximum |
+|---|---|---|---|---|
+| 1b4439d | Unchanged `short`; `long` | 56 to 59 | Passed | 18, 36 ms; 33, 312 ms |
+| 1b4439d | `short`; `services` | 50 to 65 | **P9** | 17, 72 ms; 212, 481 ms |
+| 1b4439d | `services-long` | 54 to 63 | **P2, P8, P9** | 216, 3,901 ms |
+| 65a2fb3 | Its first two rounds | 40 to 46 | **P2, P9** | 210, 4,244 ms |
+| 65a2fb3 | `large --seed 5` | 40 to 51 | **P2, P9**, and a closure (below) | 40, 3,561 ms |
+| ed9b020 with 4110a1d | `short`; `services`, on 2 cores each | 63 to 72 | Fault of the check (below); passed | 25, 91 ms; 198, 500 ms |
+| ad4a6b5 with 4110a1d | The same | 56 to 123 | Passed | 39, 134 ms; 221, 611 ms |
+| ad4a6b5 with 4110a1d | `services-long --seed 2` | 84 to 89 | **P8** | 220, 1,352 ms |
+| 832dcd3 | `services-long` | 51 to 68 | Passed | 218, 1,321 ms |
+| 832dcd3 | `large --seed 5` | 46 to 72 | Passed | 33, 184 ms |
+| b62cd80 | `services-long --seed 2` | 73 to 91 | Passed | 224, 1,684 ms |
+| b62cd80 | `services`, five rounds at 50% loss | 73 to 101 | Passed | 203, 814 ms |
+| 20f5fb8 | `short`; `services` | 57 to 72 | Passed | 12, 95 ms; 177, 421 ms |
+| b939037 | `long` | 58 to 107 | **P2, not fixed** | 28, 3,382 ms |
+
+### Violations that were fixed
+
+| Promise | Observation | Cause | Fix |
+|---|---|---|---|
+| P9 | A service with a filter crashed three times without a warning. | The detector joined the session to its address's earlier trigger, which seemed to explain the crash. | 4110a1d, by the checker's author |
+| P2 | A host linked only to patched and hostile hosts got alerts after 3.1 to 4.2 s. Version 0.3.0 passed that seed of `large`. | From reading the code: forgeries reduced the copies that a relay sends to other sites. | ad4a6b5, 832dcd3 |
+| P8 | A variant passed screening and cost a restart. With random segmentation 6 of 11,091 copies did, and none of 8,774 after the fix. Ordinary variants did not reproduce it (0 of 11,389). | A polling thread read the input between the idle scan and the check of its socket. | 92afef3 |
+| P8 | Five variants passed screening while the machine was at its task limit. With the replica's thread creation made to fail, 8 of 8 passed, and none after the fix. | The replica closed the connection unread, which counted as clean. | 7bcff78 |
+
+### Open findings
+
+- **P2.** In the last long form one of 406 saves took 3.38 s, and four variants crashed that service meanwhile.
+  The alert arrived at once, but its check took 3,396 ms. The next slowest of 3,559 verified checks in six runs
+  took 559 ms. It was that service's first alert, 2 s into the run. The cause is unknown.
+- **P8.** At b62cd80 and a load average of 85, `tocsin drill --toy portal --hostile 0.3 --wan-mbit 2 --wan-rtt 280ms
+  --wan-loss 0.15 --scan-load 1.25` had one closure of a connected host. It also counted a 401 reply of the crashed
+  origin as blocked, probably for a login that the restart had lost. Its files were not kept, and two
+  repetitions for diagnosis passed.
+- A host that reaches only a few peers closes after about 2.8 s, although a relay brings it alerts. The P8 rules
+  count it as faulty.
+- Restarted hosts took up to 8.7 s to reopen at 1b4439d, with checks of under 50 ms. The maximum from 832dcd3 on was 3.1 s.
+- A replica of `setpriv --reuid --regid` does not start, because the emulation of credentials ignores retained
+  capabilities. Status says so, and `skip_wrappers` avoids it.
+
+### Faults of the check
+
+- A killed agent's guard accepted one more connection, so the filters were listed before the new agent had
+  started, and two seemed lost. The restart now waits until the old ports refuse connections. No rule changed.
+- The new closure rule first had no precondition, and failed once while 18 of 48 hosts were honest and reachable.
+  It now applies from half of the fleet; the lease's requirement applies from 70%.
+
+No second reader has reviewed these two changes.
+
+### Not covered
+
+Every service ran as root. One manual run repeated both P7 audits on a service that drops root, with
+`skip_wrappers`. Six resources were inaccessible. The case of the live port says nothing there, because the
+replica listens on the same port number in its own namespace. P1's unguarded replay skips the realistic services.
+No service uses UDP or changes its build. Real machines and the builds that must fail were not repeated.
