@@ -101,7 +101,7 @@ function(tocsin_add_executable name)
   # The processes that run on every host contain the C++ libraries. Loading those costs each of
   # them thousands of symbol look-ups and private pages (journal/agent-cost.md). The C libraries,
   # OpenSSL among them, stay shared and receive the distribution's updates.
-  if(name MATCHES "^tocsin(-guard|-supervisor|-worker)?$" AND NOT TOCSIN_SANITIZE)
+  if(name MATCHES "^tocsin(-guard|-screener|-supervisor|-worker)?$" AND NOT TOCSIN_SANITIZE)
     target_link_options(${name} PRIVATE -static-libstdc++ -static-libgcc)
   endif()
   file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
