@@ -1,0 +1,20 @@
+# Fleet directives
+
+## Problem
+
+Execution filters change running processes, and withdrawing one took a command on each host.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Form | One versioned document, like the roster: the signer would need the previous one, in an emergency | Independent directives, ordered by issue time |
+| Expiry | A duration from first receipt: a peer can replay it for ever to a host with an empty disk. The neighbours' median clock: a hostile majority sets it. | The host's wall clock. A clock over a day behind ignores directives, which leaves protection on. |
+| Retention | Dropping expired ones: hosts with different clocks never agree, and a cancellation can go before what it cancels | The newest 128, whatever the time |
+| WAN repair | Requests: hostile peers exhaust a reply budget, or exceed the site's ceiling without one | Blind repetition at a fixed rate for each site |
+
+Only the chosen design was built. In simulation (300 hosts in five uneven sites, 30% silent, 20 seeds) every honest host had a
+directive within 5 s, and a site that had been cut off had it soon after the heal. That test first failed 8 of 20 seeds
+because it issued the directive at the host's stale simulated time, before the partition began.
+
+`open-gates` travels by UDP, so it does not help where blocked UDP is what closed the gates.
