@@ -70,3 +70,54 @@ twice: decoded, to judge coverage, and encoded, to restore a restarted guard. It
 decoded filters, because "screened" is a safe answer for coverage, and reads the others from the store.
 A `fleet status` over 40,000 hosts left the agent at 50 MiB until it returned its free heap after
 replies. [performance.md](../docs/performance.md) has the result.
+
+## Why 1,000 agents on one machine take twice as long as in 0.3.0
+
+On an idle 32-core machine the last host took 341 ms at 36b6556, and 172 ms at 0ff7a88. The profiles below
+are of real processes on a loaded machine: `perf record -e cpu-clock -k CLOCK_MONOTONIC -- tocsin drill`,
+cut to the window from the first `alert_raised` to the last `filter_saved`.
+
+| CPU ms per host | 1,000 hosts, 0ff7a88 | 7996fec | 150 hosts on 5 cores, 0ff7a88 | 20f5fb8 with 7996fec's change |
+|---|---|---|---|---|
+| Agent | 1.26 | 2.67 | 1.69 | 3.14 |
+| Worker | 2.00 | 2.02 | 1.83 | 2.46 |
+| Supervisor | 0.01 | 0.50 | 0.02 | 0.77 |
+| Replicas and live service | 0.18 | 0.40 | 0.17 | 0.69 |
+| Screeners | | 0.21 | | 0.01 |
+| All processes | 3.56 | 6.02 | 3.82 | 7.45 |
+| Window, in ms of wall time | 202 | 535 | 137 | 340 |
+| Agent, in the second before the alert | 0.59 | 4.99 | 1.22 | 6.06 |
+
+The 1,000-host columns are single runs, and the newer version's met more foreign load, so their windows are
+not comparable. The others are medians of three simultaneous pairs, with `taskset` and `--benign-rate 15`.
+That small drill reproduces the ratio. A large one needs over half of the default 32,768 process IDs.
+
+- **The idle agent is the largest term.** Its rate before the alert, times the window, covers the agent's whole
+  increase. For 1,000 agents it is 5 cores, 63% of that in the kernel. The lease and the WAN digests are the
+  probable sources. They were not separated, and the drill measures them only seconds after the start.
+- Agents also have simultaneous bursts in libcrypto, of 1 to 4 ms per host within 200 ms. Signature checks of
+  witness statements would fit, but that is unconfirmed.
+- **Patching the live service** is new work. Planning, with its ELF and CFI parsing, is under half of the
+  supervisor's samples that could be unwound. The rest includes five injected system calls, each with two
+  context switches, and TLB shootdowns. The trial in a replica repeats that work.
+- **The trial is a new serial stage.** With 150 hosts on 5 cores, the median time from `alert_verified` to
+  `filter_derived` went from under 1 ms to 69 ms, and from there to `filter_enforced` from 4 to 13 ms (one pair).
+  Nearly all of it is waiting.
+- The worker has no dominant function. Its largest entries are `openat` (0.19 ms), page faults (0.15) and
+  `sendto` (0.12).
+
+| Guess | Result |
+|---|---|
+| `PTRACE_POKETEXT` for each word | Trampolines and runtime already use `process_vm_writev`. All of the supervisor's `ptrace` calls take 0.01 ms |
+| Replica replacement | It already waits until after the window |
+| Datagram keys | libsodium takes 0.05 ms |
+| Screeners | A start takes about 8 ms. Their number follows the benign rate, not the host count |
+| Pinned replays cannot move to an idle core | 464 and 365 ms without pinning, 375 and 1,084 ms with it. Inconclusive, so not committed |
+
+The screener still loaded the shared libstdc++. Linking it statically (7996fec) cut the CPU time from `exec`
+to an immediate exit from 4.6 to 3.6 ms (medians of 300 alternating runs). That is too little to move the
+time to the last host.
+
+Next: attribute the idle agent's CPU time to timers and datagram types, and spread its bursts. Then map the
+filter runtime before the replica's checkpoint and at the service's start. That removes three of the five
+injected calls from both the trial and the live patch.
