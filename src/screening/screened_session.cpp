@@ -97,11 +97,14 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
   // The guard repeats the request with its history. If the replica closes the connection even then,
   // the rest is sent on a new one: the live service has read it, or may do so.
   if (!requests_.front().starts_session()) return nullptr;
-  connections_.erase(operation.connection_index());
-  return &connections_
-              .try_emplace(operation.connection_index(), context_, requests_.front().client_key(),
-                           operation.listener_index())
-              .first->second;
+  const bool is_reopened = connections_.erase(operation.connection_index()) > 0;
+  Connection& connection =
+      connections_
+          .try_emplace(operation.connection_index(), context_, requests_.front().client_key(),
+                       operation.listener_index())
+          .first->second;
+  connection.is_reopened = is_reopened;
+  return &connection;
 }
 
 // Consecutive datagrams that the live service has not seen share a step.
@@ -165,6 +168,8 @@ void ScreenedSession::finish_step() {
   if (const ReplicaConnection& socket = step_->connection->socket; !step_->is_end_of_input) {
     result_.set_has_reply(socket.is_settled());
     if (socket.is_closed() && !socket.has_reply()) result_.set_is_refused(true);
+    if (!step_->connection->is_reopened && socket.has_discarded_first_input())
+      result_.set_has_discarded_input(true);
   }
   step_.reset();
   prepare_step();

@@ -70,6 +70,7 @@ class ScreenedSession {
     binding::AuthenticationSkipper authentication_skipper;
     binding::FragmentTranslator fragment_translator;
     Bytes live_reply;
+    bool is_reopened = false;  // Its first input is from the middle of a session.
   };
 
   struct Step {

@@ -101,6 +101,45 @@ TEST_F(ScreeningTest, passes_a_timeout_only_if_covered_and_not_from_a_proven_att
   EXPECT_EQ(counters.blocked_count, 1);
 }
 
+screening_wire::Result make_discarded_result() {
+  screening_wire::Result result = make_run_result(screening_wire::CLEAN);
+  result.set_is_refused(true);
+  result.set_has_discarded_input(true);
+  return result;
+}
+
+TEST_F(ScreeningTest, treats_input_that_every_replica_discards_as_unscreened) {
+  replica_model_ = [](const ReplicaRun&) { return make_discarded_result(); };
+  add_filter(kUncovered);
+  EXPECT_EQ(deliver_input("unread"), "");
+  add_filter(kCovered);
+  EXPECT_EQ(deliver_input("unread"), "unread");
+  const GuardCounters counters = get_status().counters;
+  EXPECT_EQ(counters.shed_count, 1);
+  EXPECT_EQ(counters.unscreened_frame_count, 1);
+  EXPECT_EQ(counters.blocked_count, 0);
+}
+
+TEST_F(ScreeningTest, repeats_each_run_whose_input_was_discarded) {
+  std::size_t run_count = 0;
+  replica_model_ = [&](const ReplicaRun& run) {
+    return ++run_count % 3 == 0 ? run_marker_replica(run) : make_discarded_result();
+  };
+  add_filter();
+  EXPECT_EQ(deliver_input("TRIGGER"), "");
+  EXPECT_EQ(deliver_input("benign"), "benign");
+  EXPECT_EQ(get_status().counters.blocked_count, 1);
+}
+
+TEST_F(ScreeningTest, sheds_a_hit_whose_input_fresh_replicas_discard) {
+  replica_model_ = [](const ReplicaRun& run) {
+    return run.is_fresh ? make_discarded_result() : run_marker_replica(run);
+  };
+  add_filter();
+  EXPECT_EQ(deliver_input("TRIGGER"), "");
+  EXPECT_EQ(get_status().counters.shed_count, 1);
+}
+
 TEST_F(ScreeningTest, blocks_a_crash_only_if_the_agent_proves_a_violation) {
   replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::CRASH); };
   add_filter();

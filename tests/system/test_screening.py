@@ -130,6 +130,14 @@ def test_keeps_a_session_and_its_protection_when_the_screeners_die(protected_hos
         assert connection.send_request(b"COPY " + VARIANT) == b""
 
 
+def test_input_that_replicas_leave_unread_at_close_is_unscreened(protected_host):
+    assert send_request(protected_host, b"QUIT") == b""
+    assert get_guard_status(protected_host)["inconclusive_count"] == 0
+    # The service reads 4,096 bytes at a time.
+    assert send_request(protected_host, b"QUIT " + b"." * 8000) == b""
+    assert get_guard_status(protected_host)["inconclusive_count"] == 1
+
+
 def test_serves_a_sequential_server_whose_clients_send_in_reverse_order(create_cluster):
     host, origin = start_hosts(create_cluster, "single")
     protect_host(host, origin)

@@ -8,6 +8,7 @@
 //   BOTH text    STORE, then COPY
 //   USE          copies the stored text
 //   SKIP count   ignores that many bytes after the line
+//   QUIT         closes the connection without a reply
 //   STATUS       returns the status text
 // An unterminated line runs when the stream ends.
 
@@ -78,7 +79,7 @@ static void run_request(FILE* input, char* line) {
 static bool serve_connection(int connection) {
   FILE* input = fdopen(connection, "r");
   char line[LINE_BYTES];
-  while (fgets(line, sizeof line, input) != NULL) {
+  while (fgets(line, sizeof line, input) != NULL && !has_keyword(line, "QUIT")) {
     run_request(input, line);
   }
   (void)fclose(input);

@@ -49,7 +49,8 @@ struct ScreeningJob {
   std::uint64_t replica_number = 0;  // The shared replica for which its request was built.
   std::uint64_t classification_id = 0;
   std::size_t retry_count = 0;
-  bool has_complete_run = false;  // A replica has survived the whole input.
+  std::size_t discarded_run_count = 0;  // Consecutive isolated runs with has_discarded_input.
+  bool has_complete_run = false;        // A replica has survived the whole input.
   bool has_failed_alone = false;
   bool ends_request = false;  // The end of the stream cannot turn the input into an exploit.
   bool discards_history = false;

@@ -118,6 +118,7 @@ class ScreeningPipeline {
   void handle_result(ScreeningJob& job, const RunResult& result);
   void handle_isolated_failure(ScreeningJob& job, const RunResult& result);
   void continue_after_clean_run(ScreeningJob& job);
+  void handle_discarded_input(ScreeningJob& job);
   [[nodiscard]] bool should_confirm(const ScreeningJob& job);
   void handle_classification(ScreeningJob& job, const ScreeningVerdict& verdict);
 

@@ -8,6 +8,8 @@ namespace {
 
 // Of runs whose replica was lost, and of inconclusive classifications.
 constexpr std::size_t kMaxRetryCount = 16;
+// A service that discards invalid input does so in every run.
+constexpr std::size_t kMaxDiscardedRunCount = 3;
 constexpr Duration kPrecheckPeriod = std::chrono::seconds(10);
 constexpr std::size_t kMaxPermittedSignatureCount = 4096;
 constexpr std::size_t kMaxQueuedConfirmationCount = 4;
@@ -46,9 +48,14 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
   }
   if (result.outcome() == screening_wire::HIT) skip_policy_.record_attack(get_current_time());
   job.discards_history |= result.has_skipped_history();
+  if (!result.has_discarded_input()) job.discarded_run_count = 0;
   const bool is_failure = has_failed(job, result);
   if (is_failure && job.stage != ScreeningStage::Shared)
     return handle_isolated_failure(job, result);
+  // A shared run follows Precheck, and the input of NoHistory may start inside a request.
+  if (!is_failure && result.has_discarded_input() && job.stage != ScreeningStage::Precheck &&
+      job.stage != ScreeningStage::NoHistory)
+    return handle_discarded_input(job);
   // The shared replica took the request for a part of an earlier one, of which bytes are missing.
   job.discards_history |= job.stage == ScreeningStage::NoHistory && result.has_reply();
   job.ends_request =
@@ -67,6 +74,13 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
   if (job.round_id == 0) return continue_after_clean_run(job);
   enter_stage(job, ScreeningStage::Candidate);
   round_timer_.start_if_idle();
+}
+
+void ScreeningPipeline::handle_discarded_input(ScreeningJob& job) {
+  if (++job.discarded_run_count < kMaxDiscardedRunCount)
+    return enter_stage(job, job.stage, job.scope);
+  if (job.has_failed_alone) return finish_job(job, ScreeningAction::Shed);
+  finish_unscreened(job);
 }
 
 void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {

@@ -129,6 +129,13 @@ std::optional<InputProgress> ReplicaConnection::read_progress() const {
   return has_reply() ? InputProgress::Answered : InputProgress::Unanswered;
 }
 
+bool ReplicaConnection::has_discarded_first_input() const {
+  if (!is_closed_ || has_reply() || has_earlier_input()) return false;
+  // Unread input makes the kernel send RST, which sets POLLHUP. FIN alone does not.
+  pollfd entry{.fd = socket_.get()};
+  return !has_socket() || (poll(&entry, 1, 0) > 0 && (entry.revents & POLLHUP) != 0);
+}
+
 pollfd ReplicaConnection::get_poll_entry() const {
   return {socket_.get(), static_cast<short>(POLLIN | (has_unsent() ? POLLOUT : 0)), 0};
 }

@@ -31,6 +31,9 @@ class ReplicaConnection {
   void complete_reply();
   // For an idle replica. Returns std::nullopt while input is on its way to the service's socket.
   [[nodiscard]] std::optional<InputProgress> read_progress() const;
+  // Whether the service has closed the connection before reading or answering all of its first
+  // input. Requires that end_input has not been called.
+  [[nodiscard]] bool has_discarded_first_input() const;
 
   // Whether the last input has been sent whole, and answered or rejected.
   [[nodiscard]] bool is_settled() const { return is_closed_ || (has_reply() && !has_unsent()); }

@@ -52,6 +52,8 @@ class ReplicaConnection : public ClientConnection {
         token_(replica.connection_token_) {}
 
   void complete_reply() { transfer_data(); }
+  // ClientConnection does not distinguish a reset from the end of the stream.
+  [[nodiscard]] bool has_discarded_first_input() const { return false; }
 
  private:
   std::shared_ptr<bool> token_;
