@@ -44,11 +44,10 @@ std::optional<ValuePair> narrow_to_value(ByteView live, ByteView replica, ValueP
   return shorter > 0 && is_comparable ? std::optional(pair) : std::nullopt;
 }
 
-// Returns the decimal numbers, or the long tokens, that start at the two
+// Returns the decimal numbers if is_number, and otherwise the long tokens, that start at the two
 // offsets of binary replies.
 std::optional<ValuePair> read_text_pair(ByteView live, ByteView replica, std::size_t live_offset,
-                                        std::size_t replica_offset) {
-  const bool is_number = is_digit(live[live_offset]) && is_digit(replica[replica_offset]);
+                                        std::size_t replica_offset, bool is_number) {
   const auto is_included = is_number ? is_digit : is_field_byte;
   const auto starts_run = [&](ByteView bytes, std::size_t offset) {
     return is_included(bytes[offset]) && (offset == 0 || !is_included(bytes[offset - 1]));
@@ -88,7 +87,11 @@ std::vector<ValuePair> find_text_in_binary(ByteView live, ByteView replica) {
   for (std::size_t live_offset = 0, replica_offset = 0; live_offset < live.size() &&
                                                         replica_offset < replica.size() &&
                                                         values.size() < kMaxValueCount;) {
-    const auto pair = read_text_pair(live, replica, live_offset++, replica_offset++);
+    // Two tokens can start with digits by chance.
+    auto pair = read_text_pair(live, replica, live_offset, replica_offset, /*is_number=*/false);
+    if (!pair)
+      pair = read_text_pair(live, replica, live_offset, replica_offset, /*is_number=*/true);
+    ++live_offset, ++replica_offset;
     if (!pair) continue;
     if (pair->live.slice(live) != pair->replica.slice(replica)) values.push_back(*pair);
     live_offset = std::max(live_offset, pair->live.end);

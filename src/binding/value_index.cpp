@@ -121,6 +121,14 @@ bool is_part_of_dotted_number(ByteView request, ByteRange range) {
          (after.size() == 2 && after[0] == '.' && is_digit(after[1]));
 }
 
+// Four hexadecimal digits have only 16 bits, so one of many tokens has those of "feed" or "2468".
+bool is_short_part_of_text(ByteView value, ByteRange part) {
+  const std::size_t middle = part.begin + part.size() / 2;
+  return part.size() < kLongKeyBytes &&
+         widen_range(value, {middle, middle}, is_field_byte).size() >= 2 * kLongKeyBytes &&
+         std::ranges::all_of(part.slice(value), is_text_byte);
+}
+
 // The latest tag is first, and 0 is an empty entry.
 std::span<std::uint32_t> get_bucket(std::vector<std::uint32_t>& tags, std::uint64_t token_key) {
   return std::span(tags).subspan(token_key % kEvictedBucketCount * kTagsPerBucket, kTagsPerBucket);
@@ -337,6 +345,9 @@ std::optional<ValueMatch> ValueIndex::match_entry(ByteView request, ByteRange ke
   if (!pattern.allows_partial && (live.begin > pattern.core.begin || live.end < pattern.core.end)) {
     return std::nullopt;
   }
+  if (pattern.allows_partial && pattern.core.size() >= 2 * kLongKeyBytes &&
+      is_short_part_of_text(pattern.live, live))
+    return std::nullopt;
   pattern.was_repeated = true;
   const std::size_t omitted_bytes = pattern.live.size() - live.end;
   ValueMatch match = pattern.source;

@@ -33,6 +33,13 @@ Bytes draw_decimal(Generator& generator) {
   const std::uint64_t shift = 1 + generator() % 50;
   return std::to_string(10000 + (generator() >> shift));
 }
+Bytes draw_uuid(Generator& generator) {
+  Bytes uuid = "xxxxxxxx-xxxx-4xxx-axxx-xxxxxxxxxxxx";
+  for (char& digit : uuid) {
+    if (digit == 'x') digit = "0123456789abcdef"[generator() % 16];
+  }
+  return uuid;
+}
 Bytes draw_signed_claims(Generator& generator) {
   const Bytes claims = to_base64(R"({"sub":"driver","jti":)" + draw_short_hex(generator) + " }");
   return "eyJhbGciOiJIUzI1NiJ9." + claims.substr(0, claims.find('=')) + "." +
@@ -86,11 +93,19 @@ Bytes reply_with_frame(const Bytes& token, const Bytes& noise) {
   return make_frame('T', token + "\0\0\0\0"s + noise);
 }
 Bytes request_with_frame(const Bytes& token) { return make_frame('Q', token + "\1text"); }
+// The terminator makes these messages binary.
+Bytes reply_with_element(const Bytes& token, const Bytes& /*noise*/) {
+  return "<session id=\"" + token + "\"/>\0"s;
+}
+Bytes request_with_element(const Bytes& token) {
+  return R"(<feedback pin="2468" session=")" + token + "\"/>\0"s;
+}
 
 std::vector<TokenFormat> list_formats() {
   std::vector<TokenFormat> formats;
   for (const auto& [name, draw] : {std::pair("hex"s, &draw_hex),
                                    {"short_hex", draw_short_hex},
+                                   {"uuid", draw_uuid},
                                    {"base64", draw_base64},
                                    {"decimal", draw_decimal},
                                    {"signed_claims", draw_signed_claims}}) {
@@ -106,6 +121,11 @@ std::vector<TokenFormat> list_formats() {
   formats.insert(
       formats.end(),
       {{"binary", draw_binary, reply_with_frame, request_with_frame},
+       {"uuid_in_element", draw_uuid, reply_with_element, request_with_element},
+       {"hex_in_element", draw_hex, reply_with_element, request_with_element},
+       {"binary_after_length", draw_binary,
+        [](const Bytes& token, const Bytes&) { return "O\4" + token + "\0\0\0\0"s; },
+        [](const Bytes& token) { return "N0" + token + Bytes(48, 'A'); }},
        {"binary_handle", draw_handle, reply_with_frame, request_with_frame},
        {"decimal_in_bulk_string", draw_decimal, reply_with_line,
         [](const Bytes& token) {
@@ -185,6 +205,25 @@ TEST_P(TokenFormats, translator_follows_a_token_to_another_connection) {
     translator.add_replies({1, 2 * trial}, live.reply, replica.reply);
     ASSERT_EQ(translator.translate_request({1, 2 * trial + 1}, live.request), replica.request)
         << "trial=" << trial;
+  }
+}
+
+TEST(TextTokenInBinaryReply, is_not_matched_by_four_of_its_characters) {
+  Translator translator;
+  translator.add_replies({1, 1}, reply_with_element("feed04cb-2468-4c69-abde-53e04dea7e69", ""),
+                         reply_with_element("5b2b1cd7-939a-4509-a5c1-ee521d3224eb", ""));
+  EXPECT_EQ(translator.translate_request({1, 2}, request_with_element("none")), std::nullopt);
+}
+
+TEST(TextTokenInBinaryReply, is_translated_to_the_latest_token_despite_equal_characters) {
+  const Bytes live = "7dbe95d5-5d68-4c7a-a990-d3b708e1d09f";
+  Translator translator;
+  for (const char* replica :
+       {"c4707682-0e48-4742-aa5a-f5d1b76d78c7", "6617ea78-4e49-4614-aefa-a7800138d09f",
+        "911c7468-1d98-4c7a-ab3f-f71c2706cd27"}) {
+    translator.add_replies({1, 1}, reply_with_element(live, ""), reply_with_element(replica, ""));
+    EXPECT_EQ(translator.translate_request({1, 2}, request_with_element(live)),
+              request_with_element(replica));
   }
 }
 
