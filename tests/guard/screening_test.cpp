@@ -140,6 +140,22 @@ TEST_F(ScreeningTest, sheds_a_hit_whose_input_fresh_replicas_discard) {
   EXPECT_EQ(get_status().counters.shed_count, 1);
 }
 
+TEST_F(ScreeningTest, blocks_a_heap_overflow_that_fits_its_allocation_in_reused_replicas) {
+  std::size_t fresh_run_count = 0;
+  replica_model_ = [&](const ReplicaRun& run) {
+    fresh_run_count += run.is_fresh ? 1 : 0;
+    auto result = run.is_fresh ? run_marker_replica(run) : make_run_result(screening_wire::CLEAN);
+    result.set_has_heap_check(true);
+    return result;
+  };
+  add_filter();
+  EXPECT_EQ(deliver_input("TRIGGER", "127.0.0.66"), "");
+  for (int index = 0; index < 200; ++index) ASSERT_EQ(deliver_input("benign"), "benign");
+  EXPECT_LE(fresh_run_count, 1 + ClientHistory::kMinCleanPassCount);
+  EXPECT_EQ(get_status().counters.blocked_count, 1);
+  EXPECT_EQ(get_status().counters.unconfirmed_block_count, 0);
+}
+
 TEST_F(ScreeningTest, blocks_a_crash_only_if_the_agent_proves_a_violation) {
   replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::CRASH); };
   add_filter();

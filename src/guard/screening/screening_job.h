@@ -18,6 +18,7 @@ enum class ScreeningStage : std::uint8_t {
   Attribution,            // Isolated, after a failed round.
   NoHistory,              // Isolated, because the shared replica's history has a gap.
   EndProbe,               // Isolated, and followed by the end of the stream.
+  HeapProbe,              // In a fresh replica, whose allocations have no surplus bytes.
   Confirmation,           // In a fresh replica, after an isolated hit.
   Classification,         // By the agent, after an isolated crash or a new program.
   HistoryClassification,  // By the agent, without the input.

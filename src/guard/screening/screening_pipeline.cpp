@@ -12,6 +12,7 @@ constexpr ScreenerPool::Limits kSharedLimits{.max_screener_count = 1, .max_outst
 constexpr ScreenerPool::Limits kIsolationLimits{.max_screener_count = 3,
                                                 .max_outstanding_count = 2};
 constexpr Duration kReviewInterval = std::chrono::milliseconds(10);
+constexpr Duration kHeapProbeTimeout = std::chrono::seconds(1);
 constexpr std::size_t kMaxBacklogCount = 8192;
 constexpr std::size_t kMaxLiveReplyBytes = 4096;
 // A client repeats a token of another session early, if at all.
@@ -206,7 +207,7 @@ ScreeningJob* ScreeningPipeline::find_job(std::uint64_t job_id) {
 ScreenerPool* ScreeningPipeline::find_pool(ScreeningStage stage) {
   if (stage == ScreeningStage::Candidate || stage >= ScreeningStage::Classification) return nullptr;
   if (stage == ScreeningStage::Shared) return &shared_pool_;
-  return stage == ScreeningStage::Confirmation ? &confirmation_pool_ : &isolation_pool_;
+  return stage >= ScreeningStage::HeapProbe ? &confirmation_pool_ : &isolation_pool_;
 }
 
 void ScreeningPipeline::enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope) {
@@ -251,7 +252,7 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
   job.is_running = true;
   job.replica_number = replica_number_;
   request.set_client_key(std::hash<asio::ip::address>()(job.entry.client));
-  request.set_replaces_replica(job.stage == ScreeningStage::Confirmation);
+  request.set_replaces_replica(job.stage >= ScreeningStage::HeapProbe);
   request.set_session_id(is_shared ? job.session->session_id : 0);
   request.set_starts_session(!is_shared || follow_session(job));
   if (request.starts_session()) {
@@ -366,6 +367,14 @@ void ScreeningPipeline::review_backlog() {
         .is_replica_starting = !shared_pool_.is_ready()};
     if (input.wait_duration < SkipPolicy::kMinCleanClientWait) break;
     if (job.is_running || !job.on_decision) continue;
+    // Such input has had a clean run, so it is never shed.
+    if (job.stage == ScreeningStage::HeapProbe) {
+      if (input.wait_duration >= kHeapProbeTimeout) {
+        record_heap_probe(job);
+        finish_job(job, ScreeningAction::Pass);
+      }
+      continue;
+    }
     const ScreeningAction action = skip_policy_.review_input(input, current_time);
     if (action != ScreeningAction::Retry) finish_job(job, action);
   }

@@ -117,8 +117,11 @@ class ScreeningPipeline {
   [[nodiscard]] bool has_failed(const ScreeningJob& job, const RunResult& result) const;
   void handle_result(ScreeningJob& job, const RunResult& result);
   void handle_isolated_failure(ScreeningJob& job, const RunResult& result);
+  void handle_finished_run(ScreeningJob& job, const RunResult& result);
   void continue_after_clean_run(ScreeningJob& job);
   void handle_discarded_input(ScreeningJob& job);
+  [[nodiscard]] bool should_probe_heap(const ScreeningJob& job) const;
+  void record_heap_probe(const ScreeningJob& job);
   [[nodiscard]] bool should_confirm(const ScreeningJob& job);
   void handle_classification(ScreeningJob& job, const ScreeningVerdict& verdict);
 
@@ -156,6 +159,8 @@ class ScreeningPipeline {
   bool has_hit_at_end_of_input_ = false;
   // A fresh replica has refuted a hit of a reused one, so earlier input can cause hits.
   bool has_refuted_hit_ = false;
+  bool has_heap_check_ = false;
+  TimePoint next_heap_probe_time_ = TimePoint::min();  // Each HeapProbe run advances it.
   std::set<Bytes> permitted_exec_signatures_;
   // A fresh replica costs as much as hundreds of runs. Index 1 is for frames whose address and size
   // are those of an earlier exploit.

@@ -14,6 +14,10 @@ constexpr Duration kPrecheckPeriod = std::chrono::seconds(10);
 constexpr std::size_t kMaxPermittedSignatureCount = 4096;
 constexpr std::size_t kMaxQueuedConfirmationCount = 4;
 constexpr std::size_t kMaxOptionalClassificationCount = 8;
+// Input waits for heap probes at most a twentieth of the time, after a burst of two seconds.
+constexpr int kHeapProbeIntervalFactor = 20;
+constexpr Duration kHeapProbeBurstDuration = std::chrono::seconds(2);
+constexpr Duration kMinHeapProbeDuration = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -38,13 +42,21 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
   const bool is_refused = job.stage == ScreeningStage::Shared && result.is_refused();
   if ((is_stale || is_refused) && result.outcome() == screening_wire::CLEAN)
     return enter_stage(job, ScreeningStage::Attribution);
-  if (is_lost) {
-    if (!result.has_replica_ended() && shared_pool_.is_ready() &&
-        !eviction_budget_.try_take_tokens(get_current_time())) {
-      skip_policy_.record_overload(get_current_time());
-    }
-    if (++job.retry_count > kMaxRetryCount) return finish_unscreened(job);
-    return enter_stage(job, job.stage, job.scope);
+  if (!is_lost) return handle_finished_run(job, result);
+  if (!result.has_replica_ended() && shared_pool_.is_ready() &&
+      !eviction_budget_.try_take_tokens(get_current_time())) {
+    skip_policy_.record_overload(get_current_time());
+  }
+  if (++job.retry_count > kMaxRetryCount) return finish_unscreened(job);
+  enter_stage(job, job.stage, job.scope);
+}
+
+void ScreeningPipeline::handle_finished_run(ScreeningJob& job, const RunResult& result) {
+  has_heap_check_ = result.has_heap_check();
+  if (job.stage == ScreeningStage::HeapProbe) {
+    record_heap_probe(job);
+    // The input has had a clean run, which only a hit refutes.
+    if (result.outcome() != screening_wire::HIT) return finish_job(job, ScreeningAction::Pass);
   }
   if (result.outcome() == screening_wire::HIT) skip_policy_.record_attack(get_current_time());
   job.discards_history |= result.has_skipped_history();
@@ -113,7 +125,25 @@ void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
     return enter_stage(job, ScreeningStage::Classification,
                        {.has_history = job.has_short_history()});
   }
+  if (should_probe_heap(job)) return enter_stage(job, ScreeningStage::HeapProbe);
   finish_job(job, ScreeningAction::Pass);
+}
+
+// glibc does not split a free chunk that is 16 bytes too large. A short overflow can therefore fit
+// its allocation in a reused replica, and not in the live service.
+bool ScreeningPipeline::should_probe_heap(const ScreeningJob& job) const {
+  const TimePoint current_time = get_current_time();
+  return has_heap_check_ && current_time >= next_heap_probe_time_ && job.has_short_history() &&
+         2 * confirmation_pool_.get_queued_count() < kMaxQueuedConfirmationCount &&
+         !confirmation_pool_.has_failed() && !clients_.is_clean(job.entry.client, current_time);
+}
+
+void ScreeningPipeline::record_heap_probe(const ScreeningJob& job) {
+  const TimePoint current_time = get_current_time();
+  next_heap_probe_time_ =
+      std::max(next_heap_probe_time_,
+               current_time - kHeapProbeIntervalFactor * kHeapProbeBurstDuration) +
+      kHeapProbeIntervalFactor * std::max(current_time - job.start_time, kMinHeapProbeDuration);
 }
 
 void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResult& result) {
@@ -129,7 +159,7 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
   if (job.input.messages.empty() && !is_new_program) has_hit_at_end_of_input_ = true;
   if (result.outcome() != screening_wire::HIT)
     return enter_stage(job, ScreeningStage::Classification, job.scope);
-  if (job.stage != ScreeningStage::Confirmation) {
+  if (job.stage < ScreeningStage::HeapProbe) {
     if (should_confirm(job)) return enter_stage(job, ScreeningStage::Confirmation, job.scope);
     ++context_.counters.unconfirmed_block_count;
   }
