@@ -82,13 +82,34 @@ failure and no restart on freight (three entries), tracking (two builds), teleme
 weighbridge, drivers and sorter. docks, meters, lockers and pallets were restarted. scans, bookings, gatehouse
 and labels lost benign sessions, and the other toys did not finish at that rate.
 
+## Variants that passed
+
+Real processes on a machine with a load average of 60 to 500.
+
+- **Unread input.** A replica without a free thread closed the connection, and the run counted as clean. A reset
+  without a reply to a connection's first input is now repeated, and is unscreened after three runs.
+- **Text tokens in binary replies.** lockers ends its replies with NUL. Any four characters of a UUID then matched
+  as a partial value, such as `feed` in `<feedback`. Two UUIDs that started with digits were also paired as numbers,
+  so an earlier run's token could win. Of 30,000 translations in a unit test, 28,455 were wrong, 2 after the first
+  fix, and none after the second.
+- **Heap state.** In the meters drill, the shared replica found no hit before the live service did. glibc leaves
+  16 surplus bytes in a chunk that it cannot split, which fits: every pallets variant that passed overflowed by
+  less. I did not read the chunk's size. A fresh replica now repeats a bounded share of the input
+  from addresses without a clean history. The drill had failed 7 of 8 runs, and then passed 3 of 3.
+
 ## Open
 
-- Heap overflows can depend on the allocator's state, and tokens can be translated wrongly. Both are
-  probable causes of the remaining restarts; neither was confirmed.
+- Heap overflows of at most 16 bytes still pass beyond that budget, or from a clean address: pallets was restarted
+  by 6 of 1,500 consecutive variants before the change, and by 8 after it. The full fix is an allocator in the
+  replica that never returns surplus bytes. A check against the requested size would break P6 for users of
+  `malloc_usable_size`.
+- lockers was restarted by 1 of 3,000 variants after the token fixes (docks: 0 of 3,000). Repeated at a load
+  average over 300, that variant passed several times; in the one traced case it hit in two reused replicas and
+  not in the fresh one. The cause is unknown.
 - invoices had no execution filter for its bug and cannot be traced behind TLS. Variants gained control in
   three runs before 2b90de0.
-- A replica that cannot create a thread closes the connection. If the isolated one does too, the input passes.
+- Unread input still counts as clean on Windows, and if the replica sends an error reply before it closes.
+- The screener protocol has no fuzz target.
 - Across a second bug, bookings timed out 1,311 of 4,740 sessions (one run).
 - Across its first alert, Redis reset about 540 connections, probably the listen queue of the crashed process.
 - A JVM is seldom idle: screening everything kept 3% of its peak.
