@@ -92,10 +92,13 @@ Real processes on a machine with a load average of 60 to 500.
   as a partial value, such as `feed` in `<feedback`. Two UUIDs that started with digits were also paired as numbers,
   so an earlier run's token could win. Of 30,000 translations in a unit test, 28,455 were wrong, 2 after the first
   fix, and none after the second.
+- **Displaced logins.** lockers was then still restarted by 1 of 3,000 variants (docks: 0 of 3,000). Four-byte keys
+  of its last segment, such as `="12`, matched three other sessions, so the fresh replica never got the login.
+  Sources of words now go first. Then 0 of 3,000 passed, and 0 of 4,500 repetitions of that variant.
 - **Heap state.** In the meters drill, the shared replica found no hit before the live service did. glibc leaves
   16 surplus bytes in a chunk that it cannot split, which fits: every pallets variant that passed overflowed by
   less. I did not read the chunk's size. A fresh replica now repeats a bounded share of the input
-  from addresses without a clean history. The drill had failed 7 of 8 runs, and then passed 3 of 3.
+  from addresses without a clean history. The drill had failed 7 of 8 runs, and then passed 4 of 4.
 
 ## Open
 
@@ -103,9 +106,6 @@ Real processes on a machine with a load average of 60 to 500.
   by 6 of 1,500 consecutive variants before the change, and by 8 after it. The full fix is an allocator in the
   replica that never returns surplus bytes. A check against the requested size would break P6 for users of
   `malloc_usable_size`.
-- lockers was restarted by 1 of 3,000 variants after the token fixes (docks: 0 of 3,000). Repeated at a load
-  average over 300, that variant passed several times; in the one traced case it hit in two reused replicas and
-  not in the fresh one. The cause is unknown.
 - invoices had no execution filter for its bug and cannot be traced behind TLS. Variants gained control in
   three runs before 2b90de0.
 - Unread input still counts as clean on Windows, and if the replica sends an error reply before it closes.

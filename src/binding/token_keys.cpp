@@ -52,8 +52,8 @@ std::vector<std::uint64_t> list_issued_keys(ByteView reply, ByteView earlier_inp
   return list_keys(reply, kMaxBinaryReplyBytes, earlier_input);
 }
 
-std::vector<std::uint64_t> list_repeated_keys(ByteView request) {
-  return list_keys(request, kMaxBinaryRequestBytes, {});
+std::vector<std::uint64_t> list_repeated_keys(ByteView request, bool includes_binary_keys) {
+  return list_keys(request, includes_binary_keys ? kMaxBinaryRequestBytes : 0, {});
 }
 
 bool may_repeat_value(ByteView request, ByteView reply) {

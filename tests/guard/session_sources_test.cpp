@@ -53,6 +53,16 @@ TEST_F(SessionSources, script_has_the_chain_of_connections_that_issued_its_token
   EXPECT_EQ(script.recorded_replies.front(), "sid=4f1c9a77e2");
 }
 
+TEST_F(SessionSources, chance_matches_of_binary_keys_do_not_displace_the_login) {
+  const Bytes terminator(1, '\0');
+  for (const char* reply : {"door", "left", "open"}) run_session("GET", reply + terminator);
+  run_session("LOGIN", "sid=4f1c9a77e2");
+  const auto session = open_session();
+  add_exchange(session, "USE 4f1c9a77e2 ", "");
+  add_exchange(session, "door left open" + terminator, "");
+  EXPECT_THAT(make_script(session).messages, testing::Contains("LOGIN"));
+}
+
 TEST_F(SessionSources, stolen_token_does_not_bring_in_another_clients_login) {
   run_session("LOGIN alice hunter22", "sid=4f1c9a77e2");
   EXPECT_THAT(run_session("USE 4f1c9a77e2", "", "192.0.2.2").messages,

@@ -190,10 +190,11 @@ std::size_t SessionLog::get_allocated_bytes() const {
 }
 
 std::vector<SessionLog::Handle> SessionLog::look_up_sources(const LoggedSession& session,
-                                                            ByteView frame) const {
+                                                            ByteView frame,
+                                                            bool includes_binary_keys) const {
   std::vector<Handle> sources;
   if (sessions_by_token_key_.empty()) return sources;
-  for (const std::uint64_t key : binding::list_repeated_keys(frame)) {
+  for (const std::uint64_t key : binding::list_repeated_keys(frame, includes_binary_keys)) {
     const auto entry = sessions_by_token_key_.find(key ^ hash_client(session));
     // A constant in the replies is also among the session's own keys.
     if (entry == sessions_by_token_key_.end() ||
@@ -240,29 +241,35 @@ const LoggedSession* SessionLog::find_session(std::uint64_t session_id) const {
   return entry == issuing_sessions_by_id_.end() ? nullptr : &*entry->second;
 }
 
+void SessionLog::append_sources(const LoggedSession& session, const Session& messages,
+                                bool includes_binary_keys,
+                                std::vector<const LoggedSession*>& members) const {
+  for (std::size_t index = messages.size(); index-- > 0;) {
+    if (index >= kSearchedMessageCount && index + kSearchedMessageCount < messages.size()) continue;
+    std::vector<Handle> found = look_up_sources(session, messages[index], includes_binary_keys);
+    if (index + 1 < messages.size())
+      std::ranges::copy(
+          look_up_sources(session, join_fragments(messages, index), includes_binary_keys),
+          std::back_inserter(found));
+    for (const Handle& source : found) {
+      if (members.size() < kMaxScriptConnectionCount && std::ranges::count(members, &*source) == 0)
+        members.push_back(&*source);
+    }
+  }
+}
+
 void SessionLog::attach_sources(const LoggedSession& session, ObservedSession& observed) const {
   std::vector<ObservedSession>& sources = observed.sources;
   if (sessions_by_token_key_.empty()) return;
-  sources.reserve(kMaxScriptConnectionCount);  // `messages` refers into it.
   std::vector<const LoggedSession*> members = {&session};
   for (std::size_t member_index = 0; member_index < members.size(); ++member_index) {
-    const Session& messages =
-        member_index == 0 ? observed.messages : sources[member_index - 1].messages;
-    for (std::size_t index = messages.size(); index-- > 0;) {
-      if (index >= kSearchedMessageCount && index + kSearchedMessageCount < messages.size())
-        continue;
-      std::vector<Handle> found = look_up_sources(*members[member_index], messages[index]);
-      if (index + 1 < messages.size())
-        std::ranges::copy(look_up_sources(*members[member_index], join_fragments(messages, index)),
-                          std::back_inserter(found));
-      for (const Handle& source : found) {
-        if (members.size() == kMaxScriptConnectionCount ||
-            std::ranges::count(members, &*source) > 0)
-          continue;
-        members.push_back(&*source);
-        sources.push_back(to_observed_session(*source));
-      }
-    }
+    const LoggedSession& member = *members[member_index];
+    if (member_index > 0) sources.push_back(to_observed_session(member));
+    const Session& messages = member_index == 0 ? observed.messages : sources.back().messages;
+    // Chance matches in one message must not displace the source of a word in another.
+    if (messages.size() > 1)
+      append_sources(member, messages, /*includes_binary_keys=*/false, members);
+    append_sources(member, messages, /*includes_binary_keys=*/true, members);
   }
   std::ranges::sort(sources, {}, &ObservedSession::session_id);
 }

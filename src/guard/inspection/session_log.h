@@ -97,8 +97,11 @@ class SessionLog {
   [[nodiscard]] Tier& get_tier(Retention retention) {
     return tiers_[static_cast<std::size_t>(retention)];
   }
-  [[nodiscard]] std::vector<Handle> look_up_sources(const LoggedSession& session,
-                                                    ByteView frame) const;
+  [[nodiscard]] std::vector<Handle> look_up_sources(const LoggedSession& session, ByteView frame,
+                                                    bool includes_binary_keys = true) const;
+  // Appends the sources of `session` that `members` lacks, up to kMaxScriptConnectionCount in all.
+  void append_sources(const LoggedSession& session, const Session& messages,
+                      bool includes_binary_keys, std::vector<const LoggedSession*>& members) const;
   void update_used_bytes(Handle session);
   void move_session(Handle session, Retention retention);
   void release_sources(LoggedSession& session);
