@@ -134,6 +134,10 @@ void CheckScheduler::add_enforced_filter(const Claim& claim) {
   schedule_run();
 }
 
+void CheckScheduler::mark_as_attested(std::uint64_t alert_key) {
+  if (!std::exchange(attested_alert_keys_[alert_key], true)) schedule_run();
+}
+
 void CheckScheduler::handle_build_change(std::string_view service) {
   histories_ = {};
   other_build_check_counts_ = {};
@@ -252,6 +256,7 @@ void CheckScheduler::retire_alert(QueuedAlert entry, Disposition disposition) {
   const Claim& claim = entry.record.claim;
   if (context_.find_service(claim.service) != nullptr && !context_.runs_claimed_build(claim)) {
     processed_other_builds_[entry.claim_key] = true;
+    processed_other_builds_[compute_alert_key(entry.record.alert_id)] = true;
   }
   if (disposition == Disposition::Defer) defer_alert(std::move(entry));
 }
@@ -369,8 +374,10 @@ CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Accoun
   // for this build, so other hosts do not add a check for each forger among them.
   const bool is_likely_forgery =
       has_seen_forgery() && (was_refuted || (is_same_build && !has_several_senders(entry)));
-  if (!context_.is_lease_open && (entry.source == AlertSource::ChosenPeer ||
-                                  (entry.source == AlertSource::OtherPeer && !is_likely_forgery))) {
+  const bool is_fetched = entry.source == AlertSource::OtherPeer ||
+                          attested_alert_keys_.get_value(compute_alert_key(entry.record.alert_id));
+  if (!context_.is_lease_open &&
+      (entry.source == AlertSource::ChosenPeer || (is_fetched && !is_likely_forgery))) {
     return CheckBudget::Unlimited;
   }
   if (is_same_build) {

@@ -48,6 +48,9 @@ class CheckScheduler : public Component {
   void add_stored_alert(const AlertId& alert_id, const Claim& claim, std::uint64_t claim_key);
   void add_proof(const AlertId& alert_id, const Claim& claim);
   void add_enforced_filter(const Claim& claim);
+  // A witness's index lists this alert. A closed host checks a relayed copy as it would the
+  // witness's.
+  void mark_as_attested(std::uint64_t alert_key);
   // Discards verdicts, which hold for one build only, and the results of running checks.
   void handle_build_change(std::string_view service);
 
@@ -65,9 +68,10 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool is_first_attempt_running(const AlertId& alert_id) const;
   [[nodiscard]] bool has_unenforced_proof() const { return !unenforced_proofs_.empty(); }
   [[nodiscard]] bool has_seen_forgery() const { return forgery_count_.get_count(get_time()) > 0; }
-  // True if the claim is for another build, and an alert with it was checked, covered or deferred.
-  [[nodiscard]] bool has_processed_other_build(std::uint64_t claim_key) const {
-    return processed_other_builds_.get_value(claim_key);
+  // True if an alert for another build, with this claim key or alert key, was checked, covered or
+  // deferred. It may have been a forgery.
+  [[nodiscard]] bool has_processed_other_build(std::uint64_t key) const {
+    return processed_other_builds_.get_value(key);
   }
   // True if the alert is queued, or if its checks have been inconclusive for under two minutes.
   [[nodiscard]] bool awaits_verdict(const AlertId& alert_id) const;
@@ -125,7 +129,8 @@ class CheckScheduler : public Component {
   std::uint64_t filter_generation_ = 1;
   BoundedMap<AlertId, AlertHistory, 16384> histories_;
   BoundedMap<std::uint64_t, RecentCount, 4096> other_build_check_counts_;  // By claim key.
-  BoundedMap<std::uint64_t, bool, 16384> processed_other_builds_;          // By claim key.
+  BoundedMap<std::uint64_t, bool, 32768> processed_other_builds_;
+  BoundedMap<std::uint64_t, bool, 4096> attested_alert_keys_;
   RecentCount forgery_count_;  // Includes inconclusive checks.
   RecentCount false_claim_count_;
   TimePoint single_sender_start_time_ = kDistantPast;

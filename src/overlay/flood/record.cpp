@@ -26,6 +26,10 @@ std::uint64_t compute_claim_key(const Claim& claim) {
   return compute_key(encoding);
 }
 
+std::uint64_t compute_alert_key(const AlertId& alert_id) {
+  return load_big_endian<std::uint64_t>(alert_id.as_bytes());
+}
+
 std::uint64_t compute_record_key(const Record& record) {
   return compute_key(encode_statement(record));
 }

@@ -54,6 +54,8 @@ struct ServiceKeys {
 [[nodiscard]] std::uint64_t compute_build_key(std::string_view service, const BuildId& build_id);
 [[nodiscard]] ServiceKeys compute_service_keys(std::string_view service, const BuildId& build_id);
 [[nodiscard]] std::uint64_t compute_claim_key(const Claim& claim);
+// Identifies an alert whatever its claim. Shares its key space with claim keys.
+[[nodiscard]] std::uint64_t compute_alert_key(const AlertId& alert_id);
 // Covers everything in the statement except the origin.
 [[nodiscard]] std::uint64_t compute_record_key(const Record& record);
 // The bytes that the origin signs. The verification key identifies the origin.

@@ -113,7 +113,9 @@ void RelayQueue::run() {
 std::uint32_t RelayQueue::compute_rank(const Record& record) {
   constexpr std::uint32_t kRelaysPerClaim = 3;
   const RecentCount claim_count = claim_counts_.get_value(compute_claim_key(record.claim));
-  if (!record.is_contested && claim_count.get_count(get_time()) >= kRelaysPerClaim) {
+  // Closed hosts need the variants that witnesses hold, and share them over the LAN.
+  if (context_.is_lease_open && !record.is_contested &&
+      claim_count.get_count(get_time()) >= kRelaysPerClaim) {
     return kVariantRank;
   }
   return context_.get_account(record.origin_id).relay_count.get_count(get_time());

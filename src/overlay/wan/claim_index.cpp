@@ -15,6 +15,9 @@ std::uint64_t get_digit(const IndexNode::Entry& entry, int index) {
 }
 
 IndexHash hash_claim_set(std::vector<IndexNode::Entry> entries) {
+  std::erase_if(entries, [](const IndexNode::Entry& entry) {
+    return entry.group >= kProofGroupBit && entry.group < kRelayedGroupBit;
+  });
   std::ranges::sort(entries, {}, &IndexNode::Entry::claim_key);
   Bytes encoding;
   std::optional<std::uint64_t> previous_key;
@@ -30,7 +33,11 @@ IndexHash hash_claim_set(std::vector<IndexNode::Entry> entries) {
 
 std::uint32_t compute_group(LogKind log, const ServiceKeys& keys) {
   return log == LogKind::Relayed ? static_cast<std::uint32_t>(keys.build_key) | kRelayedGroupBit
-                                 : static_cast<std::uint32_t>(keys.service_key) & ~kRelayedGroupBit;
+                                 : static_cast<std::uint32_t>(keys.service_key) % kProofGroupBit;
+}
+
+std::uint32_t compute_proof_group(std::uint64_t claim_key) {
+  return kProofGroupBit | static_cast<std::uint32_t>(claim_key % kProofGroupBit);
 }
 
 const AlertDigest& ClaimIndex::get_digest() {
@@ -80,10 +87,15 @@ void ClaimIndex::update_records(LogKind log) {
     if (entry.sequence <= previous_head) continue;
     const auto& [service, build_id] = *entry.build;
     const ServiceKeys keys = compute_service_keys(service, build_id);
+    const std::uint64_t claim_key = compute_claim_key({service, build_id, entry.bug_id});
     records.push_back(
-        {compute_claim_key({service, build_id, entry.bug_id}),
+        {claim_key,
          entry.sequence,
          {compute_group(LogKind::Verified, keys), compute_group(LogKind::Relayed, keys)}});
+    if (log == LogKind::Verified) {
+      records.push_back(
+          {compute_alert_key(entry.alert_id), entry.sequence, {compute_proof_group(claim_key)}});
+    }
   }
   const auto middle = records.begin() + sorted_count;
   std::ranges::stable_sort(middle, records.end(), {}, &IndexedRecord::claim_key);
@@ -97,13 +109,14 @@ void ClaimIndex::update_nodes() {
   std::vector<IndexNode::Entry> entries;
   for (const LogKind log : {LogKind::Verified, LogKind::Relayed}) {
     for (IndexedRecord& record : records_[log]) {
-      const IndexNode::Entry entry{record.groups[log], record.claim_key};
-      if (entries.empty() || get_sort_key(entries.back()) != get_sort_key(entry)) {
-        entries.push_back(entry);
-      }
+      entries.push_back({record.groups[log], record.claim_key});
     }
   }
   std::ranges::sort(entries, {}, get_sort_key);
+  const auto is_equal = [](const auto& first, const auto& second) {
+    return get_sort_key(first) == get_sort_key(second);
+  };
+  entries.erase(std::unique(entries.begin(), entries.end(), is_equal), entries.end());
   const NodeMap previous_nodes = std::exchange(own_nodes_, {});
   digest_ = {hash_claim_set(entries), build_node(entries)};
   for (const auto& [hash, node] : previous_nodes) {

@@ -11,8 +11,13 @@ namespace tocsin::overlay::wan {
 // Groups with this bit hold the relayed claims of one build, and others the verified claims of one
 // service. A host can therefore skip what does not concern it, such as forged builds.
 inline constexpr std::uint32_t kRelayedGroupBit = 1U << 31;
+// Without kRelayedGroupBit, this bit marks the group of one verified claim. Its entry has the key
+// of the alert that proved the claim, which tells a host of another build that alert from a
+// forgery.
+inline constexpr std::uint32_t kProofGroupBit = 1U << 30;
 
 [[nodiscard]] std::uint32_t compute_group(LogKind log, const ServiceKeys& keys);
+[[nodiscard]] std::uint32_t compute_proof_group(std::uint64_t claim_key);
 
 // A hash trie of the claims in both logs, ordered by group and claim key. Its shape depends only on
 // its content, so two hosts find their difference in time proportional to it, and any host can
@@ -20,7 +25,7 @@ inline constexpr std::uint32_t kRelayedGroupBit = 1U << 31;
 class ClaimIndex {
  public:
   struct IndexedRecord {
-    std::uint64_t claim_key = 0;
+    std::uint64_t claim_key = 0;  // An alert key if the group is a proof group.
     std::uint64_t sequence = 0;
     PerLog<std::uint32_t> groups;
   };

@@ -78,7 +78,8 @@ struct IndexNode {
   TOCSIN_WIRE_FIELDS(entries, children);
 };
 
-// Requests the first RecordChunk of an alert with a claim, unless it exceeds max_alert_bytes.
+// Requests the first RecordChunk of an alert with a key of a ClaimIndex, unless it exceeds
+// max_alert_bytes.
 struct ClaimRequest {
   std::uint64_t claim_key = 0;
   std::uint32_t max_alert_bytes = 0;

@@ -1,5 +1,7 @@
 #include "overlay/wan/gap_finder.h"
 
+#include <utility>
+
 namespace tocsin::overlay::wan {
 namespace {
 
@@ -11,17 +13,23 @@ constexpr int kMaxDepth = 24;
 }  // namespace
 
 Gaps GapFinder::find_gaps(HostIndex owner, const AlertDigest& digest, Scope scope) {
-  const auto is_unprocessed = [&](const ClaimIndex::IndexedRecord& record) {
+  const auto is_unverified = [&](const ClaimIndex::IndexedRecord& record) {
     return is_in_scope(record.groups.verified, record.groups.verified, Scope::Verified) &&
-           !is_processed(record.claim_key);
+           !is_verified(record.claim_key);
   };
   if (digest == AlertDigest() ||
       (digest.claim_set == index_.get_digest().claim_set &&
-       std::ranges::none_of(index_.get_records(LogKind::Relayed), is_unprocessed))) {
+       std::ranges::none_of(index_.get_records(LogKind::Relayed), is_unverified))) {
     return {};
   }
   Search search{context_.get_host_id(owner), scope};
   visit_node(digest.root, 0, search);
+  if (!search.gaps.needs_request() && !search.proof_groups.empty()) {
+    search.is_proof_pass = true;
+    const std::size_t first_pass_count = std::exchange(search.gaps.visited_count, 0);
+    visit_node(digest.root, 0, search);
+    search.gaps.visited_count += first_pass_count;
+  }
   return std::move(search.gaps);
 }
 
@@ -50,14 +58,14 @@ void GapFinder::visit_node(IndexHash hash, int depth, Search& search) {
     const IndexNode::Child& child = node->children[(offset + index) % node->children.size()];
     const bool is_verified_here =
         child.last_group < kRelayedGroupBit && index_.has_own_node(child.hash);
-    if (!is_verified_here && is_in_scope(child.first_group, child.last_group, search.scope)) {
+    if (!is_verified_here && should_visit(child.first_group, child.last_group, search)) {
       visit_node(child.hash, depth + 1, search);
     }
   }
 }
 
 void GapFinder::visit_entry(const IndexNode::Entry& entry, Search& search) {
-  if (!is_in_scope(entry.group, entry.group, search.scope) || is_processed(entry.claim_key) ||
+  if (!should_visit(entry.group, entry.group, search) || is_verified(entry.claim_key) ||
       (search.scope == Scope::All &&
        !index_.find_records(LogKind::Relayed, entry.claim_key).empty())) {
     return;
@@ -65,9 +73,21 @@ void GapFinder::visit_entry(const IndexNode::Entry& entry, Search& search) {
   if (const auto alert_id =
           answers_.get_value(compute_answer_key(search.owner_id, entry.claim_key))) {
     search.gaps.is_waiting |= checks_.awaits_verdict(*alert_id);
-  } else {
+  } else if (!checks_.has_processed_other_build(entry.claim_key)) {
     search.gaps.claim_keys.push_back(entry.claim_key);
+  } else if (!search.is_proof_pass) {
+    search.proof_groups.insert(compute_proof_group(entry.claim_key));
   }
+}
+
+bool GapFinder::should_visit(std::uint32_t first_group, std::uint32_t last_group,
+                             const Search& search) const {
+  if (search.is_proof_pass) {
+    const auto group = search.proof_groups.lower_bound(first_group);
+    return group != search.proof_groups.end() && *group <= last_group;
+  }
+  return (first_group < kProofGroupBit || last_group >= kRelayedGroupBit) &&
+         is_in_scope(first_group, last_group, search.scope);
 }
 
 bool GapFinder::is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
@@ -83,9 +103,8 @@ bool GapFinder::is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
          });
 }
 
-bool GapFinder::is_processed(std::uint64_t claim_key) {
-  return !index_.find_records(LogKind::Verified, claim_key).empty() ||
-         checks_.has_processed_other_build(claim_key);
+bool GapFinder::is_verified(std::uint64_t claim_key) {
+  return !index_.find_records(LogKind::Verified, claim_key).empty();
 }
 
 }  // namespace tocsin::overlay::wan

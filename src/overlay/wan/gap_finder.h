@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "overlay/checks/check_scheduler.h"
 #include "overlay/wan/claim_index.h"
 
@@ -17,9 +19,9 @@ struct Gaps {
 
 // Compares another host's index with what this host has processed.
 //
-// A claim for the running build is processed once this host has proved it, or has checked the alert
-// that the index's owner sent for it. Nobody else's alert counts, because it may be forged. For
-// another build, where a forgery cannot be recognised, any alert counts.
+// A claim is processed once this host has proved it, or has checked the alert that the index's
+// owner sent for it. Anybody else's alert may be forged. For another build it counts if the index
+// lists it as the claim's proof, so the hosts of a site can still share one download.
 class GapFinder {
  public:
   enum class Scope : std::uint8_t {
@@ -41,6 +43,9 @@ class GapFinder {
     HostId owner_id = 0;
     Scope scope = Scope::Needed;
     Gaps gaps;
+    // Of claims for which only another host's alert was checked. The second pass visits these.
+    std::set<std::uint32_t> proof_groups;
+    bool is_proof_pass = false;
   };
 
   [[nodiscard]] std::uint64_t compute_answer_key(HostId owner_id, std::uint64_t claim_key) const;
@@ -48,7 +53,9 @@ class GapFinder {
   void visit_entry(const IndexNode::Entry& entry, Search& search);
   [[nodiscard]] bool is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
                                  Scope scope) const;
-  [[nodiscard]] bool is_processed(std::uint64_t claim_key);
+  [[nodiscard]] bool should_visit(std::uint32_t first_group, std::uint32_t last_group,
+                                  const Search& search) const;
+  [[nodiscard]] bool is_verified(std::uint64_t claim_key);
 
   Context& context_;
   ClaimIndex& index_;

@@ -54,6 +54,7 @@ bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
     return true;
   }
   notify_neighbours();
+  for (const std::uint64_t key : gaps.claim_keys) checks_.mark_as_attested(key);
   Goal& goal = catch_ups_[witness];
   const TimePoint comparison_time =
       get_time() + std::max<Duration>(kTick / 2, kComparisonDelayPerNode * gaps.visited_count);

@@ -15,8 +15,7 @@ namespace tocsin::overlay::wan {
 // its hash and is passed on over the LAN, where a fetched alert floods like any other.
 class Reconciler : public Component {
  public:
-  Reconciler(Context& context, PartnerTable& partners, ClaimIndex& index,
-             const CheckScheduler& checks)
+  Reconciler(Context& context, PartnerTable& partners, ClaimIndex& index, CheckScheduler& checks)
       : Component(context),
         partners_(partners),
         index_(index),
@@ -59,7 +58,7 @@ class Reconciler : public Component {
 
   PartnerTable& partners_;
   ClaimIndex& index_;
-  const CheckScheduler& checks_;
+  CheckScheduler& checks_;
   GapFinder gap_finder_;
   std::map<HostIndex, Goal> catch_ups_;
   std::map<HostIndex, Goal> repairs_;

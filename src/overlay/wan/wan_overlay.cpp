@@ -2,15 +2,16 @@
 
 namespace tocsin::overlay::wan {
 
-WanOverlay::WanOverlay(Context& context, AlertRouter& router, const CheckScheduler& checks,
+WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& checks,
                        RosterExchange& roster)
     : context_(context),
       reconciler(context, partners_, index_, checks),
-      downloader(context, partners_, router,
-                 [this](HostIndex sender, const Record& record) {
-                   reconciler.handle_answer(sender, compute_claim_key(record.claim),
-                                            record.alert_id);
-                 }),
+      downloader(
+          context, partners_, router,
+          [this](HostIndex sender, const Record& record) {
+            reconciler.handle_answer(sender, compute_claim_key(record.claim), record.alert_id);
+            reconciler.handle_answer(sender, compute_alert_key(record.alert_id), record.alert_id);
+          }),
       summaries(context, partners_, index_, uploader_, reconciler, roster) {}
 
 void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
