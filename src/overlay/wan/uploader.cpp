@@ -14,13 +14,14 @@ constexpr Duration kPartnerByteInterval = 100us;
 constexpr Duration kWitnessByteInterval = 50us;
 constexpr Duration kLanByteInterval = 1us;
 constexpr std::size_t kMaxBurstWitnessCount = 4;
+constexpr Duration kReplyBurst = 1s;
 constexpr Duration kUploadBurst = 30s;
 constexpr Duration kUploadSlot = 500ms;
 constexpr Duration kWitnessRetention = 3min;
 // At 50% loss a chunk takes two copies on average, and more behind a full queue.
 constexpr std::size_t kCreditPerChunk = 10;
 constexpr std::size_t kRequestedCreditPerChunk = 3;
-// Any host that has had more replies leaves half of the budget to the others.
+// A host of this site that has had more replies leaves half of the LAN budget to the others.
 constexpr std::uint32_t kPriorityReplyCount = 4;
 constexpr std::size_t kFirstChunkCredit = 2;
 
@@ -75,7 +76,43 @@ void Uploader::handle_chunk_request(HostIndex requester, const ChunkRequest& req
 }
 
 void Uploader::handle_claim_request(HostIndex requester, const ClaimRequest& request) {
-  if (!charge_bytes(requester, 0)) return;
+  handle_request(requester, request);
+}
+
+void Uploader::handle_node_request(HostIndex requester, const NodeRequest& request) {
+  for (const IndexHash hash : request.hashes) handle_request(requester, hash);
+}
+
+void Uploader::handle_request(HostIndex requester, IndexRequest request) {
+  serve_queued_requests();
+  if (charge_bytes(requester, 0)) {
+    answer_request(requester, request);
+  } else if (has_budget_for(requester) &&
+             !context_.membership->is_same_site(context_.self, requester)) {
+    queue_.add_request(requester, request,
+                       reply_counts_.get_value(requester).get_count(context_.current_time));
+  }
+}
+
+void Uploader::serve_queued_requests() {
+  while (fleet_budget_.try_add_cost(context_.current_time, {}, kReplyBurst)) {
+    const auto next = queue_.pop_request();
+    if (!next) return;
+    // A request for an unknown node gets no reply, but has used its site's turn.
+    reply_counts_[next->first].add_event(context_.current_time);
+    answer_request(next->first, next->second);
+  }
+}
+
+void Uploader::answer_request(HostIndex requester, const IndexRequest& request) {
+  if (const auto* claim_request = std::get_if<ClaimRequest>(&request)) {
+    answer_claim_request(requester, *claim_request);
+  } else if (const auto node = index_.find_node(std::get<IndexHash>(request))) {
+    send_reply(requester, *node);
+  }
+}
+
+void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& request) {
   const bool is_relayed = index_.find_records(LogKind::Verified, request.claim_key).empty();
   const LogKind log = to_log_kind(is_relayed);
   // Forgeries can share the claim of a true relayed alert.
@@ -102,13 +139,6 @@ void Uploader::handle_claim_request(HostIndex requester, const ClaimRequest& req
                               std::min(encoded_alert.size(), kSmallAlertBytes));
 }
 
-void Uploader::handle_node_request(HostIndex requester, const NodeRequest& request) {
-  if (!charge_bytes(requester, 0)) return;
-  for (const IndexHash hash : request.hashes) {
-    if (const auto node = index_.find_node(hash)) send_reply(requester, *node);
-  }
-}
-
 Partner* Uploader::find_allowed_partner(HostIndex requester) {
   Partner* partner = partners_.find_partner(requester);
   const bool is_allowed = partner != nullptr && partner->allowed_bytes > 0 &&
@@ -132,15 +162,16 @@ bool Uploader::charge_bytes(HostIndex requester, std::size_t byte_count) {
     partner->allowed_bytes -= static_cast<std::int64_t>(byte_count);
     return true;
   }
-  RateLimiter& budget =
-      context_.membership->is_same_site(context_.self, requester) ? site_budget_ : fleet_budget_;
+  const bool is_remote = !context_.membership->is_same_site(context_.self, requester);
+  RateLimiter& budget = is_remote ? fleet_budget_ : site_budget_;
   const TimePoint time = context_.current_time;
   const bool has_priority =
-      reply_counts_.get_value(requester).get_count(time) < kPriorityReplyCount;
+      is_remote || reply_counts_.get_value(requester).get_count(time) < kPriorityReplyCount;
   const bool is_admitted = has_budget_for(requester) &&
                            budget.try_add_cost(time, get_byte_interval(requester) * byte_count,
-                                               has_priority ? 1000ms : 500ms);
+                                               has_priority ? kReplyBurst : kReplyBurst / 2);
   if (is_admitted && byte_count > 0) reply_counts_[requester].add_event(time);
+  if (is_admitted && is_remote) queue_.charge_site(requester, byte_count);
   return is_admitted;
 }
 

@@ -2,6 +2,7 @@
 
 #include "overlay/wan/claim_index.h"
 #include "overlay/wan/partner_table.h"
+#include "overlay/wan/request_queue.h"
 
 namespace tocsin::overlay::wan {
 
@@ -13,7 +14,7 @@ inline constexpr std::size_t kSmallAlertBytes = 4096;
 // Requests for chunks are answered from a credit, which this host grants for one alert and one
 // host. A partner gets other replies only just after this host has allowed them, which the site
 // does 8 times per second. Other sites' hosts get nothing, except 20 kB/s from all witnesses of a
-// site together.
+// site together. Requests beyond that wait in a RequestQueue.
 class Uploader {
  public:
   Uploader(Context& context, PartnerTable& partners, ClaimIndex& index)
@@ -43,6 +44,11 @@ class Uploader {
     std::pair<std::uint16_t, std::uint16_t> last_request;  // Its ID and first chunk.
   };
 
+  void handle_request(HostIndex requester, IndexRequest request);
+  void answer_request(HostIndex requester, const IndexRequest& request);
+  void answer_claim_request(HostIndex requester, const ClaimRequest& request);
+  // Runs on each request. Requesters retry, so the queue needs no timer.
+  void serve_queued_requests();
   [[nodiscard]] Partner* find_allowed_partner(HostIndex requester);
   // The time that each byte costs this host's budget.
   [[nodiscard]] Duration get_byte_interval(HostIndex requester) const;
@@ -60,6 +66,7 @@ class Uploader {
   TimePoint witness_time_ = kDistantPast;
   RateLimiter site_budget_;
   RateLimiter fleet_budget_;
+  RequestQueue queue_{context_};
   PerLog<RateLimiter> upload_budgets_;  // Separate, because forgers choose what is relayed.
   TimePoint slot_end_time_ = kDistantPast;
   double slot_alert_bytes_ = 0;
