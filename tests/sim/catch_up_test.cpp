@@ -70,6 +70,27 @@ TEST_P(CatchUp, host_reopens_while_hostile_hosts_exhaust_the_reply_budgets) {
   EXPECT_TRUE(get_host(0).is_serving());
 }
 
+TEST_P(CatchUp, host_reopens_among_forgers_when_honest_peers_hold_several_variants) {
+  for (const char* behaviour_names :
+       {"mixed", "forge,flood-variants", "forge-hanging,flood-variants,garble"}) {
+    create_fleet(make_sites({20}));
+    for (SimulatedHost& host : fleet_->get_hosts()) {
+      for (std::uint32_t index = 0; index < 6; ++index)
+        host.store_proof({index / 2, 2 * host.get_index() + index % 2});
+    }
+    fleet_->start_agents(0s);
+    fleet_->run_for(3s);
+    turn_hostile(behaviour_names);
+    get_host(0).kill_agent();
+    get_host(0).erase_disk();
+    get_host(1).send_trigger({3});
+    fleet_->run_for(3s);
+    get_host(0).start_agent();
+    EXPECT_TRUE(wait_until_serving(3s)) << "behaviour_names=" << behaviour_names;
+    EXPECT_EQ(get_host(0).get_last_opening_filter_count(), 4);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, CatchUp, list_seeds(1));
 
 }  // namespace

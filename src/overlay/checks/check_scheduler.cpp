@@ -363,8 +363,11 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
 }
 
 CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Account& account) const {
-  if (count_wasted_checks(account) > 0 ||
-      (entry.repeats_claim && !has_several_senders(entry) && has_seen_forgery())) {
+  // A closed host waits for its chosen peers' alerts, and an honest peer may have stored variants.
+  const bool delays_opening = !context_.is_lease_open && entry.source == AlertSource::ChosenPeer &&
+                              context_.runs_claimed_build(entry.record.claim);
+  if (count_wasted_checks(account) > 0 || (entry.repeats_claim && !delays_opening &&
+                                           !has_several_senders(entry) && has_seen_forgery())) {
     return CheckBudget::Repeated;
   }
   const std::uint32_t refutation_count = account.other_build_refutation_count.get_count(get_time());
