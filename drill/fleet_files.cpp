@@ -23,7 +23,11 @@ std::string format_host_config(const DrillPlan& plan, const Path& directory, std
       "[[service]]\nlisten = \"{}\"\nworking_directory = {}\n{}",
       to_string(plan.placements[host].service_endpoint),
       Json(get_marker_log_path(directory, host).parent_path().string()).dump(),
-      plan.layout.hosts[host].is_windows ? require_success(select_windows_toy(keys)) : keys);
+      // Wine's server scans all pending polls for each socket event. With thousands of held
+      // connections it falls behind new ones, so these wait in the listen backlog instead.
+      plan.layout.hosts[host].is_windows
+          ? "max_connection_count = 64\n" + require_success(select_windows_toy(keys))
+          : keys);
   if (plan.options.scenario.is_flooding_disabled) config += "\n[overlay]\nflooding = false\n";
   return config;
 }

@@ -64,3 +64,8 @@ answered, and the service never restarted (`TOCSIN_VARIANT_COUNT=1000`).
 - Unexplained: in one partition drill at 717fe1e, a Windows agent saved its filter after the heal and then
   stopped answering status, and its service stayed unreachable. The machine was overloaded, and ran out of
   process IDs two minutes later. The next 27 partition drills, with four Windows hosts each, passed.
+- That symptom recurred in 6 of 6 drills on a loaded machine, in which one Windows host received all 200 triggers/s
+  behind its closed gate. Its wineserver ran at 100% with 5,400 descriptors, almost all in user code, which fits its
+  scan of pending polls. With `max_connection_count = 64` on the drill's Windows hosts, 15 of 15 passed. While the
+  wineserver was starved, variants also passed screening and reached the execution filter, probably because a replica
+  that is silent for 50 ms counts as finished.
