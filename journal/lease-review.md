@@ -37,11 +37,11 @@ Neither these findings nor their fixes were run in this review. Rates are calcul
 | An alert that was deferred after four inconclusive checks counted as processed | 65a2fb3 waits for six attempts, and then opens |
 | Lying neighbours cut a lone host's catch-up to under one request per second | Mitigated in 65a2fb3, unless they also supply index nodes |
 | Repeated false roster versions displaced the honest source of a roster | Fixed in 65a2fb3 |
-| One host could take the witnesses' reply budgets, and keep hosts with other digests closed | Fixed for one host in 65a2fb3. **Open** for many |
-| A forgery under the true claim of another build marks that claim as processed, so catch-up and repair never fetch the true alert | **Open** |
+| One host could take the witnesses' reply budgets, and keep hosts with other digests closed | Fixed for one host in 65a2fb3, and for many in 013c7d7 |
+| A forgery under the true claim of another build marks that claim as processed, so catch-up and repair never fetch the true alert | Fixed in affb872 |
 | Replies also go to a peer's unlisted source address. With the key of one hostile host of a site, 70-byte polls from elsewhere make its honest hosts send 1,250 bytes each over the WAN, without a budget | **Open** |
 
-`docs/overlay.md` states the first two open ones. It calls answers to moved hosts limited per peer, but those
+`docs/overlay.md` calls answers to moved hosts limited per peer, but those
 to heartbeat polls have no limit.
 
 ## Boundaries that the page omits

@@ -69,6 +69,29 @@ their site from a hostile one. Simulation of 75 hosts in 4 sites, 2 Mbit/s, 280 
 | 100 kB | 6 to 10 s | 9 to 26 s |
 | 1 MB | 53 to 166 s | 228 to 435 s |
 
+## Catch-up under attack
+
+All figures are simulated. The scenarios of the table are in `tests/sim/catch_up_test.cpp`.
+
+| Fault | Before | Change | After |
+|---|---|---|---|
+| A forgery answered for another build's claim | Hosts served without the filter, 2 of 2 seeds | The index lists each claim's alerts by 64 bits of their IDs (affb872) | 0 of 200 seeds |
+| Hostile hosts took every reply of the witnesses | A host stayed closed for the whole 60 s, 4 of 4 seeds | Fair queueing by site, then by host (013c7d7) | 11.5 to 15.5 s, 8 seeds, with a variant for each witness |
+| A peer with two variants of a claim got one check per 4 s, while the closed host waited for it | 20 of 120 restarts took 3.9 to 13.5 s | A closed host does not demote chosen peers for that (d5674d1) | All 120 within 1.5 s |
+
+The guess for the third, that a hostile origin's copy delayed honest ones, was wrong: each origin's copy is queued
+separately. Two earlier scenarios for the second reopened within 10 s, because partners repaired the difference.
+
+Asking every witness for each claim was rejected on paper: 700 hosts would need minutes. With the listed alerts, 200
+patched hosts first took 8.3 s for ten variants, because copies from the LAN got one check per 2 s. Listed alerts now
+skip that budget. A 700-host site of another build reopens in 0.4 to 0.6 s with one variant and in 2.5 s with ten.
+An attacker who supplies both the true alert and the forgery could match their keys with about 2^32 hashes.
+
+Replies over TLS have no ceiling for a site. Sixty hosts that each queried a 100-host site once per second made it
+send 22 Mbit/s. A shared budget alone would let them starve the operator's queries and the roster that removes them,
+because any host may query or download. Queries need the operator's authorisation before the handshake, and roster
+uploads need turns that the uploader grants. Neither is built.
+
 ## What forgers cost
 
 A profile of a 200-host drill with 30% mixed hostile peers, before the trigger and on a loaded machine, gave the
