@@ -18,3 +18,6 @@ directive within 5 s, and a site that had been cut off had it soon after the hea
 because it issued the directive at the host's stale simulated time, before the partition began.
 
 `open-gates` travels by UDP, so it does not help where blocked UDP is what closed the gates.
+
+With real processes on a loaded machine (7785732; a drill of 48 hosts in 4 sites, 30% mixed hostile, seeds 1 to 3),
+`disable-filters --all` disabled the filter on all 33 honest hosts within 1,004, 145 and 82 ms. After `enable-filters` each audit passed.
