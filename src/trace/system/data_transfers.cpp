@@ -89,9 +89,7 @@ void DataTransfers::complete_transfer(Task& task, const SystemCall& call, std::u
         fmt::format("cannot inspect descriptor={}, which the service reads", call.arguments[0]));
   }
   AddressSpace& memory = task.get_memory();
-  std::size_t total_length = 0;
   for (Transfer& transfer : list_transfers(memory, call, result)) {
-    total_length += transfer.length;
     for (const auto [address, size] : transfer.segments) {
       if (!signature.is_receive) {
         if (peer != Peer::Client) export_range(memory, {address, size}, file_id);
