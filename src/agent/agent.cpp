@@ -305,6 +305,11 @@ void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, 
   service->check_alert(alert, ClaimMatching::AnyViolation, report_result, attempt);
 }
 
+bool Agent::has_sandbox_failure(std::string_view name) {
+  const ProtectedService* service = find_service(name);
+  return service != nullptr && !service->get_pool_status().error.empty();
+}
+
 overlay::Coverage Agent::get_coverage(const Alert& alert) {
   const ProtectedService* service = find_service(alert.service);
   const FilterAction action = service == nullptr

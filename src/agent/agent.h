@@ -50,6 +50,7 @@ class Agent final : private overlay::HostEnvironment {
  private:
   void start_check(overlay::CheckId check_id, const AlertId& alert_id, const Alert& alert,
                    CheckAttempt attempt) override;
+  bool has_sandbox_failure(std::string_view name) override;
   overlay::Coverage get_coverage(const Alert& alert) override;
   std::optional<Bytes> load_alert(const AlertId& alert_id) override;
   void set_lease_deadline(TimePoint deadline) override;

@@ -54,6 +54,8 @@ class HostEnvironment {
   // short time limit, and later ones longer limits, or forgeries that hang would occupy every slot.
   virtual void start_check(CheckId check_id, const AlertId& alert_id, const Alert& alert,
                            CheckAttempt attempt) = 0;
+  // True while no replica of the service can start, so that every check is inconclusive.
+  [[nodiscard]] virtual bool has_sandbox_failure(std::string_view /*service*/) { return false; }
   // Evaluates the filters derived on the running build, including those that the operator disabled.
   [[nodiscard]] virtual Coverage get_coverage(const Alert& alert) = 0;
   // Returns the encoding of a verified alert, saved or not, or std::nullopt if it is unreadable.

@@ -179,9 +179,14 @@ bool CheckScheduler::has_unchecked_priority_alert(TimePoint max_arrival_time) co
 
 bool CheckScheduler::awaits_verdict(const AlertId& alert_id) const {
   const std::uint32_t attempt_count = histories_.get_value(alert_id).inconclusive_count;
+  const auto can_be_checked = [&](const QueuedAlert& entry) {
+    return entry.record.alert_id == alert_id &&
+           !context_.host.has_sandbox_failure(entry.record.claim.service);
+  };
   return queue_.count_origins(alert_id) > 0 ||
          (deferred_queue_.count_origins(alert_id) > 0 && attempt_count > 0 &&
-          attempt_count < kImmediateAttemptCount + 2);
+          attempt_count < kImmediateAttemptCount + 2 &&
+          std::any_of(deferred_queue_.begin(), deferred_queue_.end(), can_be_checked));
 }
 
 bool CheckScheduler::has_runnable_alerts() const {

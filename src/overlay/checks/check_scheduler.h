@@ -73,7 +73,8 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool has_processed_other_build(std::uint64_t key) const {
     return processed_other_builds_.get_value(key);
   }
-  // True if the alert is queued, or if its checks have been inconclusive for under two minutes.
+  // True if the alert is queued, or if its checks have been inconclusive for under two minutes
+  // although replicas work.
   [[nodiscard]] bool awaits_verdict(const AlertId& alert_id) const;
   [[nodiscard]] const CheckQueue& get_queue() const { return queue_; }
 
