@@ -449,7 +449,7 @@ void ProtectedService::screen_session(ObservedSession session,
     if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});
     if (result.check.verdict == Verdict::Refuted) return send_verdict({ScreeningOutcome::Pass});
     const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.code_location);
-    const bool is_disabled = catalog_.find_disablement(bug_id) != nullptr;
+    const bool is_disabled = catalog_.is_disabled(bug_id);
     // The replay stops at a violation, so it has not classified the input after a disabled bug's.
     send_verdict({is_disabled ? ScreeningOutcome::EndedEarly : ScreeningOutcome::Block, bug_id});
   });

@@ -55,6 +55,17 @@ def test_filter_is_disabled_everywhere_and_the_directive_cannot_be_replayed(
     freight.assert_protected(absent)
 
 
+def test_screening_for_another_bug_passes_a_disabled_one(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    freight.protect_cluster(cluster)
+    filter_id = host.query("filter", "list")[0]["id"]
+    freight.send_trigger(host, freight.MANIFEST)
+    host.wait_for_filter_count(2)
+    issue_directive(cluster, "disable-filters", filter_id, "--for", "1h")
+    wait_for_service([host], "disabled_filter_count", 1)
+    assert_trigger_reaches_service(host)
+
+
 def test_observe_mode_applies_to_one_site_and_survives_a_restart_without_peers(create_cluster):
     first, second = cluster = create_cluster(2, FREIGHT, site_count=2)
     freight.protect_cluster(cluster)
