@@ -55,6 +55,10 @@ class ServiceContext : public InspectionContext {
   BlockStatistics blocks;
   std::map<std::uint64_t, EventLoop::Timer*> waiting_sessions;
   tls::Context tls_context;  // Null without settings.tls.
+  // These two are by listener index.
+  std::map<std::size_t, tls::TicketCache> tls_tickets;
+  std::map<std::size_t, bool> greets_clients;  // In the latest session, output came before input.
+  TimePoint last_block_time = TimePoint::min();
   std::string listen_error;  // Not empty while a public port cannot be opened.
   std::size_t open_session_count = 0;
   std::uint64_t backend_generation = 0;  // Changes whenever the service may have restarted.

@@ -10,6 +10,7 @@ namespace tocsin::tls {
 namespace {
 
 constexpr std::size_t kMaxIdleBufferBytes = 8192;
+constexpr std::size_t kMaxTicketCount = 64;
 
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
 
@@ -74,6 +75,12 @@ Result<> use_certificate_chain(SSL_CTX* context, ByteView text) {
   return {};
 }
 
+// OpenSSL invalidates the session of a connection that ends without close_notify, so none is
+// shared.
+std::shared_ptr<SSL_SESSION> copy_session(const SSL_SESSION* session) {
+  return {SSL_SESSION_dup(session), SSL_SESSION_free};
+}
+
 // A memory BIO never shrinks, and most connections are idle.
 void release_large_buffer(BIO* bio) {
   if (BIO_ctrl_pending(bio) != 0) return;
@@ -124,7 +131,7 @@ Stream Stream::accept(const Context& context) {
   return stream;
 }
 
-Stream Stream::connect(const ClientRequest& request) {
+Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
   Stream stream(get_client_context());
   SSL* const connection = stream.connection_.get();
   if (connection == nullptr) return stream;
@@ -134,6 +141,12 @@ Stream Stream::connect(const ClientRequest& request) {
     const Bytes list = static_cast<char>(name.size()) + name;
     SSL_set_alpn_protos(connection, reinterpret_cast<const unsigned char*>(list.data()),
                         list.size());
+  }
+  if (tickets != nullptr) {
+    stream.tickets_ = tickets;
+    stream.request_ = request;
+    if (const auto ticket = tickets->find(request); ticket != tickets->end())
+      SSL_set_session(connection, copy_session(ticket->second.get()).get());
   }
   SSL_set_connect_state(connection);
   stream.advance_handshake();
@@ -158,6 +171,7 @@ std::size_t Stream::read_plaintext(std::span<char> buffer) {
       handle_failed_call(0);
       break;
     }
+    save_ticket();
   }
   release_large_buffer(SSL_get_rbio(connection_.get()));
   return total_bytes;
@@ -214,6 +228,17 @@ void Stream::advance_handshake() {
   }
   is_established_ = true;
   write_plaintext(std::exchange(unsent_plaintext_, {}));
+}
+
+void Stream::save_ticket() {
+  TicketCache* const tickets = std::exchange(tickets_, nullptr);
+  if (tickets == nullptr) return;
+  const SSL_SESSION* const session = SSL_get0_session(connection_.get());
+  tickets->erase(request_);
+  if (SSL_version(connection_.get()) < TLS1_3_VERSION || SSL_SESSION_has_ticket(session) == 0)
+    return;
+  if (tickets->size() == kMaxTicketCount) tickets->clear();
+  if (auto copy = copy_session(session)) tickets->emplace(std::move(request_), std::move(copy));
 }
 
 void Stream::handle_failed_call(int result) {

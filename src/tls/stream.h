@@ -1,8 +1,11 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "tls/identity.h"
+
+struct ssl_session_st;
 
 // TLS between a service and its clients, without I/O. Peer links use src/transport.
 namespace tocsin::tls {
@@ -18,7 +21,15 @@ using Context = std::shared_ptr<SSL_CTX>;
 struct ClientRequest {
   std::string server_name;
   Bytes application_protocol;
+
+  auto operator<=>(const ClientRequest&) const = default;
 };
+
+// One server's latest TLS 1.3 ticket for each request, at most 64. Resuming saves the certificate's
+// parsing, the signature and its check. A ticket is kept only if it preceded all plain text from
+// the server. Earlier versions never resume, because a service may identify clients by their
+// session ID.
+using TicketCache = std::map<ClientRequest, std::shared_ptr<ssl_session_st>>;
 
 // The request of a client whose first plain text is first_message.
 [[nodiscard]] ClientRequest infer_client_request(ByteView first_message);
@@ -28,7 +39,8 @@ class Stream {
  public:
   [[nodiscard]] static Stream accept(const Context& context);
   // Does not authenticate the server, so it is only for private ports of this host.
-  [[nodiscard]] static Stream connect(const ClientRequest& request);
+  // `tickets` must outlive the stream.
+  [[nodiscard]] static Stream connect(const ClientRequest& request, TicketCache* tickets = nullptr);
 
   void add_ciphertext(ByteView ciphertext);
   // Advances the handshake and decrypts. More may be available only if the buffer was filled.
@@ -51,9 +63,12 @@ class Stream {
  private:
   explicit Stream(SSL_CTX* context);
   void advance_handshake();
+  void save_ticket();
   void handle_failed_call(int result);
 
   std::unique_ptr<SSL, void (*)(SSL*)> connection_;
+  TicketCache* tickets_ = nullptr;  // Null once no ticket of this stream can be saved.
+  ClientRequest request_;
   Bytes unsent_plaintext_;
   std::string error_;
   bool is_established_ = false;

@@ -64,6 +64,11 @@ ClientSession::WaitReason ClientSession::get_inspector_wait_reason() const {
   }
 }
 
+bool ClientSession::must_screen_input(TimePoint current_time) {
+  return inspector_.is_screening_enforced(current_time) &&
+         !should_skip_screening(Admission::Serve, current_time);
+}
+
 SocketAddress ClientSession::get_backend_address() const {
   const std::uint16_t port = get_listener().backend_port;
   return {service_.backend->address(), port != 0 ? port : service_.backend->port()};

@@ -31,6 +31,8 @@ class ClientSession : private SessionInspector::Delegate {
   [[nodiscard]] ListenerSettings get_listener() const {
     return service_.settings.get_listener(inspector_.get_session().listener_index);
   }
+  // If true, the inspector forwards no frame at current_time that screening has not passed.
+  [[nodiscard]] bool must_screen_input(TimePoint current_time);
   // These two require service_.backend.
   [[nodiscard]] SocketAddress get_backend_address() const;
   [[nodiscard]] Result<FileDescriptor> connect_to_backend() const;

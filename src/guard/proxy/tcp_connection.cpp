@@ -16,6 +16,11 @@ constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(250);
 constexpr std::uint8_t kMaxUnusedConnectionCount = 2;
 
+// After a block, new sessions start in Phase::FirstInput for this long.
+constexpr Duration kAttackPeriod = seconds(10);
+// A client that is silent for this long may be waiting for a greeting.
+constexpr Duration kFirstInputTimeout = milliseconds(50);
+
 // Closing a socket that has unread input resets it, which can destroy replies in transit. So the
 // input of a client that can no longer be served is read and discarded for this long.
 constexpr Duration kLingerTimeout = seconds(5);
@@ -69,7 +74,7 @@ void TcpConnection::start_client_stream(ByteView input) {
     client_.start_tls(tls::Stream::accept(service_.tls_context), input);
     idle_timer_.start(kHandshakeTimeout);
   } else {
-    phase_ = Phase::Connecting;
+    phase_ = choose_first_phase();
     if (!input.empty()) inspector_.hold_input(input);
   }
 }
@@ -84,7 +89,7 @@ bool TcpConnection::accept_client_stream() {
   client_.flush();
   client_.continue_handshake(get_buffer());
   if (client_.get_tls()->is_established()) {
-    phase_ = Phase::Connecting;
+    phase_ = choose_first_phase();
     return true;
   }
   if (!client_.is_in_handshake()) {
@@ -96,11 +101,39 @@ bool TcpConnection::accept_client_stream() {
   return false;
 }
 
+TcpConnection::Phase TcpConnection::choose_first_phase() const {
+  const bool is_under_attack = get_current_time() < service_.last_block_time + kAttackPeriod;
+  return is_under_attack && !service_.greets_clients[inspector_.get_session().listener_index]
+             ? Phase::FirstInput
+             : Phase::Connecting;
+}
+
+// Forwards nothing: the phase ends before the inspector could release a frame.
+TcpConnection::WaitReason TcpConnection::inspect_first_input() {
+  if (inspector_.get_state() != SessionInspector::State::Idle &&
+      get_inspector_wait_reason() != WaitReason::Gate) {
+    return get_inspector_wait_reason();
+  }
+  const bool has_frame = inspector_.get_held_frame_count() > 0;
+  if (!has_frame) inspector_.hold_input(client_.receive(get_buffer()));
+  if (client_.has_input_ended()) inspector_.flush_partial_frame();
+  const TimePoint current_time = get_current_time();
+  if (inspector_.has_approved_frame() || !must_screen_input(current_time) ||
+      (client_.has_input_ended() && inspector_.get_held_bytes() == 0)) {
+    phase_ = Phase::Connecting;
+    return WaitReason::None;
+  }
+  inspector_.release_frames(current_time);
+  if (client_.is_readable() && inspector_.get_held_frame_count() == 0) resume_timer_.start();
+  return get_inspector_wait_reason();
+}
+
 void TcpConnection::resume_transfer() {
   if (!accept_client_stream()) return;
 
   relay_output();
-  WaitReason reason = phase_ == Phase::Connecting ? establish_backend() : WaitReason::None;
+  WaitReason reason = phase_ == Phase::FirstInput ? inspect_first_input() : WaitReason::None;
+  if (phase_ == Phase::Connecting) reason = establish_backend();
   if (phase_ == Phase::Relaying && !is_discarding_input()) reason = relay_input();
   if (is_discarding_input()) {
     discard_input();
@@ -117,7 +150,8 @@ void TcpConnection::resume_transfer() {
   // Closing a plain socket ends its output too.
   const bool is_finished = is_input_complete() && is_output_complete();
   if (is_finished && client_.get_tls() == nullptr) return on_finish_();
-  if (is_output_complete()) client_.end_output(backend_.has_received_close_notify());
+  if (is_output_complete())
+    client_.end_output(!backend_.is_open() || backend_.has_received_close_notify());
   if (is_input_complete() && !is_terminated() && !backend_.has_output_ended()) {
     reason = relay_end_of_input();
   }
@@ -190,7 +224,9 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
                                         {inspector_.get_session().client, server}));
     }
     if (const tls::Stream* stream = client_.get_tls()) {
-      backend_.start_tls(tls::Stream::connect(stream->get_client_request()));
+      backend_.start_tls(
+          tls::Stream::connect(stream->get_client_request(),
+                               &service_.tls_tickets[inspector_.get_session().listener_index]));
     }
     return WaitReason::None;
   }
@@ -225,6 +261,8 @@ void TcpConnection::relay_output() {
       set_dispatch_groups(get_incoming_cpu(client_.get_descriptor()),
                           get_incoming_cpu(backend_.get_descriptor()));
     }
+    if (!std::exchange(has_relayed_output_, true))
+      service_.greets_clients[inspector_.get_session().listener_index] = !has_exchanged_data_;
     is_output_bulk_ = length >= kMinSpliceBytes;
     inspector_.get_session().is_answered = true;
     service_.counters.output_bytes += length;
@@ -338,16 +376,17 @@ bool TcpConnection::is_discarding_input() const {
   // Until should_reconnect has declined, the input may still be needed for another connection.
   const bool has_lost_backend =
       backend_.is_broken() && (has_exchanged_data_ || backend_.has_input_ended());
-  return phase_ == Phase::Relaying && (is_terminated() || has_lost_backend);
+  return is_terminated() || (phase_ == Phase::Relaying && has_lost_backend);
 }
 
 bool TcpConnection::is_input_complete() const {
-  return client_.has_input_ended() && phase_ == Phase::Relaying && backend_.is_flushed() &&
-         (inspector_.get_held_bytes() == 0 || backend_.is_broken());
+  return client_.has_input_ended() && (phase_ == Phase::Relaying || is_terminated()) &&
+         backend_.is_flushed() && (inspector_.get_held_bytes() == 0 || backend_.is_broken());
 }
 
 bool TcpConnection::is_output_complete() const {
-  return backend_.has_input_ended() && client_.is_flushed();
+  return (phase_ == Phase::FirstInput ? is_terminated() : backend_.has_input_ended()) &&
+         client_.is_flushed();
 }
 
 std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action() const {
@@ -358,6 +397,7 @@ std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action
   // A peer that is slow to read is not idle. TCP itself detects one that has gone.
   if (!client_.is_flushed() || !backend_.is_flushed()) return {IdleAction::None, {}};
   if (is_discarding_input() && is_output_complete()) return {IdleAction::EndLinger, kLingerTimeout};
+  if (phase_ == Phase::FirstInput) return {IdleAction::Connect, kFirstInputTimeout};
   if (is_terminated() && !backend_.has_output_ended()) {
     if (!has_exchanged_data_) return {IdleAction::EndInput, {}};
     const bool expects_reply =
@@ -392,6 +432,8 @@ void TcpConnection::run_idle_action() {
       return on_finish_();
     }
     backend_.end_output();
+  } else if (action == IdleAction::Connect) {
+    phase_ = Phase::Connecting;
   } else if (action == IdleAction::FlushPartialFrame) {
     inspector_.flush_partial_frame();
   } else {

@@ -15,6 +15,8 @@ namespace tocsin {
 // - A reset by the service is passed on once the client has acknowledged the output before it.
 // - With TLS, each side has its own handshake and the inspector sees plain text. The server name,
 //   the application protocol and the presence of close_notify are passed on.
+// - During an attack the service gets a connection only once the first input has passed, unless the
+//   client seems to wait for a greeting. A blocked session then costs the service nothing.
 // - Input is sent to the service at most once: the guard connects again only if the failed
 //   connection carried no data.
 class TcpConnection final : public ClientSession {
@@ -25,8 +27,15 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] Result<> start(FileDescriptor client, std::function<void()> on_finish);
 
  private:
-  enum class Phase : std::uint8_t { ProxyHeader, Handshake, Connecting, Relaying };
-  enum class IdleAction : std::uint8_t { None, FlushPartialFrame, EndInput, EndLinger, Close };
+  enum class Phase : std::uint8_t { ProxyHeader, Handshake, FirstInput, Connecting, Relaying };
+  enum class IdleAction : std::uint8_t {
+    None,
+    Connect,
+    FlushPartialFrame,
+    EndInput,
+    EndLinger,
+    Close
+  };
 
   void resume_transfer() override;
   void abort_session() override;
@@ -37,6 +46,8 @@ class TcpConnection final : public ClientSession {
   void start_client_stream(ByteView input);
   // Returns false until the client's own bytes can be read. It may then have destroyed this object.
   [[nodiscard]] bool accept_client_stream();
+  [[nodiscard]] Phase choose_first_phase() const;
+  [[nodiscard]] WaitReason inspect_first_input();
   [[nodiscard]] WaitReason establish_backend();
   void schedule_reconnect();
   [[nodiscard]] bool should_reconnect();
@@ -76,6 +87,7 @@ class TcpConnection final : public ClientSession {
   std::uint8_t unused_connection_count_ = 0;  // That one run of the service accepted and closed.
   std::uint8_t reply_count_ = 0;              // Wraps around.
   bool has_exchanged_data_ = false;
+  bool has_relayed_output_ = false;
   bool has_inspected_end_ = false;
   bool is_output_bulk_ = false;
   bool has_moved_data_ = false;  // Since idle_timer_ was last updated.
