@@ -8,6 +8,7 @@
 #include "guard/control/agent_channel.h"
 #include "guard/inspection/block_statistics.h"
 #include "guard/inspection/session_inspector.h"
+#include "guard/proxy/worker_threads.h"
 #include "guard/screening/screening_pipeline.h"
 #include "platform/event_loop.h"
 #include "platform/socket_queues.h"
@@ -27,6 +28,7 @@ struct GuardResources {
   // The most sessions that the service may have open now.
   std::function<std::size_t(const ServiceContext&)> get_session_limit;
   SplicePipe& splice_pipe;
+  WorkerThreads& workers;
 };
 
 // The state of one guarded service, and what its sessions need from the process.

@@ -81,11 +81,13 @@ void ServiceTable::Service::apply_settings(const GuardServiceSettings& settings)
 
 ServiceTable::ServiceTable(EventLoop& loop, AgentChannel& agent)
     : transfer_buffer_(std::make_unique_for_overwrite<char[]>(kTransferBufferBytes)),
+      workers_(loop),
       resources_{loop,
                  agent,
                  {transfer_buffer_.get(), kTransferBufferBytes},
                  [this](const ServiceContext& service) { return compute_session_limit(service); },
-                 splice_pipe_},
+                 splice_pipe_,
+                 workers_},
       descriptor_limit_(get_descriptor_limit()) {}
 
 Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSettings>& configuration,

@@ -59,6 +59,7 @@ class ServiceTable {
 
   std::unique_ptr<char[]> transfer_buffer_;
   SplicePipe splice_pipe_;
+  WorkerThreads workers_;
   GuardResources resources_;
   std::size_t descriptor_limit_;
   std::map<std::string, Service> services_;

@@ -97,6 +97,7 @@ Result<Context> create_server_context(const Identity& identity) {
   Context context = create_context(TLS_server_method());
   if (!context) return make_error("cannot configure TLS: {}", take_openssl_error());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_num_tickets(context.get(), 1);
   SSL_CTX_set_alpn_select_cb(context.get(), select_protocol, nullptr);
   TOCSIN_RETURN_IF_ERROR(use_certificate_chain(context.get(), identity.certificate));
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(

@@ -43,6 +43,7 @@ class Stream {
   [[nodiscard]] static Stream connect(const ClientRequest& request, TicketCache* tickets = nullptr);
 
   void add_ciphertext(ByteView ciphertext);
+  void advance_handshake();
   // Advances the handshake and decrypts. More may be available only if the buffer was filled.
   [[nodiscard]] std::size_t read_plaintext(std::span<char> buffer);
   // add_ciphertext, and then all the plain text that is available.
@@ -62,7 +63,6 @@ class Stream {
 
  private:
   explicit Stream(SSL_CTX* context);
-  void advance_handshake();
   void save_ticket();
   void handle_failed_call(int result);
 

@@ -32,29 +32,64 @@ void StreamSocket::handle_readiness(EventLoop::Readiness readiness) {
   on_change_();
 }
 
-void StreamSocket::start_tls(tls::Stream stream, ByteView ciphertext) {
-  tls_ = std::make_unique<tls::Stream>(std::move(stream));
-  tls_->add_ciphertext(ciphertext);
+void StreamSocket::start_tls(tls::Stream stream, WorkerThreads& workers, ByteView ciphertext) {
+  tls_ = std::make_shared<tls::Stream>(std::move(stream));
+  workers_ = &workers;
   send_to_socket(tls_->take_ciphertext());
+  tls_->add_ciphertext(ciphertext);
+  if (!ciphertext.empty()) start_handshake_step();
 }
 
-void StreamSocket::continue_handshake(std::span<char> buffer) { receive_plaintext(buffer, 0); }
+void StreamSocket::continue_handshake(std::span<char> buffer) {
+  if (!is_readable() || tls_->is_established()) return;
+  const ByteView ciphertext = receive_from_socket(buffer);
+  tls_->add_ciphertext(ciphertext);
+  if (!ciphertext.empty()) return start_handshake_step();
+  decrypt_input({});
+}
+
+// Only handshake_step_ and a running task own the stream, so the completion finds it expired if the
+// socket has been closed.
+void StreamSocket::start_handshake_step() {
+  handshake_step_ = std::exchange(tls_, nullptr);
+  const std::weak_ptr step = handshake_step_;
+  const Result<> result = workers_->submit_task(
+      [step] {
+        if (const auto stream = step.lock()) stream->advance_handshake();
+      },
+      [this, step] {
+        if (step.expired()) return;
+        finish_handshake_step();
+        on_change_();
+      });
+  if (!result) finish_handshake_step();
+}
+
+void StreamSocket::finish_handshake_step() {
+  tls_ = std::exchange(handshake_step_, nullptr);
+  send_to_socket(tls_->take_ciphertext());
+  if (!tls_->get_error().empty()) record_reset();
+  state_.may_have_plaintext = true;  // The next read also finds any end of the input.
+}
 
 ByteView StreamSocket::receive(std::span<char> buffer) {
+  if (tls_) continue_handshake(buffer);
   if (!is_readable()) return {};
-  if (tls_) return receive_plaintext(buffer, buffer.size());
+  if (tls_) {
+    if (!state_.may_have_plaintext) tls_->add_ciphertext(receive_from_socket(buffer));
+    return decrypt_input(buffer);
+  }
   const ByteView data = receive_from_socket(buffer);
   state_.has_input_ended = state_.has_socket_input_ended;
   return data;
 }
 
-ByteView StreamSocket::receive_plaintext(std::span<char> buffer, std::size_t max_bytes) {
-  if (!state_.may_have_plaintext) tls_->add_ciphertext(receive_from_socket(buffer));
-  const std::size_t length = tls_->read_plaintext(buffer.first(max_bytes));
+ByteView StreamSocket::decrypt_input(std::span<char> buffer) {
+  const std::size_t length = tls_->read_plaintext(buffer);
   if (const Bytes reply = tls_->take_ciphertext(); !state_.has_output_ended) send_to_socket(reply);
   const bool has_failed = !tls_->get_error().empty();
   if (has_failed) record_reset();
-  state_.may_have_plaintext = length == max_bytes && tls_->is_established();
+  state_.may_have_plaintext = length == buffer.size() && tls_->is_established();
   state_.has_input_ended = has_failed || tls_->has_received_close_notify() ||
                            (state_.has_socket_input_ended && !state_.may_have_plaintext);
   return {buffer.data(), length};

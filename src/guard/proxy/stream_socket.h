@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "guard/proxy/worker_threads.h"
 #include "platform/event_loop.h"
 #include "platform/inet_socket.h"
 #include "tls/stream.h"
@@ -24,15 +25,15 @@ class StreamSocket {
   void set_dispatch_group(std::uint8_t group) { watch_.set_dispatch_group(group); }
 
   // From now on the data of receive and send is plain text. `ciphertext` has already been read.
-  // A TLS error has the effect of a reset.
-  void start_tls(tls::Stream stream, ByteView ciphertext = {});
+  // A TLS error has the effect of a reset. The handshake's computations run on `workers`.
+  void start_tls(tls::Stream stream, WorkerThreads& workers, ByteView ciphertext = {});
   // Reads at most once, and leaves any plain text to receive.
   void continue_handshake(std::span<char> buffer);
 
   // Reads at most once. The result is empty if nothing is available or the input has ended.
   [[nodiscard]] ByteView receive(std::span<char> buffer);
   // Keeps what the kernel does not accept; the caller bounds that by waiting for is_flushed().
-  // Output to a broken connection is discarded.
+  // Output to a broken connection is discarded. Requires !is_in_handshake().
   void send(ByteView data);
   void flush();
   // Requires is_flushed(). Idempotent. With TLS it is complete only once is_flushed() again.
@@ -43,13 +44,16 @@ class StreamSocket {
   [[nodiscard]] bool is_open() const { return watch_.is_open(); }
   [[nodiscard]] int get_descriptor() const { return watch_.get_descriptor(); }
   [[nodiscard]] bool is_readable() const {
-    return (state_.is_readable || state_.may_have_plaintext) && !state_.has_input_ended;
+    return (state_.is_readable || state_.may_have_plaintext) && !state_.has_input_ended &&
+           !handshake_step_;
   }
   [[nodiscard]] bool is_writable() const { return state_.is_writable; }
   [[nodiscard]] bool is_flushed() const { return unsent_.empty() && !is_in_handshake(); }
+  // Null without TLS. Requires !is_in_handshake().
   [[nodiscard]] const tls::Stream* get_tls() const { return tls_.get(); }
   [[nodiscard]] bool is_in_handshake() const {
-    return tls_ && !tls_->is_established() && !state_.is_broken && !state_.has_input_ended;
+    return handshake_step_ ||
+           (tls_ && !tls_->is_established() && !state_.is_broken && !state_.has_input_ended);
   }
   [[nodiscard]] bool has_received_close_notify() const {
     return tls_ && tls_->has_received_close_notify();
@@ -83,8 +87,10 @@ class StreamSocket {
 
   void handle_readiness(EventLoop::Readiness readiness);
   [[nodiscard]] ByteView receive_from_socket(std::span<char> buffer);
-  // Reads into `buffer`, and then decrypts up to max_bytes into it.
-  ByteView receive_plaintext(std::span<char> buffer, std::size_t max_bytes);
+  void start_handshake_step();
+  void finish_handshake_step();
+  // Also sends what the stream has to send.
+  ByteView decrypt_input(std::span<char> buffer);
   void send_to_socket(ByteView data);
   // Returns the number of bytes that were sent or discarded.
   std::size_t send_once(ByteView data);
@@ -92,7 +98,9 @@ class StreamSocket {
   EventLoop::Watch watch_;
   std::function<void()> on_change_;
   Bytes unsent_;
-  std::unique_ptr<tls::Stream> tls_;
+  std::shared_ptr<tls::Stream> tls_;
+  std::shared_ptr<tls::Stream> handshake_step_;  // Replaces tls_ while a worker has the stream.
+  WorkerThreads* workers_ = nullptr;
   State state_;
 };
 

@@ -71,7 +71,7 @@ Result<> TcpConnection::start(FileDescriptor client, std::function<void()> on_fi
 void TcpConnection::start_client_stream(ByteView input) {
   if (get_listener().uses_tls) {
     phase_ = Phase::Handshake;
-    client_.start_tls(tls::Stream::accept(service_.tls_context), input);
+    client_.start_tls(tls::Stream::accept(service_.tls_context), service_.resources.workers, input);
     idle_timer_.start(kHandshakeTimeout);
   } else {
     phase_ = choose_first_phase();
@@ -88,7 +88,7 @@ bool TcpConnection::accept_client_stream() {
   if (phase_ != Phase::Handshake) return phase_ != Phase::ProxyHeader;
   client_.flush();
   client_.continue_handshake(get_buffer());
-  if (client_.get_tls()->is_established()) {
+  if (!client_.is_in_handshake() && client_.get_tls()->is_established()) {
     phase_ = choose_first_phase();
     return true;
   }
@@ -226,7 +226,8 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
     if (const tls::Stream* stream = client_.get_tls()) {
       backend_.start_tls(
           tls::Stream::connect(stream->get_client_request(),
-                               &service_.tls_tickets[inspector_.get_session().listener_index]));
+                               &service_.tls_tickets[inspector_.get_session().listener_index]),
+          service_.resources.workers);
     }
     return WaitReason::None;
   }

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <linux/netlink.h>
 #include <linux/sockios.h>
+#include <sched.h>
 #include <seccomp.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -27,10 +29,16 @@ constexpr std::array kAllowedCalls = {
     SCMP_SYS(clock_gettime), SCMP_SYS(getrandom), SCMP_SYS(futex), SCMP_SYS(write),
     SCMP_SYS(writev), SCMP_SYS(getpid), SCMP_SYS(gettid), SCMP_SYS(rt_sigprocmask),
     SCMP_SYS(rt_sigreturn), SCMP_SYS(sigaltstack), SCMP_SYS(restart_syscall), SCMP_SYS(exit_group),
+    // Threads.
+    SCMP_SYS(rseq), SCMP_SYS(set_robust_list), SCMP_SYS(sched_getaffinity), SCMP_SYS(exit),
     // SplicePipe.
     SCMP_SYS(pipe2), SCMP_SYS(splice), SCMP_SYS(read), SCMP_SYS(rt_sigaction)};
 
 constexpr scmp_datum_t kSocketTypeMask = 0xf;
+// Those of pthread_create.
+constexpr std::uint64_t kThreadCloneFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SYSVSEM |
+                                            CLONE_SIGHAND | CLONE_THREAD | CLONE_SETTLS |
+                                            CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID;
 
 }  // namespace
 
@@ -47,6 +55,13 @@ Result<> confine_proxy_process() {
   }
   policy.add_rule(kAllowSyscall, SCMP_SYS(socket),
                   {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_SOCK_DIAG}});
+  policy.add_rule(
+      kAllowSyscall, SCMP_SYS(socketpair),
+      {{0, Condition::Equal, AF_UNIX}, {1, Condition::MaskedEqual, SOCK_STREAM, kSocketTypeMask}});
+  // Threads, but no process or namespace. glibc falls back from clone3, whose flags are unreadable.
+  policy.add_rule(SyscallAction::return_error(ENOSYS), SCMP_SYS(clone3));
+  policy.add_rule(kAllowSyscall, SCMP_SYS(clone), {{0, Condition::Equal, kThreadCloneFlags}});
+  policy.add_rule(kAllowSyscall, SCMP_SYS(mprotect), {{2, Condition::MaskedEqual, 0, PROT_EXEC}});
   policy.add_rule(kAllowSyscall, SCMP_SYS(ioctl), {{1, Condition::Equal, SIOCOUTQ}});
   policy.add_rule(kAllowSyscall, SCMP_SYS(getsockopt),
                   {{1, Condition::Equal, SOL_SOCKET}, {2, Condition::Equal, SO_INCOMING_CPU}});
