@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "platform/file_descriptor.h"
@@ -32,5 +33,11 @@ struct ReceiveBufferUsage {
 // The length of the receive queue of the TCP socket at `server` whose peer is `client`, or 0.
 [[nodiscard]] std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,
                                                  const sockaddr* client);
+
+// For the same socket, if the supervisor has marked it as one whose process has ended: the number
+// of bytes that were ever read from it.
+[[nodiscard]] std::optional<std::uint64_t> count_orphan_read_bytes(int diagnostics_socket,
+                                                                   const sockaddr* server,
+                                                                   const sockaddr* client);
 
 }  // namespace tocsin

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -46,6 +47,9 @@ class ExecutionFilterEnforcer {
   [[nodiscard]] virtual bool is_update_pending() const = 0;
   // The filters that do not fit the build or that some process lacks, with the reason.
   [[nodiscard]] virtual const std::map<BugId, std::string>& get_failures() const = 0;
+
+  // If set, it runs just before a hit ends the process of the stopped task.
+  std::function<void(int task_id)> on_fatal_hit;
 };
 
 }  // namespace tocsin

@@ -19,9 +19,12 @@ SessionInspector::SessionInspector(InspectionContext& context, Delegate& delegat
       delegate_(delegate),
       session_(context.log.open_session(context.next_session_id++, client, current_time,
                                         listener_index)),
-      framer_(context.settings.get_listener(listener_index).framing,
-              context.settings.get_listener(listener_index).length_prefix,
-              context.settings.max_frame_bytes) {}
+      framer_(make_framer()) {}
+
+Framer SessionInspector::make_framer() const {
+  const ListenerSettings listener = context_.settings.get_listener(session_->listener_index);
+  return {listener.framing, listener.length_prefix, context_.settings.max_frame_bytes};
+}
 
 SessionInspector::~SessionInspector() { context_.log.close_session(session_); }
 
@@ -224,6 +227,17 @@ void SessionInspector::restart_history(TimePoint current_time) {
                                           current_time, session_->listener_index)));
   approved_frame_count_ = 0;
   if (state_ == State::AwaitsVerdict) state_ = State::Idle;
+}
+
+void SessionInspector::rewind_input(TimePoint current_time) {
+  const Bytes input = Bytes(session_->record.get_view().bytes) + std::exchange(held_bytes_, {});
+  session_->record = {};  // It cannot have caused a crash.
+  restart_history(current_time);
+  framer_ = make_framer();
+  held_frames_.clear();
+  unsplit_bytes_ = 0;
+  state_ = State::Idle;
+  hold_input(input);
 }
 
 }  // namespace tocsin

@@ -91,6 +91,9 @@ class SessionInspector {
 
   // For a session whose earlier frames no longer describe the state of the service.
   void restart_history(TimePoint current_time);
+  // Holds all forwarded input again, for a service that read none of it. Requires a TCP session
+  // that is not terminated, with a record that is not truncated.
+  void rewind_input(TimePoint current_time);
 
   [[nodiscard]] bool is_gate_closed(TimePoint current_time) const {
     return must_hold(get_admission(current_time));
@@ -104,6 +107,7 @@ class SessionInspector {
   [[nodiscard]] bool is_screening_enforced(TimePoint current_time) const;
 
  private:
+  [[nodiscard]] Framer make_framer() const;
   [[nodiscard]] bool is_datagram() const { return framer_.is_datagram(); }
   [[nodiscard]] Admission get_admission(TimePoint current_time) const;
   [[nodiscard]] bool must_hold(Admission admission) const;

@@ -24,7 +24,7 @@ void StreamSocket::abort() {
 }
 
 void StreamSocket::handle_readiness(EventLoop::Readiness readiness) {
-  state_.is_readable |= readiness.is_readable;
+  state_.is_readable |= readiness.is_readable || readiness.has_urgent_data;
   state_.is_writable |= readiness.is_writable;
   state_.has_urgent_data |= readiness.has_urgent_data;
   state_.is_peer_shut_down |= readiness.is_peer_shut_down;
@@ -122,6 +122,7 @@ void StreamSocket::send(ByteView data) {
 }
 
 void StreamSocket::send_to_socket(ByteView data) {
+  state_.output_bytes += data.size();
   if (unsent_.empty()) data.remove_prefix(send_once(data));
   if (!data.empty()) unsent_ += data;
 }

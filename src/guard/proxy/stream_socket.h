@@ -59,6 +59,9 @@ class StreamSocket {
     return tls_ && tls_->has_received_close_notify();
   }
   [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_.size() - state_.sent_offset; }
+  // The length of the TCP stream so far, sent or not.
+  [[nodiscard]] std::uint64_t get_output_bytes() const { return state_.output_bytes; }
+  [[nodiscard]] bool has_urgent_data() const { return state_.has_urgent_data; }
   [[nodiscard]] bool has_input_ended() const { return state_.has_input_ended; }
   // Unlike has_input_ended, this does not wait until the input has been read.
   [[nodiscard]] bool has_peer_closed() const { return state_.is_peer_shut_down || is_broken(); }
@@ -71,6 +74,7 @@ class StreamSocket {
 
  private:
   struct State {
+    std::uint64_t output_bytes = 0;
     std::size_t sent_offset = 0;  // Into unsent_.
     std::optional<SocketError> read_error;
     bool is_readable = false;

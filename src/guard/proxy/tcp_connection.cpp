@@ -15,6 +15,8 @@ constexpr Duration kHandshakeTimeout = seconds(60);
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(250);
 constexpr std::uint8_t kMaxUnusedConnectionCount = 2;
+// Input that crashes a service that only peeks at it would otherwise be resent forever.
+constexpr std::uint8_t kMaxResendCount = 4;
 
 // After a block, new sessions start in Phase::FirstInput for this long.
 constexpr Duration kAttackPeriod = seconds(10);
@@ -206,12 +208,13 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
   if (!backend_.is_open()) {
     if (inspector_.is_gate_closed(get_current_time())) return WaitReason::Gate;
     if (!service_.backend || resume_timer_.is_pending()) return WaitReason::Backend;
+    backend_address_ = get_backend_address();
     const Result<> result = connect_to_backend().and_then(
         [this](FileDescriptor descriptor) { return backend_.open(std::move(descriptor)); });
     if (!result) schedule_reconnect();
   } else if (backend_.is_writable()) {
     // Connecting to an unused port in the ephemeral range can connect a socket to itself.
-    if (get_local_address(backend_.get_descriptor()) == get_backend_address()) {
+    if (get_local_address(backend_.get_descriptor()) == backend_address_) {
       schedule_reconnect();
       return WaitReason::Backend;
     }
@@ -254,6 +257,19 @@ bool TcpConnection::should_reconnect() {
          (!is_terminated() && unused_connection_count_++ < kMaxUnusedConnectionCount);
 }
 
+// The supervisor signals an orphaned connection with its end, or with urgent data.
+bool TcpConnection::can_resend_input() const {
+  if (!(backend_.has_input_ended() || backend_.has_urgent_data()) || !has_exchanged_data_ ||
+      has_relayed_output_ || resend_count_ == kMaxResendCount || is_terminated() ||
+      inspector_.get_session().record.is_truncated()) {
+    return false;
+  }
+  const auto read_bytes =
+      count_orphan_read_bytes(service_.diagnostics_socket.get(), backend_address_.data(),
+                              get_local_address(backend_.get_descriptor()).data());
+  return read_bytes && *read_bytes <= input_offset_;
+}
+
 void TcpConnection::relay_output() {
   client_.flush();
   if (!client_.is_flushed() || !backend_.is_readable()) return;
@@ -269,6 +285,11 @@ void TcpConnection::relay_output() {
     service_.counters.output_bytes += length;
     has_exchanged_data_ = true;
     record_transfer();
+  } else if (can_resend_input()) {
+    ++resend_count_;
+    inspector_.rewind_input(get_current_time());
+    has_exchanged_data_ = has_inspected_end_ = false;
+    schedule_reconnect();
   } else if (should_reconnect()) {
     schedule_reconnect();
   }
@@ -333,7 +354,7 @@ bool TcpConnection::must_await_service_read() {
       has_exchanged_data_ && service_.backend && !inspector_.get_session().record.empty() &&
       (!inspector_.get_session().is_answered ||
        service_.screening.must_screen_end(inspector_.get_session(), get_current_time())) &&
-      count_unread_tcp_bytes(service_.diagnostics_socket.get(), service_.backend->data(),
+      count_unread_tcp_bytes(service_.diagnostics_socket.get(), backend_address_.data(),
                              get_local_address(backend_.get_descriptor()).data()) > 0;
   read_poll_count_ = has_unread_input ? read_poll_count_ + 1 : 0;
   return has_unread_input && read_poll_count_ <= kMaxReadPollCount;
@@ -354,6 +375,7 @@ TcpConnection::WaitReason TcpConnection::relay_end_of_input() {
 }
 
 void TcpConnection::send_to_backend(ByteView input) {
+  if (!has_exchanged_data_) input_offset_ = backend_.get_output_bytes();
   backend_.send(input);
   has_exchanged_data_ = has_moved_data_ = true;
 }

@@ -17,8 +17,8 @@ namespace tocsin {
 //   the application protocol and the presence of close_notify are passed on.
 // - During an attack the service gets a connection only once the first input has passed, unless the
 //   client seems to wait for a greeting. A blocked session then costs the service nothing.
-// - Input is sent to the service at most once: the guard connects again only if the failed
-//   connection carried no data.
+// - The service reads input at most once: the guard connects again only if the failed connection
+//   carried no data, or if the kernel shows that a process that has ended read none of the input.
 class TcpConnection final : public ClientSession {
  public:
   TcpConnection(ServiceContext& service, std::size_t listener_index, const SocketAddress& peer);
@@ -51,6 +51,7 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] WaitReason establish_backend();
   void schedule_reconnect();
   [[nodiscard]] bool should_reconnect();
+  [[nodiscard]] bool can_resend_input() const;
   void relay_output();
   void set_dispatch_groups(int client_cpu, int service_cpu);
   // Returns the number of bytes read from the service.
@@ -78,14 +79,17 @@ class TcpConnection final : public ClientSession {
   EventLoop::Timer idle_timer_;  // Restarts whenever data moves. Also limits a handshake.
   std::function<void()> on_finish_;
   Bytes proxy_header_;
+  SocketAddress backend_address_;
   std::optional<SocketAddress> proxied_server_;  // From a trusted proxy's header.
   IdleAction idle_action_ = IdleAction::None;
   Duration retry_delay_{};
   std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_service_reset.
+  std::uint64_t input_offset_ = 0;  // Of the client's first byte, in the TCP stream to the service.
   std::uint32_t read_poll_count_ = 0;
   Phase phase_;
   std::uint8_t unused_connection_count_ = 0;  // That one run of the service accepted and closed.
-  std::uint8_t reply_count_ = 0;              // Wraps around.
+  std::uint8_t resend_count_ = 0;
+  std::uint8_t reply_count_ = 0;  // Wraps around.
   bool has_exchanged_data_ = false;
   bool has_relayed_output_ = false;
   bool has_inspected_end_ = false;

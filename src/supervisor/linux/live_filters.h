@@ -18,6 +18,9 @@ class LiveFilters {
   LiveFilters(const std::set<int>& task_ids, EventSink report_event)
       : task_ids_(task_ids), report_event_(std::move(report_event)) {}
 
+  void set_fatal_hit_handler(std::function<void(int task_id)> handler) {
+    enforcer_->on_fatal_hit = std::move(handler);
+  }
   void set_filters(const FilterUpdate& update);
   void set_build(const ReplicaSpec& build);
   // Reports that an update is complete, or that the failures have changed since.

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "platform/clock.h"
+#include "platform/inet_socket.h"
 #include "platform/linux/network/replica_network.h"
 #include "platform/linux/network/service_socket.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
@@ -35,6 +36,14 @@ bool is_input_syscall(int task_id, const Registers& registers, PrivatePort& port
   return port.is_private_socket(socket.get());
 }
 
+bool is_fatal_signal(int task_id, int signal_number) {
+  constexpr std::array kSignals = {SIGSEGV, SIGBUS,  SIGILL, SIGFPE,
+                                   SIGABRT, SIGTRAP, SIGSYS, SIGTERM};
+  return std::ranges::count(kSignals, signal_number) != 0 &&
+         !has_signal_handler(task_id, signal_number) &&
+         (read_signal_set(task_id, "SigIgn") >> (signal_number - 1) & 1) == 0;
+}
+
 }  // namespace
 
 ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort port,
@@ -49,6 +58,7 @@ ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort p
       hasher_(hasher),
       build_flag_(build_flag),
       report_event_(std::move(report_event)) {
+  filters_.set_fatal_hit_handler([this](int task_id) { handle_fatal_stop(task_id); });
   if (is_isolated) {
     early_events_.emplace();
   } else {
@@ -210,12 +220,39 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
 }
 
 void ServiceRun::handle_signal(const TaskEvent& event) {
-  if (const auto crash = crash_monitor_.observe_signal(event)) return report_crash(*crash);
+  if (const auto crash = crash_monitor_.observe_signal(event)) report_crash(*crash);
+  if (is_fatal_signal(event.task_id, event.value)) handle_fatal_stop(event.task_id);
   if (event.value != SIGHUP || !is_ready_) return;
   reload_end_time_ = get_current_time() + kReloadObservationTime;
   syscall_stop_count_ = 0;
   for (const int task_id : task_ids_) {
     if (task_id != event.task_id) interrupt_task(task_id);
+  }
+}
+
+// Only if the run ends with this process: a duplicate would keep a survivor's connections open.
+void ServiceRun::handle_fatal_stop(int task_id) {
+  const auto is_main_task = [this](int id) {
+    return read_status_number(id, "Tgid") == main_process_id_;
+  };
+  if (retained_sockets_.empty() && is_main_task(task_id) &&
+      (terminating_process_ids_.empty() || std::ranges::all_of(task_ids_, is_main_task)))
+    retain_sockets(task_id, main_process_id_);
+}
+
+std::vector<FileDescriptor> ServiceRun::release_sockets() {
+  for (const int task_id : task_ids_) {
+    if (read_status_number(task_id, "Tgid") == task_id) retain_sockets(task_id, task_id);
+  }
+  return std::move(retained_sockets_);
+}
+
+void ServiceRun::retain_sockets(int task_id, int process_id) {
+  for (const int descriptor : list_task_descriptors(task_id)) {
+    if (retained_sockets_.size() >= get_descriptor_limit() / 4) return;
+    FileDescriptor socket = duplicate_task_descriptor(task_id, process_id, descriptor);
+    if (get_socket_protocol(socket.get()) == Protocol::Tcp && port_.is_private_socket(socket.get()))
+      retained_sockets_.push_back(std::move(socket));
   }
 }
 

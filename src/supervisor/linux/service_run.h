@@ -54,6 +54,8 @@ class ServiceRun {
   // Keeps the namespaces of an ended run for a restart. The result then reaps the remaining
   // processes. Null without isolation.
   [[nodiscard]] std::unique_ptr<IdleInitProcess> release_init_process();
+  // Returns duplicates of the service's private TCP sockets. Call it just before the destructor.
+  [[nodiscard]] std::vector<FileDescriptor> release_sockets();
 
   [[nodiscard]] const std::optional<ServiceEnd>& get_end() const { return end_; }
   [[nodiscard]] const BuildRecorder& get_recorder() const { return recorder_; }
@@ -68,6 +70,8 @@ class ServiceRun {
   void handle_bind_or_listen(int task_id, const Registers& registers);
   void handle_syscall_stop(int task_id, const Registers& registers);
   void handle_exec(const TaskEvent& event);
+  void handle_fatal_stop(int task_id);
+  void retain_sockets(int task_id, int process_id);
   void report_crash(const ServiceCrash& crash);
   void schedule_build_report();
   void report_build();
@@ -85,6 +89,7 @@ class ServiceRun {
   std::optional<std::map<int, TaskEvent>> early_events_;
   bool is_init_released_ = false;
   PrivatePort port_;
+  std::vector<FileDescriptor> retained_sockets_;  // From the main process's fatal stop on.
   BuildRecorder recorder_;
   BuildHasher& hasher_;
   BuildFlag& build_flag_;

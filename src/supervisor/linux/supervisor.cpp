@@ -8,6 +8,7 @@
 #include "platform/private_files.h"
 #include "platform/random.h"
 #include "supervisor/linux/build_flag.h"
+#include "supervisor/linux/orphaned_connections.h"
 #include "supervisor/linux/service_run.h"
 
 namespace tocsin {
@@ -45,7 +46,9 @@ class Supervisor {
     while (!result_) {
       std::array<pollfd, 2> entries = {link_.get_poll_entry(),
                                        {signals_.get_descriptor(), POLLIN, 0}};
-      poll_descriptors(entries, std::min(link_.get_poll_timeout(), get_service_timeout()));
+      poll_descriptors(entries, std::min({link_.get_poll_timeout(), get_service_timeout(),
+                                          orphans_.get_poll_timeout()}));
+      orphans_.close_expired_connections();
       if (entries[1].revents != 0) handle_signal(signals_.take_signal().value_or(SIGCHLD));
       if (run_) run_->process_events();
       if (run_ && run_->get_end()) {
@@ -140,7 +143,9 @@ class Supervisor {
 
   void handle_end(ServiceEnd end) {
     if (run_) previous_recorder_ = run_->get_recorder();
+    auto sockets = run_ && !is_stopping_ ? run_->release_sockets() : std::vector<FileDescriptor>();
     run_.reset();
+    orphans_.adopt_sockets(std::move(sockets));
     kill_time_.reset();
     is_restarting_ = false;
     if (is_stopping_) result_ = 0;
@@ -242,6 +247,7 @@ class Supervisor {
   ServiceLaunch previous_launch_;
   std::unique_ptr<IdleInitProcess> idle_init_;  // Only between a crash and the next launch.
 
+  OrphanedConnections orphans_;
   std::optional<ServiceRun> run_;
   TimePoint launch_time_;
   Duration launch_interval_{};

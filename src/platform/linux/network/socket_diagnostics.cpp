@@ -3,12 +3,32 @@
 #include <linux/inet_diag.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 
 #include <cstring>
 
+#include "platform/socket_option.h"
+
 namespace tocsin {
 namespace {
+
+// The mark is a send buffer size: an unprivileged process can set it, and sock_diag reports it
+// (doubled, as socket(7) describes). The kernel's own sizes are multiples of 4.
+constexpr int kOrphanSendBufferBytes = 100'003;
+
+// Older kernels send a shorter structure. The fields that are missing are 0.
+template <typename Value>
+Value read_attribute(const DiagnosticsBuffer& reply, int attribute_type) {
+  Value value{};
+  find_diagnostics_attribute(reply.data(), attribute_type)
+      .copy(reinterpret_cast<char*>(&value), sizeof(value));
+  return value;
+}
+
+using MemoryInfo = std::array<std::uint32_t, SK_MEMINFO_VARS>;
 
 // Copies the IP address to address_words and returns the port, both in network byte order.
 std::uint16_t split_address(const sockaddr* address, std::uint32_t* address_words) {
@@ -39,7 +59,8 @@ bool request_diagnostics(int diagnostics_socket, Protocol protocol, const sockad
   request.header = {sizeof(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0};
   request.body.sdiag_family = static_cast<std::uint8_t>(destination->sa_family);
   request.body.sdiag_protocol = is_tcp ? IPPROTO_TCP : IPPROTO_UDP;
-  request.body.idiag_ext = is_tcp ? 1 << (INET_DIAG_INFO - 1) : 1 << (INET_DIAG_SKMEMINFO - 1);
+  request.body.idiag_ext =
+      (is_tcp ? 1 << (INET_DIAG_INFO - 1) : 0) | 1 << (INET_DIAG_SKMEMINFO - 1);
   inet_diag_sockid& id = request.body.id;
   id.idiag_sport = split_address(source, id.idiag_src);
   id.idiag_dport = split_address(destination, id.idiag_dst);
@@ -69,10 +90,8 @@ std::optional<ReceiveBufferUsage> query_udp_receive_buffer(int diagnostics_socke
   if (!request_diagnostics(diagnostics_socket, Protocol::Udp, source, destination, reply)) {
     return std::nullopt;
   }
-  const ByteView attribute = find_diagnostics_attribute(reply.data(), INET_DIAG_SKMEMINFO);
-  std::array<std::uint32_t, SK_MEMINFO_RCVBUF + 1> values{};
-  if (attribute.size() < sizeof(values)) return std::nullopt;
-  std::memcpy(values.data(), attribute.data(), sizeof(values));
+  const auto values = read_attribute<MemoryInfo>(reply, INET_DIAG_SKMEMINFO);
+  if (values[SK_MEMINFO_RCVBUF] == 0) return std::nullopt;
   return ReceiveBufferUsage{values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_RCVBUF]};
 }
 
@@ -83,6 +102,29 @@ std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* serve
   const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
   // The lookup falls back to the listener.
   return summary->id.idiag_dport == 0 ? 0 : summary->idiag_rqueue;
+}
+
+std::optional<std::uint64_t> count_orphan_read_bytes(int diagnostics_socket, const sockaddr* server,
+                                                     const sockaddr* client) {
+  DiagnosticsBuffer reply{};
+  if (!request_diagnostics(diagnostics_socket, Protocol::Tcp, server, client, reply) ||
+      read_attribute<MemoryInfo>(reply, INET_DIAG_SKMEMINFO)[SK_MEMINFO_SNDBUF] !=
+          2 * kOrphanSendBufferBytes) {
+    return std::nullopt;
+  }
+  const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
+  return read_attribute<tcp_info>(reply, INET_DIAG_INFO).tcpi_bytes_received -
+         summary->idiag_rqueue;
+}
+
+bool mark_connection_orphaned(int socket) {
+  if (!set_option(socket, SOL_SOCKET, SO_SNDBUF, kOrphanSendBufferBytes)) return false;
+  pollfd entry{socket, POLLRDHUP, 0};
+  if (poll(&entry, 1, 0) == 0) return shutdown(socket, SHUT_WR) == 0;
+  // A second FIN would end the connection, and sock_diag would no longer find it.
+  int unread_bytes = 0;
+  ioctl(socket, FIONREAD, &unread_bytes);
+  return unread_bytes > 0 && send(socket, "", 1, MSG_OOB | MSG_DONTWAIT | MSG_NOSIGNAL) == 1;
 }
 
 }  // namespace tocsin

@@ -24,4 +24,8 @@ using DiagnosticsBuffer = std::array<nlmsghdr, 128>;
 // The payload of an INET_DIAG_* attribute of a successful reply; empty if it is absent.
 [[nodiscard]] ByteView find_diagnostics_attribute(const nlmsghdr* reply, int attribute_type);
 
+// Sets the mark that count_orphan_read_bytes requires, and wakes the peer without sending it stream
+// data. Returns false if there is no reason to keep the TCP socket open.
+[[nodiscard]] bool mark_connection_orphaned(int socket);
+
 }  // namespace tocsin

@@ -25,4 +25,10 @@ std::size_t count_unread_tcp_bytes(int /*diagnostics_socket*/, const sockaddr* /
   return 0;
 }
 
+std::optional<std::uint64_t> count_orphan_read_bytes(int /*diagnostics_socket*/,
+                                                     const sockaddr* /*server*/,
+                                                     const sockaddr* /*client*/) {
+  return std::nullopt;
+}
+
 }  // namespace tocsin
