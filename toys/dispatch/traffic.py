@@ -128,7 +128,10 @@ class DispatchToy(Toy):
     def generate_benign_sessions(
         self, seed: int, count: int, near_miss_share: float = NEAR_MISS_SHARE
     ) -> Iterator[Session]:
-        return map(prepend_greeting, super().generate_benign_sessions(seed, count, near_miss_share))
+        for session in super().generate_benign_sessions(seed, count, near_miss_share):
+            # A long-lived connection still has the uncommitted tour of its previous session.
+            requests = prepend_greeting(session).exchanges[1:]
+            yield replace(session, exchanges=(GREETING, RESET, *requests))
 
     def build_near_miss_sessions(self, generator: Random) -> list[Session]:
         return list(map(prepend_greeting, super().build_near_miss_sessions(generator)))
