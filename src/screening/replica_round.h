@@ -21,6 +21,7 @@ class ReplicaRound {
 
   // Does nothing once the replica has ended.
   void clear_result();
+  void record_pending_sleep() { round_.set_has_pending_sleep(true); }
   void record_exec(const ObservedExec& call);
   // The replica does not survive the end of an initial process.
   void record_hit(const ExecutionFilterHit& hit, bool is_initial_process);

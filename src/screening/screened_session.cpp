@@ -65,7 +65,10 @@ bool ScreenedSession::start_step() {
   }
   step_ = {connection, operation.is_history(), operation.has_end_input(), get_current_time()};
   last_round_id_ = context_.round_id;
+  last_step_time_ = step_->start_time;
   ++step_count_;
+  ++request_step_count_;
+  ++context_.replica_step_count;
   if (operation.has_input()) {
     if (!send_inputs(*connection)) report_lost_session();
   } else {
@@ -73,6 +76,34 @@ bool ScreenedSession::start_step() {
     ++operation_index_;
   }
   return step_.has_value();
+}
+
+bool ScreenedSession::advance_history() {
+  if (!is_replaying_history()) return false;
+  const ReplicaConnection& socket = step_->connection->socket;
+  if (socket.is_datagram() || !socket.has_reply() || !socket.is_settled()) return false;
+  const auto& operations = requests_.front().operations();
+  std::size_t live_reply_bytes = 0;
+  auto next = operations.begin() + operation_index_;
+  for (; next != operations.end() && next->has_live_reply(); ++next)
+    live_reply_bytes += next->live_reply().size();
+  if (next == operations.end() || !next->is_history() || !next->has_input() ||
+      live_reply_bytes != socket.get_reply().size() ||
+      live_reply_bytes == ReplicaConnection::kMaxRetainedReplyBytes) {
+    return false;
+  }
+  finish_step();
+  start_step();
+  return true;
+}
+
+bool ScreenedSession::is_worth_evicting(TimePoint current_time) const {
+  constexpr Duration kReconnectionDuration = std::chrono::milliseconds(2);
+  constexpr Duration kStepDuration = std::chrono::microseconds(250);
+  constexpr std::uint64_t kMaxHistoryStepCount = 256;
+  return current_time - last_step_time_ >=
+         kReconnectionDuration +
+             kStepDuration * static_cast<int>(std::min(step_count_, kMaxHistoryStepCount));
 }
 
 void ScreenedSession::report_lost_session() {
@@ -167,16 +198,26 @@ void ScreenedSession::compare_replies(Connection& connection) {
 void ScreenedSession::finish_step() {
   if (const ReplicaConnection& socket = step_->connection->socket; !step_->is_end_of_input) {
     result_.set_has_reply(socket.is_settled());
-    if (socket.is_closed() && !socket.has_reply()) result_.set_is_refused(true);
-    if (!step_->connection->is_reopened && socket.has_discarded_first_input())
+    const bool is_reset = socket.is_reset();
+    if (is_reset || (socket.is_closed() && !socket.has_reply())) result_.set_is_refused(true);
+    if (is_reset && !socket.has_reply() && !socket.has_earlier_input() &&
+        !step_->connection->is_reopened) {
       result_.set_has_discarded_input(true);
+    }
   }
+  last_step_time_ = get_current_time();
   step_.reset();
   prepare_step();
 }
 
+void ScreenedSession::abandon_step() {
+  result_.set_is_refused(true);
+  finish_step();
+}
+
 void ScreenedSession::record_round(const screening_wire::Result& round) {
   if (!step_->is_history) {
+    if (round.has_pending_sleep()) result_.set_has_pending_sleep(true);
     for (const Bytes& signature : round.exec_signatures()) {
       if (result_.exec_signatures_size() < LongLivedReplica::kMaxExecSignatureCount)
         result_.add_exec_signatures(signature);
@@ -186,6 +227,7 @@ void ScreenedSession::record_round(const screening_wire::Result& round) {
   if (step_->is_history && !round.has_replica_ended()) return;
   if (step_->is_history && requests_.front().session_id() == 0) {
     result_.set_has_skipped_history(true);
+    request_step_count_ = 0;
     step_.reset();
     return;
   }
@@ -209,6 +251,7 @@ void ScreenedSession::finish_request() {
   const screening_wire::Request& request = requests_.front();
   if (request.request_id() != 0) {
     result_.set_request_id(request.request_id());
+    result_.set_is_first_run(request_step_count_ == context_.replica_step_count);
     *context_.results.add_results() = result_;
   }
   result_.Clear();
@@ -216,6 +259,7 @@ void ScreenedSession::finish_request() {
   needs_replacement_ |= request.replaces_replica();
   requests_.pop_front();
   operation_index_ = 0;
+  request_step_count_ = 0;
 }
 
 bool ScreenedSession::close_idle_connection() {

@@ -19,6 +19,7 @@ struct ScreenerContext {
   std::uint64_t round_id = 0;
   // What the round may still add to the receive buffer of a UDP service.
   std::ptrdiff_t datagram_budget_bytes = 0;
+  std::uint64_t replica_step_count = 0;
 };
 
 // Runs the requests of one session in the replica, one step in each round. A step is one input, or
@@ -38,9 +39,16 @@ class ScreenedSession {
   void prepare_step();
   // Requires prepare_step. Returns false if no step has started.
   bool start_step();
+  // Starts the next step of the history at once if the current one has a reply as long as the live
+  // service's. The last one is not advanced, so the history's work ends before the input starts.
+  // Returns whether the step has changed.
+  bool advance_history();
+  [[nodiscard]] bool is_replaying_history() const { return step_ && step_->is_history; }
   // Requires a step, and a replica that was idle at the last scan.
   [[nodiscard]] StepState check_step(bool is_only_connection);
   void finish_step();
+  // For a step whose input the replica does not read.
+  void abandon_step();
   // Call it after each round of a step. A failure ends the step and usually its request.
   void record_round(const screening_wire::Result& round);
 
@@ -56,6 +64,8 @@ class ScreenedSession {
   [[nodiscard]] std::uint64_t get_last_round_id() const { return last_round_id_; }
   // The cost of following the session again.
   [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
+  // Whether the session has been idle for longer than it would take to replay its history.
+  [[nodiscard]] bool is_worth_evicting(TimePoint current_time) const;
   // Whether a request has asked for another replica since the last call.
   [[nodiscard]] bool take_replacement() { return std::exchange(needs_replacement_, false); }
 
@@ -98,11 +108,13 @@ class ScreenedSession {
   std::optional<Step> step_;
   std::uint64_t last_round_id_ = 0;
   std::uint64_t step_count_ = 0;
+  TimePoint last_step_time_;
   bool needs_replacement_ = false;
 
   // Of the first request.
   screening_wire::Result result_;
   int operation_index_ = 0;
+  std::uint64_t request_step_count_ = 0;
 };
 
 }  // namespace tocsin

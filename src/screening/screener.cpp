@@ -22,6 +22,11 @@ constexpr int kMaxYieldCount = 4;
 constexpr int kUnansweredHopCount = 5;
 constexpr int kAnsweredHopCount = 2;
 constexpr std::size_t kMaxBacklogRoundCount = 16;
+// A backlog of new sessions would otherwise exhaust the workers, or grow a pool that never shrinks.
+constexpr std::size_t kMaxRoundConnectionCount = 16;
+// How long history may extend a round for which other input waits.
+constexpr Duration kMaxRoundHistoryDuration = std::chrono::milliseconds(1);
+constexpr Duration kMaxScanDelay = std::chrono::milliseconds(1);
 // After this time the service is taken to be waiting for more input, as one that peeks does.
 constexpr Duration kUnreadTimeout = std::chrono::milliseconds(250);
 constexpr double kMaxFailedRoundShare = 0.1;
@@ -36,6 +41,10 @@ bool has_heap_check(const ExecutionFilterSet& set) {
       return check.kind == CheckKind::HeapCopies || check.kind == CheckKind::HeapStores;
     });
   });
+}
+
+bool has_no_step(const ScreenedSession* session) {
+  return session->get_step_connection() == nullptr;
 }
 
 }  // namespace
@@ -67,6 +76,7 @@ Result<> Screener::replace_replica() {
   std::erase_if(busy_session_ids_, [this](std::uint64_t id) { return !sessions_.contains(id); });
   context_.replica.reset();
   context_.translator = binding::Translator();
+  context_.replica_step_count = 0;
   pool_.recycle_replicas();
   TOCSIN_ASSIGN_OR_RETURN(frozen_replica, pool_.acquire());
   TOCSIN_ASSIGN_OR_RETURN(replica, LongLivedReplica::start(std::move(frozen_replica), settings_));
@@ -137,11 +147,15 @@ void Screener::start_steps() {
   // An input may repeat a value from any session's reply, so all replies are applied first.
   for (const std::uint64_t session_id : busy_session_ids_) sessions_.at(session_id).prepare_step();
   std::size_t free_count = get_max_step_count();
+  std::size_t connection_count = std::min(unread_step_count_, kMaxRoundConnectionCount - 1);
   for (const std::uint64_t session_id : busy_session_ids_) {
     ScreenedSession& session = sessions_.at(session_id);
-    if (session.has_requests() && !session.has_connection() && context_.replica->is_full())
-      evict_connection(true);
+    if (session.has_requests() && !session.has_connection()) {
+      if (++connection_count > kMaxRoundConnectionCount) continue;
+      if (context_.replica->is_full()) evict_connection(true);
+    }
     if (!session.start_step()) continue;
+    context_.replica->set_isolation(session_id == 0);
     round_sessions_.push_back(&session);
     last_progress_time_ = get_current_time();
     if (--free_count == 0) break;
@@ -166,6 +180,18 @@ bool Screener::transfer_data(bool includes_settled) {
   return has_woken_task;
 }
 
+bool Screener::advance_histories() {
+  if (context_.replica->get_round().outcome() != screening_wire::CLEAN ||
+      (get_current_time() - last_progress_time_ > kMaxRoundHistoryDuration &&
+       !sessions_.contains(0))) {
+    return false;
+  }
+  bool has_advanced = false;
+  for (ScreenedSession* session : round_sessions_) has_advanced |= session->advance_history();
+  std::erase_if(round_sessions_, has_no_step);
+  return has_advanced;
+}
+
 // It sleeps on the input that was sent last, whose reply is usually the last one.
 void Screener::wait_until_idle() {
   LongLivedReplica& replica = *context_.replica;
@@ -179,10 +205,13 @@ void Screener::wait_until_idle() {
     } else {
       pollfd entry = awaited != nullptr ? awaited->get_poll_entry()
                                         : pollfd{.fd = static_cast<PolledSocket>(-1)};
-      const bool has_events =
-          replica.wait_for_activity(entry, get_scan_interval(get_current_time() - activity_time));
-      const bool has_woken_task = transfer_data(false);
+      // A scan that starts before the reply is wasted, so the reply gets as long as a scan takes.
+      const bool has_events = replica.wait_for_activity(
+          entry, std::max(get_scan_interval(get_current_time() - activity_time),
+                          awaited != nullptr ? scan_duration_ : Duration()));
+      bool has_woken_task = transfer_data(false);
       const bool has_settled = awaited != nullptr && awaited->is_settled();
+      has_woken_task |= advance_histories();
       awaited = find_unsettled_connection();
       if (has_woken_task || has_events || has_settled) {
         activity_time = get_current_time();
@@ -192,7 +221,9 @@ void Screener::wait_until_idle() {
       }
     }
     const int hop_count = awaited != nullptr ? kUnansweredHopCount : kAnsweredHopCount;
+    const TimePoint scan_time = get_current_time();
     if (!replica.check_idle(round_sessions_.empty() ? 1 : hop_count)) continue;
+    scan_duration_ = std::min(get_current_time() - scan_time, kMaxScanDelay);
     if (!transfer_data(true)) return;
     activity_time = get_current_time();
     yield_count = 0;
@@ -218,9 +249,7 @@ void Screener::complete_steps() {
     if (state == StepState::Unread) unread_sessions.push_back(session);
   }
   context_.replica->clear_round();
-  const auto has_no_step = [](const ScreenedSession* session) {
-    return session->get_step_connection() == nullptr;
-  };
+  unread_step_count_ = unread_sessions.size();
   std::erase_if(round_sessions_, has_no_step);
   is_stalled_ = step_count > 0 && round_sessions_.size() == step_count;
   // A service with a fixed number of workers reads a connection only once another has closed.
@@ -230,16 +259,18 @@ void Screener::complete_steps() {
     is_stalled_ = false;
   if (is_deadlocked && std::exchange(is_stalled_, false) && !evict_connection(false)) {
     is_stalled_ = get_current_time() - last_progress_time_ < kUnreadTimeout;
-    if (!is_stalled_) unread_sessions.front()->finish_step();
+    if (!is_stalled_) unread_sessions.front()->abandon_step();
     std::erase_if(round_sessions_, has_no_step);
   }
 }
 
 bool Screener::evict_connection(bool spares_busy_sessions) {
   const bool is_full = context_.replica->is_full();
+  const TimePoint current_time = get_current_time();
   std::vector<std::pair<std::uint64_t, std::uint64_t>> candidates;
   for (const auto& [session_id, session] : sessions_) {
-    if (session.has_connection() && !(spares_busy_sessions && session.has_requests()))
+    if (session.has_connection() && !(spares_busy_sessions && session.has_requests()) &&
+        (is_full || session_id == 0 || session.is_worth_evicting(current_time)))
       candidates.emplace_back(is_full ? session.get_last_round_id() : session.get_step_count(),
                               session_id);
   }

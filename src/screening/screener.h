@@ -30,12 +30,14 @@ class Screener {
   void start_steps();
   // Returns true if that may have woken a task.
   bool transfer_data(bool includes_settled);
+  // Returns true if a session has sent more of its history.
+  bool advance_histories();
   void wait_until_idle();
   [[nodiscard]] ReplicaConnection* find_unsettled_connection() const;
   void complete_steps();
   void finish_round();
   // Closes a connection that no step is using, or returns false: the least recently used one if the
-  // replica is full, and otherwise the one with the shortest history.
+  // replica is full, and otherwise the idle one with the shortest history.
   bool evict_connection(bool spares_busy_sessions);
 
   ReplicaPool& pool_;
@@ -47,9 +49,11 @@ class Screener {
   std::vector<std::uint64_t> busy_session_ids_;   // Those with requests, oldest first.
   std::vector<ScreenedSession*> round_sessions_;  // Those with a step.
   TimePoint last_progress_time_;
-  double hit_share_ = 0;     // Of recent steps.
-  double slow_share_ = 0;    // Of recent rounds.
-  bool is_stalled_ = false;  // Every step of the last round is waiting for a timeout.
+  Duration scan_duration_{};           // Of the last scan that found the replica idle.
+  std::size_t unread_step_count_ = 0;  // After the last round.
+  double hit_share_ = 0;               // Of recent steps.
+  double slow_share_ = 0;              // Of recent rounds.
+  bool is_stalled_ = false;            // Every step of the last round is waiting for a timeout.
   bool needs_replacement_ = true;
 };
 

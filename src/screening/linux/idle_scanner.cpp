@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMinPollingTaskCount = 12;
 // The extra scans that one sleep during a request is worth.
 constexpr int kProbeCount = 16;
+// A loop that watches the clock gains nothing from skipping, so it is then awaited.
+constexpr int kMaxSkipCount = 8;
 
 }  // namespace
 
@@ -46,7 +48,7 @@ bool IdleScanner::scan_tasks(int hop_count) {
   restart_scan();
   blocked_tasks_.clear();
   for (const auto& [task_id, files] : task_files_) {
-    if (files.is_in_futex) continue;
+    if (files.awaits_event) continue;
     if (const auto call = read_blocked_syscall(files.syscall)) {
       blocked_tasks_.push_back({task_id, *call});
     } else if (std::ranges::count(request_sleeps_, task_id,
@@ -71,14 +73,15 @@ void IdleScanner::learn_background_sleeps() {
 
 bool IdleScanner::scan_task(int task_id) {
   TaskFiles& files = task_files_[task_id];
-  files.is_in_futex = false;
+  files.awaits_event = false;
   if (!files.stat.is_valid())
     files = {{}, open_task_file(task_id, "stat"), open_task_file(task_id, "syscall")};
-  // Most tasks of a large pool are in this wait, which one read shows at a quarter of the cost.
+  // For most tasks of a large pool one read is enough, at a quarter of the cost.
   if (task_files_.size() >= kMinPollingTaskCount) {
     if (!files.wait_channel.is_valid()) files.wait_channel = open_task_file(task_id, "wchan");
-    files.is_in_futex = is_waiting_for_futex(files.wait_channel);
-    if (files.is_in_futex) return true;
+    const WaitKind kind = read_wait_kind(files.wait_channel);
+    files.awaits_event = kind == WaitKind::Event;
+    if (kind != WaitKind::Unknown) return true;
   }
   // The syscall file alone would not do: it shows a task that is being woken as blocked.
   const char state = read_task_state(files.stat);
@@ -88,38 +91,73 @@ bool IdleScanner::scan_task(int task_id) {
 
 void IdleScanner::classify_sleeps() {
   request_sleeps_.clear();
-  std::map<TimedWait::Key, TimePoint> deadlines;
+  const TimePoint current_time = get_current_time();
+  std::erase_if(long_sleep_end_times_,
+                [&](const auto& entry) { return entry.second <= current_time; });
+  std::map<TimedWait::Key, RequestSleep> states;
   for (const auto& [task_id, call] : blocked_tasks_) {
     const TimedWait::Key key{task_id, call.stack_pointer};
-    if (!is_sleep(call) || periodic_keys_.contains(key) ||
+    if (!is_sleep(call) || periodic_keys_.contains(key) || long_sleep_end_times_.contains(key) ||
         background_sleep_offsets_[get_page_offset(key)])
       continue;
     const std::optional<TimedWait> wait = describe_timed_wait(task_id, call);
     if (!wait) continue;
-    const TimePoint current_time = get_current_time();
     const Duration limit =
         std::clamp(wait->timeout + IdlePolicy::kMaxDeferral, IdlePolicy::kMaxSleepLoopTime,
                    IdlePolicy::kMaxPollingInterval);
-    const TimePoint deadline =
-        sleep_deadlines_.try_emplace(wait->key, current_time + limit).first->second;
-    if (current_time < deadline && wait->timeout < limit) {
-      deadlines.emplace(wait->key, deadline);
+    const RequestSleep state =
+        sleep_states_.try_emplace(key, RequestSleep{current_time + limit}).first->second;
+    if (wait->timeout >= limit && (!skips_long_sleeps_ || state.skip_count == kMaxSkipCount)) {
+      long_sleep_end_times_.emplace(key, current_time + wait->timeout);
+      has_new_long_sleep_ = !skips_long_sleeps_;
+    } else if (current_time < state.deadline) {
+      states.emplace(key, state);
       request_sleeps_.push_back(*wait);
       remaining_probe_count_ = kProbeCount;
     } else {
       std::erase_if(periodic_keys_,
                     [&](const TimedWait::Key& key) { return !task_files_.contains(key.first); });
-      periodic_keys_.insert(wait->key);
+      periodic_keys_.insert(key);
     }
   }
-  sleep_deadlines_ = std::move(deadlines);
+  sleep_states_ = std::move(states);
+}
+
+bool IdleScanner::skip_sleeps() {
+  if (request_sleeps_.empty()) return false;
+  const Duration min_timeout = std::ranges::min(request_sleeps_, {}, &TimedWait::timeout).timeout;
+  bool has_skipped = false;
+  for (const TimedWait& wait : request_sleeps_) {
+    int& skip_count = sleep_states_.at(wait.key).skip_count;
+    if (wait.timeout > min_timeout || skip_count == kMaxSkipCount) continue;
+    ++skip_count;
+    interrupted_stack_pointers_.insert_or_assign(wait.key.first, wait.key.second);
+    interrupt_task(wait.key.first);
+    has_skipped = true;
+  }
+  return has_skipped;
+}
+
+void IdleScanner::handle_event(const TaskEvent& event) {
+  const auto interrupted = interrupted_stack_pointers_.extract(event.task_id);
+  if (event.is_termination()) {
+    task_files_.erase(event.task_id);
+    std::erase(unscanned_task_ids_, event.task_id);
+  } else if (interrupted && event.kind == TaskEventKind::Interrupted) {
+    const std::optional<Registers> registers = read_registers(event.task_id);
+    if (registers && registers->rsp == interrupted.mapped() && is_syscall_interrupted(*registers) &&
+        is_sleep(
+            {static_cast<std::int64_t>(registers->orig_rax), get_syscall_arguments(*registers)})) {
+      skip_syscall(event.task_id, *registers, 0);
+    }
+  }
 }
 
 const std::vector<TimedWait>& IdleScanner::list_timed_waits() {
   if (timed_waits_) return *timed_waits_;
   timed_waits_.emplace();
   for (const auto& [task_id, files] : task_files_) {
-    if (const auto call = files.is_in_futex ? read_blocked_syscall(files.syscall) : std::nullopt)
+    if (const auto call = files.awaits_event ? read_blocked_syscall(files.syscall) : std::nullopt)
       blocked_tasks_.push_back({task_id, *call});
   }
   std::map<std::size_t, int> task_counts;

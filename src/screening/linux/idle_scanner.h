@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "platform/linux/process/procfs.h"
@@ -33,10 +34,16 @@ class IdleScanner {
   // neither does the same sleep in another thread, such as that of a loop that polls an idle
   // connection.
   void learn_background_sleeps();
-  void forget_task(int task_id) {
-    task_files_.erase(task_id);
-    std::erase(unscanned_task_ids_, task_id);
-  }
+  // Call it for every task event, before the task is resumed.
+  void handle_event(const TaskEvent& event);
+  // After a successful scan: makes the shortest request sleeps return now, because nothing else
+  // would happen until they do. Returns whether there were any.
+  [[nodiscard]] bool skip_sleeps();
+  // A sleep that is too long to await may be a watchdog or the expiry of a login. Skipping it would
+  // make later input diverge, so only a replica that runs whole sessions alone does that.
+  void set_isolation(bool is_isolated) { skips_long_sleeps_ = is_isolated; }
+  // Whether such a sleep has been left to run since the last call.
+  [[nodiscard]] bool take_new_long_sleep() { return std::exchange(has_new_long_sleep_, false); }
 
   // These two describe the last successful scan.
   // The sleeps that may be in the middle of a request: all but those of periodic jobs.
@@ -56,7 +63,11 @@ class IdleScanner {
     FileDescriptor wait_channel;
     FileDescriptor stat;
     FileDescriptor syscall;
-    bool is_in_futex = false;  // At its last scan. Its syscall is then read only on demand.
+    bool awaits_event = false;  // At its last scan. Its syscall is then read only on demand.
+  };
+  struct RequestSleep {
+    TimePoint deadline;  // When it counts as periodic, unless a scan finds its task elsewhere.
+    int skip_count = 0;
   };
   struct BlockedTask {
     int task_id = 0;
@@ -84,8 +95,11 @@ class IdleScanner {
   std::set<TimedWait::Key> periodic_keys_;
   std::bitset<kPageBytes> background_sleep_offsets_;
   int remaining_probe_count_ = 0;
-  // When each of request_sleeps_ counts as periodic, unless a scan finds its task elsewhere.
-  std::map<TimedWait::Key, TimePoint> sleep_deadlines_;
+  std::map<TimedWait::Key, RequestSleep> sleep_states_;  // Of request_sleeps_.
+  std::map<TimedWait::Key, TimePoint> long_sleep_end_times_;
+  std::map<int, std::uint64_t> interrupted_stack_pointers_;  // By task ID, from skip_sleeps.
+  bool skips_long_sleeps_ = false;
+  bool has_new_long_sleep_ = false;
 };
 
 }  // namespace tocsin

@@ -55,7 +55,7 @@ Result<FileDescriptor> LongLivedReplica::open_socket(const PrivateListener& list
   FileDescriptor socket = std::move(spares.back());
   spares.pop_back();
   TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket.get(), get_endpoint(listener)));
-  ++open_socket_count_;
+  peak_socket_count_ = std::max(peak_socket_count_, ++open_socket_count_);
   return socket;
 }
 
@@ -67,14 +67,16 @@ void LongLivedReplica::release_socket(FileDescriptor socket, Protocol protocol) 
 }
 
 bool LongLivedReplica::is_full() const {
+  // Far below the peak, the tasks are the idle workers of a pool that has grown.
   return open_socket_count_ >= kMaxOpenSocketCount ||
-         4 * sandbox_.get_tasks().get_tasks().size() >= std::size_t{3} * limits_.max_task_count;
+         (4 * sandbox_.get_tasks().get_tasks().size() >= std::size_t{3} * limits_.max_task_count &&
+          2 * open_socket_count_ >= peak_socket_count_);
 }
 
 void LongLivedReplica::clear_round() {
   if (has_ended()) return;
   clear_result();
-  monitor_.emplace(sandbox_);
+  monitor_.emplace(sandbox_, ViolationMonitor::Detail::OutcomeOnly);
 }
 
 void LongLivedReplica::restart_limits() {
@@ -101,7 +103,7 @@ bool LongLivedReplica::handle_events() {
 }
 
 void LongLivedReplica::handle_event(const TaskEvent& event) {
-  if (event.is_termination()) scanner_.forget_task(event.task_id);
+  scanner_.handle_event(event);
   const EnforcerResponse response = enforcer_->handle_event(event);
   if (response.hit) record_hit(*response.hit, is_only_process(response.hit->process_id));
   if (response.is_consumed) return resume_task(event.task_id);
@@ -126,7 +128,9 @@ bool LongLivedReplica::is_only_process(int process_id) const {
 bool LongLivedReplica::check_idle(int hop_count) {
   // A task in a ptrace stop also looks blocked, so events are read after the scan.
   pollfd no_entry{.fd = -1};
-  const bool is_idle = scanner_.scan_tasks(hop_count) && !wait_for_activity(no_entry, {});
+  const bool is_idle =
+      scanner_.scan_tasks(hop_count) && !wait_for_activity(no_entry, {}) && !scanner_.skip_sleeps();
+  if (scanner_.take_new_long_sleep()) record_pending_sleep();
   if (!is_idle) check_round_limits();
   if (is_idle && get_round().outcome() != screening_wire::CLEAN &&
       sandbox_.get_tasks().get_process_ids().size() < initial_process_ids_.size()) {

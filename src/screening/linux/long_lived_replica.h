@@ -10,6 +10,7 @@
 #include "sandbox/linux/replay/violation_monitor.h"
 #include "screening/linux/idle_scanner.h"
 #include "screening/replica_round.h"
+#include "tls/stream.h"
 
 namespace tocsin {
 
@@ -39,6 +40,7 @@ class LongLivedReplica : public ReplicaRound {
   // See IdleScanner.
   void restart_scan() { scanner_.restart_scan(); }
   void learn_background_sleeps() { scanner_.learn_background_sleeps(); }
+  void set_isolation(bool is_isolated) { scanner_.set_isolation(is_isolated); }
 
   // Whether another connection could bring the service to its limit on tasks or descriptors.
   [[nodiscard]] bool is_full() const;
@@ -51,6 +53,9 @@ class LongLivedReplica : public ReplicaRound {
     return {sandbox_.get_server_endpoint().address, listener.port};
   }
   [[nodiscard]] IdleScanner& get_scanner() { return scanner_; }
+  [[nodiscard]] tls::TicketCache& get_tickets(const PrivateListener& listener) {
+    return tickets_by_port_[listener.port];
+  }
 
  private:
   bool handle_events();
@@ -67,7 +72,9 @@ class LongLivedReplica : public ReplicaRound {
   std::vector<int> initial_process_ids_;
   std::vector<PrivateListener> listeners_;
   std::map<Protocol, std::vector<FileDescriptor>> spare_sockets_;
+  std::map<std::uint16_t, tls::TicketCache> tickets_by_port_;
   std::size_t open_socket_count_ = 0;
+  std::size_t peak_socket_count_ = 0;
   TimePoint next_state_check_time_;
 
   std::optional<ViolationMonitor> monitor_;

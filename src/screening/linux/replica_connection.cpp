@@ -37,7 +37,8 @@ void ReplicaConnection::send_input(ByteView input) {
     send_available(socket_.get(), input);
     return;
   }
-  if (listener_.uses_tls && !tls_) tls_ = tls::Stream::connect(tls::infer_client_request(input));
+  if (listener_.uses_tls && !tls_)
+    tls_ = tls::Stream::connect(tls::infer_client_request(input), &replica_.get_tickets(listener_));
   if (tls_) {
     tls_->write_plaintext(input);
   } else {
@@ -87,6 +88,8 @@ bool ReplicaConnection::send_data() {
 }
 
 bool ReplicaConnection::receive_data() {
+  // Nagle's algorithm holds the first reply back until the session tickets are acknowledged.
+  if (tls_ && !has_earlier_input()) return complete_reply() >= kMinBlockingReplyBytes;
   std::array<char, 65536> buffer;
   std::size_t total_bytes = 0;
   for (int count = 0; count < kMaxReadCount; ++count) {
@@ -101,11 +104,12 @@ bool ReplicaConnection::receive_data() {
   return total_bytes >= kMinBlockingReplyBytes && protocol_ == Protocol::Tcp;
 }
 
-void ReplicaConnection::complete_reply() {
-  if (is_closed_) return;
+std::size_t ReplicaConnection::complete_reply() {
+  if (is_closed_) return 0;
   const AvailableData rest = receive_available(socket_.get(), protocol_);
   retain_reply(rest.data);
   is_closed_ = rest.is_end_of_stream && protocol_ == Protocol::Tcp;
+  return rest.data.size();
 }
 
 void ReplicaConnection::retain_reply(ByteView data) {
@@ -129,8 +133,9 @@ std::optional<InputProgress> ReplicaConnection::read_progress() const {
   return has_reply() ? InputProgress::Answered : InputProgress::Unanswered;
 }
 
-bool ReplicaConnection::has_discarded_first_input() const {
-  if (!is_closed_ || has_reply() || has_earlier_input()) return false;
+bool ReplicaConnection::is_reset() const {
+  // The read that returns a rejection does not show the close after it.
+  if (!is_closed_ && (has_earlier_input() || is_datagram())) return false;
   // Unread input makes the kernel send RST, which sets POLLHUP. FIN alone does not.
   pollfd entry{.fd = socket_.get()};
   return !has_socket() || (poll(&entry, 1, 0) > 0 && (entry.revents & POLLHUP) != 0);

@@ -27,13 +27,14 @@ class ReplicaConnection {
 
   // Sends and receives what it can. Returns true if that may have woken a task of the replica.
   bool transfer_data();
-  // Also obtains the part of the reply that Nagle's algorithm is holding back.
-  void complete_reply();
+  // Also obtains the part of the reply that Nagle's algorithm is holding back. Returns the number
+  // of bytes received.
+  std::size_t complete_reply();
   // For an idle replica. Returns std::nullopt while input is on its way to the service's socket.
   [[nodiscard]] std::optional<InputProgress> read_progress() const;
-  // Whether the service has closed the connection before reading or answering all of its first
-  // input. Requires that end_input has not been called.
-  [[nodiscard]] bool has_discarded_first_input() const;
+  // Whether the service has closed the connection with input unread. Requires that end_input has
+  // not been called.
+  [[nodiscard]] bool is_reset() const;
 
   // Whether the last input has been sent whole, and answered or rejected.
   [[nodiscard]] bool is_settled() const { return is_closed_ || (has_reply() && !has_unsent()); }

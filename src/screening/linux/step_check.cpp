@@ -4,8 +4,12 @@
 namespace tocsin {
 
 ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) {
-  const std::optional<InputProgress> progress = step_->connection->socket.read_progress();
+  std::optional<InputProgress> progress = step_->connection->socket.read_progress();
   if (!progress) return StepState::Waiting;
+  if (progress == InputProgress::Answered && !step_->is_history &&
+      requests_.front().awaits_timers()) {
+    progress = InputProgress::Unanswered;
+  }
   const StepState final_state =
       progress == InputProgress::Unread ? StepState::Unread : StepState::Complete;
   IdleScanner& scanner = context_.replica->get_scanner();

@@ -22,6 +22,7 @@ class LongLivedReplica : public ReplicaRound {
   [[nodiscard]] bool check_idle(int hop_count);
   void restart_scan() { blocked_scan_count_ = 0; }
   void learn_background_sleeps();
+  void set_isolation(bool /*is_isolated*/) {}  // No sleep is skipped.
 
   [[nodiscard]] bool is_full() const { return connection_token_.use_count() > kMaxConnectionCount; }
   [[nodiscard]] const ReplicaSpec& get_spec() const { return replica_->get_spec(); }
@@ -52,8 +53,6 @@ class ReplicaConnection : public ClientConnection {
         token_(replica.connection_token_) {}
 
   void complete_reply() { transfer_data(); }
-  // ClientConnection does not distinguish a reset from the end of the stream.
-  [[nodiscard]] bool has_discarded_first_input() const { return false; }
 
  private:
   std::shared_ptr<bool> token_;

@@ -127,8 +127,22 @@ std::vector<int> list_task_descriptors(int task_id) {
 
 char read_task_state(int task_id) { return read_task_state(open_task_file(task_id, "stat")); }
 
-bool is_waiting_for_futex(const FileDescriptor& wchan_file) {
-  return read_short_file(wchan_file).find("futex") != std::string::npos;
+WaitKind read_wait_kind(const FileDescriptor& wchan_file) {
+  // Kernel functions. Which of them a task shows depends on the kernel's version and inlining.
+  constexpr auto kEventFunctions = std::to_array<std::string_view>(
+      {"wait_woken", "inet_csk_accept", "__skb_wait_for_more_packets", "unix_stream_data_wait",
+       "pipe_read", "anon_pipe_read", "ep_poll", "do_epoll_wait", "do_wait"});
+  constexpr auto kPollFunctions = std::to_array<std::string_view>(
+      {"poll_schedule_timeout", "do_poll", "do_sys_poll", "do_select", "hrtimer_nanosleep"});
+  const std::string content = read_short_file(wchan_file);
+  std::string_view text = content;
+  const std::string_view function = take_field(text, '.');  // As in "do_poll.constprop.0".
+  if (function.find("futex") != std::string::npos ||
+      std::ranges::count(kEventFunctions, function) > 0) {
+    return WaitKind::Event;
+  }
+  return std::ranges::count(kPollFunctions, function) > 0 ? WaitKind::PollOrSleep
+                                                          : WaitKind::Unknown;
 }
 
 char read_task_state(const FileDescriptor& stat_file) {

@@ -55,7 +55,12 @@ struct BlockedSyscall {
 
 // Returns the state letter of proc(5), such as 'R' or 'S', or 'X' if the task does not exist.
 [[nodiscard]] char read_task_state(int task_id);
-[[nodiscard]] bool is_waiting_for_futex(const FileDescriptor& wchan_file);
+enum class WaitKind : std::uint8_t {
+  Unknown,      // The task may be running.
+  Event,        // It is blocked on a futex, a socket, a pipe, epoll or a child.
+  PollOrSleep,  // It is blocked in poll, select or nanosleep.
+};
+[[nodiscard]] WaitKind read_wait_kind(const FileDescriptor& wchan_file);
 // Returns the initial program break, or 0.
 [[nodiscard]] std::uint64_t read_heap_start(int task_id);
 // Returns std::nullopt unless the task sleeps or is stopped inside a syscall.

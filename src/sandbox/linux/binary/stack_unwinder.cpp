@@ -6,6 +6,7 @@
 #include <span>
 
 #include "platform/linux/io/open_file.h"
+#include "sandbox/pages.h"
 
 namespace tocsin {
 namespace {
@@ -24,8 +25,32 @@ DwarfRegisters convert_registers(const Registers& values) {
           values.r12, values.r13, values.r14, values.r15, values.rip};
 }
 
+// Reads a stopped task's stack a page at a time, because a frame has up to seven saved words.
+class StackReader {
+ public:
+  explicit StackReader(int task_id) : task_id_(task_id) {}
+
+  std::optional<std::uint64_t> read_word(std::uint64_t address) {
+    if (address % sizeof(std::uint64_t) != 0) return read_task_word(task_id_, address);
+    if (!page_ || (address & -kPageSize) != page_address_) {
+      page_address_ = address & -kPageSize;
+      page_ = read_task_value<Page>(task_id_, page_address_);
+    }
+    if (!page_) return std::nullopt;
+    return page_->at((address - page_address_) / sizeof(std::uint64_t));
+  }
+
+ private:
+  using Page = std::array<std::uint64_t, kPageSize / sizeof(std::uint64_t)>;
+
+  int task_id_;
+  std::uint64_t page_address_ = 0;
+  std::optional<Page> page_;
+};
+
 // Evaluates the expressions that compilers emit for frames: a base, offsets and loads.
-std::optional<std::uint64_t> evaluate_expression(int task_id, std::span<const Dwarf_Op> operations,
+std::optional<std::uint64_t> evaluate_expression(StackReader& stack,
+                                                 std::span<const Dwarf_Op> operations,
                                                  const DwarfRegisters& registers,
                                                  std::uint64_t frame_address) {
   std::optional<std::uint64_t> value;
@@ -41,7 +66,7 @@ std::optional<std::uint64_t> evaluate_expression(int task_id, std::span<const Dw
     } else if (operation.atom == DW_OP_plus_uconst && value) {
       *value += operation.number;
     } else if (operation.atom == DW_OP_deref && value) {
-      value = read_task_word(task_id, *value);
+      value = stack.read_word(*value);
     } else if (operation.atom != DW_OP_stack_value) {
       return std::nullopt;
     }
@@ -49,12 +74,12 @@ std::optional<std::uint64_t> evaluate_expression(int task_id, std::span<const Dw
   return value;
 }
 
-std::optional<DwarfRegisters> apply_frame_rules(int task_id, Dwarf_Frame* frame,
+std::optional<DwarfRegisters> apply_frame_rules(StackReader& stack, Dwarf_Frame* frame,
                                                 const DwarfRegisters& callee, StackFrame& layout) {
   Dwarf_Op* operations = nullptr;
   std::size_t count = 0;
   if (dwarf_frame_cfa(frame, &operations, &count) != 0) return std::nullopt;
-  const auto frame_address = evaluate_expression(task_id, {operations, count}, callee, 0);
+  const auto frame_address = evaluate_expression(stack, {operations, count}, callee, 0);
   if (!frame_address) return std::nullopt;
 
   DwarfRegisters caller = callee;
@@ -63,11 +88,11 @@ std::optional<DwarfRegisters> apply_frame_rules(int task_id, Dwarf_Frame* frame,
     std::array<Dwarf_Op, 3> storage{};
     const int number = static_cast<int>(index);
     if (dwarf_frame_register(frame, number, storage.data(), &operations, &count) != 0) continue;
-    const auto value = evaluate_expression(task_id, {operations, count}, callee, *frame_address);
+    const auto value = evaluate_expression(stack, {operations, count}, callee, *frame_address);
     if (!value) continue;
     const std::uint8_t last_operation = operations[count - 1].atom;
     const bool is_address = last_operation != DW_OP_regx && last_operation != DW_OP_stack_value;
-    caller[index] = is_address ? read_task_word(task_id, *value).value_or(0) : *value;
+    caller[index] = is_address ? stack.read_word(*value).value_or(0) : *value;
     if (!is_address) continue;
     if (index == kInstructionPointer) layout.return_slot = *value;
     if (layout.first_saved_slot == 0 || *value < layout.first_saved_slot)
@@ -79,11 +104,11 @@ std::optional<DwarfRegisters> apply_frame_rules(int task_id, Dwarf_Frame* frame,
   return caller;
 }
 
-std::optional<DwarfRegisters> unwind_frame(int task_id, const FrameTable::Rules& rules,
+std::optional<DwarfRegisters> unwind_frame(StackReader& stack, const FrameTable::Rules& rules,
                                            DwarfRegisters registers, StackFrame& layout) {
-  if (rules) return apply_frame_rules(task_id, rules.get(), registers, layout);
+  if (rules) return apply_frame_rules(stack, rules.get(), registers, layout);
   // glibc's clone has no frame information around its syscall; it is a leaf function there.
-  registers[kInstructionPointer] = read_task_word(task_id, registers[kStackPointer]).value_or(0);
+  registers[kInstructionPointer] = stack.read_word(registers[kStackPointer]).value_or(0);
   registers[kStackPointer] += sizeof(std::uint64_t);
   return registers;
 }
@@ -109,6 +134,7 @@ std::vector<StackFrame> StackUnwinder::list_frames(int task_id, const Registers&
                                                    std::size_t max_frame_count,
                                                    bool stop_outside_runtime) {
   std::vector<StackFrame> frames;
+  StackReader stack(task_id);
   std::optional<DwarfRegisters> frame = convert_registers(registers);
   while (frame && frames.size() < max_frame_count) {
     const std::uint64_t address = (*frame)[kInstructionPointer];
@@ -120,7 +146,7 @@ std::vector<StackFrame> StackUnwinder::list_frames(int task_id, const Registers&
     if (stop_outside_runtime && !modules.is_runtime_library(address)) break;
     const FrameTable* table = find_frame_table(task_id, module->path);
     if (table == nullptr) break;
-    frame = unwind_frame(task_id, table->find_rules(module_offset), *frame, frames.back());
+    frame = unwind_frame(stack, table->find_rules(module_offset), *frame, frames.back());
   }
   return frames;
 }

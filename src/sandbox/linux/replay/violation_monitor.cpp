@@ -57,7 +57,8 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   }
   // The child of posix_spawn or system has a stack of its own, and shares its parent's memory.
   const TracedTask& task = sandbox_.get_tasks().get_tasks().at(task_id);
-  locate_call(unwinder, task_id, task.vfork_registers.value_or(*registers), *call);
+  if (detail_ == Detail::Full)
+    locate_call(unwinder, task_id, task.vfork_registers.value_or(*registers), *call);
   if (!is_listed_program(call->path)) {
     registers->orig_rax = SYS_exit_group;
     registers->rdi = 0;
@@ -111,6 +112,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const 
 
 void ViolationMonitor::inspect_memory(int task_id, const Fault& fault,
                                       ReplayOutcome& outcome) const {
+  if (detail_ != Detail::Full) return;
   const ModuleMap modules = sandbox_.read_modules(task_id);
   inspect_crash_stack(sandbox_.get_context().unwinder, task_id, fault, modules, outcome);
   if (outcome.end == ReplayEnd::HardeningAbort &&

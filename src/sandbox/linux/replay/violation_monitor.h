@@ -17,7 +17,11 @@ class ViolationMonitor {
   static constexpr std::size_t kMaxExecCallCount = 4096;
   static constexpr std::size_t kMaxTotalExecBytes = std::size_t{16} << 20;
 
-  explicit ViolationMonitor(Sandbox& sandbox) : sandbox_(sandbox) {}
+  // OutcomeOnly omits the call stacks of exec calls and the memory inspection of crashes.
+  enum class Detail : std::uint8_t { Full, OutcomeOnly };
+
+  explicit ViolationMonitor(Sandbox& sandbox, Detail detail = Detail::Full)
+      : sandbox_(sandbox), detail_(detail) {}
 
   // Returns the outcome if the event ends the replay. The caller resumes the task otherwise.
   [[nodiscard]] std::optional<ReplayOutcome> observe_event(const TaskEvent& event);
@@ -36,6 +40,7 @@ class ViolationMonitor {
   [[nodiscard]] bool is_listed_program(const Path& path) const;
 
   Sandbox& sandbox_;
+  Detail detail_;
   std::vector<ObservedExec> exec_calls_;
   std::size_t total_exec_bytes_ = 0;
   std::uint64_t shared_bytes_ = 0;

@@ -7,12 +7,13 @@ ClientConnection::ClientConnection(Replica& replica, std::size_t max_reply_bytes
       max_reply_bytes_(max_reply_bytes),
       preamble_(replica.get_spec().settings.connection_preamble) {
   if (Result<FileDescriptor> socket = replica.connect_socket()) socket_ = std::move(*socket);
-  is_closed_ = !has_socket();
+  is_closed_ = is_reset_ = !has_socket();
 }
 
 void ClientConnection::send_input(ByteView input) {
   reply_.clear();
   transfer_time_ = get_current_time();
+  ++input_count_;
   if (is_datagram()) {
     std::ignore = send_some(socket_.get(), Bytes(preamble_).append(input));
     return;
@@ -46,7 +47,8 @@ bool ClientConnection::send_data() {
   std::size_t sent_bytes = 0;
   if (!unsent_.empty()) {
     const SocketResult<std::size_t> length = send_some(socket_.get(), unsent_);
-    is_closed_ |= !length && length.error() != SocketError::WouldBlock;
+    is_reset_ |= !length && length.error() != SocketError::WouldBlock;
+    is_closed_ |= is_reset_;
     unsent_.erase(0, sent_bytes = length.value_or(0));
   }
   if (!unsent_.empty() || !std::exchange(is_end_unsent_, false)) return sent_bytes > 0;
@@ -59,6 +61,7 @@ bool ClientConnection::receive_data() {
   const SocketResult<std::size_t> length = receive_some(socket_.get(), buffer);
   is_closed_ |=
       !is_datagram() && (length ? *length == 0 : length.error() != SocketError::WouldBlock);
+  is_reset_ |= is_closed_ && !length;
   reply_.append(buffer.data(), std::min(length.value_or(0), max_reply_bytes_ - reply_.size()));
   has_ever_replied_ |= has_reply();
   return length.value_or(0) > 0;

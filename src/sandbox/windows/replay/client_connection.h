@@ -34,6 +34,9 @@ class ClientConnection {
   }
   [[nodiscard]] bool is_datagram() const { return protocol_ == Protocol::Udp; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  // Winsock resets a connection that is closed with input unread.
+  [[nodiscard]] bool is_reset() const { return is_reset_; }
+  [[nodiscard]] bool has_earlier_input() const { return input_count_ > 1; }
   [[nodiscard]] bool has_socket() const { return socket_.is_valid(); }
   [[nodiscard]] bool has_unsent() const { return !unsent_.empty() || is_end_unsent_; }
   [[nodiscard]] bool has_reply() const { return !reply_.empty(); }
@@ -52,8 +55,10 @@ class ClientConnection {
   Bytes unsent_;
   Bytes reply_;
   TimePoint transfer_time_ = get_current_time();
+  std::uint64_t input_count_ = 0;
   bool is_end_unsent_ = false;
   bool is_closed_ = false;
+  bool is_reset_ = false;
   bool has_ever_replied_ = false;
 };
 
