@@ -12,6 +12,8 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxRecentFilterCount = 256;
+// A trial can fail for a reason that looks permanent and is not, such as a failed fork. Trials that
+// were inconclusive do not count.
 constexpr std::uint8_t kMaxRecheckCount = 5;
 constexpr Duration kResendInterval = std::chrono::milliseconds(500);
 
@@ -75,7 +77,7 @@ void FilterCatalog::unload_build() {
   recent_filters_ = {};
   records_.clear();
   demoted_filters_.clear();
-  underived_bugs_.clear();
+  uncovered_bugs_.clear();
   refused_filter_ids_.clear();
 }
 
@@ -166,8 +168,8 @@ void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
   const FilterKey key = make_key(compute_bug_id(filter.type, filter.code_location));
   update_suspension(key.bug_id);
   // Version 0.3.0 may have given the same alert's bug another identity.
-  if (const auto old = underived_bugs_.find(alert.id);
-      old != underived_bugs_.end() && old->second != key.bug_id) {
+  if (const auto old = uncovered_bugs_.find(alert.id);
+      old != uncovered_bugs_.end() && old->second != key.bug_id) {
     improve_record(make_key(old->second), alert, {.execution = filter.execution});
   }
   if (!records_.contains(key.bug_id)) {
@@ -190,13 +192,15 @@ void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
 void FilterCatalog::improve_record(const FilterKey& key, EncodedAlert alert,
                                    const Filter& candidate) {
   FilterRecord& record = records_.at(key.bug_id);
-  if (underived_bugs_.contains(record.alert_id) && ++record.recheck_count == kMaxRecheckCount)
-    underived_bugs_.erase(record.alert_id);
+  if (uncovered_bugs_.contains(record.alert_id) && candidate.execution.is_derived() &&
+      ++record.recheck_count == kMaxRecheckCount) {
+    uncovered_bugs_.erase(record.alert_id);
+  }
   const Result<Filter> current =
       decode_filter(context_.archive.find_encoded_filter(key).value_or(""));
   std::optional<Filter> improved = current ? improve_filter(*current, candidate) : std::nullopt;
   if (!improved) return;
-  underived_bugs_.erase(std::exchange(record.alert_id, alert.id));
+  uncovered_bugs_.erase(std::exchange(record.alert_id, alert.id));
   write_filter_event("filter_replaced", key.bug_id, {{"alert_id", alert.id.to_hex()}});
   save_and_enforce(key, std::move(alert), std::move(*improved));
 }
@@ -217,10 +221,10 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
 void FilterCatalog::set_execution_filter(const BugId& bug_id, ExecutionFilter execution) {
   FilterRecord& record = records_.at(bug_id);
   record.execution = std::move(execution);
-  if (record.execution.is_derived() || record.recheck_count == kMaxRecheckCount) {
-    underived_bugs_.erase(record.alert_id);
+  if (record.execution.covers_bug || record.recheck_count == kMaxRecheckCount) {
+    uncovered_bugs_.erase(record.alert_id);
   } else {
-    underived_bugs_[record.alert_id] = bug_id;
+    uncovered_bugs_[record.alert_id] = bug_id;
   }
 }
 
@@ -246,13 +250,17 @@ void FilterCatalog::handle_guard_result(const FilterKey& key, const Result<>& re
   }
   refused_filter_ids_.erase(key.bug_id);
   if (entry == records_.end() || entry->second.is_enforced) return;
-  const auto mark_enforced = [this, key] { mark_progress(key, &FilterRecord::is_enforced); };
+  // The overlay opens a returning host's gate after this.
+  const auto mark_enforced = [this, key] {
+    mark_progress(key, &FilterRecord::is_enforced);
+    context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id},
+                                         get_current_time());
+  };
   if (entry->second.execution.checks.empty()) {
     mark_enforced();
   } else {
-    live_.call_when_current(mark_enforced);
+    live_.call_when_enforced(mark_enforced);
   }
-  context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id}, get_current_time());
 }
 
 void FilterCatalog::resend_refused_filters() {
@@ -334,7 +342,7 @@ std::optional<AlertId> FilterCatalog::find_unchecked_alert(const AlertId& previo
     if (entry != entries.end() && (!next_id || entry->first < *next_id)) next_id = entry->first;
   };
   search_map(demoted_filters_);
-  search_map(underived_bugs_);
+  search_map(uncovered_bugs_);
   return next_id;
 }
 
@@ -353,9 +361,11 @@ void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag
 
 void FilterCatalog::resolve_demoted_filter(const AlertId& alert_id,
                                            const std::optional<Bug>& proven_bug) {
-  if (!proven_bug && underived_bugs_.contains(alert_id)) {
-    set_execution_filter(BugId(underived_bugs_.at(alert_id)),
-                         {.limitation = "its stored alert no longer reproduces"});
+  if (!proven_bug && uncovered_bugs_.contains(alert_id)) {
+    const BugId bug_id = uncovered_bugs_.at(alert_id);
+    ++records_.at(bug_id).recheck_count;
+    set_execution_filter(bug_id, {records_.at(bug_id).execution.checks, /*covers_bug=*/false,
+                                  "its stored alert no longer reproduces"});
   }
   const auto demoted = demoted_filters_.extract(alert_id);
   if (demoted.empty()) return;

@@ -22,7 +22,7 @@ struct FilterRecord {
   bool is_saved = false;  // Durable in the store.
   // Acknowledged by the guard and the supervisor, or sent before the service could be served.
   bool is_enforced = false;
-  std::uint8_t recheck_count = 0;  // Checks of its alert that have given no execution filter.
+  std::uint8_t recheck_count = 0;  // Checks of its alert that have left the bug uncovered.
   ExecutionFilter execution;
 };
 
@@ -162,7 +162,7 @@ class FilterCatalog {
   asio::system_timer expiry_timer_;
   std::set<BugId> refused_filter_ids_;
   asio::steady_timer resend_timer_{context_.io_context};
-  std::map<AlertId, BugId> underived_bugs_;  // The records without an execution filter.
+  std::map<AlertId, BugId> uncovered_bugs_;  // Their alerts are checked again.
   LiveEnforcement live_{context_.events, service_};
   bool is_observed_ = false;
   std::vector<std::string> allowed_programs_;

@@ -92,15 +92,8 @@ AsyncStore::CommitHandler make_change_handler(const Agent& agent, const ListedFi
       return send_reply(
           make_error("the change is in force but not yet saved: {}", commit.error().message));
     }
-    const auto service = agent.get_services().find(filter.key.service);
-    const bool is_running =
-        service != agent.get_services().end() && service->second->get_stop_reason().empty();
-    agent.get_context().guard.get_status([filter, send_reply, is_running](const auto& /*status*/) {
-      const auto send_description = [filter, send_reply] {
-        send_reply(describe_listed_filter(filter));
-      };
-      if (!is_running) return send_description();
-      filter.catalog->get_live_enforcement().call_when_current(send_description);
+    agent.get_context().guard.get_status([filter, send_reply](const auto& /*status*/) {
+      filter.catalog->get_live_enforcement().call_when_enforced([filter, send_reply] { send_reply(describe_listed_filter(filter)); });
     });
   };
 }

@@ -31,6 +31,16 @@ void LiveEnforcement::handle_report() {
     events_.write_event("execution_filter_failed",
                         {{"service", service_}, {"filter_id", bug_id.to_hex()}, {"error", reason}});
   }
+  call_waiting_handlers();
+}
+
+void LiveEnforcement::set_backend_open(bool is_open) {
+  is_backend_open_ = is_open;
+  call_waiting_handlers();
+}
+
+void LiveEnforcement::call_waiting_handlers() {
+  if (is_backend_open_ && !is_current()) return;
   for (const auto& handler : std::exchange(waiting_handlers_, {})) handler();
 }
 
@@ -51,9 +61,9 @@ void LiveEnforcement::handle_hit(const ExecutionFilterHit& hit) {
                        {"suppressed_count", std::exchange(suppressed_event_count_, 0)}});
 }
 
-void LiveEnforcement::call_when_current(std::function<void()> handler) {
+void LiveEnforcement::call_when_enforced(std::function<void()> handler) {
   waiting_handlers_.push_back(std::move(handler));
-  handle_report();
+  call_waiting_handlers();
 }
 
 const std::string* LiveEnforcement::find_failure(const BugId& bug_id) const {

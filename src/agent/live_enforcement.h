@@ -26,8 +26,10 @@ class LiveEnforcement {
 
   // The service cannot run without the latest filters, except those for which there is a failure.
   [[nodiscard]] bool is_current() const;
-  // Calls `handler` once is_current, possibly at once.
-  void call_when_current(std::function<void()> handler);
+  // Whether the guard forwards input to the service. It may only start to while is_current.
+  void set_backend_open(bool is_open);
+  // Calls `handler`, possibly at once, when no input can reach a process without the latest filters.
+  void call_when_enforced(std::function<void()> handler);
   [[nodiscard]] const std::string* find_failure(const BugId& bug_id) const;
 
   // Since the agent's start.
@@ -35,9 +37,12 @@ class LiveEnforcement {
   [[nodiscard]] std::uint64_t get_total_hit_count() const { return total_hit_count_; }
 
  private:
+  void call_waiting_handlers();
+
   EventLog& events_;
   std::string service_;
   std::weak_ptr<ServiceMonitor> monitor_;
+  bool is_backend_open_ = false;
   std::map<BugId, std::string> failures_;
   std::vector<std::function<void()>> waiting_handlers_;
   std::map<BugId, std::uint64_t> hit_counts_;

@@ -16,7 +16,8 @@ namespace {
 
 constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
 constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
-constexpr Duration kReverificationRetryDelay = std::chrono::seconds(1);
+constexpr Duration kMinReverificationDelay = std::chrono::milliseconds(200);
+constexpr Duration kMaxReverificationDelay = std::chrono::seconds(10);
 // Input that is forwarded this soon after a filter is sent may have preceded it in the guard.
 constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
 
@@ -179,6 +180,7 @@ void ProtectedService::open_pending_backend() {
   catalog_.handle_filter_report();  // A supervisor of version 0.3.0 sends none.
   stop_reason_.clear();
   context_.guard.set_backend(config_.name, service.backend, service.build_flag);
+  catalog_.get_live_enforcement().set_backend_open(true);
   context_.events.write_event("service_started", {{"service", config_.name},
                                                   {"build_id", service.build_id.to_hex()},
                                                   {"pid", service.process_id}});
@@ -201,6 +203,7 @@ void ProtectedService::handle_stopped(const std::string& reason) {
   deferred_start_.reset();
   is_backend_pending_ = false;
   context_.guard.set_backend(config_.name, std::nullopt);
+  catalog_.get_live_enforcement().set_backend_open(false);
   if (reason == stop_reason_) return;
   stop_reason_ = reason;
   spdlog::warn("service={} stopped: {}", config_.name, escape_bytes(reason, 1024));
@@ -244,6 +247,7 @@ void ProtectedService::start_pool() {
   input_filters_ = std::make_unique<InputFilterUpdater>(
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
   last_reverified_id_ = {};
+  reverification_delay_ = {};
   schedule_reverification(Duration::zero());
 }
 
@@ -389,11 +393,16 @@ void ProtectedService::publish_alert(const Proof& proof) {
 void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
   const Bug bug{filter.type, filter.code_location};
   const AlertId alert_id = alert.id;
-  const bool has_execution_filter = filter.execution.is_derived();
+  const bool is_covered = filter.execution.covers_bug;
+  const bool is_new_bug =
+      !catalog_.get_records().contains(compute_bug_id(bug.type, bug.code_location));
   last_filter_time_ = get_current_time();
   catalog_.install_filter(std::move(alert), std::move(filter));
   catalog_.resolve_demoted_filter(alert_id, bug);
-  if (!has_execution_filter) schedule_reverification(kReverificationRetryDelay);
+  if (!is_covered && is_new_bug) {
+    reverification_delay_ = kMinReverificationDelay;
+    schedule_reverification(reverification_delay_);
+  }
 }
 
 void ProtectedService::install_input_filter(Filter filter) {
@@ -419,11 +428,13 @@ void ProtectedService::reverify_next_alert() {
   const std::optional<AlertId> alert_id = catalog_.find_unchecked_alert(last_reverified_id_);
   if (!alert_id) {
     last_reverified_id_ = {};
-    return schedule_reverification(kReverificationRetryDelay);
+    reverification_delay_ =
+        std::clamp(2 * reverification_delay_, kMinReverificationDelay, kMaxReverificationDelay);
+    return schedule_reverification(reverification_delay_);
   }
   last_reverified_id_ = *alert_id;
   const Result<Alert> alert = context_.archive.load_alert(last_reverified_id_);
-  if (!alert) return schedule_reverification(kReverificationRetryDelay);
+  if (!alert) return schedule_reverification(kMinReverificationDelay);
   submit_alert(*alert, ClaimMatching::AnyViolation,
                [this, pool = std::weak_ptr(pool_)](const CheckResult& result) {
                  if (pool.expired()) return;

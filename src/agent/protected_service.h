@@ -132,6 +132,7 @@ class ProtectedService {
   TimePoint last_filter_time_;  // When a filter was last sent to the guard.
   ServiceScreening screening_;
   AlertId last_reverified_id_;
+  Duration reverification_delay_{};  // Between two passes.
   asio::steady_timer reverification_timer_;
   std::shared_ptr<DeferredStart> deferred_start_;  // Resetting it cancels its timer.
   bool is_backend_pending_ = false;  // The last start waits for its execution filters.

@@ -67,6 +67,9 @@ def test_store_of_version_0_3_0_opens_whole_and_gains_execution_filters(
     other_builds = [{**service, "build_id": "ab" * 32} for service in services]
     replace_build_ids(store_path, services if is_same_build else other_builds)
 
+    with contextlib.closing(sqlite3.connect(store_path)) as database:
+        old_ids = {row[0].hex() for row in database.execute("SELECT bug_id FROM filters")}
+
     def is_upgraded(status):
         covered_count = sum(service["covered_filter_count"] for service in status["services"])
         return status["filter_count"] == 5 and covered_count == 4
@@ -74,6 +77,8 @@ def test_store_of_version_0_3_0_opens_whole_and_gains_execution_filters(
     host.start()
     host.wait_for_status(is_upgraded)
     entries = host.query("filter", "list")
+    if is_same_build:
+        assert {entry["id"] for entry in entries} == old_ids
     (disabled,) = (entry for entry in entries if entry["state"] == "disabled")
     assert (disabled["service"], disabled["disabled_reason"]) == ("dispatch", "maintenance")
     wait_until(lambda: host.query("filter", "show", disabled["id"])["execution_checks"])

@@ -35,6 +35,16 @@ def send_triggers_continuously(host):
     freight.assert_protected(host)
 
 
+def find_child_pids(host, command_name):
+    pids = []
+    for pid in list_descendant_pids(host.process.pid):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A replica has exited.
+            _, name, _, parent_pid = Path(f"/proc/{pid}/stat").read_text().split()[:4]
+            if (name, parent_pid) == (f"({command_name})", str(host.process.pid)):
+                pids.append(pid)
+    return pids
+
+
 def cut_off_first_host(cluster):
     for peer in cluster.hosts[1:]:
         peer.stop()
@@ -71,6 +81,26 @@ def test_paused_host_lets_no_trigger_through(create_cluster):
     cluster.hosts[1].wait_for_filter_count()
     with send_triggers_continuously(host):
         host.send_signal(signal.SIGCONT)
+
+
+def test_gate_stays_closed_until_the_supervisor_has_applied_a_missed_filter(create_cluster):
+    cluster = create_cluster(6, FREIGHT)
+    host = cluster.hosts[-1]
+    (supervisor_pid,) = find_child_pids(host, "tocsin-supervis")
+    host.send_signal(signal.SIGSTOP)
+    wait_until(lambda: client.read_bug_evidence(FREIGHT, host.port, timeout=3) is None)
+    freight.send_trigger(cluster.hosts[0])
+    cluster.hosts[1].wait_for_filter_count()
+    os.kill(supervisor_pid, signal.SIGSTOP)
+    try:
+        host.send_signal(signal.SIGCONT)
+        wait_until(lambda: host.read_events("filter_derived"))
+        assert client.read_bug_evidence(FREIGHT, host.port, timeout=2) is None
+        assert not host.get_status()["serving"]
+    finally:
+        os.kill(supervisor_pid, signal.SIGCONT)
+    host.wait_until_serving()
+    assert host.get_service_status()["covered_filter_count"] == 1
 
 
 def test_saved_filter_is_enforced_after_a_restart_without_peers(create_cluster):
@@ -117,10 +147,7 @@ def test_agent_leaves_no_process(create_cluster, signal_number):
 def test_restarted_guard_gets_the_saved_filters(create_cluster):
     (host,) = cluster = create_cluster(1, FREIGHT)
     freight.protect_cluster(cluster)
-    for pid in list_descendant_pids(host.process.pid):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A replica has exited.
-            if Path(f"/proc/{pid}/comm").read_text() == "tocsin-guard\n":
-                os.kill(pid, signal.SIGKILL)
+    os.kill(*find_child_pids(host, "tocsin-guard"), signal.SIGKILL)
     wait_until(lambda: host.read_events("guard_lost"))
     host.wait_until_serving()
     freight.assert_protected(host)
