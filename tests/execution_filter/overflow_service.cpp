@@ -7,6 +7,7 @@
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #include <zlib.h>
@@ -14,6 +15,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <sstream>
 #include <stdexcept>
 #include <string>
 #include <thread>
@@ -112,6 +114,8 @@ DEFINE_OVERFLOWS(sprintf, sprintf(buffer, "%d%d%d%d%.1f%s", 1, 2, 3, 4, 0.5, tex
 DEFINE_OVERFLOWS(snprintf, snprintf(buffer, length + 1, "%.1f%s", 2.5, text + 3))
 DEFINE_OVERFLOWS(recv, const int input = open_input(request); char* volatile destination = buffer;
                  recv(input, destination, excessive_capacity, 0); close(input))
+DEFINE_OVERFLOWS(readv, const int input = open_input(request);
+                 const iovec part{buffer, excessive_capacity}; readv(input, &part, 1); close(input))
 DEFINE_OVERFLOWS(loop, INLINE_COPY)
 DEFINE_OVERFLOWS(masked, MASKED_COPY)
 DEFINE_OVERFLOWS(movs, char* destination = buffer; const char* source = text; size_t count = length;
@@ -123,6 +127,22 @@ DEFINE_OVERFLOWS(decoder, decode_shared(buffer, request))
 DEFINE_OVERFLOWS(helper, copy_shared(buffer, request))
 DEFINE_OVERFLOWS(zlib, inflate_shared(buffer, request))
 DEFINE_OVERFLOWS(sscanf, sscanf(text, "%s", buffer))
+DEFINE_OVERFLOWS(memccpy, memccpy(buffer, text, 0, length + 1))
+DEFINE_OVERFLOWS(swab, swab(text, buffer, length + length % 2))
+DEFINE_OVERFLOWS(fgets, FILE* const input = fdopen(open_input(request), "r");
+                 char* volatile destination = buffer; fgets(destination, excessive_capacity, input);
+                 fclose(input))
+DEFINE_OVERFLOWS(istream, std::istringstream(text).read(buffer, length))
+
+// Until the Unix time in argument 2, it fails in any process that has a check at its entry.
+static time_t failure_end_time;
+EXPORTED long stack_with_failing_trial(Request request) {
+  const auto opcode = *reinterpret_cast<const volatile unsigned char*>(stack_with_failing_trial);
+  if ((opcode == 0xe9 || opcode == 0xcc) && time(nullptr) < failure_end_time) return 0;
+  char buffer[kCapacity];
+  copy_shared(buffer, request);
+  return sum_bytes(buffer, request.length);
+}
 
 // Its frame address is saved in the frame itself.
 EXPORTED long stack_realigned(Request request) {
@@ -223,6 +243,12 @@ EXPORTED long jump_to_pointer(Request request) {
   return record->describe(record->name, request.length);
 }
 
+EXPORTED long call_local_pointer(Request request) {
+  Record record{.describe = count_bytes};
+  copy_shared(record.name, request);
+  return 1 + record.describe(record.name, request.length);
+}
+
 EXPORTED long call_jumping_function(Request request) { return 1 + jump_to_pointer(request); }
 
 // The text is stored directly below a generated function.
@@ -300,7 +326,8 @@ static void serve_connection(int connection) {
   fclose(input);
 }
 
-int main(int /*argument_count*/, char** arguments) {
+int main(int argument_count, char** arguments) {
+  if (argument_count > 2) failure_end_time = atol(arguments[2]);
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
   const int is_enabled = 1;
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));

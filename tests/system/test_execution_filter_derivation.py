@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import time
 from pathlib import Path
 from random import Random
 
@@ -25,10 +26,11 @@ def run_command(port, command, text):
     return b""
 
 
-def start_fixture(create_cluster, build):
+def start_fixture(create_cluster, build, *arguments):
     cluster = create_cluster(1)
     (host,) = cluster
     command = [str(BINARY_DIRECTORY / f"sandbox-fixtures/overflow_service_{build}"), "{port}"]
+    command += arguments
     host.add_service(name="fixture", protocol="tcp", listen=host.listen, command=command)
     cluster.start()
     return host, int(host.get_service_status()["backend"].rpartition(":")[2])
@@ -47,6 +49,7 @@ def assert_hits_filter(host, port, command, text):
     [
         *(f"stack_{writer}" for writer in ("recv", "movs", "zlib", "realigned", "library")),
         *(f"heap_{writer}" for writer in ("sprintf", "recv", "loop", "masked", "helper", "zlib")),
+        *(f"heap_{writer}" for writer in ("sscanf", "memccpy", "swab", "fgets", "istream")),
     ],
 )
 def test_limit_is_that_of_the_destination_and_not_of_the_alert(create_cluster, build, command):
@@ -66,19 +69,33 @@ def test_limit_is_that_of_the_destination_and_not_of_the_alert(create_cluster, b
         assert_hits_filter(host, port, command, LETTERS[-length:])
 
 
-@pytest.mark.parametrize("command", ["call_pointer", "jump_to_pointer", "call_jumping_function"])
-def test_covers_function_pointer_in_a_global_or_a_tail_call(create_cluster, command):
+@pytest.mark.parametrize(
+    "command, excess_length",
+    [
+        *((command, 0) for command in ("call_pointer", "jump_to_pointer", "call_jumping_function")),
+        # The alert also overflows the allocation or the frame, and the variant does not.
+        *((command, 100) for command in ("jump_to_pointer", "call_local_pointer")),
+    ],
+)
+def test_covers_overwritten_function_pointer(create_cluster, command, excess_length):
     host, port = start_fixture(create_cluster, "o3")
-    run_command(host.port, command, LETTERS[:16] + UNMAPPED_ADDRESS)
+    run_command(host.port, command, LETTERS[:16] + UNMAPPED_ADDRESS + LETTERS[:excess_length])
     wait_for_coverage(host)
     marker_address = int(wait_until(lambda: run_command(port, "get_marker_address", b"")))
     assert run_command(port, command, b"count") in (b"5\n", b"6\n")
     assert_hits_filter(host, port, command, LETTERS[:16] + marker_address.to_bytes(8, "little"))
 
 
+def test_repeats_trial_that_failed_for_a_transient_reason(create_cluster):
+    host, port = start_fixture(create_cluster, "o2", str(int(time.time()) + 2))
+    run_command(host.port, "stack_with_failing_trial", LETTERS[:400])
+    wait_for_service(host, lambda status: status["covered_filter_count"] == 1)
+    assert_hits_filter(host, port, "stack_with_failing_trial", LETTERS[:390])
+
+
 def test_reports_bug_that_no_template_covers(create_cluster):
     host, port = start_fixture(create_cluster, "o2")
-    run_command(host.port, "heap_sscanf", LETTERS[:400])
+    run_command(host.port, "heap_readv", LETTERS[:400])
     host.wait_for_filter_count(1)
     (entry,) = host.query("filter", "list")
     assert not entry["covered"] and "did not stop the exploit" in entry["coverage_gap"]

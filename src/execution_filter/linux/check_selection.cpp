@@ -4,6 +4,7 @@
 #include <span>
 
 #include "execution_filter/linux/code/function_code.h"
+#include "execution_filter/linux/code/library_copies.h"
 
 namespace tocsin {
 namespace {
@@ -22,6 +23,20 @@ std::size_t find_service_frame(Frames frames) {
   return std::ranges::find(frames, false, &CallFrame::is_runtime_library) - frames.begin();
 }
 
+// Whether the function at `offset` is an entry of libc's allocator, or is called by one.
+bool is_allocator_function(const ModuleImage& image, std::uint64_t offset) {
+  const std::uint64_t begin = image.get_frame_table().find_function(offset).first;
+  for (const char* const name :
+       {"malloc", "calloc", "realloc", "free", "memalign", "malloc_trim"}) {
+    const std::optional<std::uint64_t> entry = image.find_export(name);
+    if (!entry) continue;
+    const CodeFragment code = decode_fragment(image, *entry).value_or(CodeFragment());
+    if (entry == begin || std::ranges::count(code, begin, &Instruction::direct_target) > 0)
+      return true;
+  }
+  return false;
+}
+
 class CheckSelector {
  public:
   CheckSelector(const Violation& violation, BuildImages& images)
@@ -36,9 +51,7 @@ class CheckSelector {
   Result<> add_checks() {
     if (violation_.type == ViolationType::FunctionArgument) return add_critical_call();
     if (const auto& write = violation_.write) {
-      if (write->slot.kind == SlotKind::HeapBoundary) {
-        return add_writers(write->call_stack, CheckKind::HeapCopies, CheckKind::HeapStores);
-      }
+      if (write->slot.kind == SlotKind::HeapBoundary) return add_heap_overflow(write->call_stack);
       if (write->slot.kind != SlotKind::CodePointer) return add_stack_overflow(*write);
     }
     if (violation_.type == ViolationType::BufferOverflow) return add_reported_overflow();
@@ -97,13 +110,62 @@ class CheckSelector {
     return {};
   }
 
+  std::optional<Instruction> decode_location(const CodeAddress& location) {
+    const ModuleImage* const image = images_.find_module(location.module);
+    if (image == nullptr) return std::nullopt;
+    return decode_instruction(image->get_code(location.offset, kMaxInstructionBytes),
+                              location.offset);
+  }
+
+  std::string_view find_callee_name(const CodeAddress& location) {
+    const std::optional<Instruction> call = decode_location(location);
+    return call ? find_imported_callee(*images_.find_module(location.module), *call) : "";
+  }
+
+  // Only a heap check justifies the search for an imported callee, which opens every module.
+  std::vector<CodeAddress> list_callee_tail_calls(const CodeAddress& location, CheckKind kind) {
+    const std::optional<Instruction> call = decode_location(location);
+    const std::string_view name = find_callee_name(location);
+    std::optional<CodeAddress> callee;
+    if (name.empty() && call && call->direct_target)
+      callee = {location.module, *call->direct_target};
+    if (!name.empty() && kind == CheckKind::HeapCopies && !find_library_copy(name))
+      callee = images_.find_export(name);
+    std::vector<CodeAddress> locations;
+    if (!callee) return locations;
+    for (const Instruction& jump :
+         list_tail_calls(*images_.find_module(callee->module), callee->offset)) {
+      locations.push_back({callee->module, jump.offset});
+    }
+    return locations;
+  }
+
   Result<> add_tail_called_copies(CheckKind kind, const CodeAddress& call_location) {
-    const auto& [module, offset] = call_location;
-    const ModuleImage& image = *images_.find_module(module);
-    const auto call = decode_instruction(image.get_code(offset, kMaxInstructionBytes), offset);
-    if (!call || !call->direct_target || !find_imported_callee(image, *call).empty()) return {};
-    for (const Instruction& jump : list_tail_calls(image, *call->direct_target)) {
-      TOCSIN_RETURN_IF_ERROR(add_check(kind, {module, jump.offset}));
+    for (const CodeAddress& location : list_callee_tail_calls(call_location, kind))
+      TOCSIN_RETURN_IF_ERROR(add_check(kind, location));
+    return {};
+  }
+
+  bool is_modelled_copy(const CodeAddress& call_location) {
+    std::vector<CodeAddress> calls = list_callee_tail_calls(call_location, CheckKind::HeapCopies);
+    calls.push_back(call_location);
+    return std::ranges::any_of(calls, [this](const CodeAddress& location) {
+      return find_library_copy(find_callee_name(location)).has_value();
+    });
+  }
+
+  // A runtime library's function without a model, such as sscanf, is checked like the service's own
+  // code: at the modelled copy that it calls, or else at its stores.
+  Result<> add_heap_overflow(Frames frames) {
+    TOCSIN_RETURN_IF_ERROR(add_writers(frames, CheckKind::HeapCopies, CheckKind::HeapStores));
+    for (std::size_t index = find_service_frame(frames);
+         index > 0 && !is_modelled_copy(find_instruction(frames, index));) {
+      const CodeAddress location = find_instruction(frames, --index);
+      TOCSIN_RETURN_IF_ERROR(
+          add_check(index == 0 ? CheckKind::HeapStores : CheckKind::HeapCopies, location));
+      TOCSIN_RETURN_IF_ERROR(add_tail_called_copies(CheckKind::HeapCopies, location));
+      if (is_allocator_function(*images_.find_module(location.module), location.offset))
+        return make_error("the allocator makes the write, at {}", to_string(location));
     }
     return {};
   }

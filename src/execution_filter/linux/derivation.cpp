@@ -96,11 +96,9 @@ bool has_unchecked_store(const ExecutionCheck& check, BuildImages& images) {
   return fragment && std::ranges::any_of(*fragment, &Instruction::has_unsupported_store);
 }
 
-}  // namespace
-
-Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
-                                                const std::shared_ptr<BuildImages>& images,
-                                                const TrialRunner& run_trial) {
+Result<ExecutionFilter> select_and_try_checks(const Violation& violation,
+                                              const std::shared_ptr<BuildImages>& images,
+                                              const TrialRunner& run_trial) {
   auto checks = select_checks(violation, *images);
   if (!checks) return make_empty_filter(checks.error().message);
   ExecutionFilter filter{std::move(*checks)};
@@ -121,6 +119,27 @@ Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
   }
   filter.covers_bug = filter.limitation.empty();
   return filter;
+}
+
+}  // namespace
+
+Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
+                                                const std::shared_ptr<BuildImages>& images,
+                                                const TrialRunner& run_trial) {
+  TOCSIN_ASSIGN_OR_RETURN(filter, select_and_try_checks(violation, images, run_trial));
+  if (!violation.write || violation.write->slot.kind == SlotKind::CodePointer ||
+      violation.branch_kind == BranchKind::Return || !violation.branch.is_known()) {
+    return filter;
+  }
+  // A shorter overflow replaces the same pointer without leaving the allocation or the locals, so
+  // the check of the branch must stop the exploit alone.
+  const Violation hijack{ViolationType::ExecutionControl, violation.branch_kind, violation.branch};
+  TOCSIN_ASSIGN_OR_RETURN(branch_filter, select_and_try_checks(hijack, images, run_trial));
+  filter.checks.insert(filter.checks.end(), branch_filter.checks.begin(),
+                       branch_filter.checks.end());
+  if (filter.checks.size() > kMaxExecutionCheckCount) return branch_filter;
+  return ExecutionFilter{std::move(filter.checks), branch_filter.covers_bug,
+                         branch_filter.limitation};
 }
 
 }  // namespace tocsin

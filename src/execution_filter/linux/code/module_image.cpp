@@ -151,6 +151,14 @@ const ModuleImage::Symbols& ModuleImage::get_symbols() const {
         symbols_->imports[relocation.r_offset - frames_.get_link_address()] =
             get_name(table[symbol_index]);
       }
+      if (type != R_X86_64_IRELATIVE) continue;
+      // libc calls its own memcpy through the resolver that it exports under that name.
+      for (const Elf64_Sym& symbol : table) {
+        if (std::cmp_equal(symbol.st_value, relocation.r_addend) &&
+            !get_name(symbol).starts_with("__")) {
+          symbols_->imports[relocation.r_offset - frames_.get_link_address()] = get_name(symbol);
+        }
+      }
     }
   }
   return *symbols_;
@@ -253,6 +261,15 @@ const ModuleImage* BuildImages::find_module(const std::string& module) {
     }
   }
   return entry->second.get();
+}
+
+std::optional<CodeAddress> BuildImages::find_export(std::string_view name) {
+  for (const auto& [module, descriptor] : descriptors_) {
+    const ModuleImage* const image = find_module(module);
+    if (const auto offset = image ? image->find_export(name) : std::nullopt)
+      return CodeAddress{module, *offset};
+  }
+  return std::nullopt;
 }
 
 }  // namespace tocsin

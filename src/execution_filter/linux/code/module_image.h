@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/violation.h"
 #include "execution_filter/linux/runtime/interface.h"
 #include "sandbox/linux/binary/frame_table.h"
 #include "sandbox/linux/spec/replica_spec.h"
@@ -60,6 +61,7 @@ class BuildImages {
 
   // `module` is a file name, as in CodeAddress. Returns null if the build has no such ELF file.
   [[nodiscard]] const ModuleImage* find_module(const std::string& module);
+  [[nodiscard]] std::optional<CodeAddress> find_export(std::string_view name);
   // The arguments, the environment, the listed paths and the configuration files.
   [[nodiscard]] const std::vector<Bytes>& get_configuration_texts() const { return texts_; }
 
