@@ -121,3 +121,12 @@ function(tocsin_add_tests name)
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
     DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
 endfunction()
+
+# Generates `include_path`, which holds the bytes of `image` as an array initializer.
+function(tocsin_embed_image target image include_path)
+  set(output ${PROJECT_BINARY_DIR}/generated/${include_path})
+  add_custom_command(OUTPUT ${output} DEPENDS ${image} VERBATIM
+    COMMAND od -An -v -td1 ${image} | sed -E "s/[0-9]+/&,/g" > ${output})
+  add_custom_target(${target} DEPENDS ${output})
+  add_dependencies(tocsin_generated_headers ${target})
+endfunction()

@@ -20,11 +20,7 @@ add_custom_command(OUTPUT ${runtime_image}
   COMMAND ${RUNTIME_COMPILER} -std=c++20 -Wall -Wextra -Werror -Wno-missing-field-initializers
     ${runtime_flags} -I${PROJECT_SOURCE_DIR}/src ${runtime_sources} -nostdlib -static -fuse-ld=bfd
     -Wl,--build-id=none,-T,${runtime_script} -o ${runtime_image})
-set(runtime_bytes ${PROJECT_BINARY_DIR}/generated/execution_filter/runtime_image.inc)
-add_custom_command(OUTPUT ${runtime_bytes} DEPENDS ${runtime_image} VERBATIM
-  COMMAND od -An -v -td1 ${runtime_image} | sed -E "s/[0-9]+/&,/g" > ${runtime_bytes})
-add_custom_target(generate_runtime_image DEPENDS ${runtime_bytes})
-add_dependencies(tocsin_generated_headers generate_runtime_image)
+tocsin_embed_image(generate_runtime_image ${runtime_image} execution_filter/runtime_image.inc)
 
 file(GLOB_RECURSE linux_sources CONFIGURE_DEPENDS linux/*.cpp)
 list(REMOVE_ITEM linux_sources ${runtime_sources})

@@ -35,14 +35,6 @@ constexpr double kSampleWeight = 1.0 / 128;
 // A full batch of task events leaves no signal pending.
 constexpr Duration kMaxReceiveTimeout = std::chrono::seconds(1);
 
-bool has_heap_check(const ExecutionFilterSet& set) {
-  return std::ranges::any_of(set.filters, [](const auto& entry) {
-    return std::ranges::any_of(entry.second.checks, [](const ExecutionCheck& check) {
-      return check.kind == CheckKind::HeapCopies || check.kind == CheckKind::HeapStores;
-    });
-  });
-}
-
 bool has_no_step(const ScreenedSession* session) {
   return session->get_step_connection() == nullptr;
 }
@@ -120,9 +112,6 @@ bool Screener::receive_requests() {
 }
 
 bool Screener::send_results() {
-  if (has_heap_check(settings_.filters)) {
-    for (auto& result : *context_.results.mutable_results()) result.set_has_heap_check(true);
-  }
   const Result<> status = send_message(channel_, context_.results.SerializeAsString());
   context_.results.Clear();
   return status.has_value();

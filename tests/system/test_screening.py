@@ -86,6 +86,16 @@ def test_blocks_a_variant_that_fires_after_its_reply_or_without_one(protected_ho
     assert get_guard_status(protected_host)["blocked_count"] == 1
 
 
+def test_blocks_a_heap_overflow_that_fits_the_surplus_bytes_of_a_chunk(create_cluster):
+    host, origin = start_hosts(create_cluster)
+    send_request(origin, b"HEAP " + VARIANT)
+    host.wait_for_filter_count(1)
+    for keyword in [b"HOLE ", b"HEAP "]:
+        assert send_request(host, keyword + b"D" * 55) == b"OK\n"
+        assert send_request(host, keyword + b"D" * 56) == b""
+    assert not host.read_events("filter_bypassed")
+
+
 def test_blocks_a_variant_that_arrives_byte_by_byte_and_fires_at_the_end(protected_host):
     with Connection(protected_host) as connection:
         for value in b"COPY " + VARIANT:

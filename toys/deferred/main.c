@@ -1,8 +1,13 @@
-// A line service with one planted stack overflow, which requests reach at awkward moments.
+// A line service with a planted stack overflow, which requests reach at awkward moments, and a
+// planted heap overflow.
 // Usage: deferredd PORT threaded|single
 //   COPY text    copies the text and replies
 //   LATE text    replies, computes, and then copies
 //   NAP text     replies, sleeps, and then copies
+//   SLEEP text   the same with a sleep of a minute
+//   TIMER text   replies, and copies unless more input arrives within 30 ms
+//   HEAP text    copies the text to an allocation of HEAP_BYTES
+//   HOLE text    the same, in a chunk that has 16 surplus bytes
 //   QUIET text   copies and never replies
 //   STORE text   keeps the text for USE, on any connection
 //   BOTH text    STORE, then COPY
@@ -12,6 +17,7 @@
 //   STATUS       returns the status text
 // An unterminated line runs when the stream ends.
 
+#include <poll.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -24,7 +30,9 @@ enum {
   LINE_BYTES = 1024,
   LABEL_BYTES = 64,
   LATE_ITERATION_COUNT = 5000000,
-  NAP_MICROSECONDS = 30000
+  NAP_MICROSECONDS = 30000,
+  SLEEP_SECONDS = 60,
+  HEAP_BYTES = 56
 };
 
 static char stored_text[LINE_BYTES];
@@ -34,6 +42,18 @@ __attribute__((noinline)) static void copy_label(const char* text) {
   char label[LABEL_BYTES];
   strcpy(label, text);  // NOLINT(clang-analyzer-security.insecureAPI.strcpy): the planted bug.
   checksum = toy_compute_checksum(label, strlen(label));
+}
+
+__attribute__((noinline)) static void copy_to_heap(const char* text, bool has_surplus) {
+  // glibc cannot split 16 bytes off a chunk.
+  char* volatile original = malloc(HEAP_BYTES + (has_surplus ? 16 : 0));
+  char* label = realloc(original, HEAP_BYTES);
+  if (label == NULL) toy_exit_with_errno("realloc");
+  char* volatile neighbor = malloc((size_t)2 * LINE_BYTES);
+  strcpy(label, text);  // NOLINT(clang-analyzer-security.insecureAPI.strcpy): the planted bug.
+  checksum = toy_compute_checksum(label, strlen(label));
+  free(neighbor);
+  free(label);
 }
 
 static bool has_keyword(const char* line, const char* keyword) {
@@ -50,6 +70,8 @@ static void run_request(FILE* input, char* line) {
   }
   if (has_keyword(line, "COPY") || has_keyword(line, "QUIET") || has_keyword(line, "BOTH")) {
     copy_label(text);
+  } else if (has_keyword(line, "HEAP") || has_keyword(line, "HOLE")) {
+    copy_to_heap(text, has_keyword(line, "HOLE"));
   } else if (has_keyword(line, "USE")) {
     copy_label(stored_text);
   } else if (has_keyword(line, "STATUS")) {
@@ -73,6 +95,12 @@ static void run_request(FILE* input, char* line) {
   } else if (has_keyword(line, "NAP")) {
     usleep(NAP_MICROSECONDS);
     copy_label(text);
+  } else if (has_keyword(line, "SLEEP")) {
+    sleep(SLEEP_SECONDS);
+    copy_label(text);
+  } else if (has_keyword(line, "TIMER")) {
+    struct pollfd entry = {.fd = fileno(input), .events = POLLIN};
+    if (poll(&entry, 1, NAP_MICROSECONDS / 1000) == 0) copy_label(text);
   }
 }
 

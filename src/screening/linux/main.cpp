@@ -2,6 +2,7 @@
 #include <sys/prctl.h>
 
 #include "platform/child_process.h"
+#include "screening/linux/replica_allocator.h"
 #include "screening/screener.h"
 #include "screening/screener_launcher.h"
 
@@ -17,6 +18,7 @@ Result<> run_screener() {
   TOCSIN_ASSIGN_OR_RETURN(settings,
                           receive_screener_settings(kChannelDescriptor, spec.settings.limits));
   spec.settings.limits.replay_cpu_limit = kLifetimeCpuLimit;
+  add_exact_allocator(settings.filters, spec);
   TOCSIN_ASSIGN_OR_RETURN(
       pool, ReplicaPool::create(std::move(spec), {.warm_count = 0, .confine_caller = true}));
   // The default of 50 us would double the wait for input that has no reply.
