@@ -1,7 +1,8 @@
-# Toy services on third-party libraries, one for each kind of service that Tocsin protects.
+# Toy services on third-party libraries, covering each kind of service that Tocsin protects.
 
 pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(LIBEVENT REQUIRED IMPORTED_TARGET libevent)
+pkg_check_modules(TOY_JSONCPP REQUIRED IMPORTED_TARGET jsoncpp)
 set(LINE_SERVER ${CMAKE_CURRENT_SOURCE_DIR}/line_server.c)
 
 set(tls_files ${TOY_OUTPUT_DIRECTORY}/tls-certificate.pem ${TOY_OUTPUT_DIRECTORY}/tls-key.pem)

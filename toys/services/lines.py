@@ -7,6 +7,10 @@ from toys.services.overflow import OverflowToy
 from toys.traffic import Exchange, Variation, compute_checksum, vary_case
 
 
+def encode_checksum_reply(result: bytes) -> bytes:
+    return b"OK %08x\n" % compute_checksum(result)
+
+
 def build_command(
     generator: Random, variation: Variation, verb: bytes, argument: bytes, result: bytes
 ) -> list[Exchange]:
@@ -15,7 +19,7 @@ def build_command(
     if Variation.ENCODING in variation:
         space, line_end = b" " * generator.randint(1, 3), b"\r\n"
     request = vary_case(generator, variation, verb) + space + argument + line_end
-    return [Exchange(request, b"OK %08x\n" % compute_checksum(result))]
+    return [Exchange(request, encode_checksum_reply(result))]
 
 
 @dataclass(frozen=True, kw_only=True)

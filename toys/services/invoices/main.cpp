@@ -23,7 +23,7 @@
 #include <map>
 #include <thread>
 
-#include "held_out/json.h"
+#include "services/jsoncpp.h"
 #include "services/support.h"
 
 namespace {

@@ -2,9 +2,9 @@
 
 from random import Random
 
-from toys.held_out.responses import encode_response
 from toys.services import web
 from toys.services.overflow import OverflowToy, list_builds
+from toys.services.responses import encode_response
 from toys.traffic import Exchange, Variable, Variation, choose_skewed_key, compute_checksum
 
 COOKIE = Variable(b"{{auth}}", b";")

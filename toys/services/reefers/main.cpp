@@ -12,7 +12,7 @@
 #include <algorithm>
 #include <array>
 
-#include "held_out/json.h"
+#include "services/jsoncpp.h"
 #include "services/support.h"
 
 namespace {

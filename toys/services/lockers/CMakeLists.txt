@@ -1,0 +1,1 @@
+tocsin_add_toy_builds(lockersd SOURCES main.cpp LIBRARIES expat sodium sqlite3)
