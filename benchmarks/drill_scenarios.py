@@ -71,6 +71,7 @@ SCENARIOS = [
         ("max_per_host.refuted_check_count > 0",),
         ("max_sandbox_checks <= 3", "resources.host_pss_mib <= 32"),
     ),
+    Scenario("detectors", "--hostile 0.3 --detectors 20", ("origin_count > 1",)),
     Scenario(
         "colluding",
         "--hostile 0.3 --behaviours mixed,collude --variants 2000",
@@ -100,6 +101,11 @@ SCENARIOS = [
     Scenario("flapping-partition", "--fault flapping-partition:site-1:0s:10s", (DROPS_PACKETS,)),
     define_return("pause", format_absence("pause", "10%")),
     define_return("crash", format_absence("crash", "10%")),
+    Scenario(
+        "site-power-cut",
+        "--fault crash:site-1:2.02s:protected+1s",
+        ("faults.0.trigger_count > 0",),
+    ),
     *(
         define_return(kind, f"--fault {kind}:10%:protected:protected+1s")
         for kind in ("empty-disk", "old-disk", "damaged-disk")

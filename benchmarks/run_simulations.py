@@ -53,11 +53,12 @@ EXPERIMENTS = {
             "--variants 2000 --second-bug 50ms",
             "--origin-site-hosts 5 --origin-site-hostile 3",
             "--patched 0.95",
+            "--power-cut-site 1",
             "--patched 0.95 --variants 2000 --variant-period 20ms --duration 3s",
         ],
     ),
     "forging": Experiment(f"{SMALL_FLEET} {OUTBREAK}", [FORGING]),
-    "scale": Experiment(f"{LARGE_FLEET} {OUTBREAK}", ["", "--variants 2000"]),
+    "scale": Experiment(f"{LARGE_FLEET} {OUTBREAK}", ["", "--detectors 2000"]),
     "quiet-scale": Experiment(f"{LARGE_FLEET} {WAN}", [""], max_seed_count=3),
     "idle": Experiment(
         "--hosts 7000 --sites 10 --equal-sites --max-exact-hosts 7000 --wan-round-trip 80ms "

@@ -12,16 +12,20 @@ BenignDriver::BenignDriver(DrillContext& context)
 
 void BenignDriver::schedule_next_session(UnixTime previous_time) {
   const DrillPlan& plan = context_.plan;
+  const std::optional<std::size_t> host_rate = plan.options.host_benign_sessions_per_second;
+  const std::size_t host_count = hosts_by_popularity_.size();
   const double rate =
-      static_cast<double>(plan.options.benign_sessions_per_second * plan.local_hosts.size()) /
-      static_cast<double>(plan.placements.size());
+      host_rate
+          ? static_cast<double>(*host_rate * host_count)
+          : static_cast<double>(plan.options.benign_sessions_per_second * plan.local_hosts.size()) /
+                static_cast<double>(plan.placements.size());
+  const std::size_t host = hosts_by_popularity_[host_rate ? random_.draw_index(host_count)
+                                                          : random_.draw_skewed_index(host_count)];
   const UnixTime time =
       previous_time +
       std::chrono::ceil<Duration>(std::chrono::duration<double>(random_.draw_exponential(rate)));
-  context_.loop.schedule_at(time, [this, time] {
+  context_.loop.schedule_at(time, [this, time, host] {
     if (is_stopped_) return;
-    const std::size_t host =
-        hosts_by_popularity_[random_.draw_skewed_index(hosts_by_popularity_.size())];
     Exchanges exchanges = context_.plan.toy->draw_benign_session(random_);
     if (context_.get_host(host).runs_agent()) {
       send_checked_session(host, std::move(exchanges), [](const SessionResult& /*result*/) {});

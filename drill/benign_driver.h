@@ -4,8 +4,9 @@
 
 namespace tocsin::drill {
 
-// Sends benign sessions at Poisson times, to a few hosts far more often than to the rest, and
-// records every request that gets no correct reply. Arrivals do not wait for earlier replies.
+// Sends benign sessions at Poisson times, and records every request that gets no correct reply.
+// Unless the rate is given per host, a few hosts get most. Arrivals do not wait for earlier
+// replies.
 class BenignDriver {
  public:
   explicit BenignDriver(DrillContext& context);

@@ -54,6 +54,7 @@ Json describe_scenario(const DrillPlan& plan, const ServiceIdentity& identity) {
   Json hosts = Json::array();
   for (std::size_t host = 0; host < plan.placements.size(); ++host) {
     hosts.push_back({{"site", plan.layout.hosts[host].site},
+                     {"machine", plan.placements[host].machine},
                      {"is_windows", plan.layout.hosts[host].is_windows},
                      {"role", to_string(plan.get_role(host))},
                      {"address", plan.placements[host].peer_endpoint.address}});
@@ -68,7 +69,8 @@ Json describe_scenario(const DrillPlan& plan, const ServiceIdentity& identity) {
           {"site_count", plan.layout.site_count},
           {"hostile_count", plan.layout.list_hosts(scenario::Role::Hostile).size()},
           {"patched_count", plan.layout.list_hosts(scenario::Role::Patched).size()},
-          {"variant_count", options.scenario.variant_count},
+          {"variant_count", options.scenario.count_variants()},
+          {"detector_count", options.scenario.detector_count},
           {"flooding", !options.scenario.is_flooding_disabled},
           {"loss", options.loss_share},
           {"scan_load", options.wan.scan_load},

@@ -82,6 +82,10 @@ Fleet::Fleet(const DrillPlan& plan, Path directory, ServiceIdentity identity)
   for (const std::size_t host : plan.local_hosts) {
     hosts_[host].is_hostile = plan.get_role(host) == scenario::Role::Hostile;
   }
+  // Replacing their agents at the release would cause handshakes that an infection does not.
+  for (const std::size_t host : plan.layout.initially_infected) {
+    if (plan.is_local(host)) hosts_[host].is_hostile = true;
+  }
 }
 
 Fleet::~Fleet() { kill_hosts(plan_.local_hosts); }
@@ -128,7 +132,7 @@ std::vector<std::string> Fleet::build_hostile_command(std::size_t host) const {
           "--build-id=" + (claims_windows ? identity_.windows_build_id : identity_.build_id),
           "--bug-id=" + (claims_windows ? identity_.windows_bug_ids : identity_.bug_ids).front(),
           fmt::format("--seed={}", options.seed),
-          fmt::format("--variants={}", options.variant_count)};
+          fmt::format("--variants={}", options.count_variants())};
 }
 
 void Fleet::kill_hosts(const std::vector<std::size_t>& hosts) {
@@ -145,8 +149,7 @@ void Fleet::kill_hosts(const std::vector<std::size_t>& hosts) {
 
 void Fleet::turn_hostile(std::size_t host) {
   HostProcess& entry = hosts_.at(host);
-  entry.is_hostile = true;
-  if (!entry.process) return;
+  if (std::exchange(entry.is_hostile, true) || !entry.process) return;
   kill_hosts({host});
   start_host(host);
 }

@@ -9,6 +9,8 @@ void apply_bug_event(FleetHistory& history, HostHistory& host, const std::string
   const auto entry = std::find(bug_ids.begin(), bug_ids.end(), event.at("filter_id"));
   if (entry != bug_ids.end() && host.role == "vulnerable") {
     host.bug_event_times.at(entry - bug_ids.begin()).try_emplace(name, get_event_time(event));
+    if (name == "alert_verified" && entry == bug_ids.begin() && host.first_check.empty())
+      host.first_check = event;
     if (name == "filter_saved") host.last_saved_time = get_event_time(event);
   } else if (name == "filter_enforced") {
     ++host.unexpected_filter_count;
@@ -95,8 +97,10 @@ void FleetHistory::apply_event(const Json& event) {
   if (scenario.is_null()) {
     scenario = event.at("scenario");
     for (const Json& host : scenario.at("hosts")) {
-      hosts.push_back(
-          {.site = host.at("site"), .role = host.at("role"), .address = host.at("address")});
+      hosts.push_back({.site = host.at("site"),
+                       .machine = host.value("machine", 0U),
+                       .role = host.at("role"),
+                       .address = host.at("address")});
     }
   }
   if (name == "drill_started") return;

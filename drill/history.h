@@ -54,11 +54,13 @@ struct BenignFailure {
 // What was observed about one host. Vectors are in order of observation.
 struct HostHistory {
   std::size_t site = 0;
+  std::size_t machine = 0;
   std::string role;
   std::string address;
   // For each bug, the first time of each agent event that names it, such as "filter_saved".
   std::array<std::map<std::string, UnixTime>, kMaxBugCount> bug_event_times;
-  UnixTime last_saved_time{};  // Later than the first if the host lost its store.
+  Json first_check = Json::object();  // The first "alert_verified" event of the first bug.
+  UnixTime last_saved_time{};         // Later than the first if the host lost its store.
   UnixTime last_agent_event_time{};
   std::size_t unexpected_filter_count = 0;
   UnixTime infection_time = kNever;

@@ -30,9 +30,14 @@ void add_run_options(CLI::App& parser, DrillOptions& options) {
       ->needs(windows);
   parser
       .add_option("--benign-rate", options.benign_sessions_per_second,
-                  "Benign sessions per second, over the whole fleet")
+                  "Benign sessions per second, over the whole fleet and mostly to a few hosts")
       ->check(CLI::Range(1, 100'000))
       ->capture_default_str();
+  parser
+      .add_option("--host-benign-rate", options.host_benign_sessions_per_second,
+                  "Benign sessions per second for each host")
+      ->check(CLI::Range(1, 10'000))
+      ->excludes("--benign-rate");
   scenario::add_duration_option(
       parser, "--duration", options.duration,
       "Least time from the first caught trigger to the audit (default: 1s; 10s with --machines)");

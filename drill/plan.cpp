@@ -117,12 +117,7 @@ Result<DrillPlan> make_plan(const DrillOptions& options) {
   for (std::size_t host = 0; host < plan.placements.size(); ++host) {
     if (plan.is_local(host)) plan.local_hosts.push_back(host);
   }
-  // Without --hostile or --behaviours the run is the quiet case: infected hosts only withhold.
-  const bool is_quiet = options.scenario.hostile_share == 0 &&
-                        options.scenario.origin_site_hostile_count == 0 &&
-                        options.scenario.behaviours == "mixed";
-  TOCSIN_ASSIGN_OR_RETURN(
-      behaviours, hostile::parse_behaviours(is_quiet ? "withhold" : options.scenario.behaviours));
+  TOCSIN_ASSIGN_OR_RETURN(behaviours, hostile::parse_behaviours(options.scenario.get_behaviours()));
   plan.behaviours = std::move(behaviours);
   for (const std::string& text : options.faults) {
     TOCSIN_ASSIGN_OR_RETURN(fault, parse_fault(text, plan.layout, options.scenario.seed));

@@ -23,6 +23,7 @@ struct DrillOptions {
   std::size_t windows_count = 0;
   bool is_origin_windows = false;
   std::size_t benign_sessions_per_second = 100;
+  std::optional<std::size_t> host_benign_sessions_per_second;
   std::optional<Duration> duration;
   Duration timeout = std::chrono::seconds(30);
   std::optional<Duration> deadline;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "drill/report_details.h"
+#include "drill/report_latencies.h"
 #include "scenario/summary.h"
 
 namespace tocsin::drill {
@@ -72,9 +73,9 @@ std::vector<std::string> list_violations(const FleetHistory& history, const Host
   return violations;
 }
 
-// The latest filter_saved time among honest hosts, or kNever if one has no filter.
-UnixTime find_last_saved_time(const FleetHistory& history, std::size_t bug_index,
-                              bool skips_delayed_hosts) {
+// The latest filter_saved time among honest hosts that no fault delays, or kNever if one has no
+// filter.
+UnixTime find_last_saved_time(const FleetHistory& history, std::size_t bug_index) {
   UnixTime last_time = history.first_trigger_times.at(bug_index);
   for (const HostHistory& host : history.hosts) {
     const UnixTime saved_time = host.get_saved_time(bug_index);
@@ -82,8 +83,7 @@ UnixTime find_last_saved_time(const FleetHistory& history, std::size_t bug_index
         std::any_of(host.faults.begin(), host.faults.end(), [&](const HostFault& fault) {
           return fault.delays_filter && fault.start_time < saved_time;
         });
-    if (host.is_honest() && !(skips_delayed_hosts && is_delayed))
-      last_time = std::max(last_time, saved_time);
+    if (host.is_honest() && !is_delayed) last_time = std::max(last_time, saved_time);
   }
   return last_time;
 }
@@ -103,13 +103,13 @@ UnixTime find_connected_start_time(const FleetHistory& history, UnixTime last_sa
 }
 
 Json describe_timing(const FleetHistory& history) {
-  const UnixTime last_saved_time = find_last_saved_time(history, 0, true);
+  const UnixTime last_saved_time = find_last_saved_time(history, 0);
   Json timing{
       {"last_connected_host_ms",
        encode_elapsed_ms(find_connected_start_time(history, last_saved_time), last_saved_time)}};
   if (history.get_bug_count() > 1) {
     timing["second_bug_last_host_ms"] =
-        encode_elapsed_ms(history.first_trigger_times[1], find_last_saved_time(history, 1, true));
+        encode_elapsed_ms(history.first_trigger_times[1], find_last_saved_time(history, 1));
   }
   return timing;
 }
@@ -164,17 +164,21 @@ std::size_t count_muted_honest_hosts(const FleetHistory& history) {
 scenario::Summary count_hosts(const FleetHistory& history) {
   scenario::Summary summary;
   const UnixTime start_time = history.first_trigger_times[0];
+  UnixTime last_saved_time = start_time;
   for (const HostHistory& host : history.hosts) {
     summary.honest_count += host.is_honest() ? 1 : 0;
-    summary.protected_count += is_protected(history, host) ? 1 : 0;
+    if (is_protected(history, host)) {
+      ++summary.protected_count;
+      last_saved_time = std::max(last_saved_time, host.get_saved_time());
+    }
     if (host.infection_time != kNever) {
       ++summary.infected_count;
-      summary.infected_after_detection_count += host.infection_time > start_time ? 1 : 0;
+      summary.infected_after_detection_count += host.infecting_trigger_time > start_time ? 1 : 0;
     }
   }
-  if (summary.protected_count == summary.honest_count && start_time != kNever) {
-    summary.last_host_ms = to_milliseconds(find_last_saved_time(history, 0, false) - start_time);
-  }
+  summary.honest_count += summary.infected_after_detection_count;
+  if (summary.protected_count > 0 && start_time != kNever)
+    summary.last_protected_host_ms = to_milliseconds(last_saved_time - start_time);
   return summary;
 }
 
@@ -232,6 +236,7 @@ Json build_report(const FleetHistory& history) {
   report.update(describe_timing(history));
   report.update(describe_benign_traffic(history, summary));
   report.update(describe_details(history));
+  report.update(describe_host_latencies(history));
   report["muted_honest_count"] = count_muted_honest_hosts(history);
   summary.max_sandbox_checks = report.at("max_per_host").value("verified_check_count", 0U);
   summary.connected_gate_closure_count = count_connected_closures(history);

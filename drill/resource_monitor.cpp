@@ -62,7 +62,8 @@ void ResourceMonitor::record_usage(DrillContext& context) {
   usage_["agent_peak_rss_mib"] = agents.empty() ? 0 : agents.front().first;
   usage_["host_pss_mib"] = max_pss_mib;
   usage_["machine_peak_memory_mib"] = initial_available_mib_ - minimum_available_mib_;
-  context.record.add_event("resources_measured", {{"resources", usage_}});
+  context.record.add_event("resources_measured", {{"machine", context.plan.options.machine_index},
+                                                  {"resources", usage_}});
 }
 
 }  // namespace tocsin::drill

@@ -90,7 +90,7 @@ class ExportedToy : public Toy {
         {.arguments = {"env", "-C", get_sibling_path("../python"), "python3", "-m", "toys.export",
                        fmt::format("--seed={}", options.seed),
                        fmt::format("--count={}", kExportedSessionCount),
-                       fmt::format("--variants={}", options.variant_count),
+                       fmt::format("--variants={}", options.count_variants()),
                        fmt::format("--bugs={}", options.second_bug_delay ? 2 : 1), "--", name,
                        get_sibling_path("toys"), directory_.get_path()},
          .descriptors = {{2, 2}}}));

@@ -17,7 +17,7 @@ void WormDriver::release_worm() {
   context_.record.add_event("worm_released");
   context_.fleet.activate_hostile_peers();
   for (const std::size_t host : context_.plan.layout.initially_infected)
-    infect_host(host, get_unix_time());
+    infect_host(host, /*sent_time=*/{});
   schedule_next_probe();
 }
 

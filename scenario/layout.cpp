@@ -174,6 +174,12 @@ Result<FleetLayout> plan_fleet(const ScenarioOptions& options,
   }
   TOCSIN_RETURN_IF_ERROR(assign_hostile_roles(options, layout));
   assign_honest_roles(options, layout);
+  const std::size_t honest_count =
+      layout.list_hosts(Role::Vulnerable).size() - layout.initially_infected.size();
+  if (options.detector_count > honest_count) {
+    return make_error("--detectors={} exceeds honest_count={}", options.detector_count,
+                      honest_count);
+  }
   return layout;
 }
 

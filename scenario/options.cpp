@@ -54,14 +54,20 @@ void add_worm_options(CLI::App& parser, ScenarioOptions& options) {
   add_share_option(parser, "--detecting", options.detecting_share,
                    "Vulnerable hosts that a probe crashes instead of infecting");
   add_duration_option(parser, "--doubling-time", options.doubling_time,
-                      "Time in which the unhindered worm doubles");
+                      "Doubling time of the worm at its release");
   add_duration_option(parser, "--detection-delay", options.detection_delay,
                       "Time from the worm's release to the first caught trigger");
+  parser
+      .add_option(
+          "--detectors", options.detector_count,
+          "Hosts that catch the first triggers, at the same instant and each its own variant")
+      ->check(CLI::Range(1, kMaxVariantCount))
+      ->capture_default_str();
   parser.add_option("--variants", options.variant_count, "Number of distinct triggers")
       ->check(CLI::Range(1, kMaxVariantCount))
       ->capture_default_str();
   add_duration_option(parser, "--variant-period", options.variant_period,
-                      "Time over which the variants are sent to random vulnerable hosts");
+                      "Time over which further variants are sent to random vulnerable hosts");
   add_duration_option(parser, "--second-bug", options.second_bug_delay,
                       "Trigger a second bug this long after the first");
 }

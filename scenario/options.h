@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -30,12 +31,24 @@ struct ScenarioOptions {
   double detecting_share = 0.25;
   Duration doubling_time = std::chrono::seconds(8);
   Duration detection_delay = std::chrono::seconds(2);
+  std::size_t detector_count = 1;
   std::size_t variant_count = 1;
   Duration variant_period = std::chrono::seconds(1);
   std::optional<Duration> second_bug_delay;
 
   bool is_flooding_disabled = false;
   bool is_json = false;
+
+  // Each detector catches a variant of its own.
+  [[nodiscard]] std::size_t count_variants() const {
+    return std::max(variant_count, detector_count);
+  }
+  // A scenario that asks for no attack on the overlay is quiet: infected hosts only withhold.
+  [[nodiscard]] std::string get_behaviours() const {
+    const bool is_quiet = hostile_share == 0 && origin_site_hostile_count == 0 &&
+                          initial_infected_count <= 1 && behaviours == "mixed";
+    return is_quiet ? "withhold" : behaviours;
+  }
 };
 
 // Each site's link to the others. add_wan_options describes each member.

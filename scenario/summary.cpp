@@ -8,8 +8,9 @@ namespace tocsin::scenario {
 
 void add_standard_failures(Summary& summary) {
   if (summary.protected_count < summary.honest_count) {
-    summary.failures.push_back(fmt::format("protected_count={} is below honest_count={}",
-                                           summary.protected_count, summary.honest_count));
+    summary.failures.push_back(fmt::format(
+        "protected_count={} is below honest_count={}, with infected_after_detection_count={}",
+        summary.protected_count, summary.honest_count, summary.infected_after_detection_count));
   }
   if (summary.connected_gate_closure_count > 0) {
     summary.failures.push_back(fmt::format("connected_gate_closure_count={}, expected 0",
@@ -22,12 +23,16 @@ void add_standard_failures(Summary& summary) {
 }
 
 nlohmann::json encode_summary(const Summary& summary) {
+  const nlohmann::json last_ms = summary.last_protected_host_ms
+                                     ? nlohmann::json(*summary.last_protected_host_ms)
+                                     : nlohmann::json();
   return {{"honest_count", summary.honest_count},
           {"protected_count", summary.protected_count},
           {"infected_count", summary.infected_count},
           {"infected_after_detection_count", summary.infected_after_detection_count},
           {"last_host_ms",
-           summary.last_host_ms ? nlohmann::json(*summary.last_host_ms) : nlohmann::json()},
+           summary.protected_count == summary.honest_count ? last_ms : nlohmann::json()},
+          {"last_protected_host_ms", last_ms},
           {"connected_gate_closure_count", summary.connected_gate_closure_count},
           {"benign_sent_count", summary.benign_sent_count},
           {"benign_blocked_count", summary.benign_blocked_count},
@@ -38,7 +43,7 @@ nlohmann::json encode_summary(const Summary& summary) {
 
 std::string format_summary(const nlohmann::json& report) {
   const auto get_count = [&](const char* key) { return report.at(key).get<std::size_t>(); };
-  const nlohmann::json& last_host_ms = report.at("last_host_ms");
+  const nlohmann::json& last_host_ms = report.at("last_protected_host_ms");
   std::string text = fmt::format(
       "Last protected host  {}\n"
       "Protected hosts      {} of {} honest\n"

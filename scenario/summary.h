@@ -10,11 +10,12 @@ namespace tocsin::scenario {
 
 // The figures that both the drill and the simulator report. Members are named as their JSON keys.
 struct Summary {
-  std::size_t honest_count = 0;  // Vulnerable hosts that are neither hostile nor infected.
+  // Vulnerable hosts that were neither hostile nor infected at the first caught trigger.
+  std::size_t honest_count = 0;
   std::size_t protected_count = 0;
   std::size_t infected_count = 0;
   std::size_t infected_after_detection_count = 0;
-  std::optional<double> last_host_ms;  // Absent (JSON null) if an honest host was missed.
+  std::optional<double> last_protected_host_ms;  // Ignores missed hosts.
   std::size_t connected_gate_closure_count = 0;
   std::size_t benign_sent_count = 0;
   std::size_t benign_blocked_count = 0;
@@ -26,7 +27,7 @@ struct Summary {
 // request was blocked.
 void add_standard_failures(Summary& summary);
 
-// Also has the boolean key "passed".
+// Also has the keys "passed" and "last_host_ms", which is null if an honest host was missed.
 [[nodiscard]] nlohmann::json encode_summary(const Summary& summary);
 
 // Returns lines of text for the keys of encode_summary; `report` may have others.

@@ -13,8 +13,11 @@ constexpr double kMinDoublingSeconds = 0.1;
 double compute_probes_per_second(const ScenarioOptions& options, const FleetLayout& layout) {
   const auto host_count = static_cast<double>(layout.hosts.size());
   const auto susceptible_count = static_cast<double>(std::count_if(
-      layout.hosts.begin(), layout.hosts.end(),
-      [](const PlannedHost& host) { return host.role == Role::Vulnerable && !host.is_detecting; }));
+                                     layout.hosts.begin(), layout.hosts.end(),
+                                     [](const PlannedHost& host) {
+                                       return host.role == Role::Vulnerable && !host.is_detecting;
+                                     })) -
+                                 static_cast<double>(layout.initially_infected.size());
   const double doubling_seconds = std::chrono::duration<double>(options.doubling_time).count();
   return host_count * std::numbers::ln2 / std::max(doubling_seconds, kMinDoublingSeconds) /
          std::max(susceptible_count / host_count, kMinSusceptibleShare);
@@ -49,6 +52,12 @@ std::vector<PlannedTrigger> plan_triggers(const ScenarioOptions& options,
   }
   const Duration interval = options.variant_period / static_cast<int>(options.variant_count);
   std::vector<PlannedTrigger> triggers{{options.detection_delay, layout.origin}};
+  if (options.detector_count > 1) {
+    std::vector<std::size_t> candidates = targets;
+    std::erase(candidates, layout.origin);
+    for (const std::size_t host : random.draw_sample(candidates, options.detector_count - 1))
+      triggers.push_back({options.detection_delay, host});
+  }
   while (triggers.size() < options.variant_count) {
     triggers.push_back(
         {triggers.back().time + interval, targets[random.draw_index(targets.size())]});

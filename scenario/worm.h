@@ -16,7 +16,7 @@ struct Probe {
 
 // An endless Poisson sequence of candidate probes between uniformly random hosts. The caller sends
 // a probe only if its source is infected, so runs with and without flooding share one sequence.
-// The rate makes the infected count double every doubling_time while few hosts are infected.
+// At the release the infected count grows by ln(2) per doubling_time, however large it is.
 // Probes of detecting hosts are left out before detection_delay, so that the origin is the first.
 class ProbeSchedule {
  public:
@@ -39,8 +39,8 @@ struct PlannedTrigger {
   std::size_t bug_index = 0;  // 0, or 1 for the second bug.
 };
 
-// Returns one trigger for each variant and one for the second bug, ordered by time. The first goes
-// to the origin at detection_delay.
+// Returns one trigger for each variant and one for the second bug, ordered by time. The first go
+// to the origin and to detector_count - 1 other hosts, all at detection_delay.
 [[nodiscard]] std::vector<PlannedTrigger> plan_triggers(const ScenarioOptions& options,
                                                         const FleetLayout& layout);
 

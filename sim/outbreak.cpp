@@ -1,6 +1,8 @@
 #include "sim/outbreak.h"
 
 #include <nlohmann/json.hpp>
+#include <numeric>
+#include <set>
 
 #include "report/outbreak.h"
 #include "scenario/summary.h"
@@ -54,7 +56,7 @@ std::size_t draw_undetected_infection_count(const scenario::ScenarioOptions& opt
                                infection_count);
 }
 
-// As in the drill, the sites are equal groups of machines.
+// As in the drill, the sites are groups of machines.
 Result<scenario::FleetLayout> plan_machine_layout(const OutbreakOptions& options) {
   const MachineSettings& machines = options.world.machines;
   const std::size_t host_count = options.scenario.host_count;
@@ -63,8 +65,13 @@ Result<scenario::FleetLayout> plan_machine_layout(const OutbreakOptions& options
     return make_error("--machine-count={} is not between --sites={} and --hosts={}",
                       machines.machine_count, sizes.size(), host_count);
   }
+  std::vector<std::size_t> machine_sites;
+  for (std::size_t site = 0; site < options.site_machine_counts.size(); ++site)
+    machine_sites.insert(machine_sites.end(), options.site_machine_counts[site], site);
   for (std::size_t index = 0; index < machines.machine_count; ++index) {
-    sizes[index * sizes.size() / machines.machine_count] += machines.count_hosts(index, host_count);
+    const std::size_t site = machine_sites.empty() ? index * sizes.size() / machines.machine_count
+                                                   : machine_sites[index];
+    sizes[site] += machines.count_hosts(index, host_count);
   }
   return scenario::plan_fleet(options.scenario, sizes);
 }
@@ -128,6 +135,7 @@ class Outbreak {
       fleet_.get_world().set_batching(is_batched);
       Duration step = is_batched ? kBatchInterval : kStep;
       if (remaining > 0ns) step = std::min(step, remaining);
+      switch_power();
       send_attacks(fleet_.get_time() + step - release_time_);
       send_benign_requests(step);
       run_step(step);
@@ -136,10 +144,11 @@ class Outbreak {
 
   nlohmann::json make_report() {
     const std::vector<double> times_ms = list_protection_times(0, trigger_time_);
-    summary_.honest_count = fleet_.count_hosts(is_vulnerable);
+    summary_.honest_count =
+        fleet_.count_hosts(is_vulnerable) + summary_.infected_after_detection_count;
     summary_.protected_count = times_ms.size();
     summary_.infected_count = infection_times_ms_.size();
-    summary_.last_host_ms = get_last_time(times_ms);
+    if (!times_ms.empty()) summary_.last_protected_host_ms = times_ms.back();
     summary_.max_sandbox_checks = fleet_.get_max_valid_check_count();
     summary_.connected_gate_closure_count =
         sum_totals()[kClosureCountKey] - initial_totals_[kClosureCountKey];
@@ -171,7 +180,8 @@ class Outbreak {
 
   bool is_finished() {
     const Duration elapsed = fleet_.get_time() - trigger_time_;
-    if (elapsed < options_.min_duration) return false;
+    if (elapsed < options_.min_duration || (options_.power_cut_site && !is_power_restored_))
+      return false;
     return elapsed >= options_.timeout ||
            (next_trigger_index_ == triggers_.size() && are_all_hosts_protected());
   }
@@ -193,6 +203,24 @@ class Outbreak {
     fleet_.run_for(duration);
     wan_meter_.add_sample(fleet_.get_time().time_since_epoch(),
                           fleet_.get_world().get_honest_wan_traffic());
+  }
+
+  [[nodiscard]] bool loses_power(const SimulatedHost& host) const {
+    return layout_.hosts[host.get_index()].site == options_.power_cut_site;
+  }
+
+  void switch_power() {
+    const Duration elapsed = fleet_.get_time() - trigger_time_ - options_.power_cut_delay;
+    if (!options_.power_cut_site || elapsed < 0ns) return;
+    if (!std::exchange(was_power_cut_, true)) {
+      for (const SimulatedHost& host : fleet_.get_hosts()) {
+        if (host.is_honest() && loses_power(host)) recovering_hosts_.insert(host.get_index());
+      }
+      for (const std::size_t index : recovering_hosts_) fleet_.get_host(index).cut_power();
+    }
+    if (elapsed >= options_.power_cut_duration && !std::exchange(is_power_restored_, true)) {
+      for (const std::size_t index : recovering_hosts_) fleet_.get_host(index).start_agent();
+    }
   }
 
   void send_attacks(Duration end_offset) {
@@ -218,7 +246,7 @@ class Outbreak {
     }
     if (!layout_.hosts[index].is_detecting) return infect_host(index);
     const auto variant_index =
-        static_cast<std::uint32_t>(random_.draw_index(options_.scenario.variant_count));
+        static_cast<std::uint32_t>(random_.draw_index(options_.scenario.count_variants()));
     target.send_trigger({0, variant_index}, options_.session_bytes);
   }
 
@@ -228,7 +256,11 @@ class Outbreak {
       const SimulatedHost& host = fleet_.get_host(random_.draw_skewed_index(layout_.hosts.size()));
       if (!host.is_honest()) continue;
       ++summary_.benign_sent_count;
-      if (!host.is_serving()) ++summary_.benign_blocked_count;
+      if (host.is_serving()) {
+        recovering_hosts_.erase(host.get_index());
+      } else if (!recovering_hosts_.contains(host.get_index())) {
+        ++summary_.benign_blocked_count;
+      }
     }
   }
 
@@ -238,22 +270,17 @@ class Outbreak {
   }
 
   void infect_host(std::size_t index) {
-    // As in the drill, infected hosts only withhold alerts unless the scenario has hostile peers.
-    if (options_.scenario.hostile_share == 0 && options_.scenario.behaviours == "mixed") {
-      fleet_.get_host(index).turn_hostile(hostile::Behaviour::Withhold);
-    } else {
-      turn_hostile(index);
-    }
+    turn_hostile(index);
     is_infected_[index] = true;
     infection_times_ms_.push_back(to_milliseconds(fleet_.get_time() - trigger_time_));
     if (next_trigger_index_ > 0) ++summary_.infected_after_detection_count;
   }
 
-  // Over the hosts that were not planned to be hostile.
+  // Over the hosts that were not planned to be hostile or to lose power.
   std::map<std::string, std::uint64_t> sum_totals() {
     std::map<std::string, std::uint64_t> totals;
     for (const SimulatedHost& host : fleet_.get_hosts()) {
-      if (layout_.hosts[host.get_index()].role == Role::Hostile) continue;
+      if (layout_.hosts[host.get_index()].role == Role::Hostile || loses_power(host)) continue;
       const Counters counters = host.get_honest_counters();
       totals["check_count"] += counters.check_count;
       totals["dial_count"] += counters.dial_count;
@@ -293,6 +320,9 @@ class Outbreak {
   TimePoint release_time_;
   TimePoint trigger_time_;
   std::vector<bool> is_infected_ = std::vector<bool>(layout_.hosts.size());
+  bool was_power_cut_ = false;
+  bool is_power_restored_ = false;
+  std::set<std::size_t> recovering_hosts_;  // From the power cut until their first benign reply.
   std::vector<double> infection_times_ms_;
   std::map<std::string, std::uint64_t> initial_totals_;
   Duration start_duration_{};
@@ -307,8 +337,16 @@ Result<nlohmann::json> simulate_outbreak(OutbreakOptions options) {
     options.scenario.initial_infected_count += draw_undetected_infection_count(options.scenario);
     options.scenario.detection_delay = {};
   }
+  if (const auto& counts = options.site_machine_counts; !counts.empty()) {
+    options.scenario.site_count = counts.size();
+    options.world.machines.machine_count = std::reduce(counts.begin(), counts.end());
+  }
   TOCSIN_ASSIGN_OR_RETURN(layout, plan_layout(options));
-  TOCSIN_ASSIGN_OR_RETURN(behaviours, hostile::parse_behaviours(options.scenario.behaviours));
+  if (options.power_cut_site >= layout.site_count) {
+    return make_error("--power-cut-site={} is not in 0..{}", *options.power_cut_site,
+                      layout.site_count - 1);
+  }
+  TOCSIN_ASSIGN_OR_RETURN(behaviours, hostile::parse_behaviours(options.scenario.get_behaviours()));
   Outbreak outbreak(options, layout, std::move(behaviours));
   TOCSIN_RETURN_IF_ERROR(outbreak.start_fleet());
   outbreak.run_outbreak();

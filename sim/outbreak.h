@@ -13,6 +13,11 @@ struct OutbreakOptions {
   WorldSettings world;   // Its seed and is_flooding_enabled are taken from `scenario`.
   double scan_load = 0;  // Applies from the release of the worm.
   bool has_equal_sites = false;
+  std::vector<std::size_t> site_machine_counts;  // Empty divides the machines equally.
+  // The honest hosts of this site lose power, power_cut_delay after the first trigger.
+  std::optional<std::size_t> power_cut_site;
+  Duration power_cut_delay = std::chrono::milliseconds(50);
+  Duration power_cut_duration = std::chrono::seconds(5);
   std::size_t session_bytes = kDefaultSessionBytes;
   // Sets scenario.initial_infected_count to the infections before the first probe of a detecting
   // host.

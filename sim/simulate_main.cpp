@@ -40,6 +40,8 @@ void add_cost_options(CLI::App& parser, CostModel& costs) {
   add_duration_option(parser, "--fsync-time", costs.fsync, "Waiting time to save a filter");
   add_duration_option(parser, "--message-cost", costs.message,
                       "CPU time to send or receive a message");
+  add_duration_option(parser, "--datagram-cost", costs.datagram,
+                      "CPU time to send or receive a datagram");
   add_duration_option(parser, "--handshake-cost", costs.handshake,
                       "CPU time of a handshake, for each side");
   add_duration_option(parser, "--refutation-cost", costs.refutation,
@@ -101,6 +103,22 @@ void add_run_options(CLI::App& parser, OutbreakOptions& options) {
                   "Start when the worm first probes a detecting host, not after --detection-delay");
   parser.add_flag("--equal-sites", options.has_equal_sites, "Give every site the same size")
       ->excludes("--origin-site-hosts");
+  parser
+      .add_option("--site-machines", options.site_machine_counts,
+                  "Machines of each site, with commas")
+      ->check(CLI::Range(1, 65'535))
+      ->delimiter(',')
+      ->take_all()
+      ->needs("--shared-cores")
+      ->excludes("--machine-count", "--sites");
+  CLI::Option* power_cut = parser.add_option("--power-cut-site", options.power_cut_site,
+                                             "Index of a site that loses power");
+  add_duration_option(parser, "--power-cut-delay", options.power_cut_delay,
+                      "Time from the first trigger to the power cut")
+      ->needs(power_cut);
+  add_duration_option(parser, "--power-cut-duration", options.power_cut_duration,
+                      "Time without power")
+      ->needs(power_cut);
   parser
       .add_option("--max-exact-hosts", options.max_exact_host_count,
                   "Larger fleets run in steps of 80 ms outside the reported interval")

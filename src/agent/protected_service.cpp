@@ -289,6 +289,7 @@ void ProtectedService::start_check(PendingCheck pending_check, ClaimMatching mat
     return post_inconclusive_result(context_.io_context, std::move(pending_check.handler));
   const auto check = pending_checks_.insert(pending_checks_.end(), std::move(pending_check));
   check->start_time = get_current_time();
+  if (attempt) check->queue_duration = attempt->queue_duration;
   pool_->check_alert(
       check->alert, matching,
       {.on_verdict = [this, check](const CheckResult& result) { handle_verdict(check, result); },
@@ -307,7 +308,10 @@ void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
   if (result.verdict == Verdict::Verified) {
     const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug));
     write_proof_event("alert_verified", proof,
-                      {{"check_ms", to_milliseconds(get_current_time() - check->start_time)}});
+                      {{"check_ms", to_milliseconds(get_current_time() - check->start_time)},
+                       {"queue_ms", to_milliseconds(check->queue_duration)},
+                       {"failed_check_count", get_check_count(Verdict::Refuted) +
+                                                  get_check_count(Verdict::Inconclusive)}});
     if (check->should_publish) publish_alert(proof);
   } else {
     pending_checks_.erase(check);

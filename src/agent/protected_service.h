@@ -84,6 +84,7 @@ class ProtectedService {
     VerdictHandler handler;
     bool should_publish = false;
     TimePoint start_time;
+    Duration queue_duration{};
     std::optional<Proof> proof;  // Set while the filter is derived.
     bool is_detection = false;
   };

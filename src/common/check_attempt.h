@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "common/time.h"
+
 namespace tocsin {
 
 // One attempt to check an alert from a peer.
@@ -10,6 +12,7 @@ struct CheckAttempt {
   // A retry of an alert that many peers sent. Any other retry is probably a forgery that hangs, and
   // yields the CPU to other work.
   bool has_many_senders = false;
+  Duration queue_duration{};  // Of the alert's oldest queued copy.
 };
 
 }  // namespace tocsin

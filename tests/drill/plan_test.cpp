@@ -73,6 +73,19 @@ TEST(ProbeSchedule, doubles_the_infected_count_every_doubling_time) {
   EXPECT_NEAR(static_cast<double>(infected.size()), 4000, 400);
 }
 
+TEST(ProbeSchedule, keeps_the_growth_rate_when_a_third_of_the_fleet_is_infected) {
+  const ScenarioOptions options{.host_count = 200'000, .initial_infected_count = 60'000};
+  const FleetLayout layout = require_value(plan_fleet(options));
+  std::set<std::size_t> infected(layout.initially_infected.begin(),
+                                 layout.initially_infected.end());
+  scenario::ProbeSchedule schedule(options, layout);
+  for (scenario::Probe probe; (probe = schedule.draw_next_probe()).time < 400ms;) {
+    if (infected.contains(probe.source) && !layout.hosts[probe.target].is_detecting)
+      infected.insert(probe.target);
+  }
+  EXPECT_NEAR(static_cast<double>(infected.size()), 60'000 * std::exp2(0.4 / 8), 200);
+}
+
 TEST(Traffic, variants_are_distinct_valid_alerts) {
   std::set<Bytes> encodings;
   for (std::size_t index = 0; index < 2000; ++index) {

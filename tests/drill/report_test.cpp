@@ -156,6 +156,36 @@ TEST_F(DrillReport, does_not_count_a_saved_filter_that_fails_the_audit) {
   EXPECT_EQ(report.at("passed"), false);
 }
 
+TEST_F(DrillReport, keeps_a_host_infected_after_the_first_trigger_in_honest_count) {
+  add_event(1, 1030ms, "host_infected", {{"sent_unix_ns", to_local_time(1, 999ms)}});
+  EXPECT_EQ(build_merged_report().at("honest_count"), 1);
+  EXPECT_EQ(build_merged_report().at("passed"), true);
+  add_event(1, 1030ms, "host_infected", {{"sent_unix_ns", to_local_time(1, 1001ms)}});
+  const Json report = build_merged_report();
+  EXPECT_EQ(report.at("honest_count"), 2);
+  EXPECT_TRUE(report.at("last_host_ms").is_null());
+  EXPECT_EQ(report.at("last_protected_host_ms"), 20);
+  EXPECT_EQ(report.at("passed"), false);
+}
+
+TEST_F(DrillReport, divides_the_time_of_the_slowest_host_into_stages) {
+  add_event(1, 1040ms, "alert_verified",
+            {{"filter_id", "bug"}, {"queue_ms", 7}, {"check_ms", 4}, {"failed_check_count", 3}});
+  add_event(1, 1042ms, "filter_derived", {{"filter_id", "bug"}});
+  add_event(1, 1045ms, "filter_enforced", {{"filter_id", "bug"}});
+  EXPECT_EQ(build_merged_report().at("slowest_hosts").at(0), Json({{"name", "host-1"},
+                                                                   {"site", 0},
+                                                                   {"machine", 0},
+                                                                   {"protected_ms", 50},
+                                                                   {"delivery_ms", 29},
+                                                                   {"queue_ms", 7},
+                                                                   {"check_ms", 4},
+                                                                   {"derivation_ms", 2},
+                                                                   {"enforcement_ms", 3},
+                                                                   {"save_ms", 5},
+                                                                   {"failed_check_count", 3}}));
+}
+
 TEST_F(DrillReport, fails_when_a_trigger_passes_a_saved_filter) {
   add_event(0, 2000ms, "trigger_sent", {{"bug_index", 0}, {"causes_crash", true}});
   add_event(0, 2001ms, "service_crashed");

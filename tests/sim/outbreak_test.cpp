@@ -66,6 +66,38 @@ TEST(Outbreak, worm_spreads_only_without_flooding) {
   EXPECT_EQ(control["passed"], false);
 }
 
+TEST(Outbreak, counts_a_host_infected_after_a_late_detection_as_missed) {
+  OutbreakOptions options{.scenario = {.host_count = 100,
+                                       .initial_infected_count = 30,
+                                       .doubling_time = 1s,
+                                       .detection_delay = 0s}};
+  options.world.costs.check_padding = 200ms;
+  const nlohmann::json report = simulate_outbreak(options).value();
+  EXPECT_EQ(report["honest_count"], 70);
+  EXPECT_GT(report["infected_after_detection_count"], 0);
+  EXPECT_EQ(report["protected_count"], 100 - report["infected_count"].get<int>());
+  EXPECT_TRUE(report["last_host_ms"].is_null());
+  EXPECT_GT(report["last_protected_host_ms"], 200);
+  EXPECT_EQ(report["passed"], false);
+}
+
+TEST(Outbreak, simultaneous_detectors_each_prove_their_own_trigger) {
+  const OutbreakOptions options{.scenario = {.host_count = 100,
+                                             .initial_infected_count = 0,
+                                             .detector_count = 40,
+                                             .is_flooding_disabled = true},
+                                .timeout = 50ms};
+  EXPECT_EQ(simulate_outbreak(options).value()["protected_count"], 40);
+}
+
+TEST(Outbreak, site_that_loses_power_during_the_flood_catches_up) {
+  OutbreakOptions options = make_options();
+  options.power_cut_site = 1;
+  const nlohmann::json report = simulate_outbreak(options).value();
+  EXPECT_EQ(report["failures"], nlohmann::json::array());
+  EXPECT_GT(report["last_host_ms"], to_milliseconds(options.power_cut_duration));
+}
+
 TEST(Outbreak, rejects_an_unknown_behaviour) {
   const auto result = simulate_outbreak({.scenario = {.behaviours = "forge,polite"}});
   ASSERT_FALSE(result);

@@ -311,7 +311,11 @@ bool CheckScheduler::start_next_check() {
     other_build_check_counts_[best_entry->claim_key].add_event(get_time());
   }
   best_entry->is_running = true;
-  const CheckAttempt attempt = get_next_attempt(*best_entry);
+  CheckAttempt attempt = get_next_attempt(*best_entry);
+  const auto oldest_copy =
+      std::ranges::find(queue_, best_entry->record.alert_id,
+                        [](const QueuedAlert& copy) { return copy.record.alert_id; });
+  attempt.queue_duration = get_time() - oldest_copy->arrival_time;
   running_checks_.push_back({++last_check_id_, best_entry, get_time(), attempt});
   ++context_.counters.check_count;
   context_.host.start_check(last_check_id_, best_entry->record.alert_id, best_entry->alert,
