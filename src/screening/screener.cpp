@@ -129,7 +129,7 @@ void Screener::start_steps() {
   // What happened between two rounds is the work of the steps that are still waiting.
   if (round_sessions_.empty()) {
     context_.replica->clear_round();
-    context_.replica->learn_background_sleeps();
+    context_.replica->observe_background_tasks();
   }
   ++context_.round_id;
   context_.datagram_budget_bytes = kRoundDatagramBytes;
@@ -158,6 +158,14 @@ ReplicaConnection* Screener::find_unsettled_connection() const {
                                            !session->get_step_connection()->is_settled();
                                   });
   return match == round_sessions_.rend() ? nullptr : (*match)->get_step_connection();
+}
+
+bool Screener::has_unanswered_input() const {
+  // Without a step, the input is the close of a connection.
+  return round_sessions_.empty() ||
+         std::ranges::any_of(round_sessions_, [](const ScreenedSession* session) {
+           return !session->get_step_connection()->is_settled();
+         });
 }
 
 bool Screener::transfer_data(bool includes_settled) {
@@ -211,7 +219,8 @@ void Screener::wait_until_idle() {
     }
     const int hop_count = awaited != nullptr ? kUnansweredHopCount : kAnsweredHopCount;
     const TimePoint scan_time = get_current_time();
-    if (!replica.check_idle(round_sessions_.empty() ? 1 : hop_count)) continue;
+    if (!replica.check_idle(round_sessions_.empty() ? 1 : hop_count, has_unanswered_input()))
+      continue;
     scan_duration_ = std::min(get_current_time() - scan_time, kMaxScanDelay);
     if (!transfer_data(true)) return;
     activity_time = get_current_time();

@@ -34,6 +34,7 @@ class Screener {
   bool advance_histories();
   void wait_until_idle();
   [[nodiscard]] ReplicaConnection* find_unsettled_connection() const;
+  [[nodiscard]] bool has_unanswered_input() const;
   void complete_steps();
   void finish_round();
   // Closes a connection that no step is using, or returns false: the least recently used one if the

@@ -1,5 +1,7 @@
 #include "screening/linux/idle_scanner.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 
 #include "platform/clock.h"
@@ -8,7 +10,8 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kMinPollingTaskCount = 12;
+constexpr std::size_t kMinPollingTaskCount = 8;
+constexpr int kMaxPassCount = 32;
 // The extra scans that one sleep during a request is worth.
 constexpr int kProbeCount = 16;
 // A loop that watches the clock gains nothing from skipping, so it is then awaited.
@@ -16,77 +19,84 @@ constexpr int kMaxSkipCount = 8;
 
 }  // namespace
 
-IdleScanner::IdleScanner(Sandbox& sandbox) : sandbox_(sandbox) {
+IdleScanner::IdleScanner(Sandbox& sandbox) : sandbox_(sandbox), dormant_tasks_(sandbox) {
   for (const TimedWait& wait : sandbox.get_initial_waits()) {
     if (wait.is_sleep || wait.timeout <= IdlePolicy::kMaxDeferral) periodic_keys_.insert(wait.key);
   }
 }
 
-void IdleScanner::start_pass() {
+void IdleScanner::start_pass(bool has_unanswered_input) {
   const TaskTable& tasks = sandbox_.get_tasks();
-  unscanned_task_ids_ = tasks.get_task_ids();
-  process_ids_ = tasks.get_process_ids();
+  process_ids_.clear();
+  blocked_tasks_.clear();
+  event_task_ids_.clear();
+  for (const auto& [task_id, task] : tasks.get_tasks()) {
+    const BlockedSyscall* const call = dormant_tasks_.find_syscall(task_id);
+    if (call != nullptr && (call->number == SYS_futex || !has_unanswered_input)) continue;
+    unscanned_task_ids_.push_back(task_id);
+    process_ids_.insert(task.process_id);
+  }
   if (!sandbox_.get_context().spec.settings.backend_stubs.empty()) {
     unscanned_task_ids_.push_back(tasks.get_init_process_id());
-    process_ids_.push_back(tasks.get_init_process_id());
+    process_ids_.insert(tasks.get_init_process_id());
   }
   // Work usually moves from older tasks, which accept and read, to newer ones.
   std::ranges::reverse(unscanned_task_ids_);
   if (unscanned_task_ids_.size() == 1) process_ids_.clear();
-  initial_cpu_time_ = sum_cpu_times(process_ids_);
+  initial_cpu_time_ = read_cpu_time();
 }
 
-bool IdleScanner::scan_tasks(int hop_count) {
+bool IdleScanner::scan_tasks(int hop_count, bool has_unanswered_input) {
   // A task could wake one that was already scanned and then block, but that takes CPU time.
   do {
-    if (unscanned_task_ids_.empty()) start_pass();
+    if (unscanned_task_ids_.empty()) start_pass(has_unanswered_input);
     for (; !unscanned_task_ids_.empty(); unscanned_task_ids_.pop_back()) {
       if (!scan_task(unscanned_task_ids_.back())) return false;
     }
-  } while ((++pass_count_ < hop_count || task_files_.size() < kMinPollingTaskCount) &&
-           sum_cpu_times(process_ids_) != initial_cpu_time_);
+  } while (++pass_count_ <
+               (blocked_tasks_.size() < kMinPollingTaskCount ? kMaxPassCount : hop_count) &&
+           read_cpu_time() != initial_cpu_time_);
   restart_scan();
-  blocked_tasks_.clear();
-  for (const auto& [task_id, files] : task_files_) {
-    if (files.awaits_event) continue;
-    if (const auto call = read_blocked_syscall(files.syscall)) {
-      blocked_tasks_.push_back({task_id, *call});
-    } else if (std::ranges::count(request_sleeps_, task_id,
-                                  [](const TimedWait& wait) { return wait.key.first; }) > 0 ||
-               (task_files_.size() < kMinPollingTaskCount && read_task_state(files.stat) != 'Z')) {
-      return false;
-    }
+  for (const int task_id : dormant_tasks_.list_changed_futex_tasks()) {
+    if (!scan_task(task_id)) return false;
   }
+  dormant_tasks_.count_scan();
+  for (const int task_id : event_task_ids_) dormant_tasks_.count_wait(task_id);
   classify_sleeps();
   timed_waits_.reset();
   return true;
 }
 
-void IdleScanner::learn_background_sleeps() {
+void IdleScanner::observe_background_tasks() {
+  dormant_tasks_.interrupt_candidates();
   if (remaining_probe_count_ == 0) return;
   --remaining_probe_count_;
   restart_scan();
-  if (!scan_tasks(1)) return;
+  if (!scan_tasks(1, /*has_unanswered_input=*/false)) return;
   for (const TimedWait& wait : request_sleeps_)
     background_sleep_offsets_.set(get_page_offset(wait.key));
 }
 
+const FileDescriptor& IdleScanner::get_file(int task_id, std::string_view name) {
+  FileDescriptor& file = task_files_[task_id][name];
+  if (!file.is_valid()) file = open_task_file(task_id, name);
+  return file;
+}
+
 bool IdleScanner::scan_task(int task_id) {
-  TaskFiles& files = task_files_[task_id];
-  files.awaits_event = false;
-  if (!files.stat.is_valid())
-    files = {{}, open_task_file(task_id, "stat"), open_task_file(task_id, "syscall")};
-  // For most tasks of a large pool one read is enough, at a quarter of the cost.
-  if (task_files_.size() >= kMinPollingTaskCount) {
-    if (!files.wait_channel.is_valid()) files.wait_channel = open_task_file(task_id, "wchan");
-    const WaitKind kind = read_wait_kind(files.wait_channel);
-    files.awaits_event = kind == WaitKind::Event;
-    if (kind != WaitKind::Unknown) return true;
+  // For most tasks this read is enough. The syscall file alone would not do: it shows a task that
+  // is being woken as blocked.
+  const WaitKind kind = read_wait_kind(get_file(task_id, "wchan"));
+  if (kind == WaitKind::Event) {
+    event_task_ids_.push_back(task_id);
+    return true;
   }
-  // The syscall file alone would not do: it shows a task that is being woken as blocked.
-  const char state = read_task_state(files.stat);
+  const char state = kind == WaitKind::Unknown ? read_task_state(get_file(task_id, "stat")) : 'S';
   // A main thread that called pthread_exit stays a zombie while its other threads run.
-  return state == 'S' || (state == 'Z' && read_status_field(task_id, "Threads") != "1");
+  if (state != 'S') return state == 'Z' && read_status_field(task_id, "Threads") != "1";
+  const std::optional<BlockedSyscall> call = read_blocked_syscall(get_file(task_id, "syscall"));
+  if (call) blocked_tasks_.push_back({task_id, *call});
+  return call.has_value();
 }
 
 void IdleScanner::classify_sleeps() {
@@ -138,7 +148,7 @@ bool IdleScanner::skip_sleeps() {
   return has_skipped;
 }
 
-void IdleScanner::handle_event(const TaskEvent& event) {
+ResumeMode IdleScanner::handle_event(const TaskEvent& event) {
   const auto interrupted = interrupted_stack_pointers_.extract(event.task_id);
   if (event.is_termination()) {
     task_files_.erase(event.task_id);
@@ -149,15 +159,23 @@ void IdleScanner::handle_event(const TaskEvent& event) {
         is_sleep(
             {static_cast<std::int64_t>(registers->orig_rax), get_syscall_arguments(*registers)})) {
       skip_syscall(event.task_id, *registers, 0);
+    } else {
+      rewind_interrupted_syscall(event.task_id);
     }
   }
+  return dormant_tasks_.handle_event(event);
 }
 
 const std::vector<TimedWait>& IdleScanner::list_timed_waits() {
   if (timed_waits_) return *timed_waits_;
   timed_waits_.emplace();
+  for (const int task_id : event_task_ids_) {
+    if (dormant_tasks_.find_syscall(task_id) != nullptr || !task_files_.contains(task_id)) continue;
+    if (const auto call = read_blocked_syscall(get_file(task_id, "syscall")))
+      blocked_tasks_.push_back({task_id, *call});
+  }
   for (const auto& [task_id, files] : task_files_) {
-    if (const auto call = files.awaits_event ? read_blocked_syscall(files.syscall) : std::nullopt)
+    if (const BlockedSyscall* call = dormant_tasks_.find_syscall(task_id))
       blocked_tasks_.push_back({task_id, *call});
   }
   std::map<std::size_t, int> task_counts;

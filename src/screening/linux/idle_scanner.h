@@ -9,6 +9,7 @@
 
 #include "platform/linux/process/procfs.h"
 #include "sandbox/linux/confinement/sandbox.h"
+#include "screening/linux/dormant_tasks.h"
 
 namespace tocsin {
 
@@ -24,7 +25,7 @@ class IdleScanner {
   // an instant at which every task was blocked. Dozens of polling threads leave no such instant, so
   // for them hop_count passes suffice, in each of which every task was blocked at some time: work
   // escapes a pass only by moving to another task.
-  [[nodiscard]] bool scan_tasks(int hop_count);
+  [[nodiscard]] bool scan_tasks(int hop_count, bool has_unanswered_input);
   // Call it when input may have woken a task.
   void restart_scan() {
     unscanned_task_ids_.clear();
@@ -33,9 +34,9 @@ class IdleScanner {
   // Call it while no input is in progress. A sleep that begins then belongs to no request, and
   // neither does the same sleep in another thread, such as that of a loop that polls an idle
   // connection.
-  void learn_background_sleeps();
-  // Call it for every task event, before the task is resumed.
-  void handle_event(const TaskEvent& event);
+  void observe_background_tasks();
+  // Call it for every task event, and resume the task in the mode that it returns.
+  [[nodiscard]] ResumeMode handle_event(const TaskEvent& event);
   // After a successful scan: makes the shortest request sleeps return now, because nothing else
   // would happen until they do. Returns whether there were any.
   [[nodiscard]] bool skip_sleeps();
@@ -59,12 +60,6 @@ class IdleScanner {
  private:
   static constexpr std::size_t kPageBytes = 4096;
 
-  struct TaskFiles {
-    FileDescriptor wait_channel;
-    FileDescriptor stat;
-    FileDescriptor syscall;
-    bool awaits_event = false;  // At its last scan. Its syscall is then read only on demand.
-  };
   struct RequestSleep {
     TimePoint deadline;  // When it counts as periodic, unless a scan finds its task elsewhere.
     int skip_count = 0;
@@ -80,16 +75,23 @@ class IdleScanner {
   }
 
   [[nodiscard]] bool scan_task(int task_id);
-  void start_pass();
+  void start_pass(bool has_unanswered_input);
+  // `name` must be a literal.
+  [[nodiscard]] const FileDescriptor& get_file(int task_id, std::string_view name);
+  [[nodiscard]] Duration read_cpu_time() const {
+    return sum_cpu_times({process_ids_.begin(), process_ids_.end()});
+  }
   void classify_sleeps();
 
   Sandbox& sandbox_;
-  std::map<int, TaskFiles> task_files_;
+  DormantTasks dormant_tasks_;
+  std::map<int, std::map<std::string_view, FileDescriptor>> task_files_;
   std::vector<int> unscanned_task_ids_;  // Of the current pass.
-  std::vector<int> process_ids_;
+  std::set<int> process_ids_;
   Duration initial_cpu_time_{};
   int pass_count_ = 0;
-  std::vector<BlockedTask> blocked_tasks_;
+  std::vector<int> event_task_ids_;  // In WaitKind::Event. Their syscalls are read on demand.
+  std::vector<BlockedTask> blocked_tasks_;  // The others.
   std::vector<TimedWait> request_sleeps_;
   std::optional<std::vector<TimedWait>> timed_waits_;
   std::set<TimedWait::Key> periodic_keys_;

@@ -103,7 +103,7 @@ bool LongLivedReplica::handle_events() {
 }
 
 void LongLivedReplica::handle_event(const TaskEvent& event) {
-  scanner_.handle_event(event);
+  const ResumeMode mode = scanner_.handle_event(event);
   const EnforcerResponse response = enforcer_->handle_event(event);
   if (response.hit) record_hit(*response.hit, is_only_process(response.hit->process_id));
   if (response.is_consumed) return resume_task(event.task_id);
@@ -117,7 +117,7 @@ void LongLivedReplica::handle_event(const TaskEvent& event) {
     record_failure(screening_wire::CRASH, is_only_process(process_id));
     if (!event.is_termination()) signal_process(process_id, SIGKILL);
   }
-  if (!has_ended()) resume_replica_task(event);
+  if (!has_ended()) resume_replica_task(event, mode);
 }
 
 // A forking service may outlive any one process. check_idle finds out whether it has replaced it.
@@ -125,11 +125,11 @@ bool LongLivedReplica::is_only_process(int process_id) const {
   return initial_process_ids_ == std::vector{process_id};
 }
 
-bool LongLivedReplica::check_idle(int hop_count) {
+bool LongLivedReplica::check_idle(int hop_count, bool has_unanswered_input) {
   // A task in a ptrace stop also looks blocked, so events are read after the scan.
   pollfd no_entry{.fd = -1};
-  const bool is_idle =
-      scanner_.scan_tasks(hop_count) && !wait_for_activity(no_entry, {}) && !scanner_.skip_sleeps();
+  const bool is_idle = scanner_.scan_tasks(hop_count, has_unanswered_input) &&
+                       !wait_for_activity(no_entry, {}) && !scanner_.skip_sleeps();
   if (scanner_.take_new_long_sleep()) record_pending_sleep();
   if (!is_idle) check_round_limits();
   if (is_idle && get_round().outcome() != screening_wire::CLEAN &&

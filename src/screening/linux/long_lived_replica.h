@@ -36,10 +36,10 @@ class LongLivedReplica : public ReplicaRound {
   // Waits for `entry` or a task event, and handles the events. Returns whether there were any.
   bool wait_for_activity(pollfd& entry, Duration timeout);
   // Returns whether every task is blocked. Ends the replica if the round has exceeded a limit.
-  [[nodiscard]] bool check_idle(int hop_count);
+  [[nodiscard]] bool check_idle(int hop_count, bool has_unanswered_input);
   // See IdleScanner.
   void restart_scan() { scanner_.restart_scan(); }
-  void learn_background_sleeps() { scanner_.learn_background_sleeps(); }
+  void observe_background_tasks() { scanner_.observe_background_tasks(); }
   void set_isolation(bool is_isolated) { scanner_.set_isolation(is_isolated); }
 
   // Whether another connection could bring the service to its limit on tasks or descriptors.

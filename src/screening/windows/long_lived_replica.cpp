@@ -65,7 +65,7 @@ bool LongLivedReplica::handle_events() {
   return !hits.empty() || !events.exec_calls.empty() || events.outcome;
 }
 
-bool LongLivedReplica::check_idle(int hop_count) {
+bool LongLivedReplica::check_idle(int hop_count, bool /*has_unanswered_input*/) {
   Activity activity = Activity::Blocked;
   while (blocked_scan_count_ < hop_count &&
          (activity = replica_->scan_threads()) == Activity::Blocked)
@@ -79,7 +79,7 @@ bool LongLivedReplica::check_idle(int hop_count) {
   return is_idle;
 }
 
-void LongLivedReplica::learn_background_sleeps() {
+void LongLivedReplica::observe_background_tasks() {
   if (std::exchange(has_seen_sleep_, false) && replica_->scan_threads() == Activity::Sleeping)
     replica_->ignore_current_sleeps();
 }

@@ -19,9 +19,9 @@ class LongLivedReplica : public ReplicaRound {
   void check_round_limits();
   bool wait_for_activity(pollfd& entry, Duration timeout);
   // hop_count scans in a row must find every thread blocked.
-  [[nodiscard]] bool check_idle(int hop_count);
+  [[nodiscard]] bool check_idle(int hop_count, bool has_unanswered_input);
   void restart_scan() { blocked_scan_count_ = 0; }
-  void learn_background_sleeps();
+  void observe_background_tasks();
   void set_isolation(bool /*is_isolated*/) {}  // No sleep is skipped.
 
   [[nodiscard]] bool is_full() const { return connection_token_.use_count() > kMaxConnectionCount; }

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/sysmacros.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 #include <ctime>
 
 #include "platform/files.h"
@@ -67,6 +69,12 @@ MemoryMapping parse_mapping(std::string_view line) {
   line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
   mapping.path = remove_deleted_suffix(line);
   return mapping;
+}
+
+// Before Linux 5.16, wchan shows a task that is being woken as blocked.
+bool has_reliable_wait_channel() {
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "5.16") >= 0;
 }
 
 }  // namespace
@@ -134,6 +142,8 @@ WaitKind read_wait_kind(const FileDescriptor& wchan_file) {
        "pipe_read", "anon_pipe_read", "ep_poll", "do_epoll_wait", "do_wait"});
   constexpr auto kPollFunctions = std::to_array<std::string_view>(
       {"poll_schedule_timeout", "do_poll", "do_sys_poll", "do_select", "hrtimer_nanosleep"});
+  static const bool is_reliable = has_reliable_wait_channel();
+  if (!is_reliable) return WaitKind::Unknown;
   const std::string content = read_short_file(wchan_file);
   std::string_view text = content;
   const std::string_view function = take_field(text, '.');  // As in "do_poll.constprop.0".

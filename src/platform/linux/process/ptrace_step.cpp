@@ -37,6 +37,28 @@ std::size_t find_upper_zmm_offset() {
   return offset;
 }
 
+bool transfer_ranges(decltype(&process_vm_readv) transfer, int task_id,
+                     std::span<const TaskMemoryRange> ranges) {
+  constexpr std::size_t kBatchSize = 256;
+  std::array<iovec, kBatchSize> local;
+  std::array<iovec, kBatchSize> remote;
+  while (!ranges.empty()) {
+    const std::size_t count = std::min(kBatchSize, ranges.size());
+    ssize_t total_bytes = 0;
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto& [address, bytes] = ranges[index];
+      local[index] = {bytes.data(), bytes.size()};
+      remote[index] = {reinterpret_cast<void*>(address), bytes.size()};
+      total_bytes += std::ssize(bytes);
+    }
+    if (transfer(task_id, local.data(), count, remote.data(), count, 0) != total_bytes) {
+      return false;
+    }
+    ranges = ranges.subspan(count);
+  }
+  return true;
+}
+
 }  // namespace
 
 TrapCause read_trap_cause(int task_id) {
@@ -138,25 +160,12 @@ bool read_task_range(int task_id, TaskMemoryRange range) {
   return process_vm_readv(task_id, &local, 1, &remote, 1, 0) == std::ssize(range.bytes);
 }
 
+bool read_task_ranges(int task_id, std::span<const TaskMemoryRange> ranges) {
+  return transfer_ranges(process_vm_readv, task_id, ranges);
+}
+
 bool write_task_ranges(int task_id, std::span<const TaskMemoryRange> ranges) {
-  constexpr std::size_t kBatchSize = 256;
-  std::array<iovec, kBatchSize> local;
-  std::array<iovec, kBatchSize> remote;
-  while (!ranges.empty()) {
-    const std::size_t count = std::min(kBatchSize, ranges.size());
-    ssize_t total_bytes = 0;
-    for (std::size_t index = 0; index < count; ++index) {
-      const auto& [address, bytes] = ranges[index];
-      local[index] = {bytes.data(), bytes.size()};
-      remote[index] = {reinterpret_cast<void*>(address), bytes.size()};
-      total_bytes += std::ssize(bytes);
-    }
-    if (process_vm_writev(task_id, local.data(), count, remote.data(), count, 0) != total_bytes) {
-      return false;
-    }
-    ranges = ranges.subspan(count);
-  }
-  return true;
+  return transfer_ranges(process_vm_writev, task_id, ranges);
 }
 
 }  // namespace tocsin

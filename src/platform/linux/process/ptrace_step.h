@@ -45,8 +45,9 @@ struct TaskMemoryRange {
   std::span<std::uint8_t> bytes;
 };
 
-// Both respect page protection, and return false unless every byte was transferred.
+// These respect page protection, and return false unless every byte was transferred.
 [[nodiscard]] bool read_task_range(int task_id, TaskMemoryRange range);
+[[nodiscard]] bool read_task_ranges(int task_id, std::span<const TaskMemoryRange> ranges);
 [[nodiscard]] bool write_task_ranges(int task_id, std::span<const TaskMemoryRange> ranges);
 
 }  // namespace tocsin
