@@ -42,20 +42,28 @@ bool has_no_step(const ScreenedSession* session) {
 }  // namespace
 
 Result<> Screener::serve_requests() {
-  TOCSIN_RETURN_IF_ERROR(replace_replica());
-  if (!send_results()) return {};
-  while (receive_requests()) {
-    if (!context_.replica->has_ended()) start_steps();
-    if (!round_sessions_.empty()) wait_until_idle();
-    complete_steps();
-    if (!context_.results.results().empty() && !send_results()) break;
-    finish_round();
-    if (!needs_replacement_) continue;
-    context_.results.set_has_lost_sessions(true);
-    if (!send_results()) break;
-    TOCSIN_RETURN_IF_ERROR(replace_replica());
+  while (true) {
+    TOCSIN_ASSIGN_OR_RETURN(is_open, serve_round());
+    if (!is_open) return {};
   }
-  return {};
+}
+
+Result<bool> Screener::serve_round() {
+  if (!context_.replica) {
+    TOCSIN_RETURN_IF_ERROR(replace_replica());
+    return send_results();
+  }
+  if (!receive_requests()) return false;
+  if (!context_.replica->has_ended()) start_steps();
+  if (!round_sessions_.empty()) wait_until_idle();
+  complete_steps();
+  if (!context_.results.results().empty() && !send_results()) return false;
+  finish_round();
+  if (!needs_replacement_) return true;
+  context_.results.set_has_lost_sessions(true);
+  if (!send_results()) return false;
+  TOCSIN_RETURN_IF_ERROR(replace_replica());
+  return true;
 }
 
 Result<> Screener::replace_replica() {
@@ -81,8 +89,7 @@ Result<> Screener::replace_replica() {
 
 Duration Screener::get_receive_timeout() const {
   if (is_stalled_) return get_scan_interval((get_current_time() - last_progress_time_) / 4);
-  const bool has_work = !busy_session_ids_.empty() || !context_.results.results().empty();
-  return has_work ? Duration() : kMaxReceiveTimeout;
+  return has_work() ? Duration() : kMaxReceiveTimeout;
 }
 
 bool Screener::receive_requests() {

@@ -19,6 +19,11 @@ class Screener {
 
   // Returns when the guard closes the channel. Fails if a replica cannot start.
   [[nodiscard]] Result<> serve_requests();
+  // One iteration of that. Returns false once the channel is unusable.
+  [[nodiscard]] Result<bool> serve_round();
+  [[nodiscard]] bool has_work() const {
+    return !busy_session_ids_.empty() || !context_.results.results().empty();
+  }
 
  private:
   [[nodiscard]] Result<> replace_replica();

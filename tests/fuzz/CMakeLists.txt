@@ -1,7 +1,7 @@
 file(GLOB target_sources CONFIGURE_DEPENDS *_targets.cpp)
 tocsin_add_library(fuzz_targets SOURCES fuzz_target.cpp mutator.cpp ${target_sources}
   DEPENDS protobuf::libprotobuf tocsin_agent tocsin_analysis tocsin_pcap tocsin_replica_backend
-    tocsin_report tocsin_sim
+    tocsin_report tocsin_screener tocsin_sim
     GTest::gmock)
 add_dependencies(tocsin_fuzz_targets tocsin-guard tocsin-supervisor tocsin-worker freightd)
 tocsin_add_tests(fuzz DEPENDS tocsin_fuzz_targets)

@@ -24,6 +24,7 @@ struct Target {
 [[nodiscard]] std::vector<Target> list_helper_targets();
 [[nodiscard]] std::vector<Target> list_peer_targets();
 [[nodiscard]] std::vector<Target> list_process_targets();
+[[nodiscard]] std::vector<Target> list_screener_targets();
 
 // A target with several inputs separates them by a token, which survives insertions and deletions.
 // split_parts returns at least one part. Each has its own allocation, so that ASan sees overreads.
