@@ -312,9 +312,8 @@ bool Agent::has_sandbox_failure(std::string_view name) {
 
 overlay::Coverage Agent::get_coverage(const Alert& alert) {
   const ProtectedService* service = find_service(alert.service);
-  const FilterAction action = service == nullptr
-                                  ? FilterAction::Pass
-                                  : service->get_catalog().estimate_coverage(alert.messages);
+  const FilterAction action =
+      service == nullptr ? FilterAction::Pass : service->get_catalog().estimate_coverage(alert);
   if (action == FilterAction::Pass) return overlay::Coverage::None;
   return action == FilterAction::Block ? overlay::Coverage::Blocked : overlay::Coverage::Screened;
 }

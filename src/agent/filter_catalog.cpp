@@ -443,7 +443,7 @@ void FilterCatalog::add_recent_filter(const BugId& bug_id, Filter filter) {
   recent_filters_.add_filter(bug_id, std::move(filter));
 }
 
-Result<FilterVerdict> FilterCatalog::classify_session(const Session& session) const {
+Result<FilterVerdict> FilterCatalog::classify_script(const ReplayScript& script) const {
   FilterSet filters;
   TOCSIN_RETURN_IF_ERROR(
       context_.archive.visit_filters(service_, [&](const StoredFilter& stored, bool /*is_saved*/) {
@@ -451,7 +451,7 @@ Result<FilterVerdict> FilterCatalog::classify_session(const Session& session) co
         if (filter && stored.key.build_id == build_id_)
           filters.add_filter(stored.key.bug_id, std::move(*filter));
       }));
-  return filters.classify_session(session);
+  return filters.classify_connections(script.messages, script.layout);
 }
 
 Bytes FilterCatalog::load_guard_filter(const BugId& filter_id) const {

@@ -99,10 +99,10 @@ class FilterCatalog {
   }
 
   // Reads every filter of the loaded build, disabled ones included.
-  [[nodiscard]] Result<FilterVerdict> classify_session(const Session& session) const;
-  // Like classify_session without reading the store, so it may return Screen instead of Block.
-  [[nodiscard]] FilterAction estimate_coverage(const Session& session) const {
-    return recent_filters_.classify_session(session).action;
+  [[nodiscard]] Result<FilterVerdict> classify_script(const ReplayScript& script) const;
+  // Like classify_script without reading the store, so it may return Screen instead of Block.
+  [[nodiscard]] FilterAction estimate_coverage(const Alert& alert) const {
+    return recent_filters_.classify_connections(alert.messages, alert.layout).action;
   }
 
   // Returns what the guard holds under filter_id. If the store is unreadable, the result only

@@ -98,14 +98,11 @@ AsyncStore::CommitHandler make_change_handler(const Agent& agent, const ListedFi
   };
 }
 
-Result<Session> read_request_session(const Json& request) {
-  Session session;
-  for (const Json& text : request.at("messages")) {
-    TOCSIN_ASSIGN_OR_RETURN(message, decode_hex(text.get<std::string>()));
-    session.push_back(std::move(message));
-  }
-  TOCSIN_RETURN_IF_ERROR(validate_session(session));
-  return session;
+Result<ReplayScript> read_request_script(const Json& request) {
+  TOCSIN_ASSIGN_OR_RETURN(encoding, decode_hex(request.at("script").get<std::string>()));
+  TOCSIN_ASSIGN_OR_RETURN(script, decode_script(encoding));
+  TOCSIN_RETURN_IF_ERROR(validate_session(script.messages));
+  return script;
 }
 
 }  // namespace
@@ -156,10 +153,10 @@ Result<> handle_filter_show_request(Agent& agent, const Json& request,
 Result<> handle_filter_test_request(Agent& agent, const Json& request,
                                     const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
-  TOCSIN_ASSIGN_OR_RETURN(session, read_request_session(request));
-  TOCSIN_ASSIGN_OR_RETURN(verdict, service->get_catalog().classify_session(session));
+  TOCSIN_ASSIGN_OR_RETURN(script, read_request_script(request));
+  TOCSIN_ASSIGN_OR_RETURN(verdict, service->get_catalog().classify_script(script));
   service->get_pool()->classify_session(
-      JobKind::Test, {{.messages = session}}, [verdict, send_reply](const SessionResult& result) {
+      JobKind::Test, {script}, [verdict, send_reply](const SessionResult& result) {
         const Verdict expected_verdict =
             verdict.action == FilterAction::Block ? Verdict::Verified : Verdict::Refuted;
         const bool is_screened =

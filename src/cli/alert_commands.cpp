@@ -78,8 +78,23 @@ Result<> show_alert(const AlertOptions& options) {
 Result<Bytes> encode_capture(const AlertOptions& options, const LoadedAlert& loaded) {
   TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
   TOCSIN_ASSIGN_OR_RETURN(service, get_service_config(config, loaded.alert.service));
+  std::vector<CaptureListener> listeners;
+  for (std::size_t index = 0; index < service.guard.count_listeners(); ++index) {
+    const ListenerSettings listener = service.guard.get_listener(index);
+    listeners.push_back({listener.protocol, listener.listen.port});
+  }
+  const auto& [routes, bindings] = loaded.alert.layout;
+  if (!bindings.empty()) {
+    fmt::print(stderr,
+               "tocsin: the capture has placeholders for binding_count={} values that the service "
+               "chooses; `alert show` lists them\n",
+               bindings.size());
+  }
+  if (std::ranges::any_of(routes, &MessageRoute::login_number))
+    fmt::print(stderr,
+               "tocsin: the capture omits the login, which each host takes from replica.login\n");
   return encode_session_capture(
-      loaded.alert.messages, service.guard.protocol, service.guard.listen.port,
+      to_script(loaded.alert), listeners,
       loaded.description.value<std::int64_t>("first_seen_unix_ms", 0) * 1'000'000);
 }
 

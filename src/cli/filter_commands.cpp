@@ -60,20 +60,25 @@ Result<> show_filter(const FilterOptions& options) {
 
 Result<> test_filters(const FilterOptions& options) {
   AgentCommandOptions target{.config_path = options.config_path, .service = options.service};
-  std::vector<std::string> messages;
+  ReplayScript script;
   for (const std::string& path : options.input_paths) {
     TOCSIN_ASSIGN_OR_RETURN(content, read_file(path, kMaxEncodedAlertBytes));
     if (!has_alert_magic(content)) {
-      messages.push_back(encode_hex(content));
+      script.messages.push_back(std::move(content));
       continue;
     }
     const Result<Alert> alert = decode_alert(content);
     if (!alert) return make_error("{}: {}", path, alert.error().message);
     if (target.service.empty()) target.service = alert->service;
-    for (const Bytes& message : alert->messages) messages.push_back(encode_hex(message));
+    if (!alert->layout.empty() && options.input_paths.size() > 1)
+      return make_error("{}: an alert with bindings or routes must be the only file", path);
+    script.messages.insert(script.messages.end(), alert->messages.begin(), alert->messages.end());
+    script.layout = alert->layout;
   }
-  const auto report = query_agent(target, {{"command", "filter_test"}, {"messages", messages}},
-                                  kSandboxRequestTimeout);
+  TOCSIN_RETURN_IF_ERROR(validate_session(script.messages));
+  const auto report = query_agent(
+      target, {{"command", "filter_test"}, {"script", encode_hex(encode_script(script))}},
+      kSandboxRequestTimeout);
   return print_report(options, report, [](const nlohmann::json& result) {
     print_fields(result, {{"Filter verdict", "filter_verdict"},
                           {"Filter", "filter_id"},

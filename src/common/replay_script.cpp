@@ -132,6 +132,16 @@ ReplayScript select_messages(const ReplayScript& script, const std::vector<bool>
   return result;
 }
 
+std::vector<Session> split_connections(const Session& messages, const ScriptLayout& layout) {
+  if (layout.empty()) return {messages};
+  std::vector<Session> sessions(layout.count_connections());
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    if (!messages[index].empty())
+      sessions.at(layout.get_route(index).connection_index).push_back(messages[index]);
+  }
+  return sessions;
+}
+
 void replace_bytes(ReplayScript& script, std::size_t message_index, std::size_t offset,
                    std::size_t length, ByteView bytes) {
   std::erase_if(script.layout.bindings, [&](const Binding& binding) {

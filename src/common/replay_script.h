@@ -116,6 +116,10 @@ void normalise_routes(std::vector<MessageRoute>& routes);
 // Returns the messages whose entry in is_kept is true, without the bindings to the others' replies.
 [[nodiscard]] ReplayScript select_messages(const ReplayScript& script,
                                            const std::vector<bool>& is_kept);
+// Returns the messages of each connection, without the empty ones that stand for a greeting or
+// login.
+[[nodiscard]] std::vector<Session> split_connections(const Session& messages,
+                                                     const ScriptLayout& layout);
 // Replaces bytes inside one message, and removes the bindings that they overlap.
 void replace_bytes(ReplayScript& script, std::size_t message_index, std::size_t offset,
                    std::size_t length, ByteView bytes);

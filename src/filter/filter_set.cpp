@@ -1,5 +1,6 @@
 #include "filter/filter_set.h"
 
+#include <algorithm>
 #include <set>
 #include <vector>
 
@@ -61,6 +62,14 @@ FilterVerdict FilterSet::classify_session(const Session& session) const {
     if (verdict.action == FilterAction::Block) break;
   }
   return verdict;
+}
+
+FilterVerdict FilterSet::classify_connections(const Session& messages,
+                                              const ScriptLayout& layout) const {
+  FilterVerdict strictest;
+  for (const Session& session : split_connections(messages, layout))
+    strictest = std::ranges::max(strictest, classify_session(session), {}, &FilterVerdict::action);
+  return strictest;
 }
 
 }  // namespace tocsin

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/digest.h"
+#include "common/replay_script.h"
 #include "filter/filter.h"
 
 namespace tocsin {
@@ -60,6 +61,9 @@ class FilterSet {
   [[nodiscard]] FilterVerdict classify_last_frame(const SessionView& session) const;
   // Returns the strictest verdict on any message of the session.
   [[nodiscard]] FilterVerdict classify_session(const Session& session) const;
+  // Classifies each connection by itself, as the guard does, and returns the strictest verdict.
+  [[nodiscard]] FilterVerdict classify_connections(const Session& messages,
+                                                   const ScriptLayout& layout) const;
 
  private:
   struct Contents;

@@ -1,6 +1,7 @@
 #include "pcap/session_capture.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tocsin {
 namespace {
@@ -99,38 +100,73 @@ class CaptureWriter {
   Bytes output_;
 };
 
+class CapturedConnection {
+ public:
+  CapturedConnection(CaptureWriter& writer, std::uint16_t client_port,
+                     const CaptureListener& listener)
+      : writer_(writer),
+        client_{.address = 0xc0000201, .port = client_port},
+        server_{.address = 0xc0000202, .port = listener.port},
+        is_tcp_(listener.protocol == Protocol::Tcp) {
+    if (!is_tcp_) return;
+    writer_.add_segment(client_, server_, kSyn);
+    writer_.add_segment(server_, client_, kSyn | kAck);
+    writer_.add_segment(client_, server_, kAck);
+  }
+
+  void add_message(ByteView message) {
+    const std::size_t max_bytes =
+        is_tcp_ ? kMaxSegmentBytes : kMaxPacketBytes - kIpHeaderBytes - kUdpHeaderBytes;
+    do {
+      const ByteView payload = message.substr(0, max_bytes);
+      message.remove_prefix(payload.size());
+      if (!is_tcp_) {
+        writer_.add_datagram(client_, server_, payload);
+      } else if (!payload.empty()) {
+        writer_.add_segment(client_, server_, message.empty() ? kPush | kAck : kAck, payload);
+        writer_.add_segment(server_, client_, kAck);
+      }
+    } while (!message.empty());
+  }
+
+  // Idempotent.
+  void close() {
+    if (!is_tcp_ || std::exchange(is_closed_, true)) return;
+    writer_.add_segment(client_, server_, kFin | kAck);
+    writer_.add_segment(server_, client_, kFin | kAck);
+    writer_.add_segment(client_, server_, kAck);
+  }
+
+ private:
+  CaptureWriter& writer_;
+  Host client_;
+  Host server_;
+  bool is_tcp_;
+  bool is_closed_ = false;
+};
+
 }  // namespace
 
-Bytes encode_session_capture(const Session& session, Protocol protocol, std::uint16_t server_port,
-                             std::int64_t unix_time_ns) {
+Result<Bytes> encode_session_capture(const ReplayScript& script,
+                                     const std::vector<CaptureListener>& listeners,
+                                     std::int64_t unix_time_ns) {
+  constexpr std::uint16_t kFirstClientPort = 65000;
   CaptureWriter writer(unix_time_ns);
-  Host client{.address = 0xc0000201, .port = 65000};
-  Host server{.address = 0xc0000202, .port = server_port};
-  if (protocol == Protocol::Udp) {
-    for (ByteView message : session) {
-      do {
-        const ByteView payload =
-            message.substr(0, kMaxPacketBytes - kIpHeaderBytes - kUdpHeaderBytes);
-        writer.add_datagram(client, server, payload);
-        message.remove_prefix(payload.size());
-      } while (!message.empty());
+  std::vector<CapturedConnection> connections;
+  for (std::size_t index = 0; index < script.messages.size(); ++index) {
+    const MessageRoute route = script.layout.get_route(index);
+    if (route.listener_index >= listeners.size()) {
+      return make_error("the alert uses listener_index={}, and the service has listener_count={}",
+                        route.listener_index, listeners.size());
     }
-    return writer.take_output();
+    if (route.connection_index == connections.size())
+      connections.emplace_back(writer, kFirstClientPort + route.connection_index,
+                               listeners[route.listener_index]);
+    CapturedConnection& connection = connections.at(route.connection_index);
+    if (route.login_number == 0) connection.add_message(script.messages[index]);
+    if (route.closes_connection) connection.close();
   }
-  writer.add_segment(client, server, kSyn);
-  writer.add_segment(server, client, kSyn | kAck);
-  writer.add_segment(client, server, kAck);
-  for (const ByteView message : session) {
-    for (std::size_t offset = 0; offset < message.size(); offset += kMaxSegmentBytes) {
-      const bool is_last = offset + kMaxSegmentBytes >= message.size();
-      writer.add_segment(client, server, is_last ? kPush | kAck : kAck,
-                         message.substr(offset, kMaxSegmentBytes));
-      writer.add_segment(server, client, kAck);
-    }
-  }
-  writer.add_segment(client, server, kFin | kAck);
-  writer.add_segment(server, client, kFin | kAck);
-  writer.add_segment(client, server, kAck);
+  for (CapturedConnection& connection : connections) connection.close();
   return writer.take_output();
 }
 

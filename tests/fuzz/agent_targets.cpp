@@ -90,7 +90,8 @@ std::vector<Bytes> make_control_seeds() {
        {"reason", "a"}},
       {{"command", "filter_enable"}, {"id", filter.at("id")}},
       {{"command", "filter_show"}, {"id", filter.at("id")}, {"service", "toy"}},
-      {{"command", "filter_test"}, {"messages", {"00", "ff"}}},
+      {{"command", "filter_test"},
+       {"script", encode_hex(encode_script({.messages = {"first", "second"}}))}},
       {{"command", "fleet_status"}, {"timeout", "1s"}, {"site", "site-0"}},
       {{"command", "gate_open"}, {"duration", "1.5h"}, {"service", "toy"}, {"reason", "a"}}};
   std::vector<Bytes> seeds;

@@ -27,7 +27,8 @@ std::string run_tshark(const Bytes& capture, const std::string& display_filter,
 
 TEST(SessionCapture, tshark_reads_tcp_stream_without_warnings) {
   const Session session = {"odd", Bytes(70000, '\xfe'), "end\n"};
-  const Bytes capture = encode_session_capture(session, Protocol::Tcp, 17001, 0);
+  const Bytes capture =
+      require_value(encode_session_capture({session}, {{Protocol::Tcp, 17001}}, 0));
   std::string payload_hex = run_tshark(
       capture, "tcp.dstport == 17001 && tcp.checksum.status == 1 && ip.checksum.status == 1",
       "tcp.payload");
@@ -39,11 +40,27 @@ TEST(SessionCapture, tshark_reads_tcp_stream_without_warnings) {
 }
 
 TEST(SessionCapture, tshark_reads_one_datagram_per_udp_message) {
-  const Bytes capture = encode_session_capture({"odd", "", Bytes(65507, '\xff')}, Protocol::Udp,
-                                               17001, 1'700'000'000'250'000'000);
+  const Bytes capture =
+      require_value(encode_session_capture({.messages = {"odd", "", Bytes(65507, '\xff')}},
+                                           {{Protocol::Udp, 17001}}, 1'700'000'000'250'000'000));
   EXPECT_EQ(run_tshark(capture, "udp.checksum.status == 1", "udp.length"), "11\n8\n65515\n");
   EXPECT_EQ(run_tshark(capture, "udp.payload == \"odd\"", "frame.time_epoch"),
             "1700000000.250000000\n");
+}
+
+TEST(SessionCapture, keeps_connections_apart_and_in_order) {
+  const ReplayScript script{
+      {"a", "", "b", "c", "d"},
+      {.routes = {
+           {.closes_connection = true}, {1, 1, false, /*login_number=*/1}, {1, 1}, {2}, {1, 1}}}};
+  const Bytes capture = require_value(
+      encode_session_capture(script, {{Protocol::Tcp, 17001}, {Protocol::Udp, 17002}}, 0));
+  EXPECT_EQ(run_tshark(capture, "udp.port == 65001 && udp.port == 17002", "udp.payload"),
+            "62\n64\n");
+  EXPECT_EQ(run_tshark(capture, "tcp.dstport == 17001 && (tcp.len > 0 || tcp.flags.fin == 1)",
+                       "tcp.stream"),
+            "0\n0\n1\n1\n");
+  EXPECT_FALSE(encode_session_capture(script, {{Protocol::Tcp, 17001}}, 0));
 }
 
 }  // namespace

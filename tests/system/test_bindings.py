@@ -2,6 +2,7 @@
 
 import json
 import socket
+import subprocess
 from contextlib import suppress
 
 import pytest
@@ -68,6 +69,22 @@ def test_token_crosses_connections_and_listeners(hosts, first_send, second_send)
     assert token.hex() not in "".join(alert["messages"])
     token = first_send(peer, b"TOKEN").split()[1]
     assert second_send(peer, b"USE %b short" % token) == b"OK"
+
+
+def test_commands_follow_the_connections_and_bindings_of_an_alert(hosts, tmp_path):
+    origin, peer = hosts
+    send_tcp(origin, b"USE %b %b" % (send_udp(origin, b"TOKEN").split()[1], LONG_TEXT))
+    alert = show_alert(peer)
+    path, capture_path = tmp_path / "token.alert", tmp_path / "token.pcap"
+    peer.run("alert", "export", alert["id"], "-o", path)
+    report = peer.query("filter", "test", path)
+    assert (report["replay"]["verdict"], report["agree"]) == ("verified", True)
+    assert "must be the only file" in peer.run("filter", "test", path, path, check=False).stderr
+
+    assert "binding_count=1" in peer.run("alert", "export", path, "-o", capture_path).stderr
+    command = ["tshark", "-nr", capture_path, "-Y", "udp || tcp.len > 0", "-T", "fields"]
+    output = subprocess.check_output([*command, "-eudp.payload", "-etcp.payload"], text=True)
+    assert output == "{}\t\n\t{}\n".format(*alert["messages"])
 
 
 def test_value_from_the_greeting_is_bound(hosts):
