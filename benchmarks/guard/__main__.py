@@ -80,6 +80,7 @@ def start_targets(suite: str, factory: TargetFactory, filter_counts: list[int]) 
         yield factory.start_haproxy("splice-request", "splice-response", buffer_kib=256)
     yield factory.start_agent(0)
     yield factory.start_agent(FILTER_COUNT)
+    yield factory.start_agent(FILTER_COUNT, skip_screening="clean-clients")
 
 
 def open_idle_connections(stack: ExitStack, port: int, count: int) -> None:

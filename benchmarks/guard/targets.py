@@ -23,6 +23,7 @@ ECHOD = str(TOY_DIRECTORY / "echod")
 UNMAPPED_ADDRESS = 0x424242424242
 RETURN_ADDRESS_OFFSET = 72
 TRIGGER_BATCH_COUNT = 8
+TRIGGER_SOURCE = "127.3.0.1"  # Input from an address that has sent an exploit is always screened.
 HAPROXY_CONFIGURATION = """
 global
     nbthread 1
@@ -76,6 +77,7 @@ def send_trigger(protocol: str, port: int, bug_index: int) -> None:
     payload += struct.pack("<Q", UNMAPPED_ADDRESS)
     socket_type = socket.SOCK_STREAM if protocol == "tcp" else socket.SOCK_DGRAM
     with socket.socket(type=socket_type) as client:
+        client.bind((TRIGGER_SOURCE, 0))
         client.connect(("127.0.0.1", port))
         client.sendall(struct.pack(">I", len(payload)) + payload)
 

@@ -20,6 +20,10 @@ constexpr Duration kResendInterval = std::chrono::milliseconds(500);
 // In the guard a demoted filter needs an ID that no filter of the running build has.
 BugId get_demoted_filter_id(const AlertId& alert_id) { return {alert_id.bytes}; }
 
+std::uint64_t hash_encoding(ByteView encoding) {
+  return load_big_endian<std::uint64_t>(compute_sha256(encoding).as_bytes());
+}
+
 Bytes encode_demoted_filter(const Bug& bug) {
   return encode_filter(demote_to_screening({.type = bug.type, .code_location = bug.code_location}));
 }
@@ -78,6 +82,7 @@ void FilterCatalog::unload_build() {
   records_.clear();
   demoted_filters_.clear();
   uncovered_bugs_.clear();
+  unchecked_bugs_.clear();
   refused_filter_ids_.clear();
 }
 
@@ -213,14 +218,23 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
                                 report_unsaved_filter(key, commit.error());
                               });
   send_guard_filter(key.bug_id, std::move(encoded_filter));
+  const ExecutionFilter previous = records_.at(key.bug_id).execution;
   set_execution_filter(key.bug_id, filter.execution);
-  update_live_filters();
+  if (previous.checks.empty() && !filter.execution.checks.empty()) {
+    execution_fingerprint_ += hash_execution_filter(key.bug_id, filter.execution);
+    if (!is_observed_ && !is_disabled(key.bug_id)) live_.add_filter(key.bug_id, filter.execution);
+  } else if (!previous.checks.empty() && previous != filter.execution) {
+    update_live_filters();
+  }
+  if (change_handler_) change_handler_();
   add_recent_filter(key.bug_id, std::move(filter));
 }
 
 void FilterCatalog::set_execution_filter(const BugId& bug_id, ExecutionFilter execution) {
   FilterRecord& record = records_.at(bug_id);
   record.execution = std::move(execution);
+  unchecked_bugs_.erase(bug_id);
+  if (!record.execution.covers_bug) unchecked_bugs_.insert(bug_id);
   if (record.execution.covers_bug || record.recheck_count == kMaxRecheckCount) {
     uncovered_bugs_.erase(record.alert_id);
   } else {
@@ -284,8 +298,18 @@ void FilterCatalog::set_live_service(std::weak_ptr<ServiceMonitor> monitor,
 // Without a loaded build a supervisor keeps the filters that it has.
 void FilterCatalog::update_live_filters() {
   if (build_id_ == BuildId()) return;
+  execution_fingerprint_ =
+      hash_encoding(encode_execution_filter_set({.allowed_programs = allowed_programs_}));
+  for (const auto& [bug_id, filter] : get_execution_filters(/*includes_disabled=*/true).filters)
+    execution_fingerprint_ += hash_execution_filter(bug_id, filter);
   live_.set_filters(is_observed_ ? ExecutionFilterSet() : get_execution_filters());
   if (change_handler_) change_handler_();
+}
+
+std::uint64_t FilterCatalog::hash_execution_filter(const BugId& bug_id,
+                                                   const ExecutionFilter& filter) const {
+  return hash_encoding(Bytes(bug_id.as_bytes()) + (is_disabled(bug_id) ? '0' : '1') +
+                       encode_execution_filter(filter));
 }
 
 void FilterCatalog::handle_filter_report() {
@@ -316,23 +340,18 @@ std::string_view FilterCatalog::find_coverage_gap(const BugId& bug_id) const {
   return live_.is_current() ? "" : "the supervisor has not confirmed it yet";
 }
 
-bool FilterCatalog::are_all_bugs_checked() const {
-  return std::ranges::all_of(records_,
-                             [this](const auto& entry) {
-                               return entry.second.execution.covers_bug || is_disabled(entry.first);
-                             }) &&
-         std::ranges::all_of(demoted_filters_, [this](const auto& entry) {
-           return is_disabled(entry.second.key.bug_id);
-         });
-}
-
-bool FilterCatalog::are_all_bugs_covered() const {
-  const auto is_covered = [this](const auto& entry) {
-    return is_disabled(entry.first) || find_coverage_gap(entry.first).empty();
-  };
-  const auto is_exempt = [this](const auto& entry) { return is_disabled(entry.second.key.bug_id); };
-  return std::ranges::all_of(records_, is_covered) &&
-         std::ranges::all_of(demoted_filters_, is_exempt);
+BugProtection FilterCatalog::get_weakest_protection() const {
+  const auto is_enabled = [this](const BugId& bug_id) { return !is_disabled(bug_id); };
+  if (std::ranges::any_of(unchecked_bugs_, is_enabled) ||
+      std::ranges::any_of(demoted_filters_, is_enabled,
+                          [](const auto& entry) { return entry.second.key.bug_id; })) {
+    return BugProtection::None;
+  }
+  const bool are_filters_applied = !is_observed_ && live_.is_current() && !live_.has_failures();
+  return are_filters_applied || std::ranges::none_of(records_, is_enabled,
+                                                     [](const auto& entry) { return entry.first; })
+             ? BugProtection::Covered
+             : BugProtection::Checked;
 }
 
 std::optional<AlertId> FilterCatalog::find_unchecked_alert(const AlertId& previous_id) const {

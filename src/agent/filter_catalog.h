@@ -33,6 +33,13 @@ struct DemotedFilter {
   ExecutionFilter execution;  // Still applied where the code is unchanged.
 };
 
+// How far an enabled bug is protected without screening.
+enum class BugProtection : std::uint8_t {
+  None,
+  Checked,  // Its execution filter stopped its exploit in a replica.
+  Covered,  // And the live service has that filter.
+};
+
 struct FilterCounts {
   std::size_t saved_count = 0;  // Saved and enforced, or saved and disabled.
   std::size_t unsaved_count = 0;
@@ -76,13 +83,13 @@ class FilterCatalog {
   void set_live_service(std::weak_ptr<ServiceMonitor> monitor, const ServiceConfig& config);
   void handle_filter_report();
   [[nodiscard]] LiveEnforcement& get_live_enforcement() { return live_; }
-  // `handler` runs whenever the result of one of the next two functions may have changed.
+  // `handler` runs whenever the result of one of the next three functions may have changed.
   void set_change_handler(std::function<void()> handler) { change_handler_ = std::move(handler); }
   // Those of the enabled bugs, also in observe mode.
   [[nodiscard]] ExecutionFilterSet get_execution_filters(bool includes_disabled = false) const;
-  // Whether each enabled bug has an execution filter that stopped its exploit in a replica.
-  [[nodiscard]] bool are_all_bugs_checked() const;
-  [[nodiscard]] bool are_all_bugs_covered() const;
+  // Changes when either result of get_execution_filters does.
+  [[nodiscard]] std::uint64_t get_execution_fingerprint() const { return execution_fingerprint_; }
+  [[nodiscard]] BugProtection get_weakest_protection() const;
   // Returns why no execution filter stops the bug in the live service, or an empty string.
   [[nodiscard]] std::string_view find_coverage_gap(const BugId& bug_id) const;
 
@@ -136,7 +143,10 @@ class FilterCatalog {
   void send_guard_filter(const BugId& filter_id, Bytes encoded_filter);
   void handle_guard_result(const FilterKey& key, const Result<>& result);
   void resend_refused_filters();
+  // Takes time in proportion to the number of filters.
   void update_live_filters();
+  [[nodiscard]] std::uint64_t hash_execution_filter(const BugId& bug_id,
+                                                    const ExecutionFilter& filter) const;
   void mark_saved_after_sync(const FilterKey& key);
   void report_unsaved_filter(const FilterKey& key, const Error& error);
   void add_recent_filter(const BugId& bug_id, Filter filter);
@@ -163,6 +173,8 @@ class FilterCatalog {
   std::set<BugId> refused_filter_ids_;
   asio::steady_timer resend_timer_{context_.io_context};
   std::map<AlertId, BugId> uncovered_bugs_;  // Their alerts are checked again.
+  std::set<BugId> unchecked_bugs_;           // The records without execution.covers_bug.
+  std::uint64_t execution_fingerprint_ = 0;  // A sum of hashes, so that one term can be replaced.
   LiveEnforcement live_{context_.events, service_};
   bool is_observed_ = false;
   std::vector<std::string> allowed_programs_;

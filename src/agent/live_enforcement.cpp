@@ -17,6 +17,11 @@ void LiveEnforcement::set_filters(const ExecutionFilterSet& filters) {
   handle_report();
 }
 
+void LiveEnforcement::add_filter(const BugId& bug_id, const ExecutionFilter& filter) {
+  if (const auto monitor = monitor_.lock()) monitor->add_execution_filter(bug_id, filter);
+  handle_report();
+}
+
 bool LiveEnforcement::is_current() const {
   const auto monitor = monitor_.lock();
   return monitor && monitor->get_filter_failures() != nullptr;

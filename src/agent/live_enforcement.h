@@ -20,6 +20,7 @@ class LiveEnforcement {
 
   void set_monitor(std::weak_ptr<ServiceMonitor> monitor) { monitor_ = std::move(monitor); }
   void set_filters(const ExecutionFilterSet& filters);
+  void add_filter(const BugId& bug_id, const ExecutionFilter& filter);
   // For ServiceMonitor::Handlers.
   void handle_report();
   void handle_hit(const ExecutionFilterHit& hit);
@@ -28,8 +29,10 @@ class LiveEnforcement {
   [[nodiscard]] bool is_current() const;
   // Whether the guard forwards input to the service. It may only start to while is_current.
   void set_backend_open(bool is_open);
-  // Calls `handler`, possibly at once, when no input can reach a process without the latest filters.
+  // Calls `handler`, possibly at once, when no input can reach a process without the latest
+  // filters.
   void call_when_enforced(std::function<void()> handler);
+  [[nodiscard]] bool has_failures() const { return !failures_.empty(); }
   [[nodiscard]] const std::string* find_failure(const BugId& bug_id) const;
 
   // Since the agent's start.

@@ -29,11 +29,13 @@ screening_wire::Setup ServiceScreening::make_setup() const {
 }
 
 void ServiceScreening::update_guard() {
-  const Digest digest = compute_sha256(make_setup().SerializeAsString());
-  if (std::exchange(setup_digest_, digest) != digest) guard_.discard_verdicts(service_);
-  guard_.set_screening_policy(service_,
-                              {catalog_.are_all_bugs_covered(), catalog_.are_all_bugs_checked(),
-                               !bypass_description_.empty()});
+  const std::uint64_t fingerprint = catalog_.get_execution_fingerprint();
+  if (std::exchange(setup_fingerprint_, fingerprint) != fingerprint)
+    guard_.discard_verdicts(service_);
+  const BugProtection protection = catalog_.get_weakest_protection();
+  guard_.set_screening_policy(
+      service_, {protection == BugProtection::Covered, protection >= BugProtection::Checked,
+                 !bypass_description_.empty()});
 }
 
 void ServiceScreening::set_bypass_description(std::string description) {

@@ -32,7 +32,7 @@ class ServiceScreening {
   std::string service_;
   ScreenerLauncher launcher_;
   std::string bypass_description_;
-  Digest setup_digest_;
+  std::uint64_t setup_fingerprint_ = 0;
   std::shared_ptr<void> lifetime_token_ = std::make_shared<bool>();  // The catalog lives longer.
 };
 

@@ -57,6 +57,8 @@ class ServiceMonitor {
   // Replaces the execution filters of the running service and of its later runs. Under
   // `tocsin exec` they stay in force while the agent is away.
   virtual void set_execution_filters(const ExecutionFilterSet& filters) = 0;
+  // Adds or replaces one filter of the latest set.
+  virtual void add_execution_filter(const BugId& bug_id, const ExecutionFilter& filter) = 0;
   // Null until the service cannot run without those filters. Then: the exceptions, with reasons.
   [[nodiscard]] virtual const std::map<BugId, std::string>* get_filter_failures() const = 0;
 };

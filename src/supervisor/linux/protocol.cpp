@@ -166,6 +166,7 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
   } else if (const auto* update = std::get_if<FilterUpdate>(&request)) {
     message.mutable_filter_update()->set_update_id(update->update_id);
     message.mutable_filter_update()->set_filters(encode_execution_filter_set(update->filters));
+    message.mutable_filter_update()->set_keeps_other_filters(update->keeps_other_filters);
   } else {
     message.set_restart(std::get<RestartRequest>(request).is_forced);
   }
@@ -181,7 +182,8 @@ Result<AgentRequest> receive_agent_request(int socket) {
   if (message.has_filter_update()) {
     TOCSIN_ASSIGN_OR_RETURN(filters,
                             decode_execution_filter_set(message.filter_update().filters()));
-    return FilterUpdate{message.filter_update().update_id(), std::move(filters)};
+    return FilterUpdate{message.filter_update().update_id(), std::move(filters),
+                        message.filter_update().keeps_other_filters()};
   }
   return make_error("the agent's message has no known body");
 }

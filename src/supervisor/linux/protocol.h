@@ -22,6 +22,7 @@ struct RestartRequest {
 struct FilterUpdate {
   std::uint64_t update_id = 0;
   ExecutionFilterSet filters;
+  bool keeps_other_filters = false;  // Those of the bugs that `filters` lacks.
 };
 using AgentRequest =
     std::variant<SupervisorSettings, SupervisorRefusal, RestartRequest, FilterUpdate>;

@@ -96,6 +96,18 @@ class Client final : public ServiceMonitor {
     send_filter_update();
   }
 
+  void add_execution_filter(const BugId& bug_id, const ExecutionFilter& filter) override {
+    if (!filter_update_) filter_update_.emplace();
+    filter_update_->filters.filters[bug_id] = filter;
+    filter_update_->update_id = generate_random_uint64();
+    filter_report_.reset();
+    const FilterUpdate addition{filter_update_->update_id,
+                                {{{bug_id, filter}}, filter_update_->filters.allowed_programs},
+                                /*keeps_other_filters=*/true};
+    if (!has_sent_filters_ || !send_agent_request(channel_.native_handle(), addition))
+      send_filter_update();
+  }
+
   [[nodiscard]] const std::map<BugId, std::string>* get_filter_failures() const override {
     return filter_report_ ? &filter_report_->failures : nullptr;
   }
@@ -171,6 +183,7 @@ class Client final : public ServiceMonitor {
 
   void send_filter_update() {
     filter_report_.reset();
+    has_sent_filters_ = false;
     if (!filter_update_ || !accepts_filter_updates_.has_value()) return;
     filter_update_->update_id = generate_random_uint64();
     if (!*accepts_filter_updates_) {
@@ -179,7 +192,9 @@ class Client final : public ServiceMonitor {
         filter_report_->failures[bug_id] =
             "its supervisor is of version 0.3.0; restart the service";
       }
-    } else if (!send_agent_request(channel_.native_handle(), *filter_update_)) {
+    } else if (send_agent_request(channel_.native_handle(), *filter_update_)) {
+      has_sent_filters_ = true;
+    } else {
       update_timer_.expires_after(kRetryDelay);
       update_timer_.async_wait(bind_method(&Client::send_filter_update));
     }
@@ -211,6 +226,7 @@ class Client final : public ServiceMonitor {
     channel_.close();
     process_.reset();
     accepts_filter_updates_.reset();
+    has_sent_filters_ = false;
     filter_report_.reset();
     if (!settings_.command.empty()) call_after_delay(&Client::respawn_supervisor);
     dispatch_event(ServiceStop{std::exchange(stop_reason_, "") +
@@ -247,6 +263,7 @@ class Client final : public ServiceMonitor {
   std::optional<FilterUpdate> filter_update_;
   std::optional<FilterReport> filter_report_;   // Of filter_update_, from the connected supervisor.
   std::optional<bool> accepts_filter_updates_;  // Known once that supervisor has reported a start.
+  bool has_sent_filters_ = false;               // All of filter_update_, to that supervisor.
   std::optional<ChildProcess> process_;
   std::optional<std::uint32_t> service_user_id_;
   std::string stop_reason_;  // `tocsin exec` exits just after it has reported one.

@@ -136,6 +136,7 @@ class Supervisor {
   }
 
   void handle_request(FilterUpdate& update) {
+    if (update.keeps_other_filters) update.filters.filters.merge(filter_update_.filters.filters);
     filter_update_ = std::move(update);
     if (run_) return run_->set_filters(filter_update_);
     link_.report_event(FilterReport{filter_update_.update_id});

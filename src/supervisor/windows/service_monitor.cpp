@@ -47,6 +47,11 @@ class DebuggingMonitor final : public ServiceMonitor {
     link_->post_event(ServiceEnd{"it was restarted"});
   }
 
+  void add_execution_filter(const BugId& bug_id, const ExecutionFilter& filter) override {
+    filters_.filters[bug_id] = filter;
+    set_execution_filters(filters_);
+  }
+
   void set_execution_filters(const ExecutionFilterSet& filters) override {
     filters_ = filters;
     if (run_) run_->set_filters(filters);
