@@ -3,7 +3,7 @@
 
 #include "platform/child_process.h"
 #include "screening/linux/replica_allocator.h"
-#include "screening/linux/session_replicas.h"
+#include "screening/screener.h"
 #include "screening/screener_launcher.h"
 
 namespace tocsin {
@@ -23,7 +23,7 @@ Result<> run_screener() {
       pool, ReplicaPool::create(std::move(spec), {.warm_count = 0, .confine_caller = true}));
   // The default of 50 us would double the wait for input that has no reply.
   prctl(PR_SET_TIMERSLACK, 1000);
-  return serve_with_session_replicas(*pool, settings, kScreenerGuardDescriptor);
+  return Screener(*pool, settings, kScreenerGuardDescriptor).serve_requests();
 }
 
 }  // namespace
