@@ -146,7 +146,7 @@ Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
   if (tickets != nullptr) {
     stream.tickets_ = tickets;
     stream.request_ = request;
-    if (const auto ticket = tickets->find(request); ticket != tickets->end())
+    if (const auto ticket = tickets->find(request); ticket != tickets->end() && ticket->second)
       SSL_set_session(connection, copy_session(ticket->second.get()).get());
   }
   SSL_set_connect_state(connection);
@@ -164,6 +164,9 @@ void Stream::add_ciphertext(ByteView ciphertext) {
 
 std::size_t Stream::read_plaintext(std::span<char> buffer) {
   advance_handshake();
+  // Some servers issue tickets and then fail the handshakes that present them.
+  if (tickets_ != nullptr && !is_established_ && !error_.empty() && tickets_->contains(request_))
+    tickets_->at(request_) = nullptr;
   if (!is_established_ || !error_.empty()) return 0;
   std::size_t total_bytes = 0;
   for (std::size_t length = 0; total_bytes < buffer.size(); total_bytes += length) {
@@ -233,7 +236,7 @@ void Stream::advance_handshake() {
 
 void Stream::save_ticket() {
   TicketCache* const tickets = std::exchange(tickets_, nullptr);
-  if (tickets == nullptr) return;
+  if (tickets == nullptr || (tickets->contains(request_) && !tickets->at(request_))) return;
   const SSL_SESSION* const session = SSL_get0_session(connection_.get());
   tickets->erase(request_);
   if (SSL_version(connection_.get()) < TLS1_3_VERSION || SSL_SESSION_has_ticket(session) == 0)

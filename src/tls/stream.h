@@ -29,6 +29,7 @@ struct ClientRequest {
 // parsing, the signature and its check. A ticket is kept only if it preceded all plain text from
 // the server. Earlier versions never resume, because a service may identify clients by their
 // session ID.
+// A null entry turns resumption off.
 using TicketCache = std::map<ClientRequest, std::shared_ptr<ssl_session_st>>;
 
 // The request of a client whose first plain text is first_message.
