@@ -19,13 +19,15 @@ class Trial final : public StopHandler {
         ExecutionFilter& filter)
       : violation_(violation), images_(images), filter_(filter) {}
 
+  void attach_tasks(InputSource& input) override { tasks_ = &input.get_tasks(); }
+
   StopAction handle_event(const TaskEvent& event) override {
     if (!handler_) {
       ExecutionCheck& last_check = filter_.checks.back();
       if (last_check.kind == CheckKind::CodeData && is_code_present(event.task_id)) {
         last_check.kind = CheckKind::CodeOverwrite;
       }
-      handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, images_);
+      handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, images_, *tasks_);
     }
     if (event.kind == TaskEventKind::Signal && event.value == SIGTRAP) record_target(event.task_id);
     return handler_->handle_event(event);
@@ -80,6 +82,7 @@ class Trial final : public StopHandler {
   const Violation& violation_;
   const std::shared_ptr<BuildImages>& images_;
   ExecutionFilter& filter_;
+  const TaskTable* tasks_ = nullptr;
   std::optional<ExecutionFilterHandler> handler_;
   std::vector<CodeAddress> targets_;
 };

@@ -7,10 +7,14 @@
 #include <csignal>
 
 #include "execution_filter/linux/stop_analysis.h"
+#include "platform/clock.h"
 #include "platform/linux/process/process_control.h"
 
 namespace tocsin {
 namespace {
+
+// An interrupted task usually stops sooner, which saves reading its state.
+constexpr Duration kStateCheckDelay = std::chrono::milliseconds(5);
 
 struct AddressSpace {
   PatchedProcess patches;
@@ -43,6 +47,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
     plans_ = std::move(plans);
     for (const int task_id : task_ids) get_task(task_id);
     if (!is_changed) return;
+    update_time_ = get_current_time();
     for (const auto& [task_id, task] : tasks_) task.space->is_outdated = true;
     std::ranges::for_each(task_ids, interrupt_task);
   }
@@ -76,10 +81,12 @@ class Enforcer final : public ExecutionFilterEnforcer {
   }
 
   [[nodiscard]] bool is_update_pending() const override {
-    return std::ranges::any_of(tasks_, [](const auto& entry) {
+    const bool is_recent = get_current_time() < update_time_ + kStateCheckDelay;
+    return std::ranges::any_of(tasks_, [&](const auto& entry) {
       const auto& [task_id, task] = entry;
       // The parent of a vfork, or a task in disk I/O, stops before it runs again.
-      return task.space->is_outdated && !task.is_group_stopped && read_task_state(task_id) != 'D';
+      return task.space->is_outdated && !task.is_group_stopped &&
+             (is_recent || read_task_state(task_id) != 'D');
     });
   }
 
@@ -94,7 +101,8 @@ class Enforcer final : public ExecutionFilterEnforcer {
     auto sibling = tasks_.lower_bound(task_id);
     if (sibling == tasks_.begin() ||
         !is_thread_of_process(task_id, (--sibling)->second.process_id)) {
-      const int process_id = read_status_number(task_id, "Tgid");
+      const int process_id =
+          is_thread_of_process(task_id, task_id) ? task_id : read_status_number(task_id, "Tgid");
       sibling = std::ranges::find_if(
           tasks_, [&](const auto& entry) { return entry.second.process_id == process_id; });
       if (sibling == tasks_.end()) {
@@ -211,6 +219,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
   PlanOptions options_;
   FilterPlans plans_;  // It has no images until there has been a filter.
   std::map<int, Task> tasks_;
+  TimePoint update_time_;
 };
 
 }  // namespace

@@ -1,16 +1,17 @@
 #include "execution_filter/linux/replay_handler.h"
 
-#include "platform/linux/process/process_control.h"
-#include "platform/linux/process/procfs.h"
+#include <algorithm>
 
 namespace tocsin {
 
 // Most workers of a pre-forking service never leave their syscall, and then need no patch.
-bool ExecutionFilterHandler::can_defer_update(int task_id) {
-  if (is_thread_of_process(task_id, threaded_process_id_)) return false;
-  if (read_status_number(task_id, "Threads") == 1) return true;
-  threaded_process_id_ = read_status_number(task_id, "Tgid");
-  return false;
+bool ExecutionFilterHandler::can_defer_update(int task_id) const {
+  const auto& tasks = tasks_.get_tasks();
+  const auto is_sibling = [&](const auto& entry) {
+    return entry.first != task_id && entry.second.process_id == task_id;
+  };
+  return tasks.size() > 1 && tasks.at(task_id).process_id == task_id &&
+         std::ranges::none_of(tasks, is_sibling);
 }
 
 StopAction ExecutionFilterHandler::handle_event(const TaskEvent& event) {

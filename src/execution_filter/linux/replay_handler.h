@@ -2,6 +2,7 @@
 
 #include "execution_filter/linux/enforcer.h"
 #include "sandbox/linux/replay/replica.h"
+#include "sandbox/linux/replay/task_table.h"
 
 namespace tocsin {
 
@@ -10,7 +11,8 @@ namespace tocsin {
 class ExecutionFilterHandler : public StopHandler {
  public:
   ExecutionFilterHandler(const ExecutionFilterSet& filters,
-                         const std::shared_ptr<BuildImages>& images) {
+                         const std::shared_ptr<BuildImages>& images, const TaskTable& tasks)
+      : tasks_(tasks) {
     enforcer_->set_filters(filters, images, {});
   }
 
@@ -20,13 +22,13 @@ class ExecutionFilterHandler : public StopHandler {
   [[nodiscard]] const ExecutionFilterEnforcer& get_enforcer() const { return *enforcer_; }
 
  private:
-  [[nodiscard]] bool can_defer_update(int task_id);
+  [[nodiscard]] bool can_defer_update(int task_id) const;
 
+  const TaskTable& tasks_;
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
       ExecutionFilterEnforcer::create(EnforcementMode::Live);
   std::optional<ExecutionFilterHit> hit_;
   bool is_thawing_ = true;  // Only the events of the frozen tasks have arrived.
-  int threaded_process_id_ = 0;
 };
 
 }  // namespace tocsin

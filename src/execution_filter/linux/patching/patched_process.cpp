@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace_injection.h"
 #include "platform/linux/process/ptrace_step.h"
 #include "sandbox/pages.h"
@@ -16,6 +17,8 @@ constexpr char kRuntimeImage[] = {
 #include "execution_filter/runtime_image.inc"
 };
 
+constexpr std::uint64_t kRuntimeBytes =
+    runtime::kStateOffset + round_up_to_page(sizeof(runtime::State));
 constexpr std::uint64_t kLowestAddress = 1 << 20;
 constexpr std::uint64_t kHighestAddress = (std::uint64_t{1} << 47) - kLowestAddress;
 // Kept free below the main thread's stack: twice its default limit.
@@ -107,8 +110,9 @@ class PatchedProcess::Mapper {
     return write_memory(address, code);
   }
 
-  // Sparse tables must not become resident in units of 2 MiB.
+  // Sparse tables must not become resident in units of 2 MiB. In Linux 6.8 MAP_STACK implies that.
   void disable_huge_pages(std::uint64_t address, std::uint64_t length) {
+    if (is_kernel_at_least("6.8")) return;
     std::ignore = injector_->run_syscall({SYS_madvise, {address, length, MADV_NOHUGEPAGE}});
   }
 
@@ -160,8 +164,7 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
     const auto module_base =
         find_module_base(mapper.get_modules(), plan->get_module(), plan->fragments.front().begin);
     if (!module_base) continue;
-    const Result<> installed =
-        install_runtime(mapper).and_then([&] { return install_plan(mapper, plan, *module_base); });
+    const Result<> installed = install_plan(mapper, plan, *module_base);
     if (!installed) handle_failure(*plan, installed.error());
   }
   if (runtime_address_ == 0 || std::ranges::none_of(plans, has_format_hook)) return;
@@ -171,22 +174,11 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
       {reinterpret_cast<const char*>(&function), sizeof(function)});
 }
 
-Result<> PatchedProcess::install_runtime(Mapper& mapper) {
-  if (runtime_address_ != 0) return {};
-  constexpr std::uint64_t kLength =
-      runtime::kStateOffset + round_up_to_page(sizeof(runtime::State));
-  TOCSIN_ASSIGN_OR_RETURN(address,
-                          mapper.map_memory(0, kLength, PROT_READ | PROT_WRITE, MAP_NORESERVE));
-  mapper.disable_huge_pages(address, kLength);
-  TOCSIN_RETURN_IF_ERROR(mapper.load_code({address, address + runtime::kStateOffset}, address,
-                                          {kRuntimeImage, sizeof(kRuntimeImage)}));
-  runtime_address_ = address;
-  return {};
-}
-
+// The runtime follows the first trampolines in their mapping, which saves two injected calls.
 Result<FragmentPatch> PatchedProcess::map_patch(Mapper& mapper, const FunctionPlan& plan,
                                                 const FragmentPlan& fragment,
-                                                std::uint64_t module_base) const {
+                                                std::uint64_t module_base) {
+  const bool needs_runtime = runtime_address_ == 0;
   PatchAddresses addresses{module_base, 0, runtime_address_};
   TOCSIN_ASSIGN_OR_RETURN(layout, assemble_patch(plan, fragment, addresses));
   // The three high bytes of the displacement vary. The first choices are negative or large, and so
@@ -200,15 +192,24 @@ Result<FragmentPatch> PatchedProcess::map_patch(Mapper& mapper, const FunctionPl
     const std::uint64_t code_address = layout.code_address + addresses.mirror_displacement;
     const std::uint64_t begin = code_address & -kPageSize;
     const std::uint64_t end = round_up_to_page(code_address + layout.code.size());
-    if (!mapper.is_free(begin, end)) continue;
+    const std::uint64_t mapping_end = end + (needs_runtime ? kRuntimeBytes : 0);
+    if (!mapper.is_free(begin, mapping_end)) continue;
+    if (needs_runtime) addresses.runtime_address = end;
     auto patch = assemble_patch(plan, fragment, addresses);
     if (!patch) continue;
-    const auto mapped =
-        mapper.map_memory(begin, end - begin, PROT_READ | PROT_WRITE, MAP_FIXED_NOREPLACE);
+    const auto mapped = mapper.map_memory(begin, mapping_end - begin, PROT_READ | PROT_WRITE,
+                                          MAP_FIXED_NOREPLACE | MAP_NORESERVE | MAP_STACK);
     if (!mapped && errno == EEXIST) continue;
     TOCSIN_RETURN_IF_ERROR(mapped);
-    TOCSIN_RETURN_IF_ERROR(
-        mapper.load_code({begin, end}, code_address, std::exchange(patch->code, {})));
+    Bytes code = std::exchange(patch->code, {});
+    if (needs_runtime) {
+      mapper.disable_huge_pages(begin, mapping_end - begin);
+      code.resize(end - code_address);
+      code.append(kRuntimeImage, sizeof(kRuntimeImage));
+    }
+    TOCSIN_RETURN_IF_ERROR(mapper.load_code(
+        {begin, end + (needs_runtime ? runtime::kStateOffset : 0)}, code_address, std::move(code)));
+    runtime_address_ = addresses.runtime_address;
     return patch;
   }
   return make_error("no address near module={} is free", plan.get_module());

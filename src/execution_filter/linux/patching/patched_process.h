@@ -38,13 +38,12 @@ class PatchedProcess {
     bool is_active = true;
   };
 
-  [[nodiscard]] Result<> install_runtime(Mapper& mapper);
   [[nodiscard]] Result<> install_plan(Mapper& mapper,
                                       const std::shared_ptr<const FunctionPlan>& plan,
                                       std::uint64_t module_base);
   [[nodiscard]] Result<FragmentPatch> map_patch(Mapper& mapper, const FunctionPlan& plan,
                                                 const FragmentPlan& fragment,
-                                                std::uint64_t module_base) const;
+                                                std::uint64_t module_base);
   static void restore_code(int task_id, const InstalledPatch& patch);
 
   std::uint64_t runtime_address_ = 0;

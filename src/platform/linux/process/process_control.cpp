@@ -7,6 +7,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -58,6 +59,11 @@ std::string get_signal_name(int signal_number) {
 
 bool is_thread_of_process(int task_id, int process_id) {
   return tgkill(process_id, task_id, 0) == 0 || errno == EPERM;
+}
+
+bool is_kernel_at_least(const char* release) {
+  utsname names{};
+  return uname(&names) == 0 && strverscmp(names.release, release) >= 0;
 }
 
 void start_process_group(int process_id) { setpgid(process_id, process_id); }

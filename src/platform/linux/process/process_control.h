@@ -86,4 +86,7 @@ struct ProgramInvocation {
 void set_close_on_exec(int descriptor);
 [[nodiscard]] Result<> enter_directory(const std::string& working_directory);
 
+// `release` is a version of Linux, such as "6.8".
+[[nodiscard]] bool is_kernel_at_least(const char* release);
+
 }  // namespace tocsin

@@ -5,7 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <thread>
+#include <csignal>
 #include <tuple>
 
 #include "platform/linux/process/process_control.h"
@@ -14,7 +14,14 @@
 namespace tocsin {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::microseconds(10);
+// Returns false after a timeout.
+bool wait_for_child_signal() {
+  constexpr timespec kTimeout{.tv_nsec = 20'000'000};
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGCHLD);
+  return sigtimedwait(&signals, nullptr, &kTimeout) == SIGCHLD;
+}
 
 }  // namespace
 
@@ -22,8 +29,7 @@ SyscallInjector::SyscallInjector(int task_id, std::uint64_t syscall_address)
     : task_id_(task_id),
       syscall_address_(syscall_address),
       saved_registers_(read_registers(task_id)),
-      must_poll_(is_thread_of_process(task_id, task_id) &&
-                 read_status_number(task_id, "Threads") != 1) {
+      is_main_thread_(is_thread_of_process(task_id, task_id)) {
   // A step resets the handler of a blocked SIGTRAP.
   const std::uint64_t blocked_signals = ~(1ULL << (SIGTRAP - 1));
   ptrace(PTRACE_GETSIGMASK, task_id, sizeof(saved_signal_mask_), &saved_signal_mask_);
@@ -31,6 +37,8 @@ SyscallInjector::SyscallInjector(int task_id, std::uint64_t syscall_address)
 }
 
 SyscallInjector::~SyscallInjector() {
+  // It may also have announced an event of another task.
+  if (has_taken_child_signal_) signal_process(getpid(), SIGCHLD);
   if (!saved_registers_) return;
   write_registers(task_id_, *saved_registers_);
   ptrace(PTRACE_SETSIGMASK, task_id_, sizeof(saved_signal_mask_), &saved_signal_mask_);
@@ -39,13 +47,14 @@ SyscallInjector::~SyscallInjector() {
 
 int SyscallInjector::step_until_stop() {
   resume_task(task_id_, ResumeMode::Step);
-  const int peek_flags = WSTOPPED | WEXITED | WNOWAIT | __WALL | (must_poll_ ? WNOHANG : 0);
+  const int peek_flags = WSTOPPED | WEXITED | WNOWAIT | __WALL | (is_main_thread_ ? WNOHANG : 0);
   while (true) {
     siginfo_t info{};
     if (TEMP_FAILURE_RETRY(waitid(P_PID, task_id_, &info, peek_flags)) != 0) break;
     if (info.si_pid == 0) {
-      if (read_task_state(task_id_) == 'Z') break;
-      std::this_thread::sleep_for(kPollInterval);
+      const bool is_signalled = wait_for_child_signal();
+      has_taken_child_signal_ |= is_signalled;
+      if (!is_signalled && read_task_state(task_id_) == 'Z') break;
       continue;
     }
     if (info.si_code != CLD_TRAPPED) break;

@@ -8,6 +8,7 @@ namespace tocsin {
 // Makes a task that is in an Interrupted stop run system calls. On destruction the task has its
 // registers and signal mask again, and resuming it without a signal has the same effect as before.
 // The task's termination and the events of other tasks are left for the tracer's loop.
+// SIGCHLD must be blocked.
 class SyscallInjector {
  public:
   // syscall_address is that of any `syscall` instruction in the task.
@@ -28,7 +29,8 @@ class SyscallInjector {
   std::optional<Registers> saved_registers_;  // Empty once the task has ended.
   std::uint64_t saved_signal_mask_ = 0;
   // The death of a main thread is not reported before the other threads have been reaped.
-  bool must_poll_;
+  bool is_main_thread_;
+  bool has_taken_child_signal_ = false;
   bool has_suppressed_stop_signal_ = false;
 };
 

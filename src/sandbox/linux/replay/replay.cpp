@@ -90,6 +90,8 @@ class Replay final : public InputSource {
     return outcome_ ? InputStep::ReplayEnded : InputStep::Sent;
   }
 
+  [[nodiscard]] const TaskTable& get_tasks() const override { return tasks_; }
+
  private:
   void run_iteration() {
     pollfd client = feeder_.get_poll_entry();

@@ -13,6 +13,7 @@
 namespace tocsin {
 
 class Sandbox;
+class TaskTable;
 
 enum class StopAction : std::uint8_t {
   // The replay treats the stop as it would without a handler (it records an exec, classifies a
@@ -40,6 +41,7 @@ class InputSource {
   // Counts the call's task as blocked. If the service is idle then, sends the next part of the
   // input, or ends the replay if none is left.
   [[nodiscard]] virtual InputStep advance_input(const BlockingCall& call) = 0;
+  [[nodiscard]] virtual const TaskTable& get_tasks() const = 0;
 };
 
 // Lets a tracer take part in a replay. The replay still feeds the input, waits for events, keeps
