@@ -5,11 +5,20 @@
 #include "sandbox/linux/confinement/failure_log.h"
 
 namespace tocsin {
+namespace {
+
+Result<ReplayOutcome> replay_probe(Replica& replica) {
+  constexpr Duration kWorkLimit = std::chrono::milliseconds(100);
+  // Without a probe, an empty line takes the service through accepting, reading and rejecting.
+  const Bytes& probe = replica.get_spec().settings.probe_request;
+  return replica.replay({probe.empty() ? Bytes("\r\n") : probe}, {.work_limit = kWorkLimit});
+}
+
+}  // namespace
 
 Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
                                                     const RunProbes& probes,
                                                     const RunLimits& limits) {
-  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   ReplayOptions options;
   options.use_low_priority = limits.use_low_priority;
   options.cpu_limit = limits.cpu_limit;
@@ -17,6 +26,15 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.stall_limit = limits.stall_limit;
   options.watch = probes.watch;
   options.inspects_heap = probes.inspects_heap;
+  // This takes a restore out of most proofs. Only a run that finds the write counts, because the
+  // watched addresses come from the other replica.
+  if (probes.watch && probes.watch->region == SlotWatch::Region::Stack && !probes.watch->is_guess) {
+    if (std::optional<Replica> spare = replicas_.acquire_spare()) {
+      Result<ReplayOutcome> outcome = spare->replay_script(script, options);
+      if (outcome && outcome->write) return outcome;
+    }
+  }
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   return replica.replay_script(script, options);
 }
 
@@ -29,7 +47,7 @@ Result<Trace> ReplicaBackend::trace_session(const Session& session, const TraceO
 Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation& violation,
                                                                 const ReplayScript& script) {
   const auto run_trial = [&](StopHandler& handler) -> Result<ReplayOutcome> {
-    TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Any));
+    TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
     return replica.replay_script(script, {.stop_handler = &handler});
   };
   return tocsin::derive_execution_filter(violation, images_, run_trial);
@@ -56,18 +74,23 @@ std::string ReplicaBackend::explain_replay(const ReplayScript& script) {
 }
 
 Result<> ReplicaBackend::warm_up() {
-  constexpr Duration kWorkLimit = std::chrono::milliseconds(100);
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
-  // Without a probe, an empty line takes the service through accepting, reading and rejecting.
-  const Bytes& probe = get_settings().probe_request;
   replica.load_frame_tables();
   for (const MemoryMapping& mapping : read_memory_mappings(replica.get_task_ids().back())) {
     if (mapping.is_executable) profile_.code_ranges.emplace_back(mapping.start, mapping.end);
   }
-  const auto outcome =
-      replica.replay({probe.empty() ? Bytes("\r\n") : probe}, {.work_limit = kWorkLimit});
+  const auto outcome = replay_probe(replica);
   if (outcome) profile_.probe_cpu_time = outcome->cpu_time;
   return {};
+}
+
+void ReplicaBackend::prepare_first_check() {
+  if (!replicas_.has_restored_replica()) return;
+  if (Result<Replica> replica = replicas_.acquire(ReplicaUse::Restorable)) {
+    std::ignore = replay_probe(*replica);
+    if (std::optional<Replica> spare = replicas_.acquire_spare())
+      std::ignore = replay_probe(*spare);
+  }
 }
 
 Result<Replica> ReplicaBackend::acquire_replica(ReplicaUse use) {

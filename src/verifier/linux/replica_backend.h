@@ -28,6 +28,8 @@ class ReplicaBackend final : public ReplayBackend {
   // Replays the probe request, so that the first check finds a checkpoint and resident pages. Fails
   // only if no replica starts.
   [[nodiscard]] Result<> warm_up();
+  // Takes page faults and lazy initialisation out of the first check. The pool must be full.
+  void prepare_first_check();
   // Empty unless the last attempt to get a replica failed.
   [[nodiscard]] const std::string& get_replica_error() const { return replica_error_; }
   // Frees the tracer's translated code and heap. Call it when no trace is expected soon.

@@ -35,7 +35,17 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
   if (const Result<> status = setup.is_primary() ? backend.warm_up() : Result<>(); !status) {
     setup_report.set_error(status.error().message);
   }
-  if (setup.is_primary() && replenish_time == TimePoint()) std::ignore = replicas.replenish();
+  // After a failure the next job starts a replica itself, and reports the error if it persists.
+  auto replenish_pool = [&, is_prepared = !setup.is_primary()](int interrupt_descriptor) mutable {
+    if (!replicas.replenish(interrupt_descriptor) || is_prepared ||
+        wait_until_readable(kChannelDescriptor, {})) {
+      return;
+    }
+    is_prepared = true;
+    backend.prepare_first_check();
+    std::ignore = replicas.replenish(interrupt_descriptor);
+  };
+  if (setup.is_primary() && replenish_time == TimePoint()) replenish_pool(-1);
   send_worker_report(kChannelDescriptor, setup_report);
 
   worker_protocol::Job job;
@@ -52,8 +62,7 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
                    replicas.get_warm_count() > 0 ? kReplenishDelay : kEmptyPoolReplenishDelay);
     if (delay == Duration::zero() || !wait_until_readable(kChannelDescriptor, delay)) {
       replicas.recycle_replicas();
-      // The next job starts a replica itself, and reports the error if it persists.
-      std::ignore = replicas.replenish(kChannelDescriptor);
+      replenish_pool(kChannelDescriptor);
       if (!wait_until_readable(kChannelDescriptor, kTracerIdleTimeout)) backend.release_tracer();
     }
     const Result<Bytes> payload = receive_message(kChannelDescriptor);
@@ -66,7 +75,7 @@ Result<> run_worker() {
   raise_descriptor_limit();
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
   TOCSIN_ASSIGN_OR_RETURN(setup, receive_worker_setup(kChannelDescriptor));
-  ReplicaPoolOptions options{.confine_caller = true};
+  ReplicaPoolOptions options{.has_spare = setup.is_primary(), .confine_caller = true};
   if (!setup.is_primary()) options.warm_count = 1;
   TOCSIN_ASSIGN_OR_RETURN(replicas, ReplicaPool::create(std::move(spec), options));
   serve_jobs(*replicas, setup);

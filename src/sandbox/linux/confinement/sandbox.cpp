@@ -122,6 +122,7 @@ Result<> Sandbox::restore_replica() {
     return advance_teardown();
   }
   context_.checkpoint_failure_count = 0;
+  context_.has_restored_replica = true;
   replica_.frozen_ids = {task_ids.begin(), task_ids.end()};
   state_ = State::Restored;
   if (is_stream) return connect_to_ipv4(client, get_server_endpoint());

@@ -25,7 +25,8 @@ struct SandboxContext {
   StackUnwinder unwinder;
 
   std::uint64_t event_generation = 0;  // Changes whenever there may be a new task event.
-  bool has_start_failed = false;       // The next start then records why.
+  bool has_restored_replica = false;
+  bool has_start_failed = false;  // The next start then records why.
   CheckpointFilters checkpoint_filters{};
   // The checkpoints in a row that could not be made, or were never restored.
   std::size_t checkpoint_failure_count = 0;
@@ -79,6 +80,7 @@ class Sandbox {
   // For the replay of a replica that is InUse.
   [[nodiscard]] SandboxContext& get_context() const { return context_; }
   [[nodiscard]] Checkpoint* get_checkpoint() const { return replica_.checkpoint.get(); }
+  void discard_checkpoint() { replica_.checkpoint.reset(); }
   // The result may lack growth of the heap or the stack.
   [[nodiscard]] ModuleMap read_modules(int task_id) const;
   [[nodiscard]] TaskTable& get_tasks() { return tasks_; }

@@ -62,6 +62,7 @@ enum class ReplicaUse : std::uint8_t {
   // The replica may have been restored to its checkpoint after an earlier use, and may be again. A
   // StopHandler must change nothing but its registers and its writable memory.
   Restorable,
+  Final,  // The replica may have been restored, and is not used again.
 };
 
 struct ReplayOptions {

@@ -18,30 +18,40 @@ using State = Sandbox::State;
 class SandboxPool final : public ReplicaPool {
  public:
   SandboxPool(ReplicaSpec spec, SeccompProgram policy, FileDescriptor launcher_socket,
-              std::size_t warm_count)
+              const ReplicaPoolOptions& options)
       : context_{std::move(spec),
                  std::move(policy),
                  std::move(launcher_socket),
                  SignalReceiver({SIGCHLD}),
                  {}},
-        warm_count_(warm_count) {}
+        warm_count_(options.warm_count),
+        has_spare_(options.has_spare) {}
 
   Result<Replica> acquire(ReplicaUse use) override {
-    if (use == ReplicaUse::Restorable) {
-      sandboxes_.remove_if(
-          [](const auto& sandbox) { return sandbox->can_restore() && !sandbox->advance_state(); });
-      if (find_sandbox(State::Restored) == nullptr) {
-        TOCSIN_RETURN_IF_ERROR(wait_for_warm_sandbox());
-        TOCSIN_RETURN_IF_ERROR(make_checkpoint());
-      }
+    Sandbox* sandbox = nullptr;
+    if (use == ReplicaUse::Restorable ||
+        (use == ReplicaUse::Final && find_sandbox(State::Warm) == nullptr)) {
+      sandbox = restore_first_sandbox();
     }
-    Sandbox* sandbox = use == ReplicaUse::Restorable ? find_sandbox(State::Restored) : nullptr;
+    if (sandbox != nullptr && use == ReplicaUse::Final) sandbox->discard_checkpoint();
+    if (sandbox == nullptr && use == ReplicaUse::Restorable) {
+      TOCSIN_RETURN_IF_ERROR(wait_for_warm_sandbox());
+      TOCSIN_RETURN_IF_ERROR(make_checkpoint());
+      sandbox = find_sandbox(State::Restored);
+    }
     if (sandbox == nullptr) {
       TOCSIN_RETURN_IF_ERROR(wait_for_warm_sandbox());
       sandbox = find_sandbox(State::Warm);
     }
     sandbox->mark_in_use();
     return make_replica(*sandbox);
+  }
+
+  std::optional<Replica> acquire_spare() override {
+    Sandbox* const spare = find_sandbox(State::Restored);
+    if (spare == nullptr || spare == find_first_checkpoint()->get()) return std::nullopt;
+    spare->mark_in_use();
+    return make_replica(*spare);
   }
 
   void recycle_replicas() override {
@@ -56,9 +66,12 @@ class SandboxPool final : public ReplicaPool {
     while (interrupt.revents == 0) {
       TOCSIN_RETURN_IF_ERROR(advance_sandboxes(warm_count_));
       if (get_warm_count() >= warm_count_ && count_sandboxes(State::Stopping) == 0) {
-        return checkpoint_request_count_ > 0 && find_sandbox(State::Restored) == nullptr
-                   ? make_checkpoint()
-                   : Result<>();
+        const std::size_t checkpoint_count = has_spare_ && has_restored_replica() ? 2 : 1;
+        for (std::size_t count = count_sandboxes(State::Restored);
+             checkpoint_request_count_ > 0 && count < checkpoint_count; ++count) {
+          TOCSIN_RETURN_IF_ERROR(make_checkpoint());
+        }
+        return {};
       }
       wait_for_activity(interrupt);
     }
@@ -69,6 +82,7 @@ class SandboxPool final : public ReplicaPool {
     return count_sandboxes(State::Warm) + count_sandboxes(State::Restored) +
            count_restorable_sandboxes();
   }
+  [[nodiscard]] bool has_restored_replica() const override { return context_.has_restored_replica; }
   [[nodiscard]] const ReplicaSpec& get_spec() const override { return context_.spec; }
 
  private:
@@ -79,6 +93,23 @@ class SandboxPool final : public ReplicaPool {
 
   [[nodiscard]] std::size_t count_restorable_sandboxes() const {
     return std::count_if(sandboxes_.begin(), sandboxes_.end(), std::mem_fn(&Sandbox::can_restore));
+  }
+
+  [[nodiscard]] std::list<std::unique_ptr<Sandbox>>::iterator find_first_checkpoint() {
+    return std::ranges::find_if(sandboxes_, std::mem_fn(&Sandbox::get_checkpoint));
+  }
+
+  // Consecutive runs get the same replica for as long as it can be restored.
+  Sandbox* restore_first_sandbox() {
+    for (auto sandbox = find_first_checkpoint(); sandbox != sandboxes_.end();
+         sandbox = find_first_checkpoint()) {
+      if (!(*sandbox)->advance_state()) {
+        sandboxes_.erase(sandbox);
+      } else if ((*sandbox)->get_checkpoint() != nullptr) {
+        break;
+      }
+    }
+    return find_sandbox(State::Restored);
   }
 
   // Where every run has an irreversible effect, a checkpoint only adds to its cost.
@@ -142,6 +173,7 @@ class SandboxPool final : public ReplicaPool {
   SandboxContext context_;
   std::list<std::unique_ptr<Sandbox>> sandboxes_;
   std::size_t warm_count_;
+  bool has_spare_;
   std::size_t checkpoint_request_count_ = 0;
 };
 
@@ -154,7 +186,7 @@ Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
   TOCSIN_ASSIGN_OR_RETURN(launcher_socket, options.confine_caller ? confine_pool_owner(spec, policy)
                                                                   : FileDescriptor());
   return std::make_unique<SandboxPool>(std::move(spec), std::move(policy),
-                                       std::move(launcher_socket), options.warm_count);
+                                       std::move(launcher_socket), options);
 }
 
 }  // namespace tocsin

@@ -10,6 +10,8 @@ namespace tocsin {
 
 struct ReplicaPoolOptions {
   std::size_t warm_count = 3;
+  // A second warm replica gets a checkpoint, for acquire_spare.
+  bool has_spare = false;
   // Confines the calling process for good: new user, mount, PID, network and IPC namespaces, a root
   // that holds only the replica's files and /proc, no capabilities, and a seccomp allow-list. Open
   // descriptors stay usable. ReplicaPool::create then returns in a child process; the original
@@ -33,6 +35,10 @@ class ReplicaPool {
   [[nodiscard]] virtual Result<Replica> acquire(ReplicaUse use) = 0;
   [[nodiscard]] Result<Replica> acquire() { return acquire(ReplicaUse::Any); }
 
+  // Returns another restorable replica if acquire would first have to restore the usual one. Its
+  // start-up may have placed data at other addresses.
+  [[nodiscard]] virtual std::optional<Replica> acquire_spare() = 0;
+
   // Restores the used replicas that can be, and kills the others. Starts none.
   virtual void recycle_replicas() = 0;
 
@@ -44,6 +50,8 @@ class ReplicaPool {
 
   // Includes the replica that is or can be restored.
   [[nodiscard]] virtual std::size_t get_warm_count() const = 0;
+  // Whether any run has been undone.
+  [[nodiscard]] virtual bool has_restored_replica() const = 0;
   [[nodiscard]] virtual const ReplicaSpec& get_spec() const = 0;
 
  protected:
