@@ -88,4 +88,20 @@ FilterPlans plan_filters(const ExecutionFilterSet& filters, std::shared_ptr<Buil
   return plans;
 }
 
+void warm_up_planning(const std::shared_ptr<BuildImages>& images, const std::string& program) {
+  const std::string module = get_module_name({.path = program});
+  const ModuleImage* const image = images->find_module(module);
+  if (image == nullptr) return;
+  const FrameTable& frames = image->get_frame_table();
+  const GElf_Shdr text = frames.get_file().find_section(".text").value_or(GElf_Shdr{});
+  const std::uint64_t offset = text.sh_addr + text.sh_size / 2 - frames.get_link_address();
+  std::ignore = image->find_import(offset);
+  const ExecutionCheck check{
+      CheckKind::Frame, {module, offset}, hash_function_code(*image, offset)};
+  for (const auto& plan : plan_filters({{{BugId(), {{check}}}}}, images, {}).functions) {
+    for (const FragmentPlan& fragment : plan->fragments)
+      std::ignore = assemble_patch(*plan, fragment, {});
+  }
+}
+
 }  // namespace tocsin

@@ -23,4 +23,8 @@ struct FilterPlans {
                                        std::shared_ptr<BuildImages> images, PlanOptions options,
                                        const FilterPlans& previous = {});
 
+// Plans a check in an arbitrary function of `program` and discards it. The first filter then finds
+// the file indexed, the libraries' symbols bound and their pages mapped.
+void warm_up_planning(const std::shared_ptr<BuildImages>& images, const std::string& program);
+
 }  // namespace tocsin

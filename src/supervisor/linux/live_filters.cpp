@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "execution_filter/linux/code/module_image.h"
+#include "execution_filter/linux/filter_plans.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -22,6 +22,7 @@ void LiveFilters::set_filters(const FilterUpdate& update) {
 void LiveFilters::set_build(const ReplicaSpec& build) {
   build_ = std::make_shared<BuildImages>(build);
   apply_filters();
+  if (!has_had_filters_) warm_up_planning(build_, build.program);
 }
 
 void LiveFilters::apply_filters() {

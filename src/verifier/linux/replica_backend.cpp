@@ -1,6 +1,7 @@
 #include "verifier/linux/replica_backend.h"
 
 #include "execution_filter/linux/derivation.h"
+#include "execution_filter/linux/filter_plans.h"
 #include "platform/heap.h"
 #include "sandbox/linux/confinement/failure_log.h"
 
@@ -85,6 +86,7 @@ Result<> ReplicaBackend::warm_up() {
 }
 
 void ReplicaBackend::prepare_first_check() {
+  warm_up_planning(images_, replicas_.get_spec().program);
   if (!replicas_.has_restored_replica()) return;
   if (Result<Replica> replica = replicas_.acquire(ReplicaUse::Restorable)) {
     std::ignore = replay_probe(*replica);
