@@ -33,7 +33,8 @@ bool is_fault_signal(int number) {
          number == SIGTRAP || number == SIGSYS || number == SIGABRT;
 }
 
-std::optional<Fault> analyze_fault(const TaskEvent& event) {
+std::optional<Fault> analyze_fault(const TaskEvent& event,
+                                   const std::function<ModuleMap(int task_id)>& read_modules) {
   if (event.kind != TaskEventKind::Signal || !is_fault_signal(event.value)) return std::nullopt;
   const auto registers = read_registers(event.task_id);
   if (!registers) return std::nullopt;
@@ -47,10 +48,10 @@ std::optional<Fault> analyze_fault(const TaskEvent& event) {
   }
   if (!fault.transfer) {
     fault.code_location =
-        ModuleMap(event.task_id).describe_code_location(fault.instruction_address);
+        read_modules(event.task_id).describe_code_location(fault.instruction_address);
   } else if (fault.transfer->branch_address != 0) {
     fault.code_location =
-        ModuleMap(event.task_id).describe_code_location(fault.transfer->branch_address);
+        read_modules(event.task_id).describe_code_location(fault.transfer->branch_address);
     fault.transfer->code_location = fault.code_location;
   }
   return fault;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "sandbox/linux/binary/module_map.h"
@@ -23,6 +24,8 @@ struct Fault {
 [[nodiscard]] bool is_fault_signal(int number);
 
 // Returns std::nullopt unless the event delivers a fault signal.
-[[nodiscard]] std::optional<Fault> analyze_fault(const TaskEvent& event);
+[[nodiscard]] std::optional<Fault> analyze_fault(
+    const TaskEvent& event, const std::function<ModuleMap(int task_id)>& read_modules =
+                                [](int task_id) { return ModuleMap(task_id); });
 
 }  // namespace tocsin

@@ -13,6 +13,7 @@ namespace tocsin {
 namespace {
 
 constexpr Duration kLimitCheckInterval = std::chrono::milliseconds(4);
+constexpr Duration kMemoryCheckCpuInterval = std::chrono::milliseconds(1);
 
 // Long enough for a stepped syscall that does not block to finish.
 constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
@@ -205,7 +206,12 @@ class Replay final : public InputSource {
       pinning_->release_tasks(tasks_.get_task_ids());
 
     update_cpu_time();
-    if (auto outcome = monitor_.check_memory_limit(sum_resident_bytes())) return outcome;
+    // Memory becomes resident only at the cost of CPU time, so waiting for a CPU needs no reads.
+    if (used_cpu_time_ >= next_memory_check_cpu_time_) {
+      next_memory_check_cpu_time_ = used_cpu_time_ + kMemoryCheckCpuInterval;
+      resident_bytes_ = sum_resident_bytes();
+    }
+    if (auto outcome = monitor_.check_memory_limit(resident_bytes_)) return outcome;
     std::optional<ReplayOutcome> outcome = check_time_limits(current_time);
     if (!outcome && is_stalled())
       outcome = {ReplayEnd::Timeout,
@@ -223,7 +229,8 @@ class Replay final : public InputSource {
   }
 
   bool is_stalled() {
-    if (!options_.stall_limit) return false;
+    if (!options_.stall_limit || used_cpu_time_ < cpu_time_at_progress_ + limit_check_interval_)
+      return false;
     std::uint64_t progress = feeder_.get_sent_message_count();
     for (const int process_id : tasks_.get_process_ids())
       progress += read_page_fault_count(process_id);
@@ -291,6 +298,8 @@ class Replay final : public InputSource {
   std::uint64_t progress_count_ = 0;
   Duration cpu_time_at_progress_{};
   std::map<int, Duration> cpu_time_by_process_ = sample_cpu_times();
+  Duration next_memory_check_cpu_time_ = kMemoryCheckCpuInterval;
+  std::uint64_t resident_bytes_ = 0;
   Duration used_cpu_time_{};
   Duration used_sleep_time_{};
   bool is_sleeping_ = false;  // The last iteration found the service waiting for a timeout.

@@ -20,7 +20,8 @@ constexpr std::size_t kTrapCodeBytes = 16;
 
 std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& event) {
   if (event.kind == TaskEventKind::Seccomp) return observe_syscall(event.task_id);
-  if (const auto fault = analyze_fault(event)) return observe_fault(event.task_id, *fault);
+  if (const auto fault = analyze_fault(event, std::bind_front(&Sandbox::read_modules, &sandbox_)))
+    return observe_fault(event.task_id, *fault);
   if (!event.is_termination()) return std::nullopt;
   was_killed_from_outside_ |=
       event.kind == TaskEventKind::Killed && event.value == SIGKILL && !has_service_sent_kill_;
