@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/pem.h>
+#include <sodium.h>
 
 #include <new>
 
@@ -12,7 +13,6 @@ namespace tocsin {
 namespace {
 
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
-using DigestContext = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
 
 constexpr std::size_t kMaxKeyFileBytes = 16384;
 
@@ -57,19 +57,12 @@ Result<PublicKey> PublicKey::from_openssl_key(const EVP_PKEY* key) {
 
 std::string PublicKey::to_string() const { return encode_hex(get_bytes()); }
 
+// libsodium signs and verifies faster than OpenSSL 3.0.
 bool PublicKey::verify_signature(ByteView message, ByteView signature) const {
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, as_unsigned(bytes_.data()),
-                                  bytes_.size()),
-      EVP_PKEY_free);
-  const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  const bool is_valid =
-      key && context && signature.size() == kSignatureBytes &&
-      EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
-      EVP_DigestVerify(context.get(), as_unsigned(signature.data()), signature.size(),
-                       as_unsigned(message.data()), message.size()) == 1;
-  ERR_clear_error();
-  return is_valid;
+  return signature.size() == kSignatureBytes && sodium_init() >= 0 &&
+         crypto_sign_ed25519_verify_detached(as_unsigned(signature.data()),
+                                             as_unsigned(message.data()), message.size(),
+                                             as_unsigned(bytes_.data())) == 0;
 }
 
 Result<PrivateKey> PrivateKey::adopt_key(EVP_PKEY* key) {
@@ -125,13 +118,19 @@ Result<Bytes> PrivateKey::encode_pem() const {
 
 Bytes PrivateKey::sign_message(ByteView message) const {
   Bytes signature(kSignatureBytes, '\0');
-  std::size_t size = signature.size();
-  const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  if (!context || EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key_.get()) != 1 ||
-      EVP_DigestSign(context.get(), as_unsigned(signature.data()), &size,
-                     as_unsigned(message.data()), message.size()) != 1) {
+  // The seed, followed by the public key.
+  std::array<char, crypto_sign_ed25519_SECRETKEYBYTES> secret{};
+  std::size_t seed_bytes = crypto_sign_ed25519_SEEDBYTES;
+  if (sodium_init() < 0 ||
+      EVP_PKEY_get_raw_private_key(key_.get(), reinterpret_cast<unsigned char*>(secret.data()),
+                                   &seed_bytes) != 1) {
     throw std::bad_alloc();  // With a valid Ed25519 key only allocation can fail.
   }
+  public_key_.get_bytes().copy(secret.data() + seed_bytes, kPublicKeyBytes);
+  crypto_sign_ed25519_detached(reinterpret_cast<unsigned char*>(signature.data()), nullptr,
+                               as_unsigned(message.data()), message.size(),
+                               as_unsigned(secret.data()));
+  sodium_memzero(secret.data(), secret.size());
   return signature;
 }
 

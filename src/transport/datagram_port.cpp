@@ -16,6 +16,13 @@ constexpr int kMaxBatchSize = 64;
 constexpr Duration kUnlistedSourceRetention = std::chrono::minutes(3);
 constexpr int kSocketBufferBytes = 1 << 20;  // The kernel may grant less.
 
+std::optional<asio::ip::udp::endpoint> parse_socket_address(const Endpoint& endpoint) {
+  std::error_code error;
+  const asio::ip::address address = asio::ip::make_address(endpoint.address, error);
+  if (error) return std::nullopt;
+  return asio::ip::udp::endpoint(address, endpoint.port);
+}
+
 }  // namespace
 
 DatagramPort::DatagramPort(asio::io_context& io_context, DatagramCipher cipher, std::uint8_t dscp,
@@ -57,10 +64,9 @@ void DatagramPort::send_datagram(HostIndex peer, const std::optional<Endpoint>& 
     return;
   }
   const Endpoint address = observed_address.value_or(cipher_.get_roster().get_host(peer).address);
-  std::error_code error;
-  const SocketAddress destination(asio::ip::make_address(address.address, error), address.port);
-  if (!error && observed_address) send_output_to_unlisted(peer, destination);
-  if (!error && !observed_address) send_output(destination);
+  const std::optional<SocketAddress> destination = parse_socket_address(address);
+  if (destination && observed_address) send_output_to_unlisted(peer, *destination);
+  if (destination && !observed_address) send_output(*destination);
   const auto unlisted = unlisted_sources_.find(peer);
   if (unlisted == unlisted_sources_.end()) return;
   if (unlisted->second.expiry_time <= get_current_time()) {
@@ -141,8 +147,10 @@ bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& sou
   const auto sender = datagram[0] == kSealedType ? cipher_.find_sender(body) : std::nullopt;
   if (!sender) return false;
   const TimePoint current_time = get_current_time();
-  const bool is_listed = make_peer_endpoint(source.address(), source.port()) ==
-                         cipher_.get_roster().get_host(*sender).address;
+  const Endpoint listed_address = cipher_.get_roster().get_host(*sender).address;
+  // Formatting is much slower than parsing, and only an IPv4-mapped source needs it.
+  const bool is_listed = parse_socket_address(listed_address) == source ||
+                         make_peer_endpoint(source.address(), source.port()) == listed_address;
   const bool has_key = cipher_.has_shared_key(*sender) ||
                        (is_listed ? listed_source_budget_.try_take_tokens(current_time)
                                   : other_source_budget_.try_take_tokens(current_time));
