@@ -201,12 +201,14 @@ class EncodingModel final : public SinkModel {
   [[nodiscard]] std::uint8_t get_sink_byte(std::size_t sink_index) const override {
     if (dependencies_[sink_index].empty()) return sink_[sink_index];
     const std::size_t index = sink_index - match_.sink_begin;
+    if (match_.encoding == Encoding::Raw) return input_[encoded_bytes_[index].begin];
     const std::uint64_t value = decode_value(input_, encoded_bytes_[index]).value_or(0);
     return is_number(match_.encoding) ? value >> (8 * index) : value;
   }
 
   bool set_input_byte(std::size_t offset, std::uint8_t value) override {
     input_[offset] = static_cast<char>(value);
+    if (match_.encoding == Encoding::Raw) return true;
     // strtoul with base=0 reads a leading zero as octal, and JSON forbids it.
     if (match_.encoding == Encoding::DecimalNumber && input_[match_.input_begin] == '0') {
       return false;

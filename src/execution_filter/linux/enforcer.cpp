@@ -212,7 +212,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
   // No handler of the service runs on its corrupted state.
   EnforcerResponse end_process(const BugId& bug_id, int task_id, const Task& task) {
     if (on_fatal_hit) on_fatal_hit(task_id);
-    signal_process(task_id, SIGKILL);
+    if (!leaves_hit_process_stopped) signal_process(task_id, SIGKILL);
     return {true, {{bug_id, HitAction::EndedProcess, task.process_id, task_id}}};
   }
 

@@ -39,6 +39,10 @@ class ExecutionFilterEnforcer {
   void set_filters(const ExecutionFilterSet& filters, const ReplicaSpec& build,
                    const std::vector<int>& task_ids);
 
+  // If set, the task of HitAction::EndedProcess stays stopped, and the caller must kill it. Tearing
+  // down a process costs as much as patching it.
+  bool leaves_hit_process_stopped = false;
+
   // Call it first for every event of the service's tasks. A new task's first stop must follow its
   // parent's NewTask event. Without filters it returns at once.
   [[nodiscard]] virtual EnforcerResponse handle_event(const TaskEvent& event) = 0;

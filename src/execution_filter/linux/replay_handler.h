@@ -13,6 +13,7 @@ class ExecutionFilterHandler : public StopHandler {
   ExecutionFilterHandler(const ExecutionFilterSet& filters,
                          const std::shared_ptr<BuildImages>& images, const TaskTable& tasks)
       : tasks_(tasks) {
+    enforcer_->leaves_hit_process_stopped = true;
     enforcer_->set_filters(filters, images, {});
   }
 

@@ -101,20 +101,21 @@ class Replay final : public InputSource {
     if (options_.stall_limit)
       interval = std::min(interval, std::max(limit_check_interval_, interval / 4));
     sandbox_.get_context().wait_for_activity(
-        client, handler_ ? std::max(interval, kMinTracedScanInterval) : interval);
+        client,
+        handler_ || has_resumed_task_ ? std::max(interval, kMinTracedScanInterval) : interval);
     // Any time beyond the interval was spent waiting for a CPU.
     const Duration sleep_time = std::exchange(is_sleeping_, false)
                                     ? std::min(interval, get_current_time() - wait_time)
                                     : Duration();
-    const bool has_resumed_task = handle_pending_events();
+    has_resumed_task_ = handle_pending_events();
     const bool has_moved_data = (client.revents != 0 || outcome_) && feeder_.transfer_data();
-    if (has_resumed_task || has_moved_data) last_activity_time_ = get_current_time();
+    if (has_resumed_task_ || has_moved_data) last_activity_time_ = get_current_time();
     if (outcome_) return;
     if (tasks_.get_tasks().empty()) {
       while (feeder_.transfer_data()) {
       }
       outcome_.emplace();
-    } else if (has_resumed_task || !is_service_idle(sleep_time)) {
+    } else if (has_resumed_task_ || !is_service_idle(sleep_time)) {
       if (!outcome_) outcome_ = check_limits();
     } else {
       start_next_step();
@@ -279,6 +280,7 @@ class Replay final : public InputSource {
   const ReplicaLimits& limits_;
   const ReplayOptions& options_;
   bool has_sent_end_of_input_ = false;
+  bool has_resumed_task_ = true;  // In the last iteration.
   std::optional<WriteWatcher> watcher_;
   std::vector<SlotWatch> heap_damage_;
   bool has_exceeded_time_ = false;
