@@ -5,6 +5,8 @@ each toy. Peaks are closed-loop. Other load is open-loop, at a quarter of the fi
 sessions/s in the attack phases. A toy passes if each trigger gives a filter, no benign session
 fails and no variant gains control. control_count (the toy's marker file) and is_harmed (its status
 text) do not depend on the agent; control_count is null for builds whose variants can only crash.
+attack_patched sends the same flood to the patched toy without an agent, for reference. A
+generator_cpu_share near 1 means that the load generator was the limit.
 """
 
 import argparse
@@ -32,8 +34,9 @@ OPTIONAL_PHASES = [
     "after_restart",
     "across_second_bug",
     "attack_other_addresses",
-    "attack_same_addresses",
     "coverage",
+    "attack_same_addresses",
+    "attack_patched",
 ]
 
 
@@ -67,14 +70,16 @@ def parse_options(toys: dict[str, Toy]) -> argparse.Namespace:
 def measure_toy(toy: Toy, directory: Path, options: argparse.Namespace) -> Report:
     reports = {}
     with contextlib.closing(harness.cluster.Cluster(directory / "fleet", 1)) as cluster:
-        benchmark = Benchmark(cluster.hosts[0], toy, directory, options)
+        benchmark = Benchmark(cluster, toy, directory, options)
         benchmark.configure_service()
         benchmark.start_agent()
         for name, run_phase in benchmark.list_phases().items():
             if name in REQUIRED_PHASES + options.phases and (report := run_phase()):
                 count_failures(report)
+                report["guard"] = benchmark.take_guard_counts()
                 print(json.dumps({"toy": toy.name, "phase": name} | report), flush=True)
                 reports[name] = report
+    reports.pop("attack_patched", None)
     return summarize_phases(reports) | {"load_average": round(os.getloadavg()[0], 1)}
 
 

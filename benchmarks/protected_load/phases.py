@@ -5,13 +5,14 @@ import contextlib
 import math
 import os
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
 from benchmarks.protected_load.load import Load, Report, SessionFiles
-from harness.cluster import TOY_DIRECTORY, Host, start_toy_backend, wait_until
+from harness.cluster import TOY_DIRECTORY, Cluster, start_toy_backend, wait_until
 from toys import client, list_bugs
 from toys.traffic import MARKER_LOG_NAME, Toy
 
@@ -21,22 +22,35 @@ LARGE_SESSIONS_PER_SECOND = 2
 LARGE_SESSION_COUNT = 3
 BENIGN_SESSIONS_PER_SECOND_UNDER_ATTACK = 100
 BENIGN_SOURCES, OTHER_SOURCES, TRIGGER_SOURCE = "127.1", "127.2", "127.3.0.1"
+# One process cannot make the handshakes of 1,000 variants a second.
+TLS_GENERATOR_COUNT = 3
 SECONDS_BEFORE_TRIGGER = 1
 FILTER_TIMEOUT_SECONDS = 30
 COVERAGE_TIMEOUT_SECONDS = 120
 # Some bugs take effect after the reply.
 EFFECT_DELAY_SECONDS = 0.3
+GUARD_COUNT_KEYS = [
+    "screened_frame_count",
+    "unscreened_frame_count",
+    "blocked_count",
+    "shed_count",
+    "inconclusive_count",
+]
 
 
 class Benchmark:
-    def __init__(self, host: Host, toy: Toy, directory: Path, options: argparse.Namespace) -> None:
-        self.host, self.toy, self.options = host, toy, options
+    def __init__(
+        self, cluster: Cluster, toy: Toy, directory: Path, options: argparse.Namespace
+    ) -> None:
+        self.cluster, self.host, self.toy, self.options = cluster, cluster.hosts[0], toy, options
+        self.port = self.host.port
         self.files = SessionFiles(directory, toy, options.seed)
         self.marker_log = directory / "service" / MARKER_LOG_NAME
         self.marker_log.parent.mkdir()
         self.marker_log.touch()
         self.triggered_bugs: list[Toy] = []
         self.connection_count = toy.max_connection_count // 2
+        self.guard_counts: Report = {}
         self.sessions_per_second = 0.0
         self.requests_per_session = 1.0
         self.has_large_requests = options.large and bool(toy.build_large_exchanges(Random(0)))
@@ -51,8 +65,10 @@ class Benchmark:
             "after_restart": lambda: self.measure_open_loop(restarts_agent=True),
             "across_second_bug": self.measure_second_bug,
             "attack_other_addresses": lambda: self.measure_attack(OTHER_SOURCES),
-            "attack_same_addresses": lambda: self.measure_attack(BENIGN_SOURCES),
             "coverage": self.measure_coverage,
+            # The guard treats these addresses as attackers from here on.
+            "attack_same_addresses": lambda: self.measure_attack(BENIGN_SOURCES),
+            "attack_patched": self.measure_patched_attack,
         }
 
     def configure_service(self) -> None:
@@ -76,9 +92,15 @@ class Benchmark:
         self.host.start()
         os.sched_setaffinity(0, own_cpus - set(self.options.cpus) or own_cpus)
         self.host.wait_until_serving()
+        self.take_guard_counts()
+
+    def take_guard_counts(self) -> Report:
+        """Return the increase of the guard's counters since the last call."""
+        previous, self.guard_counts = self.guard_counts, self.host.get_service_status()["guard"]
+        return {key: self.guard_counts[key] - previous.get(key, 0) for key in GUARD_COUNT_KEYS}
 
     def start_load(self, path: Path, **options: object) -> Load:
-        return Load(path, self.host.port, timeout=self.options.timeout, **options)
+        return Load(path, self.port, timeout=self.options.timeout, **options)
 
     def start_benign_load(self, path: Path, **options: object) -> Load:
         return self.start_load(
@@ -131,7 +153,7 @@ class Benchmark:
         self.triggered_bugs.append(bug)
         trigger = bug.build_trigger()
         sent_unix_ms = time.time_ns() / 1e6
-        client.run_session(bug, self.host.port, trigger, source_address=TRIGGER_SOURCE)
+        client.run_session(bug, self.port, trigger, source_address=TRIGGER_SOURCE)
         with contextlib.suppress(TimeoutError):
             saved_ms = wait_until(list_new_events, FILTER_TIMEOUT_SECONDS)[0]["time_unix_ns"] / 1e6
             return {"filter_ms": round(saved_ms - sent_unix_ms, 1), "saved_unix_ms": saved_ms}
@@ -141,6 +163,20 @@ class Benchmark:
         seconds, rate = self.options.seconds, BENIGN_SESSIONS_PER_SECOND_UNDER_ATTACK
         variant_count = math.ceil(self.options.variant_rate * seconds)
         return self.measure_variants(variant_count, sources, math.ceil(rate * seconds), rate)
+
+    def measure_patched_attack(self) -> Report:
+        self.port = self.cluster.ports.reserve_ports()
+        command = ["taskset", "--cpu-list", ",".join(map(str, self.options.cpus))]
+        for argument in self.toy.get_command(TOY_DIRECTORY, patched=True):
+            command.append(argument.replace("{port}", str(self.port)))
+        with subprocess.Popen(
+            command, cwd=self.marker_log.parent, stdout=subprocess.DEVNULL
+        ) as service:
+            try:
+                wait_until(lambda: client.read_bug_evidence(self.toy, self.port))
+                return self.measure_attack(OTHER_SOURCES)
+            finally:
+                service.kill()
 
     def measure_coverage(self) -> Report:
         session_count = math.ceil(1.05 * self.options.requests / self.requests_per_session)
@@ -152,11 +188,11 @@ class Benchmark:
         self, variant_count: int, sources: str, session_count: int, sessions_per_second: float
     ) -> Report:
         """Send unseen variants of every triggered bug beside benign sessions, each of them once."""
-        bugs = self.triggered_bugs
+        bugs = self.triggered_bugs * (TLS_GENERATOR_COUNT if self.toy.uses_tls else 1)
         count, rate = math.ceil(variant_count / len(bugs)), self.options.variant_rate / len(bugs)
         paths = [self.files.write_sessions(bug, "variants", count) for bug in bugs]
         benign_path = self.files.write_sessions(self.toy, "benign", session_count)
-        evidence = client.read_bug_evidence(self.toy, self.host.port)
+        evidence = client.read_bug_evidence(self.toy, self.port)
         self.marker_log.write_text("")
         crash_count = len(self.host.read_events("service_crashed"))
 
@@ -165,9 +201,10 @@ class Benchmark:
         report = load.finish(self.options.seconds + COVERAGE_TIMEOUT_SECONDS)
         attack_reports = [attack.finish(COVERAGE_TIMEOUT_SECONDS) for attack in attacks]
         time.sleep(EFFECT_DELAY_SECONDS)
-        final_evidence = client.read_bug_evidence(self.toy, self.host.port)
+        final_evidence = client.read_bug_evidence(self.toy, self.port)
         return report | {
             "variant_count": sum(attack["session_count"] for attack in attack_reports),
+            "variant_cpu_share": max(attack["generator_cpu_share"] for attack in attack_reports),
             "variant_errors": [attack["errors"] for attack in attack_reports],
             "control_count": self.marker_log.stat().st_size if self.toy.can_run_marker() else None,
             "is_harmed": final_evidence is None or final_evidence != evidence,

@@ -34,7 +34,7 @@ void ServiceContext::report_block(const BugId& bug_id, const SocketAddress& clie
   const bool is_forwarded = settings.mode == GuardMode::Observe;
   ++(is_forwarded ? counters.would_block_count : counters.blocked_count);
   last_block_time = get_current_time();
-  screening.mark_attacker(client.address(), frame.size());
+  screening.record_block(client.address(), is_screened);
   const auto event = blocks.record_block({.bug_id = bug_id,
                                           .client = to_endpoint(client),
                                           .time_unix_ns = get_unix_time_ns(),

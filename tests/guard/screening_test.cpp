@@ -140,20 +140,50 @@ TEST_F(ScreeningTest, sheds_a_hit_whose_input_fresh_replicas_discard) {
   EXPECT_EQ(get_status().counters.shed_count, 1);
 }
 
-TEST_F(ScreeningTest, blocks_a_heap_overflow_that_fits_its_allocation_in_reused_replicas) {
+TEST_F(ScreeningTest, blocks_only_after_a_hit_in_a_fresh_replica_and_spares_the_shared_one) {
   std::size_t fresh_run_count = 0;
+  std::size_t shared_run_count = 0;
   replica_model_ = [&](const ReplicaRun& run) {
     fresh_run_count += run.is_fresh ? 1 : 0;
-    auto result = run.is_fresh ? run_marker_replica(run) : make_run_result(screening_wire::CLEAN);
-    result.set_has_heap_check(true);
-    return result;
+    shared_run_count += run.is_shared ? 1 : 0;
+    return run_marker_replica(run);
   };
   add_filter();
-  EXPECT_EQ(deliver_input("TRIGGER", "127.0.0.66"), "");
-  for (int index = 0; index < 200; ++index) ASSERT_EQ(deliver_input("benign"), "benign");
-  EXPECT_LE(fresh_run_count, 1 + ClientHistory::kMinCleanPassCount);
-  EXPECT_EQ(get_status().counters.blocked_count, 1);
-  EXPECT_EQ(get_status().counters.unconfirmed_block_count, 0);
+  for (int index = 0; index < 300; ++index)
+    ASSERT_EQ(deliver_input("TRIGGER " + std::to_string(index)), "");
+  EXPECT_EQ(get_status().counters.blocked_count, fresh_run_count);
+  EXPECT_LE(shared_run_count, 3);
+}
+
+TEST_F(ScreeningTest, serves_benign_input_after_a_flood_has_corrupted_every_reused_replica) {
+  bool is_corrupted = false;
+  replica_model_ = [&](const ReplicaRun& run) {
+    return is_corrupted && !run.is_fresh ? make_run_result(screening_wire::HIT)
+                                         : run_marker_replica(run);
+  };
+  add_filter();
+  for (int index = 0; index < 200; ++index) ASSERT_EQ(deliver_input("PUT TRIGGER"), "");
+  is_corrupted = true;
+  for (int index = 0; index < 50; ++index) {
+    ASSERT_EQ(deliver_input("PUT TRIGGEX"), "PUT TRIGGEX");
+    ASSERT_EQ(deliver_input("PUT TRIGGER"), "");
+  }
+}
+
+TEST_F(ScreeningTest, has_the_agent_classify_all_input_while_a_bug_has_no_check) {
+  replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::CLEAN); };
+  add_filter({});
+  for (int index = 0; index < 300; ++index) ASSERT_EQ(deliver_input("benign"), "benign");
+  EXPECT_EQ(deliver_input("TRIGGER"), "");
+}
+
+TEST_F(ScreeningTest, blocks_an_unterminated_exploit_that_follows_an_answered_request) {
+  replica_model_ = [](const ReplicaRun& run) {
+    return run.has_end_of_input ? run_marker_replica(run) : make_run_result(screening_wire::CLEAN);
+  };
+  add_filter();
+  TestConnection connection = open_connection();
+  EXPECT_TRUE(is_stopped(connection, "benign\nTRIGGER"));
 }
 
 TEST_F(ScreeningTest, blocks_a_crash_only_if_the_agent_proves_a_violation) {
@@ -293,7 +323,8 @@ TEST_F(ScreeningTest, releases_waiting_sessions_whose_clients_have_gone) {
     services.push_back(std::move(service));
   }
   EXPECT_EQ(services.back().receive_until_end(), "");
-  EXPECT_GE(get_status().counters.shed_count, kSessionCount - SkipPolicy::kMinShedBacklogCount);
+  EXPECT_GE(get_status().counters.shed_count,
+            kSessionCount - ScreeningPipeline::kMinShedBacklogCount);
 }
 
 }  // namespace

@@ -10,6 +10,12 @@ constexpr std::size_t kMaxIdleFrameCapacity = 64;
 // A frame can need more memory than its bytes, so held input is split only this far ahead.
 constexpr std::size_t kMaxSplitFrameCount = 1024;
 
+bool may_end_inside_request(ByteView input, FrameKind last_kind) {
+  if (last_kind != FrameKind::Chunk) return last_kind != FrameKind::Request;
+  const std::size_t offset = input.rfind('\n');
+  return offset != ByteView::npos && offset + 1 < input.size();
+}
+
 }  // namespace
 
 SessionInspector::SessionInspector(InspectionContext& context, Delegate& delegate,
@@ -138,6 +144,7 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
     return action;
   }
   session_->is_answered = false;
+  session_->may_end_inside_request = may_end_inside_request(bytes, kind);
   context_.log.enforce_limits(
       session_, {context_.settings.max_session_bytes, context_.settings.max_session_frame_count});
   ++counters.frame_count;
@@ -177,6 +184,9 @@ ScreeningInput SessionInspector::start_screening(TimePoint current_time) {
     input.ends_request = held_frames_[input.frame_count].kind == FrameKind::Request;
     length += size;
   }
+  input.may_end_inside_request =
+      input.frame_count > 0 &&
+      may_end_inside_request(input.messages.back(), held_frames_[input.frame_count - 1].kind);
   batch_frame_count_ = input.frame_count;
   screening_generation_ = context_.screening_generation;
   state_ = State::AwaitsVerdict;

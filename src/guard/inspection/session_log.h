@@ -38,6 +38,7 @@ struct LoggedSession {
   std::uint8_t indexed_output_count = 0;
   Retention retention = Retention::Open;
   bool is_token_repeated = false;
+  bool may_end_inside_request = false;  // As in ScreeningInput, of the last frame.
   // The last shared replica that ran the session, and so has its tokens. Only screening uses it.
   mutable std::uint64_t replica_number = 0;
 };

@@ -66,7 +66,7 @@ ClientSession::WaitReason ClientSession::get_inspector_wait_reason() const {
 
 bool ClientSession::must_screen_input(TimePoint current_time) {
   return inspector_.is_screening_enforced(current_time) &&
-         !should_skip_screening(Admission::Serve, current_time);
+         !service_.screening.may_skip(inspector_.get_session(), current_time);
 }
 
 SocketAddress ClientSession::get_backend_address() const {
@@ -110,6 +110,11 @@ void ClientSession::report_unscreened_frame() {
 }
 
 void ClientSession::report_output(ByteView output) {
+  if (!std::exchange(has_output_, true)) {
+    const TimePoint current_time = get_current_time();
+    service_.screening.get_flood_control().service_delay.add_latency(
+        current_time - inspector_.get_session().last_input_time, current_time);
+  }
   service_.screening.add_live_reply(inspector_.get_session(), output);
 }
 

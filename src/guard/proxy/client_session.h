@@ -58,6 +58,7 @@ class ClientSession : private SessionInspector::Delegate {
   std::uint64_t wait_order_;  // The key in ServiceContext::waiting_sessions.
   std::uint64_t backend_generation_;
   WaitReason wait_reason_ = WaitReason::None;
+  bool has_output_ = false;
   std::optional<Duration> shadow_delay_;  // Absent if the session is not sampled.
   EventLoop::Timer hold_timer_;
   EventLoop::Timer shadow_timer_;

@@ -422,7 +422,10 @@ std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action
   if (is_discarding_input() && is_output_complete()) return {IdleAction::EndLinger, kLingerTimeout};
   if (phase_ == Phase::FirstInput) return {IdleAction::Connect, kFirstInputTimeout};
   if (is_terminated() && !backend_.has_output_ended()) {
-    if (!has_exchanged_data_) return {IdleAction::EndInput, {}};
+    // In a flood, the grace periods would occupy the service's workers.
+    if (!has_exchanged_data_ ||
+        service_.screening.get_flood_control().is_flooded(get_current_time()))
+      return {IdleAction::EndInput, {}};
     const bool expects_reply =
         get_listener().framing == Framing::Http && !inspector_.get_session().is_answered;
     return {IdleAction::EndInput, expects_reply ? kHttpReplyGracePeriod : kReplyGracePeriod};

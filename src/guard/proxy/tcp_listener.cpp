@@ -1,5 +1,6 @@
 #include <list>
 
+#include "guard/proxy/admission_queue.h"
 #include "guard/proxy/listener.h"
 #include "guard/proxy/tcp_connection.h"
 
@@ -14,7 +15,8 @@ class TcpListener final : public Listener {
       : service_(service),
         listener_index_(listener_index),
         watch_(service.resources.loop, [this](EventLoop::Readiness) { accept_clients(); }),
-        pause_timer_(service.resources.loop, [this] { watch_.set_enabled(true); }) {}
+        pause_timer_(service.resources.loop, [this] { watch_.set_enabled(true); }),
+        admission_queue_(service, std::bind_front(&TcpListener::start_connection, this)) {}
 
   Result<> open_socket(FileDescriptor socket) override {
     return watch_.open(std::move(socket), EventLoop::Trigger::WhileReadable);
@@ -52,9 +54,17 @@ class TcpListener final : public Listener {
       ++service_.counters.denied_count;
       return enable_reset_on_close(client.get());
     }
+    admission_queue_.add_client(std::move(client), peer);
+  }
+
+  void start_connection(FileDescriptor client, const SocketAddress& peer,
+                        std::uint64_t admission_id) {
     const auto connection =
         connections_.emplace(connections_.end(), service_, listener_index_, peer);
-    const auto erase_connection = [this, connection] { connections_.erase(connection); };
+    const auto erase_connection = [this, connection, admission_id] {
+      admission_queue_.end_connection(admission_id);
+      connections_.erase(connection);
+    };
     if (!connection->start(std::move(client), erase_connection)) erase_connection();
   }
 
@@ -62,6 +72,7 @@ class TcpListener final : public Listener {
   std::size_t listener_index_;
   EventLoop::Watch watch_;
   EventLoop::Timer pause_timer_;
+  AdmissionQueue admission_queue_;
   std::list<TcpConnection> connections_;
 };
 

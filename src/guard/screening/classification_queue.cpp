@@ -13,26 +13,23 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(2);
 
 // IDs start from the clock for the same reason as those of ScreeningPipeline.
 ClassificationQueue::ClassificationQueue(EventLoop& loop, AgentChannel& agent,
-                                         const InspectionContext& context,
-                                         const ClientHistory& clients)
+                                         const InspectionContext& context)
     : agent_(agent),
       context_(context),
       dispatch_timer_(loop, [this] { dispatch_requests(); }),
-      queue_(clients),
       last_request_id_(get_current_time().time_since_epoch().count()) {}
 
 std::uint64_t ClassificationQueue::enqueue_request(Request request) {
   const std::uint64_t request_id = ++last_request_id_;
-  queue_.enqueue_entry({request_id, request.client, request.frame_bytes}, get_current_time());
+  queue_.enqueue_entry({request_id, request.client, request.risk});
   queued_requests_.emplace(request_id, std::move(request));
   schedule_dispatch();
   return request_id;
 }
 
 void ClassificationQueue::cancel_request(std::uint64_t request_id) {
-  if (const auto node = queued_requests_.extract(request_id)) {
-    queue_.remove_entry({request_id, node.mapped().client, node.mapped().frame_bytes},
-                        get_current_time());
+  if (queued_requests_.erase(request_id) > 0) {
+    queue_.remove_entry(request_id);
   } else {
     outstanding_requests_.at(request_id).on_verdict = nullptr;
   }
@@ -59,7 +56,7 @@ void ClassificationQueue::schedule_dispatch() {
 void ClassificationQueue::dispatch_requests() {
   while (outstanding_requests_.size() < kMaxOutstandingCount && agent_.is_open() &&
          context_.gate.has_filters) {
-    const std::optional<std::uint64_t> request_id = queue_.dequeue_entry(get_current_time());
+    const std::optional<std::uint64_t> request_id = queue_.dequeue_entry();
     if (!request_id) return;
     const Request& request =
         outstanding_requests_.insert(queued_requests_.extract(*request_id)).position->second;

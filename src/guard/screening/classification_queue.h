@@ -17,13 +17,12 @@ class ClassificationQueue {
 
   struct Request {
     asio::ip::address client;
-    std::size_t frame_bytes = 0;                   // As in ScreeningEntry.
+    float risk = kMaxBenignRisk;                   // As in ScreeningEntry.
     std::function<ObservedSession()> get_session;  // Called at the request's turn.
     std::function<void(const ScreeningVerdict&)> on_verdict;
   };
 
-  ClassificationQueue(EventLoop& loop, AgentChannel& agent, const InspectionContext& context,
-                      const ClientHistory& clients);
+  ClassificationQueue(EventLoop& loop, AgentChannel& agent, const InspectionContext& context);
 
   // Returns the request's ID.
   [[nodiscard]] std::uint64_t enqueue_request(Request request);

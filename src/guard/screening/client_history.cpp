@@ -1,52 +1,59 @@
 #include "guard/screening/client_history.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace tocsin {
+namespace {
 
-std::size_t get_size_class(std::size_t frame_bytes) {
-  const std::size_t width = std::bit_width(frame_bytes);
-  const std::size_t half_octave = width < 2 ? width : 2 * width + (frame_bytes >> (width - 2) & 1);
-  return std::min(half_octave, kSizeClassCount - 1);
+asio::ip::address get_subnet(const asio::ip::address& address) {
+  if (address.is_v4()) return asio::ip::address_v4(address.to_v4().to_uint() & 0xffffff00);
+  asio::ip::address_v6::bytes_type bytes = address.to_v6().to_bytes();
+  std::fill(bytes.begin() + 8, bytes.end(), 0);
+  return asio::ip::address_v6(bytes);
 }
 
-void ClientHistory::mark_attacker(const asio::ip::address& client, std::size_t frame_bytes,
-                                  TimePoint current_time) {
-  const Attacker attacker{
-      current_time + kAttackerExpiry,
-      get_exploit_classes(client, current_time).set(get_size_class(frame_bytes))};
-  if (attackers_.insert_or_assign(client, attacker).second) attacker_order_.push_back(client);
-  if (attacker_order_.size() > kMaxClientCount) {
-    attackers_.erase(attacker_order_.front());
-    attacker_order_.pop_front();
-  }
-  pass_counts_.erase(client);
+}  // namespace
+
+void ClientHistory::AddressSet::insert(const asio::ip::address& address, TimePoint current_time) {
+  if (insertion_times_.insert_or_assign(address, current_time).second)
+    insertion_order_.push_back(address);
+  if (insertion_order_.size() <= kMaxClientCount) return;
+  insertion_times_.erase(insertion_order_.front());
+  insertion_order_.pop_front();
+}
+
+bool ClientHistory::AddressSet::contains(const asio::ip::address& address,
+                                         TimePoint min_time) const { const auto entry = insertion_times_.find(address);
+  return entry != insertion_times_.end() && min_time < entry->second;
+}
+
+void ClientHistory::mark_attacker(const asio::ip::address& client, TimePoint current_time) {
+  attackers_.insert(client, current_time);
+  attacker_subnets_.insert(get_subnet(client), current_time);
+  forget_passes(client);
 }
 
 void ClientHistory::record_pass(const asio::ip::address& client) {
   if (pass_counts_.size() == kMaxClientCount) pass_counts_.clear();
   std::uint32_t& count = pass_counts_[client];
-  if (count < kMinCleanPassCount && ++count == kMinCleanPassCount) record_benign_session(client);
+  count = std::min(count + 1, kMinCleanPassCount);
 }
 
-void ClientHistory::record_benign_session(const asio::ip::address& client) {
-  if (benign_clients_.size() == kMaxClientCount) benign_clients_.clear();
-  benign_clients_.insert(client);
+ClientClass ClientHistory::classify_client(const asio::ip::address& client,
+                                           TimePoint current_time) const {
+  const TimePoint min_time = current_time - kAttackerExpiry;
+  if (attackers_.contains(client, min_time)) return ClientClass::Attacker;
+  if (has_enough_passes(client)) return ClientClass::Clean;
+  return attacker_subnets_.contains(get_subnet(client), min_time) ? ClientClass::AttackerSubnet : ClientClass::Unknown;
 }
 
-SizeClassSet ClientHistory::get_exploit_classes(const asio::ip::address& client,
-                                                TimePoint current_time) const {
-  const auto attacker = attackers_.find(client);
-  const bool is_marked =
-      attacker != attackers_.end() && current_time < attacker->second.expiry_time;
-  return is_marked ? attacker->second.size_classes : SizeClassSet();
+bool ClientHistory::is_in_attacking_subnet(const asio::ip::address& client, TimePoint current_time) const {
+  return attacker_subnets_.contains(get_subnet(client), current_time - kAttackingSubnetExpiry) && !has_enough_passes(client);
 }
 
-bool ClientHistory::is_clean(const asio::ip::address& client, TimePoint current_time) const {
+bool ClientHistory::has_enough_passes(const asio::ip::address& client) const {
   const auto entry = pass_counts_.find(client);
-  return entry != pass_counts_.end() && entry->second == kMinCleanPassCount &&
-         !is_attacker(client, current_time);
+  return entry != pass_counts_.end() && entry->second == kMinCleanPassCount;
 }
 
 }  // namespace tocsin

@@ -1,20 +1,21 @@
 #pragma once
 
 #include <asio/ip/address.hpp>
-#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "common/time.h"
 
 namespace tocsin {
 
-// Frame lengths, in half octaves.
-inline constexpr std::size_t kSizeClassCount = 64;
-using SizeClassSet = std::bitset<kSizeClassCount>;
-[[nodiscard]] std::size_t get_size_class(std::size_t frame_bytes);
+// In order of increasing risk.
+enum class ClientClass : std::uint8_t {
+  Clean,  // kMinCleanPassCount of its inputs have passed since the last that did not.
+  Unknown,
+  AttackerSubnet,  // Not clean, and an exploit came from its /24 (IPv6: /64).
+  Attacker,        // An exploit came from the address, which benign clients may share.
+};
 
 // What screening has seen from each client address. It decides only the order of screening and who
 // may skip it, so a client that trains it gains no control of the service. No I/O.
@@ -22,37 +23,37 @@ class ClientHistory {
  public:
   static constexpr std::size_t kMaxClientCount = 65536;  // Of each kind.
   static constexpr Duration kAttackerExpiry = std::chrono::minutes(10);
+  static constexpr Duration kAttackingSubnetExpiry = std::chrono::seconds(3);
   // A worm's first session is its exploit, and has fewer batches than this.
   static constexpr std::uint32_t kMinCleanPassCount = 32;
 
-  void mark_attacker(const asio::ip::address& client, std::size_t frame_bytes,
-                     TimePoint current_time);
+  void mark_attacker(const asio::ip::address& client, TimePoint current_time);
   void record_pass(const asio::ip::address& client);
-  // The session has ended, and all its screened input has passed.
-  void record_benign_session(const asio::ip::address& client);
   void forget_passes(const asio::ip::address& client) { pass_counts_.erase(client); }
 
-  // The size classes of the client's blocked frames.
-  [[nodiscard]] SizeClassSet get_exploit_classes(const asio::ip::address& client,
-                                                 TimePoint current_time) const;
-  [[nodiscard]] bool is_attacker(const asio::ip::address& client, TimePoint current_time) const {
-    return get_exploit_classes(client, current_time).any();
-  }
-  [[nodiscard]] bool is_clean(const asio::ip::address& client, TimePoint current_time) const;
-  [[nodiscard]] bool has_benign_session(const asio::ip::address& client) const {
-    return benign_clients_.contains(client);
-  }
+  [[nodiscard]] ClientClass classify_client(const asio::ip::address& client,
+                                            TimePoint current_time) const;
+
+ // Whether its subnet is sending exploits now, and its own latest inputs have not all passed.
+  [[nodiscard]] bool is_in_attacking_subnet(const asio::ip::address& client, TimePoint current_time) const;
 
  private:
-  struct Attacker {
-    TimePoint expiry_time;
-    SizeClassSet size_classes;
+  // Holds the time at which each address was last inserted. When it is full, the earliest is forgotten.
+  class AddressSet {
+   public:
+    void insert(const asio::ip::address& address, TimePoint current_time);
+    [[nodiscard]] bool contains(const asio::ip::address& address, TimePoint min_time) const;
+
+   private:
+    std::unordered_map<asio::ip::address, TimePoint> insertion_times_;
+    std::deque<asio::ip::address> insertion_order_;
   };
 
-  std::unordered_map<asio::ip::address, Attacker> attackers_;
-  std::deque<asio::ip::address> attacker_order_;  // The earliest is forgotten first.
+  [[nodiscard]] bool has_enough_passes(const asio::ip::address& client) const;
+
+  AddressSet attackers_;
+  AddressSet attacker_subnets_;
   std::unordered_map<asio::ip::address, std::uint32_t> pass_counts_;
-  std::unordered_set<asio::ip::address> benign_clients_;
 };
 
 }  // namespace tocsin

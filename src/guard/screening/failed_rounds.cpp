@@ -6,10 +6,6 @@
 namespace tocsin {
 namespace {
 
-// In a flood of such rounds all input would run twice, so probable exploits are isolated first.
-constexpr std::size_t kMinCrowdedRoundCount = 6;
-constexpr Duration kFloodPrecheckPeriod = std::chrono::seconds(2);
-
 bool is_in_isolation(const ScreeningJob* job) { return job->stage == ScreeningStage::Attribution; }
 
 }  // namespace
@@ -29,9 +25,6 @@ void ScreeningPipeline::join_failed_round(ScreeningJob* job, const RunResult& re
   if (job == nullptr) return;
   job->round_id = *joinable_round_id_;
   round.job_ids.push_back(job->entry.screening_id);
-  if (round.follows_hit && round.job_ids.size() >= kMinCrowdedRoundCount &&
-      failed_rounds_.size() > 1)
-    precheck_end_time_ = std::max(precheck_end_time_, get_current_time() + kFloodPrecheckPeriod);
   enter_stage(*job, ScreeningStage::Candidate);
 }
 
@@ -60,9 +53,6 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
   const Phase last_phase = round.outcome == screening_wire::HIT && !round.has_lost_candidate
                                ? Phase::RecentSessions
                                : Phase::LongSessions;
-  // An input can hit more often alone than it did in the round, so no short session is exempted.
-  if (round.phase == Phase::ShortSessions && std::ranges::any_of(candidates, is_in_isolation))
-    return false;
   while (round.unexplained_count > 0) {
     if (std::ranges::any_of(candidates, is_in_isolation)) return false;
     if (round.phase >= last_phase) break;
@@ -83,13 +73,20 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
 
 void ScreeningPipeline::release_candidates(const std::vector<ScreeningJob*>& candidates) {
   for (ScreeningJob* job : candidates) {
-    if (job->is_running || (is_in_isolation(job) && !job->has_complete_run)) continue;
-    if (is_in_isolation(job)) isolation_pool_.cancel_request(job->entry);
-    enter_stage(*job, job->has_complete_run ? ScreeningStage::Candidate : ScreeningStage::Shared);
-    if (job->has_complete_run) {
+    // An input can hit more often alone than it did in the round, so no short session is exempted.
+    if (job->is_running) continue;
+    const bool needs_isolated_run =
+        is_in_isolation(job) && (job->has_short_history() || !job->has_complete_run);
+    isolation_pool_.cancel_request(job->entry);
+    rank_job(*job, get_current_time());
+    if (needs_isolated_run) {
+      enter_stage(*job, job->stage, job->scope);
+    } else if (job->has_complete_run) {
+      enter_stage(*job, ScreeningStage::Candidate);
       continue_after_clean_run(*job);
     } else {
       ++job->retry_count;
+      enter_stage(*job, choose_first_stage(*job));
     }
   }
 }
@@ -108,8 +105,7 @@ void ScreeningPipeline::resolve_unexplained_round(const FailedRound& round,
     // A replica that has seen only forwarded input fails where the live service would.
     return is_truncation_unique && is_truncated(job) && round.outcome == screening_wire::HIT &&
            !sessions_.at(job->session->session_id).has_gap &&
-           (!round.follows_hit ||
-            !skip_policy_.may_pass_unscreened(job->entry.client, get_current_time()));
+           (!round.follows_hit || !skip_policy_.may_pass_unscreened(classify_client(*job)));
   };
   const auto first_shed =
       std::partition(candidates.begin(), candidates.end(), std::not_fn(must_shed));

@@ -26,23 +26,21 @@ ScreenerPool::Screener::Screener(ScreenerPool& pool, std::uint64_t id)
       channel(pool.loop_, {[this, &pool](const auto& batch) { pool.handle_results(*this, batch); },
                            [this, &pool] { pool.remove_screener(*this); }}) {}
 
-ScreenerPool::ScreenerPool(EventLoop& loop, const ClientHistory& clients, Limits limits,
-                           Handlers handlers)
+ScreenerPool::ScreenerPool(EventLoop& loop, Limits limits, Handlers handlers)
     : loop_(loop),
       limits_(limits),
       handlers_(std::move(handlers)),
-      queue_(clients),
       dispatch_timer_(loop, [this] { dispatch_requests(); }),
       start_timer_(loop, [this] { dispatch_requests(); }),
       check_timer_(loop, [this] { check_screeners(); }) {}
 
 void ScreenerPool::submit_request(const ScreeningEntry& entry) {
-  queue_.enqueue_entry(entry, get_current_time());
+  queue_.enqueue_entry(entry);
   schedule_dispatch();
 }
 
 void ScreenerPool::cancel_request(const ScreeningEntry& entry) {
-  queue_.remove_entry(entry, get_current_time());
+  queue_.remove_entry(entry.screening_id);
 }
 
 screening_wire::Request* ScreenerPool::add_notification() {
@@ -50,9 +48,8 @@ screening_wire::Request* ScreenerPool::add_notification() {
 }
 
 void ScreenerPool::dispatch_requests() {
-  const TimePoint current_time = get_current_time();
   while (Screener* const screener = find_free_screener()) {
-    const auto request_id = queue_.dequeue_entry(current_time);
+    const auto request_id = queue_.dequeue_entry();
     if (!request_id) break;
     screening_wire::Request& request = screener->channel.add_request(true);
     request.set_request_id(*request_id);
@@ -72,13 +69,14 @@ ScreenerPool::Screener* ScreenerPool::find_free_screener() {
         screener.outstanding_bytes < kMaxOutstandingBytes) {
       best = &screener;
     }
+    if (is_throttled_) break;
   }
   return best;
 }
 
 void ScreenerPool::start_needed_screener() {
-  const bool has_backlog =
-      queue_.size() >= kMinScaleUpCount && !screeners_.empty() && screeners_.back().is_ready;
+  const bool has_backlog = !is_throttled_ && queue_.size() >= kMinScaleUpCount &&
+                           !screeners_.empty() && screeners_.back().is_ready;
   if (!has_backlog) backlog_start_time_.reset();
   if (has_backlog && !backlog_start_time_) backlog_start_time_ = get_current_time();
   const bool is_needed = screeners_.empty()

@@ -29,7 +29,7 @@ class ScreenerPool {
     std::function<void(const screening_wire::ResultBatch&)> on_results;
   };
 
-  ScreenerPool(EventLoop& loop, const ClientHistory& clients, Limits limits, Handlers handlers);
+  ScreenerPool(EventLoop& loop, Limits limits, Handlers handlers);
 
   void submit_request(const ScreeningEntry& entry);
   // Does nothing if the request has been built.
@@ -42,6 +42,8 @@ class ScreenerPool {
   // Call it outside the handlers. Later requests start new screeners.
   void stop_screeners();
   void replace_replicas();
+  // A throttled pool uses only its first screener.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   void schedule_dispatch() { dispatch_timer_.start_if_idle(); }
 
   [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
@@ -80,6 +82,7 @@ class ScreenerPool {
   EventLoop::Timer check_timer_;
   Duration retry_delay_{};
   std::optional<TimePoint> backlog_start_time_;
+  bool is_throttled_ = false;
 };
 
 }  // namespace tocsin

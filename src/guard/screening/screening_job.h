@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "guard/inspection/session_log.h"
+#include "guard/screening/input_features.h"
 #include "guard/screening/screening_queue.h"
 #include "guard/screening/screening_verdict.h"
 #include "screening/screening.pb.h"
@@ -12,13 +13,12 @@ namespace tocsin {
 
 // The runs that one input can need, in the order in which they can occur.
 enum class ScreeningStage : std::uint8_t {
-  Precheck,               // Isolated, to keep a probable exploit from ending the shared replica.
+  Precheck,               // Isolated, to keep a probable exploit out of the shared replica.
   Shared,                 // In the shared replica. Most input needs no other run.
   Candidate,              // No run: it waits for the runs of the other input of a failed round.
   Attribution,            // Isolated, after a failed round.
   NoHistory,              // Isolated, because the shared replica's history has a gap.
   EndProbe,               // Isolated, and followed by the end of the stream.
-  HeapProbe,              // In a fresh replica, whose allocations have no surplus bytes.
   Confirmation,           // In a fresh replica, after an isolated hit.
   Classification,         // By the agent, after an isolated crash or a new program.
   HistoryClassification,  // By the agent, without the input.
@@ -42,6 +42,10 @@ struct ScreeningJob {
   std::uint64_t frame_index = 0;
   std::function<void(const ScreeningDecision&)> on_decision;  // Empty in observe mode.
   TimePoint start_time;
+  InputFeatures features;
+  float content_risk = 0;
+  bool is_unusual = true;       // As in RiskModel.
+  TimePoint next_ranking_time;  // When those two and entry.risk are estimated again.
 
   ScreeningStage stage = ScreeningStage::Shared;
   bool is_running = false;  // A screener has the stage's request.
@@ -52,12 +56,15 @@ struct ScreeningJob {
   std::size_t retry_count = 0;
   std::size_t discarded_run_count = 0;  // Consecutive isolated runs with has_discarded_input.
   bool has_complete_run = false;        // A replica has survived the whole input.
+  bool is_prechecked = false;           // Its Precheck was clean.
   bool has_failed_alone = false;
+  bool has_reply = false;
   bool ends_request = false;  // The end of the stream cannot turn the input into an exploit.
   bool discards_history = false;
   BugId bug_id;
   std::vector<Bytes> exec_signatures;  // Those that await classification.
 
+  [[nodiscard]] bool is_probable_exploit() const { return entry.risk > kMaxBenignRisk; }
   // Whether an isolated run costs about as much as the input alone.
   [[nodiscard]] bool has_short_history() const;
   // Returns the retained frames before the input, and the sessions that they or the input depend

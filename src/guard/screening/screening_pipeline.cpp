@@ -10,10 +10,7 @@ namespace {
 // A larger round only delays its first input.
 constexpr ScreenerPool::Limits kSharedLimits{.max_screener_count = 1, .max_outstanding_count = 128};
 constexpr ScreenerPool::Limits kIsolationLimits{.max_screener_count = 3,
-                                                .max_outstanding_count = 2};
-constexpr Duration kReviewInterval = std::chrono::milliseconds(10);
-constexpr Duration kHeapProbeTimeout = std::chrono::seconds(1);
-constexpr std::size_t kMaxBacklogCount = 8192;
+                                                .max_outstanding_count = 4};
 constexpr std::size_t kMaxLiveReplyBytes = 4096;
 // A client repeats a token of another session early, if at all.
 constexpr std::uint64_t kMaxSourceSearchFrameCount = 8;
@@ -30,11 +27,11 @@ ScreeningPipeline::ScreeningPipeline(EventLoop& loop, AgentChannel& agent,
     : agent_(agent),
       context_(context),
       handlers_(std::move(handlers)),
-      skip_policy_(context.settings, clients_),
-      shared_pool_(loop, clients_, kSharedLimits, make_pool_handlers(shared_pool_)),
-      isolation_pool_(loop, clients_, kIsolationLimits, make_pool_handlers(isolation_pool_)),
-      confirmation_pool_(loop, clients_, {}, make_pool_handlers(confirmation_pool_)),
-      classifications_(loop, agent, context, clients_),
+      skip_policy_(context.settings),
+      shared_pool_(loop, kSharedLimits, make_pool_handlers(shared_pool_)),
+      isolation_pool_(loop, kIsolationLimits, make_pool_handlers(isolation_pool_)),
+      confirmation_pool_(loop, {}, make_pool_handlers(confirmation_pool_)),
+      classifications_(loop, agent, context),
       review_timer_(loop, [this] { review_backlog(); }),
       round_timer_(loop, [this] { advance_failed_rounds(); }),
       last_id_(get_current_time().time_since_epoch().count()) {}
@@ -61,7 +58,15 @@ void ScreeningPipeline::attach_screener(std::uint64_t screener_id, FileDescripto
 
 void ScreeningPipeline::set_policy(ScreeningPolicy policy) {
   if (context_.filters.empty()) policy.is_covered = policy.is_checked = true;
+  const bool has_gained_checks = policy.is_checked && !skip_policy_.protection.is_checked;
   skip_policy_.protection = policy;
+  if (!has_gained_checks) return;
+  // Replicas now show what this input awaits from the agent, which is far slower.
+  for (auto& [job_id, job] : jobs_) {
+    if (job.stage != ScreeningStage::Classification || job.has_failed_alone) continue;
+    classifications_.cancel_request(std::exchange(job.classification_id, 0));
+    enter_stage(job, choose_first_stage(job));
+  }
 }
 
 void ScreeningPipeline::handle_filter_change() {
@@ -86,9 +91,9 @@ void ScreeningPipeline::resume_screening() {
   classifications_.schedule_dispatch();
 }
 
-void ScreeningPipeline::mark_attacker(const asio::ip::address& client, std::size_t frame_bytes) {
-  clients_.mark_attacker(client, frame_bytes, get_current_time());
-  skip_policy_.record_attack(get_current_time());
+void ScreeningPipeline::record_block(const asio::ip::address& client, bool is_screened) {
+  if (!is_screened) record_exploit(client);
+  clients_.mark_attacker(client, get_current_time());
 }
 
 void ScreeningPipeline::fill_status(GuardServiceStatus& status) const {
@@ -100,7 +105,8 @@ void ScreeningPipeline::fill_status(GuardServiceStatus& status) const {
 }
 
 bool ScreeningPipeline::is_at_request_boundary(const LoggedSession& session) const {
-  if (session.is_answered || session.record.empty()) return true;
+  if ((session.is_answered && !session.may_end_inside_request) || session.record.empty())
+    return true;
   const auto state = sessions_.find(session.session_id);
   return state != sessions_.end() &&
          state->second.boundary_frame_count == session.record.get_view().total_frame_count;
@@ -109,7 +115,8 @@ bool ScreeningPipeline::is_at_request_boundary(const LoggedSession& session) con
 bool ScreeningPipeline::must_screen_end(const LoggedSession& session,
                                         TimePoint current_time) const {
   return !is_at_request_boundary(session) || skip_policy_.protection.has_live_hit ||
-         !skip_policy_.may_pass_unscreened(session.client.address(), current_time);
+         !skip_policy_.may_pass_unscreened(
+             clients_.classify_client(session.client.address(), current_time));
 }
 
 void ScreeningPipeline::submit_input(const LoggedSession& session, ScreeningInput input,
@@ -160,8 +167,6 @@ void ScreeningPipeline::end_session(const LoggedSession& session) {
     return;
   }
   if (job != nullptr) remove_job(*job);
-  if (job == nullptr && !state->second.has_rejected_input)
-    clients_.record_benign_session(session.client.address());
   forget_session(session.session_id);
 }
 
@@ -183,20 +188,19 @@ Protocol ScreeningPipeline::get_protocol(const LoggedSession& session) const {
 void ScreeningPipeline::start_job(ScreeningJob job) {
   job.protocol = get_protocol(*job.session);
   job.start_time = get_current_time();
-  job.entry = {++last_id_, job.session->client.address(), count_session_bytes(job.input.messages)};
+  job.entry = {++last_id_, job.session->client.address()};
+  job.features = extract_features(
+      job.session->record.get_view(), job.session->is_answered || job.protocol == Protocol::Udp,
+      job.input.messages.empty() ? ByteView() : job.input.messages.front());
+  rank_job(job, job.start_time);
   sessions_[job.session->session_id].job_id = last_id_;
   ++context_.counters.screening_count;
-  review_timer_.start_if_idle(kReviewInterval);
-  // A proven attacker's address may have benign clients too, whose frames have other sizes.
-  const auto is_probable_exploit = [&] {
-    const SizeClassSet classes = clients_.get_exploit_classes(job.entry.client, job.start_time);
-    return classes.any() ? classes[get_size_class(job.entry.frame_bytes)]
-                         : !clients_.is_clean(job.entry.client, job.start_time);
-  };
-  const bool needs_precheck =
-      job.start_time < precheck_end_time_ && job.has_short_history() && is_probable_exploit();
-  enter_stage(jobs_.emplace_hint(jobs_.end(), last_id_, std::move(job))->second,
-              needs_precheck ? ScreeningStage::Precheck : ScreeningStage::Shared);
+  schedule_review();
+  ScreeningJob& started = jobs_.emplace_hint(jobs_.end(), last_id_, std::move(job))->second;
+  if (exceeds_waiting_risk(started, started.start_time) &&
+      !sample_budget_.try_take_tokens(started.start_time))
+    return finish_job(started, ScreeningAction::Shed);
+  enter_stage(started, choose_first_stage(started));
 }
 
 ScreeningJob* ScreeningPipeline::find_job(std::uint64_t job_id) {
@@ -207,17 +211,22 @@ ScreeningJob* ScreeningPipeline::find_job(std::uint64_t job_id) {
 ScreenerPool* ScreeningPipeline::find_pool(ScreeningStage stage) {
   if (stage == ScreeningStage::Candidate || stage >= ScreeningStage::Classification) return nullptr;
   if (stage == ScreeningStage::Shared) return &shared_pool_;
-  return stage >= ScreeningStage::HeapProbe ? &confirmation_pool_ : &isolation_pool_;
+  return stage == ScreeningStage::Confirmation ? &confirmation_pool_ : &isolation_pool_;
 }
 
 void ScreeningPipeline::enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope) {
   job.stage = stage;
   job.scope = scope;
   job.is_running = false;
-  if (ScreenerPool* pool = find_pool(stage)) return pool->submit_request(job.entry);
+  if (ScreenerPool* pool = find_pool(stage)) {
+    // A whole round waits for each of its runs.
+    const bool is_urgent = job.round_id != 0 || (job.is_prechecked && !job.has_failed_alone);
+    return pool->submit_request(
+        {job.entry.screening_id, job.entry.client, is_urgent ? kMaxBenignRisk : job.entry.risk});
+  }
   if (stage == ScreeningStage::Candidate) return;
   job.classification_id = classifications_.enqueue_request(
-      {job.entry.client, job.entry.frame_bytes,
+      {job.entry.client, job.entry.risk,
        [this, &job] {
          return job.describe_session(context_.log, job.stage == ScreeningStage::Classification);
        },
@@ -252,7 +261,8 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
   job.is_running = true;
   job.replica_number = replica_number_;
   request.set_client_key(std::hash<asio::ip::address>()(job.entry.client));
-  request.set_replaces_replica(job.stage >= ScreeningStage::HeapProbe);
+  request.set_replaces_replica(job.stage == ScreeningStage::Confirmation);
+  request.set_awaits_timers(skip_policy_.protection.has_live_hit);
   request.set_session_id(is_shared ? job.session->session_id : 0);
   request.set_starts_session(!is_shared || follow_session(job));
   if (request.starts_session()) {
@@ -318,14 +328,15 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
   ScreeningJob finished = remove_job(job);
   const LoggedSession& session = *finished.session;
   const std::uint64_t end_index = finished.frame_index + finished.input.frame_count;
-  if (action == ScreeningAction::Pass) {
+  if (action == ScreeningAction::Pass && finished.ends_request)
+    sessions_.at(session.session_id).boundary_frame_count = end_index;
+  if ((action == ScreeningAction::Pass || action == ScreeningAction::PassUnscreened) &&
+      !finished.has_failed_alone) {
     clients_.record_pass(finished.entry.client);
-    if (finished.ends_request) sessions_.at(session.session_id).boundary_frame_count = end_index;
+    risk_model_.add_benign_input(finished.features);
   }
-  if (finished.has_failed_alone || action == ScreeningAction::Block ||
-      action == ScreeningAction::Shed) {
-    sessions_.at(session.session_id).has_rejected_input = true;
-  }
+  if (action == ScreeningAction::Block) risk_model_.add_exploit(finished.features);
+  if (action == ScreeningAction::Shed) clients_.forget_passes(finished.entry.client);
   if (finished.on_decision) {
     if (action == ScreeningAction::Shed) ++context_.counters.shed_count;
     return finished.on_decision({action, finished.bug_id, finished.discards_history});
@@ -345,40 +356,8 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
 
 void ScreeningPipeline::finish_unscreened(ScreeningJob& job) {
   ++context_.counters.inconclusive_count;
-  const bool may_pass = skip_policy_.may_pass_unscreened(job.entry.client, get_current_time());
+  const bool may_pass = skip_policy_.may_pass_unscreened(classify_client(job));
   finish_job(job, may_pass ? ScreeningAction::PassUnscreened : ScreeningAction::Shed);
-}
-
-void ScreeningPipeline::review_backlog() {
-  const TimePoint current_time = get_current_time();
-  const std::size_t max_backlog_count = std::min(kMaxBacklogCount, handlers_.get_session_limit());
-  for (auto next = jobs_.begin(); next != jobs_.end();) {
-    ScreeningJob& job = (next++)->second;
-    const WaitingInput input{
-        .client = job.entry.client,
-        .wait_duration = current_time - job.start_time,
-        .backlog_count = jobs_.size(),
-        .max_backlog_count = max_backlog_count,
-        .is_untried =
-            job.stage == ScreeningStage::Shared && !job.is_running && job.retry_count == 0,
-        .is_cut_off = job.input.is_cut_off,
-        .has_failed_alone = job.has_failed_alone,
-        .has_client_gone = sessions_.at(job.session->session_id).has_client_gone,
-        .is_replica_starting = !shared_pool_.is_ready()};
-    if (input.wait_duration < SkipPolicy::kMinCleanClientWait) break;
-    if (job.is_running || !job.on_decision) continue;
-    // Such input has had a clean run, so it is never shed.
-    if (job.stage == ScreeningStage::HeapProbe) {
-      if (input.wait_duration >= kHeapProbeTimeout) {
-        record_heap_probe(job);
-        finish_job(job, ScreeningAction::Pass);
-      }
-      continue;
-    }
-    const ScreeningAction action = skip_policy_.review_input(input, current_time);
-    if (action != ScreeningAction::Retry) finish_job(job, action);
-  }
-  if (!jobs_.empty()) review_timer_.start(kReviewInterval);
 }
 
 }  // namespace tocsin

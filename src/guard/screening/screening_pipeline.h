@@ -6,6 +6,8 @@
 
 #include "common/token_bucket.h"
 #include "guard/screening/classification_queue.h"
+#include "guard/screening/flood_control.h"
+#include "guard/screening/risk_model.h"
 #include "guard/screening/screener_pool.h"
 #include "guard/screening/screening_job.h"
 #include "guard/screening/skip_policy.h"
@@ -15,9 +17,10 @@ namespace tocsin {
 // Screens the input of one service. Input runs once in a shared replica, which follows every
 // session. If a round of that replica fails, its inputs run again in isolation until the failure is
 // explained, and the responsible one is confirmed in a fresh replica. See ScreeningStage.
-// Invariants:
-// - Input is blocked only after it has committed a violation in a run without other clients' input.
-// - A session has at most one job. Decisions are delivered from the event loop only.
+// During an attack, probable exploits run in isolation first, and are shed if they delay other
+// input. Invariants:
+// - Input is blocked only after it has committed a violation alone in a fresh replica.
+// - A session has at most one job. Only Shed can be delivered within submit_input.
 // - No screener runs until input needs one.
 class ScreeningPipeline {
  public:
@@ -30,15 +33,20 @@ class ScreeningPipeline {
   };
 
   static constexpr std::size_t kMaxBackgroundJobCount = 256;
+  static constexpr std::size_t kMaxProbableExploitCount = 256;  // That wait for a replica.
+  // A backlog of this size sheds the input of closed connections after kMaxAbandonedWait.
+  static constexpr std::size_t kMinShedBacklogCount = 128;
+  static constexpr Duration kMaxAbandonedWait = std::chrono::seconds(3);
 
   ScreeningPipeline(EventLoop& loop, AgentChannel& agent, InspectionContext& context,
                     Handlers handlers);
 
   // For sessions. `session` must stay valid until end_session.
+  // Whether the last frame of the session's record passes unscreened.
   [[nodiscard]] bool should_skip(const LoggedSession& session, bool is_cut_off,
-                                 TimePoint current_time) const {
-    return skip_policy_.should_skip(session.client.address(), is_cut_off, current_time);
-  }
+                                 TimePoint current_time);
+  // Whether should_skip holds for some input.
+  [[nodiscard]] bool may_skip(const LoggedSession& session, TimePoint current_time) const;
   // Whether the service holds no input that could become an exploit when the stream ends.
   [[nodiscard]] bool is_at_request_boundary(const LoggedSession& session) const;
   [[nodiscard]] bool must_screen_end(const LoggedSession& session, TimePoint current_time) const;
@@ -62,8 +70,11 @@ class ScreeningPipeline {
   void apply_verdict(std::uint64_t classification_id, const ScreeningVerdict& verdict) {
     classifications_.apply_verdict(classification_id, verdict);
   }
-  void mark_attacker(const asio::ip::address& client, std::size_t frame_bytes);
+  // is_screened: as in BlockEvent.
+  void record_block(const asio::ip::address& client, bool is_screened);
 
+  [[nodiscard]] const ClientHistory& get_clients() const { return clients_; }
+  [[nodiscard]] FloodControl& get_flood_control() { return flood_control_; }
   void fill_status(GuardServiceStatus& status) const;
 
  private:
@@ -79,7 +90,6 @@ class ScreeningPipeline {
     std::size_t reply_bytes = 0;                        // Sent to it since the last input.
     std::optional<std::uint64_t> boundary_frame_count;  // See is_at_request_boundary.
     bool has_client_gone = false;
-    bool has_rejected_input = false;
   };
 
   // A round of the shared replica that ended in a hit, a crash, a timeout or a new program.
@@ -111,7 +121,17 @@ class ScreeningPipeline {
   void finish_unscreened(ScreeningJob& job);
   ScreeningJob remove_job(ScreeningJob& job);
   void forget_session(std::uint64_t session_id);
+
+  // backlog_review.cpp: which input goes first, skips or is shed.
+  [[nodiscard]] ClientClass classify_client(const ScreeningJob& job) const;
+  void rank_job(ScreeningJob& job, TimePoint current_time);
+  [[nodiscard]] static ScreeningStage choose_first_stage(const ScreeningJob& job);
+  void schedule_review();
   void review_backlog();
+  [[nodiscard]] bool is_expendable(const ScreeningJob& job) const;
+  void update_ranking(ScreeningJob& job, TimePoint current_time);
+  [[nodiscard]] bool exceeds_waiting_risk(const ScreeningJob& job, TimePoint current_time) const;
+  void shed_probable_exploits(std::vector<ScreeningJob*> jobs, TimePoint current_time);
 
   // screening_stages.cpp: what follows each run.
   [[nodiscard]] bool has_failed(const ScreeningJob& job, const RunResult& result) const;
@@ -120,9 +140,8 @@ class ScreeningPipeline {
   void handle_finished_run(ScreeningJob& job, const RunResult& result);
   void continue_after_clean_run(ScreeningJob& job);
   void handle_discarded_input(ScreeningJob& job);
-  [[nodiscard]] bool should_probe_heap(const ScreeningJob& job) const;
-  void record_heap_probe(const ScreeningJob& job);
-  [[nodiscard]] bool should_confirm(const ScreeningJob& job);
+  void record_exploit(const asio::ip::address& client);
+  [[nodiscard]] bool should_shed_failure(const ScreeningJob& job);
   void handle_classification(ScreeningJob& job, const ScreeningVerdict& verdict);
 
   // failed_rounds.cpp: finding the responsible input.
@@ -139,7 +158,9 @@ class ScreeningPipeline {
   InspectionContext& context_;
   Handlers handlers_;
   ClientHistory clients_;
+  RiskModel risk_model_;
   SkipPolicy skip_policy_;
+  FloodControl flood_control_;
   ScreenerPool shared_pool_;
   ScreenerPool isolation_pool_;
   ScreenerPool confirmation_pool_;
@@ -155,17 +176,14 @@ class ScreeningPipeline {
 
   std::uint64_t replica_number_ = 1;  // Changes when the shared replica is replaced.
   bool has_shared_replica_hit_ = false;
-  TimePoint precheck_end_time_;
+  TimePoint review_time_;  // The deadline of review_timer_.
   bool has_hit_at_end_of_input_ = false;
-  // A fresh replica has refuted a hit of a reused one, so earlier input can cause hits.
-  bool has_refuted_hit_ = false;
-  bool has_heap_check_ = false;
-  TimePoint next_heap_probe_time_ = TimePoint::min();  // Each HeapProbe run advances it.
+  // Until then, reused replicas are no evidence, because a fresh one has refuted a hit.
+  TimePoint refutation_expiry_time_;
   std::set<Bytes> permitted_exec_signatures_;
-  // A fresh replica costs as much as hundreds of runs. Index 1 is for frames whose address and size
-  // are those of an earlier exploit.
-  std::array<TokenBucket<16, 200>, 2> confirmation_budgets_;
+  TokenBucket<16, 200> confirmation_budget_;     // While the CPU is congested.
   TokenBucket<256, 200> classification_budget_;  // For input that has not failed.
+  TokenBucket<8, 20> sample_budget_;             // For input that exceeds_waiting_risk on arrival.
   TokenBucket<1, 1000> replacement_budget_;
   // The replica drops sessions when its workers are all busy. More of that is an overload.
   TokenBucket<64, 10> eviction_budget_;

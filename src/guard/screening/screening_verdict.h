@@ -37,6 +37,8 @@ struct ScreeningInput {
   std::size_t frame_count = 0;
   bool is_cut_off = false;    // The gate admits the input only because it is screened.
   bool ends_request = false;  // The framing shows that the last frame is a whole request.
+  // The last frame is a fragment or has an unterminated line, so a reply may answer only its start.
+  bool may_end_inside_request = false;
 };
 
 enum class ScreeningAction : std::uint8_t {

@@ -4,18 +4,14 @@
 
 namespace tocsin {
 
-bool SkipPolicy::may_pass_unscreened(const asio::ip::address& client,
-                                     TimePoint current_time) const {
-  return protection.is_covered && !clients_.is_attacker(client, current_time);
-}
-
-bool SkipPolicy::allows_optional_skipping(bool is_cut_off) const {
-  return settings_.skip_screening != ScreeningSkip::Never && !protection.has_live_hit &&
-         !is_cut_off;
-}
-
-bool SkipPolicy::is_replica_unavailable(TimePoint current_time) const {
-  return outage_start_time_ && current_time - *outage_start_time_ >= kMinUnknownClientWait;
+bool SkipPolicy::allows_optional_skipping(ClientClass client_class, bool is_cut_off,
+                                          TimePoint current_time) const {
+  return protection.is_covered && settings_.skip_screening != ScreeningSkip::Never &&
+         !protection.has_live_hit && !is_cut_off &&
+         current_time >= clean_clients_.suspension_end_time &&
+         (client_class == ClientClass::Clean ||
+          (client_class == ClientClass::Unknown &&
+           current_time >= unknown_clients_.suspension_end_time));
 }
 
 void SkipPolicy::set_replica_availability(bool is_available, TimePoint current_time) {
@@ -23,55 +19,57 @@ void SkipPolicy::set_replica_availability(bool is_available, TimePoint current_t
   if (!is_available && !outage_start_time_) outage_start_time_ = current_time;
 }
 
-bool SkipPolicy::should_skip(const asio::ip::address& client, bool is_cut_off,
-                             TimePoint current_time) const {
-  if (is_replica_unavailable(current_time)) return may_pass_unscreened(client, current_time);
-  return (current_time < overload_end_time_ ||
-          settings_.skip_screening == ScreeningSkip::CleanClients) &&
-         !is_under_attack(current_time) && protection.is_covered &&
-         allows_optional_skipping(is_cut_off) && clients_.is_clean(client, current_time);
+bool SkipPolicy::should_skip_all_input(ClientClass client_class, bool is_cut_off,
+                                       TimePoint current_time) const {
+  if (outage_start_time_ && current_time - *outage_start_time_ >= kMinUnknownInputWait)
+    return may_pass_unscreened(client_class);
+  return settings_.skip_screening == ScreeningSkip::CleanClients &&
+         client_class == ClientClass::Clean &&
+         allows_optional_skipping(client_class, is_cut_off, current_time);
 }
 
-ScreeningAction SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time) {
-  if (input.is_untried && may_pass_unscreened(input.client, current_time)) {
-    const bool is_overloaded =
-        input.wait_duration >= kMinCleanClientWait &&
-        input.wait_duration * static_cast<std::int64_t>(input.backlog_count) >= kMaxTotalWait;
-    if (is_overloaded) record_overload(current_time);
-    if (should_skip(input.client, input.is_cut_off, current_time) ||
-        (allows_optional_skipping(input.is_cut_off) && input.is_replica_starting &&
-         !is_under_attack(current_time) && input.backlog_count >= kMinUnknownClientBacklogCount &&
-         is_overloaded && input.wait_duration >= kMinUnknownClientWait)) {
-      return ScreeningAction::PassUnscreened;
-    }
+bool SkipPolicy::should_skip_usual_input(ClientClass client_class, bool is_cut_off,
+                                         TimePoint current_time) const {
+  const bool is_overloaded =
+      current_time < unknown_clients_.overload_end_time ||
+      (client_class == ClientClass::Clean && current_time < clean_clients_.overload_end_time);
+  return is_overloaded && allows_optional_skipping(client_class, is_cut_off, current_time);
+}
+
+bool SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time) {
+  const bool is_long_wait = input.wait_duration >= kMinUnknownInputWait;
+  if (input.wait_duration >= kMinCleanClientWait &&
+      input.wait_duration * static_cast<std::int64_t>(input.backlog_count) >= kMaxTotalWait) {
+    const bool is_severe = is_long_wait && input.backlog_count >= kMinUnknownClientBacklogCount;
+    record_overload(is_severe ? ClientClass::Unknown : ClientClass::Clean, current_time);
   }
-  // An address that has sent nothing but exploits gets only spare capacity.
-  if (input.backlog_count >= kMinShedBacklogCount &&
-      clients_.is_attacker(input.client, current_time) &&
-      !clients_.has_benign_session(input.client)) {
-    return ScreeningAction::Shed;
-  }
-  const bool is_expendable = input.has_failed_alone || input.has_client_gone ||
-                             clients_.is_attacker(input.client, current_time);
-  // Expendable input gives way at half of the limit, so it never causes other input to be shed.
-  const bool must_shed = is_expendable ? 2 * input.backlog_count > input.max_backlog_count ||
-                                             (input.backlog_count >= kMinShedBacklogCount &&
-                                              input.wait_duration >= kMaxAttackerWait)
-                                       : input.backlog_count > input.max_backlog_count;
-  return must_shed ? ScreeningAction::Shed : ScreeningAction::Retry;
+  if (should_skip_all_input(input.client_class, input.is_cut_off, current_time)) return true;
+  return !input.resembles_exploit && (is_long_wait || !input.is_unusual) &&
+         should_skip_usual_input(input.client_class, input.is_cut_off, current_time);
 }
 
-void SkipPolicy::record_attack(TimePoint current_time) {
-  attack_end_time_ = current_time + kAttackPeriod;
+void SkipPolicy::review_service_delay(Duration delay, TimePoint current_time) {
+  if (delay < kMaxServiceDelay) return;
+  record_overload(delay < kMinUnknownInputWait ? ClientClass::Clean : ClientClass::Unknown,
+                  current_time);
 }
 
-void SkipPolicy::record_overload(TimePoint current_time) {
-  if (current_time < overload_end_time_) return;
-  const bool has_recurred = current_time - overload_end_time_ < kMinOverloadPeriod;
-  overload_period_ = has_recurred
-                         ? std::clamp(2 * overload_period_, kMinOverloadPeriod, kMaxOverloadPeriod)
-                         : kMinOverloadPeriod;
-  overload_end_time_ = current_time + overload_period_;
+void SkipPolicy::record_exploit(ClientClass client_class, TimePoint current_time) {
+  const TimePoint max_end_time = current_time + kMaxSuspension;
+  if (client_class == ClientClass::Clean) clean_clients_.suspension_end_time = max_end_time;
+  if (client_class != ClientClass::Unknown) return;
+  TimePoint& end_time = unknown_clients_.suspension_end_time;
+  end_time = std::min(std::max(end_time, current_time) + kSuspensionIncrement, max_end_time);
+}
+
+void SkipPolicy::record_overload(ClientClass client_class, TimePoint current_time) {
+  ClassState& state = client_class == ClientClass::Clean ? clean_clients_ : unknown_clients_;
+  if (current_time < state.overload_end_time) return;
+  const bool has_recurred = current_time - state.overload_end_time < kMinOverloadPeriod;
+  state.overload_period =
+      has_recurred ? std::clamp(2 * state.overload_period, kMinOverloadPeriod, kMaxOverloadPeriod)
+                   : kMinOverloadPeriod;
+  state.overload_end_time = current_time + state.overload_period;
 }
 
 }  // namespace tocsin

@@ -1,0 +1,82 @@
+#include "guard/screening/flood_control.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "guard/screening/screening_queue.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kInterval = 50ms;
+constexpr Duration kMeasurementExpiry = 500ms;
+constexpr Duration kFloodPeriod = 1s;
+constexpr Duration kTargetDelay = 50ms;
+// An exchange passes through the event loop this many times.
+constexpr int kLoopPassCount = 4;
+// Shedding starts at this risk, and reaches every probable exploit at kMaxDelay.
+constexpr float kMaxWaitingRisk = 9;
+constexpr Duration kMaxDelay = 1s;
+
+}  // namespace
+
+void QueueingDelay::add_latency(Duration latency, TimePoint current_time) {
+  base_latency_ = std::min(base_latency_, latency);
+  interval_latency_ = std::min(interval_latency_, latency);
+  if (current_time < interval_end_time_) return;
+  delay_ = std::exchange(interval_latency_, Duration::max()) - base_latency_;
+  interval_end_time_ = current_time + kInterval;
+}
+
+Duration QueueingDelay::get_delay(TimePoint current_time) const {
+  return current_time < interval_end_time_ + kMeasurementExpiry ? delay_ : Duration();
+}
+
+void FloodControl::record_exploit(TimePoint current_time) {
+  attack_end_time_ = current_time + kAttackPeriod;
+  if (!exploit_budget_.try_take_tokens(current_time) ||
+      service_delay.get_delay(current_time) > kTargetDelay)
+    flood_end_time_ = current_time + kFloodPeriod;
+}
+
+bool FloodControl::is_flooded(TimePoint current_time) const {
+  return current_time < flood_end_time_;
+}
+
+Duration FloodControl::get_cpu_delay(TimePoint current_time) const {
+  return std::max(replica_delay.get_delay(current_time),
+                  kLoopPassCount * loop_delay.get_delay(current_time));
+}
+
+bool FloodControl::is_cpu_congested(TimePoint current_time) const {
+  return is_under_attack(current_time) && std::max(get_cpu_delay(current_time), get_admission_delay(current_time)) > kTargetDelay;
+}
+
+Duration FloodControl::get_admission_delay(TimePoint current_time) const {
+  return current_time < window_update_time_ + kMeasurementExpiry ? admission_delay_ : Duration();
+}
+
+float FloodControl::get_max_waiting_risk(bool is_windowed, TimePoint current_time) const {
+  const Duration delay = service_delay.get_delay(current_time) + (is_windowed ? get_admission_delay(current_time) : Duration());
+  if (delay <= kTargetDelay || !is_flooded(current_time)) return std::numeric_limits<float>::infinity();
+  const float share = std::chrono::duration<float>(std::min(delay, kMaxDelay)) / kMaxDelay;
+  return kMaxWaitingRisk + share * (kMaxBenignRisk - kMaxWaitingRisk);
+}
+
+std::size_t FloodControl::update_connection_window(std::size_t open_count, Duration wait_duration,
+                                                   TimePoint current_time) {
+  if (!is_under_attack(current_time)) return connection_window_ = kMaxConnectionWindow;
+  if (current_time < window_update_time_ + kInterval) return connection_window_;
+  window_update_time_ = current_time;
+  admission_delay_ = wait_duration;
+  const bool is_congested =
+      std::max(get_cpu_delay(current_time), service_delay.get_delay(current_time)) > kTargetDelay;
+  const std::size_t window =
+      is_congested ? std::min(connection_window_, open_count) * 3 / 4 : connection_window_ * 5 / 4;
+  return connection_window_ = std::clamp(window, kMinConnectionWindow, kMaxConnectionWindow);
+}
+
+}  // namespace tocsin

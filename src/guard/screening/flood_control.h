@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/token_bucket.h"
+
+
+namespace tocsin {
+
+// The queueing delay of one resource, as in CoDel: the lowest latency of the last interval, less
+// the lowest ever. So neither a slow request nor a slow service counts as a queue.
+class QueueingDelay {
+ public:
+  void add_latency(Duration latency, TimePoint current_time);
+  [[nodiscard]] Duration get_delay(TimePoint current_time) const;
+
+ private:
+  Duration base_latency_ = Duration::max();
+  Duration interval_latency_ = Duration::max();
+  Duration delay_{};
+  TimePoint interval_end_time_;
+};
+
+// Decides how much of the host a flood of variants gets, from the delays that it causes to other
+// input. It restricts nothing unless an exploit has arrived in the last kAttackPeriod. No I/O.
+class FloodControl {
+ public:
+  static constexpr Duration kAttackPeriod = std::chrono::seconds(10);
+  static constexpr std::size_t kMinConnectionWindow = 4;
+  static constexpr std::size_t kMaxConnectionWindow = 4096;
+
+  void record_exploit(TimePoint current_time);
+  [[nodiscard]] bool is_under_attack(TimePoint current_time) const {
+    return current_time < attack_end_time_;
+  }
+  // Whether exploits arrive too fast to queue for fresh replicas, or delay the service.
+  [[nodiscard]] bool is_flooded(TimePoint current_time) const;
+  // Whether probable exploits must leave their CPU time to other input.
+  [[nodiscard]] bool is_cpu_congested(TimePoint current_time) const;
+  // Returns the risk above which input is shed instead of waiting for a replica. It falls as the
+  // delay of new connections grows, because a waiting session can occupy a worker of the service.
+  // is_windowed: the client's connections are subject to the connection window.
+ [[nodiscard]] float get_max_waiting_risk(bool is_windowed, TimePoint current_time) const;
+
+  // Returns how many new connections from attackers' subnets may be open. open_count of them are,
+  // and the oldest of the others has waited for wait_duration.
+  [[nodiscard]] std::size_t update_connection_window(std::size_t open_count, Duration wait_duration,
+                                                     TimePoint current_time);
+
+  QueueingDelay service_delay;  // Of the live service's first reply on a connection.
+  QueueingDelay replica_delay;  // Of the shared replica.
+  QueueingDelay loop_delay;     // Of the guard's event loop.
+
+ private:
+  [[nodiscard]] Duration get_cpu_delay(TimePoint current_time) const;
+ [[nodiscard]] Duration get_admission_delay(TimePoint current_time) const;
+
+  TimePoint attack_end_time_;
+  TimePoint flood_end_time_;
+  TokenBucket<64, 50> exploit_budget_;
+  std::size_t connection_window_ = kMaxConnectionWindow;
+  TimePoint window_update_time_;
+  Duration admission_delay_{};
+};
+
+}  // namespace tocsin
