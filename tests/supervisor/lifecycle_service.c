@@ -60,6 +60,15 @@ static long measure_timeout(const char* call, int connection) {
   return has_timed_out ? read_milliseconds() - start_ms : -1;
 }
 
+// Returns the duration of epoll_wait(1000) if one ignored signal arrives after 900 ms.
+static long measure_late_signal(void) {
+  signal(SIGALRM, SIG_IGN);
+  ualarm(900000, 0);
+  const long start_ms = read_milliseconds();
+  const int result = epoll_wait(epoll_create(1), &(struct epoll_event){0}, 1, 1000);
+  return result == 0 ? read_milliseconds() - start_ms : -1;
+}
+
 static int open_listener(const char* port) {
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
   const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(atoi(port))};
@@ -85,6 +94,7 @@ int main(int argument_count, char** arguments) {
     if (!strcmp(name, "ignore-sigterm")) signal(SIGTERM, SIG_IGN);
     if (!strcmp(name, "handle-fault")) result = handle_fault();
     if (!strcmp(name, "measure")) result = measure_timeout(argument, connection);
+    if (!strcmp(name, "measure-late-signal")) result = measure_late_signal();
     if (!strcmp(name, "exit")) return 1;
     if (!strcmp(name, "fork-exec") && fork() != 0 && close(connection) == 0) pause();
     if (strstr(name, "exec")) execl(argument, argument, arguments[1], listener_text, (char*)NULL);

@@ -95,6 +95,14 @@ TEST_F(LifecycleTest, ignored_signals_neither_fail_nor_prolong_nor_shorten_a_tim
   }
 }
 
+TEST_F(LifecycleTest, first_ignored_signal_does_not_restart_a_timeout) {
+  SupervisedService service(settings_);
+  const long duration_ms = std::stol(service.run_command("measure-late-signal"));
+  RecordProperty("duration_ms", std::to_string(duration_ms));
+  EXPECT_GE(duration_ms, 999);
+  EXPECT_LT(duration_ms, 1900);  // A restart takes at least this long.
+}
+
 TEST_F(LifecycleTest, fault_whose_handler_returns_is_no_crash_even_if_the_service_exits_next) {
   SupervisedService service(settings_);
   EXPECT_EQ(service.run_command("handle-fault"), "0");

@@ -92,7 +92,7 @@ void ServiceRun::process_events() {
     if (const auto deferred = filters_.take_deferred_event()) handle_service_event(*deferred);
   }
   filters_.report_progress();
-  timeout_keeper_.expire_calls();
+  timeout_keeper_.expire_calls(task_ids_);
   if (startup_deadline_ && get_current_time() >= *startup_deadline_) {
     startup_deadline_.reset();
     report_event_(ServiceStop{"the service runs but " + port_.describe_missing_listener()});

@@ -94,6 +94,7 @@ void TimeoutKeeper::observe_interruption(int task_id, const Registers& registers
   const CallTimeout timeout = read_call_timeout(task_id, registers);
   if (!timeout.duration) return;
   FollowedTask& task = tasks_[task_id];
+  if (!task.entry_time) task.entry_time = sampler_.find_sleep_time(task_id, registers);
   if (!task.deadline)
     task.deadline = task.entry_time.value_or(get_current_time()) + *timeout.duration;
   task.timeout_result = timeout.result;
@@ -123,7 +124,8 @@ void TimeoutKeeper::observe_syscall_stop(int task_id) {
   if (task.remaining_stop_count <= 0 || !has_budget) tasks_.erase(task_id);
 }
 
-void TimeoutKeeper::expire_calls() {
+void TimeoutKeeper::expire_calls(const std::set<int>& task_ids) {
+  sampler_.sample_tasks(task_ids);
   for (auto& [task_id, task] : tasks_) {
     if (task.deadline && *task.deadline <= get_current_time() &&
         !std::exchange(task.is_expired, true)) {
@@ -133,7 +135,7 @@ void TimeoutKeeper::expire_calls() {
 }
 
 Duration TimeoutKeeper::get_poll_timeout() const {
-  Duration timeout = Duration::max();
+  Duration timeout = sampler_.get_next_sample_time() - get_current_time();
   for (const auto& [task_id, task] : tasks_) {
     if (task.deadline && !task.is_expired)
       timeout = std::min(timeout, *task.deadline - get_current_time());

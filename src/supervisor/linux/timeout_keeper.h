@@ -5,6 +5,7 @@
 
 #include "common/token_bucket.h"
 #include "platform/linux/process/ptrace.h"
+#include "supervisor/linux/sleep_sampler.h"
 
 namespace tocsin {
 
@@ -16,14 +17,14 @@ namespace tocsin {
 // original deadline.
 //
 // It sees a call begin if the task has just forked or ignored a signal, within a budget of syscall
-// stops. Any other call counts as begun at its first interruption, so it never ends early, and is
-// extended once at most.
+// stops. Any other call counts as begun when SleepSampler first found it, or else at its first
+// interruption, so it ends late by one sampling interval at most.
 class TimeoutKeeper {
  public:
   // Call for every event of the service, before the task is resumed.
   void observe_event(const TaskEvent& event);
   // Interrupts the calls whose deadline has passed. Their next event completes them.
-  void expire_calls();
+  void expire_calls(const std::set<int>& task_ids);
 
   // True while the task must stop at each syscall.
   [[nodiscard]] bool is_following(int task_id) const { return tasks_.contains(task_id); }
@@ -44,6 +45,7 @@ class TimeoutKeeper {
   void observe_syscall_stop(int task_id);
 
   std::map<int, FollowedTask> tasks_;
+  SleepSampler sampler_;
   // At 25 to 100 us for each stop, following costs a forking server at most 1% of a core.
   TokenBucket<512, 10> stop_budget_;
 };
