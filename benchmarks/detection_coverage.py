@@ -33,7 +33,8 @@ def find_failure(host: Host) -> str:
     return "; ".join(e["coverage_gap"] for e in host.query("filter", "list") if not e["covered"])
 
 
-def run_trial(toy: Toy, trigger: Session, session_path: Path | None, directory: Path) -> str:
+def run_trial(toy: Toy, trigger: Session, session_path: Path | None, directory: Path,
+              is_long_lived: bool) -> str:
     """Return the milliseconds from the trigger to the receiver's filter, or the failure."""
     with contextlib.closing(Cluster(directory, 2)) as cluster, contextlib.ExitStack() as stack:
         origin, receiver = cluster
@@ -43,6 +44,7 @@ def run_trial(toy: Toy, trigger: Session, session_path: Path | None, directory: 
         if session_path:
             count = toy.max_connection_count // 2
             options = {"sources": BENIGN_SOURCES, "concurrency": count, "timeout": 1}
+            options["long_lived"] = count if is_long_lived else 0
             stack.callback(Load(session_path, origin.port, **options).finish)
             time.sleep(SECONDS_BEFORE_TRIGGER)
         sent_unix_ns = time.time_ns()
@@ -63,7 +65,7 @@ def run_trials(options: argparse.Namespace, toy: Toy) -> bool:
     variants = toy.generate_variants(options.seed, options.trials - 1, Variation.LONGEST)
     triggers = [toy.build_trigger(), *variants]
     results = [
-        run_trial(toy, trigger, session_path, directory / str(index))
+        run_trial(toy, trigger, session_path, directory / str(index), options.long_lived)
         for index, trigger in enumerate(triggers)
     ]
     print(f"{toy.name:24}", *results, flush=True)
@@ -79,6 +81,7 @@ def main() -> int:
     parser.add_argument("toys", nargs="*", default=list(toys))
     parser.add_argument("--trials", type=int, default=1, help="later ones send variants")
     parser.add_argument("--idle", action="store_true", help="send no benign load")
+    parser.add_argument("--long-lived", action="store_true", help="also reuse connections")
     parser.add_argument("--jobs", type=int, default=1, help="toys that run at once")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()

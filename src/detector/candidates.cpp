@@ -14,6 +14,7 @@ constexpr std::size_t kMaxShortSessionMessageCount = 8;
 constexpr std::size_t kMaxSearchedTailBytes = 4096;
 constexpr std::size_t kHeadMessageCount = 3;  // Enough for a greeting and a login.
 constexpr std::size_t kTailMessageCount = 4;
+constexpr Duration kMaxQueueingDelay = std::chrono::seconds(2);
 
 // Keeps the other connections, which hold a login.
 ReplayScript select_head_and_tail(const ReplayScript& script) {
@@ -37,18 +38,23 @@ std::size_t count_hints(const ObservedSession& session, const std::vector<Bytes>
 }
 
 // An overflow makes a request long.
-void sort_unanswered_sessions(std::vector<ObservedSession>& sessions) {
-  std::vector<ObservedSession> unanswered;
-  std::vector<std::size_t> indices;
-  for (std::size_t index = 0; index < sessions.size(); ++index) {
-    if (sessions[index].is_answered || sessions[index].messages.empty()) continue;
-    indices.push_back(index);
-    unanswered.push_back(std::move(sessions[index]));
-  }
+SessionList sort_unanswered_sessions(SessionList sessions, SessionList unanswered) {
   std::ranges::stable_sort(unanswered, std::greater(),
-                           [](const auto& session) { return session.messages.back().size(); });
-  for (std::size_t position = 0; position < indices.size(); ++position)
-    sessions[indices[position]] = std::move(unanswered[position]);
+                           [](const auto& session) { return session->messages.back().size(); });
+  auto next = unanswered.begin();
+  for (auto& session : sessions) {
+    if (!session->is_answered) session = *next++;
+  }
+  return sessions;
+}
+
+// Clients queue behind the request that a service is working on.
+SessionList list_queued_sessions(SessionList unanswered, TimePoint event_time) {
+  std::erase_if(unanswered, [&](const auto& session) {
+    return session->last_input_time < event_time - kMaxQueueingDelay;
+  });
+  std::ranges::stable_sort(unanswered, {}, &ObservedSession::last_input_time);
+  return unanswered;
 }
 
 }  // namespace
@@ -88,15 +94,39 @@ bool contains_program_name(const ObservedSession& session, const std::set<Bytes>
   });
 }
 
-void rank_sessions(std::vector<ObservedSession>& sessions, const std::vector<Bytes>& hints) {
-  sort_unanswered_sessions(sessions);
-  std::multimap<std::size_t, ObservedSession, std::greater<>> ranked_sessions;
-  for (ObservedSession& session : sessions) {
-    const std::size_t hint_count = count_hints(session, hints);
-    ranked_sessions.emplace(hint_count, std::move(session));
+SessionKey make_session_key(const ObservedSession& session) {
+  return {session.last_input_time, session.session_id, count_session_bytes(session.messages)};
+}
+
+SessionList interleave_sessions(const std::vector<SessionList>& lists) {
+  SessionList sessions;
+  std::set<SessionKey> keys;
+  const std::size_t max_count = std::ranges::max_element(lists, {}, std::ranges::size)->size();
+  for (std::size_t index = 0; index < max_count; ++index) {
+    for (const SessionList& list : lists) {
+      if (index < list.size() && keys.insert(make_session_key(*list[index])).second)
+        sessions.push_back(list[index]);
+    }
   }
-  sessions.clear();
-  for (auto& [rank, session] : ranked_sessions) sessions.push_back(std::move(session));
+  return sessions;
+}
+
+SessionList rank_sessions(std::vector<ObservedSession> logged_sessions,
+                          const std::vector<Bytes>& hints, TimePoint event_time) {
+  SessionList sessions;
+  SessionList unanswered;
+  for (ObservedSession& logged : logged_sessions) {
+    if (logged.messages.empty() || logged.start_time > event_time) continue;
+    sessions.push_back(std::make_shared<const ObservedSession>(std::move(logged)));
+    if (!sessions.back()->is_answered) unanswered.push_back(sessions.back());
+  }
+  sessions = sort_unanswered_sessions(std::move(sessions), unanswered);
+  std::multimap<std::size_t, SessionList::value_type, std::greater<>> sessions_by_hint_count;
+  for (const auto& session : sessions)
+    sessions_by_hint_count.emplace(count_hints(*session, hints), session);
+  SessionList hinted;
+  for (const auto& [hint_count, session] : sessions_by_hint_count) hinted.push_back(session);
+  return interleave_sessions({hinted, sessions, list_queued_sessions(unanswered, event_time)});
 }
 
 }  // namespace tocsin

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "guard/inspection/observed_session.h"
@@ -23,10 +24,19 @@ struct Candidate {
 [[nodiscard]] std::vector<Candidate> list_candidates(
     const std::shared_ptr<const ObservedSession>& session);
 
-// Sorts the sessions by how many `hints` each contains (a faulting address, program names), most
-// first. Among the rest, unanswered sessions with a longer last message come first. Other ties keep
-// the order of SessionLog::get_recent_sessions.
-void rank_sessions(std::vector<ObservedSession>& sessions, const std::vector<Bytes>& hints);
+using SessionList = std::vector<std::shared_ptr<const ObservedSession>>;
+// Identifies a session with its current content. Keys are ordered by the time of the last input.
+using SessionKey = std::tuple<TimePoint, std::uint64_t, std::size_t>;
+[[nodiscard]] SessionKey make_session_key(const ObservedSession& session);
+// Takes from each list in turn, without duplicates.
+[[nodiscard]] SessionList interleave_sessions(const std::vector<SessionList>& lists);
+
+// Returns the sessions that may have caused an event, the most likely first. Three orders
+// alternate, so that traffic which misleads one of them only delays the search by a constant
+// factor: by the number of `hints` contained (a faulting address, program names); that of
+// SessionLog::get_recent_sessions, with longer unanswered messages first; oldest unanswered first.
+[[nodiscard]] SessionList rank_sessions(std::vector<ObservedSession> logged_sessions,
+                                        const std::vector<Bytes>& hints, TimePoint event_time);
 
 // Returns a program's name with more and more of the text around it in the flattened call. Input
 // that chose the program holds that text too, unlike input that merely mentions it.

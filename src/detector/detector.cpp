@@ -33,6 +33,8 @@ constexpr Duration kMinNameSearchInterval = 500ms;
 constexpr int kNameSearchIdleFactor = 4;
 // One input can crash several tasks, which are reported after the input has been found.
 constexpr Duration kCrashAftermath = 2s;
+// After the most likely sessions, the search for a crash continues through the log for this long.
+constexpr Duration kMaxSearchDuration = 3s;
 constexpr std::size_t kMaxDesignedSignatureCount = 4096;
 constexpr std::size_t kAddressHintBytes = 6;
 constexpr std::size_t kMaxPendingShadowCount = 32;
@@ -90,7 +92,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
   [[nodiscard]] bool is_analysing() const {
-    return search_ || !pending_events_.empty() || !bugs_in_analysis_.empty() ||
+    return search_ || is_waiting_ || !pending_events_.empty() || !bugs_in_analysis_.empty() ||
            pending_retry_count_ > 0 || pending_filter_count_ > 0 || traced_crash_;
   }
   [[nodiscard]] DetectorHealth get_health() const {
@@ -105,7 +107,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     ++pending_events_.crash_count;
     pending_events_.last_report_time = get_current_time();
     if (target_address) add_hint(encode_address(*target_address).substr(0, kAddressHintBytes));
-    advance_search();
+    search_or_retain_sessions();
   }
 
   void report_exec(const std::string& path, const std::vector<std::string>& arguments) {
@@ -121,8 +123,10 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     }
     Bytes signature = get_exec_signature(path, arguments);
     const auto designed = designed_signatures_.find(compute_sha256(signature));
-    if ((designed == designed_signatures_.end() || current_time >= designed->second) &&
-        pending_events_.exec_signatures.size() < EventBatch::kMaxExecSignatureCount) {
+    const bool is_new_call =
+        (designed == designed_signatures_.end() || current_time >= designed->second) &&
+        pending_events_.exec_signatures.size() < EventBatch::kMaxExecSignatureCount;
+    if (is_new_call) {
       mark_designed(signature, current_time + kUnexplainedExecTimeout);
       // The hints of calls that the service makes by design give way.
       if (pending_events_.count_events() == 0) pending_events_.hints.clear();
@@ -136,6 +140,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       for (Bytes& context : list_name_contexts(flat_call, commands[index]))
         add_hint(std::move(context));
     }
+    if (is_new_call) return search_or_retain_sessions();
     advance_search();
   }
 
@@ -299,36 +304,65 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       return;
     }
     is_waiting_ = true;
-    if (pending_events_.count_events() > 0 || !search_) {
-      search_start_time_ = get_current_time();
-      handlers_.get_recent_sessions(bind_weakly(
-          [this](std::vector<ObservedSession> sessions) { start_search(std::move(sessions)); }));
-    } else {
-      const EventBatch& events = search_->get_events();
-      const auto source =
-          events.crash_count > 0 ? DetectionSource::CrashMonitor : DetectionSource::ExecMonitor;
-      const std::size_t event_count = search_->get_unexplained_count();
-      run_analysis({search_->take_candidates(), source, false, event_count, events.exec_signatures},
-                   std::bind_front(&Implementation::apply_analysis, this));
-    }
+    if (search_ && pending_events_.count_events() == 0) return analyse_next_candidates();
+    if (search_) carry_over_search();
+    search_start_time_ = get_current_time();
+    // The guard's copy may precede the cause of an event that is reported from now on.
+    handlers_.get_recent_sessions(bind_weakly(
+        std::bind_front(&Implementation::start_search, this, std::exchange(pending_events_, {}))));
+  }
+
+  // A busy service overwrites the guard's log within milliseconds, so an event that must wait for
+  // its search keeps the most likely sessions.
+  void search_or_retain_sessions() {
+    advance_search();
+    if (pending_events_.count_events() != 1) return;
+    handlers_.get_recent_sessions(bind_weakly([this, events = pending_events_](
+                                                  std::vector<ObservedSession> sessions) {
+      retain_sessions(rank_sessions(std::move(sessions), events.hints, events.last_report_time));
+    }));
+  }
+
+  void retain_sessions(SessionList sessions) {
+    std::erase_if(sessions,
+                  [&](const auto& session) { return examined_sessions_.has_session(*session); });
+    retained_sessions_ = interleave_sessions({std::move(sessions), std::move(retained_sessions_)});
+    retained_sessions_.resize(
+        std::min(retained_sessions_.size(), SessionSearch::kMaxCrashSessionCount));
+  }
+
+  void analyse_next_candidates() {
+    const EventBatch& events = search_->get_events();
+    const auto source =
+        events.crash_count > 0 ? DetectionSource::CrashMonitor : DetectionSource::ExecMonitor;
+    if (get_current_time() > search_start_time_ + kMaxSearchDuration)
+      search_->drop_remaining_sessions();
+    const std::size_t event_count = search_->get_unexplained_count();
+    run_analysis({search_->take_candidates(), source, false, event_count, events.exec_signatures},
+                 std::bind_front(&Implementation::apply_analysis, this));
   }
 
   // New events replace a search that has found nothing so far, so that a plain crash does not delay
   // the analysis of an exploit. The events that it has not explained carry over.
-  void start_search(std::vector<ObservedSession> sessions) {
-    if (search_) {
-      const EventBatch& events = search_->get_events();
-      pending_events_.crash_count += std::min(events.crash_count, search_->get_unexplained_count());
-      for (const Bytes& signature : events.exec_signatures) {
-        if (pending_events_.exec_signatures.size() == EventBatch::kMaxExecSignatureCount) break;
-        pending_events_.exec_signatures.push_back(signature);
-      }
-      for (const Bytes& hint : events.hints) add_hint(hint);
-      carry_over_names(events);
+  void carry_over_search() {
+    const EventBatch& events = search_->get_events();
+    pending_events_.crash_count += std::min(events.crash_count, search_->get_unexplained_count());
+    for (const Bytes& signature : events.exec_signatures) {
+      if (pending_events_.exec_signatures.size() == EventBatch::kMaxExecSignatureCount) break;
+      pending_events_.exec_signatures.push_back(signature);
     }
+    for (const Bytes& hint : events.hints) add_hint(hint);
+    carry_over_names(events);
+    if (events.count_events() > 0) retain_sessions(search_->list_unexamined_sessions());
+    search_.reset();
+  }
+
+  void start_search(EventBatch events, std::vector<ObservedSession> sessions) {
     ++counters_.search_count;
-    search_.emplace(std::exchange(pending_events_, {}), std::move(sessions), examined_sessions_);
-    if (search_->is_finished()) finish_search();
+    search_.emplace(std::move(events), std::move(sessions), examined_sessions_,
+                    std::exchange(retained_sessions_, {}));
+    if (!search_->is_finished()) return analyse_next_candidates();
+    finish_search();
     is_waiting_ = false;
     advance_search();
   }
@@ -406,6 +440,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   EventBatch pending_events_;
   ExaminedSessions examined_sessions_;
   std::optional<SessionSearch> search_;
+  SessionList retained_sessions_;  // For the next search.
   bool is_waiting_ = false;
   TimePoint resume_time_;
   TimePoint exec_resume_time_;

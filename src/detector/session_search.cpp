@@ -9,61 +9,81 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxExaminedSessionCount = 8192;
+// Replaying this many messages takes about as long as preparing a replica.
+constexpr std::size_t kMessagesPerCostUnit = 12;
 // A replay does not wait longer than this for work that the service defers.
 constexpr Duration kMaxExecDelay = std::chrono::seconds(2);
 
 }  // namespace
 
-ExaminedSessions::Key ExaminedSessions::make_key(const ObservedSession& session) {
-  return {session.last_input_time, session.session_id, count_session_bytes(session.messages)};
-}
-
 void ExaminedSessions::add_session(const ObservedSession& session, bool commits_violation) {
-  entries_[make_key(session)] |= commits_violation;
+  entries_[make_session_key(session)] |= commits_violation;
   if (entries_.size() > kMaxExaminedSessionCount) entries_.erase(entries_.begin());
 }
 
 bool ExaminedSessions::has_session(const ObservedSession& session) const {
-  return entries_.contains(make_key(session));
+  return entries_.contains(make_session_key(session));
 }
 
 bool ExaminedSessions::has_violation(const ObservedSession& session) const {
-  const auto entry = entries_.find(make_key(session));
+  const auto entry = entries_.find(make_session_key(session));
   return entry != entries_.end() && entry->second;
 }
 
 SessionSearch::SessionSearch(EventBatch events, std::vector<ObservedSession> sessions,
-                             ExaminedSessions& examined_sessions)
+                             ExaminedSessions& examined_sessions, SessionList retained_sessions)
     : events_(std::move(events)),
       examined_sessions_(examined_sessions),
       unexplained_count_(events_.count_events()) {
-  std::erase_if(sessions, [&](const ObservedSession& session) {
-    return session.messages.empty() || session.start_time > events_.last_report_time;
-  });
-  rank_sessions(sessions, events_.hints);
-  std::size_t remaining_count = events_.crash_count > 0           ? kMaxCrashSessionCount
+  logged_sessions_ = interleave_sessions(
+      {rank_sessions(std::move(sessions), events_.hints, events_.last_report_time),
+       std::move(retained_sessions)});
+  const std::size_t max_count = events_.crash_count > 0           ? kMaxCrashSessionCount
                                 : events_.exec_signatures.empty() ? 0
                                                                   : kMaxExecSessionCount;
-  std::size_t named_count = 0;
-  for (ObservedSession& logged : sessions) {
-    const auto& shared_session =
-        logged_sessions_.emplace_back(std::make_shared<const ObservedSession>(std::move(logged)));
-    const ObservedSession& session = *shared_session;
-    if (examined_sessions_.has_session(session)) continue;
-    const bool names_program = session.last_input_time >= events_.first_exec_time - kMaxExecDelay &&
-                               contains_program_name(session, events_.program_names);
-    if (names_program ? ++named_count > kMaxCrashSessionCount : remaining_count == 0) continue;
-    remaining_count -= std::min<std::size_t>(remaining_count, 1);
-    if (leading_sessions_.size() < kLeadingSessionCount)
-      leading_sessions_.push_back(shared_session);
-    for (Candidate& candidate : list_candidates(shared_session)) {
-      candidate.names_program = names_program;
+  SessionList selected;
+  std::set<const ObservedSession*> named;
+  for (const auto& session : logged_sessions_) {
+    if (examined_sessions_.has_session(*session)) continue;
+    const bool names_program =
+        session->last_input_time >= events_.first_exec_time - kMaxExecDelay &&
+        contains_program_name(*session, events_.program_names);
+    if (names_program ? named.size() < kMaxCrashSessionCount : selected.size() < max_count) {
+      selected.push_back(session);
+      if (names_program) named.insert(session.get());
+      if (leading_sessions_.size() < kLeadingSessionCount) leading_sessions_.push_back(session);
+      continue;
+    }
+    has_skipped_sessions_ |= names_program;
+    if (events_.crash_count > 0) remaining_sessions_.push_back(session);
+  }
+  add_candidates(selected, named);
+}
+
+// The expected time is shortest in the order of cost divided by likelihood, which is taken as the
+// inverse of the rank. So the whole of a long-lived connection waits for many short sessions.
+void SessionSearch::add_candidates(const SessionList& sessions,
+                                   const std::set<const ObservedSession*>& named) {
+  std::multimap<std::size_t, Candidate> ordered_candidates;
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    for (Candidate& candidate : list_candidates(sessions[index])) {
+      candidate.names_program = named.contains(sessions[index].get());
       const bool is_last_form = candidate.is_complete && events_.count_events() == 0;
-      candidates_.push_back(std::move(candidate));
+      const std::size_t cost = 1 + candidate.script.messages.size() / kMessagesPerCostUnit;
+      ordered_candidates.emplace((index + 1) * cost, std::move(candidate));
       if (is_last_form) break;
     }
   }
-  has_skipped_sessions_ = named_count > kMaxCrashSessionCount;
+  for (auto& [order, candidate] : ordered_candidates) candidates_.push_back(std::move(candidate));
+}
+
+SessionList SessionSearch::list_unexamined_sessions() const {
+  SessionList sessions;
+  for (const Candidate& candidate : candidates_) {
+    if (!candidate.has_guessed_sources) sessions.push_back(candidate.session);
+  }
+  sessions.insert(sessions.end(), remaining_sessions_.begin(), remaining_sessions_.end());
+  return interleave_sessions({sessions});
 }
 
 std::size_t SessionSearch::get_unexplained_count() const {
@@ -83,10 +103,9 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
                                  const AnalysisResult& result) {
   for (std::size_t index = 0; index < result.examined_count; ++index) {
     const auto& session = candidates[index].session;
-    const bool has_other_form =
-        index + 1 < candidates.size()
-            ? candidates[index + 1].session == session
-            : !candidates_.empty() && candidates_.front().session == session;
+    const bool has_other_form = std::ranges::count(std::span(candidates).subspan(index + 1),
+                                                   session, &Candidate::session) > 0 ||
+                                std::ranges::count(candidates_, session, &Candidate::session) > 0;
     if (!has_other_form) examined_sessions_.add_session(*session);
   }
   std::size_t explained_count = result.explained_event_count;
@@ -122,9 +141,13 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
            (unexplained_count_ == 0 && !candidate.names_program &&
             candidate.session->last_input_time <= earliest_known_bug_time_);
   });
-  if (candidates_.empty() && events_.crash_count > 0 && !has_found_violation_ &&
-      !has_reproduced_crash_)
-    add_joined_candidates();
+  if (events_.crash_count == 0 || has_found_violation_) return;
+  if (candidates_.empty() && !has_reproduced_crash_) add_joined_candidates();
+  if (!candidates_.empty()) return;
+  const auto end = remaining_sessions_.begin() +
+                   std::min<std::ptrdiff_t>(std::ssize(remaining_sessions_), kMaxCrashSessionCount);
+  add_candidates({remaining_sessions_.begin(), end});
+  remaining_sessions_.erase(remaining_sessions_.begin(), end);
 }
 
 void SessionSearch::add_joined_candidates() {

@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 #include <set>
-#include <tuple>
 #include <vector>
 
 #include "detector/candidates.h"
@@ -39,10 +38,7 @@ class ExaminedSessions {
   [[nodiscard]] bool has_violation(const ObservedSession& session) const;
 
  private:
-  using Key = std::tuple<TimePoint, std::uint64_t, std::size_t>;
-  static Key make_key(const ObservedSession& session);
-
-  std::map<Key, bool> entries_;  // The value is commits_violation.
+  std::map<SessionKey, bool> entries_;  // The value is commits_violation.
 };
 
 // The search of the guard's session log for the causes of one batch of events. It splits the most
@@ -56,12 +52,16 @@ class SessionSearch {
   static constexpr std::size_t kMaxCandidatesPerJob = 8;
   static constexpr std::size_t kLeadingSessionCount = 4;
 
+  // retained_sessions are the most likely ones of earlier copies of the log.
   SessionSearch(EventBatch events, std::vector<ObservedSession> sessions,
-                ExaminedSessions& examined_sessions);
+                ExaminedSessions& examined_sessions, SessionList retained_sessions = {});
 
   [[nodiscard]] bool is_finished() const { return candidates_.empty(); }
   // Removes the candidates of the next job.
   [[nodiscard]] std::vector<Candidate> take_candidates();
+  // Limits the search to its current candidates.
+  void drop_remaining_sessions() { remaining_sessions_.clear(); }
+  [[nodiscard]] SessionList list_unexamined_sessions() const;
   void apply_result(const std::vector<Candidate>& candidates, const AnalysisResult& result);
 
   [[nodiscard]] const EventBatch& get_events() const { return events_; }
@@ -69,16 +69,15 @@ class SessionSearch {
   [[nodiscard]] bool has_found_violation() const { return has_found_violation_; }
   [[nodiscard]] bool has_reproduced_crash() const { return has_reproduced_crash_; }
   // The few most likely sessions.
-  [[nodiscard]] const std::vector<std::shared_ptr<const ObservedSession>>& get_leading_sessions()
-      const {
-    return leading_sessions_;
-  }
+  [[nodiscard]] const SessionList& get_leading_sessions() const { return leading_sessions_; }
   // Sessions that contain a program name were left out, because there were too many.
   [[nodiscard]] bool has_skipped_sessions() const { return has_skipped_sessions_; }
   // At least 1 while a candidate remains.
   [[nodiscard]] std::size_t get_unexplained_count() const;
 
  private:
+  void add_candidates(const SessionList& sessions,
+                      const std::set<const ObservedSession*>& named = {});
   void add_joined_candidates();
 
   EventBatch events_;
@@ -86,9 +85,10 @@ class SessionSearch {
   std::deque<Candidate> candidates_;
   std::size_t unexplained_count_;
   TimePoint earliest_known_bug_time_ = TimePoint::max();  // A session's last_input_time.
-  std::vector<std::shared_ptr<const ObservedSession>> leading_sessions_;
+  SessionList leading_sessions_;
   // For join_preceding_sessions, which is tried once no single session has explained a crash.
-  std::vector<std::shared_ptr<const ObservedSession>> logged_sessions_;
+  SessionList logged_sessions_;
+  SessionList remaining_sessions_;  // The less likely ones, for a crash that is still unexplained.
   bool has_found_violation_ = false;
   bool has_reproduced_crash_ = false;
   bool has_skipped_sessions_ = false;

@@ -92,6 +92,27 @@ TEST(CrashMonitor, finds_session_behind_a_full_listen_queue) {
   EXPECT_EQ(fixture.detections.size(), 1);
 }
 
+TEST(CrashMonitor, finds_answered_session_behind_many_later_ones) {
+  DetectorFixture fixture;
+  fixture.log_session(freight::build_label_trigger());
+  for (int count = 0; count < 150; ++count) {
+    fixture.last_session->is_answered = true;
+    fixture.log_benign_sessions(1);
+  }
+  fixture.analyse_crash();
+  EXPECT_EQ(fixture.detections.size(), 1);
+}
+
+TEST(CrashMonitor, finds_session_that_leaves_the_log_while_another_search_runs) {
+  DetectorFixture fixture;
+  fixture.log_benign_sessions(1);
+  fixture.detector.report_crash(std::nullopt);
+  fixture.log_session(freight::build_label_trigger());
+  fixture.detector.report_crash(std::nullopt);
+  fixture.log = {};
+  fixture.wait_for_detections(1);
+}
+
 TEST(CrashMonitor, reports_end_of_each_analysis_after_its_detection) {
   DetectorFixture fixture;
   fixture.detector.report_crash(std::nullopt);

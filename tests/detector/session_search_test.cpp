@@ -12,7 +12,8 @@ class SessionSearchTest : public testing::Test {
     return {.session_id = static_cast<std::uint64_t>(index),
             .messages = {"a", "b"},
             .follows_reply = {false, false},
-            .last_input_time = TimePoint(std::chrono::seconds(10 - index))};
+            .last_input_time = TimePoint(std::chrono::seconds(10 - index)),
+            .is_answered = true};
   }
 
   // Returns the sessions of the job that follows the result.
