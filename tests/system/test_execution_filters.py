@@ -54,8 +54,6 @@ def test_no_variant_gains_control_and_no_benign_reply_changes(create_cluster, ma
     toy = TOYS[name]
     if name.startswith("barcodes") and not (TOY_DIRECTORY / f"{toy.executable}.so").exists():
         pytest.skip("the headers of the toy's runtime are not installed")
-    if name == "interchange":
-        pytest.xfail("an overflow by recv, in a program executed per connection, gives no alert")
     (host,) = create_cluster(1, toy, working_directory=str(marker_log.parent), shadow_share=0.0)
     # An attacker chooses the first exploit. The shortest one would give the tightest limit.
     client.run_session(toy, host.port, toy.build_variant(Random(1), Variation.SHORTEST))

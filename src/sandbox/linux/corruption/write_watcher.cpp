@@ -47,7 +47,8 @@ const WriteWatcher::WatchedWord* WriteWatcher::WatchedTask::find_preceding_store
 
 bool WriteWatcher::observe_event(const TaskEvent& event) {
   if (event.is_termination()) return false;
-  if (!tasks_.contains(event.task_id)) arm_task(event.task_id);
+  // execve clears the debug registers.
+  if (!tasks_.contains(event.task_id) || event.kind == TaskEventKind::Exec) arm_task(event.task_id);
   WatchedTask& task = tasks_.at(event.task_id);
   if (event.kind == TaskEventKind::Syscall) observe_system_call(task);
   const auto hits = read_watchpoint_hits(event);

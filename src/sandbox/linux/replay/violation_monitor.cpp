@@ -16,6 +16,16 @@ namespace {
 
 constexpr std::size_t kTrapCodeBytes = 16;
 
+// A server in the style of inetd or sshd executes itself for each connection.
+bool is_own_executable(int task_id, const Path& path) {
+  const Path directory = fmt::format("/proc/{}", task_id);
+  std::error_code error;
+  return path == "/proc/self/exe" ||
+         path.filename() == Path(read_task_link(task_id, "exe")).filename() ||
+         equivalent(directory / (path.is_absolute() ? "root" : "cwd") / path.relative_path(),
+                    directory / "exe", error);
+}
+
 }  // namespace
 
 std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& event) {
@@ -60,7 +70,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   const TracedTask& task = sandbox_.get_tasks().get_tasks().at(task_id);
   if (detail_ == Detail::Full)
     locate_call(unwinder, task_id, task.vfork_registers.value_or(*registers), *call);
-  if (!is_listed_program(call->path)) {
+  if (!is_listed_program(call->path) && !is_own_executable(task_id, call->path)) {
     registers->orig_rax = SYS_exit_group;
     registers->rdi = 0;
     write_registers(task_id, *registers);
