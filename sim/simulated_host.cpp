@@ -148,20 +148,23 @@ void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*aler
   } else if (!exploit) {
     cost += costs.refutation;
   }
-  schedule_task(cost, costs.check_padding, [this, check_id, alert, exploit] {
-    if (network_.get_time() < replica_repair_time_) {
-      node_->handle_check_result(check_id, CheckVerdict::Inconclusive, {}, network_.get_time());
-    } else if (exploit && exploit->triggers_build(build_)) {
-      derive_filter(*exploit, encode_alert(alert));
-      node_->handle_check_result(check_id, CheckVerdict::Verified,
-                                 make_claim(build_, exploit->bug_index).bug_id,
-                                 network_.get_time());
-    } else {
-      node_->handle_check_result(
-          check_id, is_hanging(alert) ? CheckVerdict::Inconclusive : CheckVerdict::Refuted, {},
-          network_.get_time());
-    }
-  });
+  // A retry with few senders runs at idle priority, so it delays no other work.
+  const Duration idle_cost = attempt.index > 0 && !attempt.has_many_senders ? cost : Duration();
+  schedule_task(
+      cost - idle_cost, costs.check_padding + idle_cost, [this, check_id, alert, exploit] {
+        if (network_.get_time() < replica_repair_time_) {
+          node_->handle_check_result(check_id, CheckVerdict::Inconclusive, {}, network_.get_time());
+        } else if (exploit && exploit->triggers_build(build_)) {
+          derive_filter(*exploit, encode_alert(alert));
+          node_->handle_check_result(check_id, CheckVerdict::Verified,
+                                     make_claim(build_, exploit->bug_index).bug_id,
+                                     network_.get_time());
+        } else {
+          node_->handle_check_result(
+              check_id, is_hanging(alert) ? CheckVerdict::Inconclusive : CheckVerdict::Refuted, {},
+              network_.get_time());
+        }
+      });
 }
 
 overlay::Coverage SimulatedHost::get_coverage(const Alert& alert) {
