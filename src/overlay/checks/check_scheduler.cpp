@@ -24,6 +24,7 @@ constexpr Duration kSameServicePause = 500ms;
 // A peer whose alerts for another build keep failing moves to the budget that all such peers share.
 constexpr std::uint32_t kMaxOwnBudgetRefutationCount = 3;
 constexpr std::size_t kMaxRateLimitedAlertCount = 2;
+constexpr std::size_t kMaxRelayedBacklogCount = 16;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxAttemptCount = 16;
 constexpr Duration kDeferralDelay = 500ms;
@@ -42,6 +43,22 @@ bool CheckScheduler::needs_alert(const Record& offer) const {
   const auto enforced = enforced_claim_keys_.find(offer.claim.service);
   return enforced == enforced_claim_keys_.end() ||
          !enforced->second.contains(compute_claim_key(offer.claim));
+}
+
+bool CheckScheduler::is_behind_backlog(const Record& offer) const {
+  if (queue_.count_alerts(offer.origin_id, AlertSource::Relay) >= kMaxRateLimitedAlertCount)
+    return true;
+  const auto count_refutations = [&](const Record& record) {
+    return context_.get_account(record.origin_id)
+        .other_build_refutation_count.get_count(get_time());
+  };
+  const std::uint32_t refutation_count = count_refutations(offer);
+  std::size_t preceding_count = 0;
+  return std::ranges::any_of(queue_, [&](const QueuedAlert& entry) {
+    return entry.source == AlertSource::Relay &&
+           count_refutations(entry.record) <= refutation_count &&
+           ++preceding_count == kMaxRelayedBacklogCount;
+  });
 }
 
 bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource source,

@@ -38,6 +38,9 @@ class CheckScheduler : public Component {
 
   // Whether the alert of an offer is worth fetching.
   [[nodiscard]] bool needs_alert(const Record& offer) const;
+  // True if a relayed alert for another build would wait behind a full share of its origin's
+  // alerts, or behind 16 whose origins have no more refutations.
+  [[nodiscard]] bool is_behind_backlog(const Record& offer) const;
   // Returns false if the alert is needed but the queue is full.
   [[nodiscard]] bool submit_alert(const Record& record, Alert alert, AlertSource source,
                                   bool is_relayed_onward);

@@ -25,8 +25,14 @@ bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t re
       !context_.membership->find_host(offer.origin_id)) {
     return false;
   }
-  return checks_.needs_alert(offer) ||
-         (should_relay(offer) && relay_.needs_record(offer, record_key));
+  const bool needs_check = checks_.needs_alert(offer);
+  const bool needs_relay = should_relay(offer) && relay_.needs_record(offer, record_key);
+  if (log == LogKind::Verified || !context_.is_lease_open || is_build_nearby(offer.claim))
+    return needs_check || needs_relay;
+  // Neighbours together offer far more than either queue drains. Fetching only what a queue can
+  // soon use keeps transfers and signature checks independent of the number of forgers.
+  return (needs_check && !checks_.is_behind_backlog(offer)) ||
+         (needs_relay && !relay_.is_behind_backlog(offer));
 }
 
 Result<bool> AlertRouter::route_record(AlertSource sender, LogKind log, const Record& record) {
@@ -101,6 +107,13 @@ bool AlertRouter::append_verified_record(Record record, std::uint64_t claim_key)
   AlertLog& log = context_.logs.verified;
   log.append_record(record, log.contains_key(claim_key) ? record_key : claim_key);
   return true;
+}
+
+bool AlertRouter::is_build_nearby(const Claim& claim) const {
+  const std::uint64_t build_key = compute_build_key(claim.service, claim.build_id);
+  return context_.runs_claimed_build(claim) || context_.peers.count_peers([&](const Peer& peer) {
+    return peer.runs_build(build_key);
+  }) > 0;
 }
 
 bool AlertRouter::should_relay(const Record& record) const {

@@ -34,6 +34,8 @@ class AlertRouter {
  private:
   // Returns false if the log already has the record.
   bool append_verified_record(Record record, std::uint64_t claim_key);
+  // True if this host or a connected peer runs the claimed build.
+  [[nodiscard]] bool is_build_nearby(const Claim& claim) const;
   [[nodiscard]] bool should_relay(const Record& record) const;
   [[nodiscard]] bool has_valid_signature(const Record& record) const;
 

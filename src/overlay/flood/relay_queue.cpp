@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <set>
 
 namespace tocsin::overlay {
 namespace {
@@ -13,6 +14,9 @@ constexpr std::uint32_t kVariantRank = std::numeric_limits<std::uint32_t>::max()
 constexpr std::size_t kMaxBytes = std::size_t{4} << 20;
 constexpr std::size_t kMinRecordBytes = kMaxBytes / 1024;
 constexpr Duration kBatchInterval = 150ms;
+// An offer costs a message for each neighbour, however many records it lists.
+constexpr Duration kBacklogOfferDelay = 4s;
+constexpr std::size_t kBacklogOriginCount = 4;
 constexpr std::size_t kLargeFleetHostCount = 2000;
 constexpr std::int64_t kLargeFleetTokenCount = 125;
 
@@ -86,7 +90,7 @@ void RelayQueue::submit_record(const Record& record, std::uint64_t record_key, b
 }
 
 void RelayQueue::run() {
-  bool has_unannounced_records = false;
+  bool has_unannounced_records = await_time(backlog_offer_time_);
   while (!entries_.empty()) {
     const auto best = std::min_element(entries_.begin(), entries_.end(),
                                        [](const Entry& first, const Entry& second) {
@@ -98,7 +102,10 @@ void RelayQueue::run() {
     const Record& record = best->record;
     context_.logs.relayed.append_record(record, best->record_key);
     ++context_.counters.relayed_alert_count;
-    if (best->rank != kVariantRank && push_budget_.try_take_tokens(get_time())) {
+    if (best->is_rate_limited && is_slow(best->rank) && has_backlog(kVariantRank)) {
+      backlog_offer_time_ = std::min(backlog_offer_time_, get_time() + kBacklogOfferDelay);
+      schedule_run(backlog_offer_time_);
+    } else if (best->rank != kVariantRank && push_budget_.try_take_tokens(get_time())) {
       sender_.push_newest_record(LogKind::Relayed, record.encoded_alert);
     } else {
       has_unannounced_records = true;
@@ -107,7 +114,30 @@ void RelayQueue::run() {
     entries_.erase(best);
   }
   trim_log();
-  if (has_unannounced_records) sender_.announce_records(LogKind::Relayed);
+  if (!has_unannounced_records) return;
+  backlog_offer_time_ = kNever;
+  sender_.announce_records(LogKind::Relayed);
+}
+
+bool RelayQueue::is_slow(std::uint32_t rank) const {
+  return rank > 0 || context_.membership->get_host_count() > kLargeFleetHostCount;
+}
+
+bool RelayQueue::has_backlog(std::uint32_t max_rank) const {
+  // One honest origin can have many alerts, and many origins can have variants of one claim.
+  std::set<HostId> origin_ids;
+  for (const Entry& entry : entries_) {
+    if (entry.rank <= max_rank && entry.rank != kVariantRank && entry.is_rate_limited &&
+        is_slow(entry.rank))
+      origin_ids.insert(entry.record.origin_id);
+    if (origin_ids.size() == kBacklogOriginCount) return true;
+  }
+  return false;
+}
+
+bool RelayQueue::is_behind_backlog(const Record& record) {
+  const std::uint32_t rank = compute_rank(record);
+  return is_slow(rank) && has_backlog(rank);
 }
 
 std::uint32_t RelayQueue::compute_rank(const Record& record) {
@@ -128,12 +158,11 @@ bool RelayQueue::take_token(std::uint32_t rank) {
     return false;
   };
   if (rank == 0) {
-    const bool is_large_fleet = context_.membership->get_host_count() > kLargeFleetHostCount;
     // The burst of later alerts is for one busy honest origin, not for an attack by many. Jitter
     // gives each host's budget a phase of its own.
     static_cast<void>(
         repeated_budget_.try_take_tokens(get_time() + context_.random.draw_duration(1s)));
-    return take_from(first_use_budget_, is_large_fleet ? kLargeFleetTokenCount : 1);
+    return take_from(first_use_budget_, is_slow(rank) ? kLargeFleetTokenCount : 1);
   }
   return rank == kVariantRank ? take_from(variant_budget_) : take_from(repeated_budget_);
 }

@@ -14,7 +14,8 @@ namespace tocsin::overlay {
 // affordable rate does that in a fleet of over 2,000 hosts, which uses one per second. An origin's
 // later alerts leave at one per second. Beyond three per claim, alerts that are not contested are
 // variants, which leave at one per 5 s. The queue and the log each hold at most 1,024 records and
-// 4 MiB, and evict from the origin that uses the most.
+// 4 MiB, and evict from the origin that uses the most. A backlog is offered to neighbours every 4
+// s.
 class RelayQueue : public Component {
  public:
   // Called with the alert of each record that enters the log.
@@ -25,6 +26,8 @@ class RelayQueue : public Component {
 
   // `record_key` is compute_record_key(record), and the origin must be in the roster.
   [[nodiscard]] bool needs_record(const Record& record, std::uint64_t record_key);
+  // True if the record would wait behind those of four other origins, at one per second.
+  [[nodiscard]] bool is_behind_backlog(const Record& record);
   [[nodiscard]] bool has_record(std::uint64_t record_key) const;
   // Requires needs_record(), a valid signature and the encoded alert. `is_direct` means that the
   // origin is a chosen peer and sent it itself. Those are few, so their first alerts do not wait.
@@ -41,11 +44,14 @@ class RelayQueue : public Component {
   void run() override;
   [[nodiscard]] std::uint32_t compute_rank(const Record& record);
   [[nodiscard]] bool take_token(std::uint32_t rank);
+  [[nodiscard]] bool is_slow(std::uint32_t rank) const;
+  [[nodiscard]] bool has_backlog(std::uint32_t max_rank) const;
   void trim_log();
 
   LogSender& sender_;
   RelayHandler on_relay_;
   std::vector<Entry> entries_;
+  TimePoint backlog_offer_time_ = kNever;
   BoundedMap<std::uint64_t, bool, 8192> relayed_keys_;         // Outlasts eviction from the log.
   BoundedMap<std::uint64_t, RecentCount, 4096> claim_counts_;  // By claim key.
   TokenBucket<250, 8> first_use_budget_;
