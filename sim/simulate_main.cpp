@@ -87,10 +87,6 @@ void add_overlay_options(CLI::App& parser, overlay::Settings& settings) {
                   "Larger alerts cross the WAN by announce-then-fetch")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();
-  parser.add_flag("--wan-only", settings.forwards_first_on_wan_only,
-                  "Restrict --forward-first to the WAN hop");
-  parser.add_flag("--share-refutations", settings.shares_refutations,
-                  "Relay refuted signed claims");
   parser.add_flag("--forward-first", settings.forwards_before_verifying,
                   "Relay alerts before checking them");
 }

@@ -44,10 +44,11 @@ SimulatedFleet::SimulatedFleet(const WorldSettings& settings, const std::vector<
     : world_(settings, make_membership(hosts, settings.seed)),
       rosters_{{encode_roster(*world_.get_membership()), world_.get_membership()}} {
   // Forgers sign whenever that could get their forgeries relayed.
-  const auto attack_inputs = make_attack_inputs(
-      settings.overlay.forwards_before_verifying || settings.overlay.shares_refutations ||
-      std::any_of(hosts.begin(), hosts.end(),
-                  [](const HostSpec& host) { return host.build != Build::Vulnerable; }));
+  const auto attack_inputs =
+      make_attack_inputs(settings.overlay.forwards_before_verifying ||
+                         std::any_of(hosts.begin(), hosts.end(), [](const HostSpec& host) {
+                           return host.build != Build::Vulnerable;
+                         }));
   for (const HostSpec& host : hosts) {
     hosts_.emplace_back(world_, rosters_, hosts_.size(), host.build, attack_inputs);
   }

@@ -27,14 +27,7 @@ class Node::Components {
       : context(std::move(initial_context)),
         checks(context,
                {.on_covered = [this](const Record& record) { router.relay_covered_record(record); },
-                .on_progress = [this] { handle_check_progress(); },
-                .on_first_false_claim =
-                    [this](const Record& record) {
-                      const std::uint64_t key = compute_record_key(record);
-                      if (context.settings.shares_refutations && !record.signature.empty() &&
-                          relay.needs_record(record, key))
-                        relay.submit_record(record, key, true);
-                    }}) {}
+                .on_progress = [this] { handle_check_progress(); }}) {}
 
   // Runs `handle_event`, then the components that are due, and sets the timer.
   template <typename Handler>

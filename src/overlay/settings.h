@@ -27,10 +27,6 @@ struct Settings {
   // the flood. It is off because every host then checks every origin's forgery. Turn it on only
   // where checks are slow and peers are trusted. See journal/overlay-flooding.md.
   bool forwards_before_verifying = false;
-  // Restricts forwards_before_verifying to one hop, to partners in other sites.
-  bool forwards_first_on_wan_only = false;
-  // Relays each signed claim that this host refutes, so that others refute it and mute its origin.
-  bool shares_refutations = false;
 
   bool operator==(const Settings&) const = default;
 };

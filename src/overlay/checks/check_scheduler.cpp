@@ -489,8 +489,6 @@ void CheckScheduler::record_inconclusive_check(QueuedAlert& entry, Duration dura
 }
 
 void CheckScheduler::record_false_claim(const QueuedAlert& entry) {
-  if (context_.get_account(entry.record.origin_id).penalty_count.get_count(get_time()) == 0)
-    handlers_.on_first_false_claim(entry.record);
   context_.penalise_host(entry.record.origin_id);
   if (false_claim_count_.add_event(get_time()) == 0) budgets_.remove_bursts();
   forgery_count_.add_event(get_time());

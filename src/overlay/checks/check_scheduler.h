@@ -32,7 +32,6 @@ class CheckScheduler : public Component {
     std::function<void(const Record&)> on_covered;
     // Alerts left the queue.
     std::function<void()> on_progress;
-    std::function<void(const Record&)> on_first_false_claim;
   };
 
   CheckScheduler(Context& context, Handlers handlers);

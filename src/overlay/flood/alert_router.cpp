@@ -46,10 +46,7 @@ Result<bool> AlertRouter::route_record(AlertSource sender, LogKind log, const Re
     return true;
   }
   TOCSIN_ASSIGN_OR_RETURN(alert, decode_record_alert(record));
-  const bool needs_relay = is_relayable &&
-                           !(is_relayed && context_.settings.forwards_first_on_wan_only &&
-                             context_.runs_claimed_build(record.claim)) &&
-                           relay_.needs_record(record, record_key);
+  const bool needs_relay = is_relayable && relay_.needs_record(record, record_key);
   if ((is_relayed || needs_relay) && !has_valid_signature(record)) {
     return make_error("alert_id={} has an invalid signature", record.alert_id.to_hex());
   }

@@ -71,9 +71,6 @@ void LogReceiver::run() {
 
 Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record) {
   SyncState& sync = peer.link.sync[log];
-  if (log == LogKind::Relayed && context_.settings.forwards_first_on_wan_only &&
-      context_.runs_claimed_build(record.claim))
-    return true;
   // The link authenticates the origin of a verified record.
   if (log == LogKind::Verified) record.origin_id = context_.get_host_id(peer.index);
   sync.received_alert_key = std::hash<AlertId>{}(record.alert_id);

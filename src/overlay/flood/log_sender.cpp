@@ -29,9 +29,6 @@ bool has_equivalent_record(const Peer& peer, const Record& record, std::uint64_t
 void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
   const std::uint64_t head = context_.logs[log].get_head();
   Record record = context_.logs[log].find_record(head).value();
-  if (log == LogKind::Relayed && context_.settings.forwards_first_on_wan_only &&
-      context_.runs_claimed_build(record.claim))
-    return;
   if (record.signature.empty()) {
     // A fleet with one build never relays, so only the origin of an alert pays for a signature.
     const std::uint64_t build_key = compute_build_key(record.claim.service, record.claim.build_id);
