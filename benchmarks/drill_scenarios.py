@@ -71,6 +71,9 @@ SCENARIOS = [
         ("max_per_host.refuted_check_count > 0",),
         ("max_sandbox_checks <= 3", "resources.host_pss_mib <= 32"),
     ),
+    Scenario(
+        "slow-checks", "--hostile 0.3 --check-padding 50ms", ("host_percentiles.check_ms.p50 > 50",)
+    ),
     Scenario("detectors", "--hostile 0.3 --detectors 20", ("origin_count > 1",)),
     Scenario(
         "colluding",

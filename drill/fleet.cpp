@@ -108,12 +108,19 @@ void Fleet::start_host(std::size_t host) {
 std::vector<std::string> Fleet::build_agent_command(std::size_t host) const {
   if (plan_.layout.hosts[host].is_windows)
     return build_wine_command(get_host_config_path(directory_, host));
-  std::vector<std::string> command{get_sibling_path("tocsin"), "agent", "-c",
-                                   get_host_config_path(directory_, host)};
+  std::vector<std::string> command;
+  std::string libraries;
   if (plan_.has_fault(host, FaultKind::SlowDisk) || plan_.has_fault(host, FaultKind::FailingDisk)) {
-    command.insert(command.begin(), {"env", "LD_PRELOAD=$ORIGIN/tocsin-disk-faults.so",
-                                     "TOCSIN_DISK_FAULTS=" + get_host_directory(host).string()});
+    libraries += ":$ORIGIN/tocsin-disk-faults.so";
+    command.push_back("TOCSIN_DISK_FAULTS=" + get_host_directory(host).string());
   }
+  if (const Duration padding = plan_.options.check_padding; padding > 0s) {
+    libraries += ":$ORIGIN/tocsin-slow-worker.so";
+    command.push_back(fmt::format("TOCSIN_CHECK_PADDING_MS={}", padding / 1ms));
+  }
+  if (!libraries.empty()) command.insert(command.begin(), {"env", "LD_PRELOAD=" + libraries});
+  command.insert(command.end(), {get_sibling_path("tocsin"), "agent", "-c",
+                                 get_host_config_path(directory_, host)});
   return command;
 }
 

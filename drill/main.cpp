@@ -53,6 +53,9 @@ void add_run_options(CLI::App& parser, DrillOptions& options) {
 
 void add_fault_options(CLI::App& parser, DrillOptions& options) {
   scenario::add_share_option(parser, "--loss", options.loss_share, "Peer packets that are dropped");
+  scenario::add_duration_option(
+      parser, "--check-padding", options.check_padding,
+      "Waiting time added to each check, and to every other job of a worker");
   scenario::add_wan_options(parser, options.wan);
   parser
       .add_option("--fault", options.faults,

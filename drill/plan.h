@@ -24,6 +24,7 @@ struct DrillOptions {
   bool is_origin_windows = false;
   std::size_t benign_sessions_per_second = 100;
   std::optional<std::size_t> host_benign_sessions_per_second;
+  Duration check_padding{};
   std::optional<Duration> duration;
   Duration timeout = std::chrono::seconds(30);
   std::optional<Duration> deadline;
