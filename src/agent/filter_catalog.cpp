@@ -211,6 +211,9 @@ void FilterCatalog::improve_record(const FilterKey& key, EncodedAlert alert,
 }
 
 void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, Filter filter) {
+  if (std::ranges::count(filter.execution.checks, CheckKind::CriticalCall, &ExecutionCheck::kind) >
+      0)
+    filter.execution.first_alert_unix_ms = records_.at(key.bug_id).first_seen_unix_ms;
   Bytes encoded_filter = encode_filter(filter);
   context_.archive.save_proof(key, std::move(alert), encoded_filter,
                               [this, key](const Result<>& commit) {

@@ -52,6 +52,7 @@ Bytes encode_execution_filter(const ExecutionFilter& filter) {
   }
   message.set_covers_bug(filter.covers_bug);
   message.set_limitation(filter.limitation);
+  message.set_first_alert_unix_ms(filter.first_alert_unix_ms);
   return message.SerializeAsString();
 }
 
@@ -63,7 +64,8 @@ Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
                       kMaxExecutionCheckCount);
   }
   TOCSIN_RETURN_IF_ERROR(check_text("limitation", message.limitation()));
-  ExecutionFilter filter{{}, message.covers_bug(), message.limitation()};
+  ExecutionFilter filter{
+      {}, message.covers_bug(), message.limitation(), message.first_alert_unix_ms()};
   for (const execution_wire::Check& check : message.checks()) {
     if (check.kind() < static_cast<std::uint32_t>(CheckKind::Frame) ||
         check.kind() > static_cast<std::uint32_t>(CheckKind::CriticalCall)) {

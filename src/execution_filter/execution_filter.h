@@ -55,6 +55,8 @@ struct ExecutionFilter {
   // The templates fit the bug, and stopped its exploit in a replica.
   bool covers_bug = false;
   std::string limitation;  // Why covers_bug is false. Printable ASCII.
+  // CriticalCall: when this host first saw the bug. Later changes to data files are not trusted.
+  std::int64_t first_alert_unix_ms = 0;
 
   // False for a filter that version 0.3.0 stored.
   [[nodiscard]] bool is_derived() const { return covers_bug || !limitation.empty(); }

@@ -35,27 +35,39 @@ bool is_delimiter(char character) {
          (character >= ' ' && character <= '~' && !is_name_character(character));
 }
 
+// Whether the section holds `word`, and not as part of a longer name.
+bool contains_word(const ServiceConstants::Section& section, string_view word) {
+  const auto& [text, is_referenced] = section;
+  for (std::size_t index = text.find(word); index != string_view::npos && !word.empty();
+       index = text.find(word, index + 1)) {
+    const std::size_t end = index + word.size();
+    if (end < text.size() && !is_delimiter(text[end])) continue;
+    // The linker stores a string as the tail of a longer one if it can.
+    if (index == 0 || is_delimiter(text[index - 1]) || !is_name_character(word.front()) ||
+        (is_referenced && word.size() > 1 && is_referenced(index))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // The text that the service could have used for one call.
 class ServiceText {
  public:
   ServiceText(string_view flat_call, const ServiceConstants& constants)
       : flat_call_(flat_call), constants_(constants) {}
 
-  // Whether a constant or the configuration holds `word`, and not as part of a longer name.
+  // Whether a constant or the configuration holds `word`.
   [[nodiscard]] bool has_word(string_view word) const {
-    for (const auto& [text, is_referenced] : constants_.sections) {
-      for (std::size_t index = text.find(word); index != string_view::npos && !word.empty();
-           index = text.find(word, index + 1)) {
-        const std::size_t end = index + word.size();
-        if (end < text.size() && !is_delimiter(text[end])) continue;
-        // The linker stores a string as the tail of a longer one if it can.
-        if (index == 0 || is_delimiter(text[index - 1]) || !is_name_character(word.front()) ||
-            (is_referenced && word.size() > 1 && is_referenced(index))) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return std::ranges::any_of(constants_.sections,
+                               [&](const auto& section) { return contains_word(section, word); });
+  }
+
+  bool has_data_word(string_view word) {
+    if (!constants_.read_data_files || word.size() < 2) return false;
+    if (!data_texts_) data_texts_ = constants_.read_data_files();
+    return std::ranges::any_of(*data_texts_,
+                               [&](const Bytes& text) { return contains_word({text}, word); });
   }
 
   // Whether the byte of the call is part of a literal that the calling functions use.
@@ -105,6 +117,7 @@ class ServiceText {
       flat_call_.substr(flat_call_.rfind('\0', flat_call_.size() - 2) + 1);  // The last argument.
   const ServiceConstants& constants_;
   std::vector<Origin> origins_;
+  std::optional<std::vector<Bytes>> data_texts_;
 };
 
 // A name is the service's own if its file name is, or a prefix that confines it, as "report-" does.
@@ -121,7 +134,13 @@ bool is_named_by_service(const SourceText& name, ServiceText& text, const CallPo
     if (is_alphanumeric(path[end - 1]) || is_program_chosen_by_client(path, end, policy)) continue;
     if (is_own_range(0, end) || (path[end - 1] == '/' && is_own_range(0, end - 1))) return true;
   }
-  return false;
+  // A name that a format such as "stage%d" has computed.
+  const std::size_t number_index = path.find_last_not_of("0123456789") + 1;
+  const auto is_literal = [&](std::size_t offset) { return text.is_literal(offset); };
+  return (number_index > file_name_index + 1 &&
+          std::ranges::all_of(std::span(name.offsets).first(number_index).subspan(file_name_index),
+                              is_literal)) ||
+         text.has_data_word(path);
 }
 
 // Returns the first offset of each program name that remains if the bytes at `offsets` are letters.
@@ -140,11 +159,10 @@ std::set<std::size_t> find_names_without(Bytes flat_call, const std::vector<std:
 
 bool is_introduced_by_client(const SourceText& name, const Bytes& flat_call, ServiceText& text) {
   const std::size_t last_offset = flat_call.find_last_of(kOperators, name.offsets.front());
-  if (last_offset == Bytes::npos ||
-      text.has_word(
-          string_view(flat_call).substr(0, name.offsets.back() + 1).substr(last_offset))) {
-    return false;
-  }
+  if (last_offset == Bytes::npos) return false;
+  const string_view clause =
+      string_view(flat_call).substr(0, name.offsets.back() + 1).substr(last_offset);
+  if (text.has_word(clause)) return false;
   std::vector<std::size_t> operator_offsets;
   for (std::size_t offset = 0; offset <= last_offset; ++offset) {
     if (kOperators.find(flat_call[offset]) != string_view::npos) operator_offsets.push_back(offset);
@@ -152,7 +170,9 @@ bool is_introduced_by_client(const SourceText& name, const Bytes& flat_call, Ser
   // Operators in quoted arguments are common, and decided without the cost of finding literals.
   if (find_names_without(flat_call, operator_offsets).contains(name.offsets.front())) return false;
   std::erase_if(operator_offsets, [&](std::size_t offset) { return text.is_own_operator(offset); });
-  return !find_names_without(flat_call, operator_offsets).contains(name.offsets.front());
+  if (find_names_without(flat_call, operator_offsets).contains(name.offsets.front())) return false;
+  // In a data file, an operator without a space is more likely to separate fields or lines.
+  return clause.starts_with('\n') || clause.find(' ') != 1 || !text.has_data_word(clause);
 }
 
 }  // namespace

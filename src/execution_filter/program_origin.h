@@ -20,6 +20,8 @@ struct ServiceConstants {
 
   std::vector<Section> sections;  // The calling modules' constants, and the configuration.
   std::function<std::vector<FunctionLiterals>()> list_literals;  // Of the calling functions.
+  // Optional, and called only for a call that the above do not explain.
+  std::function<std::vector<Bytes>()> read_data_files;
 };
 
 [[nodiscard]] bool has_foreign_program(const ObservedExec& call, const ServiceConstants& constants,

@@ -15,6 +15,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 #include <sstream>
 #include <stdexcept>
 #include <string>
@@ -271,6 +272,17 @@ EXPORTED long run_pipeline(Request request) {
   if (request.text[0] == 'p') command += " | cat";
   if (request.text[0] == 'a') command.append(" && ").append("test 1");
   return run_shell(command) == 0 ? 0 : 1;
+}
+
+// The first letter of the text selects the source of the command. Each text is appended to a log.
+EXPORTED long run_job(Request request) {
+  std::ofstream("jobs.log", std::ios::app) << request.text << '\n';
+  char command[100] = "true";
+  if (request.text[0] == 'e') strcpy(command, getenv("JOB_COMMAND"));
+  if (request.text[0] == 'c') snprintf(command, sizeof(command), "base%zu", 8 * request.length);
+  if (std::ifstream file("data/job.txt"); file && request.text[0] == 'f')
+    file.getline(command, sizeof(command));
+  return system((std::string(command) + " /dev/null '" + request.text + "' 2>&1").c_str());
 }
 
 EXPORTED long run_program(Request request) {

@@ -26,12 +26,13 @@ def run_command(port, command, text):
     return b""
 
 
-def start_fixture(create_cluster, build, *arguments):
+def start_fixture(create_cluster, build, *arguments, **settings):
     cluster = create_cluster(1)
     (host,) = cluster
     command = [str(BINARY_DIRECTORY / f"sandbox-fixtures/overflow_service_{build}"), "{port}"]
     command += arguments
-    host.add_service(name="fixture", protocol="tcp", listen=host.listen, command=command)
+    settings.update(name="fixture", protocol="tcp", listen=host.listen, command=command)
+    host.add_service(**settings)
     cluster.start()
     return host, int(host.get_service_status()["backend"].rpartition(":")[2])
 
@@ -91,6 +92,31 @@ def test_repeats_trial_that_failed_for_a_transient_reason(create_cluster):
     run_command(host.port, "stack_with_failing_trial", LETTERS[:400])
     wait_for_service(host, lambda status: status["covered_filter_count"] == 1)
     assert_hits_filter(host, port, "stack_with_failing_trial", LETTERS[:390])
+
+
+def test_critical_call_check_accepts_programs_from_the_services_own_sources(
+    create_cluster, tmp_path, monkeypatch
+):
+    directory = tmp_path / "service"
+    (directory / "data").mkdir(parents=True)
+    (directory / "data/job.txt").write_text("/usr/bin/dirname a | printf %.0s\n")
+    monkeypatch.setenv("JOB_COMMAND", "basename")
+    host, port = start_fixture(create_cluster, "o2", working_directory=str(directory))
+
+    def run_benign_requests():
+        return [run_command(host.port, "run_job", text) for text in (b"file", b"env", b"computed")]
+
+    expected_replies = run_benign_requests()
+    assert expected_replies[:2] == [b"0\n", b"0\n"]
+    run_command(host.port, "run_job", b"x'; marker_token '")
+    wait_for_coverage(host)
+    assert run_benign_requests() == expected_replies
+    assert wait_for_service(host)["execution_hit_count"] == 0
+    # Each is in the log before it runs. The last two name a program of the data file.
+    injections = [b"f'; other_token '", b"f' | other_token '", b"f'; printf '", b"f'\nprintf '"]
+    for text in injections:
+        assert run_command(port, "run_job", text) == b"%d\n" % (127 << 8)
+    wait_for_service(host, lambda status: status["execution_hit_count"] == len(injections))
 
 
 def test_reports_bug_that_no_template_covers(create_cluster):

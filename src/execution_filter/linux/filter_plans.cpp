@@ -80,6 +80,8 @@ FilterPlans plan_filters(const ExecutionFilterSet& filters, std::shared_ptr<Buil
   for (const auto& [bug_id, filter] : filters.filters) {
     const Result<> added = add_filter(bug_id, filter, plans, checks_by_function);
     if (!added) plans.failures[bug_id] = added.error().message;
+    if (options.mode == EnforcementMode::Live)
+      plans.first_alert_unix_ms = std::max(plans.first_alert_unix_ms, filter.first_alert_unix_ms);
   }
   FunctionPlans known_plans = previous.functions;
   while (!plan_functions(checks_by_function, options, known_plans, plans)) {

@@ -12,6 +12,7 @@ struct FilterPlans {
   // The start of each function that a critical call must have on its stack.
   std::map<BugId, std::vector<CodeAddress>> critical_calls;
   std::vector<std::string> allowed_programs;
+  std::int64_t first_alert_unix_ms = 0;   // 0 for a replica, whose only data is its seed data.
   std::map<BugId, std::string> failures;  // No part of these filters is planned.
   std::uint32_t next_function_id = 1;
 

@@ -108,7 +108,7 @@ std::optional<BugId> classify_exec_call(const FilterPlans& plans, int task_id,
   };
   for (const auto& [bug_id, required_functions] : plans.critical_calls) {
     if (!std::ranges::all_of(required_functions, is_on_stack)) continue;
-    if (!has_client_chosen_program(*call, callers, *plans.images, plans.allowed_programs)) break;
+    if (!has_client_chosen_program(task_id, *call, callers, plans)) break;
     return bug_id;
   }
   return std::nullopt;

@@ -238,13 +238,17 @@ bool ModuleImage::is_address_taken(std::uint64_t offset) const {
   return entry->second;
 }
 
-BuildImages::BuildImages(const ReplicaSpec& build) : texts_(build.arguments) {
+BuildImages::BuildImages(const ReplicaSpec& build)
+    : texts_(build.arguments),
+      unlisted_paths_(build.unlisted_files.begin(), build.unlisted_files.end()) {
   for (const std::string& variable : build.environment) {
     // Whatever starts the service sets these two.
     if (!variable.starts_with("SHELL=") && !variable.starts_with("_=")) texts_.push_back(variable);
   }
   for (const auto& [path, file] : build.files) {
     if (file.descriptor) descriptors_.emplace(get_module_name({.path = path}), file.descriptor);
+    if (file.role == FileRole::Seed && file.content.find('\0') == Bytes::npos)
+      seed_texts_.push_back(file.content);
     if (file.role != FileRole::Configuration) continue;
     texts_.push_back(path);
     if (!file.content.starts_with(ELFMAG)) texts_.push_back(file.content);

@@ -64,11 +64,16 @@ class BuildImages {
   [[nodiscard]] std::optional<CodeAddress> find_export(std::string_view name);
   // The arguments, the environment, the listed paths and the configuration files.
   [[nodiscard]] const std::vector<Bytes>& get_configuration_texts() const { return texts_; }
+  [[nodiscard]] const std::vector<Bytes>& get_seed_texts() const { return seed_texts_; }
+  // The data files that the live service read at its start.
+  [[nodiscard]] const std::vector<Bytes>& get_unlisted_paths() const { return unlisted_paths_; }
 
  private:
   std::map<std::string, std::shared_ptr<const FileDescriptor>> descriptors_;
   std::map<std::string, std::unique_ptr<ModuleImage>> images_;
   std::vector<Bytes> texts_;
+  std::vector<Bytes> unlisted_paths_;
+  std::vector<Bytes> seed_texts_;
 };
 
 }  // namespace tocsin

@@ -3,25 +3,34 @@
 #include <set>
 
 #include "execution_filter/linux/code/string_literals.h"
+#include "execution_filter/linux/policy/data_files.h"
 
 namespace tocsin {
 
-bool has_client_chosen_program(const ObservedExec& call, std::span<const CodeAddress> callers,
-                               BuildImages& images,
-                               const std::vector<std::string>& allowed_programs) {
+bool has_client_chosen_program(int task_id, const ObservedExec& call,
+                               std::span<const CodeAddress> callers, const FilterPlans& plans) {
+  BuildImages& images = *plans.images;
   ServiceConstants constants{
       .list_literals = [&] { return list_string_literals(images, callers); }};
   std::set<const ModuleImage*> modules;
   for (const CodeAddress& caller : callers) modules.insert(images.find_module(caller.module));
   modules.erase(nullptr);
+  std::vector<ByteView> sections;
   for (const ModuleImage* const image : modules) {
     for (const auto& [offset, content] : image->list_constant_sections()) {
+      sections.push_back(content);
       constants.sections.push_back({content, [image, offset = offset](std::size_t index) {
                                       return image->is_address_taken(offset + index);
                                     }});
     }
   }
-  CallPolicy policy{allowed_programs};
+  constants.read_data_files = [&] {
+    if (plans.first_alert_unix_ms == 0) return images.get_seed_texts();
+    std::vector<Bytes> configuration = images.get_configuration_texts();
+    std::ranges::copy(images.get_unlisted_paths(), std::back_inserter(configuration));
+    return read_data_files(task_id, sections, configuration, plans.first_alert_unix_ms);
+  };
+  CallPolicy policy{plans.allowed_programs};
   for (const Bytes& text : images.get_configuration_texts()) {
     constants.sections.push_back({text});
     if (text.starts_with("PATH=")) policy.search_path = text.substr(5);
