@@ -2,6 +2,7 @@
 
 #include <openssl/buffer.h>
 #include <openssl/err.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 
 #include <array>
@@ -81,6 +82,13 @@ std::shared_ptr<SSL_SESSION> copy_session(const SSL_SESSION* session) {
   return {SSL_SESSION_dup(session), SSL_SESSION_free};
 }
 
+// A server that accepts a TLS 1.2 ticket adopts the ID that the client sent (RFC 5077, 3.4).
+void renew_session_id(SSL_SESSION* session) {
+  std::array<unsigned char, SSL_MAX_SSL_SESSION_ID_LENGTH> session_id{};
+  RAND_bytes(session_id.data(), session_id.size());
+  SSL_SESSION_set1_id(session, session_id.data(), session_id.size());
+}
+
 // A memory BIO never shrinks, and most connections are idle.
 void release_large_buffer(BIO* bio) {
   if (BIO_ctrl_pending(bio) != 0) return;
@@ -146,9 +154,13 @@ Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
   if (tickets != nullptr) {
     stream.tickets_ = tickets;
     stream.request_ = request;
-    if (const auto ticket = tickets->find(request); ticket != tickets->end() && ticket->second)
-      SSL_set_session(connection, copy_session(ticket->second.get()).get());
+    if (const auto ticket = tickets->find(request); ticket != tickets->end() && ticket->second) {
+      const auto session = copy_session(ticket->second.get());
+      if (session && request.is_limited_to_tls12) renew_session_id(session.get());
+      SSL_set_session(connection, session.get());
+    }
   }
+  if (request.is_limited_to_tls12) SSL_set_max_proto_version(connection, TLS1_2_VERSION);
   SSL_set_connect_state(connection);
   stream.advance_handshake();
   return stream;
@@ -239,7 +251,8 @@ void Stream::save_ticket() {
   if (tickets == nullptr || (tickets->contains(request_) && !tickets->at(request_))) return;
   const SSL_SESSION* const session = SSL_get0_session(connection_.get());
   tickets->erase(request_);
-  if (SSL_version(connection_.get()) < TLS1_3_VERSION || SSL_SESSION_has_ticket(session) == 0)
+  if ((SSL_version(connection_.get()) < TLS1_3_VERSION && !request_.is_limited_to_tls12) ||
+      SSL_SESSION_has_ticket(session) == 0)
     return;
   if (tickets->size() == kMaxTicketCount) tickets->clear();
   if (auto copy = copy_session(session)) tickets->emplace(std::move(request_), std::move(copy));

@@ -21,15 +21,16 @@ using Context = std::shared_ptr<SSL_CTX>;
 struct ClientRequest {
   std::string server_name;
   Bytes application_protocol;
+  // For replicas. TLS 1.2 resumes without a key exchange, and here with a new session ID each time.
+  bool is_limited_to_tls12 = false;
 
   auto operator<=>(const ClientRequest&) const = default;
 };
 
 // One server's latest TLS 1.3 ticket for each request, at most 64. Resuming saves the certificate's
 // parsing, the signature and its check. A ticket is kept only if it preceded all plain text from
-// the server. Earlier versions never resume, because a service may identify clients by their
-// session ID.
-// A null entry turns resumption off.
+// the server. Earlier versions resume only on request, because a service may identify clients by
+// their session ID. A null entry turns resumption off.
 using TicketCache = std::map<ClientRequest, std::shared_ptr<ssl_session_st>>;
 
 // The request of a client whose first plain text is first_message.

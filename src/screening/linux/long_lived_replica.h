@@ -19,6 +19,11 @@ namespace tocsin {
 // round's result. The replica's limits on time and CPU apply to each round.
 class LongLivedReplica : public ReplicaRound {
  public:
+  struct TlsState {
+    tls::TicketCache tickets;
+    std::optional<bool> accepts_tls12;  // Unknown until a handshake has ended.
+  };
+
   // `replica` is frozen. `settings` must outlive the result.
   [[nodiscard]] static Result<std::unique_ptr<LongLivedReplica>> start(
       Replica replica, const ScreenerSettings& settings);
@@ -53,8 +58,8 @@ class LongLivedReplica : public ReplicaRound {
     return {sandbox_.get_server_endpoint().address, listener.port};
   }
   [[nodiscard]] IdleScanner& get_scanner() { return scanner_; }
-  [[nodiscard]] tls::TicketCache& get_tickets(const PrivateListener& listener) {
-    return tickets_by_port_[listener.port];
+  [[nodiscard]] TlsState& get_tls_state(const PrivateListener& listener) {
+    return tls_states_by_port_[listener.port];
   }
 
  private:
@@ -72,7 +77,7 @@ class LongLivedReplica : public ReplicaRound {
   std::vector<int> initial_process_ids_;
   std::vector<PrivateListener> listeners_;
   std::map<Protocol, std::vector<FileDescriptor>> spare_sockets_;
-  std::map<std::uint16_t, tls::TicketCache> tickets_by_port_;
+  std::map<std::uint16_t, TlsState> tls_states_by_port_;
   std::size_t open_socket_count_ = 0;
   std::size_t peak_socket_count_ = 0;
   TimePoint next_state_check_time_;

@@ -37,8 +37,7 @@ void ReplicaConnection::send_input(ByteView input) {
     send_available(socket_.get(), input);
     return;
   }
-  if (listener_.uses_tls && !tls_)
-    tls_ = tls::Stream::connect(tls::infer_client_request(input), &replica_.get_tickets(listener_));
+  if (listener_.uses_tls && !tls_) start_tls(input);
   if (tls_) {
     tls_->write_plaintext(input);
   } else {
@@ -60,12 +59,39 @@ bool ReplicaConnection::transfer_data() {
   // again only after a second.
   if (!is_connected_) {
     if (send_data()) return true;
-    is_closed_ = !disconnect_socket(socket_.get()) ||
-                 !connect_to_ipv4(socket_.get(), replica_.get_endpoint(listener_));
+    reconnect_socket();
     return send_data();
   }
   const bool has_unblocked_writer = receive_data();
-  return send_data() || has_unblocked_writer;
+  return check_first_handshake() || send_data() || has_unblocked_writer;
+}
+
+void ReplicaConnection::reconnect_socket() {
+  is_closed_ = !disconnect_socket(socket_.get()) ||
+               !connect_to_ipv4(socket_.get(), replica_.get_endpoint(listener_));
+}
+
+void ReplicaConnection::start_tls(ByteView input) {
+  LongLivedReplica::TlsState& state = replica_.get_tls_state(listener_);
+  tls::ClientRequest request = tls::infer_client_request(input);
+  request.is_limited_to_tls12 = state.accepts_tls12.value_or(true);
+  if (!state.accepts_tls12) repeatable_input_ = input;
+  tls_ = tls::Stream::connect(request, &state.tickets);
+}
+
+bool ReplicaConnection::check_first_handshake() {
+  if (!repeatable_input_ || (!tls_->is_established() && tls_->get_error().empty() && !is_closed_))
+    return false;
+  const Bytes input = *std::exchange(repeatable_input_, std::nullopt);
+  replica_.get_tls_state(listener_).accepts_tls12 = tls_->is_established();
+  if (tls_->is_established()) return false;
+  reconnect_socket();
+  tls_.reset();
+  unsent_ = replica_.get_spec().settings.connection_preamble;
+  sent_sequence_bytes_ = input_count_ = 0;
+  is_connected_ = false;
+  send_input(input);
+  return true;
 }
 
 bool ReplicaConnection::send_data() {

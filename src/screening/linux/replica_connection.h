@@ -51,6 +51,10 @@ class ReplicaConnection {
   [[nodiscard]] bool has_unsent() const {
     return !is_connected_ || !unsent_.empty() || is_end_unsent_;
   }
+  void reconnect_socket();
+  void start_tls(ByteView input);
+  // Returns true if it has started again, because the service does not accept TLS 1.2.
+  bool check_first_handshake();
   bool send_data();
   bool receive_data();
   void retain_reply(ByteView data);
@@ -59,6 +63,7 @@ class ReplicaConnection {
   const PrivateListener& listener_;
   Protocol protocol_;
   std::optional<tls::Stream> tls_;
+  std::optional<Bytes> repeatable_input_;  // While a handshake may fail for its TLS version.
   FileDescriptor socket_;
   Bytes unsent_;
   Bytes reply_;
