@@ -28,6 +28,12 @@ bool ScreenedSession::has_connection() const {
                              [](const auto& entry) { return entry.second.socket.has_socket(); });
 }
 
+bool ScreenedSession::has_pending_live_reply() const {
+  const auto& operations = requests_.front().operations();
+  return std::any_of(operations.begin() + operation_index_, operations.end(),
+                     std::mem_fn(&Operation::has_live_reply));
+}
+
 void ScreenedSession::prepare_step() {
   while (!step_ && !requests_.empty()) {
     const screening_wire::Request& request = requests_.front();

@@ -60,6 +60,10 @@ class ScreenedSession {
   // Null unless a step is in progress.
   [[nodiscard]] ReplicaConnection* get_step_connection() const;
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
+  // These two require a request.
+  [[nodiscard]] std::uint64_t get_client_key() const { return requests_.front().client_key(); }
+  // Whether the replica has yet to issue its own values for a live reply in the request.
+  [[nodiscard]] bool has_pending_live_reply() const;
   [[nodiscard]] bool has_connection() const;
   [[nodiscard]] std::uint64_t get_last_round_id() const { return last_round_id_; }
   // The cost of following the session again.

@@ -144,9 +144,17 @@ void Screener::start_steps() {
   for (const std::uint64_t session_id : busy_session_ids_) sessions_.at(session_id).prepare_step();
   std::size_t free_count = get_max_step_count();
   std::size_t connection_count = std::min(unread_step_count_, kMaxRoundConnectionCount - 1);
+  std::set<std::uint64_t> replaying_client_keys;
   for (const std::uint64_t session_id : busy_session_ids_) {
     ScreenedSession& session = sessions_.at(session_id);
-    if (session.has_requests() && !session.has_connection()) {
+    if (!session.has_requests()) continue;
+    // The guard takes a login as known once it has sent that history, so later input waits for it.
+    if (session.has_pending_live_reply()) {
+      replaying_client_keys.insert(session.get_client_key());
+    } else if (replaying_client_keys.contains(session.get_client_key())) {
+      continue;
+    }
+    if (!session.has_connection()) {
       if (++connection_count > kMaxRoundConnectionCount) continue;
       if (context_.replica->is_full()) evict_connection(true);
     }
