@@ -21,7 +21,7 @@ class LongLivedReplica : public ReplicaRound {
  public:
   struct TlsState {
     tls::TicketCache tickets;
-    std::optional<bool> accepts_tls12;  // Unknown until a handshake has ended.
+    bool has_handshake_failed = false;  // The service may refuse TLS 1.2, or its own tickets.
   };
 
   // `replica` is frozen. `settings` must outlive the result.

@@ -63,7 +63,7 @@ bool ReplicaConnection::transfer_data() {
     return send_data();
   }
   const bool has_unblocked_writer = receive_data();
-  return check_first_handshake() || send_data() || has_unblocked_writer;
+  return repeat_failed_handshake() || send_data() || has_unblocked_writer;
 }
 
 void ReplicaConnection::reconnect_socket() {
@@ -74,17 +74,17 @@ void ReplicaConnection::reconnect_socket() {
 void ReplicaConnection::start_tls(ByteView input) {
   LongLivedReplica::TlsState& state = replica_.get_tls_state(listener_);
   tls::ClientRequest request = tls::infer_client_request(input);
-  request.is_limited_to_tls12 = state.accepts_tls12.value_or(true);
-  if (!state.accepts_tls12) repeatable_input_ = input;
-  tls_ = tls::Stream::connect(request, &state.tickets);
+  request.is_limited_to_tls12 = !state.has_handshake_failed;
+  if (!state.has_handshake_failed) repeatable_input_ = input;
+  tls_ = tls::Stream::connect(request, state.has_handshake_failed ? nullptr : &state.tickets);
 }
 
-bool ReplicaConnection::check_first_handshake() {
+bool ReplicaConnection::repeat_failed_handshake() {
   if (!repeatable_input_ || (!tls_->is_established() && tls_->get_error().empty() && !is_closed_))
     return false;
   const Bytes input = *std::exchange(repeatable_input_, std::nullopt);
-  replica_.get_tls_state(listener_).accepts_tls12 = tls_->is_established();
   if (tls_->is_established()) return false;
+  replica_.get_tls_state(listener_).has_handshake_failed = true;
   reconnect_socket();
   tls_.reset();
   unsent_ = replica_.get_spec().settings.connection_preamble;

@@ -53,8 +53,8 @@ class ReplicaConnection {
   }
   void reconnect_socket();
   void start_tls(ByteView input);
-  // Returns true if it has started again, because the service does not accept TLS 1.2.
-  bool check_first_handshake();
+  // Returns true if it has started again, with a full handshake in any version.
+  bool repeat_failed_handshake();
   bool send_data();
   bool receive_data();
   void retain_reply(ByteView data);
@@ -63,7 +63,7 @@ class ReplicaConnection {
   const PrivateListener& listener_;
   Protocol protocol_;
   std::optional<tls::Stream> tls_;
-  std::optional<Bytes> repeatable_input_;  // While a handshake may fail for its TLS version.
+  std::optional<Bytes> repeatable_input_;  // During a TLS 1.2 handshake.
   FileDescriptor socket_;
   Bytes unsent_;
   Bytes reply_;

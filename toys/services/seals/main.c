@@ -1,5 +1,5 @@
-// sealsd PORT CERTIFICATE KEY: checks container seals over TLS. "VERIFY digits" takes hexadecimal
-// digit pairs, optionally separated by colons.
+// sealsd PORT CERTIFICATE KEY [tls13]: checks container seals over TLS. "VERIFY digits" takes
+// hexadecimal digit pairs, optionally separated by colons.
 
 #include <openssl/ssl.h>
 #include <sys/socket.h>
@@ -51,8 +51,10 @@ static bool serve_client(int connection) {
 }
 
 int main(int argument_count, char** arguments) {
-  toy_check_usage(argument_count == 4, "sealsd PORT CERTIFICATE KEY");
+  toy_check_usage(argument_count == 4 || argument_count == 5,
+                  "sealsd PORT CERTIFICATE KEY [tls13]");
   tls_context = SSL_CTX_new(TLS_server_method());
+  if (argument_count == 5) SSL_CTX_set_min_proto_version(tls_context, TLS1_3_VERSION);
   if (SSL_CTX_use_certificate_chain_file(tls_context, arguments[2]) != 1 ||
       SSL_CTX_use_PrivateKey_file(tls_context, arguments[3], SSL_FILETYPE_PEM) != 1) {
     toy_exit_with_errno("cannot load CERTIFICATE or KEY");
