@@ -8,6 +8,7 @@ import socket
 import pytest
 
 from harness.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY, list_descendant_pids, wait_until
+from toys import client, load_all_toys
 
 # The text replaces the return address with an unmapped one.
 VARIANT = b"C" * 150
@@ -77,13 +78,67 @@ def protected_host(create_cluster):
     assert not host.read_events("filter_bypassed")
 
 
-@pytest.mark.parametrize("keyword", [b"LATE", b"NAP", b"QUIET"])
+@pytest.mark.parametrize("keyword", [b"LATE", b"NAP", b"QUIET", b"RELAY"])
 def test_blocks_a_variant_that_fires_after_its_reply_or_without_one(protected_host, keyword):
     with Connection(protected_host) as benign:
         assert benign.send_request(keyword + b" short\nCOPY short") == b"OK\n"
         assert send_request(protected_host, keyword + b" " + VARIANT) == b""
         assert benign.send_request(b"COPY short") == b"OK\n"
     assert get_guard_status(protected_host)["blocked_count"] == 1
+
+
+def test_blocks_a_variant_that_fires_a_minute_after_its_reply(protected_host):
+    for _ in range(2):
+        assert send_request(protected_host, b"SLEEP short") == b"OK\n"
+        assert send_request(protected_host, b"SLEEP " + VARIANT) == b""
+
+
+@pytest.mark.parametrize("keyword", [b"LATE", b"QUIET", b"RELAY"])
+def test_blocks_a_variant_that_wakes_a_dormant_thread(protected_host, keyword):
+    with Connection(protected_host) as idle, Connection(protected_host) as busy:
+        assert idle.send_request(b"COPY short") == b"OK\n"
+        for _ in range(100):
+            assert busy.send_request(b"COPY short") == b"OK\n"
+        assert idle.send_request(keyword + b" " + VARIANT) == b""
+
+
+def test_stops_an_unterminated_variant_that_follows_a_complete_request(protected_host):
+    with Connection(protected_host) as connection, contextlib.suppress(OSError):
+        connection.socket.sendall(b"COPY short\nCOPY " + VARIANT)
+        connection.replies.readline()
+        connection.socket.shutdown(socket.SHUT_WR)
+        assert connection.replies.readline() == b""
+
+
+def test_awaits_timers_after_replies_once_a_variant_has_passed(create_cluster):
+    host, origin = start_hosts(create_cluster)
+    protect_host(host, origin)
+    with Connection(host) as connection:
+        assert connection.send_request(b"TIMER " + VARIANT) == b"OK\n"
+        wait_until(lambda: host.read_events("filter_bypassed"))
+    status = wait_until(lambda: send_request(host, b"STATUS"))
+    assert send_request(host, b"TIMER short") == b"OK\n"
+    assert send_request(host, b"TIMER D" + VARIANT) == b""
+    assert send_request(host, b"STATUS") == status
+
+
+@pytest.mark.parametrize("options", [[], ["tls13"]])
+def test_screens_a_tls_service_whether_or_not_it_accepts_tls_1_2(create_cluster, options):
+    toy = load_all_toys()["seals"]
+    host, origin = cluster = create_cluster(2)
+    for member in cluster:
+        command = toy.get_command(TOY_DIRECTORY) + options
+        settings = toy.get_service_settings(TOY_DIRECTORY, member.listen)
+        member.add_service(**settings | {"command": command})
+    cluster.start()
+    evidence = client.read_bug_evidence(toy, host.port)
+    client.run_session(toy, origin.port, toy.build_trigger())
+    host.wait_for_filter_count(1)
+    for session, variant in zip(toy.generate_benign_sessions(1, 8), toy.generate_variants(1, 8)):
+        assert client.count_failed_requests(toy, host.port, session) == 0
+        client.run_session(toy, host.port, variant)
+    assert evidence is not None and client.read_bug_evidence(toy, host.port) == evidence
+    assert get_guard_status(host)["inconclusive_count"] == 0
 
 
 def test_blocks_a_heap_overflow_that_fits_the_surplus_bytes_of_a_chunk(create_cluster):

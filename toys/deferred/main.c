@@ -13,11 +13,14 @@
 //   BOTH text    STORE, then COPY
 //   USE          copies the stored text
 //   SKIP count   ignores that many bytes after the line
+//   RELAY text   replies, and a background thread copies
 //   QUIT         closes the connection without a reply
 //   STATUS       returns the status text
 // An unterminated line runs when the stream ends.
 
 #include <poll.h>
+#include <pthread.h>
+#include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -36,6 +39,8 @@ enum {
 };
 
 static char stored_text[LINE_BYTES];
+static char relayed_text[LINE_BYTES];
+static sem_t relay_semaphore;
 static volatile uint32_t checksum;
 
 __attribute__((noinline)) static void copy_label(const char* text) {
@@ -54,6 +59,19 @@ __attribute__((noinline)) static void copy_to_heap(const char* text, bool has_su
   checksum = toy_compute_checksum(label, strlen(label));
   free(neighbor);
   free(label);
+}
+
+static void copy_after_computing(const char* text) {
+  for (int index = 0; index < LATE_ITERATION_COUNT; ++index) {
+    checksum = checksum + 1;
+  }
+  copy_label(text);
+}
+
+static void* copy_relayed_texts(void*) {
+  for (;;) {
+    if (sem_wait(&relay_semaphore) == 0) copy_after_computing(relayed_text);
+  }
 }
 
 static bool has_keyword(const char* line, const char* keyword) {
@@ -88,10 +106,10 @@ static void run_request(FILE* input, char* line) {
   reply[length] = '\n';
   toy_send_all(fileno(input), reply, length + 1);
   if (has_keyword(line, "LATE")) {
-    for (int index = 0; index < LATE_ITERATION_COUNT; ++index) {
-      checksum = checksum + 1;
-    }
-    copy_label(text);
+    copy_after_computing(text);
+  } else if (has_keyword(line, "RELAY")) {
+    memcpy(relayed_text, text, strlen(text) + 1);
+    sem_post(&relay_semaphore);
   } else if (has_keyword(line, "NAP")) {
     usleep(NAP_MICROSECONDS);
     copy_label(text);
@@ -123,5 +141,8 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[2], "single") == 0) {
     toy_serve_sequentially(listener, serve_connection);
   }
+  pthread_t relay_thread = 0;
+  sem_init(&relay_semaphore, 0, 0);
+  if (pthread_create(&relay_thread, NULL, copy_relayed_texts, NULL) != 0) return 1;
   toy_serve_with_threads(listener, serve_connection);
 }
