@@ -10,6 +10,7 @@ MODULES = [
     "agent_footprint",
     "guard",
     "filter_coverage",
+    "detection_coverage",
     "screening_cost",
     "redis_outbreak",
     "run_simulations",

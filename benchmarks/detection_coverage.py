@@ -33,8 +33,9 @@ def find_failure(host: Host) -> str:
     return "; ".join(e["coverage_gap"] for e in host.query("filter", "list") if not e["covered"])
 
 
-def run_trial(toy: Toy, trigger: Session, session_path: Path | None, directory: Path,
-              is_long_lived: bool) -> str:
+def run_trial(
+    toy: Toy, trigger: Session, session_path: Path | None, directory: Path, is_long_lived: bool
+) -> str:
     """Return the milliseconds from the trigger to the receiver's filter, or the failure."""
     with contextlib.closing(Cluster(directory, 2)) as cluster, contextlib.ExitStack() as stack:
         origin, receiver = cluster
@@ -52,9 +53,9 @@ def run_trial(toy: Toy, trigger: Session, session_path: Path | None, directory: 
         for role, host in (("origin", origin), ("receiver", receiver)):
             if failure := find_failure(host):
                 return f"FAILED({role}: {failure}; {directory})"
-        saved_unix_ns = receiver.read_events("filter_saved")[0]["time_unix_ns"]
-        duration_ms = (saved_unix_ns - sent_unix_ns) // 1_000_000
-        return str(duration_ms) if duration_ms < 3000 else f"LATE({duration_ms}; {directory})"
+    saved_unix_ns = receiver.read_events("filter_saved")[0]["time_unix_ns"]
+    duration_ms = (saved_unix_ns - sent_unix_ns) // 1_000_000
+    return str(duration_ms) if duration_ms < 3000 else f"LATE({duration_ms}; {directory})"
 
 
 def run_trials(options: argparse.Namespace, toy: Toy) -> bool:

@@ -33,8 +33,13 @@ std::size_t count_hints(const ObservedSession& session, const std::vector<Bytes>
   if (hints.empty()) return 0;
   const Bytes input = concatenate_messages(session.messages);
   const std::size_t tail_offset = input.size() - std::min(input.size(), kMaxSearchedTailBytes);
-  return std::ranges::count_if(
-      hints, [&](const Bytes& hint) { return input.find(hint, tail_offset) != Bytes::npos; });
+  const auto count_from = [&](std::size_t offset) {
+    return std::ranges::count_if(
+        hints, [&](const Bytes& hint) { return input.find(hint, offset) != Bytes::npos; });
+  };
+  // A hint in the last message counts twice.
+  return count_from(tail_offset) +
+         count_from(std::max(tail_offset, input.size() - session.messages.back().size()));
 }
 
 // An overflow makes a request long.

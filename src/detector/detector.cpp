@@ -286,8 +286,14 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       handlers_.on_known_bug_reached(bug, session);
   }
 
-  // At most one request to the guard or the pool is outstanding.
+  // A search has at most one outstanding request to the guard or the pool.
   void advance_search() {
+    // A job of a routine search for names can take seconds. An event does not wait for it.
+    if (search_ && search_->get_events().count_events() == 0 &&
+        pending_events_.count_events() > 0) {
+      carry_over_search();
+      is_waiting_ = false;
+    }
     if (is_waiting_ || (!search_ && pending_events_.empty())) return;
     TimePoint start_time = resume_time_;
     if (!search_ && pending_events_.crash_count == 0) {
@@ -339,7 +345,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       search_->drop_remaining_sessions();
     const std::size_t event_count = search_->get_unexplained_count();
     run_analysis({search_->take_candidates(), source, false, event_count, events.exec_signatures},
-                 std::bind_front(&Implementation::apply_analysis, this));
+                 std::bind_front(&Implementation::apply_analysis, this, counters_.search_count));
   }
 
   // New events replace a search that has found nothing so far, so that a plain crash does not delay
@@ -367,7 +373,9 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     advance_search();
   }
 
-  void apply_analysis(const Analysis& analysis, const AnalysisResult& result) {
+  void apply_analysis(std::uint64_t search_number, const Analysis& analysis,
+                      const AnalysisResult& result) {
+    if (!search_ || search_number != counters_.search_count) return;
     search_->apply_result(analysis.candidates, result);
     if (result.finding) resume_time_ = get_current_time() + kDelayAfterFinding;
     if (search_->has_found_violation()) last_violation_time_ = get_current_time();
