@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from benchmarks.guard.__main__ import open_idle_connections
 from benchmarks.guard.targets import ECHOD, read_process_file, send_trigger
 from harness.cluster import Cluster, Host, list_descendant_pids, run_tocsin
 
@@ -122,6 +123,8 @@ def report_commands(host: Host) -> None:
         "config check": [],
         "roster show": [],
     }
+    with contextlib.ExitStack() as stack:  # `service test` needs an answered request.
+        open_idle_connections(stack, host.port, 1)
     for name, arguments in commands.items():
         report_duration(name, lambda: host.run(*name.split(), *arguments))
 

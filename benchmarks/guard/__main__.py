@@ -7,6 +7,7 @@ import resource
 import socket
 import statistics
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ from benchmarks.guard.targets import (
 from harness.cluster import BINARY_DIRECTORY
 
 FILTER_COUNT = 100
+SETTLING_SECONDS = 15  # After the triggers, input filters are derived and no input skips screening.
 DESCRIPTOR_LIMIT = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 # A proxy needs two descriptors for each connection, the active ones included.
 IDLE_CONNECTION_COUNT = min(10_000, DESCRIPTOR_LIMIT // 2 - 100)
@@ -149,6 +151,7 @@ def run_suite(suite: str, cores: CoreAssignment, arguments: argparse.Namespace) 
     with ExitStack() as stack:
         factory = TargetFactory(stack, cores, "udp" if suite == "udp" else "tcp")
         targets = list(start_targets(suite, factory, arguments.filter_counts))
+        time.sleep(SETTLING_SECONDS)
         for workload in SUITE_WORKLOADS[suite]:
             results: dict[str, list[Measurement]] = {target.name: [] for target in targets}
             # Targets alternate, and each round has new data. Round 0 is discarded.

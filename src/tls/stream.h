@@ -24,7 +24,7 @@ struct ClientRequest {
   // For replicas. TLS 1.2 resumes without a key exchange, and here with a new session ID each time.
   bool is_limited_to_tls12 = false;
 
-  auto operator<=>(const ClientRequest&) const = default;
+  auto operator<=>(const ClientRequest&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // One server's latest TLS 1.3 ticket for each request, at most 64. Resuming saves the certificate's

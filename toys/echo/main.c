@@ -30,9 +30,15 @@ enum {
 typedef void (*BugFunction)(void* unused, const uint8_t* data, size_t length);
 
 // BUG_COUNT copies of: char buffer[72]; memcpy(buffer, data, length);
+// The first 100 have call frame information, so execution filters can cover them.
 extern const BugFunction kBugFunctions[BUG_COUNT];
 __asm__(
-    ".pushsection .data.rel.ro; .balign 8; kBugFunctions: .rept 10000;"
+    ".pushsection .data.rel.ro; .balign 8; kBugFunctions: .rept 100;"
+    ".pushsection .text;"
+    "1: .cfi_startproc; sub $72, %rsp; .cfi_def_cfa_offset 80; mov %rsp, %rdi; call memcpy@PLT;"
+    "add $72, %rsp; .cfi_def_cfa_offset 8; ret; .cfi_endproc;"
+    ".popsection;"
+    ".quad 1b; .endr; .rept 9900;"
     ".pushsection .text;"
     "1: sub $72, %rsp; mov %rsp, %rdi; call memcpy@PLT; add $72, %rsp; ret;"
     ".popsection;"
