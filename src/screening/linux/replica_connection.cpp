@@ -151,6 +151,9 @@ std::optional<InputProgress> ReplicaConnection::read_progress() const {
   const auto server = query_server_socket(sandbox.get_descriptors().diagnostics.get(),
                                           socket_.get(), sandbox.get_server_endpoint(), protocol_);
   if (server && server->unread_bytes > 0) return InputProgress::Unread;
+  // The greeting of a connection that has no worker yet is still to come.
+  if (server && !server->has_descriptor && sent_sequence_bytes_ == 0 && !has_reply())
+    return InputProgress::Unread;
   // The listen queue is full.
   if (has_unsent() && (!server || server->is_in_handshake)) return InputProgress::Unread;
   if (has_unsent() || (server && server->received_bytes < sent_sequence_bytes_))

@@ -41,7 +41,8 @@ Result<> configure_interface(const std::string& name, unsigned long operation, i
 
 std::optional<ServerSocketState> parse_diagnostics(const nlmsghdr* header, Protocol protocol) {
   const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(header));
-  ServerSocketState state{.unread_bytes = summary->idiag_rqueue};
+  ServerSocketState state{.unread_bytes = summary->idiag_rqueue,
+                          .has_descriptor = summary->idiag_inode != 0};
   if (protocol == Protocol::Udp) return state;
   if (summary->idiag_state == kTcpSynReceived) return ServerSocketState{.is_in_handshake = true};
   if (summary->id.idiag_dport == 0) return std::nullopt;  // The lookup fell back to the listener.

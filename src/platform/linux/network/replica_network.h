@@ -47,6 +47,7 @@ struct ServerSocketState {
   std::uint64_t sent_bytes = 0;      // TCP only; excludes retransmissions and FIN.
   bool has_unacknowledged_segment = false;
   bool is_in_handshake = false;
+  bool has_descriptor = false;  // False before accept and after close.
 };
 
 // Fails unless the kernel answers a query for the protocol.
