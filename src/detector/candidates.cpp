@@ -12,7 +12,8 @@ namespace {
 constexpr std::size_t kMaxShortSessionMessageCount = 8;
 // Bounds the time that ranking takes from the agent's event loop.
 constexpr std::size_t kMaxSearchedTailBytes = 4096;
-constexpr std::size_t kHeadMessageCount = 3;  // Enough for a greeting and a login.
+constexpr std::size_t kMaxDecodedBytes = 32 << 10;  // At each end of a session.
+constexpr std::size_t kHeadMessageCount = 3;        // Enough for a greeting and a login.
 constexpr std::size_t kTailMessageCount = 4;
 constexpr Duration kMaxQueueingDelay = std::chrono::seconds(2);
 
@@ -94,8 +95,12 @@ std::vector<Bytes> list_name_contexts(ByteView flat_call, const SourceText& name
 bool contains_program_name(const ObservedSession& session, const std::set<Bytes>& names) {
   if (names.empty()) return false;
   const Bytes input = concatenate_messages(session.messages);
+  Bytes ends = input;
+  if (ends.size() > 2 * kMaxDecodedBytes)
+    ends.erase(kMaxDecodedBytes, ends.size() - 2 * kMaxDecodedBytes);
   return std::ranges::any_of(names, [&](const Bytes& name) {
-    return !find_encoded_bytes(input, name, 0, name.size()).empty();
+    return input.find(name) != Bytes::npos ||
+           !find_encoded_bytes(ends, name, 0, name.size()).empty();
   });
 }
 

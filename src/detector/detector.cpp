@@ -42,6 +42,7 @@ constexpr Duration kShadowBurstPeriod = 10s;  // The unused budget of this perio
 
 constexpr std::array<Duration, 5> kRetryDelays = {200ms, 1s, 4s, 15s, 60s};
 constexpr std::size_t kMaxPendingRetryCount = 8;
+constexpr std::size_t kMaxDetachedJobCount = 2;
 
 struct Analysis {
   std::vector<Candidate> candidates;
@@ -288,9 +289,10 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   // A search has at most one outstanding request to the guard or the pool.
   void advance_search() {
-    // A job of a routine search for names can take seconds. An event does not wait for it.
-    if (search_ && search_->get_events().count_events() == 0 &&
-        pending_events_.count_events() > 0) {
+    // A service that runs programs by design causes routine searches, whose jobs can take seconds.
+    if (search_ && is_waiting_ && search_->get_events().crash_count == 0 &&
+        pending_events_.count_events() > 0 && detached_job_count_ < kMaxDetachedJobCount) {
+      ++detached_job_count_;
       carry_over_search();
       is_waiting_ = false;
     }
@@ -375,7 +377,10 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void apply_analysis(std::uint64_t search_number, const Analysis& analysis,
                       const AnalysisResult& result) {
-    if (!search_ || search_number != counters_.search_count) return;
+    if (!search_ || search_number != counters_.search_count) {
+      --detached_job_count_;
+      return;
+    }
     search_->apply_result(analysis.candidates, result);
     if (result.finding) resume_time_ = get_current_time() + kDelayAfterFinding;
     if (search_->has_found_violation()) last_violation_time_ = get_current_time();
@@ -450,6 +455,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   std::optional<SessionSearch> search_;
   SessionList retained_sessions_;  // For the next search.
   bool is_waiting_ = false;
+  std::size_t detached_job_count_ = 0;  // Of replaced searches. Their findings are still reported.
   TimePoint resume_time_;
   TimePoint exec_resume_time_;
   TimePoint name_search_time_;

@@ -118,6 +118,9 @@ DEFINE_OVERFLOWS(recv, const int input = open_input(request); char* volatile des
 DEFINE_OVERFLOWS(readv, const int input = open_input(request);
                  const iovec part{buffer, excessive_capacity}; readv(input, &part, 1); close(input))
 DEFINE_OVERFLOWS(loop, INLINE_COPY)
+DEFINE_OVERFLOWS(summed, unsigned total = 0;
+                 for (size_t index = 0; index < length; ++index) total += text[index];
+                 memcpy(buffer, text, total >= 'A' * length && total <= 'Z' * length ? length : 0))
 DEFINE_OVERFLOWS(masked, MASKED_COPY)
 DEFINE_OVERFLOWS(movs, char* destination = buffer; const char* source = text; size_t count = length;
                  asm volatile("rep movsb"

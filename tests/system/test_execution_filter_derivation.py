@@ -49,6 +49,7 @@ def assert_hits_filter(host, port, command, text):
     "command",
     [
         *(f"stack_{writer}" for writer in ("recv", "movs", "zlib", "realigned", "library")),
+        "stack_summed",
         *(f"heap_{writer}" for writer in ("sprintf", "recv", "loop", "masked", "helper", "zlib")),
         *(f"heap_{writer}" for writer in ("sscanf", "memccpy", "swab", "fgets", "istream")),
     ],

@@ -1,6 +1,7 @@
 """The agent's response when input that the guard forwarded has reached a known bug."""
 
 import socket
+import time
 
 from tests.system import freight
 from harness.cluster import TIMEOUT_SECONDS, wait_until
@@ -17,6 +18,25 @@ def send_request(host, request):
 
 def count_screened_frames(host):
     return host.get_service_status()["guard"]["screened_frame_count"]
+
+
+def test_reports_bypass_on_a_connection_that_predates_the_filter(create_cluster, tmp_path):
+    (host,) = create_cluster(1, FREIGHT, shadow_share=0.0)
+    alert_path = tmp_path / "valid.alert"
+    alert_path.write_bytes(freight.VALID_ALERT)
+    with socket.create_connection(("127.0.0.1", host.port), TIMEOUT_SECONDS) as connection:
+        connection.sendall(encode_frame(b"P"))
+        assert connection.recv(4096) == encode_frame(b"PONG")
+        host.run("alert", "submit", alert_path)
+        host.wait_for_filter_count()
+        (entry,) = host.query("filter", "list")
+        host.run("filter", "disable", entry["id"])
+        time.sleep(1.1)  # Earlier input may have preceded the filter in the guard.
+        connection.sendall(freight.TRIGGER.replace(UNMAPPED_ADDRESS, MARKER_ADDRESS))
+        connection.recv(4096)
+    host.run("filter", "enable", entry["id"])
+    send_request(host, CRASH_REQUEST)
+    wait_until(lambda: host.read_events("filter_bypassed"))
 
 
 def test_screens_all_input_after_a_variant_passes_the_guard(create_cluster):
