@@ -28,6 +28,7 @@ enum class Behaviour : std::uint8_t {
   Collude,       // Streams the same hanging alerts as every other colluder.
   FloodLease,    // Demands statements and boosts that it does not need.
   InventDigest,  // Signs a digest of alerts that do not exist.
+  InventIndex,   // Also delivers the index of those alerts, but not the alerts.
 };
 
 inline constexpr Duration kTrickleByteInterval = std::chrono::milliseconds(50);

@@ -22,9 +22,7 @@ bool withhold_evidence(Datagram& datagram) {
 }  // namespace
 
 void LeaseAttacker::observe_datagram(ByteView payload) {
-  if (behaviour_ != Behaviour::Lie && behaviour_ != Behaviour::FloodLease &&
-      behaviour_ != Behaviour::InventDigest)
-    return;
+  if (!falsifies_statements() && behaviour_ != Behaviour::FloodLease) return;
   const Datagram datagram = decode_datagram(payload).value_or(Datagram{});
   if (const auto* request = std::get_if<StatementRequest>(&datagram)) {
     nonce_root_ = request->nonce_root;
@@ -47,7 +45,7 @@ void LeaseAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
     }
     return network_.send_datagram(peer, garbled, get_security(datagram));
   }
-  if (behaviour_ == Behaviour::Lie || behaviour_ == Behaviour::InventDigest) {
+  if (falsifies_statements()) {
     if (auto* reply = std::get_if<StatementReply>(&datagram)) falsify_statement(reply->statement);
   }
   if (behaviour_ == Behaviour::Lie) {

@@ -18,6 +18,8 @@ class LeaseAttacker {
                 overlay::NetworkEnvironment& network)
       : behaviour_(behaviour), random_(random_seed), network_(network) {}
 
+  void set_false_digest(const overlay::wan::AlertDigest& digest) { false_digest_ = digest; }
+
   // These two take the lease datagrams to and from the Node.
   void observe_datagram(ByteView payload);
   void send_datagram(overlay::HostIndex peer, ByteView payload, TimePoint current_time);
@@ -31,6 +33,9 @@ class LeaseAttacker {
     overlay::lease::Datagram datagram;
   };
 
+  [[nodiscard]] bool falsifies_statements() const {
+    return false_digest_ || behaviour_ == Behaviour::Lie || behaviour_ == Behaviour::InventDigest;
+  }
   void falsify_statement(overlay::lease::Statement& statement);
   void transmit_datagram(overlay::HostIndex peer, const overlay::lease::Datagram& datagram);
 

@@ -1,5 +1,7 @@
 #include "sim/hostile/wan_attacker.h"
 
+#include "overlay/wan/claim_index.h"
+
 namespace tocsin::hostile {
 
 using namespace overlay::wan;
@@ -41,6 +43,15 @@ void WanAttacker::broadcast_datagram(const Datagram& datagram) {
   for (const overlay::HostIndex partner : partners_) {
     network_.send_datagram(partner, payload, DatagramSecurity::Sealed);
   }
+}
+
+bool WanAttacker::is_node_request(ByteView payload) {
+  return std::holds_alternative<NodeRequest>(decode_datagram(payload).value_or(Summary{}));
+}
+
+Bytes WanAttacker::make_invented_index(const overlay::ServiceBuild& target) {
+  const auto keys = overlay::compute_service_keys(target.service, target.build_id);
+  return encode_datagram(IndexNode{{{compute_group(overlay::LogKind::Verified, keys), 1}}});
 }
 
 std::optional<overlay::Record> WanAttacker::extract_record(ByteView payload) {

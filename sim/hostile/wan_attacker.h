@@ -21,6 +21,9 @@ class WanAttacker {
   // Asks every partner for an alert with the claim, and for chunks of its first alert.
   void request_uploads(const overlay::Claim& claim);
 
+  [[nodiscard]] static bool is_node_request(ByteView payload);
+  // The encoding of an index with one claim for `target`, on which all colluders agree.
+  [[nodiscard]] static Bytes make_invented_index(const overlay::ServiceBuild& target);
   // The record of a datagram that holds a whole alert.
   [[nodiscard]] static std::optional<overlay::Record> extract_record(ByteView payload);
 

@@ -88,16 +88,18 @@ class LeaseRequirement : public FleetFixture {
     EXPECT_EQ(fleet_->count_hosts(std::not_fn(&SimulatedHost::is_serving)), 0);
   }
 
-  // Checks the first site's WAN traffic, each way, in every 5 s.
-  void expect_traffic_below(double megabits_per_second, Duration duration) {
+  // Checks the first site's WAN traffic, each way, in a sliding window.
+  void expect_traffic_below(double megabits_per_second, Duration duration, Duration window = 1s) {
+    constexpr Duration kStep = 250ms;
+    std::deque<scenario::WanTraffic> samples(window / kStep,
+                                             fleet_->get_world().get_honest_wan_traffic()[0]);
     double peak = 0;
-    for (; duration > 0s; duration -= 5s) {
-      const auto before = fleet_->get_world().get_honest_wan_traffic()[0];
-      fleet_->run_for(5s);
-      const auto after = fleet_->get_world().get_honest_wan_traffic()[0];
-      const auto added_count = std::max(after.sent_bytes - before.sent_bytes,
-                                        after.received_bytes - before.received_bytes);
-      peak = std::max(peak, static_cast<double>(added_count) * 8 / 5e6);
+    for (; duration > 0s; duration -= kStep, samples.pop_front()) {
+      fleet_->run_for(kStep);
+      const auto& after = samples.emplace_back(fleet_->get_world().get_honest_wan_traffic()[0]);
+      const auto added_count = std::max(after.sent_bytes - samples.front().sent_bytes,
+                                        after.received_bytes - samples.front().received_bytes);
+      peak = std::max(peak, 0.008 * static_cast<double>(added_count) / to_milliseconds(window));
     }
     fmt::print("peak_megabits_per_second={:.3f}\n", peak);
     EXPECT_LT(peak, megabits_per_second);
@@ -131,7 +133,8 @@ class LeaseRequirement : public FleetFixture {
 
   void expect_opening_after_heal(double loss, Duration timeout) {
     start_congested_fleet(loss);
-    const std::string_view behaviours = GetParam() % 2 == 0 ? "silent" : "silent,lie,flood-lease";
+    const std::string_view behaviours =
+        GetParam() % 2 == 0 ? "silent" : "silent,lie,flood-lease,invent-index";
     turn_hostile_in(select_first_site(), 30, behaviours, behaviours);
     const Duration duration = 4s + random_.draw_index(12'000) * 1ms;
     isolate_hosts(select_first_site(), duration);
@@ -140,6 +143,47 @@ class LeaseRequirement : public FleetFixture {
     const Duration opening = measure_openings().front();
     fmt::print("opening_ms={}\n", to_milliseconds(opening));
     EXPECT_LE(opening, timeout);
+  }
+
+  void isolate_every_site(Duration duration) {
+    fleet_->cut_links(duration, [&](HostIndex source, HostIndex destination) {
+      return !get_membership().is_same_site(source, destination);
+    });
+  }
+
+  void restart_fleet() {
+    for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
+    fleet_->start_agents(100ms);
+  }
+
+  // No witness serves after either event, so the hostile ones resemble the main part of the fleet.
+  void expect_opening_of_closed_fleet(std::string_view behaviour, Duration timeout_after_heal) {
+    start_congested_fleet(0.15);
+    turn_hostile(behaviour);
+    isolate_every_site(6s);
+    fleet_->run_for(6s);
+    for (const bool is_restart : {false, true}) {
+      if (is_restart) restart_fleet();
+      const Duration opening = std::ranges::max(measure_openings());
+      fmt::print("max_opening_ms={}\n", to_milliseconds(opening));
+      EXPECT_LE(opening, is_restart ? 10s : timeout_after_heal);
+    }
+  }
+
+  // Its own witnesses and the hostile ones are a quorum that reports no alert.
+  void expect_third_to_wait_for_alert(std::size_t session_bytes, Duration cut_duration,
+                                      Duration timeout) {
+    start_congested_fleet(0.15);
+    const IndexPredicate is_isolated = select_third();
+    HostIndex origin = fleet_->get_hosts().size() - 1;
+    while (is_isolated(origin)) --origin;
+    turn_hostile("withhold", [&](HostIndex host) { return !is_isolated(host) && host != origin; });
+    isolate_hosts(is_isolated, cut_duration);
+    get_host(origin).send_trigger({}, session_bytes);
+    fleet_->run_for(cut_duration);
+    const TimePoint heal_time = fleet_->get_time();
+    EXPECT_TRUE(wait_until_rejoined(is_isolated, timeout));
+    fmt::print("opening_ms={}\n", to_milliseconds(fleet_->get_time() - heal_time));
   }
 
   std::vector<std::size_t> site_sizes_;
@@ -158,17 +202,12 @@ TEST_P(LeaseRequirement, cut_off_third_closes_and_stays_closed_despite_liars) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), lapse_count);
 }
 
-// Its own witnesses and the hostile ones are a quorum that reports no alert.
 TEST_P(LeaseRequirement, third_that_returns_waits_for_a_slow_alert) {
-  start_congested_fleet(0.15);
-  const IndexPredicate is_isolated = select_third();
-  HostIndex origin = fleet_->get_hosts().size() - 1;
-  while (is_isolated(origin)) --origin;
-  turn_hostile("withhold", [&](HostIndex host) { return !is_isolated(host) && host != origin; });
-  isolate_hosts(is_isolated, 12s);
-  get_host(origin).send_trigger({}, 20'000);
-  fleet_->run_for(12s);
-  EXPECT_TRUE(wait_until_rejoined(is_isolated, 15s));
+  expect_third_to_wait_for_alert(20'000, 12s, 15s);
+}
+
+TEST_P(LeaseRequirement, third_that_returns_waits_for_a_transfer_of_any_duration) {
+  expect_third_to_wait_for_alert(300'000, 60s, 5min);
 }
 
 TEST_P(LeaseRequirement, sites_that_cannot_receive_close) {
@@ -237,8 +276,7 @@ TEST_P(LeaseRequirement, site_serves_within_five_seconds_of_a_heal_at_50_percent
 TEST_P(LeaseRequirement, sites_serve_within_ten_seconds_of_a_fleet_restart) {
   start_congested_fleet(GetParam() % 2 == 0 ? 0.15 : 0.5);
   turn_hostile_in(select_first_site(), 30, "silent", "silent");
-  for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
-  fleet_->start_agents(100ms);
+  restart_fleet();
   std::vector<Duration> openings = measure_openings();
   std::ranges::sort(openings);
   fmt::print("median_opening_ms={} max_opening_ms={}\n",
@@ -247,31 +285,23 @@ TEST_P(LeaseRequirement, sites_serve_within_ten_seconds_of_a_fleet_restart) {
 }
 
 TEST_P(LeaseRequirement, invented_digests_do_not_hold_the_fleet_closed) {
-  start_congested_fleet(0.15);
-  turn_hostile("invent-digest");
-  fleet_->cut_links(6s, [&](HostIndex source, HostIndex destination) {
-    return !get_membership().is_same_site(source, destination);
-  });
-  fleet_->run_for(6s);
-  for (const bool is_restart : {false, true}) {
-    if (is_restart) {
-      for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
-      fleet_->start_agents(100ms);
-    }
-    const Duration opening = std::ranges::max(measure_openings());
-    fmt::print("max_opening_ms={}\n", to_milliseconds(opening));
-    EXPECT_LE(opening, is_restart ? 10s : 5s);
-  }
+  expect_opening_of_closed_fleet("invent-digest", 3s);
+}
+
+// The attempt to fetch the listed alert takes one lease duration.
+TEST_P(LeaseRequirement, withheld_alerts_do_not_hold_the_fleet_closed) {
+  expect_opening_of_closed_fleet("invent-index", 3s + overlay::kLeaseDuration);
 }
 
 TEST_P(LeaseRequirement, traffic_stays_below_the_ceiling_in_every_state) {
   settings_.network.wan_round_trip = 280ms;
   start_sites(list_site_sizes());
   fleet_->run_for(5s);
-  expect_traffic_below(kCeilingMegabits / 2, 10s);
-  for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
-  fleet_->start_agents(100ms);
+  expect_traffic_below(kCeilingMegabits / 2, 10s, 5s);
+  restart_fleet();
   expect_traffic_below(kCeilingMegabits, 5s);
+  isolate_every_site(4s);
+  expect_traffic_below(kCeilingMegabits, 8s);
   turn_hostile("flood-lease", std::not_fn(select_first_site()));
   turn_hosts_hostile(1, "flood-lease", select_first_site());
   expect_no_closure(20s);

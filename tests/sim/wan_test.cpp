@@ -134,13 +134,15 @@ TEST_P(Wan, catch_up_covers_an_alert_that_only_relays_of_other_sites_hold) {
 }
 
 TEST_P(Wan, host_whose_replicas_fail_at_first_opens_only_with_the_filter) {
-  start_fleet(make_sites({5, 5}));
-  get_host(0).cut_power();
-  get_host(1).send_trigger({});
-  fleet_->run_for(4s);
-  get_host(0).break_replicas(10s);
-  get_host(0).start_agent();
-  EXPECT_TRUE(wait_until_rejoined([](HostIndex host) { return host == 0; }, 70s));
+  for (const Duration duration : {10s, 1200s}) {
+    start_fleet(make_sites({5, 5}));
+    get_host(0).cut_power();
+    get_host(1).send_trigger({});
+    fleet_->run_for(4s);
+    get_host(0).break_replicas(duration);
+    get_host(0).start_agent();
+    EXPECT_TRUE(wait_until_rejoined([](HostIndex host) { return host == 0; }, duration + 60s));
+  }
 }
 
 TEST_P(Wan, hostile_peers_cannot_keep_fetching_a_large_alert) {

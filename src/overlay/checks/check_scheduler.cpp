@@ -151,7 +151,7 @@ void CheckScheduler::add_enforced_filter(const Claim& claim) {
   schedule_run();
 }
 
-void CheckScheduler::mark_as_attested(std::uint64_t alert_key) {
+void CheckScheduler::mark_as_attested(const AlertKey& alert_key) {
   if (!std::exchange(attested_alert_keys_[alert_key], true)) schedule_run();
 }
 
@@ -196,14 +196,19 @@ bool CheckScheduler::has_unchecked_priority_alert(TimePoint max_arrival_time) co
 
 bool CheckScheduler::awaits_verdict(const AlertId& alert_id) const {
   const std::uint32_t attempt_count = histories_.get_value(alert_id).inconclusive_count;
-  const auto can_be_checked = [&](const QueuedAlert& entry) {
+  const auto is_awaited = [&](const QueuedAlert& entry) {
     return entry.record.alert_id == alert_id &&
-           !context_.host.has_sandbox_failure(entry.record.claim.service);
+           !context_.host.has_sandbox_failure(entry.record.claim.service) &&
+           (attempt_count < kImmediateAttemptCount + 2 || blocks_opening(entry));
   };
   return queue_.count_origins(alert_id) > 0 ||
          (deferred_queue_.count_origins(alert_id) > 0 && attempt_count > 0 &&
-          attempt_count < kImmediateAttemptCount + 2 &&
-          std::any_of(deferred_queue_.begin(), deferred_queue_.end(), can_be_checked));
+          std::any_of(deferred_queue_.begin(), deferred_queue_.end(), is_awaited));
+}
+
+bool CheckScheduler::blocks_opening(const QueuedAlert& entry) const {
+  return !context_.is_lease_open && context_.runs_claimed_build(entry.record.claim) &&
+         !context_.host.has_sandbox_failure(entry.record.claim.service);
 }
 
 bool CheckScheduler::has_runnable_alerts() const {
@@ -247,7 +252,7 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   if (context_.find_service(record.claim.service) == nullptr) return Disposition::Drop;
   const AlertHistory history = histories_.get_value(record.alert_id);
   if (verified_ids_.contains(record.alert_id) || history.is_refuted ||
-      history.inconclusive_count >= kMaxAttemptCount) {
+      (history.inconclusive_count >= kMaxAttemptCount && !blocks_opening(entry))) {
     ++context_.counters.duplicate_alert_count;
     return Disposition::Drop;
   }
@@ -277,7 +282,7 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
 void CheckScheduler::retire_alert(QueuedAlert entry, Disposition disposition) {
   const Claim& claim = entry.record.claim;
   if (context_.find_service(claim.service) != nullptr && !context_.runs_claimed_build(claim)) {
-    processed_other_builds_[entry.claim_key] = true;
+    processed_other_builds_[{entry.claim_key}] = true;
     processed_other_builds_[compute_alert_key(entry.record.alert_id)] = true;
   }
   if (disposition == Disposition::Defer) defer_alert(std::move(entry));

@@ -53,7 +53,7 @@ class CheckScheduler : public Component {
   void add_enforced_filter(const Claim& claim);
   // A witness's index lists this alert. A closed host checks a relayed copy as it would the
   // witness's.
-  void mark_as_attested(std::uint64_t alert_key);
+  void mark_as_attested(const AlertKey& alert_key);
   // Discards verdicts, which hold for one build only, and the results of running checks.
   void handle_build_change(std::string_view service);
 
@@ -71,14 +71,17 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool is_first_attempt_running(const AlertId& alert_id) const;
   [[nodiscard]] bool has_unenforced_proof() const { return !unenforced_proofs_.empty(); }
   [[nodiscard]] bool has_seen_forgery() const { return forgery_count_.get_count(get_time()) > 0; }
-  // True if an alert for another build, with this claim key or alert key, was checked, covered or
-  // deferred. It may have been a forgery.
-  [[nodiscard]] bool has_processed_other_build(std::uint64_t key) const {
+  // True if an alert for another build, with this alert key or {claim key, 0}, was checked, covered
+  // or deferred. It may have been a forgery.
+  [[nodiscard]] bool has_processed_other_build(const AlertKey& key) const {
     return processed_other_builds_.get_value(key);
   }
-  // True if the alert is queued, or if its checks have been inconclusive for under two minutes
-  // although replicas work.
+  // True if the alert is queued, or if its checks have been inconclusive although replicas work.
+  // For another build's alert, which may hang this one without harm, that ends after two minutes.
   [[nodiscard]] bool awaits_verdict(const AlertId& alert_id) const;
+  [[nodiscard]] bool was_inconclusive(const AlertId& alert_id) const {
+    return histories_.get_value(alert_id).inconclusive_count > 0;
+  }
   [[nodiscard]] const CheckQueue& get_queue() const { return queue_; }
 
  private:
@@ -102,6 +105,8 @@ class CheckScheduler : public Component {
 
   void run() override;
   void remove_resolved_alerts();
+  // True if only a verdict can tell this closed host that the alert needs no filter.
+  [[nodiscard]] bool blocks_opening(const QueuedAlert& entry) const;
   [[nodiscard]] bool is_backlogged(const QueuedAlert& entry) const;
   [[nodiscard]] Disposition classify_alert(QueuedAlert& entry);
   // Takes an alert that needs no check now.
@@ -133,8 +138,8 @@ class CheckScheduler : public Component {
   std::uint64_t filter_generation_ = 1;
   BoundedMap<AlertId, AlertHistory, 16384> histories_;
   BoundedMap<std::uint64_t, RecentCount, 4096> other_build_check_counts_;  // By claim key.
-  BoundedMap<std::uint64_t, bool, 32768> processed_other_builds_;
-  BoundedMap<std::uint64_t, bool, 4096> attested_alert_keys_;
+  BoundedMap<AlertKey, bool, 32768> processed_other_builds_;
+  BoundedMap<AlertKey, bool, 4096> attested_alert_keys_;
   RecentCount forgery_count_;  // Includes inconclusive checks.
   RecentCount false_claim_count_;
   TimePoint single_sender_start_time_ = kDistantPast;

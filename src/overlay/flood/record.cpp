@@ -26,8 +26,8 @@ std::uint64_t compute_claim_key(const Claim& claim) {
   return compute_key(encoding);
 }
 
-std::uint64_t compute_alert_key(const AlertId& alert_id) {
-  return load_big_endian<std::uint64_t>(alert_id.as_bytes());
+AlertKey compute_alert_key(const AlertId& alert_id) {
+  return wan::truncate_digest(alert_id.as_bytes());
 }
 
 std::uint64_t compute_record_key(const Record& record) {

@@ -8,6 +8,7 @@
 #include "common/bytes.h"
 #include "overlay/topology/membership.h"
 #include "overlay/types.h"
+#include "overlay/wan/alert_digest.h"
 
 namespace tocsin::overlay {
 
@@ -55,7 +56,9 @@ struct ServiceKeys {
 [[nodiscard]] ServiceKeys compute_service_keys(std::string_view service, const BuildId& build_id);
 [[nodiscard]] std::uint64_t compute_claim_key(const Claim& claim);
 // Identifies an alert whatever its claim. Shares its key space with claim keys.
-[[nodiscard]] std::uint64_t compute_alert_key(const AlertId& alert_id);
+// An attacker can choose both a true alert and a forgery, so their keys must resist collisions.
+using AlertKey = wan::IndexHash;
+[[nodiscard]] AlertKey compute_alert_key(const AlertId& alert_id);
 // Covers everything in the statement except the origin.
 [[nodiscard]] std::uint64_t compute_record_key(const Record& record);
 // The bytes that the origin signs. The verification key identifies the origin.

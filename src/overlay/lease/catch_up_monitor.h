@@ -17,6 +17,7 @@ class CatchUpMonitor {
   void handle_lease_closed() { links_.schedule_run(); }
 
   [[nodiscard]] wan::AlertDigest get_alert_digest() { return wan_.attest_alerts(); }
+  [[nodiscard]] bool has_backlog() const { return wan_.has_backlog(); }
   // Fetches the alerts that `witness` held under `alert_digest`. Returns whether all are processed.
   [[nodiscard]] bool catch_up_with(HostIndex witness, const wan::AlertDigest& alert_digest) {
     return wan_.catch_up_with(witness, alert_digest);
@@ -24,6 +25,7 @@ class CatchUpMonitor {
   [[nodiscard]] bool has_resolved_digest(HostIndex witness) const {
     return wan_.reconciler.has_resolved_digest(witness);
   }
+  [[nodiscard]] TimePoint get_progress_time() const { return wan_.reconciler.get_progress_time(); }
   // True while other sources, which may be hostile, could still bring an alert.
   [[nodiscard]] bool has_optional_work() const;
   // True while a proof lacks its filter, or an alert that arrived by `max_arrival_time` is likely

@@ -45,7 +45,9 @@ struct StatementContent {
   std::uint64_t next_commitment = 0;
   bool is_serving = false;
   wan::AlertDigest alert_digest;
-  TOCSIN_WIRE_FIELDS(chain_id, clock_ms, element, next_commitment, is_serving, alert_digest);
+  bool has_backlog = false;  // Requests for those alerts have to wait.
+  TOCSIN_WIRE_FIELDS(chain_id, clock_ms, element, next_commitment, is_serving, alert_digest,
+                     has_backlog);
 };
 
 struct Statement {

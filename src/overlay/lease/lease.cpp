@@ -1,21 +1,14 @@
 #include "overlay/lease/lease.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace tocsin::overlay::lease {
 namespace {
 
-// Once a quorum is caught up, other sources of alerts may delay opening by this much.
+// Once a quorum has statements, other sources of alerts may delay opening by this much.
 constexpr Duration kCatchUpGracePeriod = 500ms;
-// A quorum may consist of hosts that were absent too, and of hostile ones. The host then waits for
-// more statements, and as long again for each digest to resolve into a list of alerts. It waits
-// longest if a quarter of the witnesses list alerts that it lacks, which may be large.
-constexpr Duration kStatementGracePeriod = 2s;
-constexpr Duration kFetchGracePeriod = 4s;
-constexpr Duration kRejoinGracePeriod = 30s;
-// A witness that served when this host closed may have been cut off with it.
-constexpr Duration kServingClaimLifetime = 10s;
 // A shorter lease would probably end before it is renewed.
 constexpr Duration kMinOpeningRemainder = 1s;
 constexpr Duration kCatchUpPollInterval = 50ms;
@@ -75,7 +68,7 @@ void Lease::close_lease() {
   context_.lease_close_time = get_time();
   catch_up_.handle_lease_closed();
   relay_.restart_turns();
-  caught_up_time_ = kNever;
+  contact_time_ = kNever;
   for (WitnessEntry& entry : state_.table.get_entries()) entry.attestation = {};
   client_.reset_backoff();
   evaluation_time_ = get_time();
@@ -159,7 +152,8 @@ void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
     relay_.handle_reply(*reply);
   } else if (const auto* request = std::get_if<StatementRequest>(&datagram)) {
     if (witness_.admit_request(sender)) {
-      witness_.send_statement(sender, *request, catch_up_.get_alert_digest());
+      witness_.send_statement(sender, *request, catch_up_.get_alert_digest(),
+                              catch_up_.has_backlog());
     }
   } else if (std::holds_alternative<BoostRequest>(datagram)) {
     witness_.handle_boost_request(sender);
@@ -203,18 +197,23 @@ void Lease::try_open_lease() {
     attestation.is_caught_up = catch_up_.catch_up_with(entry.host, attestation.alert_digest);
     if (!attestation.is_caught_up) evaluation_time_ = get_time() + kCatchUpPollInterval;
   }
-  Duration delay = Duration::max();
+  TimePoint end_time = kNever;
+  bool has_contact = false;
+  bool has_pending_witness = false;
   for (const auto& committee : state_.table.get_committees()) {
-    delay = std::min(delay, compute_opening_delay(committee));
+    const CatchUpState state = count_attestations(committee);
+    end_time = std::min(end_time, compute_catch_up_end_time(committee, state));
+    has_contact |= state.caught_up_count + state.pending_count >= committee.quorum;
+    has_pending_witness |= state.pending_count > 0;
   }
-  if (delay == Duration::max()) {
-    caught_up_time_ = kNever;
-    return;
-  }
-  caught_up_time_ = std::min(caught_up_time_, get_time());
-  if (get_time() < caught_up_time_ + delay ||
+  contact_time_ = has_contact ? std::min(contact_time_, get_time()) : kNever;
+  if (end_time == kNever) return;
+  // An alert whose origin has gone may be known to few hosts.
+  const TimePoint grace_end_time = std::max(end_time, contact_time_ + kCatchUpGracePeriod);
+  if (has_pending_witness || catch_up_.has_optional_work()) end_time = grace_end_time;
+  if (get_time() < end_time ||
       state_.table.compute_deadline() < get_time() + kMinOpeningRemainder ||
-      catch_up_.has_required_work(caught_up_time_ + std::max(delay, kCatchUpGracePeriod))) {
+      catch_up_.has_required_work(grace_end_time)) {
     evaluation_time_ = get_time() + kCatchUpPollInterval;
     return;
   }
@@ -222,51 +221,30 @@ void Lease::try_open_lease() {
   set_deadline(state_.table.compute_deadline());
 }
 
-Duration Lease::compute_opening_delay(const WitnessTable::CommitteeView& committee) const {
-  std::size_t caught_up_count = 0;
-  std::size_t serving_count = 0;
-  std::size_t pending_count = 0;
-  std::size_t resolved_count = 0;  // Of those.
-  std::size_t timed_out_count = 0;
-  const TimePoint quorum_time = std::min(caught_up_time_, get_time());
-  TimePoint newest_digest_time = quorum_time;
+CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& committee) const {
+  CatchUpState state{.contact_time = std::min(contact_time_, get_time()),
+                     .progress_time = catch_up_.get_progress_time()};
+  std::set<wan::IndexHash> claim_sets;
   for (const WitnessEntry& entry : state_.table.get_entries()) {
     if ((entry.committee_mask & committee.mask) == 0) continue;
     const Attestation& attestation = entry.attestation;
     if (entry.host == context_.self) {
-      ++caught_up_count;
-      ++serving_count;
+      ++state.caught_up_count;
     } else if (!state_.table.is_attested(entry)) {
       continue;
     } else if (attestation.is_caught_up) {
-      ++caught_up_count;
-      const bool is_recent = get_time() < attestation.arrival_time + kServingClaimLifetime;
-      if (attestation.is_serving && is_recent) ++serving_count;
+      ++state.caught_up_count;
+      // A witness that served before the contact may have been cut off together with this host.
+      if (attestation.is_serving && attestation.arrival_time + kLeaseDuration > state.contact_time)
+        ++state.serving_count;
     } else {
-      ++pending_count;
-      if (catch_up_.has_resolved_digest(entry.host)) {
-        ++resolved_count;
-      } else if (get_time() >= attestation.first_arrival_time + kStatementGracePeriod) {
-        ++timed_out_count;
-      }
-      newest_digest_time = std::max(newest_digest_time, attestation.first_arrival_time);
+      ++state.pending_count;
+      state.has_plausible_digest = state.has_plausible_digest || attestation.has_backlog ||
+                                   catch_up_.has_resolved_digest(entry.host) ||
+                                   !claim_sets.insert(attestation.alert_digest.claim_set).second;
     }
   }
-  if (caught_up_count < committee.quorum) return Duration::max();
-  // A cut-off third and the hostile hosts are at most 63%, and only the hostile 30% claim to serve.
-  if (caught_up_count + timed_out_count >= committee.witness_count * 3 / 4 ||
-      2 * serving_count >= committee.witness_count) {
-    // An alert whose origin has gone may be known to few hosts.
-    return pending_count > 0 || catch_up_.has_optional_work() ? kCatchUpGracePeriod : 0ms;
-  }
-  if (4 * resolved_count >= committee.witness_count) return kRejoinGracePeriod;
-  // From 30% to half of the committee, it gets ever less likely that the serving ones are hostile.
-  const Duration max_delay =
-      resolved_count > 0
-          ? kFetchGracePeriod
-          : std::min(kFetchGracePeriod, newest_digest_time - quorum_time + kStatementGracePeriod);
-  const auto percent = static_cast<Duration::rep>(100 * serving_count / committee.witness_count);
-  return std::clamp(max_delay * (50 - percent) / 20, kCatchUpGracePeriod, max_delay);
+  return state;
 }
 
 void Lease::update_deadline() {

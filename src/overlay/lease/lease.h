@@ -3,6 +3,7 @@
 #include "overlay/lease/catch_up_monitor.h"
 #include "overlay/lease/committee_election.h"
 #include "overlay/lease/heartbeat_exchange.h"
+#include "overlay/lease/opening_rule.h"
 #include "overlay/lease/relay.h"
 #include "overlay/lease/relay_survey.h"
 #include "overlay/lease/statement_client.h"
@@ -38,8 +39,7 @@ class Lease : public Component {
   void dispatch_site_datagram(HostIndex sender, Datagram& datagram);
   void detect_lapse();
   void try_open_lease();
-  // Counted from caught_up_time_. Returns Duration::max() unless a quorum is caught up.
-  [[nodiscard]] Duration compute_opening_delay(const WitnessTable::CommitteeView& committee) const;
+  [[nodiscard]] CatchUpState count_attestations(const WitnessTable::CommitteeView& committee) const;
   void update_deadline();
   void set_deadline(TimePoint deadline);
 
@@ -55,8 +55,8 @@ class Lease : public Component {
   TimePoint deadline_;  // The guard's.
   TimePoint tick_time_;
   TimePoint evaluation_time_ = kNever;
-  bool is_list_awaited_ = false;       // No HeartbeatList has arrived in this tick.
-  TimePoint caught_up_time_ = kNever;  // While closed: since when a quorum is caught up.
+  bool is_list_awaited_ = false;     // No HeartbeatList has arrived in this tick.
+  TimePoint contact_time_ = kNever;  // While closed: since when a quorum has statements.
 };
 
 }  // namespace tocsin::overlay::lease

@@ -33,6 +33,8 @@ void Relay::reset_rounds() {
   rounds_.clear();
   request_time_ = kNever;
   boost_time_ = kDistantPast;
+  witness_cursor_ =
+      state_.get_layout().get_rank(context_.self) * state_.get_plan().round_request_count;
   periodic_round_time_ = get_time() + kPeriodicRoundInterval / 2 +
                          context_.random.draw_duration(scale_interval(kPeriodicRoundInterval));
   schedule_run(periodic_round_time_);
@@ -127,6 +129,7 @@ void Relay::take_turn() {
     if (demand.is_called) called_hosts.push_back(host);
   }
   is_refresh_ = false;
+  request_budget_ = state_.get_plan().round_request_count;
   awaited_count_ = called_hosts.size();
   request_time_ = called_hosts.empty() ? get_time() : get_time() + kCallWindow;
   state_.send_datagram(called_hosts, RoundCall{});
@@ -136,6 +139,8 @@ void Relay::start_periodic_round() {
   periodic_round_time_ = get_time() + scale_interval(kPeriodicRoundInterval);
   if (!state_.is_relay(context_.self)) return;
   is_refresh_ = context_.is_lease_open && context_.random.draw_index(kRefreshDivisor) == 0;
+  // Urgent rounds use the cell's whole budget.
+  request_budget_ = turn_time_ == kNever ? kMaxWitnessCount : state_.get_plan().round_request_count;
   request_time_ = get_time() + kCallWindow;
   state_.send_datagram(state_.get_cell_hosts(), RoundCall{is_refresh_});
 }
@@ -165,21 +170,23 @@ void Relay::send_requests() {
       rounds_.emplace_back(Round{get_time(), is_refresh_, std::move(demands), NonceTree(nonces)});
   std::vector<WitnessEntry*> witnesses;
   std::size_t remote_count = 0;
-  for (WitnessEntry& entry : state_.table.get_entries()) {
+  const auto entries = state_.table.get_entries();
+  for (std::size_t offset = 0; offset < entries.size(); ++offset) {
+    WitnessEntry& entry = entries[(witness_cursor_ + offset) % entries.size()];
     if (!is_tag_needed[entry.get_tag()]) continue;
     witnesses.push_back(&entry);
-    std::swap(witnesses.back(), witnesses[context_.random.draw_index(witnesses.size())]);
     remote_count += entry.cell != state_.get_cell() ? 1 : 0;
   }
-  // Few cells need statements from a closed cell's witnesses, which leaves room for more requests.
-  std::size_t budget = state_.get_plan().round_request_count * (context_.is_lease_open ? 2 : 3) / 2;
+  std::size_t budget = request_budget_;
+  const std::vector<RequestRate> rates = select_request_rates();
   for (WitnessEntry* entry : witnesses) {
     std::size_t count = 1;
     if (entry->cell != state_.get_cell()) {
       const bool has_spare_budget = budget > remote_count-- && !context_.is_lease_open;
-      count = take_requests(*entry,
+      count = take_requests(*entry, rates[entry->cell],
                             has_spare_budget ? kClosedCopyCount : std::min<std::size_t>(budget, 1));
       budget -= count;
+      if (count > 0) witness_cursor_ = entry - entries.data() + 1;
     }
     if (count == 0) continue;
     const auto cookie =
@@ -190,14 +197,29 @@ void Relay::send_requests() {
   }
 }
 
-std::size_t Relay::take_requests(WitnessEntry& entry, std::size_t max_count) {
-  const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell) /
-                            (context_.is_lease_open ? 1 : kClosedCopyCount);
+std::vector<RequestRate> Relay::select_request_rates() const {
+  std::vector<RequestRate> rates(state_.plans.size(), RequestRate::Open);
+  if (context_.is_lease_open) return rates;
+  // Until statements arrive, a lapse suggests a cut, and a start suggests that of the whole fleet.
+  std::vector<int> serving_majorities(rates.size(),
+                                      context_.counters.lease_lapse_count > 0 ? 1 : 0);
+  for (const WitnessEntry& entry : state_.table.get_entries()) {
+    if (state_.table.is_attested(entry))
+      serving_majorities[entry.cell] += entry.attestation.is_serving ? 1 : -1;
+  }
+  std::ranges::transform(serving_majorities, rates.begin(), [](int majority) {
+    return majority > 0 ? RequestRate::Returning : RequestRate::FleetClosed;
+  });
+  return rates;
+}
+
+std::size_t Relay::take_requests(WitnessEntry& entry, RequestRate rate, std::size_t max_count) {
+  const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell, rate);
   // Relays that start together must not all spend a long interval's request at once.
   if (entry.request_limiter.is_unused()) {
     entry.request_limiter.add_cost(get_time(), context_.random.draw_duration(interval));
   }
-  const Duration period = scale_interval(state_.get_plan().round_interval);
+  const Duration period = scale_interval(state_.get_plan().sweep_interval);
   std::size_t count = 0;
   while (count < max_count && entry.request_limiter.try_add_cost(get_time(), interval, period)) {
     ++count;
@@ -261,7 +283,8 @@ void Relay::send_boost_requests() {
   for (const WitnessEntry& entry : state_.table.get_entries()) {
     if (entry.cell == state_.get_cell()) continue;
     // Like statement requests, they are thinned out to what the witness's cell can receive.
-    const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell);
+    const Duration interval =
+        state_.get_request_interval(state_.get_cell(), entry.cell, RequestRate::Open);
     if (context_.random.draw_duration(interval) < kBoostDuration / 4) {
       state_.send_datagram(entry.host, BoostRequest{});
     }

@@ -55,7 +55,9 @@ class Relay : public Role {
   void start_periodic_round();
   void send_requests();
   // Returns how many requests the witness's budget allows now, up to `max_count`.
-  [[nodiscard]] std::size_t take_requests(WitnessEntry& entry, std::size_t max_count);
+  [[nodiscard]] std::size_t take_requests(WitnessEntry& entry, RequestRate rate,
+                                          std::size_t max_count);
+  [[nodiscard]] std::vector<RequestRate> select_request_rates() const;  // By CellIndex.
   void schedule_delivery(Round& round);
   void deliver_statements(Round& round);
   [[nodiscard]] bool is_boost_due() const;
@@ -66,6 +68,7 @@ class Relay : public Role {
   std::map<HostIndex, Demand> demands_;
   std::deque<Round> rounds_;
   std::uint64_t cookie_count_ = 0;
+  std::size_t witness_cursor_ = 0;  // The next round starts at this index of the table.
 
   TimePoint turn_time_ = kNever;
   TimePoint used_turn_time_ = kDistantPast;
@@ -79,6 +82,7 @@ class Relay : public Role {
   TimePoint request_time_ = kNever;
   std::size_t awaited_count_ = 0;
   bool is_refresh_ = false;
+  std::size_t request_budget_ = 0;
 };
 
 }  // namespace tocsin::overlay::lease

@@ -14,9 +14,13 @@ void SharedState::update_plans() {
   plans = compute_traffic_plan(get_layout(), witness_counts);
 }
 
-Duration SharedState::get_request_interval(CellIndex relay_cell, CellIndex witness_cell) const {
-  const Duration cell_interval =
-      relay_cell == witness_cell ? kMinRoundInterval / 2 : plans[witness_cell].statement_interval;
+Duration SharedState::get_request_interval(CellIndex relay_cell, CellIndex witness_cell,
+                                           RequestRate rate) const {
+  const CellPlan& plan = plans[witness_cell];
+  Duration cell_interval =
+      rate == RequestRate::Open ? plan.statement_interval : plan.closed_statement_interval;
+  if (rate == RequestRate::Returning) cell_interval /= 2;
+  if (relay_cell == witness_cell) cell_interval = kMinRoundInterval / 2;
   return cell_interval * static_cast<Duration::rep>(plans[relay_cell].relay_count);
 }
 

@@ -6,6 +6,10 @@
 
 namespace tocsin::overlay::lease {
 
+// Of a relay's requests. A cell that serves receives few replies, which leaves room for twice the
+// requests from returning cells.
+enum class RequestRate : std::uint8_t { Open, FleetClosed, Returning };
+
 // The state that the parts of one host's lease share.
 struct SharedState {
   explicit SharedState(Context& node_context) : context(node_context), table(node_context) {}
@@ -43,7 +47,8 @@ struct SharedState {
     return context.current_time + kTick - (context.current_time - clock_origin) % kTick;
   }
   // The shortest mean interval between one relay's requests to one witness.
-  [[nodiscard]] Duration get_request_interval(CellIndex relay_cell, CellIndex witness_cell) const;
+  [[nodiscard]] Duration get_request_interval(CellIndex relay_cell, CellIndex witness_cell,
+                                              RequestRate rate) const;
   // Requires that `hosts` is not empty.
   [[nodiscard]] HostIndex draw_host(std::span<const HostIndex> hosts) {
     return hosts[context.random.draw_index(hosts.size())];

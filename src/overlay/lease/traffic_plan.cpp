@@ -18,16 +18,17 @@ constexpr double kHeartbeatByteRate = 230;
 constexpr double kMaxBundleRate = 16;
 constexpr double kMinBundleRate = 4;
 
-// A cell sends 0.7 Mbit/s of bundles and statements, of which bundles take at most 0.49 unless they
-// are boosted, and 0.27 Mbit/s of requests. It receives at most 0.28 Mbit/s of requests.
-constexpr double kWitnessByteRate = 87'500;
-constexpr double kMaxBundleByteRate = 60'700;
-constexpr double kSentRequestRate = 384;
-constexpr double kReceivedRequestRate = 400;
+// A cell sends 0.58 Mbit/s of bundles and statements, of which bundles take at most 0.4 unless they
+// are boosted. It sends and receives 0.24 Mbit/s of requests, whose replies take 0.46.
+constexpr double kWitnessByteRate = 72'500;
+constexpr double kMaxBundleByteRate = 50'000;
+constexpr double kRequestRate = 352;
+// Frequent small rounds make the traffic even, and a hostile relay's turn short.
+constexpr std::size_t kMaxRoundRequestCount = 32;
 
 // Bounds the LAN traffic and CPU time of rounds that overlap while a large cell opens.
 constexpr double kDeliveredStatementRate = 400'000;
-constexpr double kMinRoundRate = kSentRequestRate / kMaxWitnessCount;
+constexpr double kMinRoundRate = 3;
 
 Duration to_interval(double rate) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(1 / rate));
@@ -46,6 +47,7 @@ struct CellLoad {
   std::size_t tiny_cell_count = 0;
   std::size_t piggyback_count = 0;
   double max_bundle_byte_rate = kMaxBundleByteRate;
+  double sent_request_rate = kRequestRate;
 };
 
 double to_positive(std::size_t count) {
@@ -60,6 +62,10 @@ CellPlan compute_cell_plan(const CellLoad& load) {
       std::max(1.0, to_positive(load.host_count) / kReferenceCellSize) / witnesses;
   const double pair_share = witness_share / to_positive(load.other_cell_count);
 
+  // Requests that the cell does not send leave room for its statements.
+  const double witness_byte_rate =
+      kWitnessByteRate + (kRequestRate - load.sent_request_rate) *
+                             static_cast<double>(count_wire_bytes(StatementRequest{}));
   const double heartbeat_byte_rate =
       kHeartbeatByteRate * std::min(1.0, kMaxWitnessCount / fleet_witnesses);
   const std::size_t bundled_count = std::min(load.witness_count, kMaxBundledWitnessCount);
@@ -73,28 +79,35 @@ CellPlan compute_cell_plan(const CellLoad& load) {
   const bool favours_tiny_cells =
       load.witness_count >= 4 && favoured_byte_rate <= load.max_bundle_byte_rate * pair_share;
   const double spare_byte_rate =
-      kWitnessByteRate * pair_share -
+      witness_byte_rate * pair_share -
       (favours_tiny_cells ? favoured_byte_rate : bundle_rate * bundle_bytes);
   const double statement_rate =
-      std::min(kReceivedRequestRate * pair_share,
-               spare_byte_rate / static_cast<double>(count_wire_bytes(StatementReply{})));
+      spare_byte_rate / static_cast<double>(count_wire_bytes(StatementReply{}));
+  const auto to_statement_interval = [&](double rate) {
+    return to_interval(std::min(kRequestRate * pair_share, rate));
+  };
 
-  const double round_rate =
-      std::min(kSentRequestRate / to_positive(load.fleet_witness_count - load.witness_count),
-               kDeliveredStatementRate / to_positive(load.host_count) / fleet_witnesses);
+  const std::size_t remote_count = load.fleet_witness_count - load.witness_count;
+  const std::size_t request_count = std::min(remote_count, kMaxRoundRequestCount);
+  const double round_rate = std::min(load.sent_request_rate / to_positive(request_count),
+                                     kDeliveredStatementRate / to_positive(load.host_count) /
+                                         to_positive(load.witness_count + request_count));
   const Duration round_interval =
       std::max(kMinRoundInterval, to_interval(std::max(kMinRoundRate, round_rate)));
   return {.bundle_interval = to_interval(bundle_rate),
           .piggyback_count = load.piggyback_count,
-          .statement_interval = to_interval(statement_rate),
-          .byte_interval = to_interval(kWitnessByteRate * witness_share),
+          .statement_interval = to_statement_interval(statement_rate),
+          .closed_statement_interval = to_statement_interval(kClosedCopyCount * statement_rate),
+          .byte_interval = to_interval(witness_byte_rate * witness_share),
           .is_overloaded = bundle_rate * to_positive(bundled_count) < kMinBundleRate &&
                            load.piggyback_count == 0,
           .favours_tiny_cells = favours_tiny_cells,
           .relay_count = std::min(load.host_count, kRelayCount),
           .round_interval = round_interval,
           .round_request_count =
-              static_cast<std::size_t>(round_interval / to_interval(kSentRequestRate))};
+              static_cast<std::size_t>(round_interval / to_interval(load.sent_request_rate)),
+          .sweep_interval = std::max(
+              round_interval, to_interval(load.sent_request_rate / to_positive(remote_count)))};
 }
 
 }  // namespace
@@ -123,6 +136,7 @@ std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout,
     CellLoad& load = loads[cell];
     if (plans[cell].is_overloaded) {
       load.max_bundle_byte_rate /= 2;
+      load.sent_request_rate /= 3;
     } else {
       load.piggyback_count =
           (std::min(load.witness_count, kMaxBundledWitnessCount) * overloaded_count +

@@ -12,10 +12,11 @@ namespace tocsin::overlay::lease {
 // alone, so no failure and no hostile request raises a site's WAN traffic above a fixed ceiling.
 struct CellPlan {
   // For each of its witnesses:
-  Duration bundle_interval{};       // To each other cell.
-  std::size_t piggyback_count = 0;  // Heartbeats of overloaded cells that a bundle adds.
-  Duration statement_interval{};    // For each other cell.
-  Duration byte_interval{};         // For bundles and statements together.
+  Duration bundle_interval{};            // To each other cell.
+  std::size_t piggyback_count = 0;       // Heartbeats of overloaded cells that a bundle adds.
+  Duration statement_interval{};         // For each other cell.
+  Duration closed_statement_interval{};  // For a closed one. The byte budget may not cover all.
+  Duration byte_interval{};              // For bundles and statements together.
   // The cell has too many witnesses to reach every other cell often enough by itself.
   bool is_overloaded = false;
   // A tiny cell may have one honest host, and a lost bundle costs it many witnesses at once. It
@@ -26,6 +27,7 @@ struct CellPlan {
   std::size_t relay_count = 0;
   Duration round_interval{};
   std::size_t round_request_count = 0;  // To other cells.
+  Duration sweep_interval{};            // In which rounds can ask every witness once.
 };
 
 // Of the sender's cell. With larger, rarer bundles, a few losses would silence a whole cell.
@@ -34,8 +36,7 @@ inline constexpr std::size_t kMaxTinyCellSize = 16;
 // The shortest CellPlan::round_interval.
 inline constexpr Duration kMinRoundInterval = 25ms;
 
-// A closed relay may request this many copies of what the plan allows, against packet loss. The
-// witness's byte budget still applies.
+// Against packet loss, a closed relay sends this many copies of a request if its budget allows.
 inline constexpr int kClosedCopyCount = 2;
 
 // `witness_counts` and the result are indexed by CellIndex.

@@ -8,9 +8,12 @@ namespace {
 // By then the tick's poll has brought the heartbeats of the cell's other witnesses.
 constexpr Duration kBundleDelay = 5ms;
 // Bundles may run further ahead of the byte budget than statements, which gives them priority. They
-// take at most three quarters of it, or boosts would let every statement expire.
-constexpr Duration kStatementBurst = 1s;
-constexpr Duration kBundleBurst = 2s;
+// take at most three quarters of it (half in an overloaded cell), or boosts would let every
+// statement expire. A closed witness reverses the order, because its fleet probably needs
+// statements most.
+constexpr Duration kStatementBurst = 300ms;
+constexpr Duration kBundleBurst = kStatementBurst + kTick;
+constexpr Duration kClosedBundleBurst = kStatementBurst - 20ms;
 // Relays by rank get their full share, and all substitutes together a quarter more.
 constexpr int kSubstituteShareDivisor = 4;
 constexpr std::uint64_t kLastRelayShareDivisor = 4;
@@ -40,13 +43,13 @@ bool Witness::release_heartbeat() {
 bool Witness::admit_request(HostIndex relay) {
   if (state_.table.find_own_entry() == nullptr) return false;
   const CellIndex cell = state_.get_layout().get_cell(relay);
-  const Duration interval = state_.get_request_interval(cell, state_.get_cell());
+  const Duration interval =
+      state_.get_request_interval(cell, state_.get_cell(), RequestRate::Returning);
   const bool is_within_share =
       state_.get_layout().get_rank(relay) < kRelayCount
-          ? relay_limiters_[relay].try_add_cost(get_time(), interval / kClosedCopyCount,
-                                                2 * interval)
+          ? relay_limiters_[relay].try_add_cost(get_time(), interval, 4 * interval)
           : get_destination(cell).substitute_limiter.try_add_cost(
-                get_time(), interval * kSubstituteShareDivisor / kRelayCount, interval);
+                get_time(), interval * kSubstituteShareDivisor / kRelayCount, 2 * interval);
   if (!is_within_share || cell == state_.get_cell()) return is_within_share;
   static const auto reply_bytes = static_cast<Duration::rep>(count_wire_bytes(StatementReply{}));
   return wan_limiter_.try_add_cost(get_time(), reply_bytes * state_.get_plan().byte_interval,
@@ -54,7 +57,7 @@ bool Witness::admit_request(HostIndex relay) {
 }
 
 void Witness::send_statement(HostIndex relay, const StatementRequest& request,
-                             const wan::AlertDigest& alert_digest) {
+                             const wan::AlertDigest& alert_digest, bool has_backlog) {
   release_heartbeat();
   const ChainPosition& position = state_.table.find_own_entry()->position;
   const StatementContent content{
@@ -65,7 +68,8 @@ void Witness::send_statement(HostIndex relay, const StatementRequest& request,
       // A witness that is cut off together with the asking host has little of its lease left.
       .is_serving =
           context_.is_lease_open && state_.table.compute_deadline() > get_time() + 3 * kTick,
-      .alert_digest = alert_digest};
+      .alert_digest = alert_digest,
+      .has_backlog = has_backlog};
   const Bytes signature =
       context_.network.sign_statement(encode_signed_statement(request.nonce_root, content));
   state_.send_datagram(
@@ -105,8 +109,10 @@ void Witness::run() {
       append_sample(heartbeats, overloaded_heartbeats, plan.piggyback_count);
       const auto byte_count = static_cast<Duration::rep>(count_wire_bytes(bundle));
       const Duration cost = byte_count * plan.byte_interval;
-      if (bundle_limiter_.try_add_cost(get_time(), cost * 4 / 3, kStatementBurst) &&
-          wan_limiter_.try_add_cost(get_time(), cost, kBundleBurst)) {
+      if (bundle_limiter_.try_add_cost(get_time(), plan.is_overloaded ? cost * 2 : cost * 4 / 3,
+                                       kTick) &&
+          wan_limiter_.try_add_cost(get_time(), cost,
+                                    context_.is_lease_open ? kBundleBurst : kClosedBundleBurst)) {
         state_.send_datagram(draw_receiver(cell), bundle);
       }
     }

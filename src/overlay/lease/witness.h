@@ -25,7 +25,7 @@ class Witness : public Role {
   [[nodiscard]] bool admit_request(HostIndex relay);
   // Requires admit_request().
   void send_statement(HostIndex relay, const StatementRequest& request,
-                      const wan::AlertDigest& alert_digest);
+                      const wan::AlertDigest& alert_digest, bool has_backlog);
   void handle_boost_request(HostIndex relay);
 
  private:

@@ -52,9 +52,10 @@ void WitnessTable::set_committee(const Committee& committee) {
     if (entry == entries_.end()) entry = entries_.insert(entry, {.host = host, .host_id = host_id});
     entry->committee_mask |= kCurrentMask;
   }
-  committees_ = {{kCurrentMask, committee.witnesses.size(), committee.quorum}};
+  committees_ = {{kCurrentMask, committee.witnesses.size(), committee.quorum,
+                  committee.max_hostile_count, committee.min_informed_count}};
   if (kept.mask != 0) {
-    committees_.push_back({kPreviousMask, kept.witness_count, kept.quorum});
+    committees_.emplace_back(kept).mask = kPreviousMask;
     handover_end_time_ = context_.current_time + kHandoverDuration;
     no_quorum_time_ = context_.current_time;
   }
@@ -157,9 +158,8 @@ void WitnessTable::add_statement(WitnessEntry& entry, const StatementContent& co
   entry.record.add_statement(content.chain_id, get_clock(content), nonce_time,
                              context_.current_time);
   if (needs_attestation(entry) && nonce_time >= context_.lease_close_time) {
-    entry.attestation = {
-        context_.current_time, content.alert_digest, content.is_serving,
-        is_attested(entry) ? entry.attestation.first_arrival_time : context_.current_time};
+    entry.attestation = {context_.current_time, content.alert_digest, content.is_serving,
+                         content.has_backlog};
     entry.record.clear_slip();
   }
 }

@@ -17,8 +17,8 @@ struct Attestation {
   TimePoint arrival_time = kDistantPast;
   wan::AlertDigest alert_digest;
   bool is_serving = false;
-  TimePoint first_arrival_time = kDistantPast;  // Of the statements that this one replaces.
-  bool is_caught_up = false;                    // This host has processed those alerts.
+  bool has_backlog = false;
+  bool is_caught_up = false;  // This host has processed those alerts.
 };
 
 // This host's state for one witness.
@@ -54,6 +54,8 @@ class WitnessTable {
     std::uint8_t mask = 0;
     std::size_t witness_count = 0;
     std::size_t quorum = 0;
+    std::size_t max_hostile_count = 0;
+    std::size_t min_informed_count = 0;
   };
 
   explicit WitnessTable(const Context& context) : context_(context) {}

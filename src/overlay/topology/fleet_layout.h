@@ -21,6 +21,9 @@ inline constexpr std::size_t kMaxWitnessCount = 128;
 struct Committee {
   std::vector<HostIndex> witnesses;
   std::size_t quorum = 0;
+  std::size_t max_hostile_count = 0;
+  // This many are honest and outside any third of the fleet, so they know what that third missed.
+  std::size_t min_informed_count = 0;
   std::vector<std::uint8_t> witness_counts;  // By CellIndex.
 };
 

@@ -18,10 +18,13 @@ struct IndexHash {
   }
 };
 
+[[nodiscard]] inline IndexHash truncate_digest(ByteView digest) {
+  return {load_big_endian<std::uint64_t>(digest),
+          load_big_endian<std::uint64_t>(digest.substr(sizeof(std::uint64_t)))};
+}
+
 [[nodiscard]] inline IndexHash compute_index_hash(ByteView input) {
-  const Digest digest = compute_sha256(input);
-  return {load_big_endian<std::uint64_t>(digest.as_bytes()),
-          load_big_endian<std::uint64_t>(digest.as_bytes().substr(sizeof(std::uint64_t)))};
+  return truncate_digest(compute_sha256(input).as_bytes());
 }
 
 // Stands for the alerts of a host. Both hashes are zero if it has none.

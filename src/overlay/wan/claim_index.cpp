@@ -5,11 +5,13 @@
 namespace tocsin::overlay::wan {
 namespace {
 
-constexpr std::size_t kMaxLeafEntryCount = 64;
+constexpr std::size_t kMaxLeafEntryCount = 56;  // Fits a datagram.
 
-auto get_sort_key(const IndexNode::Entry& entry) { return std::pair(entry.group, entry.claim_key); }
+auto get_sort_key(const IndexNode::Entry& entry) {
+  return std::tuple(entry.group, entry.claim_key, entry.key_suffix);
+}
 
-// Hexadecimal digit `index` of the group followed by the claim key.
+// Hexadecimal digit `index` of the group followed by the claim key, which no 56 entries can share.
 std::uint64_t get_digit(const IndexNode::Entry& entry, int index) {
   return (index < 8 ? entry.group >> (28 - 4 * index) : entry.claim_key >> (92 - 4 * index)) & 15;
 }
@@ -93,8 +95,8 @@ void ClaimIndex::update_records(LogKind log) {
          entry.sequence,
          {compute_group(LogKind::Verified, keys), compute_group(LogKind::Relayed, keys)}});
     if (log == LogKind::Verified) {
-      records.push_back(
-          {compute_alert_key(entry.alert_id), entry.sequence, {compute_proof_group(claim_key)}});
+      const AlertKey key = compute_alert_key(entry.alert_id);
+      records.push_back({key.high, entry.sequence, {compute_proof_group(claim_key)}, key.low});
     }
   }
   const auto middle = records.begin() + sorted_count;
@@ -109,7 +111,7 @@ void ClaimIndex::update_nodes() {
   std::vector<IndexNode::Entry> entries;
   for (const LogKind log : {LogKind::Verified, LogKind::Relayed}) {
     for (IndexedRecord& record : records_[log]) {
-      entries.push_back({record.groups[log], record.claim_key});
+      entries.push_back({record.groups[log], record.claim_key, record.key_suffix});
     }
   }
   std::ranges::sort(entries, {}, get_sort_key);

@@ -25,9 +25,10 @@ inline constexpr std::uint32_t kProofGroupBit = 1U << 30;
 class ClaimIndex {
  public:
   struct IndexedRecord {
-    std::uint64_t claim_key = 0;  // An alert key if the group is a proof group.
+    std::uint64_t claim_key = 0;  // The first half of an alert key if the group is a proof group.
     std::uint64_t sequence = 0;
     PerLog<std::uint32_t> groups;
+    std::uint64_t key_suffix = 0;  // The second half.
   };
 
   explicit ClaimIndex(const Context& context) : context_(context) {}

@@ -64,7 +64,8 @@ struct IndexNode {
   struct Entry {
     std::uint32_t group = 0;
     std::uint64_t claim_key = 0;
-    TOCSIN_WIRE_FIELDS(group, claim_key);
+    std::uint64_t key_suffix = 0;  // In a proof group, both keys together are an alert key.
+    TOCSIN_WIRE_FIELDS(group, claim_key, key_suffix);
   };
   struct Child {
     std::uint32_t first_group = 0;
@@ -97,6 +98,17 @@ struct CatchUpNotice {
   TOCSIN_WIRE_FIELDS();
 };
 
+// The requested alert exceeds max_alert_bytes, or the sender's upload budget at present.
+struct ClaimDeferral {
+  TOCSIN_WIRE_FIELDS();
+};
+
+// Floods among hosts that catch up: a transfer from a witness to this site has advanced.
+struct ProgressNotice {
+  std::uint64_t notice_id = 0;
+  TOCSIN_WIRE_FIELDS(notice_id);
+};
+
 // Suggests that some host of the site has proved a claim. Plain, so it costs no key derivation.
 struct ClaimHint {
   std::uint64_t build_key = 0;
@@ -104,8 +116,9 @@ struct ClaimHint {
   TOCSIN_WIRE_FIELDS(build_key, claim_key);
 };
 
-using Datagram = std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode,
-                              ClaimRequest, ClaimAbsence, CatchUpNotice, ClaimHint>;
+using Datagram =
+    std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode, ClaimRequest,
+                 ClaimAbsence, CatchUpNotice, ClaimHint, ClaimDeferral, ProgressNotice>;
 
 [[nodiscard]] bool is_wan_datagram(ByteView payload);
 [[nodiscard]] Bytes encode_datagram(const Datagram& datagram);

@@ -28,7 +28,7 @@ constexpr std::size_t kMaxStoredChunkCount = count_chunks(std::size_t{8} << 20);
 
 }  // namespace
 
-void Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
+bool Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
   Record& record = chunk.record;
   // The datagram authenticates the origin of a verified record.
   if (!chunk.is_relayed) record.origin_id = context_.get_host_id(sender);
@@ -37,16 +37,21 @@ void Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
     if (!chunk.is_relayed) partner->received_claim_key = compute_claim_key(record.claim);
   }
   Bytes data = std::exchange(chunk.data, {});
-  if (data.size() == record.alert_bytes) return route_alert(sender, chunk, std::move(data));
-  if (!needs_record(sender, chunk)) return;
-  Download* download = find_or_add_download(sender, chunk, !data.empty());
-  if (download == nullptr) return;
-  if (!data.empty()) add_chunk(*download, chunk, std::move(data));
-  schedule_run(download->next_request_time);
-  if (download->chunks.size() < count_chunks(record.alert_bytes)) return enforce_memory_limit();
-  Bytes encoded_alert;
-  for (const auto& [index, part] : download->chunks) encoded_alert += part;
-  route_alert(sender, chunk, std::move(encoded_alert));
+  if (data.size() != record.alert_bytes) {
+    Download* download =
+        needs_record(sender, chunk) ? find_or_add_download(sender, chunk, !data.empty()) : nullptr;
+    if (download == nullptr) return false;
+    const bool is_new = !data.empty() && !download->chunks.contains(chunk.chunk_index);
+    if (!data.empty()) add_chunk(*download, chunk, std::exchange(data, {}));
+    schedule_run(download->next_request_time);
+    if (download->chunks.size() < count_chunks(record.alert_bytes)) {
+      enforce_memory_limit();
+      return is_new;
+    }
+    for (const auto& [index, part] : download->chunks) data += part;
+  }
+  route_alert(sender, chunk, std::move(data));
+  return false;
 }
 
 void Downloader::run() {

@@ -28,7 +28,8 @@ class Downloader : public Component {
         router_(router),
         on_completion_(std::move(on_completion)) {}
 
-  void handle_chunk(HostIndex sender, RecordChunk chunk);
+  // Returns whether the chunk advanced a download that remains incomplete.
+  bool handle_chunk(HostIndex sender, RecordChunk chunk);
   void cancel_downloads() { downloads_.clear(); }
 
  private:

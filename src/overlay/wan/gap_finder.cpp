@@ -65,18 +65,27 @@ void GapFinder::visit_node(IndexHash hash, int depth, Search& search) {
 }
 
 void GapFinder::visit_entry(const IndexNode::Entry& entry, Search& search) {
-  if (!should_visit(entry.group, entry.group, search) || is_verified(entry.claim_key) ||
+  if (!should_visit(entry.group, entry.group, search) ||
+      is_verified(entry.claim_key, entry.key_suffix) ||
       (search.scope == Scope::All &&
        !index_.find_records(LogKind::Relayed, entry.claim_key).empty())) {
     return;
   }
-  if (const auto alert_id =
-          answers_.get_value(compute_answer_key(search.owner_id, entry.claim_key))) {
-    search.gaps.is_waiting |= checks_.awaits_verdict(*alert_id);
-  } else if (!checks_.has_processed_other_build(entry.claim_key)) {
+  const AlertKey alert_key{entry.claim_key, entry.key_suffix};
+  const auto alert_id = answers_.get_value(compute_answer_key(search.owner_id, entry.claim_key));
+  if (alert_id && (!search.is_proof_pass || *alert_id == AlertId() ||
+                   compute_alert_key(*alert_id) == alert_key)) {
+    if (!checks_.awaits_verdict(*alert_id)) return;
+    search.gaps.is_waiting = true;
+    search.gaps.has_inconclusive_check |= checks_.was_inconclusive(*alert_id);
+  } else if (search.is_proof_pass) {
+    if (checks_.has_processed_other_build(alert_key)) return;
     search.gaps.claim_keys.push_back(entry.claim_key);
-  } else if (!search.is_proof_pass) {
+    search.gaps.alert_keys.push_back(alert_key);
+  } else if (checks_.has_processed_other_build({entry.claim_key})) {
     search.proof_groups.insert(compute_proof_group(entry.claim_key));
+  } else {
+    search.gaps.claim_keys.push_back(entry.claim_key);
   }
 }
 
@@ -103,8 +112,9 @@ bool GapFinder::is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
          });
 }
 
-bool GapFinder::is_verified(std::uint64_t claim_key) {
-  return !index_.find_records(LogKind::Verified, claim_key).empty();
+bool GapFinder::is_verified(std::uint64_t claim_key, std::uint64_t key_suffix) {
+  return std::ranges::count(index_.find_records(LogKind::Verified, claim_key), key_suffix,
+                            &ClaimIndex::IndexedRecord::key_suffix) > 0;
 }
 
 }  // namespace tocsin::overlay::wan

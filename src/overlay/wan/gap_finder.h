@@ -11,6 +11,8 @@ namespace tocsin::overlay::wan {
 struct Gaps {
   std::vector<IndexHash> node_hashes;
   std::vector<std::uint64_t> claim_keys;
+  std::vector<AlertKey> alert_keys;  // Of the claim_keys that stand for one alert.
+  bool has_inconclusive_check = false;
   bool is_waiting = false;        // For the check of an alert that has arrived.
   std::size_t visited_count = 0;  // Nodes.
 
@@ -55,7 +57,7 @@ class GapFinder {
                                  Scope scope) const;
   [[nodiscard]] bool should_visit(std::uint32_t first_group, std::uint32_t last_group,
                                   const Search& search) const;
-  [[nodiscard]] bool is_verified(std::uint64_t claim_key);
+  [[nodiscard]] bool is_verified(std::uint64_t claim_key, std::uint64_t key_suffix = 0);
 
   Context& context_;
   ClaimIndex& index_;

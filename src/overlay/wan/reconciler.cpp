@@ -30,6 +30,7 @@ constexpr std::size_t kMaxRequestedNodeCount = 64;
 // Other hosts of the site may be catching up although no neighbour is.
 constexpr double kPriorClosedCount = 0.25;
 constexpr Duration kNoticeInterval = 500ms;
+constexpr Duration kProgressNoticeInterval = 200ms;
 
 bool is_neighbour(const Peer& peer) { return peer.is_ready() && !peer.is_remote; }
 
@@ -54,7 +55,11 @@ bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
     return true;
   }
   notify_neighbours();
-  for (const std::uint64_t key : gaps.claim_keys) checks_.mark_as_attested(key);
+  for (const AlertKey& key : gaps.alert_keys) checks_.mark_as_attested(key);
+  // Repair may have fetched the nodes before the statement arrived.
+  if (gaps.node_hashes.empty() && !std::exchange(progress_.has_found_claim, true))
+    progress_time_ = get_time();
+  if (gaps.has_inconclusive_check) handle_transfer_progress(witness);
   Goal& goal = catch_ups_[witness];
   const TimePoint comparison_time =
       get_time() + std::max<Duration>(kTick / 2, kComparisonDelayPerNode * gaps.visited_count);
@@ -99,7 +104,9 @@ void Reconciler::handle_node(std::optional<HostIndex> sender, IndexHash hash, In
   index_.add_foreign_node(hash, std::move(node));
   for (auto* goals : {&catch_ups_, &repairs_}) {
     for (auto& [host, goal] : *goals) {
-      if (std::erase(goal.gaps.node_hashes, hash) > 0) goal.next_request_time = get_time();
+      if (std::erase(goal.gaps.node_hashes, hash) == 0) continue;
+      goal.next_request_time = get_time();
+      if (goals == &catch_ups_) progress_time_ = get_time();
     }
   }
   schedule_run();
@@ -114,6 +121,18 @@ void Reconciler::handle_answer(HostIndex sender, std::uint64_t claim_key, const 
     found->second.next_request_time = get_time();
     schedule_run();
   }
+}
+
+void Reconciler::handle_transfer_progress(HostIndex sender) {
+  if (catch_ups_.contains(sender)) handle_progress_notice({context_.random.draw_integer()});
+}
+
+void Reconciler::handle_progress_notice(const ProgressNotice& notice) {
+  if (catch_ups_.empty() || std::exchange(seen_notice_ids_[notice.notice_id], true)) return;
+  progress_time_ = get_time();
+  if (!progress_notice_limiter_.try_add_cost(get_time(), kProgressNoticeInterval, {})) return;
+  for (const Peer* peer : list_catching_up_neighbours())
+    send_datagram(context_, peer->index, notice);
 }
 
 void Reconciler::run() {

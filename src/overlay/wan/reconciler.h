@@ -30,11 +30,16 @@ class Reconciler : public Component {
   // random.
   [[nodiscard]] bool has_resolved_digest(HostIndex witness) const;
   [[nodiscard]] bool is_catching_up_with(HostIndex host) const { return catch_ups_.contains(host); }
+  // When catch-up last gained an index node or part of an alert anywhere in this site, or was
+  // deferred by a witness's upload budget or by an inconclusive check.
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   // Required when the roster or a build changes.
   void reset_goals();
 
   void handle_node(std::optional<HostIndex> sender, IndexHash hash, IndexNode node);
   void handle_answer(HostIndex sender, std::uint64_t claim_key, const AlertId& alert_id);
+  void handle_transfer_progress(HostIndex sender);
+  void handle_progress_notice(const ProgressNotice& notice);
 
  private:
   struct Goal {
@@ -65,6 +70,9 @@ class Reconciler : public Component {
   BoundedMap<IndexHash, bool, 4096> missing_nodes_;
   TokenBucket<16, 100> site_repair_budget_;
   TimePoint notice_time_ = kDistantPast;
+  TimePoint progress_time_ = kDistantPast;
+  RateLimiter progress_notice_limiter_;
+  BoundedMap<std::uint64_t, bool, 256> seen_notice_ids_;
 
   // Of the current catch-up:
   struct Progress {
@@ -75,6 +83,7 @@ class Reconciler : public Component {
     double fetched_node_count = 0;
     double shared_node_count = 0;
     std::uint64_t verified_head = 0;
+    bool has_found_claim = false;
   } progress_;
 };
 

@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSiteSummaryInterval = 125ms;
 constexpr Duration kSiteAnnouncementInterval = 12ms;
+// A closed site needs its WAN budget for statements.
+constexpr std::uint64_t kClosedAnnouncementDivisor = 4;
 constexpr Duration kSiteReplyInterval = 60ms;
 constexpr std::int64_t kReplyBurstCount = 3;
 constexpr double kReplyAllowanceCount = 32;
@@ -89,6 +91,11 @@ void SummaryExchange::run() {
 }
 
 void SummaryExchange::contact_next_partner() {
+  if (urgent_partner_count_ > 0 && !context_.is_lease_open &&
+      context_.random.draw_index(kClosedAnnouncementDivisor) > 0) {
+    next_partner_time_ = get_time() + scale_interval(kSiteAnnouncementInterval);
+    return;
+  }
   partners_.update_partners();
   std::vector<Partner>& partners = partners_.get_partners();
   const bool is_counted = context_.membership->get_member(context_.self).is_counted;

@@ -89,6 +89,7 @@ void Uploader::handle_request(HostIndex requester, IndexRequest request) {
     answer_request(requester, request);
   } else if (has_budget_for(requester) &&
              !context_.membership->is_same_site(context_.self, requester)) {
+    queueing_time_ = context_.current_time;
     queue_.add_request(requester, request,
                        reply_counts_.get_value(requester).get_count(context_.current_time));
   }
@@ -125,7 +126,8 @@ void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& req
   const Bytes encoded_alert = std::exchange(record->encoded_alert, {});
   if (encoded_alert.size() > request.max_alert_bytes ||
       (encoded_alert.size() > kChunkBytes && !admit_upload(requester, log, encoded_alert.size()))) {
-    charge_bytes(requester, kChunkBytes);  // For loading it.
+    charge_bytes(requester, kChunkBytes);  // Mostly for loading it.
+    send_datagram(context_, requester, ClaimDeferral{});
     return;
   }
   context_.sign_record(log, *record);

@@ -22,6 +22,10 @@ class Uploader {
 
   // This host has put its digest into a statement, so any host may need what it covers.
   void mark_as_witness() { witness_time_ = context_.current_time; }
+  // True if a request has recently had to wait for the reply budget.
+  [[nodiscard]] bool has_backlog() const {
+    return context_.current_time < queueing_time_ + kLeaseDuration;
+  }
 
   // Lets the partner fetch index nodes and an alert.
   void grant_allowance(Partner& partner) const;
@@ -64,6 +68,7 @@ class Uploader {
   ClaimIndex& index_;
   BoundedMap<std::uint64_t, Credit, 1024> credits_;
   TimePoint witness_time_ = kDistantPast;
+  TimePoint queueing_time_ = kDistantPast;
   RateLimiter site_budget_;
   RateLimiter fleet_budget_;
   RequestQueue queue_{context_};

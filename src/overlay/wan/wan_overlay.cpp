@@ -6,12 +6,13 @@ WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& ch
                        RosterExchange& roster)
     : context_(context),
       reconciler(context, partners_, index_, checks),
-      downloader(
-          context, partners_, router,
-          [this](HostIndex sender, const Record& record) {
-            reconciler.handle_answer(sender, compute_claim_key(record.claim), record.alert_id);
-            reconciler.handle_answer(sender, compute_alert_key(record.alert_id), record.alert_id);
-          }),
+      downloader(context, partners_, router,
+                 [this](HostIndex sender, const Record& record) {
+                   reconciler.handle_answer(sender, compute_claim_key(record.claim),
+                                            record.alert_id);
+                   reconciler.handle_answer(sender, compute_alert_key(record.alert_id).high,
+                                            record.alert_id);
+                 }),
       summaries(context, partners_, index_, uploader_, reconciler, roster) {}
 
 void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
@@ -28,7 +29,13 @@ void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView paylo
   } else if (auto* node = std::get_if<IndexNode>(&*datagram)) {
     reconciler.handle_node(sender, compute_index_hash(payload), std::move(*node));
   } else if (auto* chunk = std::get_if<RecordChunk>(&*datagram)) {
-    if (admit_chunk(*sender)) downloader.handle_chunk(*sender, std::move(*chunk));
+    if (admit_chunk(*sender) && downloader.handle_chunk(*sender, std::move(*chunk)))
+      reconciler.handle_transfer_progress(*sender);
+  } else if (std::holds_alternative<ClaimDeferral>(*datagram)) {
+    reconciler.handle_transfer_progress(*sender);
+  } else if (const auto* notice = std::get_if<ProgressNotice>(&*datagram)) {
+    if (context_.membership->is_same_site(context_.self, *sender))
+      reconciler.handle_progress_notice(*notice);
   } else if (const auto* absence = std::get_if<ClaimAbsence>(&*datagram)) {
     reconciler.handle_answer(*sender, absence->claim_key, {});
   } else if (const auto* chunk_request = std::get_if<ChunkRequest>(&*datagram)) {

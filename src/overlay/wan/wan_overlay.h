@@ -20,6 +20,7 @@ class WanOverlay {
 
   // For a witness's statement. For the next minutes, any host may fetch what it covers.
   [[nodiscard]] AlertDigest attest_alerts();
+  [[nodiscard]] bool has_backlog() const { return uploader_.has_backlog(); }
   // Returns whether this host has processed the alerts under a witness's digest that concern its
   // services. Otherwise it fetches them while the calls continue.
   [[nodiscard]] bool catch_up_with(HostIndex witness, const AlertDigest& digest);
