@@ -99,7 +99,8 @@ struct StatementDemand {
 struct StatementRequest {
   std::uint32_t cookie = 0;  // Secret, so that nobody else can make the relay check a signature.
   ShortHash nonce_root{};
-  TOCSIN_WIRE_FIELDS(cookie, nonce_root);
+  bool is_urgent = false;  // For the relay's own lease.
+  TOCSIN_WIRE_FIELDS(cookie, nonce_root, is_urgent);
 };
 
 // Plain.

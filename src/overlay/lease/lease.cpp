@@ -151,7 +151,7 @@ void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
   } else if (const auto* reply = std::get_if<StatementReply>(&datagram)) {
     relay_.handle_reply(*reply);
   } else if (const auto* request = std::get_if<StatementRequest>(&datagram)) {
-    if (witness_.admit_request(sender)) {
+    if (witness_.admit_request(sender, *request)) {
       witness_.send_statement(sender, *request, catch_up_.get_alert_digest(),
                               catch_up_.has_backlog());
     }
@@ -176,6 +176,7 @@ void Lease::dispatch_site_datagram(HostIndex sender, Datagram& datagram) {
     election_.observe_epoch(sender, list->epoch);
   } else if (const auto* call = std::get_if<RoundCall>(&datagram)) {
     client_.handle_call(sender, *call);
+    survey_.handle_call(sender);
   } else if (auto* demand = std::get_if<StatementDemand>(&datagram)) {
     relay_.handle_demand(sender, std::move(*demand));
   } else if (const auto* batch = std::get_if<StatementBatch>(&datagram)) {
@@ -218,6 +219,7 @@ void Lease::try_open_lease() {
     return;
   }
   context_.is_lease_open = true;
+  state_.open_time = get_time();
   set_deadline(state_.table.compute_deadline());
 }
 

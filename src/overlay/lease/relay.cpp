@@ -20,6 +20,10 @@ constexpr std::uint64_t kRefreshDivisor = 8;
 
 // A boost hides the loss that called for it, so it is renewed for this long if the loss recurs.
 constexpr Duration kBoostRetention = 5min;
+// While the lease stays low, a cell asks about once per second however few relays it has.
+constexpr Duration kLowLeaseBoostInterval = kBoostDuration / 2 / kRelayCount;
+// The relays of a cell together ask each witness this often.
+constexpr std::size_t kBoostCopyCount = 16;
 // Each partial batch costs one datagram per host, so a larger round waits longer for a full one.
 constexpr Duration kMinDeliveryDelay = 2ms;
 constexpr Duration kDeliveryDelayPerHost = 100us;
@@ -35,6 +39,8 @@ void Relay::reset_rounds() {
   boost_time_ = kDistantPast;
   witness_cursor_ =
       state_.get_layout().get_rank(context_.self) * state_.get_plan().round_request_count;
+  boost_cursor_ = witness_cursor_;
+  unsent_boost_count_ = 0;
   periodic_round_time_ = get_time() + kPeriodicRoundInterval / 2 +
                          context_.random.draw_duration(scale_interval(kPeriodicRoundInterval));
   schedule_run(periodic_round_time_);
@@ -113,9 +119,9 @@ void Relay::take_turn() {
                              : period / 2 + context_.random.draw_duration(period);
   turn_time_ = get_time() > urgent_demand_time_ + 2 * period ? kNever : get_time() + delay;
   if (!state_.is_relay(context_.self)) return demands_.clear();
-  if (is_boost_due()) return send_boost_requests();
-
   std::erase_if(demands_, [](const auto& demand) { return !demand.second.content.is_urgent; });
+  // Statements renew a lease sooner than a boost does.
+  if (is_boost_due() && !state_.is_urgent) return send_boost_requests();
   if (demands_.empty()) return;
   // One hostile host can demand rounds without end. It gets every second one.
   if (!demands_.contains(context_.self) &&
@@ -193,13 +199,15 @@ void Relay::send_requests() {
         static_cast<std::uint32_t>(derive_secret_value(state_.secret, "cookie", ++cookie_count_));
     round.pending_witnesses[cookie] = entry->host;
     state_.send_datagram(std::vector(count, entry->host),
-                         StatementRequest{cookie, round.tree.get_root()});
+                         StatementRequest{cookie, round.tree.get_root(), state_.is_urgent});
   }
 }
 
 std::vector<RequestRate> Relay::select_request_rates() const {
   std::vector<RequestRate> rates(state_.plans.size(), RequestRate::Open);
-  if (context_.is_lease_open) return rates;
+  if (!state_.is_urgent && context_.is_lease_open) return rates;
+  if (context_.is_lease_open && !state_.has_just_opened())
+    return std::vector(rates.size(), RequestRate::FleetClosed);
   // Until statements arrive, a lapse suggests a cut, and a start suggests that of the whole fleet.
   std::vector<int> serving_majorities(rates.size(),
                                       context_.counters.lease_lapse_count > 0 ? 1 : 0);
@@ -264,9 +272,8 @@ void Relay::deliver_statements(Round& round) {
 }
 
 bool Relay::is_boost_due() const {
-  // While the lease stays low, a cell asks about once per second however few relays it has.
   const Duration interval = get_time() < state_.low_lease_time + kLeaseDuration
-                                ? scale_interval(kBoostDuration / 2 / kRelayCount)
+                                ? scale_interval(kLowLeaseBoostInterval)
                                 : kBoostDuration / 2;
   const Duration retention = state_.low_lease_time > first_boost_time_ + kBoostDuration / 2 &&
                                      get_time() < boost_time_ + kBoostRetention
@@ -278,17 +285,29 @@ bool Relay::is_boost_due() const {
 }
 
 void Relay::send_boost_requests() {
-  if (get_time() >= boost_time_ + kBoostRetention) first_boost_time_ = get_time();
-  boost_time_ = used_turn_time_ = get_time();
-  for (const WitnessEntry& entry : state_.table.get_entries()) {
+  const CellPlan& plan = state_.get_plan();
+  const auto entries = state_.table.get_entries();
+  if (unsent_boost_count_ == 0) {
+    unsent_boost_count_ = std::min(
+        entries.size(),
+        std::max(plan.round_request_count, kBoostCopyCount * entries.size() / plan.relay_count));
+  }
+  used_turn_time_ = get_time();
+  for (std::size_t budget = plan.round_request_count; budget > 0 && unsent_boost_count_ > 0;
+       --unsent_boost_count_) {
+    const WitnessEntry& entry = entries[boost_cursor_++ % entries.size()];
     if (entry.cell == state_.get_cell()) continue;
+    --budget;
     // Like statement requests, they are thinned out to what the witness's cell can receive.
     const Duration interval =
         state_.get_request_interval(state_.get_cell(), entry.cell, RequestRate::Open);
-    if (context_.random.draw_duration(interval) < kBoostDuration / 4) {
+    if (context_.random.draw_duration(interval) < scale_interval(kLowLeaseBoostInterval) / 2) {
       state_.send_datagram(entry.host, BoostRequest{});
     }
   }
+  if (unsent_boost_count_ > 0) return;
+  if (get_time() >= boost_time_ + kBoostRetention) first_boost_time_ = get_time();
+  boost_time_ = get_time();
 }
 
 Duration Relay::scale_interval(Duration cell_interval) const {

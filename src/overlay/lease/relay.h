@@ -76,6 +76,8 @@ class Relay : public Role {
   RateLimiter courtesy_limiter_;  // Turns that only other hosts need.
   TimePoint periodic_round_time_ = kNever;
   TimePoint boost_time_ = kDistantPast;
+  std::size_t boost_cursor_ = 0;
+  std::size_t unsent_boost_count_ = 0;
   TimePoint first_boost_time_ = kDistantPast;  // Of the current series.
 
   // While hosts answer a call:

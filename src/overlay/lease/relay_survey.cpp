@@ -23,15 +23,17 @@ void RelaySurvey::reset_relays() {
 void RelaySurvey::run_tick() {
   const TimePoint current_time = context_.current_time;
   if (polled_count_ == 0) {
-    const bool is_due = context_.is_lease_open
-                            ? state_.relays.size() > kRelayCount &&
-                                  current_time > end_time_ + kSubstituteSurveyInterval
-                            : current_time > std::max(context_.lease_close_time + 2 * kTick,
-                                                      end_time_ + kClosedSurveyInterval);
+    const bool has_timed_out = current_time > context_.lease_close_time + kRelayTimeout;
+    const TimePoint silence_time =
+        std::max(context_.lease_close_time, has_timed_out ? kDistantPast : call_time_);
+    const bool is_due =
+        context_.is_lease_open
+            ? state_.relays.size() > kRelayCount &&
+                  current_time > end_time_ + kSubstituteSurveyInterval
+            : current_time > std::max(silence_time + 2 * kTick, end_time_ + kClosedSurveyInterval);
     if (state_.get_cell_hosts().size() <= kRelayCount || (!is_due && !is_outdated_)) return;
     is_outdated_ = false;
-    discounts_relays_ |=
-        !context_.is_lease_open && current_time > context_.lease_close_time + kRelayTimeout;
+    discounts_relays_ |= !context_.is_lease_open && has_timed_out;
     answering_ranks_.clear();
   }
   const auto unpolled_hosts = state_.get_cell_hosts().subspan(polled_count_);

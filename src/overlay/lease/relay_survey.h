@@ -18,6 +18,10 @@ class RelaySurvey {
   void reset_relays();
   void run_tick();
   void handle_answer(HostIndex host);
+  // Relays that keep calling need no survey.
+  void handle_call(HostIndex host) {
+    if (state_.is_relay(host)) call_time_ = context_.current_time;
+  }
 
  private:
   void select_relays();
@@ -28,6 +32,7 @@ class RelaySurvey {
   std::set<std::size_t> answering_ranks_;
   std::size_t polled_count_ = 0;  // Zero between surveys.
   TimePoint end_time_ = kDistantPast;
+  TimePoint call_time_ = kDistantPast;
   bool is_outdated_ = false;
   bool discounts_relays_ = false;  // Never reset: a hostile relay could earn that and fail again.
 };

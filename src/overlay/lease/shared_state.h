@@ -24,6 +24,8 @@ struct SharedState {
   std::vector<HostIndex> relays;  // Of this host's cell, in rank order. Never empty.
   // The longest recent delay of a timer. A late host must act while more of its lease remains.
   Duration lateness{};
+  TimePoint open_time = kDistantPast;
+  bool is_urgent = true;                    // This host needs statements now.
   TimePoint low_lease_time = kDistantPast;  // When the open lease last stayed low.
   TimePoint boost_end_time = kDistantPast;  // Until when any cell has a boost from this witness.
   // One host may have several roles. What they send each other waits here.
@@ -34,6 +36,9 @@ struct SharedState {
   // During a handover, both committees share the budget of one.
   void update_plans();
 
+  [[nodiscard]] bool has_just_opened() const {
+    return context.current_time < open_time + 2 * kLeaseDuration;
+  }
   [[nodiscard]] const FleetLayout& get_layout() const { return context.membership->get_layout(); }
   [[nodiscard]] CellIndex get_cell() const { return get_layout().get_cell(context.self); }
   [[nodiscard]] std::span<const HostIndex> get_cell_hosts() const {

@@ -10,12 +10,14 @@ constexpr Duration kMaxDemandInterval = 4s;
 // A host that is later than this misses the relays' calls.
 constexpr Duration kMaxCallLateness = 40ms;
 constexpr Duration kLateDemandInterval = 450ms;
+constexpr int kRepetitionStride = 4;
 constexpr std::int64_t kInvalidSignatureCost = kMaxWitnessCount;
 
 }  // namespace
 
 void StatementClient::demand_statements() {
-  if (!is_urgent()) {
+  state_.is_urgent = is_urgent();
+  if (!state_.is_urgent) {
     if (get_time() > demand_time_ + kMaxDemandInterval) demand_count_ = 0;
     return;
   }
@@ -25,9 +27,20 @@ void StatementClient::demand_statements() {
       get_time() < demand_time_ + compute_backoff(kTick / 2, demand_count_, max_interval)) {
     return;
   }
+  // Frequent repetitions share the relays, which would otherwise be swamped on saturated cores.
+  const std::size_t stride =
+      demand_count_ > 0 && get_time() < demand_time_ + kMaxDemandInterval / kRepetitionStride &&
+              state_.relays.size() >= kRelayCount
+          ? kRepetitionStride
+          : 1;
   ++demand_count_;
   demand_time_ = get_time();
-  state_.send_datagram(state_.relays, make_demand());
+  std::vector<HostIndex> relays;
+  for (std::size_t index = (context_.self + demand_count_) % stride; index < state_.relays.size();
+       index += stride) {
+    relays.push_back(state_.relays[index]);
+  }
+  state_.send_datagram(relays, make_demand());
 }
 
 void StatementClient::reset_backoff() {
@@ -86,7 +99,11 @@ bool StatementClient::is_urgent() const {
     ++fresh_count;
     if (get_time() > entry.record.get_nonce_time() + kMaxStatementAge * 3 / 4) ++expiring_count;
   }
-  return 8 * expiring_count > fresh_count;
+  // A lease starts with a bare quorum, which one late heartbeat would end.
+  const auto& committee = table.get_committees().front();
+  const bool lacks_margin =
+      fresh_count + 1 < std::min(committee.witness_count, committee.quorum * 5 / 4);
+  return 8 * expiring_count > fresh_count || (lacks_margin && state_.has_just_opened());
 }
 
 StatementDemand StatementClient::make_demand() const {

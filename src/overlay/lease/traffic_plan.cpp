@@ -19,10 +19,10 @@ constexpr double kMaxBundleRate = 16;
 constexpr double kMinBundleRate = 4;
 
 // A cell sends 0.58 Mbit/s of bundles and statements, of which bundles take at most 0.4 unless they
-// are boosted. It sends and receives 0.24 Mbit/s of requests, whose replies take 0.46.
+// are boosted. It sends and receives 0.22 Mbit/s of requests, whose replies take 0.42.
 constexpr double kWitnessByteRate = 72'500;
 constexpr double kMaxBundleByteRate = 50'000;
-constexpr double kRequestRate = 352;
+constexpr double kRequestRate = 320;
 // Frequent small rounds make the traffic even, and a hostile relay's turn short.
 constexpr std::size_t kMaxRoundRequestCount = 32;
 
@@ -83,8 +83,9 @@ CellPlan compute_cell_plan(const CellLoad& load) {
       (favours_tiny_cells ? favoured_byte_rate : bundle_rate * bundle_bytes);
   const double statement_rate =
       spare_byte_rate / static_cast<double>(count_wire_bytes(StatementReply{}));
+  const double received_request_rate = kRequestRate + (kRequestRate - load.sent_request_rate) / 2;
   const auto to_statement_interval = [&](double rate) {
-    return to_interval(std::min(kRequestRate * pair_share, rate));
+    return to_interval(std::min(received_request_rate * pair_share, rate));
   };
 
   const std::size_t remote_count = load.fleet_witness_count - load.witness_count;

@@ -40,7 +40,7 @@ bool Witness::release_heartbeat() {
   return true;
 }
 
-bool Witness::admit_request(HostIndex relay) {
+bool Witness::admit_request(HostIndex relay, const StatementRequest& request) {
   if (state_.table.find_own_entry() == nullptr) return false;
   const CellIndex cell = state_.get_layout().get_cell(relay);
   const Duration interval =
@@ -52,8 +52,11 @@ bool Witness::admit_request(HostIndex relay) {
                 get_time(), interval * kSubstituteShareDivisor / kRelayCount, 2 * interval);
   if (!is_within_share || cell == state_.get_cell()) return is_within_share;
   static const auto reply_bytes = static_cast<Duration::rep>(count_wire_bytes(StatementReply{}));
+  Duration burst = kStatementBurst;
+  // An overloaded cell cannot answer all cells at once, so urgent ones come first.
+  if (state_.get_plan().is_overloaded) burst = request.is_urgent ? kBundleBurst : 0ms;
   return wan_limiter_.try_add_cost(get_time(), reply_bytes * state_.get_plan().byte_interval,
-                                   kStatementBurst);
+                                   burst);
 }
 
 void Witness::send_statement(HostIndex relay, const StatementRequest& request,

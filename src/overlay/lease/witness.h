@@ -22,7 +22,7 @@ class Witness : public Role {
   bool release_heartbeat();
 
   // Returns whether `relay` may have a statement now, and charges it.
-  [[nodiscard]] bool admit_request(HostIndex relay);
+  [[nodiscard]] bool admit_request(HostIndex relay, const StatementRequest& request);
   // Requires admit_request().
   void send_statement(HostIndex relay, const StatementRequest& request,
                       const wan::AlertDigest& alert_digest, bool has_backlog);

@@ -6,9 +6,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSiteSummaryInterval = 125ms;
-constexpr Duration kSiteAnnouncementInterval = 12ms;
+constexpr Duration kSiteAnnouncementInterval = 25ms;
 // A closed site needs its WAN budget for statements.
-constexpr std::uint64_t kClosedAnnouncementDivisor = 4;
+constexpr std::uint64_t kClosedAnnouncementDivisor = 2;
 constexpr Duration kSiteReplyInterval = 60ms;
 constexpr std::int64_t kReplyBurstCount = 3;
 constexpr double kReplyAllowanceCount = 32;

@@ -19,7 +19,7 @@ class SummaryExchange : public Component {
         reconciler_(reconciler),
         roster_(roster) {}
 
-  // Sends every partner a summary, at 80 per second for the site: the builds or roster changed.
+  // Sends every partner a summary, at 40 per second for the site: the builds or roster changed.
   void announce_state();
   // This host has proved a claim. Once the flood should be over, it sends 40 hosts of the site a
   // hint.
