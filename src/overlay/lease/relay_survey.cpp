@@ -13,10 +13,11 @@ constexpr Duration kRelayTimeout = 10s;
 
 void RelaySurvey::reset_relays() {
   // Hosts that are not counted are often all absent.
-  is_outdated_ = state_.relays.size() > kRelayCount ||
-                 state_.get_layout().get_counted_hosts(state_.get_cell()).empty();
+  const bool is_uncounted = state_.get_layout().get_counted_hosts(state_.get_cell()).empty();
+  is_outdated_ = state_.relays.size() > kRelayCount || is_uncounted;
   answering_ranks_.clear();
-  if (is_outdated_) answering_ranks_.insert(state_.get_layout().get_rank(context_.self));
+  if ((is_relay_ && is_outdated_) || is_uncounted)
+    answering_ranks_.insert(state_.get_layout().get_rank(context_.self));
   select_relays();
 }
 
@@ -71,6 +72,7 @@ void RelaySurvey::select_relays() {
     if (rank >= kRelayCount && count_answers_before(rank) < kMinAnsweringCount)
       state_.relays.push_back(hosts[rank]);
   }
+  is_relay_ = state_.is_relay(context_.self);
 }
 
 }  // namespace tocsin::overlay::lease

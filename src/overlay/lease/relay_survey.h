@@ -33,6 +33,7 @@ class RelaySurvey {
   std::size_t polled_count_ = 0;  // Zero between surveys.
   TimePoint end_time_ = kDistantPast;
   TimePoint call_time_ = kDistantPast;
+  bool is_relay_ = false;  // This host. It outlasts a roster, unlike the indexes of the relays.
   bool is_outdated_ = false;
   bool discounts_relays_ = false;  // Never reset: a hostile relay could earn that and fail again.
 };
