@@ -20,7 +20,7 @@ class FloodControlTest : public testing::Test {
          current_time_ += 1ms) {
       control_.service_delay.add_latency(service_latency, current_time_);
       if (has_exploits) control_.record_exploit(current_time_);
-      window_ = control_.update_connection_window(window_, admission_delay_, current_time_);
+      window_ = control_.update_connection_window(window_, admission_delay_, false, current_time_);
     }
   }
 

@@ -44,11 +44,20 @@ TEST_F(SkipPolicyTest, skips_unknown_clients_but_no_attacker_after_a_long_wait_i
   EXPECT_FALSE(review_input(ClientClass::Attacker, 4s, 1000));
 }
 
+TEST_F(SkipPolicyTest, ends_an_overload_when_the_load_falls) {
+  EXPECT_TRUE(review_input(ClientClass::Clean, 50ms, 1000));
+  for (int index = 0; index < 300; ++index) policy_.record_input(current_time_ += 1ms);
+  EXPECT_TRUE(should_skip(ClientClass::Clean));
+  policy_.record_input(current_time_ += 500ms);
+  EXPECT_FALSE(should_skip(ClientClass::Clean));
+}
+
 TEST_F(SkipPolicyTest, passes_nothing_unscreened_while_a_bug_is_uncovered) {
   settings_.skip_screening = ScreeningSkip::CleanClients;
   policy_.protection.is_covered = false;
   policy_.set_replica_availability(false, current_time_ - 1min);
   EXPECT_FALSE(review_input(ClientClass::Clean, 30s, 4000));
+  EXPECT_FALSE(policy_.should_skip_in_flood(false));
   EXPECT_FALSE(should_skip(ClientClass::Clean));
 }
 
@@ -67,14 +76,17 @@ TEST_F(SkipPolicyTest, ends_optional_skipping_after_a_live_hit) {
   settings_.skip_screening = ScreeningSkip::CleanClients;
   EXPECT_TRUE(should_skip(ClientClass::Clean));
   policy_.protection.has_live_hit = true;
-  EXPECT_FALSE(review_input(ClientClass::Clean, 30s, 1000));
+  EXPECT_FALSE(policy_.should_skip_in_flood(false));
+  EXPECT_FALSE(review_input(ClientClass::Clean, 100ms, 1000));
   EXPECT_FALSE(should_skip(ClientClass::Clean));
+  EXPECT_TRUE(review_input(ClientClass::Clean, 4s, 1000));
+  EXPECT_FALSE(review_input(ClientClass::Unknown, 4s, 1000));
 }
 
 TEST_F(SkipPolicyTest, serves_a_covered_service_whose_replicas_are_unavailable) {
   policy_.set_replica_availability(false, current_time_);
   EXPECT_FALSE(should_skip(ClientClass::Unknown, /*is_cut_off=*/true));
-  current_time_ += SkipPolicy::kMinUnknownInputWait;
+  current_time_ += SkipPolicy::kMinOutageDuration;
   EXPECT_TRUE(should_skip(ClientClass::Unknown, /*is_cut_off=*/true));
   EXPECT_FALSE(should_skip(ClientClass::Attacker));
 }

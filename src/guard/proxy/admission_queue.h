@@ -42,6 +42,7 @@ class AdmissionQueue {
   std::array<std::deque<WaitingClient>, 2> queues_;
   std::map<std::uint64_t, TimePoint> admission_times_;  // Of the connections in the window.
   std::uint64_t last_admission_id_ = 0;
+  asio::ip::address last_client_;  // A sample of those in queues_.
   // These pass a full window, so idle connections cannot keep it closed.
   TokenBucket<16, 50> minimum_budget_;
 };

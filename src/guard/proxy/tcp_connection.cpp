@@ -91,6 +91,9 @@ bool TcpConnection::accept_client_stream() {
   client_.flush();
   client_.continue_handshake(get_buffer());
   if (!client_.is_in_handshake() && client_.get_tls()->is_established()) {
+    const TimePoint current_time = get_current_time();
+    service_.screening.get_flood_control().handshake_delay.add_latency(
+        current_time - inspector_.get_session().start_time, current_time);
     phase_ = choose_first_phase();
     return true;
   }

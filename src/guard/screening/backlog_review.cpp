@@ -40,24 +40,63 @@ ScreeningStage ScreeningPipeline::choose_first_stage(const ScreeningJob& job) {
   return needs_precheck ? ScreeningStage::Precheck : ScreeningStage::Shared;
 }
 
+bool ScreeningPipeline::should_skip_in_flood(const asio::ip::address& client, bool is_cut_off,
+                                             TimePoint current_time) const {
+  return flood_control_.is_window_congested(current_time) &&
+         skip_policy_.should_skip_in_flood(is_cut_off) && clients_.is_in_benign_subnet(client);
+}
+
+// One exploit must not leave the other clients of its address or subnet to an overload.
+ClientClass ScreeningPipeline::get_skip_class(const asio::ip::address& client,
+                                              TimePoint current_time) const {
+  const ClientClass client_class = clients_.classify_client(client, current_time);
+  return client_class > ClientClass::Unknown && clients_.is_in_benign_subnet(client)
+             ? ClientClass::Unknown
+             : client_class;
+}
+
+bool ScreeningPipeline::should_skip_waiting_job(const ScreeningJob& job, std::size_t backlog_count,
+                                                TimePoint current_time) {
+  return skip_policy_.should_skip_all_input(classify_client(job), job.input.is_cut_off,
+                                            current_time) ||
+         skip_policy_.review_input({.client_class = get_skip_class(job.entry.client, current_time),
+                                    .wait_duration = current_time - job.start_time,
+                                    .backlog_count = backlog_count,
+                                    .is_cut_off = job.input.is_cut_off,
+                                    .is_unusual = job.is_unusual,
+                                    .resembles_exploit = job.content_risk > kMaxBenignRisk},
+                                   current_time);
+}
+
 bool ScreeningPipeline::may_skip(const LoggedSession& session, TimePoint current_time) const {
-  const ClientClass client_class = clients_.classify_client(session.client.address(), current_time);
-  return skip_policy_.should_skip_all_input(client_class, /*is_cut_off=*/false, current_time) ||
-         skip_policy_.should_skip_usual_input(client_class, /*is_cut_off=*/false, current_time);
+  const asio::ip::address client = session.client.address();
+  return skip_policy_.should_skip_all_input(clients_.classify_client(client, current_time),
+                                            /*is_cut_off=*/false, current_time) ||
+         skip_policy_.should_skip_usual_input(get_skip_class(client, current_time),
+                                              /*is_cut_off=*/false, current_time) ||
+         should_skip_in_flood(client, /*is_cut_off=*/false, current_time);
 }
 
 bool ScreeningPipeline::should_skip(const LoggedSession& session, bool is_cut_off,
                                     TimePoint current_time) {
   const ClientClass client_class = clients_.classify_client(session.client.address(), current_time);
   if (skip_policy_.should_skip_all_input(client_class, is_cut_off, current_time)) return true;
-  if (!skip_policy_.should_skip_usual_input(client_class, is_cut_off, current_time)) return false;
+  skip_policy_.record_input(current_time);
+  const bool skips_usual_input = skip_policy_.should_skip_usual_input(
+      get_skip_class(session.client.address(), current_time), is_cut_off, current_time);
+  if (!skips_usual_input &&
+      !should_skip_in_flood(session.client.address(), is_cut_off, current_time))
+    return false;
   SessionView history = session.record.get_view();
   history.frames = history.frames.first(history.frames.size() - 1);
   --history.total_frame_count;
   const InputFeatures features = extract_features(
       history, session.is_answered || get_protocol(session) == Protocol::Udp,
       history.bytes.substr(history.frames.empty() ? 0 : history.frames.back().end_offset));
-  if (risk_model_.is_unusual(features)) return false;
+  if (skips_usual_input ? risk_model_.is_unusual(features)
+                        : !risk_model_.is_unlike_exploits(features))
+    return false;
+  last_skip_time_ = current_time;
   if (client_class != ClientClass::Clean) clients_.record_pass(session.client.address());
   return true;
 }
@@ -87,11 +126,7 @@ void ScreeningPipeline::review_backlog() {
     if (wait_duration < kReviewInterval) break;
     if (!job.on_decision) continue;
     if (current_time >= job.next_ranking_time) update_ranking(job, current_time);
-    if (is_untried(job) &&
-        skip_policy_.review_input(
-            {classify_client(job), wait_duration, untried_count, job.input.is_cut_off,
-             job.is_unusual, job.content_risk > kMaxBenignRisk},
-            current_time)) {
+    if (is_untried(job) && should_skip_waiting_job(job, untried_count, current_time)) {
       finish_job(job, ScreeningAction::PassUnscreened);
     } else if (job.is_running) {
       continue;

@@ -23,20 +23,28 @@ void ClientHistory::AddressSet::insert(const asio::ip::address& address, TimePoi
 }
 
 bool ClientHistory::AddressSet::contains(const asio::ip::address& address,
-                                         TimePoint min_time) const { const auto entry = insertion_times_.find(address);
+                                         TimePoint min_time) const {
+  const auto entry = insertion_times_.find(address);
   return entry != insertion_times_.end() && min_time < entry->second;
 }
 
 void ClientHistory::mark_attacker(const asio::ip::address& client, TimePoint current_time) {
   attackers_.insert(client, current_time);
   attacker_subnets_.insert(get_subnet(client), current_time);
+  mark_attacking_subnet(client, current_time);
   forget_passes(client);
+}
+
+void ClientHistory::mark_attacking_subnet(const asio::ip::address& client, TimePoint current_time) {
+  attacking_subnets_.insert(get_subnet(client), current_time);
 }
 
 void ClientHistory::record_pass(const asio::ip::address& client) {
   if (pass_counts_.size() == kMaxClientCount) pass_counts_.clear();
   std::uint32_t& count = pass_counts_[client];
-  count = std::min(count + 1, kMinCleanPassCount);
+  if (count < kMinCleanPassCount && ++count == kMinCleanPassCount &&
+      !attacking_subnets_.contains(get_subnet(client), TimePoint::min()))
+    benign_subnets_.insert(get_subnet(client), {});
 }
 
 ClientClass ClientHistory::classify_client(const asio::ip::address& client,
@@ -44,11 +52,18 @@ ClientClass ClientHistory::classify_client(const asio::ip::address& client,
   const TimePoint min_time = current_time - kAttackerExpiry;
   if (attackers_.contains(client, min_time)) return ClientClass::Attacker;
   if (has_enough_passes(client)) return ClientClass::Clean;
-  return attacker_subnets_.contains(get_subnet(client), min_time) ? ClientClass::AttackerSubnet : ClientClass::Unknown;
+  return attacker_subnets_.contains(get_subnet(client), min_time) ? ClientClass::AttackerSubnet
+                                                                  : ClientClass::Unknown;
 }
 
-bool ClientHistory::is_in_attacking_subnet(const asio::ip::address& client, TimePoint current_time) const {
-  return attacker_subnets_.contains(get_subnet(client), current_time - kAttackingSubnetExpiry) && !has_enough_passes(client);
+bool ClientHistory::is_in_attacking_subnet(const asio::ip::address& client,
+                                           TimePoint current_time) const {
+  return attacking_subnets_.contains(get_subnet(client), current_time - kAttackingSubnetExpiry) &&
+         !has_enough_passes(client);
+}
+
+bool ClientHistory::is_in_benign_subnet(const asio::ip::address& client) const {
+  return benign_subnets_.contains(get_subnet(client), TimePoint::min());
 }
 
 bool ClientHistory::has_enough_passes(const asio::ip::address& client) const {

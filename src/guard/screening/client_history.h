@@ -28,17 +28,24 @@ class ClientHistory {
   static constexpr std::uint32_t kMinCleanPassCount = 32;
 
   void mark_attacker(const asio::ip::address& client, TimePoint current_time);
+  // Only for is_in_attacking_subnet.
+  void mark_attacking_subnet(const asio::ip::address& client, TimePoint current_time);
   void record_pass(const asio::ip::address& client);
   void forget_passes(const asio::ip::address& client) { pass_counts_.erase(client); }
 
   [[nodiscard]] ClientClass classify_client(const asio::ip::address& client,
                                             TimePoint current_time) const;
 
- // Whether its subnet is sending exploits now, and its own latest inputs have not all passed.
-  [[nodiscard]] bool is_in_attacking_subnet(const asio::ip::address& client, TimePoint current_time) const;
+  // Whether its subnet is sending exploits now, and its own latest inputs have not all passed.
+  [[nodiscard]] bool is_in_attacking_subnet(const asio::ip::address& client,
+                                            TimePoint current_time) const;
+
+  // Whether any client of its subnet was clean before the first exploit from there.
+  [[nodiscard]] bool is_in_benign_subnet(const asio::ip::address& client) const;
 
  private:
-  // Holds the time at which each address was last inserted. When it is full, the earliest is forgotten.
+  // Holds the time at which each address was last inserted. When it is full, the earliest is
+  // forgotten.
   class AddressSet {
    public:
     void insert(const asio::ip::address& address, TimePoint current_time);
@@ -53,6 +60,8 @@ class ClientHistory {
 
   AddressSet attackers_;
   AddressSet attacker_subnets_;
+  AddressSet attacking_subnets_;
+  AddressSet benign_subnets_;
   std::unordered_map<asio::ip::address, std::uint32_t> pass_counts_;
 };
 

@@ -18,6 +18,8 @@ void ScreeningPipeline::join_failed_round(ScreeningJob* job, const RunResult& re
                                 .unexplained_count = std::max(result.hit_count(), 1U),
                                 .follows_hit = has_shared_replica_hit_};
     has_shared_replica_hit_ |= result.outcome() == screening_wire::HIT;
+    if (result.outcome() == screening_wire::HIT && !flood_control_.is_flooded(get_current_time()))
+      skip_policy_.suspend_skipping(get_current_time());
     round_timer_.start_if_idle();
   }
   FailedRound& round = failed_rounds_.at(*joinable_round_id_);

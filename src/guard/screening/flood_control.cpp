@@ -15,6 +15,9 @@ constexpr Duration kInterval = 50ms;
 constexpr Duration kMeasurementExpiry = 500ms;
 constexpr Duration kFloodPeriod = 1s;
 constexpr Duration kTargetDelay = 50ms;
+constexpr Duration kMinFloodDelay = 150ms;
+// A window that keeps delays under kTargetDelay leaves capacity unused.
+constexpr Duration kSharedTargetDelay = 250ms;
 // An exchange passes through the event loop this many times.
 constexpr int kLoopPassCount = 4;
 // Shedding starts at this risk, and reaches every probable exploit at kMaxDelay.
@@ -37,8 +40,9 @@ Duration QueueingDelay::get_delay(TimePoint current_time) const {
 
 void FloodControl::record_exploit(TimePoint current_time) {
   attack_end_time_ = current_time + kAttackPeriod;
+  if (!sporadic_budget_.try_take_tokens(current_time)) window_end_time_ = attack_end_time_;
   if (!exploit_budget_.try_take_tokens(current_time) ||
-      service_delay.get_delay(current_time) > kTargetDelay)
+      service_delay.get_delay(current_time) + get_admission_delay(current_time) > kMinFloodDelay)
     flood_end_time_ = current_time + kFloodPeriod;
 }
 
@@ -47,12 +51,13 @@ bool FloodControl::is_flooded(TimePoint current_time) const {
 }
 
 Duration FloodControl::get_cpu_delay(TimePoint current_time) const {
-  return std::max(replica_delay.get_delay(current_time),
-                  kLoopPassCount * loop_delay.get_delay(current_time));
+  return std::max({replica_delay.get_delay(current_time), handshake_delay.get_delay(current_time),
+                   kLoopPassCount * loop_delay.get_delay(current_time)});
 }
 
 bool FloodControl::is_cpu_congested(TimePoint current_time) const {
-  return is_under_attack(current_time) && std::max(get_cpu_delay(current_time), get_admission_delay(current_time)) > kTargetDelay;
+  return is_under_attack(current_time) &&
+         std::max(get_cpu_delay(current_time), get_admission_delay(current_time)) > kTargetDelay;
 }
 
 Duration FloodControl::get_admission_delay(TimePoint current_time) const {
@@ -60,22 +65,30 @@ Duration FloodControl::get_admission_delay(TimePoint current_time) const {
 }
 
 float FloodControl::get_max_waiting_risk(bool is_windowed, TimePoint current_time) const {
-  const Duration delay = service_delay.get_delay(current_time) + (is_windowed ? get_admission_delay(current_time) : Duration());
-  if (delay <= kTargetDelay || !is_flooded(current_time)) return std::numeric_limits<float>::infinity();
+  const Duration delay = service_delay.get_delay(current_time) +
+                         (is_windowed ? get_admission_delay(current_time) : Duration());
+  if (delay <= kTargetDelay || !is_flooded(current_time))
+    return std::numeric_limits<float>::infinity();
   const float share = std::chrono::duration<float>(std::min(delay, kMaxDelay)) / kMaxDelay;
   return kMaxWaitingRisk + share * (kMaxBenignRisk - kMaxWaitingRisk);
 }
 
 std::size_t FloodControl::update_connection_window(std::size_t open_count, Duration wait_duration,
-                                                   TimePoint current_time) {
-  if (!is_under_attack(current_time)) return connection_window_ = kMaxConnectionWindow;
+                                                   bool is_shared, TimePoint current_time) {
+  if (current_time >= window_end_time_) return connection_window_ = kMaxConnectionWindow;
   if (current_time < window_update_time_ + kInterval) return connection_window_;
   window_update_time_ = current_time;
   admission_delay_ = wait_duration;
+  if (wait_duration + service_delay.get_delay(current_time) + get_cpu_delay(current_time) >
+      kMinFloodDelay)
+    window_congestion_end_time_ = current_time + kFloodPeriod;
+  // The last reduction has yet to take effect.
+  if (open_count > connection_window_ + kMinConnectionWindow) return connection_window_;
   const bool is_congested =
-      std::max(get_cpu_delay(current_time), service_delay.get_delay(current_time)) > kTargetDelay;
+      std::max(get_cpu_delay(current_time), service_delay.get_delay(current_time)) >
+      (is_shared ? kSharedTargetDelay : kTargetDelay);
   const std::size_t window =
-      is_congested ? std::min(connection_window_, open_count) * 3 / 4 : connection_window_ * 5 / 4;
+      is_congested ? std::min(connection_window_, open_count) * 3 / 4 : connection_window_ * 9 / 8;
   return connection_window_ = std::clamp(window, kMinConnectionWindow, kMaxConnectionWindow);
 }
 

@@ -4,7 +4,6 @@
 
 #include "common/token_bucket.h"
 
-
 namespace tocsin {
 
 // The queueing delay of one resource, as in CoDel: the lowest latency of the last interval, less
@@ -26,7 +25,7 @@ class QueueingDelay {
 class FloodControl {
  public:
   static constexpr Duration kAttackPeriod = std::chrono::seconds(10);
-  static constexpr std::size_t kMinConnectionWindow = 4;
+  static constexpr std::size_t kMinConnectionWindow = 16;
   static constexpr std::size_t kMaxConnectionWindow = 4096;
 
   void record_exploit(TimePoint current_time);
@@ -40,26 +39,36 @@ class FloodControl {
   // Returns the risk above which input is shed instead of waiting for a replica. It falls as the
   // delay of new connections grows, because a waiting session can occupy a worker of the service.
   // is_windowed: the client's connections are subject to the connection window.
- [[nodiscard]] float get_max_waiting_risk(bool is_windowed, TimePoint current_time) const;
+  [[nodiscard]] float get_max_waiting_risk(bool is_windowed, TimePoint current_time) const;
+
+  // Whether shedding has not kept the delays of the connections in the window short.
+  [[nodiscard]] bool is_window_congested(TimePoint current_time) const {
+    return current_time < window_congestion_end_time_;
+  }
 
   // Returns how many new connections from attackers' subnets may be open. open_count of them are,
-  // and the oldest of the others has waited for wait_duration.
+  // and the oldest of the others has waited for wait_duration. If is_shared, benign clients may be
+  // among them.
   [[nodiscard]] std::size_t update_connection_window(std::size_t open_count, Duration wait_duration,
-                                                     TimePoint current_time);
+                                                     bool is_shared, TimePoint current_time);
 
-  QueueingDelay service_delay;  // Of the live service's first reply on a connection.
-  QueueingDelay replica_delay;  // Of the shared replica.
-  QueueingDelay loop_delay;     // Of the guard's event loop.
+  QueueingDelay service_delay;    // Of the live service's first reply on a connection.
+  QueueingDelay replica_delay;    // Of the shared replica.
+  QueueingDelay handshake_delay;  // Of clients' TLS handshakes.
+  QueueingDelay loop_delay;       // Of the guard's event loop.
 
  private:
   [[nodiscard]] Duration get_cpu_delay(TimePoint current_time) const;
- [[nodiscard]] Duration get_admission_delay(TimePoint current_time) const;
+  [[nodiscard]] Duration get_admission_delay(TimePoint current_time) const;
 
   TimePoint attack_end_time_;
   TimePoint flood_end_time_;
-  TokenBucket<64, 50> exploit_budget_;
+  TimePoint window_end_time_;
+  TokenBucket<192, 50> exploit_budget_;   // More exploits than this are a flood.
+  TokenBucket<4, 1000> sporadic_budget_;  // This many are not the cause of a congestion.
   std::size_t connection_window_ = kMaxConnectionWindow;
   TimePoint window_update_time_;
+  TimePoint window_congestion_end_time_;
   Duration admission_delay_{};
 };
 

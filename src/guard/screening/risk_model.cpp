@@ -18,6 +18,11 @@ constexpr float kLearningRate = 0.7F;
 constexpr float kGradientSmoothing = 0.01F;
 constexpr float kMinLearnedError = 0.002F;
 constexpr float kMinMisrankedError = 0.3F;
+// For is_unlike_exploits. The first half of these exploits only trains the model.
+constexpr std::size_t kMinExploitCount = 32;
+constexpr float kMaxUnlikeRisk = -4.5;
+constexpr float kUnlikeMargin = 3;
+constexpr float kMinRiskDecay = 0.002F;  // For each exploit.
 
 }  // namespace
 
@@ -62,6 +67,11 @@ bool RiskModel::is_unusual(const InputFeatures& features) const {
   return is_outlier(features) || estimate_risk(features) > kInitialRisk;
 }
 
+bool RiskModel::is_unlike_exploits(const InputFeatures& features) const {
+  return exploit_count_ >= kMinExploitCount && !is_outlier(features) &&
+         estimate_risk(features) <= std::min(kMaxUnlikeRisk, min_exploit_risk_ - kUnlikeMargin);
+}
+
 float RiskModel::update_weights(const InputFeatures& features, bool is_exploit) {
   const float error = (is_exploit ? 1.0F : 0.0F) - 1 / (1 + std::exp(-estimate_risk(features)));
   if (std::abs(error) < kMinLearnedError) return 0;
@@ -94,6 +104,8 @@ void RiskModel::add_benign_input(const InputFeatures& features) {
 
 void RiskModel::add_exploit(const InputFeatures& features) {
   weights_.resize(kWeightCount);
+  if (++exploit_count_ > kMinExploitCount / 2)
+    min_exploit_risk_ = std::min(min_exploit_risk_ + kMinRiskDecay, estimate_risk(features));
   update_weights(features, true);
   for (int count = 0; count < kSamplesPerExploit && !benign_samples_.empty(); ++count)
     update_weights(benign_samples_[generator_() % benign_samples_.size()], false);

@@ -20,6 +20,8 @@ class RiskModel {
   [[nodiscard]] bool is_outlier(const InputFeatures& features) const;
   // Whether it is an outlier, or resembles the exploits more than the benign input.
   [[nodiscard]] bool is_unusual(const InputFeatures& features) const;
+  // Whether many exploits are known, and each had a much higher risk when it arrived.
+  [[nodiscard]] bool is_unlike_exploits(const InputFeatures& features) const;
 
   void add_benign_input(const InputFeatures& features);
   void add_exploit(const InputFeatures& features);
@@ -44,6 +46,8 @@ class RiskModel {
 
   std::vector<FieldStatistics> fields_;
   std::vector<Weight> weights_;
+  std::size_t exploit_count_ = 0;
+  float min_exploit_risk_ = 0;
   // Exploits can outnumber benign input, so each is learned together with some of these.
   std::vector<InputFeatures> benign_samples_;
   std::minstd_rand generator_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): only selects samples.

@@ -11,6 +11,9 @@ namespace {
 constexpr ScreenerPool::Limits kSharedLimits{.max_screener_count = 1, .max_outstanding_count = 128};
 constexpr ScreenerPool::Limits kIsolationLimits{.max_screener_count = 3,
                                                 .max_outstanding_count = 4};
+constexpr Duration kMaxLiveHitDelay = std::chrono::seconds(1);
+// With a larger backlog, the shared replica has no time to await timers.
+constexpr std::size_t kMaxTimerBacklogCount = 8;
 constexpr std::size_t kMaxLiveReplyBytes = 4096;
 // A client repeats a token of another session early, if at all.
 constexpr std::uint64_t kMaxSourceSearchFrameCount = 8;
@@ -59,6 +62,9 @@ void ScreeningPipeline::attach_screener(std::uint64_t screener_id, FileDescripto
 void ScreeningPipeline::set_policy(ScreeningPolicy policy) {
   if (context_.filters.empty()) policy.is_covered = policy.is_checked = true;
   const bool has_gained_checks = policy.is_checked && !skip_policy_.protection.is_checked;
+  if (policy.has_live_hit != skip_policy_.protection.has_live_hit)
+    has_missed_exploit_ =
+        policy.has_live_hit && get_current_time() > last_skip_time_ + kMaxLiveHitDelay;
   skip_policy_.protection = policy;
   if (!has_gained_checks) return;
   // Replicas now show what this input awaits from the agent, which is far slower.
@@ -262,7 +268,8 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
   job.replica_number = replica_number_;
   request.set_client_key(std::hash<asio::ip::address>()(job.entry.client));
   request.set_replaces_replica(job.stage == ScreeningStage::Confirmation);
-  request.set_awaits_timers(skip_policy_.protection.has_live_hit);
+  request.set_awaits_timers(has_missed_exploit_ &&
+                            (!is_shared || jobs_.size() <= kMaxTimerBacklogCount));
   request.set_session_id(is_shared ? job.session->session_id : 0);
   request.set_starts_session(!is_shared || follow_session(job));
   if (request.starts_session()) {
@@ -335,8 +342,13 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
     clients_.record_pass(finished.entry.client);
     risk_model_.add_benign_input(finished.features);
   }
+  if (action == ScreeningAction::PassUnscreened) last_skip_time_ = get_current_time();
   if (action == ScreeningAction::Block) risk_model_.add_exploit(finished.features);
-  if (action == ScreeningAction::Shed) clients_.forget_passes(finished.entry.client);
+  if (action == ScreeningAction::Shed) {
+    clients_.forget_passes(finished.entry.client);
+    if (finished.is_probable_exploit())
+      clients_.mark_attacking_subnet(finished.entry.client, get_current_time());
+  }
   if (finished.on_decision) {
     if (action == ScreeningAction::Shed) ++context_.counters.shed_count;
     return finished.on_decision({action, finished.bug_id, finished.discards_history});

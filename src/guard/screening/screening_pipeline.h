@@ -124,6 +124,12 @@ class ScreeningPipeline {
 
   // backlog_review.cpp: which input goes first, skips or is shed.
   [[nodiscard]] ClientClass classify_client(const ScreeningJob& job) const;
+  [[nodiscard]] bool should_skip_in_flood(const asio::ip::address& client, bool is_cut_off,
+                                          TimePoint current_time) const;
+  [[nodiscard]] ClientClass get_skip_class(const asio::ip::address& client,
+                                           TimePoint current_time) const;
+  [[nodiscard]] bool should_skip_waiting_job(const ScreeningJob& job, std::size_t backlog_count,
+                                             TimePoint current_time);
   void rank_job(ScreeningJob& job, TimePoint current_time);
   [[nodiscard]] static ScreeningStage choose_first_stage(const ScreeningJob& job);
   void schedule_review();
@@ -177,6 +183,8 @@ class ScreeningPipeline {
   std::uint64_t replica_number_ = 1;  // Changes when the shared replica is replaced.
   bool has_shared_replica_hit_ = false;
   TimePoint review_time_;  // The deadline of review_timer_.
+  TimePoint last_skip_time_;
+  bool has_missed_exploit_ = false;  // There was a live hit that skipping does not explain.
   bool has_hit_at_end_of_input_ = false;
   // Until then, reused replicas are no evidence, because a fresh one has refuted a hit.
   TimePoint refutation_expiry_time_;

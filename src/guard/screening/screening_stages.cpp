@@ -125,8 +125,9 @@ void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
 
 void ScreeningPipeline::record_exploit(const asio::ip::address& client) {
   const TimePoint current_time = get_current_time();
-  skip_policy_.record_exploit(clients_.classify_client(client, current_time), current_time);
+  skip_policy_.record_exploit(get_skip_class(client, current_time), current_time);
   flood_control_.record_exploit(current_time);
+  clients_.mark_attacking_subnet(client, current_time);
   clients_.forget_passes(client);
   schedule_review();
 }

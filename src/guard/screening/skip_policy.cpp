@@ -6,12 +6,30 @@ namespace tocsin {
 
 bool SkipPolicy::allows_optional_skipping(ClientClass client_class, bool is_cut_off,
                                           TimePoint current_time) const {
-  return protection.is_covered && settings_.skip_screening != ScreeningSkip::Never &&
-         !protection.has_live_hit && !is_cut_off &&
+  return protection.is_covered && settings_.skip_screening != ScreeningSkip::Never && !is_cut_off &&
          current_time >= clean_clients_.suspension_end_time &&
          (client_class == ClientClass::Clean ||
-          (client_class == ClientClass::Unknown &&
+          (client_class == ClientClass::Unknown && !protection.has_live_hit &&
            current_time >= unknown_clients_.suspension_end_time));
+}
+
+bool SkipPolicy::should_skip_in_flood(bool is_cut_off) const {
+  return protection.is_covered && settings_.skip_screening != ScreeningSkip::Never && !is_cut_off &&
+         !protection.has_live_hit;
+}
+
+void SkipPolicy::record_input(TimePoint current_time) {
+  ++interval_input_count_;
+  const std::chrono::duration<double> interval = current_time - interval_start_time_;
+  if (interval < kLoadInterval) return;
+  interval_start_time_ = current_time;
+  const double rate =
+      static_cast<double>(std::exchange(interval_input_count_, 0)) / interval.count();
+  const bool is_overloaded =
+      current_time < std::max(clean_clients_.overload_end_time, unknown_clients_.overload_end_time);
+  overload_rate_ = is_overloaded ? std::max(overload_rate_, rate) : 0;
+  if (4 * rate < overload_rate_)
+    clean_clients_.overload_end_time = unknown_clients_.overload_end_time = {};
 }
 
 void SkipPolicy::set_replica_availability(bool is_available, TimePoint current_time) {
@@ -21,18 +39,18 @@ void SkipPolicy::set_replica_availability(bool is_available, TimePoint current_t
 
 bool SkipPolicy::should_skip_all_input(ClientClass client_class, bool is_cut_off,
                                        TimePoint current_time) const {
-  if (outage_start_time_ && current_time - *outage_start_time_ >= kMinUnknownInputWait)
+  if (outage_start_time_ && current_time - *outage_start_time_ >= kMinOutageDuration)
     return may_pass_unscreened(client_class);
-  return settings_.skip_screening == ScreeningSkip::CleanClients &&
+  return settings_.skip_screening == ScreeningSkip::CleanClients && !protection.has_live_hit &&
          client_class == ClientClass::Clean &&
          allows_optional_skipping(client_class, is_cut_off, current_time);
 }
 
 bool SkipPolicy::should_skip_usual_input(ClientClass client_class, bool is_cut_off,
                                          TimePoint current_time) const {
-  const bool is_overloaded =
-      current_time < unknown_clients_.overload_end_time ||
-      (client_class == ClientClass::Clean && current_time < clean_clients_.overload_end_time);
+  const bool is_overloaded = current_time < unknown_clients_.overload_end_time ||
+                             (client_class == ClientClass::Clean && !protection.has_live_hit &&
+                              current_time < clean_clients_.overload_end_time);
   return is_overloaded && allows_optional_skipping(client_class, is_cut_off, current_time);
 }
 
@@ -43,7 +61,7 @@ bool SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time)
     const bool is_severe = is_long_wait && input.backlog_count >= kMinUnknownClientBacklogCount;
     record_overload(is_severe ? ClientClass::Unknown : ClientClass::Clean, current_time);
   }
-  if (should_skip_all_input(input.client_class, input.is_cut_off, current_time)) return true;
+
   return !input.resembles_exploit && (is_long_wait || !input.is_unusual) &&
          should_skip_usual_input(input.client_class, input.is_cut_off, current_time);
 }
@@ -62,10 +80,17 @@ void SkipPolicy::record_exploit(ClientClass client_class, TimePoint current_time
   end_time = std::min(std::max(end_time, current_time) + kSuspensionIncrement, max_end_time);
 }
 
+void SkipPolicy::suspend_skipping(TimePoint current_time) {
+  TimePoint& end_time = clean_clients_.suspension_end_time;
+  end_time = std::max(end_time, current_time + kMinUnknownInputWait);
+}
+
 void SkipPolicy::record_overload(ClientClass client_class, TimePoint current_time) {
+  if (client_class != ClientClass::Clean) record_overload(ClientClass::Clean, current_time);
   ClassState& state = client_class == ClientClass::Clean ? clean_clients_ : unknown_clients_;
   if (current_time < state.overload_end_time) return;
-  const bool has_recurred = current_time - state.overload_end_time < kMinOverloadPeriod;
+  const bool has_recurred = (client_class == ClientClass::Clean || protection.has_live_hit) &&
+                            current_time - state.overload_end_time < kMinOverloadPeriod;
   state.overload_period =
       has_recurred ? std::clamp(2 * state.overload_period, kMinOverloadPeriod, kMaxOverloadPeriod)
                    : kMinOverloadPeriod;

@@ -20,8 +20,9 @@ struct WaitingInput {
 
 // Decides which input passes unscreened. No I/O. Invariants:
 // - Input passes unscreened only if execution filters cover every proven bug, so at worst it costs
-//   a restart. Input from an address that has sent an exploit never does.
-// - After a live hit, and for a host that is cut off, load is no reason to skip.
+//   a restart.
+// - For a host that is cut off, load is no reason to skip. After a live hit, only a severe overload
+//   is, and only for clean clients.
 class SkipPolicy {
  public:
   // The backlog is an overload once its count times the wait exceeds this. So one request outwaits
@@ -29,12 +30,15 @@ class SkipPolicy {
   static constexpr Duration kMaxTotalWait = std::chrono::seconds(5);
   static constexpr Duration kMinCleanClientWait = std::chrono::milliseconds(20);
   // For unusual input, and for a client without a history, which may be the worm.
-  static constexpr Duration kMinUnknownInputWait = std::chrono::milliseconds(500);
+  static constexpr Duration kMinUnknownInputWait = std::chrono::milliseconds(200);
+  static constexpr Duration kMinOutageDuration = std::chrono::milliseconds(500);
   static constexpr std::size_t kMinUnknownClientBacklogCount = 32;
-  static constexpr Duration kMaxServiceDelay = std::chrono::milliseconds(250);
-  // New input skips for this long after an overload. It doubles while overloads recur.
+  static constexpr Duration kMaxServiceDelay = std::chrono::milliseconds(100);
+  // New input skips for this long after an overload. For clean clients it doubles while overloads
+  // recur, and ends when the load falls to a quarter.
   static constexpr Duration kMinOverloadPeriod = std::chrono::seconds(1);
   static constexpr Duration kMaxOverloadPeriod = std::chrono::seconds(16);
+  static constexpr Duration kLoadInterval = std::chrono::milliseconds(250);
   // An exploit from a clean client suspends all skipping for the maximum. One from an unknown
   // client is expected, and only extends the suspension for that class by the increment.
   static constexpr Duration kMaxSuspension = std::chrono::seconds(10);
@@ -53,6 +57,10 @@ class SkipPolicy {
   // For new input that is neither a probable exploit nor an outlier.
   [[nodiscard]] bool should_skip_usual_input(ClientClass client_class, bool is_cut_off,
                                              TimePoint current_time) const;
+  // For input that is unlike every exploit, when a flood from the benign clients' own addresses
+  // would otherwise fail them.
+  [[nodiscard]] bool should_skip_in_flood(bool is_cut_off) const;
+  void record_input(TimePoint current_time);
   // Returns whether the input passes unscreened.
   [[nodiscard]] bool review_input(const WaitingInput& input, TimePoint current_time);
   // The backlog of a service with few workers is in its listen queue, where it shows as `delay`.
@@ -60,6 +68,8 @@ class SkipPolicy {
   // The clients of that class, and those of lower risk, then skip.
   void record_overload(ClientClass client_class, TimePoint current_time);
   void record_exploit(ClientClass client_class, TimePoint current_time);
+  // For a failure whose cause is not yet known. It may be the start of a flood.
+  void suspend_skipping(TimePoint current_time);
   void set_replica_availability(bool is_available, TimePoint current_time);
 
   // True without a proven bug.
@@ -78,6 +88,9 @@ class SkipPolicy {
   const GuardServiceSettings& settings_;
   ClassState clean_clients_;
   ClassState unknown_clients_;
+  TimePoint interval_start_time_;
+  std::size_t interval_input_count_ = 0;
+  double overload_rate_ = 0;  // The highest of the current overload, in inputs per second.
   std::optional<TimePoint> outage_start_time_;
 };
 
