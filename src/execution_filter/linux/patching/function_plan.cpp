@@ -36,6 +36,9 @@ class HookSelector {
     current_ = &bug_check;
     const ExecutionCheck& check = bug_check.check;
     if (check.kind == CheckKind::Frame) TOCSIN_RETURN_IF_ERROR(add_frame_entry());
+    // This check may hook no write itself. The next overflow would then continue the skipped one.
+    if (options_.mode == EnforcementMode::Screening && bug_check.is_outermost_writer)
+      add_step(fragments_.front().front(), runtime::kEndSkipping);
     bool is_location_found = false;
     for (const CodeFragment& fragment : fragments_) {
       for (auto position = fragment.begin(); position != fragment.end(); ++position) {
@@ -181,9 +184,7 @@ class HookSelector {
     }
     add_step(*position, is_heap ? runtime::kLimitToAllocation : runtime::kLimitToFrame).write =
         *write;
-    const Instruction& entry = fragments_.front().front();
-    if (is_heap) add_step(entry, runtime::kEnterWriter);
-    if (!is_live && current_->is_outermost_writer) add_step(entry, runtime::kEndSkipping);
+    if (is_heap) add_step(fragments_.front().front(), runtime::kEnterWriter);
   }
 
   void add_code_write(const CodeFragment& fragment, Position position) {
