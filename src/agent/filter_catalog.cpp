@@ -15,6 +15,8 @@ constexpr std::size_t kMaxRecentFilterCount = 256;
 // A trial can fail for a reason that looks permanent and is not, such as a failed fork. Trials that
 // were inconclusive do not count.
 constexpr std::uint8_t kMaxRecheckCount = 5;
+// The counts are not stored, so a start repeats the trials of only this many uncovered bugs.
+constexpr std::size_t kMaxLoadedRecheckCount = 8;
 constexpr Duration kResendInterval = std::chrono::milliseconds(500);
 
 // In the guard a demoted filter needs an ID that no filter of the running build has.
@@ -133,6 +135,8 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
     const bool needs_sync = is_saved && !context_.store.is_synced();
     records_[bug_id] = {stored.alert_id, bug, take_first_seen_time(bug_id), is_saved && !needs_sync,
                         /*is_enforced=*/true};
+    if (filter->execution.is_derived() && uncovered_bugs_.size() >= kMaxLoadedRecheckCount)
+      records_[bug_id].recheck_count = kMaxRecheckCount;
     set_execution_filter(bug_id, filter->execution);
     if (needs_sync) mark_saved_after_sync(stored.key);
     add_recent_filter(bug_id, std::move(*filter));

@@ -7,6 +7,7 @@
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -115,8 +116,17 @@ DEFINE_OVERFLOWS(sprintf, sprintf(buffer, "%d%d%d%d%.1f%s", 1, 2, 3, 4, 0.5, tex
 DEFINE_OVERFLOWS(snprintf, snprintf(buffer, length + 1, "%.1f%s", 2.5, text + 3))
 DEFINE_OVERFLOWS(recv, const int input = open_input(request); char* volatile destination = buffer;
                  recv(input, destination, excessive_capacity, 0); close(input))
-DEFINE_OVERFLOWS(readv, const int input = open_input(request);
-                 const iovec part{buffer, excessive_capacity}; readv(input, &part, 1); close(input))
+#define SCATTER_INPUT(call)                     \
+  const int input = open_input(request);        \
+  static thread_local iovec parts[2];           \
+  parts[0] = {buffer, 10};                      \
+  parts[1] = {buffer + 10, excessive_capacity}; \
+  call;                                         \
+  close(input)
+DEFINE_OVERFLOWS(readv, SCATTER_INPUT(readv(input, parts, 2)))
+DEFINE_OVERFLOWS(recvmsg, msghdr header{.msg_iovlen = 2};
+                 SCATTER_INPUT(header.msg_iov = parts; recvmsg(input, &header, 0)))
+DEFINE_OVERFLOWS(syscall, SCATTER_INPUT(syscall(SYS_readv, input, parts, 2)))
 DEFINE_OVERFLOWS(loop, INLINE_COPY)
 DEFINE_OVERFLOWS(summed, unsigned total = 0;
                  for (size_t index = 0; index < length; ++index) total += text[index];

@@ -49,7 +49,7 @@ def assert_hits_filter(host, port, command, text):
     "command",
     [
         *(f"stack_{writer}" for writer in ("recv", "movs", "zlib", "realigned", "library")),
-        "stack_summed",
+        *("stack_summed", "stack_recvmsg", "heap_readv", "heap_recvmsg"),
         *(f"heap_{writer}" for writer in ("sprintf", "recv", "loop", "masked", "helper", "zlib")),
         *(f"heap_{writer}" for writer in ("sscanf", "memccpy", "swab", "fgets", "istream")),
     ],
@@ -122,7 +122,7 @@ def test_critical_call_check_accepts_programs_from_the_services_own_sources(
 
 def test_reports_bug_that_no_template_covers(create_cluster):
     host, port = start_fixture(create_cluster, "o2")
-    run_command(host.port, "heap_readv", LETTERS[:400])
+    run_command(host.port, "heap_syscall", LETTERS[:400])
     host.wait_for_filter_count(1)
     (entry,) = host.query("filter", "list")
     assert not entry["covered"] and "did not stop the exploit" in entry["coverage_gap"]

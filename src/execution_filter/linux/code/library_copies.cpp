@@ -5,6 +5,7 @@
 namespace tocsin {
 namespace {
 
+using runtime::DestinationKind;
 using runtime::WriteLength;
 
 struct LibraryCopy {
@@ -14,6 +15,7 @@ struct LibraryCopy {
   std::string_view arguments;
   std::string_view fortified_arguments;  // Those of __NAME_chk.
   WriteLength length = WriteLength::Counted;
+  DestinationKind destination_kind = DestinationKind::Buffer;
 };
 
 constexpr auto kLibraryCopies = std::to_array<LibraryCopy>({
@@ -37,6 +39,8 @@ constexpr auto kLibraryCopies = std::to_array<LibraryCopy>({
     {"pread64", ".dc", ".dc.o", WriteLength::Input},
     {"recv", ".dc", ".dco", WriteLength::Input},
     {"recvfrom", ".dc", ".dco", WriteLength::Input},
+    {"readv", ".dc", "", WriteLength::Input, DestinationKind::IoVector},
+    {"recvmsg", ".d", "", WriteLength::Input, DestinationKind::MessageHeader},
     {"fread", "dec", "doec", WriteLength::Input},
     {"gzread", ".dc", "", WriteLength::Input},
     {"SSL_read", ".dc", "", WriteLength::Input},
@@ -62,7 +66,8 @@ std::optional<runtime::WriteRule> find_library_copy(std::string_view function_na
                             .count = find_register('c'),
                             .source = find_register('s'),
                             .element_size = find_register('e'),
-                            .object_size = find_register('o')};
+                            .object_size = find_register('o'),
+                            .destination_kind = copy->destination_kind};
 }
 
 }  // namespace tocsin

@@ -73,6 +73,9 @@ enum class WriteLength : std::uint8_t {
   FormatList,     // Likewise with a va_list.
 };
 
+// What WriteRule::destination points to.
+enum class DestinationKind : std::uint8_t { Buffer, IoVector, MessageHeader };
+
 // The bytes that one store or library call writes.
 struct WriteRule {
   Operand destination;
@@ -85,6 +88,7 @@ struct WriteRule {
   Register source = kNoRegister;
   Register element_size = kNoRegister;  // Replaces element_bytes, as in fread.
   Register object_size = kNoRegister;   // What the compiler passes to a fortified function.
+  DestinationKind destination_kind = DestinationKind::Buffer;
 };
 
 struct Hook {
@@ -150,6 +154,7 @@ struct alignas(128) ThreadRecord {
   // A call with WriteLength::Input that may overflow.
   const Hook* input_hook;
   std::uint64_t input_stack_pointer, input_max_count, input_limit, input_saved_word, input_step;
+  std::uint64_t input_length_address, input_saved_length;  // An iov_len that has been reduced.
 };
 
 struct Region {

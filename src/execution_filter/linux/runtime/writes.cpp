@@ -131,9 +131,9 @@ Overflow find_overflow(const Context& context, const Hook& hook, ThreadRecord& t
 }
 
 // The length of input is unknown until it arrives. One element past the limit shows an overflow,
-// and input that fits is read as if the count were unchanged.
-void limit_input(Context& context, const WriteRule& rule, ThreadRecord& thread, std::uint64_t begin,
-                 const Overflow& overflow) {
+// and input that fits is read as if the count were unchanged. Returns the count to use.
+std::uint64_t limit_input(const Context& context, const WriteRule& rule, ThreadRecord& thread,
+                          std::uint64_t begin, const Overflow& overflow) {
   thread.input_hook = overflow.hook;
   thread.input_step = overflow.step;
   thread.input_stack_pointer = context.registers[kRsp];
@@ -141,7 +141,35 @@ void limit_input(Context& context, const WriteRule& rule, ThreadRecord& thread, 
   thread.input_saved_word = access_memory(overflow.limit);
   thread.input_max_count =
       (std::max(overflow.limit, begin) - begin) / get_element_bytes(context, rule);
-  context.registers[rule.count] = thread.input_max_count + 1;
+  thread.input_length_address = 0;
+  return thread.input_max_count + 1;
+}
+
+// Limits the first struct iovec that exceeds its object.
+void limit_scattered_input(const Context& context, const Hook& hook, ThreadRecord& thread,
+                           std::uint64_t entry) {
+  constexpr std::uint64_t kVectorOffset = 16, kCountOffset = 24;  // In struct msghdr.
+  std::uint64_t entry_count = static_cast<std::uint32_t>(context.registers[hook.write.count]);
+  if (hook.write.destination_kind == DestinationKind::MessageHeader) {
+    entry_count = access_memory(entry + kCountOffset);
+    entry = access_memory(entry + kVectorOffset);
+  }
+  for (std::uint64_t preceding_bytes = 0; entry_count-- > 0; entry += 16) {
+    const std::uint64_t begin = access_memory(entry), length = access_memory(entry + 8);
+    if (length == 0) continue;
+    const Overflow overflow =
+        find_overflow(context, hook, thread, begin, begin + std::min(length, kMaxLength));
+    if (overflow.limit != kNoLimit) {
+      const std::uint64_t limited_length =
+          limit_input(context, hook.write, thread, begin, overflow);
+      thread.input_max_count += preceding_bytes;
+      access_memory(entry + 8) = limited_length;
+      thread.input_length_address = entry + 8;
+      thread.input_saved_length = length;
+      return;
+    }
+    preceding_bytes += length;
+  }
 }
 
 bool continues_skipped_write(const ThreadRecord& thread, std::uint64_t begin) {
@@ -175,6 +203,10 @@ void complete_skipped_call(Context& context, const WriteRule& rule, std::uint64_
 bool check_write(Context& context, const Hook& hook, ThreadRecord& thread) {
   const WriteRule& rule = hook.write;
   const std::uint64_t begin = evaluate_operand(context, rule.destination);
+  if (rule.destination_kind != DestinationKind::Buffer) {
+    limit_scattered_input(context, hook, thread, begin);
+    return false;
+  }
   if (has_safe_format_bound(context, hook, thread, begin)) return false;
   const std::uint64_t end = begin + measure_write(context, hook, begin);
   if (begin >= end) return false;
@@ -188,7 +220,7 @@ bool check_write(Context& context, const Hook& hook, ThreadRecord& thread) {
       return (hook.steps & (kMarkData | kMarkEmitted)) != 0 && mark_bytes(hook, begin, end);
     }
     if (rule.length == WriteLength::Input && !would_abort) {
-      limit_input(context, rule, thread, begin, overflow);
+      context.registers[rule.count] = limit_input(context, rule, thread, begin, overflow);
       return false;
     }
     if (!call_tracer(Request::ReportHit, *overflow.hook, overflow.step)) return false;
@@ -203,6 +235,8 @@ bool check_write(Context& context, const Hook& hook, ThreadRecord& thread) {
 void verify_input(Context& context, ThreadRecord& thread) {
   if (thread.input_stack_pointer != context.registers[kRsp]) return;
   thread.input_stack_pointer = 0;
+  if (thread.input_length_address != 0)
+    access_memory(thread.input_length_address) = thread.input_saved_length;
   const auto count = static_cast<std::int32_t>(context.registers[kRax]);
   if (count > 0 && static_cast<std::uint64_t>(count) > thread.input_max_count &&
       call_tracer(Request::ReportHit, *thread.input_hook, thread.input_step)) {
