@@ -271,17 +271,18 @@ void FilterCatalog::handle_guard_result(const FilterKey& key, const Result<>& re
   }
   refused_filter_ids_.erase(key.bug_id);
   if (entry == records_.end() || entry->second.is_enforced) return;
-  // The overlay opens a returning host's gate after this.
-  const auto mark_enforced = [this, key] {
-    mark_progress(key, &FilterRecord::is_enforced);
+  const auto mark_enforced = [this, key] { mark_progress(key, &FilterRecord::is_enforced); };
+  // The overlay opens a returning host's gate after this, so a stopped service must not delay it.
+  const auto notify_overlay = [this, key] {
     context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id},
                                          get_current_time());
   };
   if (entry->second.execution.checks.empty()) {
     mark_enforced();
-  } else {
-    live_.call_when_enforced(mark_enforced);
+    return notify_overlay();
   }
+  live_.call_when_current(mark_enforced);
+  live_.call_when_enforced(notify_overlay);
 }
 
 void FilterCatalog::resend_refused_filters() {

@@ -46,7 +46,15 @@ void LiveEnforcement::set_backend_open(bool is_open) {
 
 void LiveEnforcement::call_waiting_handlers() {
   if (is_backend_open_ && !is_current()) return;
-  for (const auto& handler : std::exchange(waiting_handlers_, {})) handler();
+  if (is_current()) {
+    for (const auto& handler : std::exchange(report_handlers_, {})) handler();
+  }
+  for (const auto& handler : std::exchange(enforcement_handlers_, {})) handler();
+}
+
+void LiveEnforcement::call_when_current(std::function<void()> handler) {
+  report_handlers_.push_back(std::move(handler));
+  call_waiting_handlers();
 }
 
 void LiveEnforcement::handle_hit(const ExecutionFilterHit& hit) {
@@ -67,7 +75,7 @@ void LiveEnforcement::handle_hit(const ExecutionFilterHit& hit) {
 }
 
 void LiveEnforcement::call_when_enforced(std::function<void()> handler) {
-  waiting_handlers_.push_back(std::move(handler));
+  enforcement_handlers_.push_back(std::move(handler));
   call_waiting_handlers();
 }
 

@@ -27,6 +27,8 @@ class LiveEnforcement {
 
   // The service cannot run without the latest filters, except those for which there is a failure.
   [[nodiscard]] bool is_current() const;
+  // Calls `handler` once is_current, possibly at once.
+  void call_when_current(std::function<void()> handler);
   // Whether the guard forwards input to the service. It may only start to while is_current.
   void set_backend_open(bool is_open);
   // Calls `handler`, possibly at once, when no input can reach a process without the latest
@@ -47,7 +49,8 @@ class LiveEnforcement {
   std::weak_ptr<ServiceMonitor> monitor_;
   bool is_backend_open_ = false;
   std::map<BugId, std::string> failures_;
-  std::vector<std::function<void()>> waiting_handlers_;
+  std::vector<std::function<void()>> report_handlers_;
+  std::vector<std::function<void()>> enforcement_handlers_;
   std::map<BugId, std::uint64_t> hit_counts_;
   std::uint64_t total_hit_count_ = 0;
   std::uint64_t suppressed_event_count_ = 0;

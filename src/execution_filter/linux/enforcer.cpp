@@ -168,14 +168,17 @@ class Enforcer final : public ExecutionFilterEnforcer {
   EnforcerResponse handle_signal(const TaskEvent& event, Task& task) {
     const PatchedProcess& patches = task.space->patches;
     const int number = event.value;
-    const bool is_memory_fault = number == SIGSEGV || number == SIGBUS;
+    // A callee's stack protector aborts once an overflow has reached the thread's reference canary.
+    const bool is_crash = number == SIGSEGV || number == SIGBUS || number == SIGABRT;
     if (patches.get_runtime_address() == 0 ||
-        (!is_memory_fault && number != SIGTRAP && number != SIGILL && number != SIGFPE)) {
+        (!is_crash && number != SIGTRAP && number != SIGILL && number != SIGFPE)) {
       return {};
     }
     const int code = read_signal_info(event.task_id).code;
     std::optional<Registers> registers = read_registers(event.task_id);
-    if (!registers || code <= 0 || (number == SIGTRAP && code != SI_KERNEL)) return {};
+    if (!registers || (number == SIGABRT ? code != SI_TKILL : code <= 0) ||
+        (number == SIGTRAP && code != SI_KERNEL))
+      return {};
     const auto continue_at = [&](std::uint64_t address) {
       registers->rip = address;
       write_registers(event.task_id, *registers);
@@ -194,7 +197,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
       continue_at(*original + registers->rip - address);
     }
     const auto bug_id =
-        is_memory_fault ? classify_fault(plans_, patches, event.task_id, *registers) : std::nullopt;
+        is_crash ? classify_fault(plans_, patches, event.task_id, *registers) : std::nullopt;
     return bug_id ? end_process(*bug_id, event.task_id, task) : EnforcerResponse{};
   }
 
