@@ -1,6 +1,7 @@
 #include "platform/linux/process/procfs.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -77,6 +78,36 @@ bool has_reliable_wait_channel() {
   return uname(&system) == 0 && strverscmp(system.release, "5.16") >= 0;
 }
 
+// Adds the populated parts of `range` with the PAGEMAP_SCAN request of Linux 6.7, which skips empty
+// page tables. Returns the address up to which it has done so.
+std::uint64_t scan_populated_pages(const FileDescriptor& pagemap, AddressRange range,
+                                   std::vector<AddressRange>& populated) {
+  // struct page_region and struct pm_scan_arg, which Debian 12's headers lack.
+  struct Region {
+    std::uint64_t start, end, categories;
+  };
+  struct Request {
+    std::uint64_t size, flags, start, end, walk_end, regions, region_count, max_page_count;
+    std::uint64_t inverted_categories, all_categories, any_categories, returned_categories;
+  };
+  constexpr std::uint64_t kPresentOrSwapped = 1 << 3 | 1 << 4;
+  std::array<Region, 256> regions;
+  while (range.start < range.end) {
+    Request request{.size = sizeof(Request),
+                    .start = range.start,
+                    .end = range.end,
+                    .regions = reinterpret_cast<std::uint64_t>(regions.data()),
+                    .region_count = regions.size(),
+                    .any_categories = kPresentOrSwapped};
+    const int count = ioctl(pagemap.get(), _IOWR('f', 16, Request), &request);
+    if (count < 0 || request.walk_end <= range.start) break;
+    for (const Region& region : std::span(regions).first(count))
+      populated.push_back({region.start, region.end});
+    range.start = request.walk_end;
+  }
+  return range.start;
+}
+
 }  // namespace
 
 std::vector<MemoryMapping> read_memory_mappings(int task_id) {
@@ -96,6 +127,7 @@ std::vector<AddressRange> list_populated_ranges(int task_id, std::span<const Add
   std::vector<AddressRange> populated;
   std::array<std::uint64_t, 2048> buffer;
   for (auto [address, end] : ranges) {
+    address = scan_populated_pages(file, {address, end}, populated);
     while (address < end) {
       const auto entries = std::span(buffer).first(
           std::min(buffer.size(), (end - address + page_bytes - 1) / page_bytes));

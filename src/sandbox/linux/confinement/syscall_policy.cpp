@@ -238,6 +238,8 @@ Result<SeccompProgram> compile_pool_owner_policy() {
   policy.add_rules(kAllowSyscall, {SYS_personality, SYS_memfd_create});
   policy.add_rule(kAllowSyscall, SYS_socket,
                   {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_SOCK_DIAG}});
+  // PAGEMAP_SCAN.
+  policy.add_rule(kAllowSyscall, SYS_ioctl, {{1, Condition::Equal, 0xc0606610}});
   // Tracing replicas.
   policy.add_rules(kAllowSyscall, {SYS_ptrace, SYS_process_vm_readv, SYS_process_vm_writev,
                                    SYS_pidfd_open, SYS_pidfd_getfd});
