@@ -58,6 +58,14 @@ bool WriteWatcher::observe_event(const TaskEvent& event) {
     return true;
   }
   if (const auto registers = read_registers(task.id)) observe_stores(task, hits, *registers, false);
+  // A harmless store to the return slot shows that the entered function has returned. An
+  // interpreter makes thousands more before it calls the real owner.
+  if (watch_.region == SlotWatch::Region::Stack && !watch_.owner_entries.empty() &&
+      !watch_.is_relative_to_entry && hits[task.words.size() - 1] &&
+      std::ranges::none_of(task.words, [](const auto& word) { return word.write.has_value(); })) {
+    for (WatchedWord& word : task.words) word = {word.address};
+    await_owner(task);
+  }
   return true;
 }
 
@@ -80,9 +88,12 @@ void WriteWatcher::arm_task(int task_id) {
                                        ? read_task_word(task_id, address).value_or(0)
                                        : 0});
   }
-  task.awaits_owner = !watch_.owner_entries.empty();
-  if (!task.awaits_owner) return start_watching(task);
-  if (status_) status_ = set_hardware_breakpoints(task_id, watch_.owner_entries);
+  watch_.owner_entries.empty() ? start_watching(task) : await_owner(task);
+}
+
+void WriteWatcher::await_owner(WatchedTask& task) {
+  task.awaits_owner = true;
+  if (status_) status_ = set_hardware_breakpoints(task.id, watch_.owner_entries);
 }
 
 void WriteWatcher::start_watching(WatchedTask& task) {

@@ -51,6 +51,7 @@ class WriteWatcher {
   };
 
   void arm_task(int task_id);
+  void await_owner(WatchedTask& task);
   void start_watching(WatchedTask& task);
   void observe_system_call(WatchedTask& task);
   void observe_stores(WatchedTask& task, std::bitset<kWatchpointCount> hits,
