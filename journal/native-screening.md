@@ -29,8 +29,8 @@ Later changes brought bookings' p99 to between 21 and 424 ms on nodes.
 
 Sending every input to the confirmation stage, with four screeners, gives each a fresh replica. On nodes
 freight then served 331 requests/s and tracking 597, which is 1 to 2% of their peaks. Their short sessions
-have three or four requests, so a replica for each connection could gain at most that factor; it was not
-built. The shared replica keeps about half.
+have three or four requests, so a replica for each connection could gain at most that factor; it was built
+[later](replica-run-cost.md). The shared replica keeps about half.
 
 ## When to skip
 
@@ -102,14 +102,7 @@ Real processes on a machine with a load average of 60 to 500.
 
 ## Open
 
-- Heap overflows of at most 16 bytes still pass beyond that budget, or from a clean address: pallets was restarted
-  by 6 of 1,500 consecutive variants before the change, and by 8 after it. The full fix is an allocator in the
-  replica that never returns surplus bytes. A check against the requested size would break P6 for users of
-  `malloc_usable_size`.
 - invoices had no execution filter for its bug and cannot be traced behind TLS. Variants gained control in
   three runs before 2b90de0.
-- Unread input still counts as clean on Windows, and if the replica sends an error reply before it closes.
-- The screener protocol has no fuzz target.
 - Across a second bug, bookings timed out 1,311 of 4,740 sessions (one run).
 - Across its first alert, Redis reset about 540 connections, probably the listen queue of the crashed process.
-- A JVM is seldom idle: screening everything kept 3% of its peak.

@@ -93,6 +93,22 @@ TEST_P(OverflowTest, skips_write_in_screening_and_keeps_serving) {
   }
 }
 
+TEST_P(OverflowTest, reports_consecutive_overflows_in_screening) {
+  CheckedProcess process(build_, EnforcementMode::Screening);
+  // As in a derived filter, the first writer check is for copies, of which a loop has none.
+  std::vector<ExecutionCheck> checks;
+  for (const ExecutionCheck& check : process.make_overflow_checks(region_, writer_)) {
+    if (check.kind == StackStores || check.kind == HeapStores)
+      checks.emplace_back(check).kind = check.kind == StackStores ? StackCopies : HeapCopies;
+    checks.push_back(check);
+  }
+  process.set_checks(checks);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(process.run_command(command_, make_text(*overflow_lengths_.begin())));
+    EXPECT_THAT(std::exchange(process.hits, {}), ElementsAre(HitAction::Skipped));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Writers, OverflowTest,
     testing::Combine(kBuilds, testing::Values("stack", "heap"),

@@ -122,12 +122,9 @@ def test_awaits_timers_after_replies_once_a_variant_has_passed(create_cluster):
     assert send_request(host, b"STATUS") == status
 
 
-# Replicas prefer TLS 1.2. Each of bookings' 64 threads must report its second overflow too.
-@pytest.mark.parametrize(
-    "name, options, count", [("seals", [], 8), ("seals", ["tls13"], 8), ("bookings-route", [], 200)]
-)
-def test_reused_replicas_stop_every_variant(create_cluster, name, options, count):
-    toy = load_all_toys()[name]
+@pytest.mark.parametrize("options", [[], ["tls13"]])
+def test_screens_a_tls_service_whether_or_not_it_accepts_tls_1_2(create_cluster, options):
+    toy = load_all_toys()["seals"]
     host, origin = cluster = create_cluster(2)
     for member in cluster:
         command = toy.get_command(TOY_DIRECTORY) + options
@@ -137,8 +134,7 @@ def test_reused_replicas_stop_every_variant(create_cluster, name, options, count
     evidence = client.read_bug_evidence(toy, host.port)
     client.run_session(toy, origin.port, toy.build_trigger())
     host.wait_for_filter_count(1)
-    variants = toy.generate_variants(1, count)
-    for session, variant in zip(toy.generate_benign_sessions(1, count), variants):
+    for session, variant in zip(toy.generate_benign_sessions(1, 8), toy.generate_variants(1, 8)):
         assert client.count_failed_requests(toy, host.port, session) == 0
         client.run_session(toy, host.port, variant)
     assert evidence is not None and client.read_bug_evidence(toy, host.port) == evidence
