@@ -4,7 +4,8 @@ tocsin_add_library(overlay_network SOURCES overlay_network.cpp
   DEPENDS tocsin_overlay tocsin_transport)
 tocsin_add_library(agent
   SOURCES agent.cpp alert_archive.cpp alert_requests.cpp control_requests.cpp event_log.cpp
-    filter_catalog.cpp filter_requests.cpp fleet_requests.cpp protected_service.cpp service_screening.cpp run_agent.cpp
+    filter_catalog.cpp filter_catalog_disablement.cpp filter_catalog_execution.cpp
+    filter_requests.cpp fleet_requests.cpp protected_service.cpp service_screening.cpp run_agent.cpp
     self_report.proto service_requests.cpp status_request.cpp
     directive_effects.cpp directive_request.cpp fleet_summary.cpp host_directives.cpp
     incident_history.cpp lease_status.cpp listener_health.cpp live_enforcement.cpp

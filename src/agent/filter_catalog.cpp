@@ -22,10 +22,6 @@ constexpr Duration kResendInterval = std::chrono::milliseconds(500);
 // In the guard a demoted filter needs an ID that no filter of the running build has.
 BugId get_demoted_filter_id(const AlertId& alert_id) { return {alert_id.bytes}; }
 
-std::uint64_t hash_encoding(ByteView encoding) {
-  return load_big_endian<std::uint64_t>(compute_sha256(encoding).as_bytes());
-}
-
 Bytes encode_demoted_filter(const Bug& bug) {
   return encode_filter(demote_to_screening({.type = bug.type, .code_location = bug.code_location}));
 }
@@ -86,20 +82,6 @@ void FilterCatalog::unload_build() {
   uncovered_bugs_.clear();
   unchecked_bugs_.clear();
   refused_filter_ids_.clear();
-}
-
-Result<> FilterCatalog::load_disablements() {
-  if (has_loaded_disablements_) return {};
-  TOCSIN_ASSIGN_OR_RETURN(disablements, context_.store.get_reader().list_disabled_filters());
-  for (const DisabledFilter& disablement : disablements) {
-    const bool is_expired =
-        disablement.expiry_unix_ms && *disablement.expiry_unix_ms <= get_unix_time_ms();
-    if (disablement.service == service_ && !is_expired)
-      disablements_[disablement.bug_id] = disablement;
-  }
-  has_loaded_disablements_ = true;
-  schedule_expiry();
-  return {};
 }
 
 void FilterCatalog::load_first_seen_times(const std::vector<AlertLogEntry>& entries) {
@@ -295,73 +277,6 @@ void FilterCatalog::resend_refused_filters() {
     send_guard_filter(filter_id, load_guard_filter(filter_id));
 }
 
-void FilterCatalog::set_live_service(std::weak_ptr<ServiceMonitor> monitor,
-                                     const ServiceConfig& config) {
-  live_.set_monitor(std::move(monitor));
-  is_observed_ = config.guard.mode == GuardMode::Observe;
-  allowed_programs_ = config.call_policy.allowed_programs;
-  update_live_filters();
-}
-
-// Without a loaded build a supervisor keeps the filters that it has.
-void FilterCatalog::update_live_filters() {
-  if (build_id_ == BuildId()) return;
-  execution_fingerprint_ =
-      hash_encoding(encode_execution_filter_set({.allowed_programs = allowed_programs_}));
-  for (const auto& [bug_id, filter] : get_execution_filters(/*includes_disabled=*/true).filters)
-    execution_fingerprint_ += hash_execution_filter(bug_id, filter);
-  live_.set_filters(is_observed_ ? ExecutionFilterSet() : get_execution_filters());
-  if (change_handler_) change_handler_();
-}
-
-std::uint64_t FilterCatalog::hash_execution_filter(const BugId& bug_id,
-                                                   const ExecutionFilter& filter) const {
-  return hash_encoding(Bytes(bug_id.as_bytes()) + (is_disabled(bug_id) ? '0' : '1') +
-                       encode_execution_filter(filter));
-}
-
-void FilterCatalog::handle_filter_report() {
-  live_.handle_report();
-  if (change_handler_) change_handler_();
-}
-
-ExecutionFilterSet FilterCatalog::get_execution_filters(bool includes_disabled) const {
-  ExecutionFilterSet set{.allowed_programs = allowed_programs_};
-  const auto add_filter = [&](const BugId& bug_id, const ExecutionFilter& filter) {
-    if (!filter.checks.empty() && (includes_disabled || !is_disabled(bug_id)))
-      set.filters.emplace(bug_id, filter);
-  };
-  for (const auto& [bug_id, record] : records_) add_filter(bug_id, record.execution);
-  for (const auto& [alert_id, demoted] : demoted_filters_)
-    add_filter(demoted.key.bug_id, demoted.execution);
-  return set;
-}
-
-std::string_view FilterCatalog::find_coverage_gap(const BugId& bug_id) const {
-  const auto entry = records_.find(bug_id);
-  if (is_disabled(bug_id)) return "the filter is disabled";
-  if (entry == records_.end() || !entry->second.execution.is_derived())
-    return "none has been derived on this build yet";
-  if (!entry->second.execution.covers_bug) return entry->second.execution.limitation;
-  if (is_observed_) return "the service is in observe mode";
-  if (const std::string* failure = live_.find_failure(bug_id)) return *failure;
-  return live_.is_current() ? "" : "the supervisor has not confirmed it yet";
-}
-
-BugProtection FilterCatalog::get_weakest_protection() const {
-  const auto is_enabled = [this](const BugId& bug_id) { return !is_disabled(bug_id); };
-  if (std::ranges::any_of(unchecked_bugs_, is_enabled) ||
-      std::ranges::any_of(demoted_filters_, is_enabled,
-                          [](const auto& entry) { return entry.second.key.bug_id; })) {
-    return BugProtection::None;
-  }
-  const bool are_filters_applied = !is_observed_ && live_.is_current() && !live_.has_failures();
-  return are_filters_applied || std::ranges::none_of(records_, is_enabled,
-                                                     [](const auto& entry) { return entry.first; })
-             ? BugProtection::Covered
-             : BugProtection::Checked;
-}
-
 std::optional<AlertId> FilterCatalog::find_unchecked_alert(const AlertId& previous_id) const {
   std::optional<AlertId> next_id;
   const auto search_map = [&](const auto& entries) {
@@ -412,26 +327,6 @@ void FilterCatalog::resolve_demoted_filter(const AlertId& alert_id,
   if (!submission) spdlog::warn("service={}: {}", service_, submission.error().message);
 }
 
-Result<> FilterCatalog::disable_filter(const BugId& bug_id, std::optional<Duration> duration,
-                                       std::string reason, AsyncStore::CommitHandler handler) {
-  DisabledFilter disablement{service_, bug_id, get_unix_time_ms(), std::nullopt, std::move(reason)};
-  if (duration) {
-    disablement.expiry_unix_ms =
-        disablement.disabled_unix_ms + *duration / std::chrono::milliseconds(1);
-  }
-  return apply_disablement(disablement, std::move(handler));
-}
-
-Result<> FilterCatalog::apply_disablement(const DisabledFilter& disablement,
-                                          AsyncStore::CommitHandler handler) {
-  TOCSIN_RETURN_IF_ERROR(context_.store.submit_transaction({disablement}, std::move(handler)));
-  disablements_[disablement.bug_id] = disablement;
-  withdraw_guard_filters(disablement.bug_id, disablement.reason);
-  update_live_filters();
-  schedule_expiry();
-  return {};
-}
-
 void FilterCatalog::withdraw_guard_filters(const BugId& bug_id, const std::string& reason) {
   context_.guard.remove_filter(service_, bug_id);
   for (const auto& [alert_id, demoted] : demoted_filters_) {
@@ -440,29 +335,6 @@ void FilterCatalog::withdraw_guard_filters(const BugId& bug_id, const std::strin
     }
   }
   write_filter_event("filter_disabled", bug_id, {{"reason", reason}});
-}
-
-void FilterCatalog::set_suspension_rule(std::function<bool(const BugId&)> rule) {
-  suspension_rule_ = std::move(rule);
-  for (const auto& [bug_id, record] : records_) update_suspension(bug_id);
-  for (const auto& [alert_id, demoted] : demoted_filters_) update_suspension(demoted.key.bug_id);
-  update_live_filters();
-}
-
-void FilterCatalog::update_suspension(const BugId& bug_id) {
-  if (suspension_rule_ && suspension_rule_(bug_id)) {
-    if (suspended_bugs_.insert(bug_id).second) withdraw_guard_filters(bug_id, "fleet directive");
-  } else if (suspended_bugs_.erase(bug_id) != 0) {
-    restore_guard_filters(bug_id);
-  }
-}
-
-Result<> FilterCatalog::enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler) {
-  TOCSIN_RETURN_IF_ERROR(
-      context_.store.submit_transaction({FilterEnablement{service_, bug_id}}, std::move(handler)));
-  if (disablements_.erase(bug_id) != 0) restore_guard_filters(bug_id);
-  update_live_filters();
-  return {};
 }
 
 void FilterCatalog::add_recent_filter(const BugId& bug_id, Filter filter) {
@@ -497,32 +369,6 @@ void FilterCatalog::restore_guard_filters(const BugId& bug_id) {
   write_filter_event("filter_enabled", bug_id);
 }
 
-void FilterCatalog::schedule_expiry() {
-  std::optional<std::int64_t> next_expiry_ms;
-  for (auto entry = disablements_.begin(); entry != disablements_.end();) {
-    const std::optional<std::int64_t> expiry_ms = entry->second.expiry_unix_ms;
-    if (expiry_ms && *expiry_ms <= get_unix_time_ms()) {
-      restore_guard_filters(disablements_.extract(entry++).key());
-      continue;
-    }
-    if (expiry_ms) next_expiry_ms = std::min(*expiry_ms, next_expiry_ms.value_or(*expiry_ms));
-    ++entry;
-  }
-  if (!next_expiry_ms) return;
-  expiry_timer_.expires_at(
-      asio::system_timer::time_point(std::chrono::milliseconds(*next_expiry_ms)));
-  expiry_timer_.async_wait([this](std::error_code error) {
-    if (error) return;
-    schedule_expiry();
-    update_live_filters();
-  });
-}
-
-const DisabledFilter* FilterCatalog::find_disablement(const BugId& bug_id) const {
-  const auto entry = disablements_.find(bug_id);
-  return entry == disablements_.end() ? nullptr : &entry->second;
-}
-
 std::int64_t FilterCatalog::record_first_seen_time(const BugId& bug_id) {
   if (const auto entry = records_.find(bug_id); entry != records_.end())
     return entry->second.first_seen_unix_ms;
@@ -533,16 +379,6 @@ std::int64_t FilterCatalog::take_first_seen_time(const BugId& bug_id) {
   const std::int64_t first_seen_unix_ms = record_first_seen_time(bug_id);
   first_seen_unix_ms_.erase(bug_id);
   return first_seen_unix_ms;
-}
-
-FilterCounts FilterCatalog::get_counts() const {
-  FilterCounts counts{.demoted_count = demoted_filters_.size()};
-  for (const auto& [bug_id, record] : records_) {
-    ++(record.is_saved && record.is_enforced ? counts.saved_count : counts.unsaved_count);
-    counts.disabled_count += is_disabled(bug_id) ? 1 : 0;
-    counts.covered_count += find_coverage_gap(bug_id).empty() ? 1 : 0;
-  }
-  return counts;
 }
 
 void FilterCatalog::write_filter_event(std::string_view name, const BugId& bug_id,
