@@ -200,6 +200,29 @@ TEST(ReplicaPoolTest, stops_replenishing_when_the_interrupt_descriptor_is_readab
   EXPECT_EQ(pool.get_pool().get_warm_count(), 1);
 }
 
+TEST(ReplicaPoolTest, offers_the_spare_only_while_the_usual_replica_awaits_its_restore) {
+  const auto pool = require_value(ReplicaPool::create(
+      require_value(make_replica_spec({kFixtureService, "single", "{port}"}, Protocol::Tcp, {})),
+      {.has_spare = true}));
+  const auto run_session = [](Replica replica) {
+    EXPECT_EQ(require_value(replica.replay({"\n"})).end, ReplayEnd::Completed);
+    return replica.get_task_ids();
+  };
+  const std::vector<int> usual_ids =
+      run_session(require_value(pool->acquire(ReplicaUse::Restorable)));
+  require_value(pool->replenish());
+  EXPECT_FALSE(pool->acquire_spare());
+  for (int index = 0; index < 2; ++index)
+    EXPECT_EQ(run_session(require_value(pool->acquire(ReplicaUse::Restorable))), usual_ids);
+  EXPECT_NE(run_session(pool->acquire_spare().value()), usual_ids);
+  EXPECT_FALSE(pool->acquire_spare());
+
+  // A final use takes the unused replica first, and then a restored one instead of a new one.
+  EXPECT_NE(run_session(require_value(pool->acquire(ReplicaUse::Final))), usual_ids);
+  EXPECT_EQ(run_session(require_value(pool->acquire(ReplicaUse::Final))), usual_ids);
+  EXPECT_NE(run_session(require_value(pool->acquire(ReplicaUse::Restorable))), usual_ids);
+}
+
 TEST(ReplicaSettingsTest, restores_seed_data_for_each_replica) {
   const TemporaryDirectory directory;
   require_value(write_file(directory.get_path() / "rows", "seeded"));
