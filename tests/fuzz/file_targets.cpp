@@ -23,8 +23,9 @@ bool run_alert(ByteView input) {
   if (!check_result(alert)) return false;
   check_invariant(encode_alert(*alert) == input, "an alert has one encoding");
   for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp}) {
-    check_invariant(encode_session_capture(alert->messages, protocol, 1, 0).size() >
-                        count_session_bytes(alert->messages),
+    const std::vector<CaptureListener> listeners(UINT8_MAX + 1, {protocol, 1});
+    const auto capture = encode_session_capture({alert->messages, alert->layout}, listeners, 0);
+    check_invariant(capture && capture->size() > count_session_bytes(alert->messages),
                     "a capture is larger than its session");
   }
   return true;
