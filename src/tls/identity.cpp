@@ -61,4 +61,9 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "the peer ended the session";
 }
 
+// ERR_clear_error visits every slot, even of an empty queue.
+void clear_openssl_errors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
 }  // namespace tocsin::tls

@@ -25,5 +25,7 @@ using Certificate = std::unique_ptr<X509, void (*)(X509*)>;
 
 // Describes the first error in the thread's OpenSSL error queue, and clears the queue.
 [[nodiscard]] std::string take_openssl_error();
+// SSL_get_error(3) requires an empty queue before each call that it explains.
+void clear_openssl_errors();
 
 }  // namespace tocsin::tls

@@ -36,6 +36,11 @@ int select_protocol(SSL* /*connection*/, const unsigned char** selected, unsigne
   return SSL_TLSEXT_ERR_OK;
 }
 
+// SSL_get_servername(3) reports the name of a resumed TLS 1.2 session only if it was accepted.
+int accept_server_name(SSL* /*connection*/, int* /*alert*/, void* /*argument*/) {
+  return SSL_TLSEXT_ERR_OK;
+}
+
 Context create_context(const SSL_METHOD* method) {
   Context context(SSL_CTX_new(method), SSL_CTX_free);
   if (!context) return context;
@@ -106,6 +111,7 @@ Result<Context> create_server_context(const Identity& identity) {
   if (!context) return make_error("cannot configure TLS: {}", take_openssl_error());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_num_tickets(context.get(), 1);
+  SSL_CTX_set_tlsext_servername_callback(context.get(), accept_server_name);
   SSL_CTX_set_alpn_select_cb(context.get(), select_protocol, nullptr);
   TOCSIN_RETURN_IF_ERROR(use_certificate_chain(context.get(), identity.certificate));
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
@@ -180,6 +186,9 @@ std::size_t Stream::read_plaintext(std::span<char> buffer) {
   if (tickets_ != nullptr && !is_established_ && !error_.empty() && tickets_->contains(request_))
     tickets_->at(request_) = nullptr;
   if (!is_established_ || !error_.empty()) return 0;
+  clear_openssl_errors();
+  BIO* const output = SSL_get_wbio(connection_.get());
+  const std::size_t output_bytes = BIO_ctrl_pending(output);
   std::size_t total_bytes = 0;
   for (std::size_t length = 0; total_bytes < buffer.size(); total_bytes += length) {
     if (SSL_read_ex(connection_.get(), &buffer[total_bytes], buffer.size() - total_bytes,
@@ -188,6 +197,11 @@ std::size_t Stream::read_plaintext(std::span<char> buffer) {
       break;
     }
     save_ticket();
+  }
+  // OpenSSL answers each request with a warning, which a peer that never reads could accumulate.
+  if (error_.empty() && BIO_ctrl_pending(output) > output_bytes &&
+      SSL_version(connection_.get()) < TLS1_3_VERSION) {
+    error_ = "the peer requested renegotiation";
   }
   release_large_buffer(SSL_get_rbio(connection_.get()));
   return total_bytes;
@@ -238,7 +252,7 @@ ClientRequest Stream::get_client_request() const {
 
 void Stream::advance_handshake() {
   if (is_established_ || !error_.empty()) return;
-  ERR_clear_error();  // SSL_get_error would take an earlier error for this stream's.
+  clear_openssl_errors();
   if (const int result = SSL_do_handshake(connection_.get()); result != 1) {
     return handle_failed_call(result);
   }

@@ -40,11 +40,6 @@ std::string take_openssl_error() {
   return reason;
 }
 
-// SSL_get_error requires an empty queue. ERR_clear_error visits every slot, even of an empty one.
-void clear_error_queue() {
-  if (ERR_peek_error() != 0) ERR_clear_error();
-}
-
 }  // namespace
 
 Result<TlsContext> TlsContext::create(const PrivateKey& host_key) {
@@ -115,7 +110,7 @@ Result<std::unique_ptr<TlsSession>> TlsSession::create(
 Result<ByteView> TlsSession::decrypt_record(ByteView& ciphertext, std::span<char> buffer) {
   input_ = ciphertext;
   std::size_t byte_count = 0;
-  clear_error_queue();
+  tls::clear_openssl_errors();
   const int return_value =
       is_authenticated_ ? SSL_read_ex(connection_.get(), buffer.data(), buffer.size(), &byte_count)
                         : SSL_do_handshake(connection_.get());
@@ -150,7 +145,7 @@ Result<> TlsSession::finish_handshake() {
 
 Result<> TlsSession::encrypt_bytes(ByteView plaintext) {
   std::size_t byte_count = 0;
-  clear_error_queue();
+  tls::clear_openssl_errors();
   return check_return_value(
       SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &byte_count));
 }

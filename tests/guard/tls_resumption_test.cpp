@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include "tests/support/result_matchers.h"
@@ -19,6 +20,7 @@ class TlsResumptionTest : public testing::Test {
       std::ignore = server.decrypt(client.take_ciphertext());
       greeting += client.decrypt(server.take_ciphertext());
     }
+    received_server_name_ = server.get_client_request().server_name;
     return greeting;
   }
 
@@ -26,6 +28,7 @@ class TlsResumptionTest : public testing::Test {
       require_value(tls::create_server_context(require_value(tls::generate_identity())));
   tls::TicketCache tickets_;
   bool is_limited_to_tls12_ = false;
+  std::string received_server_name_;
 };
 
 TEST_F(TlsResumptionTest, resumes_only_for_the_same_server_name) {
@@ -52,6 +55,50 @@ TEST_F(TlsResumptionTest, stops_resuming_once_a_ticket_has_failed_a_handshake) {
   EXPECT_EQ(run_session(), "hello");
   run_session();
   for (int index = 0; index < 3; ++index) EXPECT_EQ(run_session(), "hello");
+}
+
+TEST_F(TlsResumptionTest, keeps_the_server_name_of_a_resumed_earlier_version) {
+  is_limited_to_tls12_ = true;
+  for (int index = 0; index < 2; ++index) run_session();
+  EXPECT_EQ(SSL_CTX_sess_hits(context_.get()), 1);
+  EXPECT_EQ(received_server_name_, "depot.test");
+}
+
+// A server stream with an established TLS 1.2 connection to a plain OpenSSL client.
+class TlsServerTest : public TlsResumptionTest {
+ protected:
+  void SetUp() override {
+    SSL_set_max_proto_version(client_.get(), TLS1_2_VERSION);
+    SSL_set_bio(client_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_connect_state(client_.get());
+    for (int round = 0; round < 3; ++round) exchange_handshake_messages();
+    ASSERT_TRUE(server_.is_established());
+  }
+
+  void exchange_handshake_messages() {
+    SSL_do_handshake(client_.get());
+    Bytes request(BIO_ctrl_pending(SSL_get_wbio(client_.get())), '\0');
+    BIO_read(SSL_get_wbio(client_.get()), request.data(), static_cast<int>(request.size()));
+    std::ignore = server_.decrypt(request);
+    const Bytes reply = server_.take_ciphertext();
+    BIO_write(SSL_get_rbio(client_.get()), reply.data(), static_cast<int>(reply.size()));
+  }
+
+  tls::Context client_context_{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
+  std::unique_ptr<SSL, void (*)(SSL*)> client_{SSL_new(client_context_.get()), SSL_free};
+  tls::Stream server_ = tls::Stream::accept(context_);
+};
+
+TEST_F(TlsServerTest, fails_when_the_client_requests_renegotiation) {
+  ASSERT_EQ(SSL_renegotiate(client_.get()), 1);
+  exchange_handshake_messages();
+  EXPECT_EQ(server_.get_error(), "the peer requested renegotiation");
+}
+
+TEST_F(TlsServerTest, ignores_an_earlier_error_of_the_thread) {
+  ERR_raise(ERR_LIB_USER, ERR_R_INTERNAL_ERROR);
+  EXPECT_EQ(server_.decrypt(""), "");
+  EXPECT_EQ(server_.get_error(), "");
 }
 
 }  // namespace
