@@ -69,6 +69,22 @@ TEST_F(SessionSources, stolen_token_does_not_bring_in_another_clients_login) {
               ElementsAre("USE 4f1c9a77e2"));
 }
 
+TEST_F(SessionSources, stolen_token_brings_in_no_login_of_an_address_with_the_same_hash) {
+  std::map<std::size_t, std::string> addresses_by_hash;
+  for (int index = 0; index < 65536; ++index) {
+    const std::string address =
+        fmt::format("2001:db8::{:x}00:0:{:x}00:0", index / 256, index % 256);
+    const auto [other, is_new] = addresses_by_hash.emplace(
+        std::hash<asio::ip::address>()(asio::ip::make_address(address)), address);
+    if (is_new) continue;
+    run_session("LOGIN alice hunter22", "sid=4f1c9a77e2", other->second.c_str());
+    EXPECT_THAT(run_session("USE 4f1c9a77e2", "", address.c_str()).messages,
+                ElementsAre("USE 4f1c9a77e2"));
+    return;
+  }
+  GTEST_SKIP() << "none of the addresses collide in this version of Asio";
+}
+
 TEST_F(SessionSources, login_in_use_outlasts_other_logins_within_bounded_memory) {
   run_session("LOGIN", "sid=4f1c9a77e2");
   for (int index = 0; index < 50000; ++index) {

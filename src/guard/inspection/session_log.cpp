@@ -200,6 +200,7 @@ std::vector<SessionLog::Handle> SessionLog::look_up_sources(const LoggedSession&
     if (entry == sessions_by_token_key_.end() ||
         std::ranges::count(session.token_keys, entry->first) > 0)
       continue;
+    if (entry->second->client.address() != session.client.address()) continue;  // Hashes collide.
     if (std::ranges::count(sources, entry->second->session_id, &LoggedSession::session_id) == 0)
       sources.push_back(entry->second);
   }
