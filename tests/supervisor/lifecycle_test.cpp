@@ -166,6 +166,22 @@ while client := server.accept()[0]: client.recv(1); client.send(b"%d" % client.g
   EXPECT_EQ(FixturePool(service.starts[0].replica_spec).run_command("?"), std::to_string(port));
 }
 
+TEST(BackendTest, translated_getsockname_respects_page_protection) {
+  const std::uint16_t port = find_free_endpoint("127.0.0.1").port;
+  const std::string script = R"(import ctypes, socket
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+read_only_page = ctypes.c_void_p(libc.mmap(None, 4096, 1, 0x22, -1, None))
+server = socket.create_server(("", {port}))
+length = ctypes.byref(ctypes.c_int(16))
+while client := server.accept()[0]:
+  client.recv(1)
+  client.send(b"%d" % libc.getsockname(client.fileno(), read_only_page, length)))";
+  SupervisedService service(
+      {.name = "fixed", .command = {"/usr/bin/python3", "-c", script}, .service_port = port});
+  EXPECT_EQ(service.run_command("?"), "-1");
+}
+
 TEST(BackendTest, binds_an_ipv6_backend) {
   SupervisorSettings settings = make_fixture_settings("ipv6");
   settings.backend = find_free_endpoint("::1");

@@ -35,6 +35,7 @@ class SyscallInjector {
 };
 
 // Writes private memory, whatever its protection. Returns false unless every byte was written.
+// It rewrites whole words, so no running thread may change the neighbouring bytes.
 [[nodiscard]] bool overwrite_task_memory(int task_id, std::uint64_t address, ByteView content);
 
 }  // namespace tocsin

@@ -168,4 +168,10 @@ bool write_task_ranges(int task_id, std::span<const TaskMemoryRange> ranges) {
   return transfer_ranges(process_vm_writev, task_id, ranges);
 }
 
+bool write_task_memory(int task_id, std::uint64_t address, Bytes content) {
+  const TaskMemoryRange range{address,
+                              {reinterpret_cast<std::uint8_t*>(content.data()), content.size()}};
+  return write_task_ranges(task_id, {&range, 1});
+}
+
 }  // namespace tocsin

@@ -49,5 +49,6 @@ struct TaskMemoryRange {
 [[nodiscard]] bool read_task_range(int task_id, TaskMemoryRange range);
 [[nodiscard]] bool read_task_ranges(int task_id, std::span<const TaskMemoryRange> ranges);
 [[nodiscard]] bool write_task_ranges(int task_id, std::span<const TaskMemoryRange> ranges);
+[[nodiscard]] bool write_task_memory(int task_id, std::uint64_t address, Bytes content);
 
 }  // namespace tocsin

@@ -6,7 +6,7 @@
 
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
-#include "platform/linux/process/ptrace_injection.h"
+#include "platform/linux/process/ptrace_step.h"
 
 namespace tocsin {
 namespace {
@@ -47,8 +47,8 @@ std::int64_t set_single_id(IdSet& current, std::uint32_t id, bool is_privileged)
 
 std::int64_t write_ids(int task_id, const Registers& registers, const IdSet& ids) {
   for (std::size_t index = 0; index < ids.size(); ++index) {
-    const ByteView value(reinterpret_cast<const char*>(&ids.at(index)), kIdBytes);
-    if (!overwrite_task_memory(task_id, get_syscall_arguments(registers).at(index), value))
+    const Bytes value(reinterpret_cast<const char*>(&ids.at(index)), kIdBytes);
+    if (!write_task_memory(task_id, get_syscall_arguments(registers).at(index), value))
       return -EFAULT;
   }
   return 0;
@@ -101,8 +101,7 @@ std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers&
       return 0;
     case SYS_getgroups:
       if (arguments[0] != 0 && arguments[0] < groups.size() / kIdBytes) return -EINVAL;
-      if (arguments[0] != 0 && !overwrite_task_memory(task_id, registers.rsi, groups))
-        return -EFAULT;
+      if (arguments[0] != 0 && !write_task_memory(task_id, registers.rsi, groups)) return -EFAULT;
       return groups.size() / kIdBytes;
     default:
       return std::nullopt;

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "platform/linux/network/service_socket.h"
-#include "platform/linux/process/ptrace_injection.h"
+#include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/replay/call_analysis.h"
 
 namespace tocsin {
@@ -86,9 +86,9 @@ bool PrivatePort::translate_socket_name(int task_id, const Registers& registers,
   address.replace(offsetof(sockaddr_in, sin_port), port.size(), port);  // Also that of sin6_port.
   const auto length = static_cast<std::uint32_t>(address.size());
   const bool is_written =
-      overwrite_task_memory(task_id, registers.rsi, ByteView(address).substr(0, *capacity)) &&
-      overwrite_task_memory(task_id, registers.rdx,
-                            {reinterpret_cast<const char*>(&length), sizeof(length)});
+      write_task_memory(task_id, registers.rsi, address.substr(0, *capacity)) &&
+      write_task_memory(task_id, registers.rdx,
+                        {reinterpret_cast<const char*>(&length), sizeof(length)});
   skip_syscall(task_id, registers, is_written ? 0 : -EFAULT);
   return true;
 }
