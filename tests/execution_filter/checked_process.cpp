@@ -42,9 +42,13 @@ std::optional<std::int64_t> FixtureClient::exchange_bytes(ByteView request) {
   return reply.empty() ? std::nullopt : std::optional(std::stoll(reply));
 }
 
+Path CheckedProcess::get_build_path(const std::string& build_name) {
+  return get_sibling_path("sandbox-fixtures/overflow_service_" + build_name);
+}
+
 CheckedProcess::CheckedProcess(const std::string& build_name, EnforcementMode mode, HookEntry entry)
     : build_(require_value(make_replica_spec(
-          {get_sibling_path("sandbox-fixtures/overflow_service_" + build_name), "{port}"},
+          {build_name.starts_with('/') ? Path(build_name) : get_build_path(build_name), "{port}"},
           Protocol::Tcp))),
       enforcer_(ExecutionFilterEnforcer::create(mode, entry)) {
   build_.environment = {"SHELL=/bin/false"};

@@ -25,6 +25,9 @@ class FixtureClient {
 // One build of overflow_service.cpp, traced by the calling thread under an enforcer.
 class CheckedProcess {
  public:
+  [[nodiscard]] static Path get_build_path(const std::string& build_name);
+
+  // build_name may also be the absolute path of a copy.
   CheckedProcess(const std::string& build_name, EnforcementMode mode,
                  HookEntry entry = HookEntry::Jump);
   ~CheckedProcess();

@@ -1,9 +1,11 @@
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <random>
 
 #include "execution_filter/linux/code/function_code.h"
+#include "platform/linux/confinement/namespaces.h"
 #include "sandbox/linux/binary/module_map.h"
 #include "tests/execution_filter/checked_process.h"
 #include "tests/support/result_matchers.h"
@@ -327,6 +329,34 @@ TEST(EnforcerTest, patches_process_that_may_not_make_memory_executable) {
   process.set_checks(process.make_overflow_checks("stack", "memcpy"));
   EXPECT_TRUE(process.run_command("stack_memcpy", make_text(1000)));
   EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped));
+}
+
+TEST(EnforcerTest, checks_a_program_that_was_renamed_while_it_runs) {
+  const Path path = fmt::format("{}renamed_service_{}", testing::TempDir(), getpid());
+  const Path old_path = path.native() + ".old";
+  std::filesystem::copy_file(CheckedProcess::get_build_path("o3"), path);
+  CheckedProcess process(path, EnforcementMode::Screening);
+  std::filesystem::rename(path, old_path);
+  process.set_checks(process.make_overflow_checks("stack", "memcpy"));
+  EXPECT_TRUE(process.run_command("stack_memcpy", make_text(1000)));
+  process.set_checks({process.make_check(CriticalCall, "run_pipeline")});
+  EXPECT_EQ(process.run_command("run_pipeline", "p"), 0);
+  EXPECT_EQ(process.run_command("run_pipeline", "x';toy_marker '"), 1);
+  EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped, HitAction::FailedCall));
+  std::filesystem::remove(old_path);
+}
+
+TEST(EnforcerTest, reports_a_process_whose_mappings_it_cannot_read) {
+  // Capabilities and tracing both belong to one thread.
+  const SignalReceiver signals{SIGCHLD};
+  std::async(std::launch::async, [] {
+    CheckedProcess process("o3", EnforcementMode::Live);
+    ASSERT_EQ(process.run_command("forbid_dumps", ""), 0);
+    require_value(drop_all_capabilities());
+    process.set_checks(process.make_overflow_checks("stack", "memcpy"));
+    EXPECT_THAT(process.get_enforcer().get_failures(),
+                ElementsAre(testing::Pair(BugId(), HasSubstr("CAP_SYS_PTRACE"))));
+  }).get();
 }
 
 TEST(EnforcerTest, leaves_stopped_process_stopped_and_patches_it_when_it_continues) {

@@ -177,6 +177,8 @@ EXPORTED long stack_library(Request request) {
 // PR_SET_MDWE with PR_MDWE_REFUSE_EXEC_GAIN, as systemd's MemoryDenyWriteExecute sets it.
 EXPORTED long deny_write_execute(Request /*request*/) { return prctl(65, 1, 0, 0, 0); }
 
+EXPORTED long forbid_dumps(Request /*request*/) { return prctl(PR_SET_DUMPABLE, 0, 0, 0, 0); }
+
 // Correct callers of the shared helpers, with larger buffers.
 EXPORTED long use_large_buffers(Request request) {
   char stack_buffer[8192];

@@ -130,7 +130,8 @@ class Enforcer final : public ExecutionFilterEnforcer {
 
   void update_process(int task_id, Task& task) {
     AddressSpace& space = *task.space;
-    if (std::exchange(space.is_uncertain, false)) space.patches.remove_everything(task_id);
+    if (std::exchange(space.is_uncertain, false))
+      space.patches.remove_everything(task_id, *plans_.images);
     space.patches.apply_plans(task_id, plans_.functions, *plans_.images,
                               [&](const FunctionPlan& plan, const Error& error) {
                                 if (!read_registers(task_id))

@@ -45,7 +45,7 @@ bool is_frame_plausible(BuildImages& images, int task_id, const Registers& regis
     }
   }
   return return_address &&
-         is_valid_return_address(task_id, ModuleMap(task_id), images, *return_address);
+         is_valid_return_address(task_id, images.read_modules(task_id), images, *return_address);
 }
 
 // Returns the step that has failed, or 0.
@@ -60,7 +60,8 @@ std::uint64_t run_request(const FilterPlans& plans, const RuntimeState& state, i
       return is_frame_plausible(*plans.images, task_id, registers, hook) ? 0
                                                                          : +runtime::kVerifyFrame;
     case Request::VerifyTarget:
-      return is_valid_branch_target(task_id, ModuleMap(task_id), *plans.images, module, hook, value)
+      return is_valid_branch_target(task_id, plans.images->read_modules(task_id), *plans.images,
+                                    module, hook, value)
                  ? 0
                  : +runtime::kVerifyTarget;
     case Request::VerifyCode:
@@ -93,7 +94,7 @@ std::optional<BugId> classify_exec_call(const FilterPlans& plans, int task_id,
   const auto call =
       plans.critical_calls.empty() ? std::nullopt : read_exec_call(task_id, registers);
   if (!call) return std::nullopt;
-  const ModuleMap modules(task_id);
+  const ModuleMap modules = plans.images->read_modules(task_id);
   std::vector<CodeAddress> callers;
   std::vector<CodeAddress> functions;
   for (const StackFrame& frame :
@@ -116,7 +117,7 @@ std::optional<BugId> classify_exec_call(const FilterPlans& plans, int task_id,
 
 std::optional<BugId> classify_fault(const FilterPlans& plans, const PatchedProcess& process,
                                     int task_id, const Registers& registers) {
-  const ModuleMap modules(task_id);
+  const ModuleMap modules = plans.images->read_modules(task_id);
   const RuntimeState state(task_id, process.get_runtime_address());
   for (const StackFrame& frame : list_live_frames(*plans.images, task_id, registers, modules)) {
     const CodeAddress function =

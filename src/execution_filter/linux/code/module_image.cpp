@@ -267,6 +267,28 @@ const ModuleImage* BuildImages::find_module(const std::string& module) {
   return entry->second.get();
 }
 
+ModuleMap BuildImages::read_modules(int task_id) {
+  std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);
+  for (const MemoryMapping& code : mappings) {
+    if (!code.is_executable || code.inode == 0 || descriptors_.contains(get_module_name(code)))
+      continue;
+    for (const auto& [module, descriptor] : descriptors_) {
+      FileMetadata& file = metadata_[module];
+      if (file.inode == 0) file = read_file_metadata(descriptor->get());
+      // On btrfs and overlayfs, a mapping has another device number than its file.
+      if (file.inode != code.inode ||
+          (file.device != code.device && !file.is_same_file(read_file_metadata(code.path)))) {
+        continue;
+      }
+      for (MemoryMapping& mapping : mappings) {
+        if (mapping.inode == code.inode && mapping.device == code.device)
+          mapping.path = Path(mapping.path).replace_filename(module);
+      }
+    }
+  }
+  return ModuleMap(std::move(mappings));
+}
+
 std::optional<CodeAddress> BuildImages::find_export(std::string_view name) {
   for (const auto& [module, descriptor] : descriptors_) {
     const ModuleImage* const image = find_module(module);

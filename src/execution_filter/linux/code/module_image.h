@@ -8,6 +8,7 @@
 #include "common/violation.h"
 #include "execution_filter/linux/runtime/interface.h"
 #include "sandbox/linux/binary/frame_table.h"
+#include "sandbox/linux/binary/module_map.h"
 #include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
@@ -62,6 +63,8 @@ class BuildImages {
   // `module` is a file name, as in CodeAddress. Returns null if the build has no such ELF file.
   [[nodiscard]] const ModuleImage* find_module(const std::string& module);
   [[nodiscard]] std::optional<CodeAddress> find_export(std::string_view name);
+  // /proc shows a file's current name, which an upgrade can change. The result has the build's.
+  [[nodiscard]] ModuleMap read_modules(int task_id);
   // The arguments, the environment, the listed paths and the configuration files.
   [[nodiscard]] const std::vector<Bytes>& get_configuration_texts() const { return texts_; }
   [[nodiscard]] const std::vector<Bytes>& get_seed_texts() const { return seed_texts_; }
@@ -71,6 +74,7 @@ class BuildImages {
  private:
   std::map<std::string, std::shared_ptr<const FileDescriptor>> descriptors_;
   std::map<std::string, std::unique_ptr<ModuleImage>> images_;
+  std::map<std::string, FileMetadata> metadata_;  // Of descriptors_, once it has been needed.
   std::vector<Bytes> texts_;
   std::vector<Bytes> unlisted_paths_;
   std::vector<Bytes> seed_texts_;

@@ -69,7 +69,7 @@ bool has_planned_code(int task_id, const FragmentPlan& fragment, std::uint64_t m
 // Maps and writes the memory of one stopped task.
 class PatchedProcess::Mapper {
  public:
-  explicit Mapper(int task_id) : task_id_(task_id), modules_(task_id) {}
+  Mapper(int task_id, ModuleMap modules) : task_id_(task_id), modules_(std::move(modules)) {}
 
   [[nodiscard]] int get_task_id() const { return task_id_; }
   [[nodiscard]] const ModuleMap& get_modules() const { return modules_; }
@@ -97,11 +97,9 @@ class PatchedProcess::Mapper {
   }
 
   // Turns a writable mapping into code. No page is ever both writable and executable.
-  Result<> load_code(AddressRange pages, std::uint64_t address, Bytes code) {
+  Result<> load_code(AddressRange pages, std::uint64_t address, const Bytes& code) {
     const std::uint64_t length = pages.end - pages.start;
-    const TaskMemoryRange range{address,
-                                {reinterpret_cast<std::uint8_t*>(code.data()), code.size()}};
-    if (write_task_ranges(task_id_, {&range, 1}) &&
+    if (write_task_memory(task_id_, address, code) &&
         injector_->run_syscall({SYS_mprotect, {pages.start, length, PROT_READ | PROT_EXEC}}) == 0) {
       return {};
     }
@@ -145,7 +143,13 @@ class PatchedProcess::Mapper {
 void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
                                  const FailureHandler& handle_failure) {
   if (plans.empty() && patches_.empty()) return;
-  Mapper mapper(task_id);
+  Mapper mapper(task_id, images.read_modules(task_id));
+  if (mapper.get_modules().get_mappings().empty()) {
+    const Error error{fmt::format(
+        "cannot read the mappings of task_id={}; the supervisor needs CAP_SYS_PTRACE", task_id)};
+    for (const auto& plan : plans) handle_failure(*plan, error);
+    return;
+  }
   for (InstalledPatch& patch : patches_) {
     const auto& [address, replacement] = *patch.code->windows.begin();
     // The module may have been unloaded, and loaded again.
@@ -208,7 +212,7 @@ Result<FragmentPatch> PatchedProcess::map_patch(Mapper& mapper, const FunctionPl
       code.append(kRuntimeImage, sizeof(kRuntimeImage));
     }
     TOCSIN_RETURN_IF_ERROR(mapper.load_code(
-        {begin, end + (needs_runtime ? runtime::kStateOffset : 0)}, code_address, std::move(code)));
+        {begin, end + (needs_runtime ? runtime::kStateOffset : 0)}, code_address, code));
     runtime_address_ = addresses.runtime_address;
     return patch;
   }
@@ -245,8 +249,8 @@ void PatchedProcess::restore_code(int task_id, const InstalledPatch& patch) {
   }
 }
 
-void PatchedProcess::remove_everything(int task_id) {
-  const ModuleMap modules(task_id);
+void PatchedProcess::remove_everything(int task_id, BuildImages& images) {
+  const ModuleMap modules = images.read_modules(task_id);
   for (const InstalledPatch& patch : std::exchange(patches_, {})) {
     if (find_module_base(modules, patch.plan->get_module(), patch.fragment->begin) ==
         patch.module_base) {

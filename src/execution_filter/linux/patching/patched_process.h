@@ -20,7 +20,7 @@ class PatchedProcess {
   void apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
                    const FailureHandler& handle_failure);
   // For a child that was forked during apply_plans: restores all code, whatever its state.
-  void remove_everything(int task_id);
+  void remove_everything(int task_id, BuildImages& images);
 
   // 0 until the first patch.
   [[nodiscard]] std::uint64_t get_runtime_address() const { return runtime_address_; }

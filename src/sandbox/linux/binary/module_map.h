@@ -16,6 +16,7 @@ namespace tocsin {
 class ModuleMap {
  public:
   explicit ModuleMap(int task_id) : mappings_(read_memory_mappings(task_id)) {}
+  explicit ModuleMap(std::vector<MemoryMapping> mappings) : mappings_(std::move(mappings)) {}
 
   [[nodiscard]] const std::vector<MemoryMapping>& get_mappings() const { return mappings_; }
   // Returns nullptr for an unmapped address.
