@@ -32,6 +32,8 @@ class InspectorModel : public SessionInspector::Delegate {
     return forwarded_;
   }
 
+  SessionInspector& get_inspector() { return inspector_; }
+
  private:
   void advance_screening() {
     if (request_) {
@@ -114,6 +116,18 @@ RC_GTEST_PROP(SessionInspectorProperty, forwards_every_datagram_but_the_triggers
   for (Bytes& datagram : datagrams) model.add_segment(datagram = draw_payload());
   std::erase(datagrams, "TRIGGER");
   RC_ASSERT(model.finish_input() == datagrams);
+}
+
+RC_GTEST_PROP(SessionInspectorProperty, cannot_rewind_after_discarding_its_history, ()) {
+  InspectorModel model(Framing::Line);
+  model.add_segment("BEGIN\n");
+  model.finish_input();
+  RC_ASSERT(model.get_inspector().can_rewind_input());
+  model.get_inspector().rewind_input({});
+  RC_ASSERT(model.finish_input() == Session(2, "BEGIN\n"));
+  RC_ASSERT(model.get_inspector().can_rewind_input());
+  model.get_inspector().apply_decision({ScreeningAction::Retry, {}, /*discards_history=*/true});
+  RC_ASSERT(!model.get_inspector().can_rewind_input());
 }
 
 }  // namespace

@@ -51,3 +51,24 @@ def test_only_unread_requests_survive_a_restart(create_cluster, transport, signa
     with partly_read, contextlib.suppress(ConnectionResetError):
         assert partly_read.recv(100) == b""
     assert sorted(log_path.read_bytes().splitlines(keepends=True)) == requests
+
+
+@pytest.mark.parametrize("call", ["recv", "recvmsg"])
+def test_request_that_was_only_peeked_at_is_not_resent(create_cluster, call):
+    (host,) = cluster = create_cluster(1)
+    log_path = host.directory / "requests.log"
+    program = SERVICE_PATH.with_name("peeking_service.py")
+    command = [sys.executable, program, "{port}", log_path, call]
+    host.add_service(name="peeking", listen=host.listen, command=command)
+    cluster.start()
+    with socket.create_connection(("127.0.0.1", host.port), 30) as peeked:
+        peeked.sendall(b"peeked\n")
+        wait_until(lambda: log_path.exists() and log_path.read_bytes())
+        with socket.create_connection(("127.0.0.1", host.port), 30) as queued:
+            queued.sendall(b"queued\n")
+            wait_until(lambda: host.get_service_status()["guard"]["frame_count"] == 2)
+            os.kill(host.read_events("service_started")[0]["pid"], signal.SIGSEGV)
+            assert queued.recv(100) == b"queued\n"
+        with contextlib.suppress(ConnectionResetError):
+            assert peeked.recv(100) == b""
+    assert log_path.read_bytes() == b"peeked\nqueued\n"

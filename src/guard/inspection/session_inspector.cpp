@@ -232,6 +232,7 @@ void SessionInspector::reject_first_frame() {
 
 void SessionInspector::restart_history(TimePoint current_time) {
   delegate_.end_history();
+  has_discarded_input_ |= !session_->record.empty();
   context_.log.close_session(std::exchange(
       session_, context_.log.open_session(context_.next_session_id++, session_->client,
                                           current_time, session_->listener_index)));

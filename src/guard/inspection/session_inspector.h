@@ -92,8 +92,11 @@ class SessionInspector {
   // For a session whose earlier frames no longer describe the state of the service.
   void restart_history(TimePoint current_time);
   // Holds all forwarded input again, for a service that read none of it. Requires a TCP session
-  // that is not terminated, with a record that is not truncated.
+  // and can_rewind_input().
   void rewind_input(TimePoint current_time);
+  [[nodiscard]] bool can_rewind_input() const {
+    return state_ != State::Terminated && !has_discarded_input_ && !session_->record.is_truncated();
+  }
 
   [[nodiscard]] bool is_gate_closed(TimePoint current_time) const {
     return must_hold(get_admission(current_time));
@@ -137,6 +140,8 @@ class SessionInspector {
   State state_ = State::Idle;
   bool is_batch_unscreened_ = false;
   bool has_previous_batch_passed_ = false;
+  bool has_discarded_input_ =
+      false;  // restart_history has removed forwarded input from the record.
 };
 
 }  // namespace tocsin

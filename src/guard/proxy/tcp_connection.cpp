@@ -263,8 +263,7 @@ bool TcpConnection::should_reconnect() {
 // The supervisor signals an orphaned connection with its end, or with urgent data.
 bool TcpConnection::can_resend_input() const {
   if (!(backend_.has_input_ended() || backend_.has_urgent_data()) || !has_exchanged_data_ ||
-      has_relayed_output_ || resend_count_ == kMaxResendCount || is_terminated() ||
-      inspector_.get_session().record.is_truncated()) {
+      has_relayed_output_ || resend_count_ == kMaxResendCount || !inspector_.can_rewind_input()) {
     return false;
   }
   const auto read_bytes =

@@ -13,13 +13,17 @@ constexpr Duration kRetentionPeriod = std::chrono::seconds(5);
 
 }  // namespace
 
+bool is_listening_socket(int socket) {
+  int is_listener = 0;
+  socklen_t length = sizeof(is_listener);
+  getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &is_listener, &length);
+  return is_listener != 0;
+}
+
 void OrphanedConnections::adopt_sockets(std::vector<FileDescriptor> sockets) {
   std::vector<FileDescriptor> connections;
   for (FileDescriptor& socket : sockets) {
-    int is_listener = 0;
-    socklen_t length = sizeof(is_listener);
-    getsockopt(socket.get(), SOL_SOCKET, SO_ACCEPTCONN, &is_listener, &length);
-    if (is_listener == 0) {
+    if (!is_listening_socket(socket.get())) {
       connections.push_back(std::move(socket));
       continue;
     }

@@ -8,6 +8,8 @@
 
 namespace tocsin {
 
+[[nodiscard]] bool is_listening_socket(int socket);
+
 // Keeps the TCP connections of an ended service open for a few seconds, so that the guard can ask
 // the kernel how much of each was read (count_orphan_read_bytes). A reset would not tell an unread
 // request from one that was partly executed.

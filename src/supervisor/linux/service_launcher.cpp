@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -56,6 +57,11 @@ Result<SeccompProgram> compile_live_policy(bool translates_port) {
   SeccompPolicy policy(kAllowSyscall);
   policy.add_rules(kTraceSyscall, {SYS_execve, SYS_execveat, SYS_bind, SYS_listen});
   if (translates_port) policy.add_rule(kTraceSyscall, SYS_getsockname);
+  // Reading without consuming. One byte tests for input or selects a protocol, and is no request.
+  policy.add_rule(kTraceSyscall, SYS_recvfrom,
+                  {{2, Condition::NotEqual, 1}, {3, Condition::AllBitsSet, MSG_PEEK}});
+  policy.add_rule(kTraceSyscall, SYS_recvmsg, {{2, Condition::AllBitsSet, MSG_PEEK}});
+  policy.add_rule(kTraceSyscall, SYS_recvmmsg, {{3, Condition::AllBitsSet, MSG_PEEK}});
   // Loading a library.
   policy.add_rule(
       kTraceSyscall, SYS_mmap,

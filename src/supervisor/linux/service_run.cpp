@@ -11,6 +11,7 @@
 #include "platform/linux/network/service_socket.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
 #include "sandbox/linux/replay/call_analysis.h"
+#include "supervisor/linux/orphaned_connections.h"
 
 namespace tocsin {
 namespace {
@@ -244,6 +245,10 @@ std::vector<FileDescriptor> ServiceRun::release_sockets() {
   for (const int task_id : task_ids_) {
     if (read_status_number(task_id, "Tgid") == task_id) retain_sockets(task_id, task_id);
   }
+  // Input that is still queued may have been executed, unless its connection was never accepted.
+  std::erase_if(retained_sockets_, [this](const FileDescriptor& socket) {
+    return has_peeked_ && !is_listening_socket(socket.get());
+  });
   return std::move(retained_sockets_);
 }
 
@@ -278,6 +283,9 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
     const bool has_changed =
         recorder_.record_library(task_id, static_cast<int>(registers.r8), !is_ready_);
     if (has_changed && is_ready_) schedule_build_report();
+  } else if (registers.orig_rax == SYS_recvfrom || registers.orig_rax == SYS_recvmsg ||
+             registers.orig_rax == SYS_recvmmsg) {
+    has_peeked_ = has_peeked_ || is_input_syscall(task_id, registers, port_);
   } else if (auto call = read_exec_call(task_id, registers)) {
     if (!is_ready_) return recorder_.record_exec_call(task_id, *call);
     exec_calls_by_task_[task_id] = {read_task_link(task_id, "exe"), call->path, call->arguments};

@@ -100,6 +100,7 @@ class ServiceRun {
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.
   bool is_ready_ = false;
+  bool has_peeked_ = false;  // The service has used MSG_PEEK on a client's input.
   bool has_pending_events_ = false;
   std::size_t syscall_stop_count_ = 0;
   std::optional<TimePoint> startup_deadline_;  // Passing it is reported, and the run continues.
