@@ -36,6 +36,18 @@ std::optional<Observation> run_trial(Replayer& replayer, const ReplayScript& scr
   return std::move(*trial);
 }
 
+std::optional<Observation> run_connection_trial(
+    Replayer& replayer, const ReplayScript& script, const Observation& original,
+    const std::function<bool(Observation)>& proves_same_bug) {
+  for (int attempt = 0; attempt < kMaxRemovalAttemptCount; ++attempt) {
+    Result<Observation> trial = replayer.observe_script(script, /*inspects_heap=*/true);
+    if (!trial) continue;
+    if (!has_same_effect(*trial, original) && !(proves_same_bug && proves_same_bug(*trial))) break;
+    return std::move(*trial);
+  }
+  return std::nullopt;
+}
+
 // A restored replica keeps the secrets that it drew at its start, so it would accept its own
 // earlier token without the request that issued it. No other replica would.
 ReplayScript scramble_orphaned_values(ReplayScript script, const std::vector<bool>& is_kept) {
@@ -101,8 +113,8 @@ std::vector<std::size_t> list_blankable_offsets(const Observation& observation,
 
 }  // namespace
 
-Observation drop_unneeded_messages(Replayer& replayer, Observation observation,
-                                   TimePoint deadline) {
+Observation drop_unneeded_messages(Replayer& replayer, Observation observation, TimePoint deadline,
+                                   const std::function<bool(Observation)>& proves_same_bug) {
   const ReplayScript script = observation.script;
   std::vector<bool> is_kept(
       std::min(observation.outcome.sent_message_count, script.messages.size()), true);
@@ -123,10 +135,12 @@ Observation drop_unneeded_messages(Replayer& replayer, Observation observation,
     if (indices.empty() || indices.size() == observation.script.messages.size()) return false;
     std::vector<bool> is_kept_in_trial = is_kept;
     for (const std::size_t index : indices) is_kept_in_trial[index] = false;
-    std::optional<Observation> trial = run_trial(
-        replayer,
-        select_messages(scramble_orphaned_values(script, is_kept_in_trial), is_kept_in_trial),
-        observation);
+    const ReplayScript trial_script =
+        select_messages(scramble_orphaned_values(script, is_kept_in_trial), is_kept_in_trial);
+    std::optional<Observation> trial =
+        trial_script.layout.count_connections() < observation.script.layout.count_connections()
+            ? run_connection_trial(replayer, trial_script, observation, proves_same_bug)
+            : run_trial(replayer, trial_script, observation);
     if (!trial) return false;
     observation = std::move(*trial);
     is_kept = std::move(is_kept_in_trial);

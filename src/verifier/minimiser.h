@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "verifier/replayer.h"
 #include "verifier/session_input.h"
 
@@ -7,10 +9,16 @@
 // A result is a proposal: the caller must prove it. An inconclusive run counts as a failed trial.
 namespace tocsin {
 
+// Another connection may be that of another client with the same address, so an inconclusive run
+// that could have removed it is repeated.
+inline constexpr int kMaxRemovalAttemptCount = 3;
+
 // Tries to drop each other connection and all but the last message, and searches for further
-// messages to drop until `deadline`.
-[[nodiscard]] Observation drop_unneeded_messages(Replayer& replayer, Observation observation,
-                                                 TimePoint deadline);
+// messages to drop until `deadline`. A connection is also dropped if the run without it ends
+// otherwise and satisfies proves_same_bug.
+[[nodiscard]] Observation drop_unneeded_messages(
+    Replayer& replayer, Observation observation, TimePoint deadline,
+    const std::function<bool(Observation)>& proves_same_bug = {});
 
 // Overwrites words of letters and digits outside controlling_range with filler, until `deadline`.
 // Returns std::nullopt if it overwrote none.

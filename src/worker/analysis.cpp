@@ -64,11 +64,18 @@ class CandidateAnalysis {
 
   Finding make_finding(Observation observation, Proof& proof) {
     const auto adopt_if_proven = [&](Observation other) {
-      auto other_proof = prove_violation(
-          replayer_, other, {{.type = proof.violation.type}, TracingPolicy::Never}, known_bugs_);
-      if (!other_proof || !*other_proof || (*other_proof)->bug != proof.bug) return;
-      observation = std::move(other);
-      proof = std::move(**other_proof);
+      const bool drops_connection =
+          other.script.layout.count_connections() < observation.script.layout.count_connections();
+      for (int attempt = 0; attempt < (drops_connection ? kMaxRemovalAttemptCount : 1); ++attempt) {
+        auto other_proof = prove_violation(
+            replayer_, other, {{.type = proof.violation.type}, TracingPolicy::Never}, known_bugs_);
+        if (!other_proof) continue;
+        if (!*other_proof || (*other_proof)->bug != proof.bug) break;
+        observation = std::move(other);
+        proof = std::move(**other_proof);
+        return true;
+      }
+      return false;
     };
     // The challenge crashes, so peers need no trace for it, and it has no working target.
     if (proof.is_traced && !proof.challenge.messages.empty()) {
@@ -77,7 +84,8 @@ class CandidateAnalysis {
     }
     if (!proof.is_traced) {
       const TimePoint deadline = get_current_time() + minimisation_timeout_;
-      Observation shortened = drop_unneeded_messages(replayer_, observation, deadline);
+      Observation shortened =
+          drop_unneeded_messages(replayer_, observation, deadline, adopt_if_proven);
       if (shortened.script != observation.script) adopt_if_proven(std::move(shortened));
       if (auto blanked = blank_unneeded_words(replayer_, observation, proof.range, deadline))
         adopt_if_proven(std::move(*blanked));
