@@ -81,3 +81,36 @@ last host then took up to 6.2 s.
 
 60 sites, 2 ms checks, three seeds: 133 / 135 ms, and 336 / 611 ms with 30% hostile. On a busy 32-core
 machine a run took 29 s, and 84 to 175 s with hostile peers, which misses the goal of one minute.
+
+## Bounding what forgers cost
+
+Simulation: 2,560 hosts on 16 machines with 8 cores, the slowest at half speed, in six sites, 80 ms and 5% loss, with
+0.3.0's costs. 30% are hostile for 4 s, and the trigger comes after 2 s. With hostile hosts that only withhold, seed 1
+takes 270 ms and 1,791 checks.
+
+| Last host in ms, seeds 1 to 3; checks of seed 1 | No hostile hosts | `forge` | `mixed` |
+|---|---|---|---|
+| Verify first (kept) | 319, 346, 332; 2,559 | 319, 346, 357; 3,653 | 501, 439, 602; 10,148 |
+| Forward first, on the WAN hop only | 335, 359, 341; 2,559 | 537, 542, 533; 5,242 | 896, 813, 1,027; 11,481 |
+| Share each forger's first refuted claim | | 7,975, 5,557, 2,498; 48,309 | 9,922, 6,320, 2,596; 51,583 |
+
+Both losers are in f73471e. A forger reaches only its neighbours and partners, and each host refutes about one forgery.
+Shared evidence makes every host check every forger, to mute hosts that could never have reached it. All six runs
+failed. Even free, perfect sharing could gain only the 49 ms between `forge` and `withhold`. Forwarding first gained up to
+20 ms for the median host without hostile peers, but every host then signs, and the last host waits for a core.
+
+The real amplifier was `forge-relayed`. A host forwards two such records per second, but fetched and verified all that
+its 40 neighbours offered, and sent each of them an offer for each record. It now fetches only what a queue can soon use,
+and offers a backlog every 4 s (59c6af2). The two were not timed separately.
+
+| Seed 1 | Before | After |
+|---|---|---|
+| `forge-relayed` | 8,806 ms, 17 closures, 77,000 messages/s | 521 ms, none, 53,000 |
+| `mixed` | 79,000 messages/s | 61,000 |
+
+On real machines, with `mixed`, I could not see a gain: they stayed about 50% busy under the attack. Two gaps remain.
+The limit on fetches exempts a build that a neighbour reports, so that a rare build's alerts are never dropped, and a hostile
+neighbour can report a false one. A closed host checks its chosen peers' alerts for other builds without a limit.
+
+`forge-hanging` first took 3.9 s with 13 closures. That was the simulator, which ran retries at normal priority, unlike
+the worker. As idle work they give 361 ms. That is optimistic, because a retry also starts a second worker.
