@@ -9,6 +9,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/time.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -284,6 +285,20 @@ TEST_F(ConfinementTest, confined_owner_reaches_no_host_file_through_any_root) {
         readable_count += read_file((entry.path() / prefix).string() + key_path_) ? 1 : 0;
     }
     std::_Exit(readable_count);
+  };
+  EXPECT_EXIT(run_confined(), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(ConfinementTest, job_interrupts_a_stalled_creation_of_a_sandbox) {
+  const auto run_confined = [&] {
+    const auto pool = create_confined_pool();
+    const FileDescriptor job(timerfd_create(CLOCK_MONOTONIC, 0));
+    const itimerspec delay{.it_value = {.tv_nsec = 100'000'000}};
+    if (timerfd_settime(job.get(), 0, &delay, nullptr) != 0) std::_Exit(2);
+    signal_process(kLauncherProcessId, SIGSTOP);
+    require_value(pool->replenish(job.get()));
+    signal_process(kLauncherProcessId, SIGCONT);
+    std::_Exit(pool->acquire() ? 0 : 1);
   };
   EXPECT_EXIT(run_confined(), testing::ExitedWithCode(0), "");
 }

@@ -31,6 +31,14 @@ void limit_process(int process_id, const ReplicaLimits& limits) {
   set_resource_limit(process_id, RLIMIT_DATA, data_bytes, data_bytes);
 }
 
+// Returns whether `descriptor` is readable.
+bool wait_unless_interrupted(int descriptor, int interrupt_descriptor) {
+  std::array<pollfd, 2> entries = {{{descriptor, POLLIN, 0}, {interrupt_descriptor, POLLIN, 0}}};
+  while (entries[0].revents == 0 && entries[1].revents == 0)
+    poll_descriptors(entries, Duration::max());
+  return entries[0].revents != 0;
+}
+
 Error describe_setup_failure(const Error& reason) {
   return {"cannot set up a sandbox: " + reason.message};
 }
@@ -45,14 +53,32 @@ void SandboxContext::wait_for_activity(pollfd& entry, Duration timeout) {
 }
 
 Result<std::unique_ptr<Sandbox>> Sandbox::create(SandboxContext& context) {
-  TOCSIN_ASSIGN_OR_RETURN(channel, create_socket_pair());
-  TOCSIN_ASSIGN_OR_RETURN(
-      process_id, context.launcher_socket.is_valid()
-                      ? request_sandbox_init(context.launcher_socket.get(), channel.second.get())
+  Creation creation;
+  return create(context, creation, -1);
+}
+
+Result<std::unique_ptr<Sandbox>> Sandbox::create(SandboxContext& context, Creation& creation,
+                                                 int interrupt_descriptor) {
+  const int launcher = context.launcher_socket.get();
+  if (!creation.sandbox) {
+    if (!creation.channel.first.is_valid()) {
+      TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
+      creation.channel = {std::move(sockets.first), std::move(sockets.second)};
+      if (launcher >= 0) request_sandbox_init(launcher, creation.channel.second.get());
+    }
+    if (launcher >= 0 && !wait_unless_interrupted(launcher, interrupt_descriptor)) return nullptr;
+    auto channel = std::exchange(creation.channel, {});
+    TOCSIN_ASSIGN_OR_RETURN(
+        new_process_id,
+        launcher >= 0 ? receive_init_process_id(launcher)
                       : fork_sandbox_init(context.spec, context.policy, channel.second.get()));
-  channel.second.reset();
-  start_process_group(process_id);
-  auto sandbox = std::make_unique<Sandbox>(context, process_id, std::move(channel.first));
+    start_process_group(new_process_id);
+    creation.sandbox = std::make_unique<Sandbox>(context, new_process_id, std::move(channel.first));
+  }
+  if (!wait_unless_interrupted(creation.sandbox->channel_.get(), interrupt_descriptor))
+    return nullptr;
+  std::unique_ptr<Sandbox> sandbox = std::move(creation.sandbox);
+  const int process_id = sandbox->tasks_.get_init_process_id();
   TOCSIN_RETURN_IF_ERROR(
       receive_init_status(sandbox->channel_.get()).map_error(describe_setup_failure));
   if (const Result<> seized = seize_process(process_id); !seized) {

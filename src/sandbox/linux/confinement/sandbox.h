@@ -53,6 +53,15 @@ class Sandbox {
 
   // `context` must outlive the sandbox.
   [[nodiscard]] static Result<std::unique_ptr<Sandbox>> create(SandboxContext& context);
+  // New namespaces take locks that the whole machine shares, which can last for seconds. This form
+  // returns null once interrupt_descriptor is readable, and the next call continues `creation`.
+  struct Creation {
+    std::pair<FileDescriptor, FileDescriptor> channel;
+    std::unique_ptr<Sandbox> sandbox;
+  };
+  [[nodiscard]] static Result<std::unique_ptr<Sandbox>> create(SandboxContext& context,
+                                                               Creation& creation,
+                                                               int interrupt_descriptor);
   Sandbox(SandboxContext& context, int init_process_id, FileDescriptor channel);
   Sandbox(const Sandbox&) = delete;
   Sandbox& operator=(const Sandbox&) = delete;

@@ -93,10 +93,12 @@ Result<FileDescriptor> start_sandbox_launcher(const ReplicaSpec& spec,
   Launcher{spec, replica_policy, owner_policy, writable_proc}.serve_requests(sockets.second.get());
 }
 
-Result<int> request_sandbox_init(int launcher_socket, int channel) {
-  const Result<Bytes> reply = send_all(launcher_socket, encode_number(channel)).and_then([&] {
-    return receive_message(launcher_socket);
-  });
+void request_sandbox_init(int launcher_socket, int channel) {
+  if (!send_all(launcher_socket, encode_number(channel))) std::_Exit(EXIT_FAILURE);
+}
+
+Result<int> receive_init_process_id(int launcher_socket) {
+  const Result<Bytes> reply = receive_message(launcher_socket);
   if (!reply) std::_Exit(EXIT_FAILURE);
   if (reply->starts_with('-')) return make_error("{}", reply->substr(1));
   return decode_number(ByteView(*reply).substr(1));

@@ -26,7 +26,9 @@ namespace tocsin {
                                                             const SeccompProgram& owner_policy,
                                                             int writable_proc);
 
-// Like fork_sandbox_init. Exits if the launcher has ended, because the caller cannot replace it.
-[[nodiscard]] Result<int> request_sandbox_init(int launcher_socket, int channel);
+// Together, these are like fork_sandbox_init; `channel` must stay open in between. They exit if the
+// launcher has ended, because the caller cannot replace it.
+void request_sandbox_init(int launcher_socket, int channel);
+[[nodiscard]] Result<int> receive_init_process_id(int launcher_socket);
 
 }  // namespace tocsin

@@ -64,7 +64,7 @@ class SandboxPool final : public ReplicaPool {
     pollfd interrupt{interrupt_descriptor, POLLIN, 0};
     poll_descriptors({&interrupt, 1}, Duration::zero());
     while (interrupt.revents == 0) {
-      TOCSIN_RETURN_IF_ERROR(advance_sandboxes(warm_count_));
+      TOCSIN_RETURN_IF_ERROR(advance_sandboxes(warm_count_, interrupt_descriptor));
       if (get_warm_count() >= warm_count_ && count_sandboxes(State::Stopping) == 0) {
         const std::size_t checkpoint_count = has_spare_ && has_restored_replica() ? 2 : 1;
         for (std::size_t count = count_sandboxes(State::Restored);
@@ -139,7 +139,7 @@ class SandboxPool final : public ReplicaPool {
   }
 
   // Advances every sandbox, and starts replicas until target_count are warm or on their way.
-  Result<> advance_sandboxes(std::size_t target_count) {
+  Result<> advance_sandboxes(std::size_t target_count, int interrupt_descriptor = -1) {
     for (auto sandbox = sandboxes_.begin(); sandbox != sandboxes_.end();) {
       const bool is_diagnosed = (*sandbox)->is_logging_failures();
       Result<> advanced = (*sandbox)->advance_state();
@@ -154,7 +154,9 @@ class SandboxPool final : public ReplicaPool {
       if (find_sandbox(State::Vacant) == nullptr) {
         // A stopping sandbox becomes vacant sooner than a new one.
         if (sandboxes_.size() - count_sandboxes(State::InUse) >= target_count) break;
-        TOCSIN_ASSIGN_OR_RETURN(sandbox, Sandbox::create(context_));
+        TOCSIN_ASSIGN_OR_RETURN(sandbox,
+                                Sandbox::create(context_, creation_, interrupt_descriptor));
+        if (!sandbox) break;
         sandboxes_.push_back(std::move(sandbox));
       }
       TOCSIN_RETURN_IF_ERROR(find_sandbox(State::Vacant)->start_replica());
@@ -172,6 +174,7 @@ class SandboxPool final : public ReplicaPool {
 
   SandboxContext context_;
   std::list<std::unique_ptr<Sandbox>> sandboxes_;
+  Sandbox::Creation creation_;
   std::size_t warm_count_;
   bool has_spare_;
   std::size_t checkpoint_request_count_ = 0;
