@@ -80,3 +80,29 @@ Replacing `PTRACE_POKETEXT` saved 1.5 ms or more for each process of a trial. Pa
 that wake saved eight of nine updates for dispatch. Indexing a static executable's functions saved 14 ms.
 The live service is still patched one process after another, about 1 ms each. A trial that finds no unused
 replica waits for one to start: 40 ms for the JSON API.
+
+## Closing the gaps
+
+`python3 -m benchmarks.detection_coverage` lists each toy's coverage at an origin and a receiver.
+
+| Observation | Cause | Result |
+|---|---|---|
+| `invoices` was uncovered at the origin | Inferred, not rerun on the old code: the alert had lost its login, so the trial's unused replica rejected the cookie. | Covered in every trial from 88ed689 on, which includes 367dcd6. A failed trial is no longer final. |
+| Three of 20 `-march=x86-64-v4` builds gave no alert | Their default triggers do not crash those builds. | Longer variants gave covered filters. |
+| A marker ran although the bug was covered | The alert overflowed past the allocation and gave only write checks. A shorter variant replaced the function pointer inside it. | The branch gets its own check and trial (be8bff8). In one shared trial the write check fired first and hid a tail call. |
+| `sscanf`, `fgets` and `istream::read` into the heap | No model | libc is checked like other code, at its own `memcpy` or its stores (be8bff8). `readv` and `recvmsg` got models. |
+
+Comparing the next size word after an unmodelled call was rejected: input with NUL bytes can rewrite it unchanged.
+Checking the stores of `memcpy` itself, where `memccpy` jumps to it, missed a variant. Following the tail call did not.
+
+## Programs from data files
+
+| Option | Why not |
+|---|---|
+| Refuse only a name that recent input contains | A compressed variant passes. |
+| Hold the call until replicas have run the recent sessions | They lack the data file, so an encoded variant that depends on it looks like a benign request. |
+| Check only the position that the proof used | A crafted alert can hide that the client chooses the first word too. |
+
+None of those was built. The check instead reads the files that the service names (9a3c84a). A log would let a client add
+words, so a writable file counts only if it is older than the first alert. Unprivileged code cannot tell who changed a
+file, so a later edit by the operator is refused as well. So is a name that is computed from more than literals and a number.

@@ -78,3 +78,13 @@ The init process now stays after a crash. It kills what is left of the service a
 The service lacks the capabilities to change its mounts or to trace the init process. It can lower that
 process's resource limits, which its successor inherits. A launch that fails, and `tocsin service
 restart`, get new namespaces.
+
+## The start of an interrupted call
+
+An ignored signal wakes a traced task, and `epoll_wait` then loses its remaining time. Unless the task had just forked,
+the supervisor did not know when the call began. A seccomp stop at each timed call would slow every event loop, and
+blocking the signal would show in the service's mask. Neither was built. The supervisor samples context switch counts
+instead, only for processes whose CPU time has changed. An idle interval of 200 ms made `epoll_wait(1000)` take 1,190 ms,
+so it is 100 ms, and 50 ms within 2 s of any activity.
+
+One case can end early: the task wakes, repeats the identical call, and is signalled before it sleeps again.
