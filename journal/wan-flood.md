@@ -87,10 +87,15 @@ patched hosts first took 8.3 s for ten variants, because copies from the LAN got
 skip that budget. A 700-host site of another build reopens in 0.4 to 0.6 s with one variant and in 2.5 s with ten.
 An attacker who supplies both the true alert and the forgery could match their keys with about 2^32 hashes.
 
-Replies over TLS have no ceiling for a site. Sixty hosts that each queried a 100-host site once per second made it
-send 22 Mbit/s. A shared budget alone would let them starve the operator's queries and the roster that removes them,
-because any host may query or download. Queries need the operator's authorisation before the handshake, and roster
-uploads need turns that the uploader grants. Neither is built.
+Replies over TLS first had no ceiling for a site. Sixty hosts that each queried a 100-host site once per second made it
+send 22 Mbit/s. A shared budget alone would let them starve the operator's queries and the roster that removes them.
+
+- Queries now use datagrams, which saves a handshake for each host. They share a budget, from which a directive exempts
+  one host. Delaying each answer at random would remove the first burst, but a query would then wait a minute for each
+  dead host of a large site.
+- The holder of a roster now dials. With requests, hostile hosts take every allowance first, because they always ask.
+  Offering only to partners was rejected by calculation: a one-host site would wait 100 minutes for a 3 MB roster. Offers
+  therefore go to a random site.
 
 ## What forgers cost
 

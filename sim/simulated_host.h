@@ -92,7 +92,11 @@ class SimulatedHost : private overlay::HostEnvironment {
   void set_lease_deadline(TimePoint deadline) override;
   ByteView get_roster_encoding() override { return roster_->first; }
   void offer_roster(Bytes encoding) override;
-  Bytes get_self_report() override { return std::to_string(index_); }
+  // The host's index, padded with 16 spaces for each unit of it, up to `max_bytes`.
+  Bytes get_self_report(std::size_t max_bytes) override {
+    return (std::to_string(index_) + Bytes(std::size_t{16} * index_, ' ')).substr(0, max_bytes);
+  }
+  bool is_authorised_querier(HostIndex host) override { return host == 0; }
 
   // On a shared machine, events wait until the agent's thread has a core and has done earlier work.
   void schedule_agent(Machine& machine, Event event);

@@ -14,7 +14,6 @@ class EmptyHost : public overlay::HostEnvironment {
   void set_lease_deadline(TimePoint /*deadline*/) override {}
   ByteView get_roster_encoding() override { return {}; }
   void offer_roster(Bytes /*encoding*/) override {}
-  Bytes get_self_report() override { return {}; }
 };
 
 }  // namespace tocsin::hostile

@@ -17,7 +17,6 @@ void WanAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
   if (summary == nullptr || behaviour == Behaviour::Silent) return;
   if (behaviour == Behaviour::Lie) {
     summary->alert_digest = {{random_.draw_integer()}, {random_.draw_integer()}};
-    ++summary->roster_version;
   }
   network_.send_datagram(peer, encode_datagram(datagram), security);
 }

@@ -289,7 +289,7 @@ void Agent::offer_roster(Bytes encoding) {
 
 ByteView Agent::get_roster_encoding() { return network_.get_identity().roster->get_encoding(); }
 
-Bytes Agent::get_self_report() { return encode_self_report(*this); }
+Bytes Agent::get_self_report(std::size_t max_bytes) { return encode_self_report(*this, max_bytes); }
 
 void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
                         CheckAttempt attempt) {

@@ -59,7 +59,8 @@ class Agent final : private overlay::HostEnvironment {
   bool offer_directive(ByteView encoding) override {
     return add_directive(encoding).value_or(false);
   }
-  Bytes get_self_report() override;
+  Bytes get_self_report(std::size_t max_bytes) override;
+  bool is_authorised_querier(HostIndex host) override;
 
   GuardClient::Handlers make_guard_handlers();
   TransportHandlers make_transport_handlers();

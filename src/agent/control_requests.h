@@ -56,7 +56,7 @@ ControlHandler handle_running_build_request;
 [[nodiscard]] Json describe_check_result(const CheckResult& result);
 
 // This host's answer to a peer's fleet status query.
-[[nodiscard]] Bytes encode_self_report(const Agent& agent);
+[[nodiscard]] Bytes encode_self_report(const Agent& agent, std::size_t max_bytes);
 // The conditions of one service that need an operator.
 [[nodiscard]] std::vector<std::string> list_service_warnings(const ProtectedService& service,
                                                              const GuardServiceStatus& guard);

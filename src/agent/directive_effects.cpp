@@ -12,6 +12,12 @@ const Directive* Agent::find_directive(DirectiveKind kind, std::string_view serv
   return directives_.find_current_directive({kind, site, service, filter_id});
 }
 
+bool Agent::is_authorised_querier(HostIndex host) {
+  const Directive* directive = find_directive(DirectiveKind::AllowQueries, "");
+  return directive != nullptr &&
+         directive->querier == network_.get_identity().roster->get_host(host).name;
+}
+
 Config Agent::impose_modes(Config config) const {
   for (ServiceConfig& service : config.services) {
     if (find_directive(DirectiveKind::Observe, service.name) != nullptr)

@@ -3,6 +3,16 @@
 #include "roster/unicode.h"
 
 namespace tocsin {
+namespace {
+
+bool has_host_name(const Roster& roster, std::string_view name) {
+  for (HostIndex index = 0; index < roster.get_host_count(); ++index) {
+    if (roster.get_host(index).name == name) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 Result<> check_site_name(const Roster& roster, const std::string& site) {
   if (site.empty() || std::ranges::count(roster.get_site_names(), site) > 0) return {};
@@ -13,8 +23,10 @@ Result<> handle_directive_request(Agent& agent, const Json& request,
                                   const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(encoding, decode_hex(request.at("encoded_directive").get<std::string>()));
   TOCSIN_ASSIGN_OR_RETURN(directive, decode_directive(encoding, agent.get_config().operator_key));
-  TOCSIN_RETURN_IF_ERROR(
-      check_site_name(*agent.get_network().get_identity().roster, directive.site));
+  const Roster& roster = *agent.get_network().get_identity().roster;
+  TOCSIN_RETURN_IF_ERROR(check_site_name(roster, directive.site));
+  if (!directive.querier.empty() && !has_host_name(roster, directive.querier))
+    return make_error("host=\"{}\" is not in the roster", make_printable(directive.querier));
   // A directive from the future would supersede its own cancellation.
   constexpr std::int64_t kMaxLeadMs = 60'000;
   const std::int64_t unix_time_ms = get_unix_time_ms();

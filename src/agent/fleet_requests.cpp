@@ -25,11 +25,12 @@ bool is_unknown_service(const std::vector<overlay::HostReport>& answers,
 }
 
 // Bugs that reached the host go first, so that the size limit cannot hide them.
-void add_bug_reports(const Agent& agent, fleet_wire::SelfReport& report) {
+void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::SelfReport& report) {
   const auto& history = agent.get_incidents().get_bugs();
   std::vector<fleet_wire::BugReport> bugs(history.rbegin(), history.rend());
   std::stable_partition(bugs.begin(), bugs.end(),
                         [](const auto& bug) { return bug.reach_time() != 0; });
+  report.set_omits_bugs(true);
   for (fleet_wire::BugReport& bug : bugs) {
     const ProtectedService* service = agent.find_service(bug.service());
     const Result<BugId> bug_id = BugId::from_bytes(bug.filter_id());
@@ -38,12 +39,12 @@ void add_bug_reports(const Agent& agent, fleet_wire::SelfReport& report) {
       if (service->get_catalog().get_records().contains(*bug_id)) bug.set_is_retired(false);
     }
     *report.add_bugs() = std::move(bug);
-    if (report.ByteSizeLong() > overlay::kMaxReportBytes)
-      return report.mutable_bugs()->RemoveLast();
+    if (report.ByteSizeLong() > max_bytes) return report.mutable_bugs()->RemoveLast();
   }
+  report.set_omits_bugs(false);
 }
 
-fleet_wire::SelfReport make_self_report(const Agent& agent) {
+fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_bytes) {
   const TimePoint current_time = get_current_time();
   const overlay::LeaseState lease_state =
       agent.get_context().node.get_status(current_time).lease_state;
@@ -74,7 +75,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent) {
   }
   if (const auto directives = agent.get_directives().get_set().get_entries(); !directives.empty())
     report.set_newest_directive_unix_ms(directives.front().directive.issue_unix_ms);
-  add_bug_reports(agent, report);
+  add_bug_reports(agent, max_bytes, report);
   return report;
 }
 
@@ -90,7 +91,9 @@ Json encode_answers(const Roster& roster, const std::vector<overlay::HostReport>
 
 }  // namespace
 
-Bytes encode_self_report(const Agent& agent) { return make_self_report(agent).SerializeAsString(); }
+Bytes encode_self_report(const Agent& agent, std::size_t max_bytes) {
+  return make_self_report(agent, max_bytes).SerializeAsString();
+}
 
 Result<> handle_fleet_status_request(Agent& agent, const Json& request,
                                      const ReplySender& send_reply) {
@@ -107,8 +110,8 @@ Result<> handle_fleet_status_request(Agent& agent, const Json& request,
   }
   return agent.get_context().node.start_fleet_query(
       hosts, timeout,
-      [roster, own_report = make_self_report(agent), service_name = request.value("service", ""),
-       is_raw = request.value("raw", false),
+      [roster, own_report = make_self_report(agent, overlay::kMaxReportBytes),
+       service_name = request.value("service", ""), is_raw = request.value("raw", false),
        send_reply](const std::vector<overlay::HostReport>& answers) {
         if (is_raw) return send_reply(encode_answers(*roster, answers));
         if (is_unknown_service(answers, own_report, service_name)) {

@@ -12,10 +12,10 @@ using fleet_wire::SelfReport;
 using fleet_wire::ServiceReport;
 using Json = nlohmann::json;
 
-constexpr std::array kStateNames = {"protected",         "reached",     "exposed",  "disabled",
-                                    "patched",           "no_filter",   "unsaved",  "observing",
-                                    "cannot_verify",     "warning",     "cut_off",  "catching_up",
-                                    "missing_directive", "unreachable", "not_asked"};
+constexpr std::array kStateNames = {"protected",         "reached",   "exposed",     "disabled",
+                                    "patched",           "no_filter", "unsaved",     "observing",
+                                    "cannot_verify",     "warning",   "cut_off",     "catching_up",
+                                    "missing_directive", "truncated", "unreachable", "not_asked"};
 // Hostile hosts can invent rows without limit. Those that most hosts report are kept.
 constexpr std::size_t kMaxListedRowCount = 50'000;
 
@@ -65,6 +65,7 @@ std::set<std::string> classify_host(const SelfReport& report, const SelfReport& 
   };
   add_state(report.newest_directive_unix_ms() < own_report.newest_directive_unix_ms(),
             "missing_directive");
+  add_state(report.omits_bugs(), "truncated");
   add_state(report.services().empty(), "no_filter");
   for (const BugReport& bug : report.bugs()) add_state(bug.reach_time() != 0, "reached");
   for (const ServiceReport& service : report.services()) {

@@ -86,6 +86,7 @@ nlohmann::json describe_directive(const Directive& directive) {
   return {{"action", get_action_name(directive.kind, directive.duration_ms == 0)},
           {"site", directive.site},
           {"service", directive.service},
+          {"querier", directive.querier},
           {"filter_ids", directive.filter_id_prefixes},
           {"issued_unix_ms", directive.issue_unix_ms},
           {"expiry_unix_ms", directive.get_expiry_unix_ms()},

@@ -42,6 +42,7 @@ Result<> issue_directive(const DirectiveOptions& options) {
   }
   directive.issue_unix_ms = get_unix_time_ms();
   directive.site = normalise_text(directive.site);
+  directive.querier = normalise_text(directive.querier);
   for (std::string& prefix : directive.filter_id_prefixes) prefix = fold_text(prefix);
   TOCSIN_ASSIGN_OR_RETURN(operator_key, PrivateKey::load(options.key_path));
   TOCSIN_ASSIGN_OR_RETURN(encoding, sign_directive(directive, operator_key));
@@ -72,6 +73,8 @@ void add_directive_command(CLI::App& group, DirectiveKind kind, bool is_cancella
                       "Filter IDs, or their first 8 digits; a bug has one for each build");
     parser.add_flag("--all", options.selects_all_filters, "Every filter, future ones too");
   }
+  if (kind == DirectiveKind::AllowQueries && !is_cancellation)
+    parser.add_option("HOST", options.directive.querier, "Its name in the roster")->required();
   if (!is_cancellation)
     parser.add_option("--for", options.duration, "Duration, such as 2h; at most 30 days")
         ->required();
@@ -81,8 +84,9 @@ void add_directive_command(CLI::App& group, DirectiveKind kind, bool is_cancella
   };
   parser.add_option("--key", options.key_path, "The operator's private key file")->required();
   parser.add_option("--site", options.directive.site, "Default: all sites")->check(reject_empty);
-  parser.add_option("--service", options.directive.service, "Default: all services")
-      ->check(reject_empty);
+  if (kind != DirectiveKind::AllowQueries)
+    parser.add_option("--service", options.directive.service, "Default: all services")
+        ->check(reject_empty);
   parser.add_option("--reason", options.directive.reason, "Text for status and the event log");
   parser
       .add_option("-o,--output", options.file_path,
@@ -101,6 +105,9 @@ void add_directive_commands(CLI::App& group) {
   add_directive_command(group, Kind::OpenGates, false,
                         "Serve without a lease; filters still apply");
   add_directive_command(group, Kind::OpenGates, true, "End `open-gates`");
+  add_directive_command(group, Kind::AllowQueries, false,
+                        "Exempt one host's fleet queries from the WAN budget");
+  add_directive_command(group, Kind::AllowQueries, true, "End `allow-queries`");
   auto [parser, options] = add_agent_command(
       group, "apply", "Spread a signed directive from this host", apply_directive_file);
   parser.add_option("FILE", options.file_path, "The output of a command with --output")->required();

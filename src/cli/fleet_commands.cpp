@@ -28,7 +28,8 @@ void print_site_table(const nlohmann::json& fleet) {
                               {"WARNING", "warning_count"},
                               {"CLOSED: CUT OFF", "cut_off_count"},
                               {"CLOSED: CATCHING UP", "catching_up_count"},
-                              {"MISSING DIRECTIVE", "missing_directive_count"}}) {
+                              {"MISSING DIRECTIVE", "missing_directive_count"},
+                              {"BUGS OMITTED", "truncated_count"}}) {
     if (fleet.at("totals").at(column.key) != 0) columns.push_back(column);
   }
   nlohmann::json rows = fleet.at("sites");
@@ -68,6 +69,11 @@ Result<> show_fleet_status(const FleetOptions& options) {
                     {"EXPLOITS", "exploit_count"}});
         if (const int count = fleet.at("totals").at("not_asked_count"); count > 0) {
           fmt::print("{} hosts were not asked within timeout={}.\n", count, options.timeout);
+        }
+        if (fleet.at("totals").at("unreachable_count") > 0 ||
+            fleet.at("totals").at("truncated_count") > 0) {
+          fmt::print(
+              "Hosts limit their answers to other sites; see `tocsin fleet allow-queries`.\n");
         }
         fmt::print("These are the hosts' own reports. A compromised host can lie.\n");
       });

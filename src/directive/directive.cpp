@@ -21,6 +21,8 @@ Result<> validate_directive(const Directive& directive) {
     return make_error("duration={}ms exceeds 30 days", directive.duration_ms);
   }
   if (!directive.site.empty()) TOCSIN_RETURN_IF_ERROR(validate_roster_name("site", directive.site));
+  if (!directive.querier.empty())
+    TOCSIN_RETURN_IF_ERROR(validate_roster_name("host", directive.querier));
   if (!directive.service.empty()) TOCSIN_RETURN_IF_ERROR(validate_service_name(directive.service));
   for (const std::string& prefix : directive.filter_id_prefixes) {
     if (prefix.size() < kMinFilterPrefixLength || prefix.size() > 2 * sizeof(BugId) ||
@@ -45,6 +47,7 @@ Result<Bytes> sign_directive(const Directive& directive, const PrivateKey& opera
   for (const std::string& prefix : directive.filter_id_prefixes)
     body.add_filter_id_prefixes(prefix);
   body.set_reason(directive.reason);
+  body.set_querier(directive.querier);
   Bytes encoding = Bytes(kMagic) + body.SerializeAsString();
   encoding += operator_key.sign_message(encoding);
   if (encoding.size() > kMaxDirectiveBytes) {
@@ -66,7 +69,7 @@ Result<Directive> decode_directive(ByteView encoding, const PublicKey& operator_
   }
   directive_wire::Body body;
   if (!body.ParseFromString(Bytes(content.substr(kMagic.size()))) ||
-      body.kind() > static_cast<std::uint32_t>(DirectiveKind::OpenGates)) {
+      body.kind() > static_cast<std::uint32_t>(DirectiveKind::AllowQueries)) {
     return make_error("the directive is malformed, or kind={} is unknown", body.kind());
   }
   Directive directive{static_cast<DirectiveKind>(body.kind()),
@@ -75,14 +78,16 @@ Result<Directive> decode_directive(ByteView encoding, const PublicKey& operator_
                       body.site(),
                       body.service(),
                       {body.filter_id_prefixes().begin(), body.filter_id_prefixes().end()},
-                      body.reason()};
+                      body.reason(),
+                      body.querier()};
   TOCSIN_RETURN_IF_ERROR(validate_directive(directive));
   return directive;
 }
 
 std::string_view get_action_name(DirectiveKind kind, bool is_cancellation) {
-  constexpr std::array<std::string_view, 6> kNames = {
-      "disable-filters", "enable-filters", "observe", "reset-mode", "open-gates", "reset-gates"};
+  constexpr std::array<std::string_view, 8> kNames = {
+      "disable-filters", "enable-filters", "observe",       "reset-mode",
+      "open-gates",      "reset-gates",    "allow-queries", "reset-queries"};
   return kNames.at(2 * static_cast<std::size_t>(kind) + (is_cancellation ? 1 : 0));
 }
 

@@ -13,8 +13,8 @@ inline constexpr std::size_t kMaxDirectiveBytes = 1024;
 inline constexpr std::size_t kMinFilterPrefixLength = 8;
 inline constexpr std::int64_t kMaxDirectiveDurationMs = std::int64_t{30} * 24 * 3600 * 1000;
 
-// Each kind only suspends protection, so no directive can cause a filter or close a gate.
-enum class DirectiveKind : std::uint8_t { DisableFilters, Observe, OpenGates };
+// No kind can cause a filter or close a gate.
+enum class DirectiveKind : std::uint8_t { DisableFilters, Observe, OpenGates, AllowQueries };
 
 // An instruction of the operator to many hosts.
 struct Directive {
@@ -26,6 +26,7 @@ struct Directive {
   std::string service;
   std::vector<std::string> filter_id_prefixes;  // Lower-case hexadecimal.
   std::string reason;
+  std::string querier;  // For AllowQueries: a host name.
 
   [[nodiscard]] std::int64_t get_expiry_unix_ms() const { return issue_unix_ms + duration_ms; }
   bool operator==(const Directive&) const = default;

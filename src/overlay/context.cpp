@@ -49,6 +49,12 @@ void Context::penalise_host(HostId host_id) {
   account.mute_end_time = current_time + compute_backoff(2s, 2 * previous_count, 2min);
 }
 
+std::size_t Context::draw_other_site() {
+  const std::size_t site_count = membership->get_site_count();
+  return (membership->get_member(self).site_index + 1 + random.draw_index(site_count - 1)) %
+         site_count;
+}
+
 const LocalService* Context::find_service(std::string_view name) const {
   for (const LocalService& service : services) {
     if (service.build.service == name) return &service;

@@ -64,6 +64,9 @@ struct Context {
   // Mutes a host for 2 s, and four times longer after each repetition, up to 2 minutes.
   void penalise_host(HostId host_id);
 
+  // Requires at least two sites.
+  [[nodiscard]] std::size_t draw_other_site();
+
   [[nodiscard]] const LocalService* find_service(std::string_view name) const;
   [[nodiscard]] bool runs_claimed_build(const Claim& claim) const;
 

@@ -88,10 +88,7 @@ void DirectiveExchange::send_to_other_site() {
   // Half of the sends are of the newest directive, and the others favour new ones.
   const Bytes& encoding = encodings_[random.draw_index(2) *
                                      random.draw_index(1 + random.draw_index(encodings_.size()))];
-  const std::size_t site_count = context_.membership->get_site_count();
-  const std::size_t own_site = context_.membership->get_member(context_.self).site_index;
-  send_datagram(draw_site_host((own_site + 1 + random.draw_index(site_count - 1)) % site_count),
-                DatagramType::Directive, encoding);
+  send_datagram(draw_site_host(context_.draw_other_site()), DatagramType::Directive, encoding);
   schedule_wan_send(encoding.size() + get_datagram_overhead_bytes(DatagramSecurity::Sealed));
 }
 

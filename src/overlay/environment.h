@@ -75,8 +75,11 @@ class HostEnvironment {
   // Node::set_directives.
   virtual bool offer_directive(ByteView /*encoding*/) { return false; }
 
-  // This host's answer to a fleet query. Bytes past kMaxReportBytes are not sent.
-  [[nodiscard]] virtual Bytes get_self_report() = 0;
+  // This host's answer to a fleet query. It omits details to stay within `max_bytes`. Bytes past
+  // kMaxReportBytes are not sent.
+  [[nodiscard]] virtual Bytes get_self_report(std::size_t /*max_bytes*/) { return {}; }
+  // Whether the operator has exempted the queries of `host` from the WAN budget.
+  [[nodiscard]] virtual bool is_authorised_querier(HostIndex /*host*/) { return false; }
 };
 
 inline constexpr std::size_t kMaxReportBytes = 4096;

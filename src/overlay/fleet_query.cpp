@@ -1,5 +1,6 @@
 #include "overlay/fleet_query.h"
 
+#include <numeric>
 #include <utility>
 
 namespace tocsin::overlay {
@@ -8,11 +9,19 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxPendingHostCount = 256;
-constexpr Duration kHostTimeout = 3s;
+constexpr int kMaxRequestCount = 4;
+constexpr Duration kRequestTimeout = 750ms;
 constexpr Duration kBatchDelay = 5ms;
-constexpr std::int64_t kReportTokenCount = 64;
+constexpr std::uint8_t kFirstType = 0x78;
+constexpr std::int64_t kSiteBurstBytes = 448'000;
+constexpr Duration kSiteByteCost = 62'500ns;
+constexpr std::size_t kChunkHeaderBytes = 16;
 
 }  // namespace
+
+bool FleetQuery::is_own_datagram(ByteView payload) {
+  return !payload.empty() && (payload.front() == kFirstType || payload.front() == kFirstType + 1);
+}
 
 Result<> FleetQuery::start_query(const std::vector<HostIndex>& hosts, Duration timeout,
                                  FleetQueryHandler handler) {
@@ -25,6 +34,7 @@ Result<> FleetQuery::start_query(const std::vector<HostIndex>& hosts, Duration t
     is_listed[host] = true;
   }
   handler_ = std::move(handler);
+  query_id_ = static_cast<std::uint32_t>(context_.random.draw_integer());
   deadline_ = get_time() + timeout;
   next_result_index_ = 0;
   for (const HostIndex host : hosts) results_.push_back({.host = host});
@@ -34,71 +44,101 @@ Result<> FleetQuery::start_query(const std::vector<HostIndex>& hosts, Duration t
 
 void FleetQuery::finish_query() {
   if (!handler_) return;
-  for (const auto& [host, pending] : std::exchange(pending_hosts_, {})) {
-    context_.get_peer(host).is_queried = false;
-  }
-  links_.schedule_run();
+  pending_hosts_.clear();
   std::exchange(handler_, {})(std::exchange(results_, {}));
 }
 
-void FleetQuery::handle_link_ready(const Peer& peer) {
-  if (peer.is_queried) context_.send_message(peer, ReportRequest{});
+void FleetQuery::handle_datagram(HostIndex sender, ByteView payload) {
+  Result<Datagram> datagram = decode_variant<Datagram>(payload, kFirstType);
+  if (!datagram) {
+    ++context_.counters.malformed_message_count;
+  } else if (const auto* request = std::get_if<ReportRequest>(&*datagram)) {
+    handle_request(sender, *request);
+  } else {
+    handle_chunk(sender, std::get<ReportChunk>(std::move(*datagram)));
+  }
 }
 
-void FleetQuery::handle_disconnected(const Peer& peer) {
-  if (peer.is_queried) schedule_run(kBatchDelay);
+void FleetQuery::handle_request(HostIndex sender, const ReportRequest& request) {
+  const bool is_limited = !context_.membership->is_same_site(context_.self, sender) &&
+                          !context_.host.is_authorised_querier(sender);
+  const Duration capacity = kSiteBurstBytes * kSiteByteCost;
+  const auto site_size =
+      static_cast<std::int64_t>(context_.membership->get_site_size(context_.self));
+  const std::size_t max_bytes =
+      is_limited ? std::clamp<std::size_t>(kSiteBurstBytes / site_size, 512, kMaxReportBytes)
+                 : kMaxReportBytes;
+  // The previous answer's cost is an estimate that refuses a flood without making reports.
+  if (is_limited && !remote_answer_budget_.has_capacity(get_time(), capacity - answer_cost_))
+    return;
+  const Bytes report = context_.host.get_self_report(max_bytes).substr(0, kMaxReportBytes);
+  const std::size_t chunk_count = (std::max<std::size_t>(report.size(), 1) - 1) / kChunkBytes + 1;
+  if (is_limited) {
+    const auto byte_count = static_cast<std::int64_t>(
+        report.size() +
+        chunk_count * (kChunkHeaderBytes + get_datagram_overhead_bytes(DatagramSecurity::Sealed)));
+    const Duration cost = byte_count * site_size * kSiteByteCost;
+    answer_cost_ = std::min(cost, capacity);
+    remote_answer_budget_.add_cost(get_time(), cost);
+  }
+  const std::uint64_t report_key = compute_key(report);
+  for (std::size_t index = 0; index < chunk_count; ++index) {
+    send_datagram(sender,
+                  ReportChunk{request.query_id, report_key, static_cast<std::uint8_t>(index),
+                              report.substr(index * kChunkBytes, kChunkBytes)});
+  }
 }
 
-void FleetQuery::handle_request(const Peer& peer) {
-  peer.account->message_budget.take_tokens(get_time(), kReportTokenCount);
-  context_.send_message(peer, Report{get_self_report()});
-}
-
-void FleetQuery::handle_report(Peer& peer, Bytes content) {
-  const auto pending = pending_hosts_.find(peer.index);
-  if (pending == pending_hosts_.end()) return;
-  results_[pending->second.result_index] = {peer.index, HostReport::State::Answered,
-                                            std::move(content)};
+void FleetQuery::handle_chunk(HostIndex sender, ReportChunk chunk) {
+  const auto pending = pending_hosts_.find(sender);
+  if (pending == pending_hosts_.end() || chunk.query_id != query_id_) return;
+  auto& chunks = pending->second.chunks;
+  if (chunk.chunk_index >= chunks.size() || chunk.data.size() > kChunkBytes) return;
+  if (chunk.data.size() < kChunkBytes)
+    std::fill(chunks.begin() + chunk.chunk_index, chunks.end(), Bytes());
+  chunks[chunk.chunk_index] = std::move(chunk.data);
+  Bytes report = std::accumulate(chunks.begin(), chunks.end(), Bytes());
+  if (compute_key(report) != chunk.report_key) return;
+  results_[pending->second.result_index] = {sender, HostReport::State::Answered, std::move(report)};
   pending_hosts_.erase(pending);
-  peer.is_queried = false;
   schedule_run(kBatchDelay);
 }
 
 void FleetQuery::run() {
   if (!handler_) return;
-  std::erase_if(pending_hosts_, [&](const auto& pending) {
-    Peer& peer = context_.get_peer(pending.first);
-    const bool has_failed = peer.phase == LinkPhase::Down && peer.has_failed;
-    peer.is_queried = !has_failed && !await_time(pending.second.deadline);
-    return !peer.is_queried;
+  if (await_time(deadline_)) return finish_query();
+  std::erase_if(pending_hosts_, [&](const auto& entry) {
+    return entry.second.request_count == kMaxRequestCount && await_time(entry.second.deadline);
   });
-  context_.expire_accounts();  // Or one query would leave an account for every host.
-  const bool is_expired = await_time(deadline_);
-  while (!is_expired && next_result_index_ < results_.size() &&
-         pending_hosts_.size() < kMaxPendingHostCount) {
-    ask_host(next_result_index_++);
+  while (next_result_index_ < results_.size() && pending_hosts_.size() < kMaxPendingHostCount)
+    add_pending_host(next_result_index_++);
+  for (auto& [host, pending] : pending_hosts_) {
+    if (await_time(pending.deadline)) send_request(host, pending);
   }
-  links_.schedule_run();
-  if (is_expired || pending_hosts_.empty()) finish_query();
+  if (pending_hosts_.empty()) finish_query();
 }
 
-void FleetQuery::ask_host(std::size_t result_index) {
+void FleetQuery::add_pending_host(std::size_t result_index) {
   HostReport& result = results_[result_index];
   if (result.host == context_.self) {
-    result = {context_.self, HostReport::State::Answered, get_self_report()};
+    result = {context_.self, HostReport::State::Answered,
+              context_.host.get_self_report(kMaxReportBytes)};
     return;
   }
   result.state = HostReport::State::Unreachable;
-  pending_hosts_[result.host] = {result_index, get_time() + kHostTimeout};
-  schedule_run(kHostTimeout);
-  Peer& peer = context_.get_peer(result.host);
-  peer.is_queried = true;
-  if (peer.phase == LinkPhase::Down) peer.has_failed = false;  // Makes the link manager dial it.
-  if (peer.is_ready()) handle_link_ready(peer);
+  pending_hosts_[result.host] = {.result_index = result_index};
 }
 
-Bytes FleetQuery::get_self_report() {
-  return context_.host.get_self_report().substr(0, kMaxReportBytes);
+void FleetQuery::send_request(HostIndex host, PendingHost& pending) {
+  ++pending.request_count;
+  pending.deadline = get_time() + kRequestTimeout;
+  schedule_run(pending.deadline);
+  send_datagram(host, ReportRequest{query_id_});
+}
+
+void FleetQuery::send_datagram(HostIndex peer, const Datagram& datagram) {
+  context_.network.send_datagram(peer, encode_variant(datagram, kFirstType),
+                                 DatagramSecurity::Sealed);
 }
 
 }  // namespace tocsin::overlay

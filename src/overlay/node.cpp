@@ -8,7 +8,8 @@
 #include "overlay/fleet_query.h"
 #include "overlay/flood/log_receiver.h"
 #include "overlay/lease/lease.h"
-#include "overlay/topology/roster_exchange.h"
+#include "overlay/topology/roster_downloader.h"
+#include "overlay/topology/roster_uploader.h"
 #include "overlay/topology/topology.h"
 
 namespace tocsin::overlay {
@@ -34,9 +35,10 @@ class Node::Components {
   void process_event(TimePoint current_time, const Handler& handle_event) {
     context.current_time = current_time;
     handle_event();
-    const auto components = std::to_array<Component*>(
-        {&directives, &checks, &relay, &receiver, &sender, &wan.downloader, &wan.spreader,
-         &wan.reconciler, &wan.summaries, &roster, &query, &lease, &topology, &links});
+    const auto components =
+        std::to_array<Component*>({&directives, &checks, &relay, &receiver, &sender,
+                                   &wan.downloader, &wan.spreader, &wan.reconciler, &wan.summaries,
+                                   &roster, &roster_uploader, &query, &lease, &topology, &links});
     while (std::any_of(components.begin(), components.end(), std::mem_fn(&Component::run_if_due))) {
     }
     TimePoint deadline = kNever;
@@ -77,6 +79,8 @@ class Node::Components {
   void handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
     if (sender && DirectiveExchange::is_own_datagram(payload))
       return directives.handle_datagram(*sender, payload);
+    if (sender && FleetQuery::is_own_datagram(payload))
+      return query.handle_datagram(*sender, payload);
     if (wan::is_wan_datagram(payload)) return wan.handle_datagram(sender, payload);
     if (lease::is_lease_datagram(payload) && lease.handle_datagram(sender, payload)) return;
     ++context.counters.malformed_message_count;
@@ -90,11 +94,10 @@ class Node::Components {
 
   void reject_peer(Peer& peer) {
     links.reject_peer(peer);
-    handle_link_loss(peer);
+    handle_link_loss();
   }
 
-  void handle_link_loss(const Peer& peer) {
-    query.handle_disconnected(peer);
+  void handle_link_loss() {
     topology.schedule_run(kTopologyDelay);
     lease.handle_catch_up_progress();
   }
@@ -140,6 +143,7 @@ class Node::Components {
     topology.reset_candidates();
     links.broadcast_hello();
     roster.handle_membership_change();
+    roster_uploader.handle_membership_change();
     wan.handle_membership_change(*previous_membership);
     lease.handle_membership_change();
   }
@@ -155,18 +159,23 @@ class Node::Components {
                    }};
   AlertRouter router{context, checks, relay, sender};
   LogReceiver receiver{context, router, checks};
-  RosterExchange roster{context, links};
-  wan::WanOverlay wan{context, router, checks, roster};
+  RosterDownloader roster{context};
+  RosterUploader roster_uploader{context, links};
+  wan::WanOverlay wan{context, router, checks};
   lease::CatchUpMonitor catch_up_monitor{context, links, checks, wan};
   lease::Lease lease{context, catch_up_monitor};
   DirectiveExchange directives{context};
-  FleetQuery query{context, links};
+  FleetQuery query{context};
 
  private:
   Result<> dispatch_message(Peer& peer, ByteView encoding) {
     TOCSIN_ASSIGN_OR_RETURN(message, decode_message(encoding));
     if (!peer.is_ready() && !std::holds_alternative<Hello>(message)) {
       return make_error("first message has type_index={}, expected a hello", message.index());
+    }
+    if (peer.is_remote && !is_roster_transfer(peer, message)) {
+      reject_peer(peer);
+      return {};
     }
     if (auto* batch = std::get_if<RecordBatch>(&message)) {
       if (!context.is_lease_open) handle_check_progress();
@@ -195,6 +204,17 @@ class Node::Components {
     return {};
   }
 
+  // A link between sites has no other use, so it gives a hostile peer no way to request traffic.
+  [[nodiscard]] bool is_roster_transfer(const Peer& peer, const Message& message) const {
+    const std::uint64_t version = context.membership->get_version();
+    if (const auto* hello = std::get_if<Hello>(&message)) {
+      return !peer.is_ready() && (hello->roster_version > version ||
+                                  (hello->roster_version < version && peer.is_roster_recipient));
+    }
+    return std::holds_alternative<RosterRequest>(message) ||
+           std::holds_alternative<RosterChunk>(message) || std::holds_alternative<Pong>(message);
+  }
+
   void dispatch_management_message(Peer& peer, Message& message) {
     if (const auto* cohort_request = std::get_if<CohortRequest>(&message)) {
       cohorts.handle_request(peer, *cohort_request);
@@ -202,20 +222,15 @@ class Node::Components {
       cohorts.handle_reply(peer, *reply);
       topology.schedule_run(kTopologyDelay);
     } else if (const auto* roster_request = std::get_if<RosterRequest>(&message)) {
-      roster.handle_request(peer, *roster_request);
+      roster_uploader.handle_request(peer, *roster_request);
     } else if (const auto* chunk = std::get_if<RosterChunk>(&message)) {
       roster.handle_chunk(peer, *chunk);
-    } else if (std::holds_alternative<ReportRequest>(message)) {
-      query.handle_request(peer);
-    } else if (auto* report = std::get_if<Report>(&message)) {
-      query.handle_report(peer, std::move(report->content));
     }
   }
 
   void handle_hello(Peer& peer, Hello hello) {
     if (!peer.is_ready()) {
       sender.handle_link_ready(peer);
-      query.handle_link_ready(peer);
       lease.handle_link_ready(peer.index);
       directives.handle_link_ready(peer.index);
     }
@@ -245,6 +260,7 @@ void Node::start(std::vector<ServiceBuild> services,
     node.links.set_start_time(current_time + max_dial_delay);
     node.topology.reset_candidates();
     node.wan.handle_service_change();
+    node.roster_uploader.start();
     node.lease.start(max_dial_delay);
   });
 }
@@ -289,7 +305,7 @@ void Node::handle_disconnected(HostIndex peer, TimePoint current_time) {
     Peer& entry = node.context.get_peer(peer);
     const bool is_repeated_failure = entry.has_failed && entry.phase == LinkPhase::Dialing;
     node.links.handle_disconnected(entry);
-    if (!is_repeated_failure || entry.is_queried) node.handle_link_loss(entry);
+    if (!is_repeated_failure) node.handle_link_loss();
   });
 }
 
@@ -347,7 +363,7 @@ Result<> Node::start_fleet_query(const std::vector<HostIndex>& hosts, Duration t
 
 NodeStatus Node::get_status(TimePoint current_time) const {
   const Context& context = components_->context;
-  NodeStatus status{.peer_count = context.peers.count_peers(std::mem_fn(&Peer::is_ready)),
+  NodeStatus status{.peer_count = context.peers.count_peers(std::mem_fn(&Peer::is_neighbour)),
                     .flood_peer_count = context.peers.count_peers(std::mem_fn(&Peer::is_flooding)),
                     .queued_alert_count = components_->checks.get_queue().size(),
                     .counters = context.counters};

@@ -12,9 +12,12 @@ class RateLimiter {
   void add_cost(TimePoint current_time, Duration cost) {
     idle_time_ = std::max(idle_time_, current_time) + cost;
   }
-  // Succeeds if earlier costs are repaid within `capacity`.
+  // Whether earlier costs are repaid within `capacity`.
+  [[nodiscard]] bool has_capacity(TimePoint current_time, Duration capacity) const {
+    return idle_time_ <= current_time + capacity;
+  }
   [[nodiscard]] bool try_add_cost(TimePoint current_time, Duration cost, Duration capacity) {
-    if (idle_time_ > current_time + capacity) return false;
+    if (!has_capacity(current_time, capacity)) return false;
     add_cost(current_time, cost);
     return true;
   }

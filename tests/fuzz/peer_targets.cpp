@@ -128,7 +128,6 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
   void set_lease_deadline(TimePoint /*deadline*/) override {}
   ByteView get_roster_encoding() override { return "roster"; }
   void offer_roster(Bytes /*encoding*/) override {}
-  Bytes get_self_report() override { return {}; }
 
   const Claim claim_ = sim::make_claim(sim::Build::Vulnerable, 0);
   const Bytes stored_alert_ = encode_alert(sim::make_exploit_alert({}, 0));
@@ -208,7 +207,7 @@ std::vector<Bytes> make_wan_seeds() {
   for (const auto& datagrams : std::vector<std::vector<Datagram>>{
            {RecordChunk{false, record}, RecordChunk{false, record, 1, 1, alert.substr(kChunkBytes)},
             RecordChunk{true, record, 0, 0, alert.substr(0, kChunkBytes)}},
-           {Summary{{hash, hash}, 2}, root, leaf, ClaimAbsence{claim_key}, NodeRequest{{hash}}},
+           {Summary{{hash, hash}}, root, leaf, ClaimAbsence{claim_key}, NodeRequest{{hash}}},
            {Summary{},
             ClaimRequest{compute_claim_key(sim::make_claim(sim::Build::Vulnerable, 0)), 4096},
             ChunkRequest{false, 1, 1, {0, 1}}, CatchUpNotice{}}}) {
@@ -219,6 +218,7 @@ std::vector<Bytes> make_wan_seeds() {
       seeds.push_back(join_parts(parts));
     }
   }
+  seeds.push_back(join_parts({"\x02", "x1234"}));  // A fleet query.
   return seeds;
 }
 

@@ -21,10 +21,7 @@ inline std::vector<Message> list_example_messages() {
           CohortRequest{1},
           CohortReply{1, 2},
           RosterRequest{0},
-          RosterChunk{2, 10, 14, "data"},
-          ReportRequest{},
-          Report{},
-          Report{"\xff"}};
+          RosterChunk{2, 10, 14, "data"}};
 }
 
 }  // namespace tocsin::overlay

@@ -30,9 +30,7 @@ TEST(Messages, rejects_values_over_their_limits_by_name) {
       {SyncRequest{.bucket_digests = std::vector<std::uint64_t>(513)}, "bucket_count=513"},
       {FetchRequest{.sequences = std::vector<std::uint64_t>(65)}, "sequence_count=65"},
       {RosterChunk{.total_bytes = kMaxRosterTransferBytes + 1}, "roster_bytes=33554433"},
-      {RosterChunk{.total_bytes = 5, .data = "a"}, "roster_chunk_bytes=1"},
-      {Report{Bytes(kMaxReportBytes + 1, 'r')}, "report_bytes=4097"},
-      {Report{Bytes(kMaxMessageBytes, 'r')}, "message_bytes="}};
+      {RosterChunk{.total_bytes = 5, .data = "a"}, "roster_chunk_bytes=1"}};
   for (const auto& [message, expected_text] : cases) {
     const auto result = decode_message(encode_message(message));
     ASSERT_FALSE(result) << expected_text;

@@ -30,9 +30,10 @@ Record make_record(std::uint32_t variant_index, Build build = Build::Vulnerable,
 // that index as text.
 class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnvironment {
  protected:
-  void create_node() {
+  void create_node(std::uint16_t peer_site_index = 0) {
     std::vector<Member> members;
-    for (HostIndex host = 0; host < kHostCount; ++host) members.push_back({host, 0, host == 0});
+    for (HostIndex host = 0; host < kHostCount; ++host)
+      members.push_back({host, host == 0 ? std::uint16_t{0} : peer_site_index, host == 0});
     node_ = std::make_unique<Node>(Settings{}, std::make_shared<Membership>(1, members), 0, 1,
                                    *this, *this);
   }
@@ -86,6 +87,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
     if (const auto* hello = std::get_if<Hello>(&message)) nonces_[peer] = hello->nonce;
     if (const auto* ping = std::get_if<Ping>(&message)) nonces_[peer] = ping->nonce;
     if (const auto* batch = std::get_if<RecordBatch>(&message)) sent_batches_.push_back(*batch);
+    sent_roster_chunk_count_ += std::holds_alternative<RosterChunk>(message) ? 1 : 0;
     if (std::holds_alternative<FetchRequest>(message) ||
         std::holds_alternative<RosterRequest>(message)) {
       asked_peers_.push_back(peer);
@@ -109,7 +111,6 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
   void set_lease_deadline(TimePoint deadline) override { lease_deadline_ = deadline; }
   ByteView get_roster_encoding() override { return "roster"; }
   void offer_roster(Bytes encoding) override { offered_rosters_.push_back(encoding); }
-  Bytes get_self_report() override { return {}; }
 
   const Claim claim_ = sim::make_claim(Build::Vulnerable, 0);
   std::unique_ptr<Node> node_;
@@ -127,6 +128,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
   std::vector<HostIndex> disconnected_peers_;
   std::vector<HostIndex> asked_peers_;
   std::vector<Bytes> offered_rosters_;
+  int sent_roster_chunk_count_ = 0;
 };
 
 TEST_F(NodeTest, forwards_after_the_proof_and_opens_after_the_filter) {
@@ -142,6 +144,21 @@ TEST_F(NodeTest, forwards_after_the_proof_and_opens_after_the_filter) {
   advance_time(1s);
   EXPECT_GT(lease_deadline_, time_);
   EXPECT_LT(lease_deadline_, time_ + 3s);
+}
+
+TEST_F(NodeTest, link_from_another_site_only_delivers_a_newer_roster) {
+  create_node(1);
+  node_->start({}, {}, time_);
+  open_link(1, 0);
+  open_link(2, 1);
+  for (const HostIndex peer : {3, 4, 5}) open_link(peer, 2);
+  ASSERT_TRUE(deliver_message(3, Ping{1}));
+  EXPECT_THAT(disconnected_peers_, ElementsAre(1, 2, 3));
+  ASSERT_TRUE(deliver_message(4, RosterRequest{0}));
+  EXPECT_EQ(sent_roster_chunk_count_, 0);
+  // Host 4 offered first, and withholds its roster.
+  ASSERT_TRUE(deliver_message(5, RosterChunk{2, 0, 5, "newer"}));
+  EXPECT_THAT(offered_rosters_, ElementsAre("newer"));
 }
 
 TEST_F(NodeTest, slow_check_keeps_the_lease_closed_although_other_peers_are_a_quorum) {

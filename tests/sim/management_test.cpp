@@ -45,6 +45,25 @@ TEST_P(Management, newer_roster_spreads_and_disconnects_a_removed_host) {
   EXPECT_TRUE(wait_until_protected({}, 200ms));
 }
 
+TEST_P(Management, roster_reaches_every_honest_host_and_then_a_returning_site) {
+  start_fleet(make_sites({200, 60, 30, 9, 1}));
+  turn_hostile("silent");
+  const auto is_away = [](HostIndex host) { return host >= 260 && host < 290; };
+  isolate_hosts(is_away, 60s);
+  std::vector<overlay::Member> members;
+  for (HostIndex host = 0; host < 300; ++host)
+    members.push_back(fleet_->get_world().get_membership()->get_member(host));
+  get_host(0).install_roster(fleet_->sign_roster(members));
+  EXPECT_TRUE(wait_until_all(
+      [&](const SimulatedHost& host) {
+        return host.get_roster_version() == (is_away(host.get_index()) ? 1 : 2);
+      },
+      30s));
+  fleet_->run_for(60s);
+  EXPECT_TRUE(wait_until_all(
+      [](const SimulatedHost& host) { return host.get_roster_version() == 2; }, 60s));
+}
+
 TEST_P(Management, directive_reaches_every_honest_host_and_then_a_returning_site) {
   start_fleet(make_sites({200, 60, 30, 9, 1}));
   turn_hostile("silent");
@@ -61,7 +80,7 @@ TEST_P(Management, directive_reaches_every_honest_host_and_then_a_returning_site
   EXPECT_TRUE(wait_until_all(&SimulatedHost::get_directive_count, 10s));
 }
 
-TEST_P(Management, fleet_query_reports_every_host_and_releases_its_links) {
+TEST_P(Management, fleet_query_reports_every_host) {
   start_fleet(make_sites({200, 100}));
   const std::size_t initial_peer_count = get_host(0).get_status().peer_count;
   get_host(7).kill_agent();
@@ -75,7 +94,8 @@ TEST_P(Management, fleet_query_reports_every_host_and_releases_its_links) {
     const bool is_reachable = report.host < 7 || report.host > 9;
     EXPECT_EQ(report.state,
               is_reachable ? HostReport::State::Answered : HostReport::State::Unreachable);
-    EXPECT_EQ(report.report, is_reachable ? std::to_string(report.host) : "");
+    const Bytes expected = std::to_string(report.host) + Bytes(std::size_t{16} * report.host, ' ');
+    EXPECT_EQ(report.report, is_reachable ? expected.substr(0, overlay::kMaxReportBytes) : "");
   }
   EXPECT_LE(get_host(0).get_status().peer_count, initial_peer_count + 6);
 }

@@ -81,6 +81,43 @@ TEST_P(ThinWan, hostile_peers_do_not_raise_the_traffic_of_honest_hosts) {
   EXPECT_LT(measure_wan_bytes([&] { fleet_->run_for(2s); }) / 2, idle_bytes + kQuarterMegabitBytes);
 }
 
+TEST_P(ThinWan, hostile_fleet_queries_keep_the_ceiling_and_do_not_displace_an_authorised_one) {
+  const auto query_hosts = [&](HostIndex querier, HostIndex first_host, std::size_t host_count,
+                               overlay::FleetQueryHandler handler) {
+    std::vector<HostIndex> hosts(host_count);
+    std::iota(hosts.begin(), hosts.end(), first_host);
+    EXPECT_TRUE(get_host(querier).get_node().start_fleet_query(hosts, 900ms, std::move(handler),
+                                                               fleet_->get_time()));
+  };
+  const auto flood_site = [&](HostIndex first_host, HostIndex host_count) {
+    for (HostIndex index = 0; index < 200; ++index) {
+      query_hosts(950 + index * 101 % 500, first_host + index * 50 % host_count, 50, [](auto) {});
+      fleet_->run_for(50ms);
+    }
+  };
+  constexpr std::uint64_t kMegabitBytes = 125'000;
+  for (int round = 0; round < 2; ++round) {
+    // The received bytes include the hostile requests.
+    const std::uint64_t initial_bytes = fleet_->get_world().get_honest_wan_traffic()[0].sent_bytes;
+    flood_site(0, kLargeSiteSize);
+    const std::uint64_t sent_bytes =
+        fleet_->get_world().get_honest_wan_traffic()[0].sent_bytes - initial_bytes;
+    fmt::print("sent_bytes={}\n", sent_bytes);
+    EXPECT_LT(sent_bytes, 10 * kMegabitBytes);
+  }
+
+  flood_site(kLargeSiteSize, 50);
+  for (const HostIndex querier : {1, 0}) {
+    std::ptrdiff_t answer_count = -1;
+    query_hosts(querier, kLargeSiteSize, 5, [&](const std::vector<overlay::HostReport>& reports) {
+      answer_count = std::ranges::count(reports, overlay::HostReport::State::Answered,
+                                        &overlay::HostReport::state);
+    });
+    fleet_->run_for(1s);
+    EXPECT_EQ(answer_count, querier == 0 ? 5 : 0);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, ThinWan, list_seeds(1));
 
 using Wan = WanFixture;

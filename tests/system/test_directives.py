@@ -55,6 +55,18 @@ def test_filter_is_disabled_everywhere_and_the_directive_cannot_be_replayed(
     freight.assert_protected(absent)
 
 
+def test_querier_is_authorised_by_its_roster_name(create_cluster):
+    querier, remote = cluster = create_cluster(2, FREIGHT, site_count=2)
+    result = issue_directive(cluster, "allow-queries", "absent", "--for", "1h", check=False)
+    assert 'host="absent" is not in the roster' in result.stderr
+    issue_directive(cluster, "allow-queries", "host-0", "--for", "1h")
+    remote.wait_for_status(lambda status: status["directives"])
+    assert remote.get_status()["directives"][0]["querier"] == "host-0"
+    assert querier.query("fleet", "status")["totals"]["unreachable_count"] == 0
+    issue_directive(cluster, "reset-queries")
+    remote.wait_for_status(lambda status: status["directives"] == [])
+
+
 def test_screening_for_another_bug_passes_a_disabled_one(create_cluster):
     (host,) = cluster = create_cluster(1, FREIGHT)
     freight.protect_cluster(cluster)

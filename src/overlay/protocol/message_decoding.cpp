@@ -146,11 +146,6 @@ Result<Message> decode_message(ByteView encoding) {
       return RosterRequest{input.roster_request_offset()};
     case wire::Message::kRosterChunk:
       return read_roster_chunk(input.roster_chunk());
-    case wire::Message::kReportRequest:
-      return ReportRequest{};
-    case wire::Message::kReport:
-      TOCSIN_RETURN_IF_ERROR(check_limit("report_bytes", input.report().size(), kMaxReportBytes));
-      return Report{input.report()};
     case wire::Message::CONTENT_NOT_SET:
       break;
   }

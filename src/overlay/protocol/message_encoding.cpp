@@ -99,10 +99,6 @@ struct MessageWriter {
     output.set_total_bytes(chunk.total_bytes);
     output.set_data(chunk.data);
   }
-
-  void operator()(const ReportRequest& /*request*/) const { message.set_report_request(true); }
-
-  void operator()(const Report& report) const { message.set_report(report.content); }
 };
 
 }  // namespace

@@ -118,20 +118,9 @@ struct RosterChunk {
   bool operator==(const RosterChunk&) const = default;
 };
 
-struct ReportRequest {
-  bool operator==(const ReportRequest&) const = default;
-};
-
-struct Report {
-  Bytes content;
-
-  bool operator==(const Report&) const = default;
-};
-
 // std::monostate is a message type from a later release, which receivers ignore.
 using Message = std::variant<std::monostate, Hello, LinkState, Ping, Pong, RecordBatch, SyncRequest,
-                             FetchRequest, CohortRequest, CohortReply, RosterRequest, RosterChunk,
-                             ReportRequest, Report>;
+                             FetchRequest, CohortRequest, CohortReply, RosterRequest, RosterChunk>;
 
 [[nodiscard]] Bytes encode_message(const Message& message);
 // Validates untrusted bytes, with memory use proportional to their size. It does not decode the

@@ -20,7 +20,7 @@ constexpr Duration kMaxShortLinkRedialDelay = 1min;
 constexpr std::size_t kRoundPingCount = 2;
 
 LinkState get_link_state(const Peer& peer) {
-  return {peer.has_temporary_use() ? std::max(peer.interest, Interest::Link) : peer.interest};
+  return {peer.is_roster_recipient ? std::max(peer.interest, Interest::Link) : peer.interest};
 }
 
 bool can_ping(const Peer& peer) {
@@ -106,7 +106,7 @@ void LinkManager::run() {
     const Account& account = *peer->account;
     if (peer->phase != LinkPhase::Down) {
       maintain_link(*peer);
-    } else if ((peer->has_temporary_use() && !peer->has_failed) ||
+    } else if ((peer->is_roster_recipient && !peer->has_failed) ||
                (peer->interest != Interest::None &&
                 await_time(std::max(account.redial_time, account.mute_end_time)))) {
       peer->phase = LinkPhase::Dialing;

@@ -56,8 +56,7 @@ struct Peer {
   bool is_remote = false;  // In another site.
   LinkPhase phase = LinkPhase::Down;
   Interest interest = Interest::None;     // Chosen by the topology.
-  bool is_queried = false;                // A fleet query needs the link.
-  bool is_roster_source = false;          // A roster download needs the link.
+  bool is_roster_recipient = false;       // A roster upload needs the link.
   bool has_failed = false;                // An attempt or link failed after the last answered ping.
   std::uint32_t failure_count = 0;        // Consecutive failed attempts.
   Account* account = nullptr;             // Cached by the Context.
@@ -65,10 +64,10 @@ struct Peer {
   Link link;
 
   [[nodiscard]] bool is_ready() const { return phase == LinkPhase::Ready; }
-  [[nodiscard]] bool has_temporary_use() const { return is_queried || is_roster_source; }
-  [[nodiscard]] bool is_needed() const { return interest != Interest::None || has_temporary_use(); }
+  [[nodiscard]] bool is_neighbour() const { return is_ready() && !is_remote; }
+  [[nodiscard]] bool is_needed() const { return interest != Interest::None || is_roster_recipient; }
   [[nodiscard]] bool is_flooding() const {
-    return is_ready() &&
+    return is_neighbour() &&
            (interest == Interest::Flood || link.remote_state.interest == Interest::Flood);
   }
   // The age of the unanswered attempt or ping, or zero.

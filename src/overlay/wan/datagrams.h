@@ -45,13 +45,11 @@ struct ChunkRequest {
 // The sender's state. The receiver replies with its own if they differ, or if is_introduction.
 struct Summary {
   AlertDigest alert_digest;
-  std::uint64_t roster_version = 0;
   bool is_reply = false;
   bool is_introduction = false;  // The sender has had no Summary from this partner.
   bool allows_requests = true;
   std::vector<std::uint32_t> build_tags;  // For a partner: the low bits of its build keys.
-  TOCSIN_WIRE_FIELDS(alert_digest, roster_version, is_reply, is_introduction, allows_requests,
-                     build_tags);
+  TOCSIN_WIRE_FIELDS(alert_digest, is_reply, is_introduction, allows_requests, build_tags);
 };
 
 struct NodeRequest {

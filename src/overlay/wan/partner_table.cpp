@@ -128,7 +128,7 @@ void PartnerTable::update_partners() {
   });
   const Membership& membership = *context_.membership;
   const auto is_counted_neighbour = [&](const Peer& peer) {
-    return peer.is_ready() && !peer.is_remote && membership.get_member(peer.index).is_counted;
+    return peer.is_neighbour() && membership.get_member(peer.index).is_counted;
   };
   if (membership.get_member(context_.self).is_counted ||
       context_.peers.count_peers(is_counted_neighbour) >= kMinCountedNeighbourCount) {

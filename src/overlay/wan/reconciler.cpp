@@ -32,7 +32,7 @@ constexpr double kPriorClosedCount = 0.25;
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kProgressNoticeInterval = 200ms;
 
-bool is_neighbour(const Peer& peer) { return peer.is_ready() && !peer.is_remote; }
+bool is_neighbour(const Peer& peer) { return peer.is_neighbour(); }
 
 }  // namespace
 

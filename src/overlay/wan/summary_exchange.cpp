@@ -53,15 +53,11 @@ void SummaryExchange::handle_hint(const ClaimHint& hint) {
 void SummaryExchange::handle_summary(HostIndex sender, Summary summary) {
   Partner* partner = partners_.find_partner(sender);
   const bool is_expected = partners_.may_send_alerts(sender);
-  const std::uint64_t roster_version = context_.membership->get_version();
   if (partner != nullptr) partner->build_tags = std::move(summary.build_tags);
   if (is_expected && summary.allows_requests) reconciler_.repair_from(sender, summary.alert_digest);
-  if (summary.roster_version > roster_version)
-    roster_.handle_remote_version(sender, partner != nullptr);
 
   const bool has_other_alerts = summary.alert_digest.claim_set != index_.get_digest().claim_set;
-  if (!summary.is_reply && (summary.roster_version < roster_version ||
-                            (is_expected && (has_other_alerts || summary.is_introduction)))) {
+  if (!summary.is_reply && is_expected && (has_other_alerts || summary.is_introduction)) {
     send_reply(sender, partner);
   }
 }
@@ -123,8 +119,7 @@ void SummaryExchange::contact_next_partner() {
 }
 
 void SummaryExchange::contact_site_host() {
-  send_to_site_host(Summary{index_.get_digest(), context_.membership->get_version()},
-                    DatagramSecurity::Sealed);
+  send_to_site_host(Summary{index_.get_digest()}, DatagramSecurity::Sealed);
   if (urgent_site_count_ > 0) --urgent_site_count_;
   next_site_time_ = get_time() + (urgent_site_count_ > 0 ? kUrgentLanInterval : kLanInterval);
 }
@@ -145,7 +140,7 @@ void SummaryExchange::send_to_site_host(const Datagram& datagram, DatagramSecuri
 }
 
 Summary SummaryExchange::make_summary() {
-  Summary summary{index_.get_digest(), context_.membership->get_version()};
+  Summary summary{index_.get_digest()};
   for (const LocalService& service : context_.services) {
     if (summary.build_tags.size() == kMaxBuildTagCount) break;
     summary.build_tags.push_back(static_cast<std::uint32_t>(service.keys.build_key));

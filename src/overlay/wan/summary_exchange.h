@@ -1,23 +1,21 @@
 #pragma once
 
-#include "overlay/topology/roster_exchange.h"
 #include "overlay/wan/reconciler.h"
 
 namespace tocsin::overlay::wan {
 
-// Compares this host's alerts and roster with those of others, to repair what a flood missed. The
+// Compares this host's alerts with those of others, to repair what a flood missed. The
 // hosts of a site together send their partners 8 summaries per second. Each also sends one to a
 // random host of its own site every 5 s, in case all its neighbours are hostile.
 class SummaryExchange : public Component {
  public:
   SummaryExchange(Context& context, PartnerTable& partners, ClaimIndex& index, Uploader& uploader,
-                  Reconciler& reconciler, RosterExchange& roster)
+                  Reconciler& reconciler)
       : Component(context),
         partners_(partners),
         index_(index),
         uploader_(uploader),
-        reconciler_(reconciler),
-        roster_(roster) {}
+        reconciler_(reconciler) {}
 
   // Sends every partner a summary, at 40 per second for the site: the builds or roster changed.
   void announce_state();
@@ -45,7 +43,6 @@ class SummaryExchange : public Component {
   ClaimIndex& index_;
   Uploader& uploader_;
   Reconciler& reconciler_;
-  RosterExchange& roster_;
   std::size_t partner_cursor_ = 0;
   // The summaries that are still to be sent at the higher rate.
   std::size_t urgent_partner_count_ = 0;

@@ -2,8 +2,7 @@
 
 namespace tocsin::overlay::wan {
 
-WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& checks,
-                       RosterExchange& roster)
+WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& checks)
     : context_(context),
       reconciler(context, partners_, index_, checks),
       downloader(context, partners_, router,
@@ -13,7 +12,7 @@ WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& ch
                    reconciler.handle_answer(sender, compute_alert_key(record.alert_id).high,
                                             record.alert_id);
                  }),
-      summaries(context, partners_, index_, uploader_, reconciler, roster) {}
+      summaries(context, partners_, index_, uploader_, reconciler) {}
 
 void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
   if (sender && context_.is_muted(*sender)) return;

@@ -9,7 +9,7 @@ namespace tocsin::overlay::wan {
 // Carries alerts between sites, in datagrams and within budgets that follow from the roster.
 class WanOverlay {
  public:
-  WanOverlay(Context& context, AlertRouter& router, CheckScheduler& checks, RosterExchange& roster);
+  WanOverlay(Context& context, AlertRouter& router, CheckScheduler& checks);
 
   void handle_datagram(std::optional<HostIndex> sender, ByteView payload);
   // Follows each addition to a log. `is_origin` means that the alert did not come from a peer.
