@@ -92,7 +92,8 @@ send 22 Mbit/s. A shared budget alone would let them starve the operator's queri
 
 - Queries now use datagrams, which saves a handshake for each host. They share a budget, from which a directive exempts
   one host. Delaying each answer at random would remove the first burst, but a query would then wait a minute for each
-  dead host of a large site.
+  dead host of a large site. Under 1,000 hostile requests/s a simulated 700-host site sends 0.81 Mbit/s in the first
+  10 s, and 0.40 in the next.
 - The holder of a roster now dials. With requests, hostile hosts take every allowance first, because they always ask.
   Offering only to partners was rejected by calculation: a one-host site would wait 100 minutes for a 3 MB roster. Offers
   therefore go to a random site.
