@@ -324,7 +324,9 @@ long forms passed at 1b4439d. The old forms keep their seeds, faults and benign 
 
 - **P2.** In the last long form one of 406 saves took 3.38 s, and four variants crashed that service meanwhile.
   The alert arrived at once, but its check took 3,396 ms. The next slowest of 3,559 verified checks in six runs
-  took 559 ms. It was that service's first alert, 2 s into the run. The cause is unknown.
+  took 559 ms. It was that service's first alert, 2 s into the run. The record shows a ready worker, and the check began
+  about when that worker was due to create its spare sandbox, which no job could interrupt. Since 6c0b509 one can. That this
+  was the cause is not confirmed: 192 workers on 20 cores did not reproduce it, and on 2 cores, where checks took 3.6 s, the CPU was starved.
 - **P8.** At b62cd80 and a load average of 85, `tocsin drill --toy portal --hostile 0.3 --wan-mbit 2 --wan-rtt 280ms
   --wan-loss 0.15 --scan-load 1.25` had one closure of a connected host. It also counted a 401 reply of the crashed
   origin as blocked, probably for a login that the restart had lost. Its files were not kept, and two
