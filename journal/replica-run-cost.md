@@ -29,11 +29,11 @@ the JVM and on pallets, when the machine was busiest.
 |---|---|---|
 | 409b5dc | A grown pool of idle threads no longer makes the replica count as full. At most 16 connections open in a round. | JVM peak 781 to 6,108 |
 | 409b5dc | A connection is evicted only once it has been idle as long as its replay would take. History advances on each full reply, without a scan. | bookings' p99 1,505 to 5.5 ms; one run of the old code also had 6.3 ms |
-| 409b5dc | Request sleeps return at once. | pallets' p99 47 to 8 ms |
+| 409b5dc | Request sleeps return at once. | pallets' p99 47 (with default skipping) to 8 ms |
 | 409b5dc | An exec is unwound once, and the stack is read by page. | spooler's screener 810 to 322 µs |
 | 409b5dc | TLS 1.3 resumption; tickets are acknowledged at once. | seals, replica and screener: 744 to 573 µs |
 | a643e0f | Dormant tasks are not scanned. | `/proc` reads' share of the screeners' profile beside variants: JVM 72 to 11%, bookings 58 to 24%, pallets 44 to 20%. Total CPU time changed within noise at these sizes. |
-| b983851 | TLS 1.2 resumption, which has no key exchange. | Replica and screener: seals 813 to 279 µs, portal 2,850 to 827 µs. invoices gained nothing. |
+| 8c4d433 | TLS 1.2 resumption, which has no key exchange. | Replica and screener: seals 813 to 279 µs, portal 2,850 to 827 µs. invoices gained nothing. |
 
 The first five were measured together, each on the toy that it addresses.
 
@@ -50,13 +50,14 @@ Not built:
 
 ## A replica for each connection
 
-91d55c1 has it, and 0dd9cfc removes it. Peaks in requests/s, alternately, on reserved cores:
+91d55c1 has it, and 0dd9cfc removes it. Peaks in requests/s, on reserved cores, alternately except for
+the prototype's third run:
 
 | Toy | Shared | For each connection |
 |---|---|---|
-| freight | 22,878; 32,429; 25,370 | 2,242; 2,212 |
-| tracking | 13,354; 14,009; 15,012 | 2,271; 1,723 |
-| bookings | 7,566; 8,848; 8,858 | 187; 145 |
+| freight | 22,878; 32,429; 25,370 | 2,242; 2,212; 2,153 |
+| tracking | 13,354; 14,009; 15,012 | 2,271; 1,723; 1,336 |
+| bookings | 7,566; 8,848; 8,858 | 187; 145; 71 |
 
 That prototype runs sessions one at a time and starts replicas on demand. A perfect use of four cores would still
 leave it behind, although 80% of these sessions reuse a long-lived connection. It also needs each login again.

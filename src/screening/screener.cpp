@@ -175,12 +175,18 @@ ReplicaConnection* Screener::find_unsettled_connection() const {
   return match == round_sessions_.rend() ? nullptr : (*match)->get_step_connection();
 }
 
-bool Screener::has_unanswered_input() const {
+bool Screener::check_idle(int hop_count) {
   // Without a step, the input is the close of a connection.
-  return round_sessions_.empty() ||
-         std::ranges::any_of(round_sessions_, [](const ScreenedSession* session) {
-           return !session->get_step_connection()->is_settled();
-         });
+  const bool has_unanswered_input =
+      round_sessions_.empty() ||
+      std::ranges::any_of(round_sessions_, [](const ScreenedSession* session) {
+        return !session->get_step_connection()->is_settled();
+      });
+  const TimePoint start_time = get_current_time();
+  if (!context_.replica->check_idle(round_sessions_.empty() ? 1 : hop_count, has_unanswered_input))
+    return false;
+  scan_duration_ = std::min(get_current_time() - start_time, kMaxScanDelay);
+  return true;
 }
 
 bool Screener::transfer_data(bool includes_settled) {
@@ -233,10 +239,7 @@ void Screener::wait_until_idle() {
       }
     }
     const int hop_count = awaited != nullptr ? kUnansweredHopCount : kAnsweredHopCount;
-    const TimePoint scan_time = get_current_time();
-    if (!replica.check_idle(round_sessions_.empty() ? 1 : hop_count, has_unanswered_input()))
-      continue;
-    scan_duration_ = std::min(get_current_time() - scan_time, kMaxScanDelay);
+    if (!check_idle(hop_count)) continue;
     if (!transfer_data(true)) return;
     activity_time = get_current_time();
     yield_count = 0;

@@ -39,7 +39,7 @@ class Screener {
   bool advance_histories();
   void wait_until_idle();
   [[nodiscard]] ReplicaConnection* find_unsettled_connection() const;
-  [[nodiscard]] bool has_unanswered_input() const;
+  [[nodiscard]] bool check_idle(int hop_count);
   void complete_steps();
   void finish_round();
   // Closes a connection that no step is using, or returns false: the least recently used one if the
