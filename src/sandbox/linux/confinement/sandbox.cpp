@@ -138,7 +138,6 @@ Result<> Sandbox::advance_state() {
 }
 
 Result<> Sandbox::restore_replica() {
-  const std::vector<int> task_ids = tasks_.get_task_ids();
   const int client = replica_.descriptors.client.get();
   const bool is_stream = context_.spec.protocol == Protocol::Tcp;
   if (is_stream) TOCSIN_RETURN_IF_ERROR(disconnect_socket(client));
@@ -149,6 +148,8 @@ Result<> Sandbox::restore_replica() {
   }
   context_.checkpoint_failure_count = 0;
   context_.has_restored_replica = true;
+  // Restoring has ended the tasks that the run created.
+  const std::vector<int> task_ids = tasks_.get_task_ids();
   replica_.frozen_ids = {task_ids.begin(), task_ids.end()};
   state_ = State::Restored;
   if (is_stream) return connect_to_ipv4(client, get_server_endpoint());
