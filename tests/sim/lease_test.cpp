@@ -91,6 +91,17 @@ TEST_P(Lease, third_of_every_site_closes) {
   expect_only_isolated_hosts_close([](HostIndex host) { return host % 3 == 0; });
 }
 
+TEST_P(Lease, third_of_every_site_closes_although_it_holds_a_quorum_of_witnesses) {
+  start_fleet(make_sites({150, 90, 60}));
+  const auto& committee = fleet_->get_world().get_membership()->get_layout().get_committee(0);
+  std::vector<bool> is_isolated(300);
+  for (std::size_t index = 0; index < committee.witnesses.size(); ++index) {
+    is_isolated[committee.witnesses[index]] = index % 9 % 2 == 1;
+  }
+  ASSERT_GE(std::ranges::count(is_isolated, true), committee.quorum);
+  expect_only_isolated_hosts_close([&](HostIndex host) -> bool { return is_isolated[host]; });
+}
+
 TEST_P(Lease, delayed_quorum_reports_do_not_keep_a_third_open) {
   settings_.network.lan_round_trip = 80ms;
   settings_.network.wan_loss = settings_.network.lan_loss = 0.15;

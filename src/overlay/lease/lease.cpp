@@ -102,6 +102,11 @@ void Lease::fill_status(NodeStatus& status, TimePoint current_time) const {
       status.udp_blocked_peers.push_back(entry.host);
     }
   }
+  // A quorum that is scattered over large cells does not suffice.
+  if (get_time() >= table.compute_deadline(committee) &&
+      status.heard_witnesses.size() >= committee.quorum) {
+    status.witness_quorum = std::max(committee.quorum, (committee.witness_count + 1) / 2);
+  }
 }
 
 void Lease::run() {

@@ -1,6 +1,7 @@
 #include "overlay/lease/witness_record.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 
 namespace tocsin::overlay::lease {
@@ -57,6 +58,28 @@ TimePoint compute_deadline(std::span<TimePoint> dates, std::size_t quorum) {
   const auto oldest_in_quorum = dates.begin() + static_cast<std::ptrdiff_t>(quorum - 1);
   std::ranges::nth_element(dates, oldest_in_quorum, std::greater{});
   return *oldest_in_quorum + kLeaseDuration;
+}
+
+TimePoint compute_deadline(std::span<TimePoint> dates, std::span<const CellIndex> cells,
+                           const std::vector<CellIndex>& large_cells, std::size_t quorum) {
+  const std::size_t half = (dates.size() + 1) / 2;
+  if (large_cells.empty() || quorum >= half) return compute_deadline(dates, quorum);
+  std::array<TimePoint, kMaxWitnessCount> buffer;
+  std::ranges::copy(dates, buffer.begin());
+  const TimePoint half_deadline = compute_deadline(std::span(buffer).first(dates.size()), half);
+  for (const CellIndex cell : large_cells) {
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < dates.size(); ++index) {
+      if (cells[index] == cell) buffer[count++] = dates[index];
+    }
+    if (count == 0) continue;
+    const TimePoint median =
+        compute_deadline(std::span(buffer).first(count), (count + 1) / 2) - kLeaseDuration;
+    for (std::size_t index = 0; index < dates.size(); ++index) {
+      if (cells[index] == cell) dates[index] = std::min(dates[index], median);
+    }
+  }
+  return std::max(half_deadline, compute_deadline(dates, quorum));
 }
 
 }  // namespace tocsin::overlay::lease

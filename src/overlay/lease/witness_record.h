@@ -4,7 +4,7 @@
 #include <span>
 
 #include "overlay/lease/parameters.h"
-#include "overlay/types.h"
+#include "overlay/topology/fleet_layout.h"
 
 namespace tocsin::overlay::lease {
 
@@ -60,5 +60,12 @@ class WitnessRecord {
 
 // Reorders `dates`, which has one entry per witness. Requires quorum > 0.
 [[nodiscard]] TimePoint compute_deadline(std::span<TimePoint> dates, std::size_t quorum);
+// Unless half of all witnesses support the lease, those of `large_cells` count only while half of
+// their cell does: a cut through the cells may leave a minority with a quorum by chance. `cells` is
+// parallel to `dates`, which is overwritten.
+[[nodiscard]] TimePoint compute_deadline(std::span<TimePoint> dates,
+                                         std::span<const CellIndex> cells,
+                                         const std::vector<CellIndex>& large_cells,
+                                         std::size_t quorum);
 
 }  // namespace tocsin::overlay::lease

@@ -1,6 +1,7 @@
 #include "overlay/lease/witness_table.h"
 
 #include <algorithm>
+#include <map>
 
 namespace tocsin::overlay::lease {
 namespace {
@@ -25,6 +26,7 @@ constexpr Duration kWastedHashInterval = 10us;
 constexpr Duration kAttestationRetryInterval = 2s;
 // Keeps arithmetic on a hostile witness's clock far from overflow. It is 35 years.
 constexpr std::uint64_t kMaxClockMilliseconds = std::uint64_t{1} << 40;
+constexpr std::size_t kMinLargeCellWitnessCount = 12;
 constexpr Duration kMinUsefulGain = 50ms;
 
 Duration get_clock(const StatementContent& content) {
@@ -85,12 +87,17 @@ void WitnessTable::index_entries() {
   tags_.clear();
   first_indexes_.fill(entries_.size());
   own_entry_ = nullptr;
+  large_cells_.clear();
+  std::map<CellIndex, std::size_t> witness_counts;
   for (WitnessEntry& entry : entries_) {
     std::uint16_t& first_index = first_indexes_[entry.get_tag() >> 8];
     first_index = std::min<std::uint16_t>(first_index, tags_.size());
     tags_.push_back(entry.get_tag());
     entry.cell = context_.membership->get_layout().get_cell(entry.host);
     if (entry.host == context_.self) own_entry_ = &entry;
+    if ((entry.committee_mask & kCurrentMask) != 0 &&
+        ++witness_counts[entry.cell] == kMinLargeCellWitnessCount)
+      large_cells_.push_back(entry.cell);
   }
 }
 
@@ -195,12 +202,15 @@ TimePoint WitnessTable::compute_deadline(const CommitteeView& committee) const {
   // A roster without counted hosts has no main part to be cut off from.
   if (committee.quorum == 0) return context_.current_time + kLeaseDuration;
   std::array<TimePoint, kMaxWitnessCount> dates;
-  std::size_t date_count = 0;
+  std::array<CellIndex, kMaxWitnessCount> cells;
+  std::size_t count = 0;
   for (const WitnessEntry& entry : entries_) {
     if ((entry.committee_mask & committee.mask) == 0) continue;
-    dates[date_count++] = context_.current_time - get_age(entry);
+    cells[count] = entry.cell;
+    dates[count++] = context_.current_time - get_age(entry);
   }
-  return lease::compute_deadline(std::span(dates).first(date_count), committee.quorum);
+  return lease::compute_deadline(std::span(dates).first(count), std::span(cells).first(count),
+                                 large_cells_, committee.quorum);
 }
 
 }  // namespace tocsin::overlay::lease

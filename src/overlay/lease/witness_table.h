@@ -105,6 +105,7 @@ class WitnessTable {
   std::vector<WitnessEntry> entries_;
   std::vector<WitnessTag> tags_;                    // Parallel to entries_.
   std::array<std::uint16_t, 256> first_indexes_{};  // Into those, by the high byte of the tag.
+  std::vector<CellIndex> large_cells_;  // With enough witnesses to reveal a cut through the cell.
   WitnessEntry* own_entry_ = nullptr;
   std::vector<CommitteeView> committees_;
   RateLimiter wasted_hash_limiter_;  // For all but Source::Polled.

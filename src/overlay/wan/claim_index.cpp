@@ -7,23 +7,23 @@ namespace {
 
 constexpr std::size_t kMaxLeafEntryCount = 56;  // Fits a datagram.
 
-auto get_sort_key(const IndexNode::Entry& entry) {
+auto get_sort_key(const IndexEntry& entry) {
   return std::tuple(entry.group, entry.claim_key, entry.key_suffix);
 }
 
 // Hexadecimal digit `index` of the group followed by the claim key, which no 56 entries can share.
-std::uint64_t get_digit(const IndexNode::Entry& entry, int index) {
+std::uint64_t get_digit(const IndexEntry& entry, int index) {
   return (index < 8 ? entry.group >> (28 - 4 * index) : entry.claim_key >> (92 - 4 * index)) & 15;
 }
 
-IndexHash hash_claim_set(std::vector<IndexNode::Entry> entries) {
-  std::erase_if(entries, [](const IndexNode::Entry& entry) {
+IndexHash hash_claim_set(std::vector<IndexEntry> entries) {
+  std::erase_if(entries, [](const IndexEntry& entry) {
     return entry.group >= kProofGroupBit && entry.group < kRelayedGroupBit;
   });
-  std::ranges::sort(entries, {}, &IndexNode::Entry::claim_key);
+  std::ranges::sort(entries, {}, &IndexEntry::claim_key);
   Bytes encoding;
   std::optional<std::uint64_t> previous_key;
-  for (const IndexNode::Entry& entry : entries) {
+  for (const IndexEntry& entry : entries) {
     if (std::exchange(previous_key, entry.claim_key) != entry.claim_key) {
       append_big_endian(encoding, entry.claim_key);
     }
@@ -108,10 +108,10 @@ void ClaimIndex::update_nodes() {
   update_records(LogKind::Verified);
   update_records(LogKind::Relayed);
   if (std::exchange(hashed_heads_, indexed_heads_) == indexed_heads_) return;
-  std::vector<IndexNode::Entry> entries;
+  std::vector<IndexEntry> entries;
   for (const LogKind log : {LogKind::Verified, LogKind::Relayed}) {
     for (IndexedRecord& record : records_[log]) {
-      entries.push_back({record.groups[log], record.claim_key, record.key_suffix});
+      entries.push_back({{record.groups[log], record.claim_key}, record.key_suffix});
     }
   }
   std::ranges::sort(entries, {}, get_sort_key);
@@ -126,13 +126,16 @@ void ClaimIndex::update_nodes() {
   }
 }
 
-IndexHash ClaimIndex::build_node(std::span<const IndexNode::Entry> entries) {
+IndexHash ClaimIndex::build_node(std::span<const IndexEntry> entries) {
   IndexNode node;
   if (entries.size() <= kMaxLeafEntryCount) {
     node.entries.assign(entries.begin(), entries.end());
+    while (!entries.empty() && entries.back().key_suffix == 0)
+      entries = entries.first(entries.size() - 1);
+    for (const IndexEntry& entry : entries) node.key_suffixes.push_back(entry.key_suffix);
   } else {
     int digit_index = 0;
-    const auto has_first_digit = [&](const IndexNode::Entry& entry) {
+    const auto has_first_digit = [&](const IndexEntry& entry) {
       return get_digit(entry, digit_index) == get_digit(entries.front(), digit_index);
     };
     while (has_first_digit(entries.back())) ++digit_index;

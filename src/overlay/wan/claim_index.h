@@ -19,6 +19,10 @@ inline constexpr std::uint32_t kProofGroupBit = 1U << 30;
 [[nodiscard]] std::uint32_t compute_group(LogKind log, const ServiceKeys& keys);
 [[nodiscard]] std::uint32_t compute_proof_group(std::uint64_t claim_key);
 
+struct IndexEntry : IndexNode::Entry {
+  std::uint64_t key_suffix = 0;
+};
+
 // A hash trie of the claims in both logs, ordered by group and claim key. Its shape depends only on
 // its content, so two hosts find their difference in time proportional to it, and any host can
 // supply a node of another's index. Every function first catches up with the logs.
@@ -49,7 +53,7 @@ class ClaimIndex {
   void update_records(LogKind log);
   void update_nodes();
   // Requires sorted, distinct entries. Returns the hash.
-  IndexHash build_node(std::span<const IndexNode::Entry> entries);
+  IndexHash build_node(std::span<const IndexEntry> entries);
 
   const Context& context_;
   PerLog<std::vector<IndexedRecord>> records_;

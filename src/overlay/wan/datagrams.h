@@ -62,8 +62,7 @@ struct IndexNode {
   struct Entry {
     std::uint32_t group = 0;
     std::uint64_t claim_key = 0;
-    std::uint64_t key_suffix = 0;  // In a proof group, both keys together are an alert key.
-    TOCSIN_WIRE_FIELDS(group, claim_key, key_suffix);
+    TOCSIN_WIRE_FIELDS(group, claim_key);
   };
   struct Child {
     std::uint32_t first_group = 0;
@@ -74,7 +73,9 @@ struct IndexNode {
 
   std::vector<Entry> entries;
   std::vector<Child> children;
-  TOCSIN_WIRE_FIELDS(entries, children);
+  // Parallel to `entries`, without trailing zeros. In a proof group, the rest of each alert key.
+  std::vector<std::uint64_t> key_suffixes;
+  TOCSIN_WIRE_FIELDS(entries, children, key_suffixes);
 };
 
 // Requests the first RecordChunk of an alert with a key of a ClaimIndex, unless it exceeds

@@ -51,7 +51,10 @@ void GapFinder::visit_node(IndexHash hash, int depth, Search& search) {
   }
   const auto node = index_.find_node(hash);
   if (!node) return gaps.node_hashes.push_back(hash);
-  for (const IndexNode::Entry& entry : node->entries) visit_entry(entry, search);
+  for (std::size_t index = 0; index < node->entries.size(); ++index) {
+    const std::uint64_t suffix = index < node->key_suffixes.size() ? node->key_suffixes[index] : 0;
+    visit_entry({node->entries[index], suffix}, search);
+  }
   // Each host starts at another child, so the hosts of a site fetch different alerts.
   const std::size_t offset = context_.get_host_id(context_.self) % 16;
   for (std::size_t index = 0; index < node->children.size(); ++index) {
@@ -64,7 +67,7 @@ void GapFinder::visit_node(IndexHash hash, int depth, Search& search) {
   }
 }
 
-void GapFinder::visit_entry(const IndexNode::Entry& entry, Search& search) {
+void GapFinder::visit_entry(const IndexEntry& entry, Search& search) {
   if (!should_visit(entry.group, entry.group, search) ||
       is_verified(entry.claim_key, entry.key_suffix) ||
       (search.scope == Scope::All &&

@@ -52,7 +52,7 @@ class GapFinder {
 
   [[nodiscard]] std::uint64_t compute_answer_key(HostId owner_id, std::uint64_t claim_key) const;
   void visit_node(IndexHash hash, int depth, Search& search);
-  void visit_entry(const IndexNode::Entry& entry, Search& search);
+  void visit_entry(const IndexEntry& entry, Search& search);
   [[nodiscard]] bool is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
                                  Scope scope) const;
   [[nodiscard]] bool should_visit(std::uint32_t first_group, std::uint32_t last_group,
