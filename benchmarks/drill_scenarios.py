@@ -8,6 +8,7 @@ from typing import Any
 Report = Mapping[str, Any]
 
 DROPS_PACKETS = "dropped_packet_count > 0"
+THIN_WAN = "--wan-mbit 2 --wan-rtt 280ms"
 COMPARISONS = {"==": operator.eq, "<=": operator.le, ">": operator.gt}
 
 
@@ -149,9 +150,27 @@ SCENARIOS = [
     Scenario("scan-traffic", "--scan-load 1.25", (DROPS_PACKETS,)),
     Scenario(
         "thin-wan",
-        "--hostile 0.3 --behaviours withhold --wan-mbit 2 --wan-rtt 280ms --wan-loss 0.15 "
+        f"--hostile 0.3 --behaviours withhold {THIN_WAN} --wan-loss 0.15 "
         "--scan-load 1.25 --duration 5s",
         (DROPS_PACKETS, "last_host_ms > 300", "idle_wan_mbit > 0", "idle_wan_mbit <= 1"),
+    ),
+    # The full queues drop a further sixth.
+    Scenario(
+        "half-loss",
+        f"--hostile 0.3 --behaviours silent {THIN_WAN} --wan-loss 0.4 --scan-load 1 --duration 8s",
+        (DROPS_PACKETS, "start_peak_wan_mbit <= 1"),
+    ),
+    Scenario(
+        "hostile-site",
+        "--hostile 0.3 --origin-site-hosts 12 --origin-site-hostile 9 --duration 8s "
+        f"--behaviours silent,withhold,flood-lease {THIN_WAN} --wan-loss 0.15",
+        (DROPS_PACKETS, "idle_wan_mbit <= 1"),
+    ),
+    define_return(
+        "thin-wan-partition",
+        f"--hostile 0.3 --behaviours lie,invent-index {THIN_WAN} --wan-loss 0.15 "
+        + format_absence("partition", "site-1"),
+        3000,
     ),
     Scenario("hostile-loss", "--hostile 0.3 --loss 0.15", (DROPS_PACKETS,)),
 ]
