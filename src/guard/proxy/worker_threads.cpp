@@ -19,8 +19,8 @@ WorkerThreads::WorkerThreads(EventLoop& loop)
 
 Result<> WorkerThreads::submit_task(std::function<void()> task,
                                     std::function<void()> on_completion) {
-  if (!pool_) TOCSIN_RETURN_IF_ERROR(start_threads());
-  asio::post(*pool_, [this, task = std::move(task), on_completion = std::move(on_completion)] {
+  if (threads_.empty()) TOCSIN_RETURN_IF_ERROR(start_threads());
+  asio::post(pool_, [this, task = std::move(task), on_completion = std::move(on_completion)] {
     task();
     std::unique_lock lock(mutex_);
     completions_.push_back(on_completion);
@@ -37,9 +37,9 @@ Result<> WorkerThreads::start_threads() {
   TOCSIN_RETURN_IF_ERROR(
       wake_up_receiver_.open(std::move(sockets.second), EventLoop::Trigger::WhileReadable));
   try {
-    pool_.emplace(kThreadCount);
+    while (threads_.size() < kThreadCount) threads_.emplace_back([this] { pool_.attach(); });
   } catch (const std::system_error& error) {
-    return make_error("cannot start thread_count={} threads: {}", kThreadCount, error.what());
+    if (threads_.empty()) return make_error("cannot start a thread: {}", error.what());
   }
   return {};
 }

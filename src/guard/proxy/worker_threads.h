@@ -3,7 +3,7 @@
 #include <asio/thread_pool.hpp>
 #include <functional>
 #include <mutex>
-#include <optional>
+#include <thread>
 #include <vector>
 
 #include "platform/event_loop.h"
@@ -15,8 +15,11 @@ namespace tocsin {
 class WorkerThreads {
  public:
   explicit WorkerThreads(EventLoop& loop);
+  WorkerThreads(const WorkerThreads&) = delete;
+  WorkerThreads& operator=(const WorkerThreads&) = delete;
+  ~WorkerThreads() { pool_.stop(); }
 
-  // on_completion runs in a later iteration of the loop. Fails if the threads cannot start.
+  // on_completion runs in a later iteration of the loop. Fails if no thread can start.
   [[nodiscard]] Result<> submit_task(std::function<void()> task,
                                      std::function<void()> on_completion);
 
@@ -28,7 +31,9 @@ class WorkerThreads {
   FileDescriptor wake_up_sender_;
   std::mutex mutex_;
   std::vector<std::function<void()>> completions_;  // Guarded by mutex_.
-  std::optional<asio::thread_pool> pool_;
+  // Asio's constructor never returns if it can start only some of its own threads.
+  asio::thread_pool pool_{0};
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace tocsin
