@@ -1,4 +1,5 @@
 #include <fmt/ranges.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -357,6 +358,28 @@ TEST(EnforcerTest, reports_a_process_whose_mappings_it_cannot_read) {
     EXPECT_THAT(process.get_enforcer().get_failures(),
                 ElementsAre(testing::Pair(BugId(), HasSubstr("CAP_SYS_PTRACE"))));
   }).get();
+}
+
+TEST(EnforcerTest, spares_other_confined_children_once_an_injected_call_has_killed_one) {
+  CheckedProcess process("o3", EnforcementMode::Screening);
+  std::vector<int> child_ids(5);
+  for (int& child_id : child_ids) {
+    child_id = static_cast<int>(process.run_command("fork_confined_child", "").value());
+    while (read_blocked_syscall(child_id).value_or(BlockedSyscall{}).number != SYS_pause)
+      process.handle_events();
+  }
+  process.set_checks(process.make_overflow_checks("stack", "memcpy"));
+  EXPECT_TRUE(process.run_command("stack_memcpy", make_text(1000)));
+  EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped));
+  std::erase_if(child_ids,
+                [](int id) { return !is_unreaped_task(id) || read_task_state(id) == 'Z'; });
+  EXPECT_EQ(child_ids.size(), 4);
+  EXPECT_THAT(process.get_enforcer().get_failures(),
+              ElementsAre(testing::Pair(BugId(), HasSubstr("seccomp"))));
+
+  for (const int child_id : child_ids) signal_process(child_id, SIGKILL);
+  while (std::ranges::any_of(child_ids, is_unreaped_task)) process.handle_events();
+  EXPECT_THAT(process.get_enforcer().get_failures(), IsEmpty());
 }
 
 TEST(EnforcerTest, leaves_stopped_process_stopped_and_patches_it_when_it_continues) {

@@ -3,6 +3,8 @@
 // the exported functions below. Each connection has a thread.
 #include <dlfcn.h>
 #include <immintrin.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <netinet/in.h>
 #include <spawn.h>
 #include <sys/mman.h>
@@ -178,6 +180,19 @@ EXPORTED long stack_library(Request request) {
 EXPORTED long deny_write_execute(Request /*request*/) { return prctl(65, 1, 0, 0, 0); }
 
 EXPORTED long forbid_dumps(Request /*request*/) { return prctl(PR_SET_DUMPABLE, 0, 0, 0, 0); }
+
+// Returns the ID of a waiting child, whose seccomp filter kills it at any mmap.
+EXPORTED long fork_confined_child(Request /*request*/) {
+  if (const pid_t child = fork(); child != 0) return child;
+  sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+                          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_mmap, 0, 1),
+                          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog program{std::size(filter), filter};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+  while (true) pause();
+}
 
 // Correct callers of the shared helpers, with larger buffers.
 EXPORTED long use_large_buffers(Request request) {

@@ -141,7 +141,7 @@ class PatchedProcess::Mapper {
 };
 
 void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
-                                 const FailureHandler& handle_failure) {
+                                 bool may_inject_calls, const FailureHandler& handle_failure) {
   if (plans.empty() && patches_.empty()) return;
   Mapper mapper(task_id, images.read_modules(task_id));
   if (mapper.get_modules().get_mappings().empty()) {
@@ -168,7 +168,8 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
     const auto module_base =
         find_module_base(mapper.get_modules(), plan->get_module(), plan->fragments.front().begin);
     if (!module_base) continue;
-    const Result<> installed = install_plan(mapper, plan, *module_base);
+    const Result<> installed = may_inject_calls ? install_plan(mapper, plan, *module_base)
+                                                : make_error("{}", kInjectionRefusal);
     if (!installed) handle_failure(*plan, installed.error());
   }
   if (runtime_address_ == 0 || std::ranges::none_of(plans, has_format_hook)) return;

@@ -9,6 +9,9 @@ namespace tocsin {
 
 using FunctionPlans = std::vector<std::shared_ptr<const FunctionPlan>>;
 
+inline constexpr std::string_view kInjectionRefusal =
+    "the seccomp filter of a running process forbids mapping the checks";
+
 // The runtime and the patches in one address space. A copy describes a forked child.
 // Trampolines are never unmapped, because a thread may be inside one.
 class PatchedProcess {
@@ -17,8 +20,9 @@ class PatchedProcess {
 
   // Removes the patches of other plans, and installs `plans` in the modules that are loaded. The
   // task is in an Interrupted stop, and no other task can run the code that changes.
+  // Without may_inject_calls, a plan that is not installed yet fails with kInjectionRefusal.
   void apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
-                   const FailureHandler& handle_failure);
+                   bool may_inject_calls, const FailureHandler& handle_failure);
   // For a child that was forked during apply_plans: restores all code, whatever its state.
   void remove_everything(int task_id, BuildImages& images);
 
