@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -183,6 +184,24 @@ def test_serves_a_request_that_hits_only_because_blocked_input_ran_before(protec
     for _ in range(3):
         assert send_request(protected_host, b"BOTH " + VARIANT, ATTACKER) == b""
         assert send_request(protected_host, b"USE", source) == b"OK\n"
+
+
+def test_screeners_have_neither_the_network_nor_the_files_of_the_host(protected_host):
+    assert send_request(protected_host, b"COPY short") == b"OK\n"
+    tracer_pids = set()
+    for pid in list_descendant_pids(protected_host.process.pid):
+        with contextlib.suppress(OSError):
+            status = Path(f"/proc/{pid}/status").read_text()
+            tracer_pids.add(int(status.partition("TracerPid:")[2].split()[0]))
+    pids = tracer_pids.intersection(list_screener_pids(protected_host))
+    assert pids
+    for directory in (Path(f"/proc/{pid}") for pid in pids):
+        for name in ("net", "mnt", "pid", "ipc", "user"):
+            assert os.readlink(directory / "ns" / name) != os.readlink(f"/proc/self/ns/{name}")
+        lines = (directory / "status").read_text().splitlines()
+        assert {"Seccomp:\t2", "NoNewPrivs:\t1", "CapPrm:\t" + "0" * 16} <= set(lines)
+        assert Path(f"{directory}/root{TOY_DIRECTORY.resolve()}/deferredd").exists()
+        assert not Path(f"{directory}/root{protected_host.config_path}").exists()
 
 
 def test_keeps_a_session_and_its_protection_when_the_screeners_die(protected_host):
