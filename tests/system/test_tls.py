@@ -137,3 +137,20 @@ def test_replica_has_another_key_even_if_its_directory_is_listed(create_cluster,
     greeting, replica_digest, _ = host.query("service", "test", "tls")["reply"].split("\\x0a")
     assert greeting == "hello" and len(replica_digest) == 64 and replica_digest != live_digest
     assert len({host.get_service_status()["build_id"] for host in cluster}) == 1
+
+
+@pytest.mark.parametrize("line_ending", [b"\n", b"\r\n"])
+def test_replica_lacks_a_copy_of_the_key_that_a_renewal_has_replaced(create_cluster, line_ending):
+    (host,) = cluster = create_cluster(1)
+    path = host.directory / "tls" / "copy.pem"
+    replica = {"files": [path.parent], "probe_request": "request\n"}
+    key = add_tls_service(host, replica=replica)["key"].read_bytes().replace(b"\n", line_ending)
+    path.write_bytes(key)
+    cluster.start()
+    create_identity(path.parent)
+    host.config_path.write_text(host.config_path.read_text().replace('"request', f'"digest {path}'))
+    host.run("config", "reload")
+    wait_until(lambda: len(host.read_events("service_started")) == 2)
+    replica_digest = host.query("service", "test", "tls")["reply"].split("\\x0a")[1]
+    assert len(replica_digest) == 64 and replica_digest != hashlib.sha256(key).hexdigest()
+    assert len({event["build_id"] for event in host.read_events("service_started")}) == 1

@@ -83,7 +83,7 @@ void BuildRecorder::keep_first_error(const Result<>& result) {
 }
 
 ReplicaSpec BuildRecorder::get_spec() const {
-  ReplicaSpec spec = substitute_tls_files(builder_.get_spec());
+  ReplicaSpec spec = substitute_tls_files(builder_.get_spec(), &tls_keys_);
   spec.setup_error = first_error_;
   if (spec.settings.skips_wrappers && !server_launch_.program.empty()) {
     spec.program = server_launch_.program;

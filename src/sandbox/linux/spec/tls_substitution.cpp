@@ -5,14 +5,15 @@
 namespace tocsin {
 namespace {
 
-// Returns the base64 text of the private key in a PEM file, or an empty string.
+// Returns the first base64 line of the private key in a PEM file, or an empty string. It identifies
+// a copy whatever its line endings.
 Bytes read_key_text(const Path& path) {
   constexpr ByteView kEndOfHeader = "PRIVATE KEY-----";
   const Bytes content = read_file(path, kMaxTlsFileBytes).value_or("");
   const std::size_t header_offset = content.find(kEndOfHeader);
   if (header_offset == Bytes::npos) return {};
-  const std::size_t begin = header_offset + kEndOfHeader.size();
-  return content.substr(begin, content.find("-----", begin) - begin);
+  const auto lines = split_words(content.substr(header_offset + kEndOfHeader.size()), " \r\n");
+  return lines.empty() ? Bytes() : lines.front();
 }
 
 void replace_content(ReplicaFile& file, const Bytes& content) {
@@ -23,7 +24,7 @@ void replace_content(ReplicaFile& file, const Bytes& content) {
 
 }  // namespace
 
-ReplicaSpec substitute_tls_files(ReplicaSpec spec) {
+ReplicaSpec substitute_tls_files(ReplicaSpec spec, std::set<Bytes>* known_keys) {
   if (!spec.settings.tls) return spec;
   const TlsFiles files = *spec.settings.tls;
   ReplicaSpecBuilder builder(std::move(spec));
@@ -39,10 +40,14 @@ ReplicaSpec substitute_tls_files(ReplicaSpec spec) {
   const Bytes pair = files.replica_key + files.replica_certificate;
   replace_content(spec.files[certificate_path], files.replica_certificate);
   replace_content(spec.files[key_path], key_path == certificate_path ? pair : files.replica_key);
-  const Bytes key_text = read_key_text(key_path);
-  for (auto& [path, file] : spec.files) {
-    if (!key_text.empty() && file.content.find(key_text) != Bytes::npos)
-      replace_content(file, pair);
+  std::set<Bytes> own_keys;
+  std::set<Bytes>& keys = known_keys != nullptr ? *known_keys : own_keys;
+  keys.insert(read_key_text(key_path));
+  keys.erase("");
+  for (const Bytes& key_text : keys) {
+    for (auto& [path, file] : spec.files) {
+      if (file.content.find(key_text) != Bytes::npos) replace_content(file, pair);
+    }
   }
   return spec;
 }
