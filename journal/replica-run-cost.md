@@ -74,6 +74,8 @@ leave it behind, although 80% of these sessions reuse a long-lived connection. I
 - **A complete request and an unterminated exploit in one segment.** The reply made the guard forward the end of the stream.
 - **Unread input** after an error reply, or behind a sleeping thread, now runs again in isolation. So does a step that starts a
   long sleep, which only an isolated replica skips: in the shared one it could be a watchdog.
+- **A timer that expired just after the scan** counted as awaited. That was the probable cause of one failure in 32 runs of its
+  test on starved cores. Another scan now follows.
 - **A greeting** counted as empty while the connection had no worker. dispatch's divergent replies fell from 609 to 7.
 
 A timer cannot be closed in general: its delay is unbounded, and every benign request would have to wait as long.

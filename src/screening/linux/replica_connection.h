@@ -79,6 +79,7 @@ struct StepWaits {
   // Both are absent until the first idle replica. A later wait belongs to other input.
   std::optional<std::set<TimedWait::Key>> wait_keys;
   std::optional<IdlePolicy> policy;
+  bool was_pending = false;  // At the previous check.
 };
 
 }  // namespace tocsin

@@ -36,10 +36,11 @@ ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) 
   step_->waits.wait_keys.emplace();
   for (const TimedWait& wait : waits) step_->waits.wait_keys->insert(wait.key);
   if (!step_->waits.policy) step_->waits.policy.emplace(scanner.list_periodic_waits());
-  return step_->waits.policy->is_idle(waits, may_be_queued ? InputProgress::Unanswered : *progress,
-                                      get_current_time())
-             ? final_state
-             : StepState::Waiting;
+  const bool is_pending = !step_->waits.policy->is_idle(
+      waits, may_be_queued ? InputProgress::Unanswered : *progress, get_current_time());
+  // The timeout may have expired after the scan, so its work needs another one.
+  const bool was_pending = std::exchange(step_->waits.was_pending, is_pending);
+  return is_pending || was_pending ? StepState::Waiting : final_state;
 }
 
 }  // namespace tocsin
