@@ -94,6 +94,7 @@ class GuardFixture : public testing::Test {
   std::function<ScreeningVerdict(const ObservedSession&)> classifier_ = classify_by_marker;
   // Otherwise the shared replica's runs collect in shared_runs_.
   bool is_screening_automatic_ = true;
+  bool are_isolated_replicas_stalled_ = false;
   std::deque<ReplicaRun> shared_runs_;
   std::vector<ObservedSession> shadow_samples_;
   std::vector<BlockEvent> block_events_;

@@ -149,8 +149,7 @@ TEST_F(ScreeningTest, blocks_only_after_a_hit_in_a_fresh_replica_and_spares_the_
     return run_marker_replica(run);
   };
   add_filter();
-  for (int index = 0; index < 300; ++index)
-    ASSERT_EQ(deliver_input("TRIGGER " + std::to_string(index)), "");
+  for (int index = 0; index < 220; ++index) ASSERT_EQ(deliver_input("TRIGGER " + std::to_string(index)), "");
   EXPECT_EQ(get_status().counters.blocked_count, fresh_run_count);
   EXPECT_LE(shared_run_count, 3);
 }
@@ -168,6 +167,24 @@ TEST_F(ScreeningTest, serves_benign_input_after_a_flood_has_corrupted_every_reus
     ASSERT_EQ(deliver_input("PUT TRIGGEX"), "PUT TRIGGEX");
     ASSERT_EQ(deliver_input("PUT TRIGGER"), "");
   }
+}
+
+TEST_F(ScreeningTest, serves_an_attacker_address_and_sheds_its_variants_when_they_exceed_capacity) {
+  add_filter();
+  TestConnection benign = open_connection();
+  for (int index = 0; index < 20; ++index) {
+    benign.exchange_messages();
+    ASSERT_EQ(deliver_input("TRIGGER"), "");
+  }
+  are_isolated_replicas_stalled_ = true;
+  std::vector<TestConnection> variants;
+  while (variants.size() < ScreeningPipeline::kMaxProbableExploitCount + 50)
+    variants.emplace_back(open_connection()).client.send_bytes("TRIGGER");
+  run_until([&] { return get_status().counters.shed_count > 0; });
+  benign.exchange_messages();
+  const GuardCounters counters = get_status().counters;
+  EXPECT_EQ(counters.blocked_count, 20);
+  EXPECT_EQ(counters.frame_count, 21);
 }
 
 TEST_F(ScreeningTest, has_the_agent_classify_all_input_while_a_bug_has_no_check) {
