@@ -68,7 +68,7 @@ class LoadGenerator {
     standard_input_.async_wait(asio::posix::stream_descriptor::wait_read,
                                [this](std::error_code /*error*/) { stop_arrivals(); });
     start_time_ = get_current_time();
- const std::clock_t start_cpu_time = std::clock();
+    const std::clock_t start_cpu_time = std::clock();
     const std::chrono::nanoseconds start_unix_time(get_unix_time_ns());
     if (options_.concurrency == 0) schedule_arrivals(start_time_);
     for (std::size_t index = 0; index < options_.concurrency; ++index) start_session(start_time_);
@@ -79,7 +79,8 @@ class LoadGenerator {
     report.update(
         {{"requests_per_second", std::round(static_cast<double>(latencies_ms_.size()) / seconds)},
          {"seconds", seconds},
-{"generator_cpu_share", static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC / seconds},
+         {"generator_cpu_share",
+          static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC / seconds},
          {"session_count", session_count_},
          {"failed_session_count", failure_offsets_ms_.size()},
          {"wrong_reply_count", wrong_reply_count_},

@@ -60,6 +60,7 @@ constexpr auto kServiceMetrics = std::to_array<MetricDefinition>({
     {"guard_frames_total", "/guard/frame_count", "Forwarded frames."},
     {"guard_screened_total", "/guard/screened_frame_count", "Frames forwarded after screening."},
     {"guard_blocked_total", "/guard/blocked_count", "Blocked frames."},
+    {"guard_shed_total", "/guard/shed_count", "Input that could be neither screened nor passed."},
     {"guard_hold_timeouts_total", "/guard/hold_timeout_count", "Waits beyond hold_timeout."},
     {"guard_would_block_total", "/guard/would_block_count", "Blocks that observe mode skipped."},
     {"guard_would_hold_total", "/guard/would_hold_count", "Holds that observe mode skipped."},

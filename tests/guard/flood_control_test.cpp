@@ -69,7 +69,7 @@ TEST(ClientHistoryTest, classifies_an_attacker_and_its_subnet_until_the_mark_exp
     clients.mark_attacker(asio::ip::make_address(address), current_time);
   for (std::uint32_t count = 0; count < ClientHistory::kMinCleanPassCount; ++count) {
     for (const char* address : {"10.0.0.1", "10.0.0.2"})
-      clients.record_pass(asio::ip::make_address(address));
+      clients.record_pass(asio::ip::make_address(address), current_time);
   }
   EXPECT_EQ(classify_client("10.0.0.1"), ClientClass::Attacker);
   EXPECT_EQ(classify_client("10.0.0.2"), ClientClass::Clean);
@@ -78,6 +78,18 @@ TEST(ClientHistoryTest, classifies_an_attacker_and_its_subnet_until_the_mark_exp
   EXPECT_EQ(classify_client("10.0.1.1"), ClientClass::Unknown);
   current_time += ClientHistory::kAttackerExpiry;
   EXPECT_EQ(classify_client("10.0.0.1"), ClientClass::Clean);
+}
+
+TEST(ClientHistoryTest, takes_a_subnet_for_benign_only_if_it_was_clean_well_before_its_exploit) {
+  for (const Duration age : {Duration(100ms), ClientHistory::kMinBenignSubnetAge}) {
+    ClientHistory clients;
+    const TimePoint start_time{1h};
+    const asio::ip::address_v4 client(1);
+    for (std::uint32_t count = 0; count < ClientHistory::kMinCleanPassCount; ++count)
+      clients.record_pass(client, start_time);
+    clients.mark_attacker(client, start_time + age);
+    EXPECT_EQ(clients.is_in_benign_subnet(client), age == ClientHistory::kMinBenignSubnetAge);
+  }
 }
 
 }  // namespace

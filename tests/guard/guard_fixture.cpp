@@ -106,7 +106,7 @@ void GuardFixture::create_agent() {
     auto [own_socket, guard_socket] = require_value(create_socket_pair());
     screeners_.emplace_back(io_context_, std::move(own_socket), [this](ReplicaRun run) {
       if (are_isolated_replicas_stalled_ && !run.is_shared) return;
- if (is_screening_automatic_ || !run.is_shared) return run.send_result(replica_model_(run));
+      if (is_screening_automatic_ || !run.is_shared) return run.send_result(replica_model_(run));
       shared_runs_.push_back(std::move(run));
     });
     return std::move(guard_socket);

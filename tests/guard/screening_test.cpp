@@ -149,7 +149,8 @@ TEST_F(ScreeningTest, blocks_only_after_a_hit_in_a_fresh_replica_and_spares_the_
     return run_marker_replica(run);
   };
   add_filter();
-  for (int index = 0; index < 220; ++index) ASSERT_EQ(deliver_input("TRIGGER " + std::to_string(index)), "");
+  for (int index = 0; index < 220; ++index)
+    ASSERT_EQ(deliver_input("TRIGGER " + std::to_string(index)), "");
   EXPECT_EQ(get_status().counters.blocked_count, fresh_run_count);
   EXPECT_LE(shared_run_count, 3);
 }

@@ -97,7 +97,8 @@ bool ScreeningPipeline::should_skip(const LoggedSession& session, bool is_cut_of
                         : !risk_model_.is_unlike_exploits(features))
     return false;
   last_skip_time_ = current_time;
-  if (client_class != ClientClass::Clean) clients_.record_pass(session.client.address());
+  if (client_class != ClientClass::Clean)
+    clients_.record_pass(session.client.address(), current_time);
   return true;
 }
 

@@ -36,15 +36,18 @@ void ClientHistory::mark_attacker(const asio::ip::address& client, TimePoint cur
 }
 
 void ClientHistory::mark_attacking_subnet(const asio::ip::address& client, TimePoint current_time) {
+  if (benign_subnets_.contains(get_subnet(client), current_time - kMinBenignSubnetAge))
+    benign_subnets_.insert(get_subnet(client), TimePoint::min());  // No min_time precedes that.
   attacking_subnets_.insert(get_subnet(client), current_time);
 }
 
-void ClientHistory::record_pass(const asio::ip::address& client) {
+void ClientHistory::record_pass(const asio::ip::address& client, TimePoint current_time) {
   if (pass_counts_.size() == kMaxClientCount) pass_counts_.clear();
   std::uint32_t& count = pass_counts_[client];
   if (count < kMinCleanPassCount && ++count == kMinCleanPassCount &&
-      !attacking_subnets_.contains(get_subnet(client), TimePoint::min()))
-    benign_subnets_.insert(get_subnet(client), {});
+      !attacking_subnets_.contains(get_subnet(client), TimePoint::min()) &&
+      !is_in_benign_subnet(client))
+    benign_subnets_.insert(get_subnet(client), current_time);
 }
 
 ClientClass ClientHistory::classify_client(const asio::ip::address& client,

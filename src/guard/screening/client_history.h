@@ -24,13 +24,15 @@ class ClientHistory {
   static constexpr std::size_t kMaxClientCount = 65536;  // Of each kind.
   static constexpr Duration kAttackerExpiry = std::chrono::minutes(10);
   static constexpr Duration kAttackingSubnetExpiry = std::chrono::seconds(3);
+  // The harmless requests of a flood can make an address clean before its exploits have run.
+  static constexpr Duration kMinBenignSubnetAge = std::chrono::seconds(2);
   // A worm's first session is its exploit, and has fewer batches than this.
   static constexpr std::uint32_t kMinCleanPassCount = 32;
 
   void mark_attacker(const asio::ip::address& client, TimePoint current_time);
   // Only for is_in_attacking_subnet.
   void mark_attacking_subnet(const asio::ip::address& client, TimePoint current_time);
-  void record_pass(const asio::ip::address& client);
+  void record_pass(const asio::ip::address& client, TimePoint current_time);
   void forget_passes(const asio::ip::address& client) { pass_counts_.erase(client); }
 
   [[nodiscard]] ClientClass classify_client(const asio::ip::address& client,
@@ -40,7 +42,8 @@ class ClientHistory {
   [[nodiscard]] bool is_in_attacking_subnet(const asio::ip::address& client,
                                             TimePoint current_time) const;
 
-  // Whether any client of its subnet was clean before the first exploit from there.
+  // Whether any client of its subnet was clean kMinBenignSubnetAge before the first exploit from
+  // there.
   [[nodiscard]] bool is_in_benign_subnet(const asio::ip::address& client) const;
 
  private:

@@ -339,7 +339,7 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
     sessions_.at(session.session_id).boundary_frame_count = end_index;
   if ((action == ScreeningAction::Pass || action == ScreeningAction::PassUnscreened) &&
       !finished.has_failed_alone) {
-    clients_.record_pass(finished.entry.client);
+    clients_.record_pass(finished.entry.client, get_current_time());
     risk_model_.add_benign_input(finished.features);
   }
   if (action == ScreeningAction::PassUnscreened) last_skip_time_ = get_current_time();
