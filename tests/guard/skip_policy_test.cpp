@@ -66,9 +66,11 @@ TEST_F(SkipPolicyTest, suspends_skipping_for_the_class_of_client_that_sent_an_ex
   policy_.record_exploit(ClientClass::Unknown, current_time_);
   EXPECT_FALSE(review_input(ClientClass::Unknown, 4s, 1000));
   EXPECT_TRUE(should_skip(ClientClass::Clean));
-  policy_.record_exploit(ClientClass::Clean, current_time_);
+  for (int count = 0; count < 20; ++count)
+    policy_.record_exploit(ClientClass::Clean, current_time_);
+  current_time_ += SkipPolicy::kMaxSuspension - 1ms;
   EXPECT_FALSE(should_skip(ClientClass::Clean));
-  current_time_ += SkipPolicy::kMaxSuspension;
+  current_time_ += 1ms;
   EXPECT_TRUE(should_skip(ClientClass::Clean));
 }
 

@@ -50,9 +50,15 @@ bool ScreeningPipeline::should_skip_in_flood(const asio::ip::address& client, bo
 ClientClass ScreeningPipeline::get_skip_class(const asio::ip::address& client,
                                               TimePoint current_time) const {
   const ClientClass client_class = clients_.classify_client(client, current_time);
-  return client_class > ClientClass::Unknown && clients_.is_in_benign_subnet(client)
-             ? ClientClass::Unknown
-             : client_class;
+  if (clients_.is_in_benign_subnet(client)) return std::min(client_class, ClientClass::Unknown);
+  return clients_.has_subnet_attacked(client, current_time) ? ClientClass::AttackerSubnet
+                                                            : client_class;
+}
+
+bool ScreeningPipeline::is_unusual(const InputFeatures& features, ClientClass client_class) const {
+  return risk_model_.is_outlier(features) ||
+         risk_model_.estimate_risk(features) >
+             (client_class == ClientClass::Clean ? kMaxBenignRisk : RiskModel::kInitialRisk);
 }
 
 bool ScreeningPipeline::should_skip_waiting_job(const ScreeningJob& job, std::size_t backlog_count,
@@ -93,7 +99,7 @@ bool ScreeningPipeline::should_skip(const LoggedSession& session, bool is_cut_of
   const InputFeatures features = extract_features(
       history, session.is_answered || get_protocol(session) == Protocol::Udp,
       history.bytes.substr(history.frames.empty() ? 0 : history.frames.back().end_offset));
-  if (skips_usual_input ? risk_model_.is_unusual(features)
+  if (skips_usual_input ? is_unusual(features, client_class)
                         : !risk_model_.is_unlike_exploits(features))
     return false;
   last_skip_time_ = current_time;
@@ -155,7 +161,7 @@ bool ScreeningPipeline::is_expendable(const ScreeningJob& job) const {
 void ScreeningPipeline::update_ranking(ScreeningJob& job, TimePoint current_time) {
   const bool was_probable_exploit = job.is_probable_exploit();
   rank_job(job, current_time);
-  job.is_unusual = risk_model_.is_unusual(job.features);
+  job.is_unusual = is_unusual(job.features, classify_client(job));
   if (job.is_running || job.round_id != 0 || !(was_probable_exploit || job.is_probable_exploit()))
     return;
   if (ScreenerPool* pool = find_pool(job.stage)) {

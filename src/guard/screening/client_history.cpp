@@ -30,7 +30,6 @@ bool ClientHistory::AddressSet::contains(const asio::ip::address& address,
 
 void ClientHistory::mark_attacker(const asio::ip::address& client, TimePoint current_time) {
   attackers_.insert(client, current_time);
-  attacker_subnets_.insert(get_subnet(client), current_time);
   mark_attacking_subnet(client, current_time);
   forget_passes(client);
 }
@@ -55,14 +54,19 @@ ClientClass ClientHistory::classify_client(const asio::ip::address& client,
   const TimePoint min_time = current_time - kAttackerExpiry;
   if (attackers_.contains(client, min_time)) return ClientClass::Attacker;
   if (has_enough_passes(client)) return ClientClass::Clean;
-  return attacker_subnets_.contains(get_subnet(client), min_time) ? ClientClass::AttackerSubnet
-                                                                  : ClientClass::Unknown;
+  return has_subnet_attacked(client, current_time) ? ClientClass::AttackerSubnet
+                                                   : ClientClass::Unknown;
 }
 
 bool ClientHistory::is_in_attacking_subnet(const asio::ip::address& client,
                                            TimePoint current_time) const {
   return attacking_subnets_.contains(get_subnet(client), current_time - kAttackingSubnetExpiry) &&
          !has_enough_passes(client);
+}
+
+bool ClientHistory::has_subnet_attacked(const asio::ip::address& client,
+                                        TimePoint current_time) const {
+  return attacking_subnets_.contains(get_subnet(client), current_time - kAttackerExpiry);
 }
 
 bool ClientHistory::is_in_benign_subnet(const asio::ip::address& client) const {

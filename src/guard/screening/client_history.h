@@ -30,7 +30,7 @@ class ClientHistory {
   static constexpr std::uint32_t kMinCleanPassCount = 32;
 
   void mark_attacker(const asio::ip::address& client, TimePoint current_time);
-  // Only for is_in_attacking_subnet.
+  // For input that is probably an exploit.
   void mark_attacking_subnet(const asio::ip::address& client, TimePoint current_time);
   void record_pass(const asio::ip::address& client, TimePoint current_time);
   void forget_passes(const asio::ip::address& client) { pass_counts_.erase(client); }
@@ -42,6 +42,9 @@ class ClientHistory {
   [[nodiscard]] bool is_in_attacking_subnet(const asio::ip::address& client,
                                             TimePoint current_time) const;
 
+  // Within kAttackerExpiry.
+  [[nodiscard]] bool has_subnet_attacked(const asio::ip::address& client,
+                                         TimePoint current_time) const;
   // Whether any client of its subnet was clean kMinBenignSubnetAge before the first exploit from
   // there.
   [[nodiscard]] bool is_in_benign_subnet(const asio::ip::address& client) const;
@@ -62,7 +65,6 @@ class ClientHistory {
   [[nodiscard]] bool has_enough_passes(const asio::ip::address& client) const;
 
   AddressSet attackers_;
-  AddressSet attacker_subnets_;
   AddressSet attacking_subnets_;
   AddressSet benign_subnets_;
   std::unordered_map<asio::ip::address, std::uint32_t> pass_counts_;

@@ -12,7 +12,6 @@ constexpr std::uint8_t kMinFrequentInputCount = 64;
 constexpr std::size_t kMaxSampleCount = 512;
 constexpr std::size_t kSamplePeriod = 32;
 constexpr int kSamplesPerExploit = 3;
-constexpr float kInitialRisk = -3;
 constexpr float kOutlierRisk = 2;
 constexpr float kLearningRate = 0.7F;
 constexpr float kGradientSmoothing = 0.01F;
@@ -61,10 +60,6 @@ float RiskModel::estimate_risk(const InputFeatures& features) const {
   visit_components(features,
                    [&](std::size_t index, float value) { risk += weights_[index].value * value; });
   return risk;
-}
-
-bool RiskModel::is_unusual(const InputFeatures& features) const {
-  return is_outlier(features) || estimate_risk(features) > kInitialRisk;
 }
 
 bool RiskModel::is_unlike_exploits(const InputFeatures& features) const {

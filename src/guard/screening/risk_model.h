@@ -13,13 +13,13 @@ namespace tocsin {
 // It uses no memory before the first input, about 1 MiB then, and 1 MiB more after an exploit.
 class RiskModel {
  public:
+  static constexpr float kInitialRisk = -3;  // Of input with no learned feature.
+
   // Returns the log-odds of an exploit.
   [[nodiscard]] float estimate_risk(const InputFeatures& features) const;
   // Whether a frequent field is longer than in any benign input so far. It needs no exploit to
   // learn from, so it also applies to the first one.
   [[nodiscard]] bool is_outlier(const InputFeatures& features) const;
-  // Whether it is an outlier, or resembles the exploits more than the benign input.
-  [[nodiscard]] bool is_unusual(const InputFeatures& features) const;
   // Whether many exploits are known, and each had a much higher risk when it arrived.
   [[nodiscard]] bool is_unlike_exploits(const InputFeatures& features) const;
 

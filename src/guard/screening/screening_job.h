@@ -44,7 +44,7 @@ struct ScreeningJob {
   TimePoint start_time;
   InputFeatures features;
   float content_risk = 0;
-  bool is_unusual = true;       // As in RiskModel.
+  bool is_unusual = true;       // As in WaitingInput.
   TimePoint next_ranking_time;  // When those two and entry.risk are estimated again.
 
   ScreeningStage stage = ScreeningStage::Shared;

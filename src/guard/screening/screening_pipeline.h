@@ -130,6 +130,7 @@ class ScreeningPipeline {
                                            TimePoint current_time) const;
   [[nodiscard]] bool should_skip_waiting_job(const ScreeningJob& job, std::size_t backlog_count,
                                              TimePoint current_time);
+  [[nodiscard]] bool is_unusual(const InputFeatures& features, ClientClass client_class) const;
   void rank_job(ScreeningJob& job, TimePoint current_time);
   [[nodiscard]] static ScreeningStage choose_first_stage(const ScreeningJob& job);
   void schedule_review();

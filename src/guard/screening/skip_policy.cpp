@@ -74,9 +74,9 @@ void SkipPolicy::review_service_delay(Duration delay, TimePoint current_time) {
 
 void SkipPolicy::record_exploit(ClientClass client_class, TimePoint current_time) {
   const TimePoint max_end_time = current_time + kMaxSuspension;
-  if (client_class == ClientClass::Clean) clean_clients_.suspension_end_time = max_end_time;
-  if (client_class != ClientClass::Unknown) return;
-  TimePoint& end_time = unknown_clients_.suspension_end_time;
+  if (client_class > ClientClass::Unknown) return;
+  TimePoint& end_time =
+      (client_class == ClientClass::Clean ? clean_clients_ : unknown_clients_).suspension_end_time;
   end_time = std::min(std::max(end_time, current_time) + kSuspensionIncrement, max_end_time);
 }
 

@@ -14,7 +14,7 @@ struct WaitingInput {
   Duration wait_duration{};
   std::size_t backlog_count = 0;   // Of such inputs.
   bool is_cut_off = false;         // As in ScreeningInput.
-  bool is_unusual = false;         // As in RiskModel.
+  bool is_unusual = false;         // It is an outlier, or somewhat resembles the exploits.
   bool resembles_exploit = false;  // By its content alone.
 };
 
@@ -39,8 +39,8 @@ class SkipPolicy {
   static constexpr Duration kMinOverloadPeriod = std::chrono::seconds(1);
   static constexpr Duration kMaxOverloadPeriod = std::chrono::seconds(16);
   static constexpr Duration kLoadInterval = std::chrono::milliseconds(250);
-  // An exploit from a clean client suspends all skipping for the maximum. One from an unknown
-  // client is expected, and only extends the suspension for that class by the increment.
+  // Each exploit extends a suspension of skipping: for all clients if it came from a clean one, and
+  // otherwise for unknown ones.
   static constexpr Duration kMaxSuspension = std::chrono::seconds(10);
   static constexpr Duration kSuspensionIncrement = std::chrono::seconds(1);
 
