@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "guard/screening/screening_pipeline.h"
 #include "platform/clock.h"
@@ -15,6 +16,8 @@ constexpr std::array kClientRisks = {-4.0F, -2.0F, 0.0F, 0.0F};
 constexpr float kMinLongSessionRisk = 2;
 // A plain crash, or a hit in a reused replica, proves nothing but is strong evidence.
 constexpr float kFailureRisk = 4;
+constexpr float kRankStep = 0.01F;
+constexpr float kBacklogWeight = 0.1F;
 
 }  // namespace
 
@@ -33,11 +36,25 @@ void ScreeningPipeline::rank_job(ScreeningJob& job, TimePoint current_time) {
     job.entry.risk += kFailureRisk;
 }
 
-ScreeningStage ScreeningPipeline::choose_first_stage(const ScreeningJob& job) {
-  const bool needs_precheck = job.is_probable_exploit() && !job.is_prechecked &&
+// A precheck costs one run. An exploit in the shared replica costs one for each input of its round.
+ScreeningStage ScreeningPipeline::choose_first_stage(const ScreeningJob& job) const {
+  const TimePoint current_time = get_current_time();
+  const bool is_in_flood = flood_control_.is_flooded(current_time) &&
+                           clients_.is_in_attacking_subnet(job.entry.client, current_time);
+  const float max_risk = kMaxBenignRisk - (is_in_flood ? std::log1p(clean_backlog_count_) : 0);
+  const bool needs_precheck = job.entry.risk > max_risk && !job.is_prechecked &&
                               !job.session->record.is_truncated() &&
                               (job.has_short_history() || job.entry.risk >= kMinLongSessionRisk);
   return needs_precheck ? ScreeningStage::Precheck : ScreeningStage::Shared;
+}
+
+// A failed round waits for its cause, which is least likely to be a clean client's input.
+float ScreeningPipeline::get_queue_rank(const ScreeningJob& job) const {
+  if (job.round_id != 0)
+    return kMaxBenignRisk + (classify_client(job) == ClientClass::Clean ? kRankStep : 0);
+  if (job.is_prechecked && !job.has_failed_alone) return kMaxBenignRisk;
+  return std::max(job.entry.risk, kMaxBenignRisk) +
+         (job.stage == ScreeningStage::Precheck ? 2 * kRankStep : 0);
 }
 
 bool ScreeningPipeline::should_skip_in_flood(const asio::ip::address& client, bool is_cut_off,
@@ -126,6 +143,11 @@ void ScreeningPipeline::review_backlog() {
   const auto untried_count = static_cast<std::size_t>(
       std::ranges::count_if(jobs_, [&](const auto& entry) { return is_untried(entry.second); }));
   const std::size_t max_backlog_count = std::min(kMaxBacklogCount, handlers_.get_session_limit());
+  const auto clean_count = std::ranges::count_if(jobs_, [&](const auto& entry) {
+    return is_untried(entry.second) && classify_client(entry.second) <= ClientClass::Unknown;
+  });
+  clean_backlog_count_ =
+      std::lerp(clean_backlog_count_, static_cast<float>(clean_count), kBacklogWeight);
   std::vector<ScreeningJob*> probable_exploits;
   for (auto next = jobs_.begin(); next != jobs_.end();) {
     ScreeningJob& job = (next++)->second;

@@ -75,10 +75,16 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
 
 void ScreeningPipeline::release_candidates(const std::vector<ScreeningJob*>& candidates) {
   for (ScreeningJob* job : candidates) {
-    // An input can hit more often alone than it did in the round, so no short session is exempted.
     if (job->is_running) continue;
-    const bool needs_isolated_run =
-        is_in_isolation(job) && (job->has_short_history() || !job->has_complete_run);
+    // An input can hit more often alone than it did in the round, so a short session runs alone
+    // unless it could have skipped screening.
+    const bool is_exempt =
+        !job->has_short_history() ||
+        (flood_control_.is_flooded(get_current_time()) &&
+         skip_policy_.should_skip_usual_input(get_skip_class(job->entry.client, get_current_time()),
+                                              job->input.is_cut_off, get_current_time()) &&
+         !is_unusual(job->features, classify_client(*job)));
+    const bool needs_isolated_run = is_in_isolation(job) && !(is_exempt && job->has_complete_run);
     isolation_pool_.cancel_request(job->entry);
     rank_job(*job, get_current_time());
     if (needs_isolated_run) {

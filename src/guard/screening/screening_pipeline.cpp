@@ -224,12 +224,8 @@ void ScreeningPipeline::enter_stage(ScreeningJob& job, ScreeningStage stage, Iso
   job.stage = stage;
   job.scope = scope;
   job.is_running = false;
-  if (ScreenerPool* pool = find_pool(stage)) {
-    // A whole round waits for each of its runs.
-    const bool is_urgent = job.round_id != 0 || (job.is_prechecked && !job.has_failed_alone);
-    return pool->submit_request(
-        {job.entry.screening_id, job.entry.client, is_urgent ? kMaxBenignRisk : job.entry.risk});
-  }
+  if (ScreenerPool* pool = find_pool(stage))
+    return pool->submit_request({job.entry.screening_id, job.entry.client, get_queue_rank(job)});
   if (stage == ScreeningStage::Candidate) return;
   job.classification_id = classifications_.enqueue_request(
       {job.entry.client, job.entry.risk,

@@ -132,7 +132,8 @@ class ScreeningPipeline {
                                              TimePoint current_time);
   [[nodiscard]] bool is_unusual(const InputFeatures& features, ClientClass client_class) const;
   void rank_job(ScreeningJob& job, TimePoint current_time);
-  [[nodiscard]] static ScreeningStage choose_first_stage(const ScreeningJob& job);
+  [[nodiscard]] ScreeningStage choose_first_stage(const ScreeningJob& job) const;
+  [[nodiscard]] float get_queue_rank(const ScreeningJob& job) const;
   void schedule_review();
   void review_backlog();
   [[nodiscard]] bool is_expendable(const ScreeningJob& job) const;
@@ -184,6 +185,8 @@ class ScreeningPipeline {
   std::uint64_t replica_number_ = 1;  // Changes when the shared replica is replaced.
   bool has_shared_replica_hit_ = false;
   TimePoint review_time_;  // The deadline of review_timer_.
+  float clean_backlog_count_ =
+      0;  // The moving average of the jobs that a failed round would delay.
   TimePoint last_skip_time_;
   bool has_missed_exploit_ = false;  // There was a live hit that skipping does not explain.
   bool has_hit_at_end_of_input_ = false;
