@@ -34,29 +34,28 @@ TEST_F(FloodControlTest, restricts_nothing_without_an_attack) {
   run_load(1s, 1ms, /*has_exploits=*/false);
   run_load(5s, 2s, /*has_exploits=*/false);
   EXPECT_EQ(window_, FloodControl::kMaxConnectionWindow);
-  EXPECT_TRUE(std::isinf(control_.get_max_waiting_risk(true, current_time_)));
+  EXPECT_TRUE(std::isinf(control_.get_max_waiting_risk(current_time_)));
 }
 
 TEST_F(FloodControlTest, restricts_nothing_for_a_service_that_is_always_slow) {
   run_load(5s, 2s);
   EXPECT_EQ(window_, FloodControl::kMaxConnectionWindow);
-  EXPECT_TRUE(std::isinf(control_.get_max_waiting_risk(true, current_time_)));
+  EXPECT_TRUE(std::isinf(control_.get_max_waiting_risk(current_time_)));
 }
 
 TEST_F(FloodControlTest, closes_the_window_and_sheds_only_probable_exploits_until_the_delay_ends) {
   run_load(1s, 1ms);
   run_load(3s, 5s);
   EXPECT_EQ(window_, FloodControl::kMinConnectionWindow);
-  EXPECT_FLOAT_EQ(control_.get_max_waiting_risk(false, current_time_), kMaxBenignRisk);
+  EXPECT_FLOAT_EQ(control_.get_max_waiting_risk(current_time_), kMaxBenignRisk);
   run_load(3s, 1ms);
   EXPECT_EQ(window_, FloodControl::kMaxConnectionWindow);
 }
 
-TEST_F(FloodControlTest, sheds_nothing_of_other_clients_for_the_wait_of_attackers) {
+TEST_F(FloodControlTest, sheds_probable_exploits_while_connections_wait_for_the_window) {
   admission_delay_ = 3s;
   run_load(1s, 1ms);
-  EXPECT_FLOAT_EQ(control_.get_max_waiting_risk(true, current_time_), kMaxBenignRisk);
-  EXPECT_TRUE(std::isinf(control_.get_max_waiting_risk(false, current_time_)));
+  EXPECT_FLOAT_EQ(control_.get_max_waiting_risk(current_time_), kMaxBenignRisk);
 }
 
 TEST(ClientHistoryTest, classifies_an_attacker_and_its_subnet_until_the_mark_expires) {

@@ -48,12 +48,22 @@ ScreeningStage ScreeningPipeline::choose_first_stage(const ScreeningJob& job) co
   return needs_precheck ? ScreeningStage::Precheck : ScreeningStage::Shared;
 }
 
+// Such input gets its run however much it resembles the exploits. The first real one ends that.
+bool ScreeningPipeline::is_outside_flood(const ScreeningJob& job) const {
+  return clients_.is_in_benign_subnet(job.entry.client) &&
+         !clients_.is_in_attacking_subnet(job.entry.client, get_current_time());
+}
+
 // A failed round waits for its cause, which is least likely to be a clean client's input.
 float ScreeningPipeline::get_queue_rank(const ScreeningJob& job) const {
   if (job.round_id != 0)
     return kMaxBenignRisk + (classify_client(job) == ClientClass::Clean ? kRankStep : 0);
-  if (job.is_prechecked && !job.has_failed_alone) return kMaxBenignRisk;
-  return std::max(job.entry.risk, kMaxBenignRisk) +
+  if ((job.is_prechecked || is_outside_flood(job)) && !job.has_failed_alone) return kMaxBenignRisk;
+  // An attacking subnet with no benign history yields to the near misses of other subnets.
+  const bool is_last = job.stage == ScreeningStage::Precheck &&
+                       !clients_.is_in_benign_subnet(job.entry.client) &&
+                       clients_.is_in_attacking_subnet(job.entry.client, get_current_time());
+  return std::max(job.entry.risk, kMaxBenignRisk) + (is_last ? kFailureRisk : 0) +
          (job.stage == ScreeningStage::Precheck ? 2 * kRankStep : 0);
 }
 
@@ -164,7 +174,7 @@ void ScreeningPipeline::review_backlog() {
                (jobs_.size() >= kMinShedBacklogCount && wait_duration >= kMaxAbandonedWait &&
                 sessions_.at(job.session->session_id).has_client_gone)) {
       finish_job(job, ScreeningAction::Shed);
-    } else if (job.is_probable_exploit() && job.round_id == 0 &&
+    } else if (job.is_probable_exploit() && job.round_id == 0 && !is_outside_flood(job) &&
                (job.has_failed_alone || !job.is_prechecked)) {
       probable_exploits.push_back(&job);
     }
@@ -196,9 +206,8 @@ void ScreeningPipeline::update_ranking(ScreeningJob& job, TimePoint current_time
 bool ScreeningPipeline::exceeds_waiting_risk(const ScreeningJob& job,
                                              TimePoint current_time) const {
   return job.on_decision && job.is_probable_exploit() &&
-         job.entry.risk >
-             flood_control_.get_max_waiting_risk(
-                 clients_.is_in_attacking_subnet(job.entry.client, current_time), current_time);
+         clients_.is_in_attacking_subnet(job.entry.client, current_time) &&
+         job.entry.risk > flood_control_.get_max_waiting_risk(current_time);
 }
 
 void ScreeningPipeline::shed_probable_exploits(std::vector<ScreeningJob*> jobs,

@@ -64,9 +64,8 @@ Duration FloodControl::get_admission_delay(TimePoint current_time) const {
   return current_time < window_update_time_ + kMeasurementExpiry ? admission_delay_ : Duration();
 }
 
-float FloodControl::get_max_waiting_risk(bool is_windowed, TimePoint current_time) const {
-  const Duration delay = service_delay.get_delay(current_time) +
-                         (is_windowed ? get_admission_delay(current_time) : Duration());
+float FloodControl::get_max_waiting_risk(TimePoint current_time) const {
+  const Duration delay = service_delay.get_delay(current_time) + get_admission_delay(current_time);
   if (delay <= kTargetDelay || !is_flooded(current_time))
     return std::numeric_limits<float>::infinity();
   const float share = std::chrono::duration<float>(std::min(delay, kMaxDelay)) / kMaxDelay;

@@ -38,8 +38,7 @@ class FloodControl {
   [[nodiscard]] bool is_cpu_congested(TimePoint current_time) const;
   // Returns the risk above which input is shed instead of waiting for a replica. It falls as the
   // delay of new connections grows, because a waiting session can occupy a worker of the service.
-  // is_windowed: the client's connections are subject to the connection window.
-  [[nodiscard]] float get_max_waiting_risk(bool is_windowed, TimePoint current_time) const;
+  [[nodiscard]] float get_max_waiting_risk(TimePoint current_time) const;
 
   // Whether shedding has not kept the delays of the connections in the window short.
   [[nodiscard]] bool is_window_congested(TimePoint current_time) const {

@@ -133,6 +133,7 @@ class ScreeningPipeline {
   [[nodiscard]] bool is_unusual(const InputFeatures& features, ClientClass client_class) const;
   void rank_job(ScreeningJob& job, TimePoint current_time);
   [[nodiscard]] ScreeningStage choose_first_stage(const ScreeningJob& job) const;
+  [[nodiscard]] bool is_outside_flood(const ScreeningJob& job) const;
   [[nodiscard]] float get_queue_rank(const ScreeningJob& job) const;
   void schedule_review();
   void review_backlog();
