@@ -173,14 +173,15 @@ TEST_F(ScreeningTest, serves_benign_input_after_a_flood_has_corrupted_every_reus
 TEST_F(ScreeningTest, serves_an_attacker_address_and_sheds_its_variants_when_they_exceed_capacity) {
   add_filter();
   TestConnection benign = open_connection();
+  std::vector<TestConnection> variants;
+  while (variants.size() < ScreeningPipeline::kMaxProbableExploitCount + 50)
+    variants.push_back(open_connection());
   for (int index = 0; index < 20; ++index) {
     benign.exchange_messages();
     ASSERT_EQ(deliver_input("TRIGGER"), "");
   }
   are_isolated_replicas_stalled_ = true;
-  std::vector<TestConnection> variants;
-  while (variants.size() < ScreeningPipeline::kMaxProbableExploitCount + 50)
-    variants.emplace_back(open_connection()).client.send_bytes("TRIGGER");
+  for (TestConnection& variant : variants) variant.client.send_bytes("TRIGGER");
   run_until([&] { return get_status().counters.shed_count > 0; });
   benign.exchange_messages();
   const GuardCounters counters = get_status().counters;
