@@ -140,8 +140,7 @@ class SessionInspector {
   State state_ = State::Idle;
   bool is_batch_unscreened_ = false;
   bool has_previous_batch_passed_ = false;
-  bool has_discarded_input_ =
-      false;  // restart_history has removed forwarded input from the record.
+  bool has_discarded_input_ = false;  // By restart_history.
 };
 
 }  // namespace tocsin
