@@ -108,9 +108,12 @@ and offers a backlog every 4 s (59c6af2). The two were not timed separately.
 | `forge-relayed` | 8,806 ms, 17 closures, 77,000 messages/s | 521 ms, none, 53,000 |
 | `mixed` | 79,000 messages/s | 61,000 |
 
-On real machines, with `mixed`, I could not see a gain: they stayed about 50% busy under the attack. Two gaps remain.
+On real machines, with `mixed`, I could not see a gain: they stayed about 50% busy under the attack. One gap remains.
 The limit on fetches exempts a build that a neighbour reports, so that a rare build's alerts are never dropped, and a hostile
-neighbour can report a false one. A closed host checks its chosen peers' alerts for other builds without a limit.
+neighbour can report a false one.
+
+In a rehearsal, one host that closed refuted 75 forgeries, and no other more than 24. Closure lifted the limit on chosen
+peers' alerts for other builds. After three refutations the limit now stays, unless a witness lists the alert.
 
 `forge-hanging` first took 3.9 s with 13 closures. That was the simulator, which ran retries at normal priority, unlike
 the worker. As idle work they give 361 ms. That is optimistic, because a retry also starts a second worker.

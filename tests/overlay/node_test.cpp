@@ -245,6 +245,48 @@ TEST_F(NodeTest, unsigned_forgery_does_not_use_up_the_check_for_another_build) {
   EXPECT_TRUE(get_status().muted_hosts.empty());
 }
 
+TEST_F(NodeTest, closed_host_limits_the_checks_of_a_forger_that_reports_another_build) {
+  ASSERT_TRUE(push_record(1, make_record(100)));
+  finish_check(CheckVerdict::Verified);  // The lease stays closed until its filter is enforced.
+  ASSERT_TRUE(push_record(2, make_record(101, Build::Vulnerable, 1)));
+  advance_time(600ms);
+  finish_check(CheckVerdict::Refuted);
+  const ServiceBuild build = sim::make_service_build(Build::LargerBuffer);
+  ASSERT_TRUE(deliver_message(
+      3, Hello{1, {compute_service_keys(build.service, build.build_id)}, {Interest::Flood}}));
+  advance_time(400ms);
+  checked_variants_.clear();
+  for (std::uint32_t variant = 0; variant < 50; ++variant) {
+    ASSERT_TRUE(push_record(3, make_record(variant, Build::LargerBuffer)));
+    finish_check(CheckVerdict::Refuted);
+    advance_time(30ms);
+  }
+  ASSERT_NE(get_status().lease_state, LeaseState::Open);
+  EXPECT_THAT(checked_variants_.size(), testing::AnyOf(3, 4));
+}
+
+TEST_F(NodeTest, fetches_few_relayed_offers_behind_a_backlog_but_each_for_its_own_build) {
+  advance_time(2s);
+  const auto make_relayed_record = [](std::uint32_t variant, Build build) {
+    Record record = make_record(variant, build, variant);
+    record.origin_id = 1 + variant % (kHostCount - 1);
+    record.signature = std::to_string(record.origin_id);
+    return record;
+  };
+  const auto offer_record = [this](const Record& record) {
+    Record offer = record;
+    offer.encoded_alert.clear();
+    EXPECT_TRUE(push_record(1, offer, LogKind::Relayed));
+    return !std::exchange(asked_peers_, {}).empty() && push_record(1, record, LogKind::Relayed);
+  };
+  std::size_t fetched_count = 0;
+  for (std::uint32_t variant = 0; variant < 200; ++variant)
+    fetched_count += offer_record(make_relayed_record(variant, Build::LargerBuffer)) ? 1 : 0;
+  EXPECT_GE(fetched_count, kHostCount - 1);
+  EXPECT_LE(fetched_count, 32);
+  EXPECT_TRUE(offer_record(make_relayed_record(200, Build::Vulnerable)));
+}
+
 TEST_F(NodeTest, forgers_that_report_another_build_end_up_sharing_one_budget) {
   advance_time(2s);
   ASSERT_EQ(get_status().lease_state, LeaseState::Open);

@@ -408,10 +408,12 @@ CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Accoun
   // for this build, so other hosts do not add a check for each forger among them.
   const bool is_likely_forgery =
       has_seen_forgery() && (was_refuted || (is_same_build && !has_several_senders(entry)));
-  const bool is_fetched = entry.source == AlertSource::OtherPeer ||
-                          attested_alert_keys_.get_value(compute_alert_key(entry.record.alert_id));
-  if (!context_.is_lease_open &&
-      (entry.source == AlertSource::ChosenPeer || (is_fetched && !is_likely_forgery))) {
+  const bool is_attested = attested_alert_keys_.get_value(compute_alert_key(entry.record.alert_id));
+  const bool is_fetched = entry.source == AlertSource::OtherPeer || is_attested;
+  const bool is_awaited = entry.source == AlertSource::ChosenPeer &&
+                          (is_same_build || is_attested || !has_seen_forgery() ||
+                           refutation_count < kMaxOwnBudgetRefutationCount);
+  if (!context_.is_lease_open && (is_awaited || (is_fetched && !is_likely_forgery))) {
     return CheckBudget::Unlimited;
   }
   if (is_same_build) {
