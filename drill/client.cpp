@@ -232,4 +232,8 @@ std::shared_ptr<Client> Client::create(asio::io_context& io_context, ClientOptio
   return std::make_shared<SocketClient>(io_context, std::move(options));
 }
 
+bool set_tls_group(const std::string& name) {
+  return SSL_CTX_set1_groups_list(get_tls_context().native_handle(), name.c_str()) == 1;
+}
+
 }  // namespace tocsin::drill

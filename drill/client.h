@@ -44,4 +44,7 @@ class Client {
                              SessionHandler handler) = 0;
 };
 
+// Makes all later sessions offer only this key exchange group. Returns false if it is unknown.
+[[nodiscard]] bool set_tls_group(const std::string& name);
+
 }  // namespace tocsin::drill

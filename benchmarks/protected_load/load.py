@@ -60,7 +60,9 @@ class Load:
 
     def __init__(self, session_path: Path, port: int, **options: object) -> None:
         command = [BINARY_DIRECTORY / "toy-load", session_path.parent, session_path.stem, port]
-        command += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        for name, value in options.items():
+            if value is not None:
+                command.append(f"--{name.replace('_', '-')}={value}")
         self.process = subprocess.Popen(
             list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
         )

@@ -188,6 +188,13 @@ int run_command(int argument_count, char** arguments) {
                     "Connections that carry many sessions");
   parser.add_option("--sources", options.source_prefix, "First two bytes of the source addresses");
   parser.add_option("--count", options.max_session_count, "Sessions to send");
+  parser.add_option_function<std::string>(
+      "--tls-group",
+      [](const std::string& name) {
+        if (!drill::set_tls_group(name))
+          throw CLI::ValidationError("--tls-group", name + " is unknown");
+      },
+      "Key exchange group; default: the system's preference");
   parser.add_option("--timeout", options.timeout_seconds, "Seconds for each session");
   CLI11_PARSE(parser, argument_count, arguments);
   std::signal(SIGPIPE, SIG_IGN);

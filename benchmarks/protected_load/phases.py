@@ -100,7 +100,8 @@ class Benchmark:
         return {key: self.guard_counts[key] - previous.get(key, 0) for key in GUARD_COUNT_KEYS}
 
     def start_load(self, path: Path, **options: object) -> Load:
-        return Load(path, self.port, timeout=self.options.timeout, **options)
+        options |= {"timeout": self.options.timeout, "tls_group": self.options.tls_group}
+        return Load(path, self.port, **options)
 
     def start_benign_load(self, path: Path, **options: object) -> Load:
         return self.start_load(
