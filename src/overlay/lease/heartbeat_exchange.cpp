@@ -28,8 +28,7 @@ void HeartbeatExchange::run_tick() {
   low_tick_count_ = is_low && current_time > last_closed_time_ + 1s ? low_tick_count_ + 1 : 0;
   if (low_tick_count_ > 0) redundancy_end_time_ = current_time + kRedundancyRetention;
   // A boost would add work for agents that are starting on saturated cores.
-  const bool is_starting_late =
-      state_.lateness > kTick / 10 && current_time < last_closed_time_ + 5s;
+  const bool is_starting_late = state_.is_late() && current_time < last_closed_time_ + 5s;
   if (low_tick_count_ > kLocalRepairTickCount && !is_starting_late)
     state_.low_lease_time = current_time;
   is_starved_ = is_low || !context_.is_lease_open || current_time < redundancy_end_time_;
@@ -41,7 +40,9 @@ void HeartbeatExchange::run_tick() {
     parent_index_ = is_inner_node() ? (parent_index_ + 1) % relay_count
                                     : context_.random.draw_index(relay_count);
   }
-  if (remainder < kAmpleRemainder || sends_bundles() || has_unpushed_heartbeats_) poll_parent();
+  if (remainder < kAmpleRemainder || state_.is_late() || sends_bundles() ||
+      has_unpushed_heartbeats_)
+    poll_parent();
   if (is_redundant_) broadcast_heartbeats();
   state_.send_datagram(select_poll_targets(remainder), HeartbeatPoll{state_.epoch});
 }
@@ -103,10 +104,14 @@ bool HeartbeatExchange::is_inner_node() const {
 std::vector<HostIndex> HeartbeatExchange::select_poll_targets(Duration remainder) {
   std::vector<HostIndex> targets;
   std::size_t random_host_count = 0;
-  if (context_.is_lease_open && remainder < kCriticalRemainder + 2 * state_.lateness &&
-      remainder < kLowRemainder - kTick) {
+  if (context_.is_lease_open && remainder < kCriticalRemainder && !state_.is_late()) {
     targets = state_.relays;
     random_host_count = kRelayCount / 2;
+  } else if (context_.is_lease_open &&
+             remainder <
+                 std::min(kCriticalRemainder + 2 * state_.lateness, kLowRemainder - kTick)) {
+    while (targets.size() < kRelayCount / 4) targets.push_back(state_.draw_host(state_.relays));
+    random_host_count = kRelayCount / 4;
   } else if (is_redundant_) {
     targets.push_back(state_.draw_host(state_.relays));
     if (is_starved_) random_host_count = is_inner_node() ? 3 : 1;
@@ -149,7 +154,10 @@ void HeartbeatExchange::broadcast_heartbeats() {
       forwarded.heartbeats.push_back(entry.get_heartbeat());
     }
   }
-  if (!forwarded.heartbeats.empty()) state_.send_datagram(state_.relays, std::move(forwarded));
+  if (forwarded.heartbeats.empty()) return;
+  if (is_starved_ && !state_.is_late())
+    return state_.send_datagram(state_.relays, std::move(forwarded));
+  state_.send_to_some_relays(++broadcast_count_, std::move(forwarded));
 }
 
 }  // namespace tocsin::overlay::lease

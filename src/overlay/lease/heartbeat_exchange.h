@@ -34,6 +34,7 @@ class HeartbeatExchange {
   bool has_unpushed_heartbeats_ = false;  // Of other witnesses.
   bool is_redundant_ = true;              // The tree is not relied on.
   bool is_starved_ = true;                // That is because of this host's own lease.
+  std::size_t broadcast_count_ = 0;
   std::size_t low_tick_count_ = 0;
   TimePoint last_closed_time_;
   TimePoint redundancy_end_time_;

@@ -256,7 +256,7 @@ CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& commit
 
 void Lease::update_deadline() {
   const TimePoint deadline = state_.table.compute_deadline();
-  const bool is_early = deadline_ > get_time() + kLeaseDuration / 2;
+  const bool is_early = deadline_ > get_time() + kLeaseDuration / 2 && !state_.is_late();
   if (deadline < deadline_ ||
       deadline >= deadline_ + (is_early ? kMinEarlyExtension : kMinExtension)) {
     set_deadline(std::max(deadline, get_time()));

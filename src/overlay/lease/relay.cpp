@@ -146,7 +146,8 @@ void Relay::start_periodic_round() {
   if (!state_.is_relay(context_.self)) return;
   is_refresh_ = context_.is_lease_open && context_.random.draw_index(kRefreshDivisor) == 0;
   // Urgent rounds use the cell's whole budget.
-  request_budget_ = turn_time_ == kNever ? kMaxWitnessCount : state_.get_plan().round_request_count;
+  request_budget_ =
+      turn_time_ == kNever ? kMaxWitnessCount / 2 : state_.get_plan().round_request_count;
   request_time_ = get_time() + kCallWindow;
   state_.send_datagram(state_.get_cell_hosts(), RoundCall{is_refresh_});
 }
@@ -208,6 +209,10 @@ std::vector<RequestRate> Relay::select_request_rates() const {
   if (!state_.is_urgent && context_.is_lease_open) return rates;
   if (context_.is_lease_open && !state_.has_just_opened())
     return std::vector(rates.size(), RequestRate::FleetClosed);
+  // By then the cells that started together with this one serve.
+  if (!context_.is_lease_open && context_.counters.lease_lapse_count == 0 &&
+      get_time() > context_.lease_close_time + kLeaseDuration)
+    return std::vector(rates.size(), RequestRate::Returning);
   // Until statements arrive, a lapse suggests a cut, and a start suggests that of the whole fleet.
   std::vector<int> serving_majorities(rates.size(),
                                       context_.counters.lease_lapse_count > 0 ? 1 : 0);

@@ -12,6 +12,10 @@ void SharedState::update_plans() {
   std::vector<std::size_t> witness_counts(get_layout().get_cell_count());
   for (const WitnessEntry& entry : table.get_entries()) ++witness_counts[entry.cell];
   plans = compute_traffic_plan(get_layout(), witness_counts);
+  // An overloaded cell needs too long to give every other cell half of its statements.
+  for (CellIndex cell = 0; cell < plans.size(); ++cell) {
+    if (plans[cell].is_overloaded && cell != get_cell()) table.count_individually(cell);
+  }
 }
 
 Duration SharedState::get_request_interval(CellIndex relay_cell, CellIndex witness_cell,
@@ -22,6 +26,16 @@ Duration SharedState::get_request_interval(CellIndex relay_cell, CellIndex witne
   if (rate == RequestRate::Returning) cell_interval /= 2;
   if (relay_cell == witness_cell) cell_interval = kMinRoundInterval / 2;
   return cell_interval * static_cast<Duration::rep>(plans[relay_cell].relay_count);
+}
+
+void SharedState::send_to_some_relays(std::size_t turn, const Datagram& datagram) {
+  const std::size_t stride =
+      std::max<std::size_t>(1, std::min(relays.size(), kRelayCount) / (kRelayCount / 4));
+  std::vector<HostIndex> hosts;
+  for (std::size_t index = (context.self + turn) % stride; index < relays.size(); index += stride) {
+    hosts.push_back(relays[index]);
+  }
+  send_datagram(hosts, datagram);
 }
 
 void SharedState::send_datagram(std::span<const HostIndex> hosts, const Datagram& datagram) {

@@ -36,6 +36,8 @@ struct SharedState {
   // During a handover, both committees share the budget of one.
   void update_plans();
 
+  // On a busy CPU, redundant datagrams would delay the useful ones.
+  [[nodiscard]] bool is_late() const { return lateness > kTick / 10; }
   [[nodiscard]] bool has_just_opened() const {
     return context.current_time < open_time + 2 * kLeaseDuration;
   }
@@ -59,6 +61,8 @@ struct SharedState {
     return hosts[context.random.draw_index(hosts.size())];
   }
 
+  // Sends to a quarter of a full set of relays. Four consecutive values of `turn` reach all.
+  void send_to_some_relays(std::size_t turn, const Datagram& datagram);
   void send_datagram(std::span<const HostIndex> hosts, const Datagram& datagram);
   void send_datagram(HostIndex host, const Datagram& datagram) {
     send_datagram({&host, 1}, datagram);

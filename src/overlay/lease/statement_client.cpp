@@ -10,7 +10,6 @@ constexpr Duration kMaxDemandInterval = 4s;
 // A host that is later than this misses the relays' calls.
 constexpr Duration kMaxCallLateness = 40ms;
 constexpr Duration kLateDemandInterval = 450ms;
-constexpr int kRepetitionStride = 4;
 constexpr std::int64_t kInvalidSignatureCost = kMaxWitnessCount;
 
 }  // namespace
@@ -28,19 +27,11 @@ void StatementClient::demand_statements() {
     return;
   }
   // Frequent repetitions share the relays, which would otherwise be swamped on saturated cores.
-  const std::size_t stride =
-      demand_count_ > 0 && get_time() < demand_time_ + kMaxDemandInterval / kRepetitionStride &&
-              state_.relays.size() >= kRelayCount
-          ? kRepetitionStride
-          : 1;
+  const bool is_frequent = demand_count_ > 0 && get_time() < demand_time_ + kMaxDemandInterval / 4;
   ++demand_count_;
   demand_time_ = get_time();
-  std::vector<HostIndex> relays;
-  for (std::size_t index = (context_.self + demand_count_) % stride; index < state_.relays.size();
-       index += stride) {
-    relays.push_back(state_.relays[index]);
-  }
-  state_.send_datagram(relays, make_demand());
+  if (is_frequent) return state_.send_to_some_relays(demand_count_, make_demand());
+  state_.send_datagram(state_.relays, make_demand());
 }
 
 void StatementClient::reset_backoff() {

@@ -11,9 +11,10 @@ constexpr Duration kBundleDelay = 5ms;
 // take at most three quarters of it (half in an overloaded cell), or boosts would let every
 // statement expire. A closed witness reverses the order, because its fleet probably needs
 // statements most.
-constexpr Duration kStatementBurst = 300ms;
+constexpr Duration kStatementBurst = 200ms;
 constexpr Duration kBundleBurst = kStatementBurst + kTick;
-constexpr Duration kClosedBundleBurst = kStatementBurst - 20ms;
+constexpr Duration kClosedStatementBurst = 300ms;
+constexpr Duration kClosedBundleBurst = kClosedStatementBurst - 20ms;
 // Relays by rank get their full share, and all substitutes together a quarter more.
 constexpr int kSubstituteShareDivisor = 4;
 constexpr std::uint64_t kLastRelayShareDivisor = 4;
@@ -52,7 +53,7 @@ bool Witness::admit_request(HostIndex relay, const StatementRequest& request) {
                 get_time(), interval * kSubstituteShareDivisor / kRelayCount, 2 * interval);
   if (!is_within_share || cell == state_.get_cell()) return is_within_share;
   static const auto reply_bytes = static_cast<Duration::rep>(count_wire_bytes(StatementReply{}));
-  Duration burst = kStatementBurst;
+  Duration burst = context_.is_lease_open ? kStatementBurst : kClosedStatementBurst;
   // An overloaded cell cannot answer all cells at once, so urgent ones come first.
   if (state_.get_plan().is_overloaded) burst = request.is_urgent ? kBundleBurst : 0ms;
   return wan_limiter_.try_add_cost(get_time(), reply_bytes * state_.get_plan().byte_interval,

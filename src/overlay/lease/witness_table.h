@@ -64,6 +64,8 @@ class WitnessTable {
   void set_committee(const Committee& committee);
   // Ends the handover when it is due. Returns whether entries were removed.
   bool advance_handover();
+  // Until the entries change, each witness of `cell` counts whether or not half of them do.
+  void count_individually(CellIndex cell) { std::erase(large_cells_, cell); }
 
   [[nodiscard]] std::span<WitnessEntry> get_entries() { return entries_; }
   [[nodiscard]] std::span<const WitnessEntry> get_entries() const { return entries_; }

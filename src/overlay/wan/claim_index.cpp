@@ -5,7 +5,8 @@
 namespace tocsin::overlay::wan {
 namespace {
 
-constexpr std::size_t kMaxLeafEntryCount = 56;  // Fits a datagram.
+constexpr std::size_t kMaxLeafEntryCount = 64;
+constexpr std::size_t kMaxSuffixCount = 56;  // So that a leaf fits a datagram.
 
 auto get_sort_key(const IndexEntry& entry) {
   return std::tuple(entry.group, entry.claim_key, entry.key_suffix);
@@ -128,7 +129,9 @@ void ClaimIndex::update_nodes() {
 
 IndexHash ClaimIndex::build_node(std::span<const IndexEntry> entries) {
   IndexNode node;
-  if (entries.size() <= kMaxLeafEntryCount) {
+  const bool has_suffix =
+      std::ranges::any_of(entries, [](const IndexEntry& entry) { return entry.key_suffix != 0; });
+  if (entries.size() <= (has_suffix ? kMaxSuffixCount : kMaxLeafEntryCount)) {
     node.entries.assign(entries.begin(), entries.end());
     while (!entries.empty() && entries.back().key_suffix == 0)
       entries = entries.first(entries.size() - 1);
