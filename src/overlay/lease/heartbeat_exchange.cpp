@@ -31,7 +31,8 @@ void HeartbeatExchange::run_tick() {
   const bool is_starting_late = state_.is_late() && current_time < last_closed_time_ + 5s;
   if (low_tick_count_ > kLocalRepairTickCount && !is_starting_late)
     state_.low_lease_time = current_time;
-  is_starved_ = is_low || !context_.is_lease_open || current_time < redundancy_end_time_;
+  is_starved_ = is_low || (!context_.is_lease_open && !state_.is_late()) ||
+                current_time < redundancy_end_time_;
   // A cell that asks this witness for a boost also depends on the heartbeats that it repeats.
   is_redundant_ = is_starved_ || current_time < state_.boost_end_time;
 

@@ -52,7 +52,7 @@ void RelaySurvey::handle_answer(HostIndex host) {
   const std::size_t rank = state_.get_layout().get_rank(host);
   if (rank < polled_count_) {
     answering_ranks_.insert(rank);
-  } else if (state_.relays.size() > kRelayCount && rank < kRelayCount) {
+  } else if (state_.relays.size() > kRelayCount && rank < kRelayCount && !discounts_relays_) {
     is_outdated_ |= !answering_ranks_.contains(rank);
   }
 }
