@@ -25,7 +25,7 @@ broken chain of glibc chunks. A second run puts hardware watchpoints on that wor
 | Handshakes and parsers use the same stack words: 243 stops a run for a TLS toy | The watch starts at a breakpoint on the owner, which stale return addresses below the slot identify: 18 stops (7ba329e). |
 
 The last one fails for a leaf with a canonical target. The Node toy takes 2,514 stops, about 0.2 s, and a
-large enough request would exceed the CPU limit.
+large enough request would exceed the CPU limit. [critical-path.md](critical-path.md) corrects this diagnosis.
 
 A preloaded allocator with guard pages was not built. It changes the heap layout of every replica, misses
 static executables and start-up allocations, and cannot interpose on jemalloc's sized calls. The size field of
