@@ -64,7 +64,7 @@ reports (those carry only a flag).
 
 From reading only:
 
-- A replaced TLS key that stays in a listed directory is an ordinary listed file once the service has restarted. So are
+- A replaced TLS key that stays in a listed directory is an ordinary listed file for the next supervisor. So are
   other keys and other encodings.
 - A check's trap in a thread that blocks that signal makes the kernel reset the service's handler for it.
 - Libraries that a renamed program loads later do not join its build.

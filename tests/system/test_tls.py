@@ -150,7 +150,13 @@ def test_replica_lacks_a_copy_of_the_key_that_a_renewal_has_replaced(create_clus
     create_identity(path.parent)
     host.config_path.write_text(host.config_path.read_text().replace('"request', f'"digest {path}'))
     host.run("config", "reload")
-    wait_until(lambda: len(host.read_events("service_started")) == 2)
-    replica_digest = host.query("service", "test", "tls")["reply"].split("\\x0a")[1]
-    assert len(replica_digest) == 64 and replica_digest != hashlib.sha256(key).hexdigest()
+
+    def check_replica(start_count):
+        wait_until(lambda: len(host.read_events("service_started")) == start_count)
+        replica_digest = host.query("service", "test", "tls")["reply"].split("\\x0a")[1]
+        assert len(replica_digest) == 64 and replica_digest != hashlib.sha256(key).hexdigest()
+
+    check_replica(2)
+    host.run("service", "restart", "tls")
+    check_replica(3)
     assert len({event["build_id"] for event in host.read_events("service_started")}) == 1

@@ -55,6 +55,7 @@ class BuildRecorder {
     return builder_.get_spec().program;
   }
   [[nodiscard]] const std::set<std::string>& get_late_libraries() const { return late_libraries_; }
+  void inherit_tls_keys(const BuildRecorder& previous) { tls_keys_ = previous.tls_keys_; }
 
  private:
   // A process just after its execve.

@@ -179,7 +179,10 @@ class Supervisor {
     BuildRecorder recorder = *std::exchange(previous_recorder_, std::nullopt);
     if (!has_same_settings || !recorder.is_current() ||
         recorder.get_command_program() != spec.program) {
-      return {std::move(spec), settings_->private_paths, recorder.get_late_libraries()};
+      BuildRecorder successor(std::move(spec), settings_->private_paths,
+                              recorder.get_late_libraries());
+      successor.inherit_tls_keys(recorder);
+      return successor;
     }
     recorder.apply_settings(spec.settings);  // A listed directory may have new files.
     return recorder;
