@@ -4,6 +4,16 @@ tocsin_add_library(fuzz_targets SOURCES fuzz_target.cpp mutator.cpp ${target_sou
     tocsin_report tocsin_screener tocsin_sim
     GTest::gmock)
 add_dependencies(tocsin_fuzz_targets tocsin-guard tocsin-supervisor tocsin-worker freightd)
+# Seeds of a few KiB, with and without an index of their call frame information.
+foreach(index_option eh-frame-hdr no-eh-frame-hdr)
+  add_library(sample-${index_option} MODULE sample_module.c)
+  target_compile_options(sample-${index_option} PRIVATE -O2)
+  target_link_options(sample-${index_option} PRIVATE -s -nostartfiles -fuse-ld=bfd
+    LINKER:-z,noseparate-code,-z,norelro,--${index_option})
+  set_target_properties(sample-${index_option} PROPERTIES
+    LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin/fixtures)
+  add_dependencies(tocsin_fuzz_targets sample-${index_option})
+endforeach()
 tocsin_add_tests(fuzz DEPENDS tocsin_fuzz_targets)
 
 # Every build compiles the entry points. Only that of scripts/fuzz can link libFuzzer.

@@ -1,8 +1,10 @@
 // Parsers of bytes that a service's clients choose.
 
+#include "execution_filter/program_origin.h"
 #include "guard/framing/framer.h"
 #include "guard/inspection/session_record.h"
 #include "guard/proxy/proxy_protocol.h"
+#include "guard/screening/input_features.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "verifier/call_policy.h"
 
@@ -45,6 +47,7 @@ bool run_framing(ByteView input) {
       check_invariant(
           frame.size >= 1 && frame.size <= std::min(max_frame_bytes, pending_bytes.size()),
           "a frame has 1 to max_frame_bytes received bytes");
+      std::ignore = extract_features(record.get_view(), frame.size % 2 == 0, read);
       record.append_frame(ByteView(pending_bytes).substr(0, frame.size),
                           frame.kind != FrameKind::LaterFragment, frame.size % 2 == 0);
       record.enforce_limits({4 * max_frame_bytes, 16});
@@ -94,6 +97,7 @@ std::vector<Bytes> make_exec_call_seeds() {
       join_parts({"/bin/sh", "sh", "-c", "A=1 lp 'a b' \"$(token `c`)\" 2>&1 | wc; x ${y:-z}"}),
       join_parts({"/bin/bash", "bash", "-ec", "if a; then eval \"b \\$c\"; fi # d\ne <<F\ng\nF\n"}),
       join_parts({"/bin/sh", "sh", "-c", "case a in b) (c $((1+2))) ;; esac && { exec d; }"}),
+      join_parts({"cmd.exe", "cmd", "/c", "a ^& \"b c\" 2>&1 && (call d | start /b token %e%)"}),
       join_parts({"/usr/bin/env", "env", "-i", "A=1", "timeout", "5", "sh", "-c", "token"})};
 }
 
@@ -106,6 +110,12 @@ bool run_exec_call(ByteView input) {
     for (const std::size_t offset : name.offsets)
       check_invariant(offset < call.size(), "each offset lies inside the call");
   }
+  // The call's own strings serve as the service's constants, so that they often match.
+  FunctionLiterals literals;
+  for (const Bytes& part : parts) append_string_literals(part, literals);
+  std::ignore = has_foreign_program(
+      {.path = parts[0], .arguments = arguments},
+      {{{parts[0]}}, [&] { return std::vector<FunctionLiterals>{literals}; }}, {});
   return !get_exec_signature(parts[0], arguments).empty();
 }
 

@@ -1,6 +1,7 @@
 // Parsers of the files that an operator supplies.
 
 #include "config/config.h"
+#include "directive/directive_set.h"
 #include "pcap/session_capture.h"
 #include "report/html_report.h"
 #include "report/incident.h"
@@ -50,6 +51,30 @@ bool run_roster(ByteView input) {
     check_invariant((*roster)->find_host(host.public_key) == index++, "each key has its index");
     check_printable(host.name + host.site + to_string(host.address));
   }
+  return true;
+}
+
+// As for rosters, the target adds the signature.
+std::vector<Bytes> make_directive_seeds() {
+  const Directive directive{
+      DirectiveKind::DisableFilters, 1000, 60'000, "site-1", "toy", {"0123abcd"}, "reason"};
+  const Bytes encoding = require_value(sign_directive(directive, make_sample_operator_key()));
+  return {encoding.substr(0, encoding.size() - kSignatureBytes)};
+}
+
+bool run_directive(ByteView input) {
+  static const PrivateKey key = make_sample_operator_key();
+  DirectiveSet directives;
+  check_invariant(!check_result(directives.add_directive(input, key.get_public_key())),
+                  "a directive without a signature is refused");
+  const Bytes encoding = Bytes(input) + key.sign_message(input);
+  if (!check_result(directives.add_directive(encoding, key.get_public_key()))) return false;
+  const Directive& directive = directives.get_entries().front().directive;
+  check_printable(directive.site + directive.service);
+  check_invariant(
+      get_directive_state(directive, directive.issue_unix_ms + kMaxDirectiveDurationMs) ==
+          DirectiveState::Expired,
+      "a directive expires within kMaxDirectiveDurationMs");
   return true;
 }
 
@@ -190,6 +215,7 @@ bool run_outbreak(ByteView input) {
 std::vector<Target> list_file_targets() {
   return {{"alert", make_alert_seeds, run_alert},
           {"roster", make_roster_seeds, run_roster},
+          {"directive", make_directive_seeds, run_directive},
           {"inventory", make_inventory_seeds, run_inventory},
           {"unsigned_roster", make_unsigned_roster_seeds, run_unsigned_roster},
           {"config", make_config_seeds, run_config},

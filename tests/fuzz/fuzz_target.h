@@ -17,6 +17,7 @@ struct Target {
 
 [[nodiscard]] std::vector<Target> list_targets();
 [[nodiscard]] std::vector<Target> list_agent_targets();
+[[nodiscard]] std::vector<Target> list_binary_targets();
 [[nodiscard]] std::vector<Target> list_binding_targets();
 [[nodiscard]] std::vector<Target> list_client_targets();
 [[nodiscard]] std::vector<Target> list_execution_filter_targets();

@@ -11,7 +11,9 @@
 #include "sim/service_model.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/overlay/example_messages.h"
+#include "tests/roster/sample_roster.h"
 #include "tests/support/result_matchers.h"
+#include "transport/datagram_cipher.h"
 #include "transport/frames.h"
 
 namespace tocsin::fuzz {
@@ -52,6 +54,26 @@ bool run_link(ByteView input) {
   return check_result(frames);
 }
 
+DatagramCipher make_cipher(HostIndex host) {
+  return require_value(
+      DatagramCipher::create(make_sample_key(host), make_sample_roster(make_sample_hosts(3))));
+}
+
+std::vector<Bytes> make_sealed_seeds() {
+  Bytes datagram;
+  check_invariant(make_cipher(1).seal_payload(0, "payload", datagram), "the keys are valid");
+  return {datagram};
+}
+
+bool run_sealed_datagram(ByteView input) {
+  static DatagramCipher cipher = make_cipher(0);
+  const std::optional<HostIndex> sender = cipher.find_sender(input);
+  Bytes payload;
+  if (!sender || !cipher.open_datagram(*sender, input, payload)) return false;
+  check_invariant(*sender == 1 && payload == "payload", "only an unchanged datagram opens");
+  return true;
+}
+
 std::vector<Bytes> make_message_seeds() {
   std::vector<Bytes> seeds;
   for (const Message& message : list_example_messages()) seeds.push_back(encode_message(message));
@@ -73,8 +95,14 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
     node_.start({sim::make_service_build(sim::Build::Vulnerable)}, {}, time_);
     node_.publish_alert(claim_, stored_alert_, time_);
     node_.handle_filter_enforced(claim_, time_);
+    node_.set_directives({"directive"}, time_);
     for (const HostIndex peer : {1, 2}) node_.handle_connected(peer, time_);
+    require_value(node_.start_fleet_query(
+        {1, 2}, std::chrono::minutes(1), [](const auto& /*reports*/) {}, time_));
   }
+
+  // The last datagram of each type that the node has sent.
+  [[nodiscard]] std::map<char, Bytes> get_sent_datagrams() const { return sent_datagrams_; }
 
   void apply_datagram(ByteView payload) {
     node_.handle_datagram(sender_, payload, time_);
@@ -103,6 +131,7 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
   void disconnect_peer(HostIndex peer) override { dialled_peers_.erase(peer); }
   void send_datagram(HostIndex /*peer*/, ByteView payload, DatagramSecurity /*security*/) override {
     check_invariant(payload.size() <= kMaxDatagramBytes, "a datagram fits every path");
+    sent_datagrams_[payload.at(0)] = payload;
   }
   void send_message(HostIndex /*peer*/, ByteView message) override {
     // Otherwise one peer could make the others penalise this host.
@@ -128,11 +157,13 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
   void set_lease_deadline(TimePoint /*deadline*/) override {}
   ByteView get_roster_encoding() override { return "roster"; }
   void offer_roster(Bytes /*encoding*/) override {}
+  Bytes get_self_report(std::size_t /*max_bytes*/) override { return "report"; }
 
   const Claim claim_ = sim::make_claim(sim::Build::Vulnerable, 0);
   const Bytes stored_alert_ = encode_alert(sim::make_exploit_alert({}, 0));
   std::vector<CheckId> check_ids_;
   std::set<HostIndex> dialled_peers_;
+  std::map<char, Bytes> sent_datagrams_;
   HostIndex sender_ = 1;
   TimePoint time_{std::chrono::seconds(1)};
   std::uint16_t second_peer_site_;
@@ -210,7 +241,8 @@ std::vector<Bytes> make_wan_seeds() {
            {Summary{{hash, hash}}, root, leaf, ClaimAbsence{claim_key}, NodeRequest{{hash}}},
            {Summary{},
             ClaimRequest{compute_claim_key(sim::make_claim(sim::Build::Vulnerable, 0)), 4096},
-            ChunkRequest{false, 1, 1, {0, 1}}, CatchUpNotice{}}}) {
+            ChunkRequest{false, 1, 1, {0, 1}}, CatchUpNotice{}},
+           {Summary{}, ClaimHint{1, claim_key}, ClaimDeferral{}, ProgressNotice{1}}}) {
     for (const char* sender : {"\x02", "\x03"}) {
       std::vector<Bytes> parts{sender};
       for (const Datagram& datagram : datagrams) parts.push_back(encode_datagram(datagram));
@@ -218,7 +250,18 @@ std::vector<Bytes> make_wan_seeds() {
       seeds.push_back(join_parts(parts));
     }
   }
-  seeds.push_back(join_parts({"\x02", "x1234"}));  // A fleet query.
+  return seeds;
+}
+
+// Directives and fleet queries have private encoders, so these seeds are a node's own datagrams,
+// and its replies to them.
+std::vector<Bytes> make_reflected_seeds() {
+  NodeHarness harness;
+  harness.apply_part("\x02");
+  for (const auto& [type, payload] : harness.get_sent_datagrams()) harness.apply_datagram(payload);
+  std::vector<Bytes> seeds;
+  for (const auto& [type, payload] : harness.get_sent_datagrams())
+    seeds.push_back(join_parts({"\x02", payload, "\x03", payload, "\x20"}));
   return seeds;
 }
 
@@ -236,9 +279,11 @@ bool run_datagrams(ByteView input) {
 
 std::vector<Target> list_peer_targets() {
   return {{"link_frames", make_link_seeds, run_link},
+          {"sealed_datagram", make_sealed_seeds, run_sealed_datagram},
           {"overlay_message", make_message_seeds, run_message},
           {"overlay_datagram", make_datagram_seeds, run_datagrams<0>},
           {"overlay_wan_datagram", make_wan_seeds, run_datagrams<1>},
+          {"overlay_reflected_datagram", make_reflected_seeds, run_datagrams<0>},
           {"overlay_node", make_node_seeds, run_node}};
 }
 

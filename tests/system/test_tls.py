@@ -5,8 +5,10 @@ import hashlib
 import random
 import socket
 import ssl
+import struct
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -108,6 +110,31 @@ def test_failed_handshakes_are_counted_and_delay_no_other_client(host):
             assert b"hello" not in connection.recv(100)
         assert send_command(host, b"request") == b"depot.test None"
     wait_until(lambda: host.get_service_status()["guard"]["tls_failure_count"] == 2)
+
+
+def test_concurrent_handshakes_survive_resets_and_certificate_reloads(host):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+
+    def run_client(index):
+        plain_connection = socket.create_connection(("127.0.0.1", host.port), 60)
+        with context.wrap_socket(plain_connection, do_handshake_on_connect=False) as connection:
+            if index % 2:  # The reset arrives while a thread processes the ClientHello.
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                connection.setblocking(False)
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    connection.do_handshake()
+                return
+            connection.sendall(b"echo 4\n%04d" % index)
+            with connection.makefile("rb") as reader:
+                assert reader.read(11) == b"hello\n%04d\n" % index
+
+    with ThreadPoolExecutor(16) as executor:
+        for algorithm in ("ed25519", "rsa:2048", "ed25519"):
+            create_identity(host.directory / "tls", algorithm)
+            results = executor.map(run_client, range(200))
+            host.run("config", "reload")
+            list(results)
 
 
 def test_reload_applies_a_renewed_certificate_and_refuses_a_wrong_key(host):
