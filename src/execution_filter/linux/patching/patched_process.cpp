@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <set>
 
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace_injection.h"
@@ -23,6 +24,8 @@ constexpr std::uint64_t kLowestAddress = 1 << 20;
 constexpr std::uint64_t kHighestAddress = (std::uint64_t{1} << 47) - kLowestAddress;
 // Kept free below the main thread's stack: twice its default limit.
 constexpr std::uint64_t kStackGrowthBytes = 16 << 20;
+// Filling a gap of this size costs less than the two injected calls of another mapping.
+constexpr std::uint64_t kMaxCodeGapBytes = 16 << 10;
 
 // Returns the address of the module if its code at `offset` is mapped.
 std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const std::string& module,
@@ -35,6 +38,11 @@ std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const st
       return mapping.start;
   }
   return std::nullopt;
+}
+
+std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const FunctionPlan& plan) {
+  if (plan.fragments.empty()) return std::nullopt;
+  return find_module_base(modules, plan.get_module(), plan.fragments.front().begin);
 }
 
 bool has_format_hook(const std::shared_ptr<const FunctionPlan>& plan) {
@@ -73,6 +81,63 @@ class PatchedProcess::Mapper {
 
   [[nodiscard]] int get_task_id() const { return task_id_; }
   [[nodiscard]] const ModuleMap& get_modules() const { return modules_; }
+
+  // Queued code can share pages, but mapped pages are never changed.
+  [[nodiscard]] bool can_queue_code(std::uint64_t begin, std::uint64_t end) const {
+    const auto next = queued_code_.upper_bound(begin);
+    return (next == queued_code_.end() || end <= next->second.address) &&
+           is_free(begin & -kPageSize, round_up_to_page(end));
+  }
+
+  // state_bytes of writable memory follow the code, which then ends at a page boundary.
+  void queue_code(std::uint64_t address, Bytes code, std::uint64_t state_bytes) {
+    const std::uint64_t end = address + code.size() + state_bytes;
+    queued_code_[end] = {address, std::move(code), state_bytes};
+  }
+
+  // Returns false if another thread has taken an address. can_queue_code then refuses it.
+  Result<bool> load_queued_code() {
+    auto queue = std::exchange(queued_code_, {});
+    for (auto next = queue.begin(); next != queue.end();) {
+      CodeBlock& block = next++->second;
+      for (; next != queue.end() && can_join_blocks(block, next->second); ++next) {
+        block.code.resize(next->second.address - block.address, kTrapOpcodes[0]);
+        block.code += next->second.code;
+        block.state_bytes = next->second.state_bytes;
+      }
+      const std::uint64_t begin = block.address & -kPageSize;
+      const std::uint64_t end = round_up_to_page(block.address + block.code.size());
+      const std::uint64_t length = end + block.state_bytes - begin;
+      const auto mapped = map_memory(begin, length, PROT_READ | PROT_WRITE,
+                                     MAP_FIXED_NOREPLACE | MAP_NORESERVE | MAP_STACK);
+      if (!mapped && errno == EEXIST) {
+        modules_.set_anonymous_range(begin, begin + length, false);
+        return false;
+      }
+      TOCSIN_RETURN_IF_ERROR(mapped);
+      if (block.state_bytes != 0) disable_huge_pages(begin, length);
+      TOCSIN_RETURN_IF_ERROR(load_code({begin, end}, block.address, block.code));
+    }
+    return true;
+  }
+
+  Result<> write_memory(std::uint64_t address, ByteView content) const {
+    if (overwrite_task_memory(task_id_, address, content)) return {};
+    return make_system_error("cannot write address={:#x} of task_id={}", address, task_id_);
+  }
+
+ private:
+  struct CodeBlock {
+    std::uint64_t address = 0;
+    Bytes code;
+    std::uint64_t state_bytes = 0;
+  };
+
+  [[nodiscard]] bool can_join_blocks(const CodeBlock& first, const CodeBlock& second) const {
+    return first.state_bytes == 0 &&
+           second.address - first.address - first.code.size() <= kMaxCodeGapBytes &&
+           is_free(first.address, second.address);
+  }
 
   [[nodiscard]] bool is_free(std::uint64_t begin, std::uint64_t end) const {
     const auto next =
@@ -114,12 +179,6 @@ class PatchedProcess::Mapper {
     std::ignore = injector_->run_syscall({SYS_madvise, {address, length, MADV_NOHUGEPAGE}});
   }
 
-  Result<> write_memory(std::uint64_t address, ByteView content) const {
-    if (overwrite_task_memory(task_id_, address, content)) return {};
-    return make_system_error("cannot write address={:#x} of task_id={}", address, task_id_);
-  }
-
- private:
   [[nodiscard]] std::uint64_t find_syscall_instruction() const {
     const std::vector<MemoryMapping>& mappings = modules_.get_mappings();
     // NOLINTNEXTLINE(modernize-loop-convert): clang-tidy 14 cannot parse std::views::reverse.
@@ -138,6 +197,7 @@ class PatchedProcess::Mapper {
   int task_id_;
   ModuleMap modules_;
   std::optional<SyscallInjector> injector_;
+  std::map<std::uint64_t, CodeBlock> queued_code_;  // By end address.
 };
 
 void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
@@ -150,27 +210,28 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
     for (const auto& plan : plans) handle_failure(*plan, error);
     return;
   }
+  const std::set current_plans(plans.begin(), plans.end());
+  std::set<const FunctionPlan*> installed_plans;
   for (InstalledPatch& patch : patches_) {
     const auto& [address, replacement] = *patch.code->windows.begin();
     // The module may have been unloaded, and loaded again.
     patch.is_active =
         patch.is_active && read_task_memory(task_id, address, replacement.size()) == replacement;
-    if (patch.is_active && std::ranges::count(plans, patch.plan) == 0) {
+    if (patch.is_active && !current_plans.contains(patch.plan)) {
       restore_code(task_id, patch);
       patch.is_active = false;
     }
+    if (patch.is_active) installed_plans.insert(patch.plan.get());
   }
-  for (const auto& plan : plans) {
-    const bool is_installed = std::ranges::any_of(patches_, [&](const InstalledPatch& patch) {
-      return patch.is_active && patch.plan == plan;
-    });
-    if (is_installed || plan->fragments.empty()) continue;
-    const auto module_base =
-        find_module_base(mapper.get_modules(), plan->get_module(), plan->fragments.front().begin);
-    if (!module_base) continue;
-    const Result<> installed = may_inject_calls ? install_plan(mapper, plan, *module_base)
-                                                : make_error("{}", kInjectionRefusal);
-    if (!installed) handle_failure(*plan, installed.error());
+  FunctionPlans new_plans = plans;
+  std::erase_if(new_plans, [&](const auto& plan) {
+    return installed_plans.contains(plan.get()) || !find_module_base(mapper.get_modules(), *plan);
+  });
+  if (may_inject_calls) {
+    while (!install_plans(mapper, new_plans, handle_failure)) {
+    }
+  } else {
+    for (const auto& plan : new_plans) handle_failure(*plan, {std::string(kInjectionRefusal)});
   }
   if (runtime_address_ == 0 || std::ranges::none_of(plans, has_format_hook)) return;
   const std::uint64_t function = find_vsnprintf(task_id, mapper.get_modules(), images);
@@ -180,9 +241,9 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
 }
 
 // The runtime follows the first trampolines in their mapping, which saves two injected calls.
-Result<FragmentPatch> PatchedProcess::map_patch(Mapper& mapper, const FunctionPlan& plan,
-                                                const FragmentPlan& fragment,
-                                                std::uint64_t module_base) {
+Result<FragmentPatch> PatchedProcess::queue_patch(Mapper& mapper, const FunctionPlan& plan,
+                                                  const FragmentPlan& fragment,
+                                                  std::uint64_t module_base) {
   const bool needs_runtime = runtime_address_ == 0;
   PatchAddresses addresses{module_base, 0, runtime_address_};
   TOCSIN_ASSIGN_OR_RETURN(layout, assemble_patch(plan, fragment, addresses));
@@ -195,45 +256,65 @@ Result<FragmentPatch> PatchedProcess::map_patch(Mapper& mapper, const FunctionPl
                               kTrapOpcodes[choice / kBase / kBase]};
     addresses.mirror_displacement = std::bit_cast<std::int32_t>(bytes);
     const std::uint64_t code_address = layout.code_address + addresses.mirror_displacement;
-    const std::uint64_t begin = code_address & -kPageSize;
-    const std::uint64_t end = round_up_to_page(code_address + layout.code.size());
-    const std::uint64_t mapping_end = end + (needs_runtime ? kRuntimeBytes : 0);
-    if (!mapper.is_free(begin, mapping_end)) continue;
-    if (needs_runtime) addresses.runtime_address = end;
+    const std::uint64_t code_end = code_address + layout.code.size();
+    if (needs_runtime) addresses.runtime_address = round_up_to_page(code_end);
+    const std::uint64_t end = needs_runtime ? addresses.runtime_address + kRuntimeBytes : code_end;
+    if (!mapper.can_queue_code(code_address, end)) continue;
     auto patch = assemble_patch(plan, fragment, addresses);
     if (!patch) continue;
-    const auto mapped = mapper.map_memory(begin, mapping_end - begin, PROT_READ | PROT_WRITE,
-                                          MAP_FIXED_NOREPLACE | MAP_NORESERVE | MAP_STACK);
-    if (!mapped && errno == EEXIST) continue;
-    TOCSIN_RETURN_IF_ERROR(mapped);
     Bytes code = std::exchange(patch->code, {});
     if (needs_runtime) {
-      mapper.disable_huge_pages(begin, mapping_end - begin);
-      code.resize(end - code_address);
+      code.resize(addresses.runtime_address - code_address);
       code.append(kRuntimeImage, sizeof(kRuntimeImage));
+      code.append(runtime::kStateOffset - sizeof(kRuntimeImage), '\0');
     }
-    TOCSIN_RETURN_IF_ERROR(mapper.load_code(
-        {begin, end + (needs_runtime ? runtime::kStateOffset : 0)}, code_address, code));
+    const std::uint64_t state_bytes = end - code_address - code.size();
+    mapper.queue_code(code_address, std::move(code), state_bytes);
     runtime_address_ = addresses.runtime_address;
     return patch;
   }
   return make_error("no address near module={} is free", plan.get_module());
 }
 
-Result<> PatchedProcess::install_plan(Mapper& mapper,
-                                      const std::shared_ptr<const FunctionPlan>& plan,
-                                      std::uint64_t module_base) {
-  std::vector<InstalledPatch> mapped_patches;
+Result<PatchedProcess::Patches> PatchedProcess::queue_plan(
+    Mapper& mapper, const std::shared_ptr<const FunctionPlan>& plan) {
+  Patches patches;
+  const std::uint64_t module_base = find_module_base(mapper.get_modules(), *plan).value();
   for (const FragmentPlan& fragment : plan->fragments) {
-    if (!has_planned_code(mapper.get_task_id(), fragment, module_base)) {
-      return make_error("task_id={} runs other code at {}", mapper.get_task_id(),
-                        to_string(CodeAddress{plan->get_module(), fragment.begin}));
-    }
-    TOCSIN_ASSIGN_OR_RETURN(code, map_patch(mapper, *plan, fragment, module_base));
-    mapped_patches.push_back(
+    TOCSIN_ASSIGN_OR_RETURN(code, queue_patch(mapper, *plan, fragment, module_base));
+    patches.push_back(
         {plan, &fragment, module_base, std::make_shared<const FragmentPatch>(std::move(code))});
   }
-  for (const InstalledPatch& patch : mapped_patches) {
+  return patches;
+}
+
+bool PatchedProcess::install_plans(Mapper& mapper, const FunctionPlans& plans,
+                                   const FailureHandler& handle_failure) {
+  const std::uint64_t previous_runtime_address = runtime_address_;
+  std::vector<Result<Patches>> patches_by_plan;
+  for (const auto& plan : plans) patches_by_plan.push_back(queue_plan(mapper, plan));
+  const Result<bool> is_loaded = mapper.load_queued_code();
+  if (!is_loaded.value_or(false)) {
+    runtime_address_ = previous_runtime_address;
+    if (is_loaded.has_value()) return false;
+    patches_by_plan.assign(plans.size(), forward_error(is_loaded));
+  }
+  for (std::size_t index = 0; index < plans.size(); ++index) {
+    const Result<> status = patches_by_plan[index].and_then(
+        [&](const Patches& patches) { return write_windows(mapper, patches); });
+    if (!status) handle_failure(*plans[index], status.error());
+  }
+  return true;
+}
+
+Result<> PatchedProcess::write_windows(const Mapper& mapper, const Patches& patches) {
+  for (const InstalledPatch& patch : patches) {
+    if (!has_planned_code(mapper.get_task_id(), *patch.fragment, patch.module_base)) {
+      return make_error("task_id={} runs other code at {}", mapper.get_task_id(),
+                        to_string(CodeAddress{patch.plan->get_module(), patch.fragment->begin}));
+    }
+  }
+  for (const InstalledPatch& patch : patches) {
     patches_.push_back(patch);
     for (const auto& [address, replacement] : patch.code->windows) {
       TOCSIN_RETURN_IF_ERROR(mapper.write_memory(address, replacement));

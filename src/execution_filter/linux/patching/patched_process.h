@@ -42,16 +42,21 @@ class PatchedProcess {
     bool is_active = true;
   };
 
-  [[nodiscard]] Result<> install_plan(Mapper& mapper,
-                                      const std::shared_ptr<const FunctionPlan>& plan,
-                                      std::uint64_t module_base);
-  [[nodiscard]] Result<FragmentPatch> map_patch(Mapper& mapper, const FunctionPlan& plan,
-                                                const FragmentPlan& fragment,
-                                                std::uint64_t module_base);
+  using Patches = std::vector<InstalledPatch>;
+
+  // Neighbouring functions share one mapping. Returns false if the call must be repeated.
+  [[nodiscard]] bool install_plans(Mapper& mapper, const FunctionPlans& plans,
+                                   const FailureHandler& handle_failure);
+  [[nodiscard]] Result<Patches> queue_plan(Mapper& mapper,
+                                           const std::shared_ptr<const FunctionPlan>& plan);
+  [[nodiscard]] Result<> write_windows(const Mapper& mapper, const Patches& patches);
+  [[nodiscard]] Result<FragmentPatch> queue_patch(Mapper& mapper, const FunctionPlan& plan,
+                                                  const FragmentPlan& fragment,
+                                                  std::uint64_t module_base);
   static void restore_code(int task_id, const InstalledPatch& patch);
 
   std::uint64_t runtime_address_ = 0;
-  std::vector<InstalledPatch> patches_;  // Oldest first.
+  Patches patches_;  // Oldest first.
 };
 
 }  // namespace tocsin
