@@ -71,9 +71,24 @@ static int hash_bytes(const char* bytes) {
   return 1;
 }
 
+// 10,240 copies of: char buffer[72]; memcpy(buffer, data, length);
+typedef void CopyFunction(void* unused, const char* data, size_t length);
+extern const char kCopyFunctions[][32];
+__asm__(
+    ".pushsection .text; .balign 32; .globl kCopyFunctions; kCopyFunctions: .rept 10240;"
+    ".cfi_startproc; sub $72, %rsp; .cfi_def_cfa_offset 80; mov %rsp, %rdi; call memcpy@PLT;"
+    "add $72, %rsp; .cfi_def_cfa_offset 8; ret; .cfi_endproc; .balign 32; .endr; .popsection");
+
+static int copy_text(long function_index, size_t length) {
+  ((CopyFunction*)kCopyFunctions[function_index])(NULL, text, length);
+  return 1;
+}
+
 static int use_resource(const char* name, long index) {
   if (!strcmp(name, "instruction")) return hash_bytes(text);
   if (!strcmp(name, "expression")) return hash_bytes(request);
+  if (!strcmp(name, "copy")) return copy_text(index, 72);
+  if (!strcmp(name, "overflow")) return copy_text(index, 80);
   if (!strcmp(name, "page")) return ++pages[index][0];
   if (!strcmp(name, "syscall")) return close(dup(client)) == 0;
   if (!strcmp(name, "memory")) return allocate_memory();
