@@ -1,5 +1,6 @@
 # The modules, and the others whose headers each may include besides common and platform. Every build
-# runs this script, which fails on any other include.
+# runs this script, which fails on any other include. A module may name only modules above it, so
+# the dependencies have no cycle.
 cmake_minimum_required(VERSION 3.25)
 cmake_path(GET CMAKE_CURRENT_LIST_DIR PARENT_PATH root_directory)
 file(GLOB undeclared_directories RELATIVE ${root_directory} ${root_directory}/src/*)
@@ -7,6 +8,12 @@ file(GLOB undeclared_directories RELATIVE ${root_directory} ${root_directory}/sr
 macro(check_module directory)
   list(REMOVE_ITEM undeclared_directories ${directory})
   get_filename_component(name ${directory} NAME)
+  foreach(dependency ${ARGN})
+    if(NOT dependency IN_LIST declared_names)
+      message(SEND_ERROR "module=${name} names dependency=${dependency} before its declaration")
+    endif()
+  endforeach()
+  list(APPEND declared_names ${name})
   string(JOIN | allowed_names common platform ${name} ${ARGN})
   file(GLOB_RECURSE paths ${root_directory}/${directory}/*.h ${root_directory}/${directory}/*.cpp)
   foreach(path IN LISTS paths)
@@ -18,38 +25,51 @@ macro(check_module directory)
   endforeach()
 endmacro()
 
-check_module(src/adoption alert config sandbox)
-check_module(src/agent alert config detector directive filter guard overlay roster screening store
-  supervisor transport verifier worker)
+check_module(src/common)
+check_module(src/platform)
 check_module(src/alert)
 check_module(src/binding)
+check_module(src/call_policy)
+check_module(src/metrics)
+check_module(src/pcap)
+check_module(src/roster)
+check_module(src/store)
+check_module(src/tls)
+
+# Between hosts.
+check_module(src/directive alert roster)
+check_module(src/overlay alert)
+check_module(src/transport roster tls)
+
+# From an alert to a filter.
+check_module(src/sandbox binding call_policy tls)
+check_module(src/execution_filter call_policy sandbox)
+check_module(src/filter execution_filter)
+check_module(src/trace filter sandbox)
+check_module(src/derivation filter trace)
+check_module(src/verifier alert binding call_policy derivation execution_filter filter sandbox trace)
+check_module(src/worker alert call_policy filter sandbox verifier)
+
+# Around the live service.
+check_module(src/supervisor execution_filter sandbox)
+check_module(src/screening binding call_policy execution_filter sandbox tls)
+check_module(src/guard binding filter screening tls)
+check_module(src/detector binding call_policy guard verifier worker)
+
+# Configuration, wiring and commands.
+check_module(src/config alert call_policy detector guard overlay roster supervisor tls)
+check_module(src/adoption alert config sandbox)
+check_module(src/report alert roster)
+check_module(src/agent alert config detector directive filter guard overlay roster screening store
+  supervisor transport verifier worker)
 check_module(src/cli adoption agent alert config directive metrics pcap report roster sandbox
   supervisor)
-check_module(src/common)
-check_module(src/config alert detector guard overlay roster supervisor tls verifier)
-check_module(src/derivation filter trace)
-check_module(src/detector binding guard verifier worker)
-check_module(src/directive alert roster)
-check_module(src/execution_filter sandbox verifier)
-check_module(src/filter execution_filter)
-check_module(src/guard binding filter screening tls)
-check_module(src/metrics)
-check_module(src/overlay alert)
-check_module(src/pcap)
-check_module(src/platform)
-check_module(src/report alert roster)
-check_module(src/roster)
-check_module(src/sandbox binding tls verifier)
-check_module(src/screening binding execution_filter sandbox tls verifier)
-check_module(src/store)
-check_module(src/supervisor execution_filter sandbox)
-check_module(src/tls)
-check_module(src/trace filter sandbox)
-check_module(src/transport roster tls)
-check_module(src/verifier alert binding derivation execution_filter filter sandbox trace)
-check_module(src/worker alert filter sandbox verifier)
-check_module(scenario report)
+
+# Drills and simulation.
+check_module(scenario)
 check_module(sim alert overlay report scenario transport)
+list(APPEND declared_names toys)
+check_module(drill agent alert config report sandbox scenario screening sim toys worker)
 
 if(undeclared_directories)
   message(SEND_ERROR "cmake/modules.cmake does not declare ${undeclared_directories}")

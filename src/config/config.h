@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "call_policy/call_policy_settings.h"
 #include "common/endpoint.h"
 #include "detector/detector_settings.h"
 #include "guard/guard_settings.h"
@@ -12,7 +13,6 @@
 #include "platform/files.h"
 #include "roster/keys.h"
 #include "supervisor/settings.h"
-#include "verifier/call_policy_settings.h"
 
 // The agent's configuration file. docs/configuration.md describes each key.
 namespace tocsin {

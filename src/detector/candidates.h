@@ -5,8 +5,8 @@
 #include <tuple>
 #include <vector>
 
+#include "call_policy/shell_lexer.h"
 #include "guard/inspection/observed_session.h"
-#include "verifier/shell_lexer.h"
 
 namespace tocsin {
 

@@ -9,10 +9,10 @@
 #include <map>
 #include <span>
 
+#include "call_policy/call_policy.h"
 #include "detector/candidates.h"
 #include "detector/session_search.h"
 #include "platform/clock.h"
-#include "verifier/call_policy.h"
 #include "verifier/encoding_models.h"
 
 namespace tocsin {

@@ -7,7 +7,7 @@
 #include <set>
 #include <span>
 
-#include "verifier/cmd_lexer.h"
+#include "call_policy/cmd_lexer.h"
 
 namespace tocsin {
 namespace {

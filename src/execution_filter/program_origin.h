@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "call_policy/call_policy.h"
 #include "sandbox/replay_outcome.h"
-#include "verifier/call_policy.h"
 
 // The CriticalCall check: it tells the programs that a service names itself from all others.
 namespace tocsin {

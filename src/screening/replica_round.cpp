@@ -1,6 +1,6 @@
 #include "screening/replica_round.h"
 
-#include "verifier/call_policy.h"
+#include "call_policy/call_policy.h"
 
 namespace tocsin {
 

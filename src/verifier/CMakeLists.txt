@@ -1,5 +1,3 @@
-tocsin_add_library(call_policy SOURCES call_policy.cpp cmd_lexer.cpp shell_lexer.cpp
-  DEPENDS tocsin_common)
 # The agent links only verifier_core. Only replica_backend needs the sandbox and the tracer.
 tocsin_add_library(verifier_core
   SOURCES challenge_solver.cpp encoding_models.cpp session_input.cpp verdict.cpp

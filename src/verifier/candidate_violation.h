@@ -3,9 +3,9 @@
 #include <optional>
 #include <vector>
 
+#include "call_policy/call_policy.h"
 #include "sandbox/replay_outcome.h"
 #include "trace/trace.h"
-#include "verifier/call_policy.h"
 #include "verifier/verdict.h"
 
 namespace tocsin {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "call_policy/call_policy.h"
 #include "platform/random.h"
-#include "verifier/call_policy.h"
 #include "verifier/challenge_plan.h"
 #include "verifier/masked_bytes.h"
 

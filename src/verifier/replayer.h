@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "verifier/call_policy.h"
+#include "call_policy/call_policy.h"
 #include "verifier/candidate_violation.h"
 #include "verifier/replay_backend.h"
 #include "verifier/replay_budget.h"

@@ -5,10 +5,10 @@
 #include <functional>
 #include <memory>
 
+#include "call_policy/call_policy_settings.h"
 #include "common/check_attempt.h"
 #include "platform/files.h"
 #include "sandbox/opaque_replica_spec.h"
-#include "verifier/call_policy_settings.h"
 #include "worker/analysis_request.h"
 #include "worker/job_results.h"
 

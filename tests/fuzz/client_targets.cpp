@@ -1,12 +1,12 @@
 // Parsers of bytes that a service's clients choose.
 
+#include "call_policy/call_policy.h"
 #include "execution_filter/program_origin.h"
 #include "guard/framing/framer.h"
 #include "guard/inspection/session_record.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "guard/screening/input_features.h"
 #include "tests/fuzz/fuzz_target.h"
-#include "verifier/call_policy.h"
 
 namespace tocsin::fuzz {
 namespace {

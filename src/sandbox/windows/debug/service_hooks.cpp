@@ -1,8 +1,8 @@
 #include "sandbox/windows/debug/service_hooks.h"
 
+#include "call_policy/cmd_lexer.h"
 #include "platform/inet_socket.h"
 #include "sandbox/windows/debug/stack_unwinder.h"
-#include "verifier/cmd_lexer.h"
 
 namespace tocsin {
 namespace {

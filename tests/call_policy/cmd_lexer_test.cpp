@@ -1,9 +1,9 @@
-#include "verifier/cmd_lexer.h"
+#include "call_policy/cmd_lexer.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "verifier/call_policy.h"
+#include "call_policy/call_policy.h"
 
 namespace tocsin {
 namespace {

@@ -1,4 +1,4 @@
-#include "verifier/cmd_lexer.h"
+#include "call_policy/cmd_lexer.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,11 +1,11 @@
-#include "verifier/call_policy.h"
+#include "call_policy/call_policy.h"
 
 #include <algorithm>
 #include <array>
 #include <span>
 #include <sstream>
 
-#include "verifier/cmd_lexer.h"
+#include "call_policy/cmd_lexer.h"
 
 namespace tocsin {
 namespace {

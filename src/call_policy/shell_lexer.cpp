@@ -1,4 +1,4 @@
-#include "verifier/shell_lexer.h"
+#include "call_policy/shell_lexer.h"
 
 #include <algorithm>
 #include <array>

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "verifier/shell_lexer.h"
+#include "call_policy/shell_lexer.h"
 
 // The command interpreter of Windows.
 namespace tocsin {

@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
+#include "call_policy/shell_lexer.h"
 #include "common/bytes.h"
-#include "verifier/shell_lexer.h"
 
 // The critical-call policy: which bytes of an execve name a program, and when a client chose one.
 namespace tocsin {

@@ -1,4 +1,4 @@
-#include "verifier/call_policy.h"
+#include "call_policy/call_policy.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>

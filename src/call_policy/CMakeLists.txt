@@ -1,0 +1,1 @@
+tocsin_add_library(call_policy DEPENDS tocsin_common)

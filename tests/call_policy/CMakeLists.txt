@@ -1,0 +1,1 @@
+tocsin_add_tests(call_policy DEPENDS tocsin_call_policy)
