@@ -58,7 +58,7 @@ check_module(src/detector binding call_policy guard verifier worker)
 
 # Configuration, wiring and commands.
 check_module(src/config alert call_policy detector guard overlay roster supervisor tls)
-check_module(src/adoption alert config sandbox)
+check_module(src/adoption alert config)
 check_module(src/report alert roster)
 check_module(src/agent alert config detector directive filter guard overlay roster screening store
   supervisor transport verifier worker)

@@ -6,12 +6,13 @@
 
 #include <algorithm>
 
+#include "common/text.h"
 #include "platform/child_process.h"
 #include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/io/open_file.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
-#include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
 namespace {
@@ -92,7 +93,7 @@ bool is_public_directory(const Path& directory) {
 bool has_global_ipv6_address() {
   return std::ranges::any_of(
       split_words(read_file("/proc/net/if_inet6").value_or(""), "\n"),
-      [](const std::string& line) { return split_words(line).at(3) == "00"; });
+      [](const std::string& line) { return split_words(line, " ").at(3) == "00"; });
 }
 
 }  // namespace

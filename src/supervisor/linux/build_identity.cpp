@@ -3,7 +3,8 @@
 #include <cctype>
 #include <set>
 
-#include "sandbox/linux/spec/spec_builder.h"
+#include "platform/linux/io/open_file.h"
+#include "sandbox/linux/spec/host_paths.h"
 
 namespace tocsin {
 namespace {
@@ -32,7 +33,7 @@ Digest hash_configuration(const ReplicaSpec& spec, const Path& path, Bytes conte
 std::string normalize_arguments(const ReplicaSpec& spec) {
   std::string text;
   for (std::size_t index = 1; index < spec.arguments.size(); ++index) {
-    for (const std::string& word : split_words(spec.arguments[index])) {
+    for (const std::string& word : split_argument(spec.arguments[index])) {
       text += word.find('/') == std::string::npos ? word + " " : "{path} ";
     }
     text += '\0';

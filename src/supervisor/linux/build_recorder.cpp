@@ -7,6 +7,7 @@
 #include "platform/linux/process/procfs.h"
 #include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/path_arguments.h"
 #include "sandbox/linux/spec/tls_substitution.h"
 

@@ -1,5 +1,10 @@
 #include "sandbox/linux/spec/replica_spec.h"
 
+#include <sys/stat.h>
+
+#include "common/text.h"
+#include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/process/process_control.h"
 #include "sandbox/linux/spec/spec_builder.h"
 #include "sandbox/linux/spec/tls_substitution.h"
 
@@ -13,6 +18,42 @@ std::vector<PrivateListener> list_replica_listeners(const ReplicaSpec& spec) {
     listeners.push_back(listener);
   }
   return listeners;
+}
+
+Result<Path> find_program(const std::string& name, const ReplicaSpec& spec) {
+  std::vector<std::string> directories = {"/usr/local/bin", "/usr/bin", "/bin"};
+  for (const std::string& variable : spec.environment) {
+    if (variable.starts_with("PATH=")) directories = split_words(variable.substr(5), ":");
+  }
+  if (name.find('/') != std::string::npos) directories = {spec.working_directory};
+  for (const std::string& directory : directories) {
+    const Path path = Path(spec.working_directory) / directory / name;
+    const unsigned mode = read_file_metadata(path).mode;
+    if (S_ISREG(mode) && (mode & 0111) != 0) return path;
+  }
+  return make_error("program={} does not exist or is not executable", name);
+}
+
+Result<ReplicaSpec> describe_command(const std::vector<std::string>& command,
+                                     const std::vector<std::string>& variables,
+                                     const std::string& working_directory) {
+  if (command.empty()) return make_error("command is empty");
+  const UserIdentity identity = get_effective_identity();
+  std::error_code error;
+  ReplicaSpec spec{
+      .arguments = command,
+      .environment = get_environment(),
+      .working_directory = std::filesystem::canonical("." / Path(working_directory), error),
+      .user_id = identity.user_id,
+      .group_id = identity.group_id};
+  if (error && !working_directory.empty()) {
+    return make_error("working_directory={}: {}", working_directory, error.message());
+  }
+  if (error) spec.working_directory = "/";  // The caller's directory is deleted or inaccessible.
+  for (const std::string& variable : variables) set_variable(spec.environment, variable);
+  TOCSIN_ASSIGN_OR_RETURN(program, find_program(command[0], spec));
+  spec.program = program;
+  return spec;
 }
 
 Result<ReplicaSpec> make_replica_spec(const std::vector<std::string>& command, Protocol protocol,

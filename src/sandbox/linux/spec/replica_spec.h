@@ -8,6 +8,7 @@
 
 #include "common/session.h"
 #include "platform/file_descriptor.h"
+#include "platform/files.h"
 #include "sandbox/replica_settings.h"
 
 namespace tocsin {
@@ -77,6 +78,15 @@ struct ReplicaSpec {
 // does not block on an idle socket. Receiving blocks, and reads nothing past the spec.
 [[nodiscard]] Result<> send_replica_spec(int socket, const ReplicaSpec& spec);
 [[nodiscard]] Result<ReplicaSpec> receive_replica_spec(int socket);
+
+// Resolves a program name with the spec's PATH and working directory.
+[[nodiscard]] Result<Path> find_program(const std::string& name, const ReplicaSpec& spec);
+
+// Returns a spec without files for a command with the caller's environment, directory and user.
+// A non-empty working_directory replaces the caller's.
+[[nodiscard]] Result<ReplicaSpec> describe_command(const std::vector<std::string>& command,
+                                                   const std::vector<std::string>& variables = {},
+                                                   const std::string& working_directory = {});
 
 // Describes a command that is not running, from the files now on disk and the caller's environment
 // and directory. It finds scripts, interpreters and linked libraries; libraries that the service

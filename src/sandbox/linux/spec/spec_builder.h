@@ -76,18 +76,4 @@ class ReplicaSpecBuilder {
   std::map<std::string, FileMetadata> source_metadata_;
 };
 
-// Returns a spec without files for a command with the caller's environment, directory and user.
-// A non-empty working_directory replaces the caller's.
-[[nodiscard]] Result<ReplicaSpec> describe_command(const std::vector<std::string>& command,
-                                                   const std::vector<std::string>& variables = {},
-                                                   const std::string& working_directory = {});
-
-// Splits arguments into the words that may be paths, also within "--name=value" and shell commands.
-[[nodiscard]] std::vector<std::string> split_words(std::string_view text,
-                                                   std::string_view separators = " \t\n=;'\"<>");
-
-// True for /proc, /sys and /dev, which replicas never share with the host.
-[[nodiscard]] bool is_kernel_path(const Path& path);
-[[nodiscard]] bool is_elf_file(int descriptor);
-
 }  // namespace tocsin

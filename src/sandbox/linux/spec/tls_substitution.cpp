@@ -1,5 +1,6 @@
 #include "sandbox/linux/spec/tls_substitution.h"
 
+#include "common/text.h"
 #include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {

@@ -1,0 +1,85 @@
+#include "sandbox/linux/spec/host_paths.h"
+
+#include <elf.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/text.h"
+#include "platform/linux/io/open_file.h"
+#include "sandbox/linux/confinement/replica_root.h"
+
+namespace tocsin {
+namespace {
+
+namespace filesystem = std::filesystem;
+
+constexpr std::array kPackageDirectories = {
+    "/usr/lib/x86_64-linux-gnu", "/usr/lib", "/usr/lib64", "/usr/share", "/usr/local/lib",
+    "/usr/local/share"};
+constexpr std::array kScriptAndConfigurationExtensions = {
+    ".cfg", ".cnf",        ".conf", ".config", ".ini", ".jar", ".js",   ".lua",  ".php",
+    ".pl",  ".properties", ".py",   ".rb",     ".sh",  ".tcl", ".toml", ".yaml", ".yml"};
+
+// A program in PREFIX/bin keeps its library in PREFIX/lib.
+std::vector<std::string> list_package_directories(const ReplicaSpec& spec) {
+  std::vector<std::string> directories(kPackageDirectories.begin(), kPackageDirectories.end());
+  for (const auto& [path, file] : spec.files) {
+    const Path parent = file.role == FileRole::Code ? Path(path).parent_path() : Path();
+    if (parent.filename() == "bin") directories.push_back(parent.parent_path() / "lib");
+  }
+  return directories;
+}
+
+}  // namespace
+
+std::vector<std::string> split_argument(std::string_view argument) {
+  return split_words(argument, " \t\n=;'\"<>");
+}
+
+bool is_kernel_path(const Path& path) {
+  return is_within_any_directory(path.native(), std::array{"/proc", "/sys", "/dev"}) &&
+         !is_within_directory(path.native(), "/dev/shm");
+}
+
+bool is_elf_file(int descriptor) { return read_open_file(descriptor, 0, SELFMAG) == ELFMAG; }
+
+bool is_script_or_configuration(const Path& path) {
+  const auto& extensions = kScriptAndConfigurationExtensions;
+  return std::find(extensions.begin(), extensions.end(), path.extension()) != extensions.end();
+}
+
+std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& path) {
+  const Path parent = path.parent_path();
+  for (const std::string& root : list_package_directories(spec)) {
+    if (parent == root) break;
+    if (is_within_directory(parent.native(), root))
+      return root / *parent.lexically_relative(root).begin();
+  }
+  return std::nullopt;
+}
+
+std::set<std::string> find_data_paths(const Path& directory) {
+  const auto is_public = [](const Path& path) {
+    return (read_file_metadata(path).mode & S_IROTH) != 0;
+  };
+  const bool is_package_public = is_public(directory);
+  const bool is_package_writable = can_write_file(directory);
+  std::set<std::string> paths;
+  std::error_code error;
+  for (filesystem::recursive_directory_iterator
+           entry(directory, filesystem::directory_options::skip_permission_denied, error),
+       end;
+       entry != end; entry.increment(error)) {
+    if (entry->is_symlink(error)) continue;
+    if ((is_package_public && !is_public(*entry)) ||
+        (!is_package_writable && can_write_file(*entry))) {
+      paths.insert(entry->path());
+      entry.disable_recursion_pending();
+    }
+  }
+  return paths;
+}
+
+}  // namespace tocsin

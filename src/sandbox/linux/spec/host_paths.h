@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "platform/files.h"
+#include "sandbox/linux/spec/replica_spec.h"
+
+// Classifies the host's paths as code, configuration or data.
+namespace tocsin {
+
+// Splits an argument into the words that may be paths, also within "--name=value" and shell
+// commands.
+[[nodiscard]] std::vector<std::string> split_argument(std::string_view argument);
+
+// True for /proc, /sys and /dev, which replicas never share with the host.
+[[nodiscard]] bool is_kernel_path(const Path& path);
+[[nodiscard]] bool is_elf_file(int descriptor);
+// Decides by the extension.
+[[nodiscard]] bool is_script_or_configuration(const Path& path);
+
+// Returns the directory directly below a package directory that holds the canonical `path`.
+[[nodiscard]] std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& path);
+// A package's files have the permissions of its directory. An entry is data if, unlike `directory`,
+// it is not world-readable or the caller, who has the service's user, can write it.
+[[nodiscard]] std::set<std::string> find_data_paths(const Path& directory);
+
+}  // namespace tocsin

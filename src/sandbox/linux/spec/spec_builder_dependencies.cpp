@@ -1,0 +1,74 @@
+// The members of ReplicaSpecBuilder that add a program's loader, libraries and interpreter.
+
+#include <array>
+
+#include "common/text.h"
+#include "platform/child_process.h"
+#include "sandbox/linux/binary/elf_file.h"
+#include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/spec_builder.h"
+
+namespace tocsin {
+namespace {
+
+constexpr const char* kSystemLoader = "/lib64/ld-linux-x86-64.so.2";
+// libc and PAM read these on demand. They differ between hosts with one build, even if listed.
+constexpr std::array kHostSpecificPaths = {
+    "/etc/group",         "/etc/hosts", "/etc/hosts.allow", "/etc/hosts.deny",
+    "/etc/nsswitch.conf", "/etc/pam.d", "/etc/passwd",      "/etc/shells"};
+
+}  // namespace
+
+Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
+  const Path canonical_path = add_symlinks(path);
+  const auto existing = spec_.files.find(canonical_path);
+  if (existing != spec_.files.end() && existing->second.role != FileRole::Support) return {};
+  if (const auto elf = ElfFile::open(canonical_path)) {
+    TOCSIN_RETURN_IF_ERROR(add_file(canonical_path, FileRole::Code));
+    const std::string loader = elf->read_interpreter();
+    if (!loader.empty()) return add_libraries(canonical_path, loader);
+    const bool is_library = canonical_path.filename().native().find(".so") != std::string::npos;
+    // A plug-in may depend on a library that only its host program can locate.
+    if (is_library) std::ignore = add_libraries(canonical_path, kSystemLoader);
+    return {};
+  }
+  TOCSIN_RETURN_IF_ERROR(
+      add_file(canonical_path, is_within_any_directory(canonical_path.native(), kHostSpecificPaths)
+                                   ? FileRole::Support
+                                   : FileRole::Configuration));
+  const ReplicaFile& file = spec_.files.at(canonical_path);
+  if (!file.is_executable || !file.content.starts_with("#!")) return {};
+  return add_interpreter(ByteView(file.content).substr(0, file.content.find('\n')));
+}
+
+Result<> ReplicaSpecBuilder::add_libraries(const Path& path, const std::string& loader) {
+  // The loader resolves the libraries as it would for a real start, and runs none of their code.
+  TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
+  TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn({{loader, "--list", path},
+                                                        {{1, output.get()}, {2, output.get()}}}));
+  const auto exit_status = process.wait_for_exit(spec_.settings.limits.startup_timeout);
+  TOCSIN_ASSIGN_OR_RETURN(listing, read_open_file(output.get()));
+  if (exit_status != 0) {
+    return make_error("cannot list the libraries of path={}: {}", path.string(),
+                      exit_status ? escape_bytes(listing) : "the loader exceeded startup_timeout");
+  }
+  for (const std::string& line : split_words(listing, "\n")) {
+    const std::size_t start = line.find('/');
+    if (start == std::string::npos) continue;
+    TOCSIN_RETURN_IF_ERROR(
+        add_file(line.substr(start, line.rfind(" (0x") - start), FileRole::Code));
+  }
+  std::ignore = add_file("/etc/ld.so.cache", FileRole::Support);  // The loader works without it.
+  return add_file(loader, FileRole::Code);
+}
+
+Result<> ReplicaSpecBuilder::add_interpreter(std::string_view first_line) {
+  const std::vector<std::string> words = split_words(first_line.substr(2), " \t");
+  if (words.empty()) return {};
+  TOCSIN_RETURN_IF_ERROR(add_file_with_dependencies(words[0]));
+  if (!words[0].ends_with("/env") || words.size() != 2) return {};
+  TOCSIN_ASSIGN_OR_RETURN(interpreter, find_program(words[1], spec_));
+  return add_file_with_dependencies(interpreter);
+}
+
+}  // namespace tocsin
