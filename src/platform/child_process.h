@@ -28,6 +28,9 @@ struct SpawnOptions {
   // A child in its own process group does not receive the terminal's Ctrl-C.
   bool use_new_process_group = true;
   int parent_death_signal = kKillSignal;
+  // On a saturated CPU, a new process waits hundreds of milliseconds for its first turn. If this is
+  // false, spawn() does not wait with it, and a failure after its own checks is exit status 127.
+  bool waits_for_exec = true;
 };
 
 // Owns a child process: destruction kills and reaps it. By default the kernel also kills the child

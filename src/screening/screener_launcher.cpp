@@ -33,9 +33,10 @@ Result<FileDescriptor> ScreenerLauncher::spawn_process(const OpaqueReplicaSpec& 
   TOCSIN_ASSIGN_OR_RETURN(agent_sockets, create_socket_pair());
   TOCSIN_ASSIGN_OR_RETURN(guard_sockets, create_socket_pair());
   TOCSIN_RETURN_IF_ERROR(spec.send_to_worker(agent_sockets.first.get()));
-  const SpawnOptions options{{get_sibling_path("tocsin-screener").string()},
-                             {{kChannelDescriptor, agent_sockets.second.get()},
-                              {kScreenerGuardDescriptor, guard_sockets.second.get()}}};
+  SpawnOptions options{{get_sibling_path("tocsin-screener").string()},
+                       {{kChannelDescriptor, agent_sockets.second.get()},
+                        {kScreenerGuardDescriptor, guard_sockets.second.get()}}};
+  options.waits_for_exec = false;
   TOCSIN_ASSIGN_OR_RETURN(child, ChildProcess::spawn(options));
   const auto entry =
       processes_.insert(processes_.end(), std::make_unique<Process>(Process{std::move(child)}));

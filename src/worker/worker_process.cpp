@@ -17,7 +17,8 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
       .arguments = options.worker_command.empty()
                        ? std::vector<std::string>{get_sibling_path("tocsin-worker").string()}
                        : options.worker_command,
-      .descriptors = {{kChannelDescriptor, sockets.second.get()}}};
+      .descriptors = {{kChannelDescriptor, sockets.second.get()}},
+      .waits_for_exec = false};
   TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(spawn_options));
   auto worker = std::make_unique<WorkerProcess>(
       io_context, std::make_unique<ChildProcess>(std::move(process)), std::move(sockets.first),

@@ -15,6 +15,12 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kChildStackBytes = std::size_t{256} << 10;
+// Sanitizers keep state for each thread, which the child shares.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr bool kHasSanitizer = true;
+#else
+constexpr bool kHasSanitizer = false;
+#endif
 
 // Shared with the child, which runs in the parent's memory until execve.
 struct SpawnContext {
@@ -24,6 +30,8 @@ struct SpawnContext {
   long parent_death_signal;
   pid_t parent_pid;
   int error_number = 0;
+  std::vector<std::string> argument_storage;
+  std::unique_ptr<char[]> stack = std::make_unique_for_overwrite<char[]>(kChildStackBytes);
 };
 
 __attribute__((no_sanitize("address", "thread"))) bool install_descriptors(SpawnContext& context) {
@@ -49,6 +57,8 @@ __attribute__((no_sanitize("address", "thread"))) int execute_child(void* contex
     // which the parent shares, unchanged.
     const struct sigaction default_action {};
     for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+      // A failure would set errno, which a running parent shares.
+      if (signal_number == SIGKILL || signal_number == SIGSTOP) continue;
       syscall(SYS_rt_sigaction, signal_number, &default_action, nullptr, NSIG / 8);
     }
     sigset_t no_signals;
@@ -65,12 +75,18 @@ __attribute__((no_sanitize("address", "thread"))) int execute_child(void* contex
 
 Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
   if (options.arguments.empty()) return make_error("cannot spawn a process: arguments is empty");
-  SpawnContext context{make_c_string_array(options.arguments),
-                       {options.descriptors.begin(), options.descriptors.end()},
-                       options.use_new_process_group,
-                       options.parent_death_signal,
-                       getpid()};
-  const auto stack = std::make_unique_for_overwrite<char[]>(kChildStackBytes);
+  const auto context = std::make_shared<SpawnContext>(
+      SpawnContext{{},
+                   {options.descriptors.begin(), options.descriptors.end()},
+                   options.use_new_process_group,
+                   options.parent_death_signal,
+                   getpid(),
+                   0,
+                   options.arguments});
+  context->arguments = make_c_string_array(context->argument_storage);
+  const bool waits = kHasSanitizer || options.waits_for_exec ||
+                     !options.arguments[0].starts_with('/') ||
+                     access(context->arguments[0], X_OK) != 0;
 
   // posix_spawn cannot set PR_SET_PDEATHSIG, and fork would make every page of the parent fault
   // again. Signals are blocked so that no handler runs in the child.
@@ -79,14 +95,17 @@ Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
   int pidfd = -1;
-  const int pid = clone(execute_child, stack.get() + kChildStackBytes,
-                        CLONE_VM | CLONE_VFORK | CLONE_PIDFD | SIGCHLD, &context, &pidfd);
-  if (pid < 0) context.error_number = errno;
+  const int pid =
+      clone(execute_child, context->stack.get() + kChildStackBytes,
+            CLONE_VM | (waits ? CLONE_VFORK : 0) | CLONE_PIDFD | SIGCHLD, context.get(), &pidfd);
+  if (pid < 0) context->error_number = errno;
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 
   ChildProcess child(pid, FileDescriptor(pid < 0 ? -1 : pidfd));
-  if (context.error_number != 0) {
-    errno = context.error_number;
+  if (pid >= 0 && !waits) {
+    child.resources_ = context;
+  } else if (context->error_number != 0) {
+    errno = context->error_number;
     return make_system_error("cannot execute {}", options.arguments[0]);
   }
   return child;
