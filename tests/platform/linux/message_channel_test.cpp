@@ -68,5 +68,13 @@ TEST(ChildProcess, reports_exit_status_and_exec_failure) {
   EXPECT_TRUE(has_error(ChildProcess::spawn({.arguments = {"/missing"}}), "No such file"));
 }
 
+TEST(ChildProcess, outlives_its_options_when_spawn_does_not_wait_for_exec) {
+  ChildProcess child = require_value(
+      ChildProcess::spawn({.arguments = {"/bin/sh", "-c", "exit 7"}, .waits_for_exec = false}));
+  EXPECT_EQ(child.wait_for_exit(), 7);
+  EXPECT_TRUE(has_error(ChildProcess::spawn({.arguments = {"/missing"}, .waits_for_exec = false}),
+                        "No such file"));
+}
+
 }  // namespace
 }  // namespace tocsin
