@@ -3,11 +3,11 @@ tocsin_add_library(control SOURCES control_client.cpp control_server.cpp
 tocsin_add_library(overlay_network SOURCES overlay_network.cpp
   DEPENDS tocsin_overlay tocsin_transport)
 tocsin_add_library(agent
-  SOURCES agent.cpp alert_archive.cpp alert_requests.cpp control_requests.cpp event_log.cpp
-    filter_catalog.cpp filter_catalog_disablement.cpp filter_catalog_execution.cpp
-    filter_requests.cpp fleet_requests.cpp protected_service.cpp service_screening.cpp run_agent.cpp
-    self_report.proto service_requests.cpp status_request.cpp
-    directive_effects.cpp directive_request.cpp fleet_summary.cpp host_directives.cpp
-    incident_history.cpp lease_status.cpp listener_health.cpp live_enforcement.cpp
+  SOURCES agent.cpp alert_archive.cpp alert_requests.cpp alert_reverifier.cpp control_requests.cpp
+    directive_effects.cpp directive_request.cpp event_log.cpp filter_catalog.cpp
+    filter_catalog_disablement.cpp filter_catalog_execution.cpp filter_requests.cpp
+    fleet_requests.cpp fleet_summary.cpp host_directives.cpp incident_history.cpp lease_status.cpp
+    listener_health.cpp live_enforcement.cpp protected_service.cpp run_agent.cpp self_report.proto
+    service_requests.cpp service_screening.cpp status_request.cpp
   DEPENDS tocsin_config tocsin_control tocsin_detector tocsin_directive tocsin_filter tocsin_guard
     tocsin_overlay_network tocsin_screening tocsin_store tocsin_supervisor tocsin_worker)

@@ -6,7 +6,7 @@
 #include <asio/post.hpp>
 #include <set>
 
-#include "config/local_fleet.h"
+#include "config/private_paths.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "platform/clock.h"
 #include "verifier/session_input.h"
@@ -16,8 +16,6 @@ namespace {
 
 constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
 constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
-constexpr Duration kMinReverificationDelay = std::chrono::milliseconds(200);
-constexpr Duration kMaxReverificationDelay = std::chrono::seconds(10);
 // Input that is forwarded this soon after a filter is sent may have preceded it in the guard.
 constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
 
@@ -40,23 +38,6 @@ BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySetting
 
 }  // namespace
 
-std::vector<std::string> list_private_paths(const Config& config) {
-  std::vector<Path> paths = list_fleet_private_paths(config.path.parent_path().parent_path());
-  paths.insert(paths.end(), {config.path, config.key_file, config.roster_file,
-                             config.data_directory, config.control_socket});
-  std::error_code error;
-  std::erase_if(paths, [&](const Path& path) { return !exists(path, error); });
-  // These sockets can be created after a service has started.
-  if (config.guard_socket) paths.push_back(*config.guard_socket);
-  for (const ServiceConfig& service : config.services) {
-    if (!service.supervisor.command.empty()) continue;
-    paths.push_back(get_supervisor_socket_path(config.supervisor_socket_directory, service.name));
-  }
-  std::vector<std::string> names(paths.size());
-  std::ranges::transform(paths, names.begin(), [](const Path& path) { return path.string(); });
-  return names;
-}
-
 WorkerPoolOptions make_pool_options(const ServiceConfig& config, OpaqueReplicaSpec replica_spec) {
   replica_spec.settings.connection_preamble = make_replay_preamble(config.guard);
   return {.service = config.name,
@@ -72,7 +53,9 @@ ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& ca
       config_(std::move(config)),
       on_build_changed_(std::move(on_build_changed)),
       screening_(context, catalog, config_.name),
-      reverification_timer_(context.io_context) {
+      reverifier_(context, catalog, [this](const Alert& alert, VerdictHandler handler) {
+        submit_alert(alert, ClaimMatching::AnyViolation, std::move(handler));
+      }) {
   record_config();
   set_gate_override({});  // A detached guard may still have one from the previous agent.
 }
@@ -246,9 +229,7 @@ void ProtectedService::start_pool() {
   last_filter_time_ = get_current_time();
   input_filters_ = std::make_unique<InputFilterUpdater>(
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
-  last_reverified_id_ = {};
-  reverification_delay_ = {};
-  schedule_reverification(Duration::zero());
+  reverifier_.start_passes(pool_);
 }
 
 void ProtectedService::call_when_abandoned(const std::shared_ptr<std::function<void()>>& handler) {
@@ -403,10 +384,7 @@ void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
   last_filter_time_ = get_current_time();
   catalog_.install_filter(std::move(alert), std::move(filter));
   catalog_.resolve_demoted_filter(alert_id, bug);
-  if (!is_covered && is_new_bug) {
-    reverification_delay_ = kMinReverificationDelay;
-    schedule_reverification(reverification_delay_);
-  }
+  if (!is_covered && is_new_bug) reverifier_.reset_backoff();
 }
 
 void ProtectedService::install_input_filter(Filter filter) {
@@ -416,36 +394,6 @@ void ProtectedService::install_input_filter(Filter filter) {
   if (const Result<Alert> alert = context_.archive.load_alert(record->second.alert_id)) {
     catalog_.install_filter(EncodedAlert(*alert), std::move(filter));
   }
-}
-
-void ProtectedService::schedule_reverification(Duration delay) {
-  if (!catalog_.find_unchecked_alert({})) return;
-  reverification_timer_.expires_after(delay);
-  reverification_timer_.async_wait([this, pool = std::weak_ptr(pool_)](std::error_code error) {
-    if (!error && !pool.expired()) reverify_next_alert();
-  });
-}
-
-// Checks stored alerts again, one at a time, so that peers' alerts never wait behind them.
-// Those that are inconclusive stay demoted until the next pass.
-void ProtectedService::reverify_next_alert() {
-  const std::optional<AlertId> alert_id = catalog_.find_unchecked_alert(last_reverified_id_);
-  if (!alert_id) {
-    last_reverified_id_ = {};
-    reverification_delay_ =
-        std::clamp(2 * reverification_delay_, kMinReverificationDelay, kMaxReverificationDelay);
-    return schedule_reverification(reverification_delay_);
-  }
-  last_reverified_id_ = *alert_id;
-  const Result<Alert> alert = context_.archive.load_alert(last_reverified_id_);
-  if (!alert) return schedule_reverification(kMinReverificationDelay);
-  submit_alert(*alert, ClaimMatching::AnyViolation,
-               [this, pool = std::weak_ptr(pool_)](const CheckResult& result) {
-                 if (pool.expired()) return;
-                 if (result.verdict == Verdict::Refuted)
-                   catalog_.resolve_demoted_filter(last_reverified_id_, std::nullopt);
-                 schedule_reverification(Duration::zero());
-               });
 }
 
 Result<FileDescriptor> ProtectedService::start_screener() {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/alert_reverifier.h"
 #include "agent/filter_catalog.h"
 #include "agent/service_screening.h"
 #include "config/config.h"
@@ -15,9 +16,6 @@
 #include "worker/worker_pool.h"
 
 namespace tocsin {
-
-// The files of the agent, which neither a service nor its replicas may reach.
-[[nodiscard]] std::vector<std::string> list_private_paths(const Config& config);
 
 [[nodiscard]] WorkerPoolOptions make_pool_options(const ServiceConfig& config,
                                                   OpaqueReplicaSpec replica_spec);
@@ -116,8 +114,6 @@ class ProtectedService {
   Proof record_proof(const Alert& alert, const Bug& bug);
   void publish_alert(const Proof& proof);
   void write_proof_event(std::string_view name, const Proof& proof, nlohmann::json fields);
-  void schedule_reverification(Duration delay);
-  void reverify_next_alert();
 
   HostContext context_;
   FilterCatalog& catalog_;
@@ -132,9 +128,7 @@ class ProtectedService {
   TimePoint gate_override_;
   TimePoint last_filter_time_;  // When a filter was last sent to the guard.
   ServiceScreening screening_;
-  AlertId last_reverified_id_;
-  Duration reverification_delay_{};  // Between two passes.
-  asio::steady_timer reverification_timer_;
+  AlertReverifier reverifier_;
   std::shared_ptr<DeferredStart> deferred_start_;  // Resetting it cancels its timer.
   bool is_backend_pending_ = false;  // The last start waits for its execution filters.
   std::shared_ptr<ServiceMonitor> supervisor_;

@@ -5,13 +5,15 @@
 #include <algorithm>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <deque>
 #include <list>
-#include <map>
 #include <span>
 
 #include "call_policy/call_policy.h"
 #include "detector/candidates.h"
+#include "detector/designed_calls.h"
 #include "detector/session_search.h"
+#include "detector/shadow_budget.h"
 #include "platform/clock.h"
 #include "verifier/encoding_models.h"
 
@@ -35,10 +37,7 @@ constexpr int kNameSearchIdleFactor = 4;
 constexpr Duration kCrashAftermath = 2s;
 // After the most likely sessions, the search for a crash continues through the log for this long.
 constexpr Duration kMaxSearchDuration = 3s;
-constexpr std::size_t kMaxDesignedSignatureCount = 4096;
 constexpr std::size_t kAddressHintBytes = 6;
-constexpr std::size_t kMaxPendingShadowCount = 32;
-constexpr Duration kShadowBurstPeriod = 10s;  // The unused budget of this period accumulates.
 
 constexpr std::array<Duration, 5> kRetryDelays = {200ms, 1s, 4s, 15s, 60s};
 constexpr std::size_t kMaxPendingRetryCount = 8;
@@ -87,7 +86,10 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
  public:
   Implementation(asio::io_context& io_context, WorkerPool& pool, DetectorSettings settings,
                  Handlers handlers)
-      : pool_(pool), settings_(settings), handlers_(std::move(handlers)), timer_(io_context) {}
+      : pool_(pool),
+        handlers_(std::move(handlers)),
+        timer_(io_context),
+        shadow_budget_(settings.shadow_cpu_share) {}
 
   void acknowledge_crashes() { unexplained_crash_reason_.clear(); }
   void stop_handlers() { is_stopped_ = true; }
@@ -123,12 +125,11 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       add_program_name(name.text.substr(name.text.rfind('/') + 1));
     }
     Bytes signature = get_exec_signature(path, arguments);
-    const auto designed = designed_signatures_.find(compute_sha256(signature));
     const bool is_new_call =
-        (designed == designed_signatures_.end() || current_time >= designed->second) &&
+        !designed_calls_.has_signature(signature, current_time) &&
         pending_events_.exec_signatures.size() < EventBatch::kMaxExecSignatureCount;
     if (is_new_call) {
-      mark_designed(signature, current_time + kUnexplainedExecTimeout);
+      designed_calls_.add_signature(signature, current_time + kUnexplainedExecTimeout);
       // The hints of calls that the service makes by design give way.
       if (pending_events_.count_events() == 0) pending_events_.hints.clear();
       pending_events_.exec_signatures.push_back(std::move(signature));
@@ -146,24 +147,18 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   }
 
   void submit_shadow_sample(ObservedSession session) {
-    const TimePoint current_time = get_current_time();
-    shadow_budget_time_ = std::max(shadow_budget_time_, current_time - kShadowBurstPeriod);
-    if (settings_.shadow_cpu_share <= 0 || shadow_budget_time_ > current_time ||
-        pending_shadow_count_ == kMaxPendingShadowCount) {
+    if (!shadow_budget_.try_start_replay(get_current_time())) {
       ++counters_.shadow_skipped_count;
       return;
     }
-    ++pending_shadow_count_;
     classify_session(JobKind::Shadow, DetectionSource::ShadowReplay, std::move(session),
                      [this](const SessionResult& result) {
                        if (result.check.verdict == Verdict::Refuted)
                          shadow_results_.push_back(result.is_faithful);
                        if (shadow_results_.size() > DetectorHealth::kFidelityWindowCount)
                          shadow_results_.pop_front();
-                       --pending_shadow_count_;
                        ++counters_.shadow_replay_count;
-                       shadow_budget_time_ += std::chrono::duration_cast<Duration>(
-                           result.duration / std::max(settings_.shadow_cpu_share, 1e-6));
+                       shadow_budget_.finish_replay(result.duration);
                      });
   }
 
@@ -207,11 +202,6 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     pending_events_.program_names.insert(name);
   }
 
-  void mark_designed(ByteView signature, TimePoint deadline) {
-    if (designed_signatures_.size() == kMaxDesignedSignatureCount) designed_signatures_.clear();
-    designed_signatures_[compute_sha256(signature)] = deadline;
-  }
-
   void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source) {
     if (std::ranges::count(bugs_in_analysis_, bug) > 0) return;
     bugs_in_analysis_.push_back(bug);
@@ -233,7 +223,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     auto handle_result = [this, analysis = std::move(analysis),
                           handler = std::move(handler)](AnalysisResult result) {
       for (const Bytes& signature : result.permitted_exec_signatures) {
-        mark_designed(signature, TimePoint::max());
+        designed_calls_.add_signature(signature, TimePoint::max());
       }
       if (result.finding) ++pending_filter_count_;
       if (!result.error.empty()) schedule_retry(analysis, result.error);
@@ -444,7 +434,6 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   }
 
   WorkerPool& pool_;
-  DetectorSettings settings_;
   Handlers handlers_;
   asio::steady_timer timer_;
   DetectorCounters counters_;
@@ -463,16 +452,14 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   TimePoint last_violation_time_ = TimePoint::min();
   std::optional<TracedCrash> traced_crash_;
   std::string unexplained_crash_reason_;
-  std::map<Digest, TimePoint> designed_signatures_;  // The value is the end of the exemption.
+  DesignedCalls designed_calls_;
   std::vector<Bug> bugs_in_analysis_;
   std::list<asio::steady_timer> retry_timers_;
   std::size_t pending_retry_count_ = 0;  // Waiting or running.
   std::size_t pending_filter_count_ = 0;
 
-  std::size_t pending_shadow_count_ = 0;
+  ShadowBudget shadow_budget_;
   std::deque<bool> shadow_results_;  // Whether each was faithful.
-  // Shadow replay has spent its budget up to this time.
-  TimePoint shadow_budget_time_ = TimePoint::min();
 };
 
 Detector::Detector(asio::io_context& io_context, WorkerPool& pool, DetectorSettings settings,

@@ -1,6 +1,7 @@
 #include "cli/candidate_build.h"
 
 #include "agent/control_requests.h"
+#include "config/private_paths.h"
 #include "config/tls_identities.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/process_control.h"

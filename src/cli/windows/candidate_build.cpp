@@ -1,6 +1,7 @@
 #include "cli/candidate_build.h"
 
 #include "agent/control_requests.h"
+#include "config/private_paths.h"
 #include "supervisor/windows/service_run.h"
 
 namespace tocsin {

@@ -1,0 +1,27 @@
+#include "config/private_paths.h"
+
+#include <algorithm>
+
+#include "config/local_fleet.h"
+#include "supervisor/service_monitor.h"
+
+namespace tocsin {
+
+std::vector<std::string> list_private_paths(const Config& config) {
+  std::vector<Path> paths = list_fleet_private_paths(config.path.parent_path().parent_path());
+  paths.insert(paths.end(), {config.path, config.key_file, config.roster_file,
+                             config.data_directory, config.control_socket});
+  std::error_code error;
+  std::erase_if(paths, [&](const Path& path) { return !exists(path, error); });
+  // These sockets can be created after a service has started.
+  if (config.guard_socket) paths.push_back(*config.guard_socket);
+  for (const ServiceConfig& service : config.services) {
+    if (!service.supervisor.command.empty()) continue;
+    paths.push_back(get_supervisor_socket_path(config.supervisor_socket_directory, service.name));
+  }
+  std::vector<std::string> names(paths.size());
+  std::ranges::transform(paths, names.begin(), [](const Path& path) { return path.string(); });
+  return names;
+}
+
+}  // namespace tocsin
