@@ -126,7 +126,9 @@ std::set<std::pair<std::string, std::string>> list_similar_site_names(
   std::map<std::string, std::string> first_spellings;
   std::set<std::pair<std::string, std::string>> pairs;
   for (const RosterHost& host : hosts) {
-    const auto entry = first_spellings.try_emplace(normalise_word(host.site), host.site).first;
+    std::string key = normalise_word(host.site);
+    std::erase(key, '.');
+    const auto entry = first_spellings.try_emplace(std::move(key), host.site).first;
     if (entry->second != host.site) pairs.emplace(entry->second, host.site);
   }
   return pairs;

@@ -171,6 +171,7 @@ TEST(Inventory, lists_site_names_that_differ_only_in_case_or_separators) {
       {.site = "Hull East"}, {.site = "Hull"}, {.site = "hull-east"}, {.site = "Hull East"}};
   const std::set<std::pair<std::string, std::string>> expected = {{"Hull East", "hull-east"}};
   EXPECT_EQ(list_similar_site_names(hosts), expected);
+  EXPECT_EQ(list_similar_site_names({{.site = "St. Helens"}, {.site = "St Helens"}}).size(), 1);
 }
 
 }  // namespace
