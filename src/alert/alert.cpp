@@ -89,10 +89,6 @@ Bytes encode_alert(const Alert& alert) {
 
 bool has_alert_magic(ByteView bytes) { return bytes.starts_with(kMagic); }
 
-std::uint8_t get_alert_version(ByteView encoded_alert) {
-  return encoded_alert.size() > kMagic.size() ? encoded_alert[kMagic.size()] : 0;
-}
-
 Result<Alert> decode_alert(ByteView encoded_alert) {
   if (encoded_alert.size() > kMaxEncodedAlertBytes) {
     return make_error("alert_bytes={} exceeds max_alert_bytes={}", encoded_alert.size(),

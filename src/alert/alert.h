@@ -49,9 +49,6 @@ struct Alert {
 // True if the bytes start like an encoded alert of any version.
 [[nodiscard]] bool has_alert_magic(ByteView bytes);
 
-// Returns 0 if the bytes are too short to have one.
-[[nodiscard]] std::uint8_t get_alert_version(ByteView encoded_alert);
-
 // These use OpenSSL, so tocsin-worker must not call them.
 [[nodiscard]] AlertId compute_alert_id(ByteView encoded_alert);
 [[nodiscard]] BugId compute_bug_id(ViolationType type, std::string_view site);

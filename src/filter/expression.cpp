@@ -104,11 +104,6 @@ ExpressionId ExpressionPool::make_not(ExpressionId operand) {
   return add_node(make_node(Operation::Not, get_width(operand), {operand}));
 }
 
-ExpressionId ExpressionPool::make_extract(ExpressionId operand, unsigned lowest_bit,
-                                          unsigned width) {
-  return add_node(make_node(Operation::Extract, width, {operand}, lowest_bit));
-}
-
 ExpressionId ExpressionPool::make_binary(Operation operation, ExpressionId left,
                                          ExpressionId right) {
   unsigned width = is_comparison(operation) ? 1 : get_width(left);

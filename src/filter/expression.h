@@ -103,7 +103,6 @@ class ExpressionPool {
   ExpressionId make_input_byte(std::size_t input_offset);
   ExpressionId make_constant(std::uint64_t value, unsigned width);  // Truncates value to width.
   ExpressionId make_not(ExpressionId operand);
-  ExpressionId make_extract(ExpressionId operand, unsigned lowest_bit, unsigned width);
   // Any operation with two operands, Concatenate and comparisons included.
   ExpressionId make_binary(Operation operation, ExpressionId left, ExpressionId right);
 

@@ -7,8 +7,6 @@
 namespace tocsin {
 namespace {
 
-constexpr std::uint64_t kChunkAlignment = 16;
-constexpr std::uint64_t kThreadArenaFlag = 4;
 constexpr std::uint64_t kThreadHeapAlignment = std::uint64_t{64} << 20;
 constexpr std::uint64_t kArenaStateBytes = 0x898;  // struct malloc_state, since glibc 2.27.
 constexpr std::uint64_t kHeapHeaderBytes = 0x30;   // struct heap_info, since glibc 2.35.

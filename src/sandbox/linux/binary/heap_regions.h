@@ -7,6 +7,9 @@
 
 namespace tocsin {
 
+inline constexpr std::uint64_t kChunkAlignment = 16;
+inline constexpr std::uint64_t kThreadArenaFlag = 4;  // In the size field of a chunk.
+
 // Contiguous chunks of glibc's allocator, of which the last ends at `end`.
 struct HeapRegion {
   std::uint64_t first_chunk = 0;

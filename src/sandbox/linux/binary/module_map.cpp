@@ -62,10 +62,6 @@ std::string get_module_name(const MemoryMapping& module) {
   return is_printable_ascii(name) ? std::string(name) : escape_bytes(name, kMaxEscapedNameBytes);
 }
 
-std::string format_code_location(std::string_view module_name, std::uint64_t offset) {
-  return module_name.empty() ? "anonymous" : fmt::format("{}+{:#x}", module_name, offset);
-}
-
 bool ModuleMap::is_runtime_library(std::uint64_t address) const {
   static constexpr std::array kPrefixes = {"libc.so",      "libc-2.",     "ld-linux",   "ld-musl",
                                            "libstdc++.so", "libgcc_s.so", "libpthread", "[vdso]"};

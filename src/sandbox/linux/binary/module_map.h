@@ -40,7 +40,5 @@ class ModuleMap {
 };
 
 [[nodiscard]] std::string get_module_name(const MemoryMapping& module);
-// An empty module_name stands for memory outside every file.
-[[nodiscard]] std::string format_code_location(std::string_view module_name, std::uint64_t offset);
 
 }  // namespace tocsin

@@ -6,11 +6,9 @@
 namespace tocsin {
 namespace {
 
-constexpr std::uint64_t kChunkAlignment = 16;
 constexpr std::uint64_t kMinChunkBytes = 32;
 constexpr std::uint64_t kFlagBits = 7;
 constexpr std::uint64_t kMappedFlag = 2;
-constexpr std::uint64_t kThreadArenaFlag = 4;
 // Two of these end a region that the allocator could not extend.
 constexpr std::uint64_t kFencepostBytes = 16;
 // Bounds the time of one walk to tens of milliseconds.

@@ -21,10 +21,6 @@ const ReplicaSpec& Replica::get_spec() const { return sandbox_->get_context().sp
 
 std::vector<int> Replica::get_task_ids() const { return sandbox_->get_tasks().get_task_ids(); }
 
-std::uint16_t Replica::get_client_port() const {
-  return get_bound_endpoint(sandbox_->get_descriptors().client.get()).value_or(Endpoint()).port;
-}
-
 void Replica::load_frame_tables() const {
   const int task_id = get_task_ids().front();
   const ModuleMap modules(task_id);

@@ -99,7 +99,6 @@ class Replica {
   [[nodiscard]] std::vector<int> get_task_ids() const;
   // Returns the thread group of a live task, or 0.
   [[nodiscard]] int get_process_id(int task_id) const;
-  [[nodiscard]] std::uint16_t get_client_port() const;
   // Unwinds the main thread, so that the first crash finds its modules parsed.
   void load_frame_tables() const;
   // Whether any task has called signalfd.
