@@ -110,10 +110,13 @@ void ClientSession::report_unscreened_frame() {
 }
 
 void ClientSession::report_output(ByteView output) {
-  if (!std::exchange(has_output_, true)) {
+  if (const LoggedSession& session = inspector_.get_session(); !session.is_answered) {
     const TimePoint current_time = get_current_time();
-    service_.screening.get_flood_control().service_delay.add_latency(
-        current_time - inspector_.get_session().last_input_time, current_time);
+    const Duration latency = current_time - session.last_input_time;
+    FloodControl& flood_control = service_.screening.get_flood_control();
+    flood_control.reply_delay.add_latency(latency, current_time);
+    if (!std::exchange(has_output_, true))
+      flood_control.service_delay.add_latency(latency, current_time);
   }
   service_.screening.add_live_reply(inspector_.get_session(), output);
 }

@@ -18,6 +18,9 @@ constexpr Duration kTargetDelay = 50ms;
 constexpr Duration kMinFloodDelay = 150ms;
 // A window that keeps delays under kTargetDelay leaves capacity unused.
 constexpr Duration kSharedTargetDelay = 250ms;
+constexpr int kMeanSampleCount = 32;
+constexpr Duration kMaxMeanSample = 1s;  // A longer wait may be a long poll.
+constexpr std::size_t kMaxUnusedWindow = 128;
 // An exchange passes through the event loop this many times.
 constexpr int kLoopPassCount = 4;
 // Shedding starts at this risk, and reaches every probable exploit at kMaxDelay.
@@ -29,6 +32,11 @@ constexpr Duration kMaxDelay = 1s;
 void QueueingDelay::add_latency(Duration latency, TimePoint current_time) {
   base_latency_ = std::min(base_latency_, latency);
   interval_latency_ = std::min(interval_latency_, latency);
+  const bool is_mean_complete = sample_count_ == kMeanSampleCount;
+  if (!is_mean_complete) ++sample_count_;
+  mean_latency_ += (std::min(latency, kMaxMeanSample) - mean_latency_) / sample_count_;
+  base_mean_latency_ =
+      is_mean_complete ? std::min(base_mean_latency_, mean_latency_) : mean_latency_;
   if (current_time < interval_end_time_) return;
   delay_ = std::exchange(interval_latency_, Duration::max()) - base_latency_;
   interval_end_time_ = current_time + kInterval;
@@ -36,6 +44,11 @@ void QueueingDelay::add_latency(Duration latency, TimePoint current_time) {
 
 Duration QueueingDelay::get_delay(TimePoint current_time) const {
   return current_time < interval_end_time_ + kMeasurementExpiry ? delay_ : Duration();
+}
+
+Duration QueueingDelay::get_mean_delay(TimePoint current_time) const {
+  return current_time < interval_end_time_ + kMeasurementExpiry ? mean_latency_ - base_mean_latency_
+                                                                : Duration();
 }
 
 void FloodControl::record_exploit(TimePoint current_time) {
@@ -56,8 +69,9 @@ Duration FloodControl::get_cpu_delay(TimePoint current_time) const {
 }
 
 bool FloodControl::is_cpu_congested(TimePoint current_time) const {
-  return is_under_attack(current_time) &&
-         std::max(get_cpu_delay(current_time), get_admission_delay(current_time)) > kTargetDelay;
+  return is_window_congested(current_time) ||
+         (is_under_attack(current_time) &&
+          std::max(get_cpu_delay(current_time), get_admission_delay(current_time)) > kTargetDelay);
 }
 
 Duration FloodControl::get_admission_delay(TimePoint current_time) const {
@@ -78,16 +92,18 @@ std::size_t FloodControl::update_connection_window(std::size_t open_count, Durat
   if (current_time < window_update_time_ + kInterval) return connection_window_;
   window_update_time_ = current_time;
   admission_delay_ = wait_duration;
-  if (wait_duration + service_delay.get_delay(current_time) + get_cpu_delay(current_time) >
-      kMinFloodDelay)
+  const Duration delay = service_delay.get_delay(current_time) + get_cpu_delay(current_time);
+  const Duration mean_delay = std::max({delay, reply_delay.get_mean_delay(current_time),
+                                        replica_delay.get_mean_delay(current_time),
+                                        handshake_delay.get_mean_delay(current_time)});
+  if (wait_duration + mean_delay > kMinFloodDelay)
     window_congestion_end_time_ = current_time + kFloodPeriod;
   // The last reduction has yet to take effect.
   if (open_count > connection_window_ + kMinConnectionWindow) return connection_window_;
-  const bool is_congested =
-      std::max(get_cpu_delay(current_time), service_delay.get_delay(current_time)) >
-      (is_shared ? kSharedTargetDelay : kTargetDelay);
+  const bool is_congested = is_shared ? delay > kSharedTargetDelay : mean_delay > kTargetDelay;
   const std::size_t window =
-      is_congested ? std::min(connection_window_, open_count) * 3 / 4 : connection_window_ * 9 / 8;
+      is_congested ? std::min(connection_window_, open_count) * 3 / 4
+                   : std::min(connection_window_ * 9 / 8, open_count + kMaxUnusedWindow);
   return connection_window_ = std::clamp(window, kMinConnectionWindow, kMaxConnectionWindow);
 }
 

@@ -6,17 +6,23 @@
 
 namespace tocsin {
 
-// The queueing delay of one resource, as in CoDel: the lowest latency of the last interval, less
-// the lowest ever. So neither a slow request nor a slow service counts as a queue.
+// The queueing delay of one resource: its latency less the lowest so far, so that a slow service
+// does not count as a queue.
 class QueueingDelay {
  public:
   void add_latency(Duration latency, TimePoint current_time);
+  // Of the fastest request of the last interval, as in CoDel. No slow request raises it.
   [[nodiscard]] Duration get_delay(TimePoint current_time) const;
+  // Of the moving average, which also shows a queue that only some kinds of request are in.
+  [[nodiscard]] Duration get_mean_delay(TimePoint current_time) const;
 
  private:
   Duration base_latency_ = Duration::max();
   Duration interval_latency_ = Duration::max();
   Duration delay_{};
+  int sample_count_ = 0;  // Saturates.
+  Duration mean_latency_{};
+  Duration base_mean_latency_{};
   TimePoint interval_end_time_;
 };
 
@@ -52,6 +58,7 @@ class FloodControl {
                                                      bool is_shared, TimePoint current_time);
 
   QueueingDelay service_delay;    // Of the live service's first reply on a connection.
+  QueueingDelay reply_delay;      // Of all its replies.
   QueueingDelay replica_delay;    // Of the shared replica.
   QueueingDelay handshake_delay;  // Of clients' TLS handshakes.
   QueueingDelay loop_delay;       // Of the guard's event loop.

@@ -21,7 +21,7 @@ constexpr float kMinMisrankedError = 0.3F;
 constexpr std::size_t kMinExploitCount = 32;
 constexpr float kMaxUnlikeRisk = -4.5;
 constexpr float kUnlikeMargin = 3;
-constexpr float kMinRiskDecay = 0.002F;  // For each exploit.
+constexpr float kMinRiskDecay = 0.02F;  // For each exploit.
 
 }  // namespace
 
