@@ -20,7 +20,7 @@ constexpr float kMinMisrankedError = 0.3F;
 // For is_unlike_exploits. The first half of these exploits only trains the model.
 constexpr std::size_t kMinExploitCount = 32;
 constexpr float kMaxUnlikeRisk = -4.5;
-constexpr float kUnlikeMargin = 3;
+constexpr float kUnlikeFactor = 3;      // The margin grows where exploits have ranked as benign.
 constexpr float kMinRiskDecay = 0.02F;  // For each exploit.
 
 }  // namespace
@@ -64,7 +64,8 @@ float RiskModel::estimate_risk(const InputFeatures& features) const {
 
 bool RiskModel::is_unlike_exploits(const InputFeatures& features) const {
   return exploit_count_ >= kMinExploitCount && !is_outlier(features) &&
-         estimate_risk(features) <= std::min(kMaxUnlikeRisk, min_exploit_risk_ - kUnlikeMargin);
+         estimate_risk(features) <=
+             std::min(kMaxUnlikeRisk, kUnlikeFactor * (min_exploit_risk_ - 1));
 }
 
 float RiskModel::update_weights(const InputFeatures& features, bool is_exploit) {
