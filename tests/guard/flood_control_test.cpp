@@ -48,7 +48,7 @@ TEST_F(FloodControlTest, closes_the_window_and_sheds_only_probable_exploits_unti
   run_load(3s, 5s);
   EXPECT_EQ(window_, FloodControl::kMinConnectionWindow);
   EXPECT_FLOAT_EQ(control_.get_max_waiting_risk(current_time_), kMaxBenignRisk);
-  run_load(3s, 1ms);
+  run_load(4s, 1ms);
   EXPECT_EQ(window_, FloodControl::kMaxConnectionWindow);
 }
 

@@ -52,6 +52,13 @@ TEST_F(SkipPolicyTest, ends_an_overload_when_the_load_falls) {
   EXPECT_FALSE(should_skip(ClientClass::Clean));
 }
 
+TEST_F(SkipPolicyTest, takes_a_backlog_for_an_overload_only_once_input_has_passed_a_replica) {
+  policy_.review_service_delay(2s, current_time_);
+  EXPECT_FALSE(review_input(ClientClass::Unknown, 500ms, 1000));
+  for (std::size_t count = 0; count < SkipPolicy::kMinPassCount; ++count) policy_.record_pass();
+  EXPECT_TRUE(review_input(ClientClass::Unknown, 500ms, 1000));
+}
+
 TEST_F(SkipPolicyTest, passes_nothing_unscreened_while_a_bug_is_uncovered) {
   settings_.skip_screening = ScreeningSkip::CleanClients;
   policy_.protection.is_covered = false;

@@ -1,6 +1,7 @@
 #include "guard/screening/flood_control.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -25,7 +26,7 @@ constexpr std::size_t kMaxUnusedWindow = 128;
 constexpr int kLoopPassCount = 4;
 // Shedding starts at this risk, and reaches every probable exploit at kMaxDelay.
 constexpr float kMaxWaitingRisk = 9;
-constexpr Duration kMaxDelay = 1s;
+constexpr Duration kMaxDelay = 3s;
 
 }  // namespace
 
@@ -83,7 +84,8 @@ float FloodControl::get_max_waiting_risk(TimePoint current_time) const {
   if (delay <= kTargetDelay || !is_flooded(current_time))
     return std::numeric_limits<float>::infinity();
   const float share = std::chrono::duration<float>(std::min(delay, kMaxDelay)) / kMaxDelay;
-  return kMaxWaitingRisk + share * (kMaxBenignRisk - kMaxWaitingRisk);
+  // Most variants have a high risk, and most misranked benign input a low one.
+  return kMaxWaitingRisk + std::sqrt(share) * (kMaxBenignRisk - kMaxWaitingRisk);
 }
 
 std::size_t FloodControl::update_connection_window(std::size_t open_count, Duration wait_duration,

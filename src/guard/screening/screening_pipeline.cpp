@@ -62,9 +62,11 @@ void ScreeningPipeline::attach_screener(std::uint64_t screener_id, FileDescripto
 void ScreeningPipeline::set_policy(ScreeningPolicy policy) {
   if (context_.filters.empty()) policy.is_covered = policy.is_checked = true;
   const bool has_gained_checks = policy.is_checked && !skip_policy_.protection.is_checked;
-  if (policy.has_live_hit != skip_policy_.protection.has_live_hit)
+  if (policy.has_live_hit != skip_policy_.protection.has_live_hit) {
+    ++context_.screening_generation;  // Other variants may have skipped screening with it.
     has_missed_exploit_ =
         policy.has_live_hit && get_current_time() > last_skip_time_ + kMaxLiveHitDelay;
+  }
   skip_policy_.protection = policy;
   if (!has_gained_checks) return;
   // Replicas now show what this input awaits from the agent, which is far slower.
@@ -338,6 +340,7 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
     clients_.record_pass(finished.entry.client, get_current_time());
     risk_model_.add_benign_input(finished.features);
   }
+  if (action == ScreeningAction::Pass) skip_policy_.record_pass();
   if (action == ScreeningAction::PassUnscreened) last_skip_time_ = get_current_time();
   if (action == ScreeningAction::Block) risk_model_.add_exploit(finished.features);
   if (action == ScreeningAction::Shed) {

@@ -58,7 +58,9 @@ bool SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time)
   const bool is_long_wait = input.wait_duration >= kMinUnknownInputWait;
   if (input.wait_duration >= kMinCleanClientWait &&
       input.wait_duration * static_cast<std::int64_t>(input.backlog_count) >= kMaxTotalWait) {
-    const bool is_severe = is_long_wait && input.backlog_count >= kMinUnknownClientBacklogCount;
+    const bool is_severe =
+        is_long_wait && input.backlog_count >= kMinUnknownClientBacklogCount &&
+        (pass_count_ >= kMinPassCount || input.wait_duration >= kMinUntestedWait);
     record_overload(is_severe ? ClientClass::Unknown : ClientClass::Clean, current_time);
   }
 
@@ -67,7 +69,9 @@ bool SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time)
 }
 
 void SkipPolicy::review_service_delay(Duration delay, TimePoint current_time) {
-  if (delay < kMaxServiceDelay) return;
+  // A restart delays connections too, but not while input keeps passing.
+  if (delay < kMaxServiceDelay) undelayed_pass_count_ = pass_count_;
+  if (pass_count_ < undelayed_pass_count_ + kMinPassCount) return;
   record_overload(delay < kMinUnknownInputWait ? ClientClass::Clean : ClientClass::Unknown,
                   current_time);
 }
