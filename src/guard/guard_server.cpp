@@ -40,7 +40,7 @@ Result<> install_filter(ServiceContext& service, const guard_wire::FilterEntry& 
   TOCSIN_ASSIGN_OR_RETURN(filter, decode_filter(entry.encoding()));
   const std::size_t previous_count = service.filters.size();
   service.filters.add_filter(filter_id, std::move(filter));
-  if (service.filters.size() != previous_count) service.screening.handle_filter_change();
+  if (service.filters.size() != previous_count) service.screening.handle_new_filter();
   return {};
 }
 
@@ -52,7 +52,7 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
     case Command::kRemoveFilter:
       return FilterId::from_bytes(command.remove_filter()).map([&](const FilterId& filter_id) {
         service.filters.remove_filter(filter_id);
-        service.screening.handle_filter_change();
+        service.screening.handle_filter_removal();
       });
     case Command::kDiscardVerdicts:
       service.screening.restart_screeners();
@@ -123,7 +123,7 @@ void GuardServer::handle_command(const Command& command) {
     services_.visit_services([](ServiceContext& service) {
       service.gate = {};
       service.filters.remove_all_filters();
-      service.screening.handle_filter_change();
+      service.screening.handle_filter_removal();
     });
   }
   guard_wire::Report report;

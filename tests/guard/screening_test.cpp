@@ -41,6 +41,22 @@ class ScreeningTest : public GuardFixture {
   }
 };
 
+TEST_F(ScreeningTest, keeps_its_screeners_for_a_new_filter_until_the_agent_restarts_them) {
+  add_filter();
+  open_connection().exchange_messages();
+  const std::size_t screener_count = screeners_.size();
+  guard_->add_filter(settings_.name, BugId{{2}}, encoded_filter_, {});
+  get_status();
+  // These replicas lack the new bug's checks.
+  replica_model_ = [](const ReplicaRun& /*run*/) { return make_run_result(screening_wire::CLEAN); };
+  EXPECT_THAT(deliver_input("TRIGGER\n"), testing::Not(testing::HasSubstr("TRIGGER")));
+  EXPECT_EQ(screeners_.size(), screener_count);
+  guard_->discard_verdicts(settings_.name);
+  get_status();
+  open_connection().exchange_messages();
+  EXPECT_GT(screeners_.size(), screener_count);
+}
+
 TEST_F(ScreeningTest, starts_no_screener_until_input_needs_one) {
   open_connection().exchange_messages();
   get_status();

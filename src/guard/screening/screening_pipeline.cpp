@@ -77,8 +77,14 @@ void ScreeningPipeline::set_policy(ScreeningPolicy policy) {
   }
 }
 
-void ScreeningPipeline::handle_filter_change() {
+void ScreeningPipeline::handle_new_filter() {
   set_policy({.has_live_hit = skip_policy_.protection.has_live_hit});
+  ++context_.screening_generation;
+  permitted_exec_signatures_.clear();
+}
+
+void ScreeningPipeline::handle_filter_removal() {
+  handle_new_filter();
   restart_screeners();
 }
 

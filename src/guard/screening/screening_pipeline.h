@@ -60,8 +60,10 @@ class ScreeningPipeline {
 
   // For the agent's commands.
   void set_policy(ScreeningPolicy policy);
-  // Call it when the set of proven bugs has changed. It assumes the worst until set_policy.
-  void handle_filter_change();
+  // Both assume the worst until set_policy. A new filter keeps the screeners: if it has checks, the
+  // agent restarts them before that call.
+  void handle_new_filter();
+  void handle_filter_removal();
   // Call it when the build or the replicas' checks have changed, and when the agent has gone.
   void restart_screeners();
   // Call it when the agent has supplied a back end.
