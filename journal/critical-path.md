@@ -48,7 +48,8 @@ are counted in traces of 88ed689.
 | Hop | About 16 packets each way | 0.4 | 1.1 | 4 for each TLS message received |
 | Save | Five pages, one `fdatasync` | 0.15 | 0.28 | 21 |
 
-The first three rows are one run of `check-cost-benchmark 32` at 7c19ee9. The bounds of a check, a patch, a hop and a save add up
+The first three rows are one run of `check-cost-benchmark 32` at 7c19ee9; the hop and the save are sums from a profile of 88ed689.
+The bounds of a check, a patch, a hop and a save add up
 to 40 ms for 1,000 hosts on 32 cores. What remains has a flat profile: no function of the agent has 5%.
 
 ## The idle agent
@@ -76,7 +77,9 @@ Each run of `bookings` resumes and stops 65 threads. Resuming only those that ar
 
 ## Result
 
-[performance.md](../docs/performance.md) has the figures for 1,000 hosts. The version is still slower than 0.3.0 without hostile peers.
+[performance.md](../docs/performance.md) has the figures for 1,000 hosts. The version is still slower than 0.3.0.
+At 7c19ee9 they were 249 ms three times (0.3.0: 280, 184, 194), and 417, 508 and 473 ms with hostile peers (435, 521, 446). Two
+of those six drills failed, with one and two gate closures.
 
 Unpinning a replay for 500 ms once it has waited 2 ms for its CPU gave 237 and 248 ms against 249 in those runs. That is
 within the noise, so it was not committed. A third run of it left a host unprotected, for a reason that was not recorded.
