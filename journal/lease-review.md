@@ -14,7 +14,7 @@ One seed unless stated. The last column is a rerun at 9c3fa54.
 | After a restart, restarted and hostile witnesses were a quorum, and the others' alerts got 4 s | A third of 300 hosts restarts, 20 kB alert, 30% `withhold`: a host served without the filter on 2 of 20 seeds | Fixed in 4c43156 for alerts that arrive within 30 s: 0 of 20 |
 | Hostile relays that answer polls hid the absence of the honest ones | 10 relays withhold, 22 are off, a 5 s cut: 0 of 168 hosts served 40 s after the heal | Fixed in 4c43156: all serve between 10 and 25 s after it |
 | Ties in the apportionment went to the first sites, and the quorum stops at half | 300 sites of 2, the first 100 cut off: those 200 hosts served, and the other 400 closed | Ties go by hash in 4c43156, which passes. Above 80 sites invariant 3 is only probable |
-| Liars sign digests that cannot be fetched, which triggers the 30 s wait | 300 hosts, every site cut off for 6 s: the last host opened 32 to 33 s after the heal on 5 of 5 seeds, at 9c3fa54. The requirement is 3 s | **Open** |
+| Liars sign digests that cannot be fetched, which triggers the 30 s wait | 300 hosts, every site cut off for 6 s: the last host opened 32 to 33 s after the heal on 5 of 5 seeds, at 9c3fa54. The requirement is 3 s | Fixed in ccec991 |
 
 The last needs `LeaseAttacker::falsify_statement` to invent a digest for every liar. As committed it does so for
 half of them, which stays under the threshold of a quarter. Since 4c43156 the same wait applies after a fleet
@@ -39,10 +39,7 @@ Neither these findings nor their fixes were run in this review. Rates are calcul
 | Repeated false roster versions displaced the honest source of a roster | Fixed in 65a2fb3 |
 | One host could take the witnesses' reply budgets, and keep hosts with other digests closed | Fixed for one host in 65a2fb3, and for many in 013c7d7 |
 | A forgery under the true claim of another build marks that claim as processed, so catch-up and repair never fetch the true alert | Fixed in affb872 |
-| Replies also go to a peer's unlisted source address. With the key of one hostile host of a site, 70-byte polls from elsewhere make its honest hosts send 1,250 bytes each over the WAN, without a budget | **Open** |
-
-`docs/overlay.md` calls answers to moved hosts limited per peer, but those
-to heartbeat polls have no limit.
+| Replies also go to a peer's unlisted source address. With the key of one hostile host of a site, 70-byte polls from elsewhere make its honest hosts send 1,250 bytes each over the WAN, without a budget | Fixed in aabb340 |
 
 ## Boundaries that the page omits
 

@@ -1,0 +1,65 @@
+# Reopening, the WAN ceiling and busy CPUs
+
+Figures are simulated unless they say otherwise.
+
+## Problem
+
+Opening used waits of 2, 4 and 30 s, chosen by fractions of the committee. Liars that listed alerts got the 30 s, invented
+digests cost 3.35 s, and a true alert that took over 30 s was missed. A starting site exceeded 1 Mbit/s.
+
+## Opening
+
+Two cases look alike. After an outage of every site, 70% of the witnesses agree with the host and 30% lie. When a third returns, it and
+the hostile hosts (63%) agree with the host, and 37% hold a true alert. Up to 128 hosts, counting separates them exactly. Above that,
+the counts are 90 and 81 of 128, each with a deviation of about 5.
+
+| Option | Result |
+|---|---|
+| A threshold of two thirds | Calculated: wrong in about 15 to 20% of the draws, in both directions |
+| A wait in proportion to the declared size | Rejected on paper: a liar declares 1 MB and then sends nothing |
+| Ask 2,048 or more hosts while the wait lasts | Not built. It separates the cases by over 3 deviations each way, and needs 6 s or more of a site's request budget. It would shorten the 8 minutes |
+| Alert chunks as index nodes, fetched from all holders | Not built: each start would have to hash every stored alert |
+| Counts that are safe at 1e-6, and otherwise a wait while transfers advance (ccec991) | Chosen. Invented digests: 2.35 s. Listed and withheld: 4.4 s. A 300 kB alert took up to 125 s, and no host of 200 seeds opened without it |
+
+An honest holder defers large uploads, so a deferral has to count as progress. A liar that keeps deferring therefore gains more than
+before: 8 minutes instead of 30 s (by reading; no simulated attacker does it). Hostile hosts of the site can do the same with false
+progress notices. I chose P4 again. A hostile request flood can delay even an index, so a statement reports that backlog, and
+digests that agree count as listed.
+
+## Ceiling
+
+The old test averaged over 5 s. It now uses every second.
+
+| Finding | Change | Result |
+|---|---|---|
+| Rounds of up to 192 requests, and witnesses' bursts of 1 to 2 s | Rounds of 32 at 320 per second, bursts under 0.5 s, half the announcements (7d1a64f) | 0.96 Mbit/s at 40,000 hosts |
+| Heals then took 2.3 s instead of 1.7 | Twice the requests to cells that serve; the grace period starts at contact | 1.65 s (12 seeds); not measured apart |
+| Short turns bunched the boost requests: 1.16 Mbit/s | They share a round's budget | 0.80 |
+| 59 tiny sites sent a large one 1.48 Mbit/s after opening | Boost requests are thinned by the number of relays | Under 0.85 after the first second |
+| After a roster change, every host of a cell with substitutes acted as one: 2.8 Mbit/s | Only previous relays do (a31c15b) | 0.77 |
+| Hosts closed just after opening on a bare quorum | Statements stay urgent until there are a quarter more | Slowest of 96 starts: 14 s to 9 s, with a small change of the bundle rate |
+
+Halving an overloaded cell's bundles again, to make room for statements, caused closures and was reverted.
+
+## Scattered thirds
+
+A quorum of 62 would close a scattered third of 300 hosts, but by calculation also the main side, in most draws, when a third of the
+sites is cut off and hostile hosts are silent. Requiring half of each large cell (8b8a724) separates those cases. It does nothing for
+sites with two witnesses.
+
+## Busy CPUs
+
+Real processes on reserved cores, one run each.
+
+| Finding | Change | Result |
+|---|---|---|
+| 200 agents on 6 cores with 60 busy loops per core: over 100 forwarded heartbeats per host and second, and 217 ms of lease left | A late agent forwards to a quarter of the relays, polls 16 hosts instead of 48, and renews every tick (0d3a313) | About 25, and 1,028 ms; not measured apart |
+| The event loop waited up to 467 ms in `vfork` at 63 hosts per core | Workers and screeners start without that wait (de2722e) | Not measured |
+
+At 95 hosts per core, before that last change, agents ran 2.5 s late and closed. About 20 were still closed 50 s later on the saturated
+cores; the cause was not found.
+
+## Alert keys
+
+They have 128 bits. Reducing all leaves from 64 to 56 entries added a level to 1% of the catch-ups with 10,000 alerts, so only
+leaves that list alerts are smaller.
