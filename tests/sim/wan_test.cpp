@@ -24,6 +24,31 @@ class WanFixture : public FleetFixture {
   void set_wan_loss(double loss_share) {
     fleet_->get_world().get_network().set_wan_loss(loss_share);
   }
+
+  // Host 0 reaches only host 10, which lacks the service.
+  testing::AssertionResult send_alerts_through_single_relay(double loss_share) {
+    auto hosts = make_sites({5, 5, 5, 5});
+    hosts[10].build = Build::Absent;
+    start_fleet(hosts);
+    for (const HostIndex host : {4, 9, 14, 19})
+      get_host(host).turn_hostile(hostile::Behaviour::ForgeRelayed);
+    fleet_->run_for(10s);
+    set_wan_loss(loss_share);
+    fleet_->cut_links(1h, [](HostIndex source, HostIndex destination) {
+      return std::min(source, destination) == 0 && std::max(source, destination) != 10;
+    });
+    for (std::uint32_t bug = 0; bug < 3; ++bug) {
+      get_host(5).send_trigger({bug});
+      fleet_->run_for(50ms);
+    }
+    return wait_until_all(
+        [](const SimulatedHost& host) {
+          return host.get_index() != 0 ||
+                 std::max({host.get_protection_time(0), host.get_protection_time(1),
+                           host.get_protection_time(2)}) != kNever;
+        },
+        2850ms);
+  }
 };
 
 class ThinWan : public WanFixture {
@@ -128,8 +153,11 @@ TEST_P(Wan, large_alerts_arrive_on_thin_lossy_links_and_close_no_gate) {
        {std::tuple(0.5, std::size_t{100'000}, 60s), std::tuple(0.15, kMaxSessionBytes, 200s)}) {
     start_fleet(make_sites({30, 20, 20, 5}));
     set_wan_loss(loss_share);
+    const TimePoint start_time = fleet_->get_time();
     get_host(70).send_trigger({}, session_bytes);
     EXPECT_TRUE(wait_until_protected({}, timeout)) << "session_bytes=" << session_bytes;
+    fmt::print("session_bytes={} protection_ms={}\n", session_bytes,
+               to_milliseconds(fleet_->get_time() - start_time));
     EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
   }
 }
@@ -204,26 +232,17 @@ TEST_P(Wan, lone_host_catches_up_on_several_large_alerts) {
 }
 
 TEST_P(Wan, three_alerts_of_one_origin_cross_a_single_relay_among_forgers) {
-  auto hosts = make_sites({5, 5, 5, 5});
-  hosts[10].build = Build::Absent;
-  start_fleet(hosts);
-  for (const HostIndex host : {4, 9, 14, 19})
-    get_host(host).turn_hostile(hostile::Behaviour::ForgeRelayed);
-  fleet_->run_for(10s);
-  fleet_->cut_links(1h, [](HostIndex source, HostIndex destination) {
-    return std::min(source, destination) == 0 && std::max(source, destination) != 10;
-  });
-  for (std::uint32_t bug = 0; bug < 3; ++bug) {
-    get_host(5).send_trigger({bug});
-    fleet_->run_for(50ms);
+  EXPECT_TRUE(send_alerts_through_single_relay(0));
+}
+
+// One lossy path bounds only the probability: about 2% of these runs are late.
+TEST_P(Wan, single_relay_repeats_alerts_at_half_loss) {
+  int late_count = 0;
+  for (int index = 0; index < 50; ++index) {
+    settings_.seed = 50 * GetParam() + index;
+    late_count += send_alerts_through_single_relay(0.5) ? 0 : 1;
   }
-  EXPECT_TRUE(wait_until_all(
-      [](const SimulatedHost& host) {
-        return host.get_index() != 0 ||
-               std::max({host.get_protection_time(0), host.get_protection_time(1),
-                         host.get_protection_time(2)}) != kNever;
-      },
-      2850ms));
+  EXPECT_LE(late_count, 5);
 }
 
 TEST_P(Wan, host_of_a_small_fleet_gets_an_alert_from_any_relay_that_it_can_reach) {

@@ -22,7 +22,7 @@ constexpr double kCatchUpWeight = 0.125;
 constexpr double kBlindRelayWeight = 0.25;  // From one relay to another.
 constexpr double kMinRelayWeight = 0.25;    // To a partner that runs the build, at a limited rate.
 constexpr std::uint32_t kMaxNewOriginRelayCount = 8;
-constexpr double kMaxRareBuildWeight = 8;
+constexpr double kMaxRarityWeight = 8;
 // By then TCP has noticed that a neighbour does not acknowledge the record.
 constexpr std::size_t kFirstNeighbourRound = 3;
 constexpr double kMaxNeighbourRelayCount = 16;
@@ -33,6 +33,14 @@ constexpr std::size_t kMaxSpreadCount = 32;
 double count_offering_pairs(const Record& record, const Partner& partner) {
   return std::min(std::max(kOfferedBytes / record.alert_bytes, kMinOfferingPairCount),
                   partner.pair_count);
+}
+
+// The hosts of a rare kind send the whole site's copies. This host is of that kind.
+template <typename Predicate>
+double compute_rarity_weight(const PeerTable& peers, const Predicate& is_same_kind) {
+  return std::min(static_cast<double>(1 + peers.count_peers(std::mem_fn(&Peer::is_ready))) /
+                      static_cast<double>(1 + peers.count_peers(is_same_kind)),
+                  kMaxRarityWeight);
 }
 
 }  // namespace
@@ -90,16 +98,18 @@ void Spreader::assign_weights(Spread& spread) {
           min_weight_budgets_[is_new_origin ? 0 : 1].try_take_tokens(get_time())) {
         spread.matching_weight = min_weight;
       }
+      if (!partners_.is_small_fleet()) return;
+      // A site's only relay may be a partner's only honest path, and that path may lose packets.
+      if (spread.matching_weight >= 1 && !context_.runs_claimed_build(spread.offer.record.claim)) {
+        spread.matching_weight = compute_rarity_weight(
+            context_.peers, [&](const Peer& peer) { return peer.is_ready() && !runs_build(peer); });
+      }
       // A partner's newest build may be unknown, and in a small fleet copies for all cost little.
-      if (partners_.is_small_fleet()) spread.other_weight = spread.matching_weight;
+      spread.other_weight = spread.matching_weight;
     }
     return;
   }
-  // The hosts of a rare build send the whole site's copies.
-  double weight =
-      std::min(static_cast<double>(1 + context_.peers.count_peers(std::mem_fn(&Peer::is_ready))) /
-                   static_cast<double>(1 + context_.peers.count_peers(runs_build)),
-               kMaxRareBuildWeight);
+  double weight = compute_rarity_weight(context_.peers, runs_build);
   const bool is_variant = std::exchange(verified_claims_[spread.claim_key], true);
   if (is_variant || !verified_budget_.try_take_tokens(get_time())) weight *= kCatchUpWeight;
   if (!context_.is_lease_open) weight *= kCatchUpWeight;
