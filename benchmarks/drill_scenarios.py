@@ -100,7 +100,12 @@ SCENARIOS = [
     Scenario(
         "outbound-partition",
         "--detection-delay 3.5s --fault outbound-partition:site-1:0s:8s",
-        (DROPS_PACKETS, "last_host_ms <= 3000"),
+        (
+            DROPS_PACKETS,
+            "last_host_ms <= 3000",
+            "faults.0.trigger_count > 0",
+            "faults.0.caught_up_count == 0",
+        ),
     ),
     Scenario("flapping-partition", "--fault flapping-partition:site-1:0s:10s", (DROPS_PACKETS,)),
     define_return("pause", format_absence("pause", "10%")),

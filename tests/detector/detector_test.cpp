@@ -193,6 +193,16 @@ TEST(CrashMonitor, finds_new_bug_although_earlier_session_reaches_known_bug) {
   EXPECT_EQ(fixture.detections.size(), 1);
 }
 
+TEST(CrashMonitor, earlier_exploit_from_same_address_does_not_explain_later_crash) {
+  DetectorFixture fixture;
+  fixture.log_session(freight::build_label_trigger());
+  fixture.analyse_crash();
+  ASSERT_EQ(fixture.detections.size(), 1);
+  fixture.log_benign_sessions(1);
+  fixture.analyse_crash();
+  EXPECT_TRUE(fixture.known_bug_session_ids.empty());
+}
+
 TEST(CrashMonitor, finds_second_bug_although_many_sessions_start_after_its_crash) {
   DetectorFixture fixture;
   fixture.log_session(freight::build_label_trigger());

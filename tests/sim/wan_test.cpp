@@ -150,7 +150,7 @@ using Wan = WanFixture;
 TEST_P(Wan, large_alerts_arrive_on_thin_lossy_links_and_close_no_gate) {
   settings_.network = {.wan_round_trip = 280ms, .wan_megabits_per_second = 2};
   for (const auto& [loss_share, session_bytes, timeout] :
-       {std::tuple(0.5, std::size_t{100'000}, 60s), std::tuple(0.15, kMaxSessionBytes, 200s)}) {
+       {std::tuple(0.5, std::size_t{100'000}, 25s), std::tuple(0.15, kMaxSessionBytes, 120s)}) {
     start_fleet(make_sites({30, 20, 20, 5}));
     set_wan_loss(loss_share);
     const TimePoint start_time = fleet_->get_time();
