@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.system import freight
-from harness.cluster import is_process_running, list_descendant_pids, wait_until
+from harness.cluster import TOY_DIRECTORY, is_process_running, list_descendant_pids, wait_until
 from tests.system.freight import FREIGHT
 from toys import client
 
@@ -70,6 +70,28 @@ def test_restarted_host_lets_no_trigger_through(create_cluster, disk):
             for path in host.data_directory.glob("store.db*"):
                 path.write_bytes(b"\xa5" * path.stat().st_size)
         cluster.start([host])
+
+
+def test_service_that_starts_after_the_gate_has_opened_lets_no_trigger_through(
+    create_cluster, tmp_path
+):
+    cluster = create_cluster(6)
+    host = cluster.hosts[-1]
+    delay_path = tmp_path / "delay"
+    script = f'while [ -e {delay_path} ]; do sleep 0.05; done; exec "$0" "$1"'
+    for peer in cluster:
+        peer.add_toy(FREIGHT, command=["sh", "-c", script, TOY_DIRECTORY / "freightd", "{port}"])
+    listen = f"127.0.0.1:{cluster.ports.reserve_ports()}"
+    host.add_service(name="other", listen=listen, command=[TOY_DIRECTORY / "witnessd", "{port}"])
+    cluster.start(cluster.hosts[:-1])
+    freight.send_trigger(cluster.hosts[0])
+    for peer in cluster.hosts[:-1]:
+        peer.wait_for_filter_count()
+    delay_path.touch()
+    with send_triggers_continuously(host):
+        host.start()
+        host.wait_for_status(lambda status: any(item["serving"] for item in status["services"]))
+        delay_path.unlink()
 
 
 def test_paused_host_lets_no_trigger_through(create_cluster):
