@@ -111,9 +111,10 @@ Result<> export_alert(const AlertOptions& options) {
 
 Result<> print_verdict(const AlertOptions& options, const Result<Json>& result) {
   TOCSIN_RETURN_IF_ERROR(print_report(options, result, [](const Json& report) {
-    print_fields(
-        report,
-        {{"Verdict", "verdict"}, {"Type", "type"}, {"Site", "site"}, {"Detail", "description"}});
+    print_fields(report, {{"Verdict", "verdict"},
+                          {"Type", "type"},
+                          {"Code location", "site"},
+                          {"Detail", "description"}});
   }));
   const auto verdict = result->at("verdict").get<std::string>();
   if (verdict == to_string(Verdict::Refuted)) throw CLI::RuntimeError(kRefutedExitStatus);

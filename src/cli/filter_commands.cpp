@@ -18,7 +18,7 @@ void print_filter(const nlohmann::json& filter) {
   print_fields(filter, {{"ID", "id"},
                         {"Service", "service"},
                         {"Type", "type"},
-                        {"Site", "site"},
+                        {"Code location", "site"},
                         {"State", "state"},
                         {"Disabled until", "disabled_until_unix_ms"},
                         {"Reason", "disabled_reason"},
@@ -40,7 +40,7 @@ Result<> list_filters(const AgentCommandOptions& options) {
                                               {"STATE", "state"},
                                               {"SAVED", "saved"},
                                               {"TYPE", "type"},
-                                              {"SITE", "site"},
+                                              {"LOCATION", "site"},
                                               {"COVERED", "covered"}});
                       });
 }

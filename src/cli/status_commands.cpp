@@ -33,25 +33,26 @@ void print_status(const nlohmann::json& status) {
   }
   for (const auto& service : status.at("services")) {
     fmt::print("\n");
-    print_fields(service, {{"Service", "name"},
-                           {"  Listen", "listen"},
-                           {"  Mode", "mode"},
-                           {"  Running", "running"},
-                           {"  Can verify", "can_verify"},
-                           {"  Gate", "gate"},
-                           {"  Gate policy", "gate_policy"},
-                           {"  Gate override (ms)", "gate_override_remaining_ms"},
-                           {"  Exempt networks", "exempt_networks"},
-                           {"  Saved filters", "filter_count"},
-                           {"  Disabled filters", "disabled_filter_count"},
-                           {"  Forwarded frames", "guard/frame_count"},
-                           {"  Screened frames", "guard/screened_frame_count"},
-                           {"  Blocked frames", "guard/blocked_count"}});
+    std::vector<TextField> fields = {{"Service", "name"},
+                                     {"  Listen", "listen"},
+                                     {"  Mode", "mode"},
+                                     {"  Running", "running"},
+                                     {"  Can verify", "can_verify"},
+                                     {"  Gate", "gate"},
+                                     {"  Gate policy", "gate_policy"},
+                                     {"  Gate override (ms)", "gate_override_remaining_ms"},
+                                     {"  Exempt networks", "exempt_networks"},
+                                     {"  Saved filters", "filter_count"},
+                                     {"  Disabled filters", "disabled_filter_count"},
+                                     {"  Forwarded frames", "guard/frame_count"},
+                                     {"  Screened frames", "guard/screened_frame_count"},
+                                     {"  Blocked frames", "guard/blocked_count"}};
     if (service.at("mode") == "observe") {
-      print_fields(service, {{"  Would have blocked", "guard/would_block_count"},
-                             {"  Would have screened", "guard/would_screen_count"},
-                             {"  Would have held", "guard/would_hold_count"}});
+      fields.insert(fields.end(), {{"  Would have blocked", "guard/would_block_count"},
+                                   {"  Would have screened", "guard/would_screen_count"},
+                                   {"  Would have held", "guard/would_hold_count"}});
     }
+    print_fields(service, fields);
   }
 }
 
