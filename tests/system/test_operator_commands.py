@@ -151,6 +151,37 @@ def test_service_test_needs_a_probe_or_a_recent_request(create_cluster):
         assert host.query("service", "test", FREIGHT.name, *candidate)["traceable"]
 
 
+SLOW_SERVICE = """
+import socket, subprocess, sys, time
+listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+while True:
+    with listener.accept()[0] as connection:
+        if connection.recv(64) == b"compute":
+            subprocess.run("/usr/bin/true")
+            end_time = time.process_time() + 1
+            while time.process_time() < end_time:
+                pass
+            connection.sendall(b"computed")
+"""
+
+
+def test_service_test_names_the_exceeded_limit_and_no_listed_program(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    host.add_service(
+        name="slow",
+        listen=host.listen,
+        command=["/usr/bin/python3", "-c", SLOW_SERVICE, "{port}"],
+        replica={"files": ["/usr/bin/true"], "replay_cpu_limit": "300ms"},
+    )
+    cluster.start()
+    with socket.create_connection(("127.0.0.1", host.port), timeout=30) as connection:
+        connection.sendall(b"compute")
+        assert connection.recv(64) == b"computed"
+    error = host.run("service", "test", "slow", check=False).stderr
+    assert "cpu_limit=300" in error
+    assert "replica.files" not in error
+
+
 def test_replica_without_an_agent_has_the_configured_directory_and_environment(create_cluster):
     (host,) = create_cluster(1)
     command = ["./freightd", "{port}"]

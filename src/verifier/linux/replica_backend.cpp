@@ -4,6 +4,7 @@
 #include "execution_filter/linux/filter_plans.h"
 #include "platform/heap.h"
 #include "sandbox/linux/confinement/failure_log.h"
+#include "sandbox/linux/spec/host_paths.h"
 
 namespace tocsin {
 namespace {
@@ -67,9 +68,14 @@ std::string ReplicaBackend::explain_replay(const ReplayScript& script) {
     return replica.replay_script(script, {.stop_handler = &observer});
   });
   std::string explanation = observer.log.describe_failures();
-  if (outcome && !outcome->exec_calls.empty()) {
+  if (!outcome) return explanation;
+  const auto unlisted_call = std::find_if(
+      outcome->exec_calls.rbegin(), outcome->exec_calls.rend(), [&](const ObservedExec& call) {
+        return !is_listed_program(replicas_.get_spec(), call.path);
+      });
+  if (unlisted_call != outcome->exec_calls.rend()) {
     explanation += fmt::format("; it executed {}, which runs only if replica.files lists it",
-                               escape_bytes(outcome->exec_calls.back().path));
+                               escape_bytes(unlisted_call->path));
   }
   return explanation;
 }

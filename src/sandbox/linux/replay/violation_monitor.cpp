@@ -9,6 +9,7 @@
 #include "sandbox/linux/corruption/crash_stack.h"
 #include "sandbox/linux/corruption/heap_walk.h"
 #include "sandbox/linux/replay/call_analysis.h"
+#include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/pages.h"
 
 namespace tocsin {
@@ -70,22 +71,14 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   const TracedTask& task = sandbox_.get_tasks().get_tasks().at(task_id);
   if (detail_ == Detail::Full)
     locate_call(unwinder, task_id, task.vfork_registers.value_or(*registers), *call);
-  if (!is_listed_program(call->path) && !is_own_executable(task_id, call->path)) {
+  if (!is_listed_program(sandbox_.get_context().spec, call->path) &&
+      !is_own_executable(task_id, call->path)) {
     registers->orig_rax = SYS_exit_group;
     registers->rdi = 0;
     write_registers(task_id, *registers);
   }
   exec_calls_.push_back(std::move(*call));
   return std::nullopt;
-}
-
-bool ViolationMonitor::is_listed_program(const Path& path) const {
-  // Comparing file names lets a search of PATH proceed to the listed directory.
-  const std::vector<std::string>& files = sandbox_.get_context().spec.settings.files;
-  return std::any_of(files.begin(), files.end(), [&](const Path& listed) {
-    return listed.filename() == path.filename() ||
-           is_within_directory(path.native(), listed.native());
-  });
 }
 
 std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const Fault& fault) {

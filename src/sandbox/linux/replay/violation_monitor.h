@@ -37,7 +37,6 @@ class ViolationMonitor {
   [[nodiscard]] std::optional<ReplayOutcome> observe_syscall(int task_id);
   [[nodiscard]] std::optional<ReplayOutcome> observe_fault(int task_id, const Fault& fault);
   void inspect_memory(int task_id, const Fault& fault, ReplayOutcome& outcome) const;
-  [[nodiscard]] bool is_listed_program(const Path& path) const;
 
   Sandbox& sandbox_;
   Detail detail_;

@@ -50,6 +50,15 @@ bool is_script_or_configuration(const Path& path) {
   return std::find(extensions.begin(), extensions.end(), path.extension()) != extensions.end();
 }
 
+bool is_listed_program(const ReplicaSpec& spec, const Path& path) {
+  // Comparing file names lets a search of PATH proceed to the listed directory.
+  const std::vector<std::string>& files = spec.settings.files;
+  return std::any_of(files.begin(), files.end(), [&](const Path& listed) {
+    return listed.filename() == path.filename() ||
+           is_within_directory(path.native(), listed.native());
+  });
+}
+
 std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& path) {
   const Path parent = path.parent_path();
   for (const std::string& root : list_package_directories(spec)) {

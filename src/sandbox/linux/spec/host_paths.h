@@ -17,6 +17,8 @@ namespace tocsin {
 [[nodiscard]] bool is_elf_file(int descriptor);
 // Decides by the extension.
 [[nodiscard]] bool is_script_or_configuration(const Path& path);
+// True if spec.settings.files lets a replica execute `path`.
+[[nodiscard]] bool is_listed_program(const ReplicaSpec& spec, const Path& path);
 
 // Returns the directory directly below a package directory that holds the canonical `path`.
 [[nodiscard]] std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& path);
