@@ -1,7 +1,7 @@
 # Reading version 0.4.0 against the interfaces that it relies on
 
 [interface-review.md](interface-review.md) and [kernel-review.md](kernel-review.md) cover 0.3.0. This reading
-covers the Linux code that has changed since, up to 3be07b8.
+covers the Linux code that has changed since, up to 49beb48.
 
 ## What was read
 
@@ -21,8 +21,8 @@ where RFC 9112 says or continued as a stream.
 
 Windows, the overlay, the tracer's interpreter and the screening scheduler were not read.
 
-Each suspected mismatch was decided by running it against the real kernel or library. No path from a replica or its
-owner to the network, the live service or the host key was found. A new test inspects running screeners.
+No path from a replica or its owner to the network, the live service or the host key was found.
+A new test inspects running screeners.
 
 ## Findings
 
@@ -42,7 +42,7 @@ Each has a test. All but number 6 were seen to fail without the fix; the tests o
 | 10 | The same held for a process whose mappings the supervisor may not read. | That is a reported failure, so all input is screened. | 265aa19 |
 | 11 | Injected calls pass the process's own seccomp filter. Patching killed all five children that had confined themselves after the start, which no trial sees. | After the first death the others stay unpatched, with a failure until they end. | 7345528 |
 | 12 | The emulated `getsockname` used `PTRACE_POKETEXT`, which ignores page protection and rewrites neighbouring bytes under running threads. | `process_vm_writev` | 77a1660 |
-| 13 | After a renewal and a reload, replicas could read a listed copy of the TLS key that the service still used. Copies with CRLF were never recognised. | The supervisor remembers each key's first line. | 3be07b8 |
+| 13 | After a renewal and a reload, replicas could read a listed copy of the TLS key that the service still used. Copies with CRLF were never recognised. | The supervisor remembers each key's first line. | 3be07b8, c98df7d |
 
 For number 5, resending only the listen queue for every service would need no tracing, but would fail the accepted clients
 of each event loop. The kernel reports no trace of a peek. A round trip to a Python echo service took 165, 143 and 125 µs
@@ -68,4 +68,6 @@ From reading only:
   other keys and other encodings.
 - A check's trap in a thread that blocks that signal makes the kernel reset the service's handler for it.
 - Libraries that a renamed program loads later do not join its build.
+- A worker that is started without waiting holds copies of the agent's descriptors until it executes, which delays the
+  end of a connection that the agent closes meanwhile.
 - The guard's ticket key lasts until its certificate changes or it restarts.
