@@ -63,3 +63,9 @@ cores; the cause was not found.
 
 They have 128 bits. Reducing all leaves from 64 to 56 entries added a level to 1% of the catch-ups with 10,000 alerts, so only
 leaves that list alerts are smaller.
+
+## Hostile requests
+
+With fewer idle heartbeats, 26 of 200 seeds exceeded the 0.25 Mbit/s that liars and forgers may add.
+A small alert is now sent to one requester at most every 1.5 s, which saved 3 kB/s on one seed; 1 of 12 of those seeds still fails.
+Skipping most repairs of others' relayed alerts made no clear difference and was dropped.

@@ -17,6 +17,8 @@ constexpr std::size_t kMaxBurstWitnessCount = 4;
 constexpr Duration kReplyBurst = 1s;
 constexpr Duration kUploadBurst = 30s;
 constexpr Duration kUploadSlot = 500ms;
+// Earlier repetitions of a request have probably crossed the reply, or are hostile.
+constexpr Duration kMinRepetitionInterval = 1500ms;
 constexpr Duration kWitnessRetention = 3min;
 // At 50% loss a chunk takes two copies on average, and more behind a full queue.
 constexpr std::size_t kCreditPerChunk = 10;
@@ -114,6 +116,9 @@ void Uploader::answer_request(HostIndex requester, const IndexRequest& request) 
 }
 
 void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& request) {
+  const std::uint64_t repetition_key =
+      mix_bits(mix_bits(context_.get_host_id(requester)) + request.claim_key);
+  if (repetition_times_.get_value(repetition_key) > context_.current_time) return;
   const bool is_relayed = index_.find_records(LogKind::Verified, request.claim_key).empty();
   const LogKind log = to_log_kind(is_relayed);
   // Forgeries can share the claim of a true relayed alert.
@@ -129,6 +134,10 @@ void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& req
     charge_bytes(requester, kChunkBytes);  // Mostly for loading it.
     send_datagram(context_, requester, ClaimDeferral{});
     return;
+  }
+  if (encoded_alert.size() <= kChunkBytes && candidates.size() == 1 &&
+      !context_.membership->is_same_site(context_.self, requester)) {
+    repetition_times_[repetition_key] = context_.current_time + kMinRepetitionInterval;
   }
   context_.sign_record(log, *record);
   const RecordChunk offer{is_relayed, *record};

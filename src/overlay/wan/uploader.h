@@ -75,6 +75,8 @@ class Uploader {
   PerLog<RateLimiter> upload_budgets_;  // Separate, because forgers choose what is relayed.
   TimePoint slot_end_time_ = kDistantPast;
   double slot_alert_bytes_ = 0;
+  // By requester and claim: when that alert may be sent again.
+  BoundedMap<std::uint64_t, std::optional<TimePoint>, 256> repetition_times_;
   BoundedMap<HostIndex, RecentCount, 4096> reply_counts_;
 };
 
