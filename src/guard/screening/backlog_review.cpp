@@ -17,6 +17,7 @@ constexpr float kMinLongSessionRisk = 2;
 // A plain crash, or a hit in a reused replica, proves nothing but is strong evidence.
 constexpr float kFailureRisk = 4;
 constexpr float kRankStep = 0.01F;
+constexpr std::size_t kMaxRoundSize = 24;
 constexpr float kBacklogWeight = 0.1F;
 
 }  // namespace
@@ -39,9 +40,9 @@ void ScreeningPipeline::rank_job(ScreeningJob& job, TimePoint current_time) {
 // A precheck costs one run. An exploit in the shared replica costs one for each input of its round.
 ScreeningStage ScreeningPipeline::choose_first_stage(const ScreeningJob& job) const {
   const TimePoint current_time = get_current_time();
-  const bool is_in_flood = flood_control_.is_flooded(current_time) &&
+  const bool is_in_flood = flood_control_.are_exploits_frequent(current_time) &&
                            clients_.is_in_attacking_subnet(job.entry.client, current_time);
-  const float max_risk = kMaxBenignRisk - (is_in_flood ? std::log1p(clean_backlog_count_) : 0);
+  const float max_risk = kMaxBenignRisk - (is_in_flood ? std::log1p(round_size_) : 0);
   const bool needs_precheck = job.entry.risk > max_risk && !job.is_prechecked &&
                               !job.session->record.is_truncated() &&
                               (job.has_short_history() || job.entry.risk >= kMinLongSessionRisk);
@@ -153,11 +154,8 @@ void ScreeningPipeline::review_backlog() {
   const auto untried_count = static_cast<std::size_t>(
       std::ranges::count_if(jobs_, [&](const auto& entry) { return is_untried(entry.second); }));
   const std::size_t max_backlog_count = std::min(kMaxBacklogCount, handlers_.get_session_limit());
-  const auto clean_count = std::ranges::count_if(jobs_, [&](const auto& entry) {
-    return is_untried(entry.second) && classify_client(entry.second) <= ClientClass::Unknown;
-  });
-  clean_backlog_count_ =
-      std::lerp(clean_backlog_count_, static_cast<float>(clean_count), kBacklogWeight);
+  round_size_ = std::lerp(round_size_, static_cast<float>(std::min(untried_count, kMaxRoundSize)),
+                          kBacklogWeight);
   std::vector<ScreeningJob*> probable_exploits;
   for (auto next = jobs_.begin(); next != jobs_.end();) {
     ScreeningJob& job = (next++)->second;

@@ -90,7 +90,7 @@ float FloodControl::get_max_waiting_risk(TimePoint current_time) const {
 
 std::size_t FloodControl::update_connection_window(std::size_t open_count, Duration wait_duration,
                                                    bool is_shared, TimePoint current_time) {
-  if (current_time >= window_end_time_) return connection_window_ = kMaxConnectionWindow;
+  if (!are_exploits_frequent(current_time)) return connection_window_ = kMaxConnectionWindow;
   if (current_time < window_update_time_ + kInterval) return connection_window_;
   window_update_time_ = current_time;
   admission_delay_ = wait_duration;

@@ -38,6 +38,10 @@ class FloodControl {
   [[nodiscard]] bool is_under_attack(TimePoint current_time) const {
     return current_time < attack_end_time_;
   }
+  // Whether they are frequent enough to be the cause of a congestion.
+  [[nodiscard]] bool are_exploits_frequent(TimePoint current_time) const {
+    return current_time < window_end_time_;
+  }
   // Whether exploits arrive too fast to queue for fresh replicas, or delay the service.
   [[nodiscard]] bool is_flooded(TimePoint current_time) const;
   // Whether probable exploits must leave their CPU time to other input.

@@ -13,6 +13,7 @@ constexpr std::size_t kMaxOutstandingBytes = std::size_t{4} << 20;
 // A shorter backlog is gone before another screener would be ready.
 constexpr Duration kScaleUpDelay = 50ms;
 constexpr std::size_t kMinScaleUpCount = 8;
+constexpr float kMaxUnthrottledRisk = 2.5;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 5s;
 // Silence is counted in intervals, so that a pause of the whole host uses only one.
@@ -47,6 +48,10 @@ screening_wire::Request* ScreenerPool::add_notification() {
   return is_ready() ? &screeners_.front().channel.add_request(false) : nullptr;
 }
 
+bool ScreenerPool::is_next_request_throttled() const {
+  return is_throttled_ && queue_.size() > 0 && queue_.get_lowest_risk() > kMaxUnthrottledRisk;
+}
+
 void ScreenerPool::dispatch_requests() {
   while (Screener* const screener = find_free_screener()) {
     const auto request_id = queue_.dequeue_entry();
@@ -69,13 +74,13 @@ ScreenerPool::Screener* ScreenerPool::find_free_screener() {
         screener.outstanding_bytes < kMaxOutstandingBytes) {
       best = &screener;
     }
-    if (is_throttled_) break;
+    if (is_next_request_throttled()) break;
   }
   return best;
 }
 
 void ScreenerPool::start_needed_screener() {
-  const bool has_backlog = !is_throttled_ && queue_.size() >= kMinScaleUpCount &&
+  const bool has_backlog = !is_next_request_throttled() && queue_.size() >= kMinScaleUpCount &&
                            !screeners_.empty() && screeners_.back().is_ready;
   if (!has_backlog) backlog_start_time_.reset();
   if (has_backlog && !backlog_start_time_) backlog_start_time_ = get_current_time();

@@ -42,7 +42,7 @@ class ScreenerPool {
   // Call it outside the handlers. Later requests start new screeners.
   void stop_screeners();
   void replace_replicas();
-  // A throttled pool uses only its first screener.
+  // A throttled pool runs the most probable exploits only in its first screener.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   void schedule_dispatch() { dispatch_timer_.start_if_idle(); }
 
@@ -65,6 +65,7 @@ class ScreenerPool {
     bool is_ready = false;
   };
 
+  [[nodiscard]] bool is_next_request_throttled() const;
   void dispatch_requests();
   [[nodiscard]] Screener* find_free_screener();
   void start_needed_screener();

@@ -188,8 +188,7 @@ class ScreeningPipeline {
   std::uint64_t replica_number_ = 1;  // Changes when the shared replica is replaced.
   bool has_shared_replica_hit_ = false;
   TimePoint review_time_;  // The deadline of review_timer_.
-  float clean_backlog_count_ =
-      0;  // The moving average of the jobs that a failed round would delay.
+  float round_size_ = 0;   // The moving average of the jobs that a failed round would delay.
   TimePoint last_skip_time_;
   bool has_missed_exploit_ = false;  // There was a live hit that skipping does not explain.
   bool has_hit_at_end_of_input_ = false;

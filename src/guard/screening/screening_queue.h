@@ -33,6 +33,8 @@ class ScreeningQueue {
   void remove_entry(std::uint64_t screening_id);
   // Returns the ID of the next entry.
   [[nodiscard]] std::optional<std::uint64_t> dequeue_entry();
+  // Requires an entry.
+  [[nodiscard]] float get_lowest_risk() const { return std::get<float>(entries_.begin()->first); }
   [[nodiscard]] std::size_t size() const { return keys_.size(); }
 
  private:
