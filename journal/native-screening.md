@@ -100,7 +100,9 @@ Real processes on a machine with a load average of 60 to 500.
   less. I did not read the chunk's size. A fresh replica now repeats a bounded share of the input
   from addresses without a clean history. The drill had failed 7 of 8 runs, and then passed 4 of 4.
 
-## Open
+[flood-scheduling.md](flood-scheduling.md) replaced the ordering, shedding and skipping described here.
+
+## Open at that time
 
 - invoices had no execution filter for its bug and cannot be traced behind TLS. Variants gained control in
   three runs before 2b90de0.
