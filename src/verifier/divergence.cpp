@@ -9,7 +9,8 @@ namespace tocsin {
 std::optional<std::string> describe_divergence(const ReplayScript& script,
                                                const ReplayOutcome& outcome) {
   constexpr std::size_t kQuotedBytes = 80;
-  if (outcome.end == ReplayEnd::LimitExceeded) return "the replay exceeded " + outcome.detail;
+  if (outcome.end == ReplayEnd::LimitExceeded || outcome.end == ReplayEnd::Timeout)
+    return "the replay exceeded " + outcome.detail;
   // A reply that overtakes the next request can be attributed to either.
   if (outcome.end == ReplayEnd::Completed && !script.recorded_replies.empty() &&
       count_session_bytes(outcome.replies) == count_session_bytes(script.recorded_replies) &&

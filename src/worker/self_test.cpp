@@ -6,11 +6,6 @@
 namespace tocsin {
 namespace {
 
-std::string describe_end(const ReplayOutcome& outcome) {
-  return fmt::format("ended with {}{}{}", to_string(outcome.end), outcome.detail.empty() ? "" : " ",
-                     outcome.detail);
-}
-
 Result<Observation> replay_request(Replayer& replayer, const ReplayScript& script,
                                    worker_protocol::SelfTestReport& report) {
   const TimePoint start_time = get_current_time();
@@ -26,7 +21,8 @@ Result<Observation> replay_probe(Replayer& replayer, const ReplicaSettings& sett
   TOCSIN_ASSIGN_OR_RETURN(observation,
                           replay_request(replayer, {.messages = {settings.probe_request}}, report));
   if (const ReplayOutcome& outcome = observation.outcome; outcome.end != ReplayEnd::Completed) {
-    return make_error("the replay of the probe {}", describe_end(outcome));
+    return make_error("the replay of the probe ended with {} {}", to_string(outcome.end),
+                      outcome.detail);
   }
   if (report.reply().empty() || report.reply().find(settings.probe_reply) == Bytes::npos) {
     return make_error(
@@ -50,15 +46,12 @@ Result<Observation> replay_samples(Replayer& replayer, std::vector<ReplayScript>
     if (!largest) largest = std::move(observation);
   }
   if (largest) {
-    const ReplayOutcome& outcome = largest->outcome;
-    report.set_reply(concatenate_messages(outcome.replies));
-    std::string reason = largest->divergence.value_or("it sends nothing");
-    if (outcome.end != ReplayEnd::Completed)
-      reason = fmt::format("the replay {}, and {}", describe_end(outcome), reason);
+    report.set_reply(concatenate_messages(largest->outcome.replies));
     return make_error(
         "the replica answers none of sample_count={} recent sessions as the live service did; in "
         "the largest, {}{}",
-        samples.size(), reason, replayer.get_backend().explain_replay(samples[0]));
+        samples.size(), largest->divergence.value_or("it sends nothing"),
+        replayer.get_backend().explain_replay(samples[0]));
   }
   TOCSIN_RETURN_IF_ERROR(replay_request(replayer, {}, report));
   return make_error(
