@@ -40,3 +40,28 @@ That is stricter about the final share, but no test bounds the share before requ
 `overlay` includes only `alert` and `common`; `alert` and `filter` only `common`; `guard` adds only
 `filter` and `platform`. Of the 40 largest repeated runs, those in `src` match by shape only, and are
 mostly Protobuf fields and include lists. The longest source file has 416 lines.
+
+## Version 0.4.0
+
+Another model that wrote none of the code repeated the review, and added a search for function and constant
+names that are defined twice, and for metaphors.
+
+| Finding | Change |
+|---|---|
+| `sandbox` and `execution_filter` included the call policy from `verifier`, which includes both; that put six modules in one cycle. The build's check allowed it, because each edge was declared. `drill` was not checked. | `call_policy` is a module, and a module may name only earlier ones (5b61517). |
+| `spec_builder.cpp` had 513 lines and five jobs. `adoption` linked the whole sandbox for its `split_words`. | Path classification, dependencies, settings, commands and text moved out, leaving 221 lines (edd0a9b). |
+| `ProtectedService` also scheduled reverification and listed the configuration's private paths. The detector kept two budgets inline. | `AlertReverifier`, `config/private_paths`, `ShadowBudget` and `DesignedCalls` (8bdc8a8) |
+| Four functions had no caller, and two allocator constants stood twice in `sandbox`. | Removed (6d6c1de) |
+
+| Not fixed | Remedy |
+|---|---|
+| `detector.cpp` still has 497 lines: it schedules searches, and runs and retries analyses. | Separate them. They share the idle state that `bind_weakly` observes, so that needs a design. |
+| `check_scheduler.cpp` (504 lines), `tcp_connection.cpp` (474) and `protected_service.cpp` (435) are the other long files. The first two were not read. | The last still joins build switching and proof handling. |
+| `trace` is for Linux only, but is not in a `linux/` directory. `screening` selects its system types with one `#ifdef`. | Move `trace` when Windows gets a tracer. The manual names both. |
+| `guard` uses `binding`, `screening` and `tls`, where the design lists only `filter`. | Accepted: it talks to screeners directly. |
+| glibc's chunk layout is also written in the execution filter's runtime and in the replicas' allocator. | One header, once their separate build rules track it. |
+| "Relay" names two roles, one for alerts and one for the lease. `investigation_count` and `site` are documented JSON keys. | The glossary gives both meanings. |
+
+Among the 40 largest repeated runs, the only literal one in the C++ of `src` is the declaration that both
+`ReplicaBackend` classes share. A search for courtroom terms and diary phrases found no comment to change. Every event,
+metric and configuration key that the comparison extracted from the code is in the manual.

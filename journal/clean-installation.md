@@ -38,3 +38,41 @@ common system calls found only two calls of `std::signal` outside `platform`. No
 and every test without an assertion of its own calls a helper that has one. The 60 largest repeated runs
 hold no repeated logic of `src`; comparing function names found two helpers and two constants defined
 more than once.
+
+## Version 0.4.0
+
+Another model that wrote none of the code repeated the method, with a one-host roster. `./run` installed its
+packages, built in 7 minutes on 8 busy cores (31 CPU minutes, with a read-only compiler cache whose hits were
+not counted), and passed its drill. The README's four hosts served. Enrolment, adoption of Samba and nginx, the
+commands of the outbreak page with one inert trigger, a patch, a reinstallation and a purge followed.
+
+| Fault | Fix |
+|---|---|
+| `service test` advised listing a program that `replica.files` already listed. | It names only unlisted programs (49beb48, with a test), and a timeout like the other limits. |
+| `filter` and `alert` commands labelled a code location `Site`, which `status` uses for the depot. Observe mode's lines were misaligned. | 57ffdc1 |
+| Removal lacked `systemctl daemon-reload`, so the service started under `tocsin exec` again, and a routing rule remained. | Manual |
+| `fleet observe`, `fleet allow-queries` and `gate open` failed as printed, without `--for`. | Manual |
+| The Samba example names its service `samba`, and the next step tested `smbd`. Hosts that mix the two methods would not protect each other. | Manual |
+| Only `adopt`'s output said that its default ends IPv6 service. The administrator's machine never installed the package. | Manual |
+
+Of 52 variants of an inventory and 26 of a configuration, none crashed, and all 23 rejections named their cause.
+`Hull.` silently made a second site; it now gets the warning (3fc7f00), as full-width letters already did.
+
+`adopt` first found no process of a running unit. That was my mistake: I had entered the container without
+its cgroup namespace.
+
+### Not fixed: an interim reply gives a wrong binding
+
+With the Samba example, `service test --recent` fails after `smbclient -L`. The replica answers the RPC, and so
+`test_rpc_over_a_named_pipe_replays` passes, but not the CLOSE after it. Its log shows that the first byte of that
+request had become 6. The slower replica answers asynchronously: it sends STATUS_PENDING first, and its header
+holds the asynchronous ID 6 where the live one has zeros and the tree ID. Probably the comparison takes that
+for a handle, and binds it to zeros of the next request.
+
+I first suspected the CPU and memory limits; raising them changed nothing. Comparing only the final message of each
+reply did not help either, because that message has the asynchronous header too, so I discarded the change.
+Refusing zeros as a value would break services whose first handle is 0. The untried remedy is to let
+`service test` retry without ambiguous matches (`ambiguous_match_mask`).
+
+Smaller matters that remain: `Can verify` is `no` without a reason while the first replica starts, and a failed
+`service test` prints `Traceable: no` although it did not try.
