@@ -87,7 +87,8 @@ TEST(ClientHistoryTest, takes_a_subnet_for_benign_only_if_it_was_clean_well_befo
     for (std::uint32_t count = 0; count < ClientHistory::kMinCleanPassCount; ++count)
       clients.record_pass(client, start_time);
     clients.mark_attacker(client, start_time + age);
-    EXPECT_EQ(clients.is_in_benign_subnet(client), age == ClientHistory::kMinBenignSubnetAge);
+    EXPECT_EQ(clients.is_in_benign_subnet(client, start_time + 1min),
+              age == ClientHistory::kMinBenignSubnetAge);
   }
 }
 

@@ -9,6 +9,11 @@ using namespace std::chrono_literals;
 
 class SkipPolicyTest : public testing::Test {
  protected:
+  SkipPolicyTest() { record_passes(); }
+
+  void record_passes() {
+    for (std::size_t count = 0; count < SkipPolicy::kMinPassCount; ++count) policy_.record_pass(1);
+  }
   bool review_input(ClientClass client_class, Duration wait_duration, std::size_t backlog_count,
                     bool is_unusual = false) {
     return policy_.review_input({client_class, wait_duration, backlog_count, false, is_unusual},
@@ -53,9 +58,12 @@ TEST_F(SkipPolicyTest, ends_an_overload_when_the_load_falls) {
 }
 
 TEST_F(SkipPolicyTest, takes_a_backlog_for_an_overload_only_once_input_has_passed_a_replica) {
+  policy_.record_pass(0);
+  policy_.review_service_delay({}, current_time_);
   policy_.review_service_delay(2s, current_time_);
+  EXPECT_FALSE(review_input(ClientClass::Clean, 500ms, 1000));
   EXPECT_FALSE(review_input(ClientClass::Unknown, 500ms, 1000));
-  for (std::size_t count = 0; count < SkipPolicy::kMinPassCount; ++count) policy_.record_pass();
+  record_passes();
   EXPECT_TRUE(review_input(ClientClass::Unknown, 500ms, 1000));
 }
 

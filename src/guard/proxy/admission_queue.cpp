@@ -46,7 +46,8 @@ void AdmissionQueue::admit_clients() {
          current_time - admission_times_.begin()->second > kMaxWindowAge)
     admission_times_.erase(admission_times_.begin());
   Duration wait_duration{};
-  const bool is_shared = service_.screening.get_clients().is_in_benign_subnet(last_client_);
+  const bool is_shared =
+      service_.screening.get_clients().is_in_benign_subnet(last_client_, current_time);
   for (std::deque<WaitingClient>& queue : queues_) {
     while (!queue.empty() && current_time - queue.front().accept_time > kMaxWait)
       shed_client(queue);

@@ -51,7 +51,7 @@ ScreeningStage ScreeningPipeline::choose_first_stage(const ScreeningJob& job) co
 
 // Such input gets its run however much it resembles the exploits. The first real one ends that.
 bool ScreeningPipeline::is_outside_flood(const ScreeningJob& job) const {
-  return clients_.is_in_benign_subnet(job.entry.client) &&
+  return clients_.is_in_benign_subnet(job.entry.client, get_current_time()) &&
          !clients_.is_in_attacking_subnet(job.entry.client, get_current_time());
 }
 
@@ -62,7 +62,7 @@ float ScreeningPipeline::get_queue_rank(const ScreeningJob& job) const {
   if ((job.is_prechecked || is_outside_flood(job)) && !job.has_failed_alone) return kMaxBenignRisk;
   // An attacking subnet with no benign history yields to the near misses of other subnets.
   const bool is_last = job.stage == ScreeningStage::Precheck &&
-                       !clients_.is_in_benign_subnet(job.entry.client) &&
+                       !clients_.is_in_benign_subnet(job.entry.client, get_current_time()) &&
                        clients_.is_in_attacking_subnet(job.entry.client, get_current_time());
   return std::max(job.entry.risk, kMaxBenignRisk) + (is_last ? kFailureRisk : 0) +
          (job.stage == ScreeningStage::Precheck ? 2 * kRankStep : 0);
@@ -71,16 +71,20 @@ float ScreeningPipeline::get_queue_rank(const ScreeningJob& job) const {
 bool ScreeningPipeline::should_skip_in_flood(const asio::ip::address& client, bool is_cut_off,
                                              TimePoint current_time) const {
   return flood_control_.is_window_congested(current_time) &&
-         skip_policy_.should_skip_in_flood(is_cut_off) && clients_.is_in_benign_subnet(client);
+         skip_policy_.should_skip_in_flood(is_cut_off) &&
+         clients_.is_in_benign_subnet(client, current_time);
 }
 
 // One exploit must not leave the other clients of its address or subnet to an overload.
 ClientClass ScreeningPipeline::get_skip_class(const asio::ip::address& client,
                                               TimePoint current_time) const {
   const ClientClass client_class = clients_.classify_client(client, current_time);
-  if (clients_.is_in_benign_subnet(client)) return std::min(client_class, ClientClass::Unknown);
-  return clients_.has_subnet_attacked(client, current_time) ? ClientClass::AttackerSubnet
-                                                            : client_class;
+  if (clients_.is_in_benign_subnet(client, current_time))
+    return std::min(client_class, ClientClass::Unknown);
+  return clients_.are_subnets_known(current_time) ||
+                 clients_.has_subnet_attacked(client, current_time)
+             ? ClientClass::AttackerSubnet
+             : client_class;
 }
 
 bool ScreeningPipeline::is_unusual(const InputFeatures& features, ClientClass client_class) const {

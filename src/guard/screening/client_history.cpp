@@ -35,18 +35,19 @@ void ClientHistory::mark_attacker(const asio::ip::address& client, TimePoint cur
 }
 
 void ClientHistory::mark_attacking_subnet(const asio::ip::address& client, TimePoint current_time) {
-  if (benign_subnets_.contains(get_subnet(client), current_time - kMinBenignSubnetAge))
-    benign_subnets_.insert(get_subnet(client), TimePoint::min());  // No min_time precedes that.
+  if (!is_in_benign_subnet(client, current_time)) subnet_pass_times_.erase(get_subnet(client));
   attacking_subnets_.insert(get_subnet(client), current_time);
 }
 
 void ClientHistory::record_pass(const asio::ip::address& client, TimePoint current_time) {
   if (pass_counts_.size() == kMaxClientCount) pass_counts_.clear();
   std::uint32_t& count = pass_counts_[client];
-  if (count < kMinCleanPassCount && ++count == kMinCleanPassCount &&
-      !attacking_subnets_.contains(get_subnet(client), TimePoint::min()) &&
-      !is_in_benign_subnet(client))
-    benign_subnets_.insert(get_subnet(client), current_time);
+  if (count == kMinCleanPassCount) return;
+  ++count;
+  if (subnet_pass_times_.size() == kMaxClientCount) subnet_pass_times_.clear();
+  if (subnet_pass_times_.empty()) first_pass_time_ = current_time;
+  if (!has_subnet_attacked(client, current_time))
+    subnet_pass_times_.try_emplace(get_subnet(client), current_time);
 }
 
 ClientClass ClientHistory::classify_client(const asio::ip::address& client,
@@ -69,8 +70,10 @@ bool ClientHistory::has_subnet_attacked(const asio::ip::address& client,
   return attacking_subnets_.contains(get_subnet(client), current_time - kAttackerExpiry);
 }
 
-bool ClientHistory::is_in_benign_subnet(const asio::ip::address& client) const {
-  return benign_subnets_.contains(get_subnet(client), TimePoint::min());
+bool ClientHistory::is_in_benign_subnet(const asio::ip::address& client,
+                                        TimePoint current_time) const {
+  const auto entry = subnet_pass_times_.find(get_subnet(client));
+  return entry != subnet_pass_times_.end() && current_time - entry->second >= kMinBenignSubnetAge;
 }
 
 bool ClientHistory::has_enough_passes(const asio::ip::address& client) const {

@@ -45,9 +45,14 @@ class ClientHistory {
   // Within kAttackerExpiry.
   [[nodiscard]] bool has_subnet_attacked(const asio::ip::address& client,
                                          TimePoint current_time) const;
-  // Whether any client of its subnet was clean kMinBenignSubnetAge before the first exploit from
-  // there.
-  [[nodiscard]] bool is_in_benign_subnet(const asio::ip::address& client) const;
+  // Whether input of its subnet has been passing for kMinBenignSubnetAge, and had been so at any
+  // exploit from there.
+  [[nodiscard]] bool is_in_benign_subnet(const asio::ip::address& client,
+                                         TimePoint current_time) const;
+  // Whether input has been passing for long enough that the usual subnets are known as benign.
+  [[nodiscard]] bool are_subnets_known(TimePoint current_time) const {
+    return current_time - 2 * kMinBenignSubnetAge >= first_pass_time_;
+  }
 
  private:
   // Holds the time at which each address was last inserted. When it is full, the earliest is
@@ -66,7 +71,9 @@ class ClientHistory {
 
   AddressSet attackers_;
   AddressSet attacking_subnets_;
-  AddressSet benign_subnets_;
+  // The time of each subnet's first pass, unless an exploit followed too soon.
+  std::unordered_map<asio::ip::address, TimePoint> subnet_pass_times_;
+  TimePoint first_pass_time_ = TimePoint::max();
   std::unordered_map<asio::ip::address, std::uint32_t> pass_counts_;
 };
 

@@ -346,7 +346,7 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
     clients_.record_pass(finished.entry.client, get_current_time());
     risk_model_.add_benign_input(finished.features);
   }
-  if (action == ScreeningAction::Pass) skip_policy_.record_pass();
+  if (action == ScreeningAction::Pass) skip_policy_.record_pass(jobs_.size());
   if (action == ScreeningAction::PassUnscreened) last_skip_time_ = get_current_time();
   if (action == ScreeningAction::Block) risk_model_.add_exploit(finished.features);
   if (action == ScreeningAction::Shed) {

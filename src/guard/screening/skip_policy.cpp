@@ -56,15 +56,18 @@ bool SkipPolicy::should_skip_usual_input(ClientClass client_class, bool is_cut_o
 
 bool SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time) {
   const bool is_long_wait = input.wait_duration >= kMinUnknownInputWait;
-  if (input.wait_duration >= kMinCleanClientWait &&
+  const bool is_untested_wait_over = input.wait_duration >= kMinUntestedWait;
+  const bool is_tested = pass_count_ >= idle_pass_count_ + kMinPassCount ||
+                         current_time < clean_clients_.overload_end_time + kMinOverloadPeriod;
+  if ((is_tested || is_untested_wait_over) && input.wait_duration >= kMinCleanClientWait &&
       input.wait_duration * static_cast<std::int64_t>(input.backlog_count) >= kMaxTotalWait) {
-    const bool is_severe =
-        is_long_wait && input.backlog_count >= kMinUnknownClientBacklogCount &&
-        (pass_count_ >= kMinPassCount || input.wait_duration >= kMinUntestedWait);
+    const bool is_severe = is_long_wait && input.backlog_count >= kMinUnknownClientBacklogCount;
     record_overload(is_severe ? ClientClass::Unknown : ClientClass::Clean, current_time);
   }
 
-  return !input.resembles_exploit && (is_long_wait || !input.is_unusual) &&
+  const bool may_be_unusual =
+      input.client_class == ClientClass::Clean ? is_long_wait : is_untested_wait_over;
+  return !input.resembles_exploit && (may_be_unusual || !input.is_unusual) &&
          should_skip_usual_input(input.client_class, input.is_cut_off, current_time);
 }
 

@@ -34,7 +34,8 @@ class SkipPolicy {
   static constexpr Duration kMinOutageDuration = std::chrono::milliseconds(500);
   static constexpr std::size_t kMinUnknownClientBacklogCount = 32;
   static constexpr Duration kMaxServiceDelay = std::chrono::milliseconds(100);
-  // Until this many inputs have passed a replica, the backlog may be a flood, and waits longer.
+  // Until this many inputs have passed a replica since it was idle, a backlog may be the start of a
+  // flood, and waits longer. So does unusual input of unknown clients.
   static constexpr std::size_t kMinPassCount = 64;
   static constexpr Duration kMinUntestedWait = std::chrono::seconds(1);
   // New input skips for this long after an overload. For clean clients it doubles while overloads
@@ -64,7 +65,11 @@ class SkipPolicy {
   // would otherwise fail them.
   [[nodiscard]] bool should_skip_in_flood(bool is_cut_off) const;
   void record_input(TimePoint current_time);
-  void record_pass() { ++pass_count_; }
+  // backlog_count inputs are still waiting.
+  void record_pass(std::size_t backlog_count) {
+    ++pass_count_;
+    if (backlog_count == 0) idle_pass_count_ = pass_count_;
+  }
   // Returns whether the input passes unscreened.
   [[nodiscard]] bool review_input(const WaitingInput& input, TimePoint current_time);
   // The backlog of a service with few workers is in its listen queue, where it shows as `delay`.
@@ -93,6 +98,7 @@ class SkipPolicy {
   ClassState clean_clients_;
   ClassState unknown_clients_;
   std::size_t pass_count_ = 0;
+  std::size_t idle_pass_count_ = 0;       // pass_count_ when there last was no backlog.
   std::size_t undelayed_pass_count_ = 0;  // pass_count_ when the service last had no delay.
   TimePoint interval_start_time_;
   std::size_t interval_input_count_ = 0;
