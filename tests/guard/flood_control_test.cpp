@@ -58,6 +58,14 @@ TEST_F(FloodControlTest, sheds_probable_exploits_while_connections_wait_for_the_
   EXPECT_FLOAT_EQ(control_.get_max_waiting_risk(current_time_), kMaxBenignRisk);
 }
 
+TEST_F(FloodControlTest, sheds_nothing_that_ranks_like_benign_input_for_a_short_delay) {
+  admission_delay_ = 500ms;
+  run_load(1s, 1ms);
+  EXPECT_LT(control_.get_max_waiting_risk(current_time_), 8);
+  control_.record_misranked_input(8);
+  EXPECT_GT(control_.get_max_waiting_risk(current_time_), 8);
+}
+
 TEST(ClientHistoryTest, classifies_an_attacker_and_its_subnet_until_the_mark_expires) {
   ClientHistory clients;
   TimePoint current_time{1h};

@@ -27,6 +27,10 @@ constexpr int kLoopPassCount = 4;
 // Shedding starts at this risk, and reaches every probable exploit at kMaxDelay.
 constexpr float kMaxWaitingRisk = 9;
 constexpr Duration kMaxDelay = 3s;
+// A shorter delay sheds only input that outranks all misranked input by the margin.
+constexpr Duration kMaxMarginDelay = 1s;
+constexpr float kMisrankedMargin = 3;
+constexpr float kMisrankedDecay = 0.001F;  // For each exploit.
 
 }  // namespace
 
@@ -54,10 +58,15 @@ Duration QueueingDelay::get_mean_delay(TimePoint current_time) const {
 
 void FloodControl::record_exploit(TimePoint current_time) {
   attack_end_time_ = current_time + kAttackPeriod;
+  max_misranked_risk_ = std::max(max_misranked_risk_ - kMisrankedDecay, 0.0F);
   if (!sporadic_budget_.try_take_tokens(current_time)) window_end_time_ = attack_end_time_;
   if (!exploit_budget_.try_take_tokens(current_time) ||
       service_delay.get_delay(current_time) + get_admission_delay(current_time) > kMinFloodDelay)
     flood_end_time_ = current_time + kFloodPeriod;
+}
+
+void FloodControl::record_misranked_input(float risk) {
+  max_misranked_risk_ = std::max(max_misranked_risk_, risk);
 }
 
 bool FloodControl::is_flooded(TimePoint current_time) const {
@@ -81,11 +90,12 @@ Duration FloodControl::get_admission_delay(TimePoint current_time) const {
 
 float FloodControl::get_max_waiting_risk(TimePoint current_time) const {
   const Duration delay = service_delay.get_delay(current_time) + get_admission_delay(current_time);
-  if (delay <= kTargetDelay || !is_flooded(current_time))
+  if (delay <= kMinFloodDelay || !is_flooded(current_time))
     return std::numeric_limits<float>::infinity();
   const float share = std::chrono::duration<float>(std::min(delay, kMaxDelay)) / kMaxDelay;
   // Most variants have a high risk, and most misranked benign input a low one.
-  return kMaxWaitingRisk + std::sqrt(share) * (kMaxBenignRisk - kMaxWaitingRisk);
+  const float risk = kMaxWaitingRisk + std::sqrt(share) * (kMaxBenignRisk - kMaxWaitingRisk);
+  return delay < kMaxMarginDelay ? std::max(risk, max_misranked_risk_ + kMisrankedMargin) : risk;
 }
 
 std::size_t FloodControl::update_connection_window(std::size_t open_count, Duration wait_duration,

@@ -35,6 +35,8 @@ class FloodControl {
   static constexpr std::size_t kMaxConnectionWindow = 4096;
 
   void record_exploit(TimePoint current_time);
+  // For a probable exploit that a replica has answered without a failure.
+  void record_misranked_input(float risk);
   [[nodiscard]] bool is_under_attack(TimePoint current_time) const {
     return current_time < attack_end_time_;
   }
@@ -80,6 +82,7 @@ class FloodControl {
   TimePoint window_update_time_;
   TimePoint window_congestion_end_time_;
   Duration admission_delay_{};
+  float max_misranked_risk_ = 0;
 };
 
 }  // namespace tocsin

@@ -347,6 +347,8 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
     risk_model_.add_benign_input(finished.features);
   }
   if (action == ScreeningAction::Pass) skip_policy_.record_pass(jobs_.size());
+  if (action == ScreeningAction::Pass && finished.has_reply)
+    flood_control_.record_misranked_input(finished.entry.risk);
   if (action == ScreeningAction::PassUnscreened) last_skip_time_ = get_current_time();
   if (action == ScreeningAction::Block) risk_model_.add_exploit(finished.features);
   if (action == ScreeningAction::Shed) {
