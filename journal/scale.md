@@ -40,7 +40,7 @@ to test. The overload is unstable: one run at 67ed0c4 took 10.9 s, and two at 71
 
 [shared-core-overload.md](shared-core-overload.md) continues this.
 
-## 40,000 real agents
+## 40,000 real agents for the first time
 
 Version 0.1.0 took 105 and 280 ms at 1,000 hosts (LAN and outbreak), and 436 and 1,425 ms at 10,000. The
 runs in performance.md are of 31b4dfe, and those with 40,000 hosts of c1a08d3.
@@ -62,6 +62,62 @@ steal. 1% of the closures came by 0.8 s after the trigger, and 40% between 1.6 a
 across 253 machines suggests the chain of suspicion in [overlay-lease.md](overlay-lease.md), not each
 machine's own overload. The simulator predicts 4.5 s for those machines; I should have asked it first.
 Three of 256 machines had broken tunnels before the runs and were left out.
+
+## 40,000 real agents with 0.4.0
+
+All figures are from real machines. [performance.md](../docs/performance.md#real-machines) has the results of de2722e.
+
+**Layout.** The network had only eight classes of machines, so 60 equal sites would have left some pairs of sites without
+delay, or put it inside sites. Seven sites of 18 to 53 machines and 53 sites of one machine give exactly 80 ms and 5% between
+sites and none inside. Every machine was ready before the release, the sampled ones in 6 to 13 s, and none used over 2.7 GiB.
+
+**The last 0.1%** are 27 hosts. Times are their means in ms, beside the median of all hosts.
+
+| | Delivery | Queue | Check | Derivation | Enforcement | Save | Earlier failed checks | Hosts by machine (CPU steal) |
+|---|---|---|---|---|---|---|---|---|
+| All, seed 1 | 150 | 0 | 77 | 50 | 30 | 0 | 3 | |
+| Seed 1 | 257 | 143 | 656 | 254 | 136 | 27 | 3.8 | 27 (45%) |
+| Seed 2 | 189 | 127 | 409 | 142 | 137 | 8 | 3.1 | 15 (6%), 7 (3%), 5 (20%) |
+| Seed 3 | 245 | 176 | 340 | 218 | 146 | 18 | 3.8 | 15 (19%), 6 (27%), 6 (5%) |
+
+I expected the tail to be check cost times forgeries. It is not: these hosts had checked about as many as the median host,
+and no host more than 11 before its proof. The alert reaches them within a fifth of their time. Then every stage waits for a
+core, on machines that are 87 to 95% busy. The median machine finishes in 0.5 s. The slowest has heavy steal or, in seed 2,
+140 honest hosts instead of 112. In a whole run no host refuted more than 26 forgeries, against 130 with 0.3.0.
+
+**Closures.** All four had the reason `no_quorum`. In seed 1 they came 4.6, 29.0 and 29.2 s after the trigger, on one machine with 39%
+mean steal, and lasted 2.0 to 3.8 s. In seed 3 one came at 20.9 s, just after a second with 38% steal, and the agent reopened as
+soon as it noticed. Three fell in the audit, which starts a screener on every host. The records do not show how late these
+agents ran, so it is unknown whether the lease's condition of one run per 500 ms held.
+
+**Rehearsals** at the same 20 agents per core, one run each, on different clusters:
+
+| Commit | Hosts | Benign sessions/s | Median, ms | Last host | Closures | Slowest benign session |
+|---|---|---|---|---|---|---|
+| 0a2a270 | 2,560 | 100 in all | 330 | 825 | 0 | 0.5 s |
+| 0a2a270 | 2,560 | 1 per host | 369 | 1,021 | 0 | 2.0 s |
+| b6c3836 | 5,120 | 1 per host | 331 | 1,762 | 0 | 3.4 s |
+| 341613b | 5,120 | 1 per host | 307 | 3,753 | 7 | 6.8 s |
+| edd0a9b | 5,120 | 1 per host | 335 | 2,160 | 0 | 4.2 s |
+
+One slow machine set each of the last three times. With load on every host, each starts a screener during the flood, which took 23% of
+the samples in a local profile. The 40,000-host runs had only 100 sessions/s in all. With a session per host and second, the slowest of
+250 machines would probably miss 3 s. That run, and one with `--detectors 2000`, did not fit the budget.
+
+**Versions**, with 1,000 agents on the same 32 eight-core machines, in an outbreak:
+
+| Version | Last host, ms |
+|---|---|
+| `baseline` (e756193), seeds 1 to 3 | 1,897, 1,902, 2,452 |
+| 0.3.0, seeds 3 to 6 | 133, 144, 138, 146 |
+| 341613b, seeds 1 to 3 | 139, 144, 233 |
+
+Seeds 1 to 3 ran alternately. Those of 0.3.0 with seeds 1 and 2 were invalid, because hosts had a filter before the trigger, so
+its seeds 4 to 6 ran eight minutes later. At this size 0.4.0 is no faster than 0.3.0.
+
+**Power cut.** Nine of 32 machines, one site, lost power for 5 s at edd0a9b. The cut was aimed at the flood but came after its end at
+346 ms. No filter was lost, and the site served 4.6 s after its restart. A cut during the flood has run only in the simulator, and
+as killed agents on one machine.
 
 ## Memory with 10,000 filters
 
