@@ -203,8 +203,9 @@ void ProtectedService::handle_crash(const ServiceCrash& crash) {
 
 void ProtectedService::start_pool() {
   context_.guard.discard_verdicts(config_.name);  // Its screeners have the previous settings.
-  pool_ = std::make_shared<WorkerPool>(context_.io_context,
-                                       make_pool_options(config_, last_start_->replica_spec));
+  WorkerPoolOptions options = make_pool_options(config_, last_start_->replica_spec);
+  screening_.prepare_screener(options.replica_spec);
+  pool_ = std::make_shared<WorkerPool>(context_.io_context, std::move(options));
   for (const auto& [bug_id, record] : catalog_.get_records()) pool_->add_known_bug(record.bug);
   Detector::Handlers handlers{
       .get_recent_sessions =

@@ -13,8 +13,19 @@ ServiceScreening::ServiceScreening(const HostContext& context, FilterCatalog& ca
   });
 }
 
+void ServiceScreening::prepare_screener(const OpaqueReplicaSpec& spec) {
+  // With a filter, the first client starts a screener anyway.
+  catalog_.get_records().empty() ? launcher_.start_standby(spec) : launcher_.discard_standby();
+}
+
 Result<FileDescriptor> ServiceScreening::start_screener(const OpaqueReplicaSpec& spec) {
-  return launcher_.start_screener(spec, make_setup());
+  // Such a replica starts with another allocator.
+  if (has_heap_check(catalog_.get_execution_filters(/*includes_disabled=*/true)))
+    launcher_.discard_standby();
+  const screening_wire::Setup setup = make_setup();
+  if (FileDescriptor channel = launcher_.activate_standby(setup); channel.is_valid())
+    return channel;
+  return launcher_.start_screener(spec, setup);
 }
 
 screening_wire::Setup ServiceScreening::make_setup() const {

@@ -15,6 +15,8 @@ class ServiceScreening {
  public:
   ServiceScreening(const HostContext& context, FilterCatalog& catalog, std::string service);
 
+  // Call it whenever the replicas change. start_screener must then get an equivalent spec.
+  void prepare_screener(const OpaqueReplicaSpec& spec);
   [[nodiscard]] Result<FileDescriptor> start_screener(const OpaqueReplicaSpec& spec);
   // Forwarded input has reached a bug whose filter is enforced. An empty description clears that.
   void set_bypass_description(std::string description);

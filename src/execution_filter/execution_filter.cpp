@@ -116,4 +116,12 @@ std::string describe_execution_filter(const ExecutionFilter& filter) {
   return text;
 }
 
+bool has_heap_check(const ExecutionFilterSet& set) {
+  return std::ranges::any_of(set.filters, [](const auto& entry) {
+    return std::ranges::any_of(entry.second.checks, [](const ExecutionCheck& check) {
+      return check.kind == CheckKind::HeapCopies || check.kind == CheckKind::HeapStores;
+    });
+  });
+}
+
 }  // namespace tocsin

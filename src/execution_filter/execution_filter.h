@@ -105,4 +105,6 @@ struct ExecutionFilterHit {
 // Returns lines of printable ASCII: the coverage, and one line for each check.
 [[nodiscard]] std::string describe_execution_filter(const ExecutionFilter& filter);
 
+[[nodiscard]] bool has_heap_check(const ExecutionFilterSet& set);
+
 }  // namespace tocsin

@@ -15,6 +15,7 @@ constexpr std::size_t kMaxReportedErrorBytes = 1024;
 struct ScreenerLauncher::Process {
   ChildProcess child;
   std::unique_ptr<MessageChannel> channel;
+  FileDescriptor standby_guard_channel;  // Valid until the standby is activated.
 };
 
 ScreenerLauncher::ScreenerLauncher(asio::io_context& io_context) : io_context_(io_context) {}
@@ -25,6 +26,29 @@ Result<FileDescriptor> ScreenerLauncher::start_screener(const OpaqueReplicaSpec&
   Result<FileDescriptor> channel = spawn_process(spec, setup);
   if (!channel) last_error_ = channel.error().message;
   return channel;
+}
+
+void ScreenerLauncher::start_standby(const OpaqueReplicaSpec& spec) {
+  discard_standby();
+  if (!supports_standby_screener()) return;
+  screening_wire::Setup setup;
+  setup.set_is_standby(true);
+  if (Result<FileDescriptor> channel = spawn_process(spec, setup))
+    processes_.back()->standby_guard_channel = std::move(*channel);
+}
+
+void ScreenerLauncher::discard_standby() {
+  processes_.remove_if(
+      [](const auto& process) { return process->standby_guard_channel.is_valid(); });
+}
+
+FileDescriptor ScreenerLauncher::activate_standby(const screening_wire::Setup& setup) {
+  for (const auto& process : processes_) {
+    if (!process->standby_guard_channel.is_valid()) continue;
+    process->channel->send_message(setup.SerializeAsString());
+    return std::exchange(process->standby_guard_channel, {});
+  }
+  return {};
 }
 
 Result<FileDescriptor> ScreenerLauncher::spawn_process(const OpaqueReplicaSpec& spec,

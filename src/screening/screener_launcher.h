@@ -17,6 +17,9 @@ namespace tocsin {
 // The descriptor on which tocsin-screener finds its channel to the guard.
 inline constexpr int kScreenerGuardDescriptor = 4;
 
+// Whether this operating system's screener accepts Setup::is_standby.
+[[nodiscard]] bool supports_standby_screener();
+
 // Starts and owns the tocsin-screener processes of one service. A screener exits when the guard
 // closes its channel, and destruction kills them all. Not thread-safe.
 class ScreenerLauncher {
@@ -32,6 +35,12 @@ class ScreenerLauncher {
   // Returns the guard's end of the new screener's channel.
   [[nodiscard]] Result<FileDescriptor> start_screener(const OpaqueReplicaSpec& spec,
                                                       const screening_wire::Setup& setup);
+  // Replaces the standby screener: one that is confined and has a replica before there is a filter.
+  // That takes most of a start's CPU time away from the first alert.
+  void start_standby(const OpaqueReplicaSpec& spec);
+  void discard_standby();
+  // Like start_screener, with the standby's spec. The result is invalid if there is no standby.
+  [[nodiscard]] FileDescriptor activate_standby(const screening_wire::Setup& setup);
   // Why a screener last failed; empty if none has. Printable ASCII.
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
 

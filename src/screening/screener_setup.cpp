@@ -13,7 +13,8 @@ Result<ScreenerSettings> receive_screener_settings(int channel, const ReplicaLim
   TOCSIN_ASSIGN_OR_RETURN(filters, decode_execution_filter_set(setup.execution_filters()));
   return ScreenerSettings{std::move(filters),
                           {setup.disabled_bug_ids().begin(), setup.disabled_bug_ids().end()},
-                          limits};
+                          limits,
+                          setup.is_standby()};
 }
 
 int report_screener_exit(int channel, const Result<>& status) {

@@ -12,6 +12,7 @@ struct ScreenerSettings {
   ExecutionFilterSet filters;
   std::set<Bytes, std::less<>> disabled_bug_ids;
   ReplicaLimits limits;
+  bool is_standby = false;
 };
 
 [[nodiscard]] Result<ScreenerSettings> receive_screener_settings(int channel,

@@ -53,6 +53,11 @@ def list_screener_pids(host):
     return pids
 
 
+def list_launched_screener_pids(host):
+    return [pid for pid in list_screener_pids(host)
+            if f"\nPPid:\t{host.process.pid}\n" in Path(f"/proc/{pid}/status").read_text()]
+
+
 def start_hosts(create_cluster, model="threaded", **settings):
     cluster = create_cluster(2)
     command = [str(TOY_DIRECTORY / "deferredd"), "{port}", model]
@@ -73,10 +78,24 @@ def protected_host(create_cluster):
     host, origin = start_hosts(create_cluster)
     status = send_request(host, b"STATUS")
     protect_host(host, origin)
-    assert not list_screener_pids(host)
+    assert len(list_launched_screener_pids(host)) == 1  # Only the standby.
     yield host
     assert send_request(host, b"STATUS") == status
     assert not host.read_events("filter_bypassed")
+
+
+@pytest.mark.parametrize("is_standby_killed", [False, True])
+def test_blocks_the_first_variant_with_the_standby_screener_or_its_replacement(
+        protected_host, is_standby_killed):
+    [standby_pid] = list_launched_screener_pids(protected_host)
+    if is_standby_killed:
+        os.kill(standby_pid, signal.SIGKILL)
+        wait_until(lambda: not Path(f"/proc/{standby_pid}").exists())
+    assert send_request(protected_host, b"STATUS")
+    [pid] = wait_until(lambda: list_launched_screener_pids(protected_host))
+    assert (pid == standby_pid) != is_standby_killed
+    send_request(protected_host, b"COPY " + VARIANT)
+    wait_until(lambda: protected_host.read_events("input_blocked"))
 
 
 @pytest.mark.parametrize("keyword", [b"LATE", b"NAP", b"QUIET", b"RELAY"])

@@ -20,7 +20,14 @@ Result<> run_screener() {
   spec.settings.limits.replay_cpu_limit = kLifetimeCpuLimit;
   add_exact_allocator(settings.filters, spec);
   TOCSIN_ASSIGN_OR_RETURN(
-      pool, ReplicaPool::create(std::move(spec), {.warm_count = 0, .confine_caller = true}));
+      pool, ReplicaPool::create(std::move(spec), {.warm_count = 1, .confine_caller = true}));
+  if (settings.is_standby) {
+    // After a failure the first round starts a replica itself, and reports the error.
+    std::ignore = pool->replenish(kChannelDescriptor);
+    TOCSIN_ASSIGN_OR_RETURN(final_settings,
+                            receive_screener_settings(kChannelDescriptor, settings.limits));
+    settings = std::move(final_settings);
+  }
   // The default of 50 us would double the wait for input that has no reply.
   prctl(PR_SET_TIMERSLACK, 1000);
   return Screener(*pool, settings, kScreenerGuardDescriptor).serve_requests();

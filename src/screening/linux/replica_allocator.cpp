@@ -15,14 +15,6 @@ constexpr char kLibraryImage[] = {
 constexpr std::string_view kLibraryPath = "/tocsin-allocator.so";
 constexpr std::string_view kPreloadPrefix = "LD_PRELOAD=";
 
-bool has_heap_check(const ExecutionFilterSet& set) {
-  return std::ranges::any_of(set.filters, [](const auto& entry) {
-    return std::ranges::any_of(entry.second.checks, [](const ExecutionCheck& check) {
-      return check.kind == CheckKind::HeapCopies || check.kind == CheckKind::HeapStores;
-    });
-  });
-}
-
 bool uses_libc_allocator(const ReplicaSpec& spec) {
   BuildImages images(spec);
   std::set<std::string> allocator_modules;

@@ -1,0 +1,7 @@
+#include "screening/screener_launcher.h"
+
+namespace tocsin {
+
+bool supports_standby_screener() { return false; }
+
+}  // namespace tocsin
