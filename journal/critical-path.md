@@ -75,6 +75,13 @@ suspends the watch until the next entry (89347c1). With three hosts, in ms:
 About 45% of `portal`'s CPU time is the handshake of each connection; that machine's OpenSSL configuration prefers P-384.
 Each run of `bookings` resumes and stops 65 threads. Resuming only those that are woken is the next step there.
 
+## A standby screener
+
+Each host's first request after the alert started a screener, during or just after the flood. Delaying that start would
+let a variant restart the service, so one now starts with the service and waits for the first filter (097f027). It costs one more
+frozen replica. Heap checks need another allocator and do not use it. With `--hosts 120 --benign-rate 120`, alternating, the last
+host took 136, 140 and 120 ms against 152, 152 and 137.
+
 ## Result
 
 [performance.md](../docs/performance.md) has the figures for 1,000 hosts. The version is still slower than 0.3.0.
