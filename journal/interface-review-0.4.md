@@ -58,7 +58,7 @@ reports (those carry only a flag).
 
 ## Open points
 
-- The first confined process of number 11 still dies. Reading its filter needs `CAP_SYS_ADMIN`.
+- The first confined process of number 11 still died: see [confined processes](confined-processes.md).
 - Clients behind one address cannot be told apart. If the proof needs a connection of another such client, it is in the alert.
 - A peek at exactly one byte is not observed.
 

@@ -1,4 +1,5 @@
 #include <fmt/ranges.h>
+#include <linux/seccomp.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -360,20 +361,59 @@ TEST(EnforcerTest, reports_a_process_whose_mappings_it_cannot_read) {
   }).get();
 }
 
-TEST(EnforcerTest, spares_other_confined_children_once_an_injected_call_has_killed_one) {
+std::string format_seccomp_rule(int installer, int number,
+                                unsigned action = SECCOMP_RET_KILL_PROCESS) {
+  return fmt::format("{} {} {}", installer, number, action);
+}
+
+int fork_confined_child(CheckedProcess& process, const std::string& rule) {
+  const int child_id = static_cast<int>(process.run_command("fork_confined_child", rule).value());
+  while (read_blocked_syscall(child_id).value_or(BlockedSyscall{}).number != SYS_pause)
+    process.handle_events();
+  return child_id;
+}
+
+TEST(EnforcerTest, injects_no_call_that_an_own_or_inherited_seccomp_filter_forbids) {
+  for (const int installer : {SYS_prctl, SYS_seccomp}) {
+    for (const unsigned action :
+         {SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_KILL_THREAD, SECCOMP_RET_TRAP, SECCOMP_RET_ERRNO}) {
+      const std::string rule = format_seccomp_rule(installer, SYS_mmap, action);
+      SCOPED_TRACE(rule);
+      CheckedProcess process("o3", EnforcementMode::Screening);
+      ASSERT_EQ(process.run_command("install_seccomp_filter", rule), 0);
+      const int child_id = fork_confined_child(process, "");
+      process.set_checks(process.make_overflow_checks("stack", "memcpy"));
+      EXPECT_TRUE(process.run_command("stack_memcpy", make_text(10)));
+      EXPECT_TRUE(is_unreaped_task(child_id) && read_task_state(child_id) != 'Z');
+      EXPECT_THAT(process.get_enforcer().get_failures(),
+                  ElementsAre(testing::Pair(BugId(), HasSubstr("seccomp"))));
+    }
+  }
+}
+
+TEST(EnforcerTest, patches_a_process_whose_seccomp_filter_allows_mmap) {
+  for (const int forbidden_number : {SYS_mprotect, SYS_execve}) {
+    CheckedProcess process("o3", EnforcementMode::Screening);
+    const std::string rule = format_seccomp_rule(SYS_seccomp, forbidden_number);
+    ASSERT_EQ(process.run_command("install_seccomp_filter", rule), 0);
+    process.set_checks(process.make_overflow_checks("stack", "memcpy"));
+    EXPECT_TRUE(process.run_command("stack_memcpy", make_text(1000)));
+    EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped));
+    EXPECT_THAT(process.get_enforcer().get_failures(), IsEmpty());
+  }
+}
+
+TEST(EnforcerTest, patches_the_parent_and_reports_confined_children_until_they_exit) {
   CheckedProcess process("o3", EnforcementMode::Screening);
   std::vector<int> child_ids(5);
-  for (int& child_id : child_ids) {
-    child_id = static_cast<int>(process.run_command("fork_confined_child", "").value());
-    while (read_blocked_syscall(child_id).value_or(BlockedSyscall{}).number != SYS_pause)
-      process.handle_events();
-  }
+  for (int& child_id : child_ids)
+    child_id = fork_confined_child(process, format_seccomp_rule(SYS_prctl, SYS_mmap));
   process.set_checks(process.make_overflow_checks("stack", "memcpy"));
   EXPECT_TRUE(process.run_command("stack_memcpy", make_text(1000)));
   EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped));
   std::erase_if(child_ids,
                 [](int id) { return !is_unreaped_task(id) || read_task_state(id) == 'Z'; });
-  EXPECT_EQ(child_ids.size(), 4);
+  EXPECT_EQ(child_ids.size(), 5);
   EXPECT_THAT(process.get_enforcer().get_failures(),
               ElementsAre(testing::Pair(BugId(), HasSubstr("seccomp"))));
 

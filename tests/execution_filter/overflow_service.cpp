@@ -126,7 +126,7 @@ DEFINE_OVERFLOWS(recv, const int input = open_input(request); char* volatile des
   call;                                         \
   close(input)
 DEFINE_OVERFLOWS(readv, SCATTER_INPUT(readv(input, parts, 2)))
-DEFINE_OVERFLOWS(recvmsg, msghdr header{.msg_iovlen = 2};
+DEFINE_OVERFLOWS(recvmsg, msghdr header{}; header.msg_iovlen = 2;
                  SCATTER_INPUT(header.msg_iov = parts; recvmsg(input, &header, 0)))
 DEFINE_OVERFLOWS(syscall, SCATTER_INPUT(syscall(SYS_readv, input, parts, 2)))
 DEFINE_OVERFLOWS(loop, INLINE_COPY)
@@ -181,16 +181,28 @@ EXPORTED long deny_write_execute(Request /*request*/) { return prctl(65, 1, 0, 0
 
 EXPORTED long forbid_dumps(Request /*request*/) { return prctl(PR_SET_DUMPABLE, 0, 0, 0, 0); }
 
-// Returns the ID of a waiting child, whose seccomp filter kills it at any mmap.
-EXPORTED long fork_confined_child(Request /*request*/) {
-  if (const pid_t child = fork(); child != 0) return child;
-  sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
-                          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_mmap, 0, 1),
-                          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
-                          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+// The text is "INSTALLER NUMBER ACTION": the syscall INSTALLER installs a seccomp filter that
+// returns ACTION for the syscall NUMBER.
+EXPORTED long install_seccomp_filter(Request request) {
+  char* next = nullptr;
+  const long installer = strtol(request.text, &next, 10);
+  const auto number = static_cast<unsigned>(strtoul(next, &next, 10));
+  const auto action = static_cast<unsigned>(strtoul(next, &next, 10));
+  sock_filter filter[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, action), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
   const sock_fprog program{std::size(filter), filter};
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+  if (installer == SYS_prctl) return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+  syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC,
+          nullptr);  // As libseccomp.
+  return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program);
+}
+
+// Returns the ID of a waiting child, which passes a text to install_seccomp_filter.
+EXPORTED long fork_confined_child(Request request) {
+  if (const pid_t child = fork(); child != 0) return child;
+  if (request.length != 0) install_seccomp_filter(request);
   while (true) pause();
 }
 

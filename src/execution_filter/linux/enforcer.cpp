@@ -2,14 +2,12 @@
 
 #include <sys/mman.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "execution_filter/linux/stop_analysis.h"
 #include "platform/clock.h"
-#include "platform/files.h"
 #include "platform/linux/process/process_control.h"
 
 namespace tocsin {
@@ -17,14 +15,6 @@ namespace {
 
 // An interrupted task usually stops sooner, which saves reading its state.
 constexpr Duration kStateCheckDelay = std::chrono::milliseconds(5);
-
-// waitid does not report a main thread while other threads exist. exit_code is the last field.
-bool was_killed_by_seccomp(int task_id) {
-  const Bytes fields = read_file(fmt::format("/proc/{}/stat", task_id)).value_or("");
-  return WTERMSIG(std::atoi(fields.c_str() + (fields.rfind(' ') + 1))) == SIGSYS;
-}
-
-int count_seccomp_filters(int task_id) { return read_status_number(task_id, "Seccomp_filters"); }
 
 struct AddressSpace {
   PatchedProcess patches;
@@ -64,10 +54,11 @@ class Enforcer final : public ExecutionFilterEnforcer {
   }
 
   EnforcerResponse handle_event(const TaskEvent& event) override {
+    confinement_.observe_event(event);
     if (!plans_.images) return {};
     if (event.is_termination()) {
       tasks_.erase(event.task_id);
-      if (fatal_seccomp_filter_count_ && !plans_.failures.empty()) clear_outdated_refusals();
+      if (!plans_.failures.empty()) clear_outdated_refusals();
       return {};
     }
     Task& task = get_task(event.task_id);
@@ -144,21 +135,18 @@ class Enforcer final : public ExecutionFilterEnforcer {
     AddressSpace& space = *task.space;
     if (std::exchange(space.is_uncertain, false))
       space.patches.remove_everything(task_id, *plans_.images);
-    const bool may_inject_calls = !fatal_seccomp_filter_count_ ||
-                                  count_seccomp_filters(task_id) < *fatal_seccomp_filter_count_;
+    space.has_refused_plans = false;
     const auto handle_failure = [&](const FunctionPlan& plan, const Error& error) {
-      if (read_registers(task_id)) {
-        space.has_refused_plans = !may_inject_calls;
-        for (const BugCheck& entry : plan.checks) {
-          // A refusal ends with its process, so it must not replace a lasting failure.
-          if (may_inject_calls || !plans_.failures.contains(entry.bug_id))
-            plans_.failures[entry.bug_id] = error.message;
-        }
-      } else if (was_killed_by_seccomp(task_id)) {
-        fatal_seccomp_filter_count_ = count_seccomp_filters(task_id);
+      if (!read_registers(task_id)) return;
+      const bool is_refused = error.message == kInjectionRefusal;
+      space.has_refused_plans |= is_refused;
+      for (const BugCheck& entry : plan.checks) {
+        // A refusal ends with its process, so it must not replace a lasting failure.
+        if (!is_refused || !plans_.failures.contains(entry.bug_id))
+          plans_.failures[entry.bug_id] = error.message;
       }
     };
-    space.patches.apply_plans(task_id, plans_.functions, *plans_.images, may_inject_calls,
+    space.patches.apply_plans(task_id, plans_.functions, *plans_.images, confinement_,
                               handle_failure);
     ++space.update_count;
     space.is_outdated = task.is_loading_module = false;
@@ -252,8 +240,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
   FilterPlans plans_;  // It has no images until there has been a filter.
   std::map<int, Task> tasks_;
   TimePoint update_time_;
-  // Of a task that an injected call has killed. An unprivileged tracer cannot read the filters.
-  std::optional<int> fatal_seccomp_filter_count_;
+  ServiceConfinement confinement_;
 };
 
 }  // namespace

@@ -44,7 +44,7 @@ class ExecutionFilterEnforcer {
   bool leaves_hit_process_stopped = false;
 
   // Call it first for every event of the service's tasks. A new task's first stop must follow its
-  // parent's NewTask event. Without filters it returns at once.
+  // parent's NewTask event.
   [[nodiscard]] virtual EnforcerResponse handle_event(const TaskEvent& event) = 0;
 
   // True until every process that can run has been changed.

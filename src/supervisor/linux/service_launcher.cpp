@@ -1,7 +1,9 @@
 #include "supervisor/linux/service_launcher.h"
 
+#include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -66,6 +68,10 @@ Result<SeccompProgram> compile_live_policy(bool translates_port) {
   policy.add_rule(
       kTraceSyscall, SYS_mmap,
       {{2, Condition::AllBitsSet, PROT_EXEC}, {3, Condition::AllBitsClear, MAP_ANONYMOUS}});
+  // Installing a seccomp filter, which also applies to the calls that patching injects.
+  policy.add_rule(kTraceSyscall, SYS_prctl, {{0, Condition::MaskedEqual, PR_SET_SECCOMP}});
+  policy.add_rule(kTraceSyscall, SYS_seccomp,
+                  {{1, Condition::AllBitsClear, SECCOMP_FILTER_FLAG_NEW_LISTENER}});
   policy.deny_tracing_bypasses();
   return policy.compile();
 }

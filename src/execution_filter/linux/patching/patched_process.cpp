@@ -77,7 +77,8 @@ bool has_planned_code(int task_id, const FragmentPlan& fragment, std::uint64_t m
 // Maps and writes the memory of one stopped task.
 class PatchedProcess::Mapper {
  public:
-  Mapper(int task_id, ModuleMap modules) : task_id_(task_id), modules_(std::move(modules)) {}
+  Mapper(int task_id, ModuleMap modules, const ServiceConfinement& confinement)
+      : task_id_(task_id), modules_(std::move(modules)), confinement_(confinement) {}
 
   [[nodiscard]] int get_task_id() const { return task_id_; }
   [[nodiscard]] const ModuleMap& get_modules() const { return modules_; }
@@ -147,25 +148,33 @@ class PatchedProcess::Mapper {
            end + (next->path == "[stack]" ? kStackGrowthBytes : 0) <= next->start;
   }
 
+  // Returns std::nullopt without running a call that the task's own seccomp filter forbids.
+  std::optional<std::int64_t> inject_call(const SystemCall& call) {
+    if (syscall_address_ == 0) syscall_address_ = find_syscall_instruction();
+    if (!confinement_.allows_call(task_id_, call, syscall_address_)) return std::nullopt;
+    if (!injector_) injector_.emplace(task_id_, syscall_address_);
+    return injector_->run_syscall(call);
+  }
+
   Result<std::uint64_t> map_memory(std::uint64_t address, std::uint64_t length, unsigned protection,
                                    unsigned flags) {
-    if (!injector_) injector_.emplace(task_id_, find_syscall_instruction());
-    const std::int64_t result = injector_->run_syscall(
+    const std::optional<std::int64_t> result = inject_call(
         {SYS_mmap,
          {address, length, protection, flags | MAP_PRIVATE | MAP_ANONYMOUS, UINT64_MAX, 0}});
-    if (result < 0) {
-      errno = static_cast<int>(-result);
+    if (!result || *result < 0) {
+      errno = static_cast<int>(-result.value_or(-EPERM));
+      if (!result) return make_error("{}", kInjectionRefusal);
       return make_system_error("cannot map length={} in task_id={}", length, task_id_);
     }
-    modules_.set_anonymous_range(result, result + length, (protection & PROT_WRITE) != 0);
-    return result;
+    modules_.set_anonymous_range(*result, *result + length, (protection & PROT_WRITE) != 0);
+    return *result;
   }
 
   // Turns a writable mapping into code. No page is ever both writable and executable.
   Result<> load_code(AddressRange pages, std::uint64_t address, const Bytes& code) {
     const std::uint64_t length = pages.end - pages.start;
     if (write_task_memory(task_id_, address, code) &&
-        injector_->run_syscall({SYS_mprotect, {pages.start, length, PROT_READ | PROT_EXEC}}) == 0) {
+        inject_call({SYS_mprotect, {pages.start, length, PROT_READ | PROT_EXEC}}) == 0) {
       return {};
     }
     // MemoryDenyWriteExecute refuses that mprotect, but allows this slower way.
@@ -176,7 +185,7 @@ class PatchedProcess::Mapper {
   // Sparse tables must not become resident in units of 2 MiB. In Linux 6.8 MAP_STACK implies that.
   void disable_huge_pages(std::uint64_t address, std::uint64_t length) {
     if (is_kernel_at_least("6.8")) return;
-    std::ignore = injector_->run_syscall({SYS_madvise, {address, length, MADV_NOHUGEPAGE}});
+    std::ignore = inject_call({SYS_madvise, {address, length, MADV_NOHUGEPAGE}});
   }
 
   [[nodiscard]] std::uint64_t find_syscall_instruction() const {
@@ -196,14 +205,17 @@ class PatchedProcess::Mapper {
 
   int task_id_;
   ModuleMap modules_;
+  const ServiceConfinement& confinement_;
+  std::uint64_t syscall_address_ = 0;
   std::optional<SyscallInjector> injector_;
   std::map<std::uint64_t, CodeBlock> queued_code_;  // By end address.
 };
 
 void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
-                                 bool may_inject_calls, const FailureHandler& handle_failure) {
+                                 const ServiceConfinement& confinement,
+                                 const FailureHandler& handle_failure) {
   if (plans.empty() && patches_.empty()) return;
-  Mapper mapper(task_id, images.read_modules(task_id));
+  Mapper mapper(task_id, images.read_modules(task_id), confinement);
   if (mapper.get_modules().get_mappings().empty()) {
     const Error error{fmt::format(
         "cannot read the mappings of task_id={}; the supervisor needs CAP_SYS_PTRACE", task_id)};
@@ -227,11 +239,7 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
   std::erase_if(new_plans, [&](const auto& plan) {
     return installed_plans.contains(plan.get()) || !find_module_base(mapper.get_modules(), *plan);
   });
-  if (may_inject_calls) {
-    while (!install_plans(mapper, new_plans, handle_failure)) {
-    }
-  } else {
-    for (const auto& plan : new_plans) handle_failure(*plan, {std::string(kInjectionRefusal)});
+  while (!install_plans(mapper, new_plans, handle_failure)) {
   }
   if (runtime_address_ == 0 || std::ranges::none_of(plans, has_format_hook)) return;
   const std::uint64_t function = find_vsnprintf(task_id, mapper.get_modules(), images);

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "execution_filter/linux/patching/service_confinement.h"
 #include "execution_filter/linux/patching/trampolines.h"
 #include "sandbox/linux/binary/module_map.h"
 
@@ -20,9 +21,9 @@ class PatchedProcess {
 
   // Removes the patches of other plans, and installs `plans` in the modules that are loaded. The
   // task is in an Interrupted stop, and no other task can run the code that changes.
-  // Without may_inject_calls, a plan that is not installed yet fails with kInjectionRefusal.
+  // A plan that needs a call which `confinement` forbids fails with kInjectionRefusal.
   void apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
-                   bool may_inject_calls, const FailureHandler& handle_failure);
+                   const ServiceConfinement& confinement, const FailureHandler& handle_failure);
   // For a child that was forked during apply_plans: restores all code, whatever its state.
   void remove_everything(int task_id, BuildImages& images);
 
