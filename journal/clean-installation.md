@@ -61,7 +61,7 @@ Of 52 variants of an inventory and 26 of a configuration, none crashed, and all 
 `adopt` first found no process of a running unit. That was my mistake: I had entered the container without
 its cgroup namespace.
 
-### Not fixed: an interim reply gives a wrong binding
+### Not fixed: a replay corrupts the request after Samba's RPC
 
 With the Samba example, `service test --recent` fails after `smbclient -L`. The replica answers the RPC, and so
 `test_rpc_over_a_named_pipe_replays` passes, but not the CLOSE after it. Its log shows that the first byte of that
@@ -69,10 +69,18 @@ request had become 6. The slower replica answers asynchronously: it sends STATUS
 holds the asynchronous ID 6 where the live one has zeros and the tree ID. Probably the comparison takes that
 for a handle, and binds it to zeros of the next request.
 
-I first suspected the CPU and memory limits; raising them changed nothing. Comparing only the final message of each
-reply did not help either, because that message has the asynchronous header too, so I discarded the change.
-Refusing zeros as a value would break services whose first handle is 0. The untried remedy is to let
-`service test` retry without ambiguous matches (`ambiguous_match_mask`).
+I first suspected the CPU and memory limits; raising them changed nothing. The replay already retries without
+ambiguous matches. I tried and discarded three changes:
+
+| Change | Runs that still failed |
+|---|---|
+| Compare only the final message of each reply | 2 of 2 |
+| Ignore a value whose four or more bytes are zeros in the replica | 1 of 1 |
+| Both | 4 of 4 |
+
+So the explanation is incomplete. The next step is to record the bytes that the replay sends. Adding
+`assert result["passed"]` to that test reproduces the failure on a loaded machine, though not always: its only run on
+the unchanged code passed.
 
 Smaller matters that remain: `Can verify` is `no` without a reason while the first replica starts, and a failed
 `service test` prints `Traceable: no` although it did not try.
