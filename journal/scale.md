@@ -81,7 +81,7 @@ sites and none inside. Every machine was ready before the release, the sampled o
 | Seed 3 | 245 | 176 | 340 | 218 | 146 | 18 | 3.8 | 15 (19%), 6 (27%), 6 (5%) |
 
 I expected the tail to be check cost times forgeries. It is not: these hosts had checked about as many as the median host,
-and no host more than 11 before its proof. The alert reaches them within a fifth of their time. Then every stage waits for a
+and no host more than 11 before its proof. The alert reaches them in about a fifth of their time. Then every stage waits for a
 core, on machines that are 87 to 95% busy. The median machine finishes in 0.5 s. The slowest has heavy steal or, in seed 2,
 140 honest hosts instead of 112. In a whole run no host refuted more than 26 forgeries, against 130 with 0.3.0.
 

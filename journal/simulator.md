@@ -45,6 +45,13 @@ variants 44% (62% with hostile peers). Each trigger also restarts a service or u
 estimated 8 ms for that gave 9% and 37%. The fit then multiplied every cost by 1.19. Full steps of the fit
 oscillated, because time grows faster than cost on a saturated machine.
 
+## Refit for 0.4.0
+
+I estimated the proportions from the check benchmark and profiles, and fitted one factor, 1.11, to six drills of 190 hosts on six
+cores (341613b). The errors of the medians are +4% without hostile peers and -2% with them. For the [40,000-agent runs](scale.md), with
+`--slowest-machine 2 --tunnel-cost 30us`, seed 1 gives 271 ms for the median host and 735 ms for the last. Real machines took 326 to
+349 ms and 1,111 to 1,579 ms. The model has no CPU steal and no screeners. With `--detectors 2000` it gives 206 and 711 ms.
+
 ## Packet-rate limits
 
 The analytic TCP model draws each loss at a fixed rate when the message is sent. Under scan traffic the
