@@ -28,6 +28,8 @@ bool is_alphanumeric(unsigned char byte) { return is_letter(byte) || (byte >= '0
 bool is_printable(unsigned char byte) { return byte >= ' ' && byte <= '~'; }
 std::uint32_t fold_case(unsigned char byte) { return is_letter(byte) ? byte | 0x20 : byte; }
 
+std::uint32_t get_first_byte(ByteView text) { return text.empty() ? 0 : fold_case(text.front()); }
+
 template <typename Predicate>
 ByteView take_prefix(ByteView text, Predicate predicate) {
   return text.substr(0, std::ranges::find_if_not(text, predicate) - text.begin());
@@ -133,13 +135,17 @@ InputFeatures extract_features(const SessionView& history, bool is_answered, Byt
   collector.add_length(kInput, 0, request_bytes);
   for (std::uint32_t offset = 0; offset < kHeaderBytes && offset < text.size(); ++offset)
     collector.add_length(kHeader, offset << 8 | fold_case(text[offset]), request_bytes);
-  const std::uint32_t kind = combine_hashes(command, text.empty() ? 0 : fold_case(text.front()));
+  const std::uint32_t kind = combine_hashes(command, get_first_byte(text));
   collector.add_token(kind, std::bit_width(history.total_frame_count));
   collector.add_token(kInput, text.empty() || is_alphanumeric(text.back()) ? 0 : text.back());
   for (std::uint32_t distance = 0; distance < kEarlierFrameCount && frame_count > 0; ++distance) {
     const ByteView request = take_request();
     const std::uint32_t context = combine_hashes(kind + distance, hash_leading_word(request));
     collector.add_token(context, get_size_class(request.size()));
+    // The input may only use what an earlier request has stored.
+    collector.add_length(kEarlier,
+                         distance << 16 | get_first_byte(text) << 8 | get_first_byte(request),
+                         request.size());
     for (std::uint32_t offset = 0;
          distance == 0 && offset < kHeaderBytes && offset < request.size(); ++offset)
       collector.add_token(kind + kEarlier, offset << 8 | fold_case(request[offset]));
