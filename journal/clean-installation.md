@@ -45,6 +45,7 @@ Another model that wrote none of the code repeated the method, with a one-host r
 packages, built in 7 minutes on 8 busy cores (31 CPU minutes, with a read-only compiler cache whose hits were
 not counted), and passed its drill. The README's four hosts served. Enrolment, adoption of Samba and nginx, the
 commands of the outbreak page with one inert trigger, a patch, a reinstallation and a purge followed.
+The test packages installed and all 826 Python tests were collected; `./test` did not run whole.
 
 | Fault | Fix |
 |---|---|
