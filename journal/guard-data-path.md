@@ -80,3 +80,13 @@ The crash and exec monitors had no measurable cost: 246,498 requests/s with them
   worse in every such workload, by half under churn. Shadow replay on the same core is the suspect,
   which has not been isolated at the 1% budget.
 - HAProxy with splice is faster on uploads: the guard must read input and copy it to the session log.
+
+## Key exchange groups
+
+A profile of the TLS toys beside variants had half of all samples in libcrypto. The test machines' OpenSSL policy prefers
+P-384, which `openssl speed` runs 1,184 times a second, against 29,981 for X25519. A handshake needs two such operations
+on each side, so `portal`'s 2,200 handshakes/s alone need 3.7 cores. The load generator was saturated too. The benchmark
+now takes the clients' group as an option. The guard keeps the system's policy, and offers the service the client's
+permitted groups, so a cheap handshake no longer causes an expensive one. With X25519 clients and a same-address flood,
+that changed the failed sessions of 300 from 176 to 129 on `invoices`, and from 204 to 225 on `portal` (one run each, loaded
+machine): no gain is shown.

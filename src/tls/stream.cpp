@@ -5,6 +5,7 @@
 #include <openssl/rand.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <array>
 
 namespace tocsin::tls {
@@ -94,6 +95,17 @@ void renew_session_id(SSL_SESSION* session) {
   SSL_SESSION_set1_id(session, session_id.data(), session_id.size());
 }
 
+// Lists the client's groups that the system's policy permits, with the negotiated one first.
+std::vector<int> list_shared_groups(SSL* connection) {
+  if (SSL_get0_session(connection) == nullptr) return {};  // SSL_get_negotiated_group needs one.
+  std::vector<int> groups(std::max(SSL_get_shared_group(connection, -1), 0L));
+  for (std::size_t index = 0; index < groups.size(); ++index)
+    groups[index] = static_cast<int>(SSL_get_shared_group(connection, static_cast<long>(index)));
+  const auto negotiated = std::ranges::find(groups, SSL_get_negotiated_group(connection));
+  if (negotiated != groups.end()) std::rotate(groups.begin(), negotiated, negotiated + 1);
+  return groups;
+}
+
 // A memory BIO never shrinks, and most connections are idle.
 void release_large_buffer(BIO* bio) {
   if (BIO_ctrl_pending(bio) != 0) return;
@@ -157,6 +169,8 @@ Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
     SSL_set_alpn_protos(connection, reinterpret_cast<const unsigned char*>(list.data()),
                         list.size());
   }
+  if (std::vector<int> groups = request.groups; !groups.empty())
+    SSL_set1_groups(connection, groups.data(), static_cast<long>(groups.size()));
   if (tickets != nullptr) {
     stream.tickets_ = tickets;
     stream.request_ = request;
@@ -247,7 +261,9 @@ ClientRequest Stream::get_client_request() const {
   const unsigned char* protocol = nullptr;
   unsigned length = 0;
   SSL_get0_alpn_selected(connection_.get(), &protocol, &length);
-  return {name == nullptr ? "" : name, Bytes(protocol, protocol + length)};
+  return {.server_name = name == nullptr ? "" : name,
+          .application_protocol = Bytes(protocol, protocol + length),
+          .groups = list_shared_groups(connection_.get())};
 }
 
 void Stream::advance_handshake() {

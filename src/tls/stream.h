@@ -2,6 +2,7 @@
 
 #include <map>
 #include <span>
+#include <vector>
 
 #include "tls/identity.h"
 
@@ -23,6 +24,8 @@ struct ClientRequest {
   Bytes application_protocol;
   // For replicas. TLS 1.2 resumes without a key exchange, and here with a new session ID each time.
   bool is_limited_to_tls12 = false;
+  // Key exchange groups as NIDs, preferred first. Empty selects those of the system's policy.
+  std::vector<int> groups;
 
   auto operator<=>(const ClientRequest&) const = default;  // NOLINT(modernize-use-nullptr)
 };

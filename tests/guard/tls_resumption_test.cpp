@@ -12,7 +12,8 @@ class TlsResumptionTest : public testing::Test {
  protected:
   // Returns what the client receives of a greeting. Neither side sends close_notify.
   Bytes run_session(const std::string& server_name = "depot.test") {
-    tls::Stream client = tls::Stream::connect({server_name, "", is_limited_to_tls12_}, &tickets_);
+    tls::Stream client =
+        tls::Stream::connect({server_name, "", is_limited_to_tls12_, groups_}, &tickets_);
     tls::Stream server = tls::Stream::accept(context_);
     server.write_plaintext("hello");
     Bytes greeting;
@@ -21,6 +22,7 @@ class TlsResumptionTest : public testing::Test {
       greeting += client.decrypt(server.take_ciphertext());
     }
     received_server_name_ = server.get_client_request().server_name;
+    received_groups_ = server.get_client_request().groups;
     return greeting;
   }
 
@@ -28,6 +30,8 @@ class TlsResumptionTest : public testing::Test {
       require_value(tls::create_server_context(require_value(tls::generate_identity())));
   tls::TicketCache tickets_;
   bool is_limited_to_tls12_ = false;
+  std::vector<int> groups_;
+  std::vector<int> received_groups_;
   std::string received_server_name_;
 };
 
@@ -35,6 +39,18 @@ TEST_F(TlsResumptionTest, resumes_only_for_the_same_server_name) {
   for (const char* name : {"a.test", "a.test", "b.test", "a.test"})
     EXPECT_EQ(run_session(name), "hello");
   EXPECT_EQ(SSL_CTX_sess_hits(context_.get()), 2);
+}
+
+TEST_F(TlsResumptionTest,
+       reports_the_permitted_groups_of_the_client_with_the_negotiated_one_first) {
+  SSL_CTX_set1_groups_list(context_.get(), "P-384:P-256");
+  SSL_CTX_set_options(context_.get(), SSL_OP_CIPHER_SERVER_PREFERENCE);
+  groups_ = {NID_X9_62_prime256v1, NID_secp521r1, NID_secp384r1};
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(run_session(), "hello");
+    EXPECT_EQ(received_groups_, (std::vector{NID_X9_62_prime256v1, NID_secp384r1}));
+  }
+  EXPECT_EQ(SSL_CTX_sess_hits(context_.get()), 1);
 }
 
 TEST_F(TlsResumptionTest, shares_no_session_id_of_an_earlier_version) {
