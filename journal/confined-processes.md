@@ -17,7 +17,14 @@ has none and libpcap's loads words in network byte order. A test compares it wit
 
 ## Limits
 
-- A process that may not map code stays unpatched, which is a reported failure, so all input is screened. Its successor is patched
-  before it confines itself.
+- A process that may not map code stays unpatched, which is a reported failure, so all input is screened.
+  Wrong guess: that its successor is patched in time. A run was patched when it listened, usually after its confinement. A restart of
+  the same build now rewinds the first installation, patches, and repeats the call. A supervisor's first run has no filters yet.
 - Filters are not attributed to tasks: a confined task is assumed to have all that the run has installed.
-- A replica's filters are not recorded. Patching can kill a confined process there, but never one of the live service.
+
+## Replicas
+
+Replicas are patched after their start. With the live fix alone, a service that forbids executable memory before it listens
+was never covered, not even after a restart, and each of three benign requests cost a traced run (14 to 75 ms; real
+processes, busy machine). Replicas now skip the installation, like `PR_SET_DUMPABLE`; their confinement never
+depended on it. The cost: a service that tests its own filter with a forbidden call sees that call run in a replica.

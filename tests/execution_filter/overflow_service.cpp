@@ -181,16 +181,21 @@ EXPORTED long deny_write_execute(Request /*request*/) { return prctl(65, 1, 0, 0
 
 EXPORTED long forbid_dumps(Request /*request*/) { return prctl(PR_SET_DUMPABLE, 0, 0, 0, 0); }
 
-// The text is "INSTALLER NUMBER ACTION": the syscall INSTALLER installs a seccomp filter that
-// returns ACTION for the syscall NUMBER.
+// The text is "INSTALLER NUMBER ACTION [MASK]": the syscall INSTALLER installs a seccomp filter
+// that returns ACTION for the syscall NUMBER, if its third argument has all bits of MASK.
 EXPORTED long install_seccomp_filter(Request request) {
   char* next = nullptr;
   const long installer = strtol(request.text, &next, 10);
   const auto number = static_cast<unsigned>(strtoul(next, &next, 10));
   const auto action = static_cast<unsigned>(strtoul(next, &next, 10));
-  sock_filter filter[] = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, action), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const auto mask = static_cast<unsigned>(strtoul(next, &next, 10));
+  sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+                          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 4),
+                          BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
+                          BPF_STMT(BPF_ALU | BPF_AND | BPF_K, mask),
+                          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, mask, 0, 1),
+                          BPF_STMT(BPF_RET | BPF_K, action),
+                          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
   const sock_fprog program{std::size(filter), filter};
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
   if (installer == SYS_prctl) return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
@@ -387,6 +392,8 @@ int main(int argument_count, char** arguments) {
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
   const sockaddr_in address{AF_INET, htons(atoi(arguments[1])), {htonl(INADDR_LOOPBACK)}, {}};
   if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) return 1;
+  for (int index = 3; index < argument_count; ++index)
+    install_seccomp_filter({arguments[index], strlen(arguments[index])});
   listen(listener, SOMAXCONN);
   while (true)
     std::thread(serve_connection, accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)).detach();

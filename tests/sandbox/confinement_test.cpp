@@ -175,7 +175,7 @@ TEST_F(ConfinementTest, owner_keeps_no_scratch_file_open) {
 }
 
 // A notification takes precedence over SECCOMP_RET_TRACE, and its listener can let the call run.
-TEST_F(ConfinementTest, replica_can_install_a_seccomp_filter_but_no_listener) {
+TEST_F(ConfinementTest, replica_accepts_a_seccomp_filter_but_no_listener) {
   FixturePool pool;
   EXPECT_EQ(pool.run_command("seccomp 0"), "ok");
   EXPECT_EQ(pool.run_command(fmt::format("seccomp {}", SECCOMP_FILTER_FLAG_NEW_LISTENER)),

@@ -1,6 +1,9 @@
 """From a crash to an execution filter, for ways of writing memory that no toy has."""
 
 import contextlib
+import mmap
+import os
+import signal
 import socket
 import time
 from pathlib import Path
@@ -128,3 +131,31 @@ def test_reports_bug_that_no_template_covers(create_cluster):
     assert not entry["covered"] and "did not stop the exploit" in entry["coverage_gap"]
     assert host.query("filter", "show", entry["id"])["execution_checks"] == []
     assert wait_for_service(host)["covered_filter_count"] == 0
+
+
+def count_seccomp_filters(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().partition("Seccomp_filters:")[2].split()[0])
+
+
+def test_covers_a_service_whose_seccomp_filter_forbids_executable_memory(create_cluster):
+    sys_mmap, sys_mprotect, sys_seccomp, kill_process = 9, 10, 317, 1 << 31
+    rules = [
+        f"{sys_seccomp} {number} {kill_process} {mmap.PROT_EXEC}"
+        for number in (sys_mmap, sys_mprotect)
+    ]
+    host, port = start_fixture(create_cluster, "o2", "0", *rules)
+    expected_reply = wait_until(lambda: run_command(host.port, "stack_memcpy", b"abc"))
+    run_command(host.port, "stack_memcpy", LETTERS[:400])
+    host.wait_for_filter_count(1)
+    assert run_command(host.port, "stack_memcpy", b"abc") == expected_reply
+    assert wait_for_service(host)["detector"]["crash_count"] == 1
+
+    # The next run is patched before it installs its filters.
+    old_pid = wait_for_service(host)["pid"]
+    expected_filter_count = count_seccomp_filters(old_pid)
+    os.kill(old_pid, signal.SIGKILL)
+    status = wait_for_service(
+        host, lambda status: status["pid"] != old_pid and status["covered_filter_count"] == 1
+    )
+    assert count_seccomp_filters(status["pid"]) == expected_filter_count
+    assert_hits_filter(host, port, "stack_memcpy", LETTERS[:390])

@@ -8,7 +8,7 @@
 
 namespace tocsin {
 
-// The execution filters of one run of a live service. They apply from its first build report on,
+// The execution filters of one run of a live service. They apply from the first set_build on,
 // which precedes its first input.
 class LiveFilters {
  public:
@@ -23,6 +23,9 @@ class LiveFilters {
   }
   void set_filters(const FilterUpdate& update);
   void set_build(const ReplicaSpec& build);
+  [[nodiscard]] bool is_waiting_for_build() const {
+    return !build_ && !update_.filters.filters.empty();
+  }
   // Reports that an update is complete, or that the failures have changed since.
   void report_progress();
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "execution_filter/linux/patching/service_confinement.h"
 #include "platform/clock.h"
 #include "platform/inet_socket.h"
 #include "platform/linux/network/replica_network.h"
@@ -175,7 +176,7 @@ void ServiceRun::handle_init_event(const TaskEvent& event) {
 
 void ServiceRun::handle_service_event(const TaskEvent& event) {
   task_ids_.insert(event.task_id);
-  if (filters_.handle_event(event)) return;
+  if (patch_before_confinement(event) || filters_.handle_event(event)) return;
   if (event.kind == TaskEventKind::Signal) {
     handle_signal(event);
   } else if (event.kind == TaskEventKind::Exec) {
@@ -193,6 +194,20 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
   const bool should_stop = is_tracing_syscalls() || crash_monitor_.is_following(event.task_id) ||
                            timeout_keeper_.is_following(event.task_id);
   resume_transparently(event, should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+}
+
+bool ServiceRun::patch_before_confinement(const TaskEvent& event) {
+  if (event.kind != TaskEventKind::Seccomp || !filters_.is_waiting_for_build() ||
+      !recorder_.is_complete()) {
+    return false;
+  }
+  std::optional<Registers> registers = read_registers(event.task_id);
+  if (!registers || !is_seccomp_installation(*registers)) return false;
+  registers->rip -= kSyscallInstruction.size();
+  skip_syscall(event.task_id, *registers, static_cast<std::int64_t>(registers->orig_rax));
+  filters_.set_build(recorder_.get_spec());
+  resume_task(event.task_id);
+  return true;
 }
 
 void ServiceRun::handle_termination(const TaskEvent& event) {

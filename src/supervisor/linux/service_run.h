@@ -66,6 +66,8 @@ class ServiceRun {
   void handle_service_event(const TaskEvent& event);
   void handle_termination(const TaskEvent& event);
   void handle_signal(const TaskEvent& event);
+  // Returns true if the task has been resumed, and repeats its call once it is patched.
+  bool patch_before_confinement(const TaskEvent& event);
   void handle_seccomp_stop(int task_id, const Registers& registers);
   void handle_bind_or_listen(int task_id, const Registers& registers);
   void handle_syscall_stop(int task_id, const Registers& registers);

@@ -16,15 +16,6 @@ constexpr std::size_t kMaxProgramCount = 256;
 
 int count_seccomp_filters(int task_id) { return read_status_number(task_id, "Seccomp_filters"); }
 
-bool is_filter_installation(const Registers& registers) {
-  const auto operation = static_cast<std::uint32_t>(registers.rdi);
-  // libseccomp detects supported flags with a null program.
-  if (registers.rdx == 0) return false;
-  if (registers.orig_rax == SYS_seccomp) return operation == SECCOMP_SET_MODE_FILTER;
-  return registers.orig_rax == SYS_prctl && operation == PR_SET_SECCOMP &&
-         registers.rsi == SECCOMP_MODE_FILTER;
-}
-
 std::optional<std::uint32_t> apply_operation(unsigned code, std::uint32_t left,
                                              std::uint32_t right) {
   // clang-format off
@@ -71,6 +62,10 @@ std::uint32_t evaluate_seccomp_filter(ByteView program, const seccomp_data& call
     const unsigned code = instruction.code;
     const unsigned kind = BPF_CLASS(code);
     if (kind == BPF_RET) return BPF_RVAL(code) == BPF_A ? accumulator : instruction.k;
+    const std::uint32_t operand = BPF_SRC(code) == BPF_X ? index_register : instruction.k;
+    const auto value = kind == BPF_LD || kind == BPF_LDX
+                           ? load_word(instruction, call, memory)
+                           : apply_operation(code, accumulator, operand);
     if (code == (BPF_JMP | BPF_JA)) {
       index += instruction.k;
     } else if (code == (BPF_MISC | BPF_TAX)) {
@@ -79,27 +74,32 @@ std::uint32_t evaluate_seccomp_filter(ByteView program, const seccomp_data& call
       accumulator = index_register;
     } else if ((kind == BPF_ST || kind == BPF_STX) && instruction.k < memory.size()) {
       memory[instruction.k] = kind == BPF_ST ? accumulator : index_register;
+    } else if (!value) {
+      break;
+    } else if (kind == BPF_JMP) {
+      index += *value != 0 ? instruction.jt : instruction.jf;
     } else {
-      const std::uint32_t operand = BPF_SRC(code) == BPF_X ? index_register : instruction.k;
-      const auto value = kind == BPF_LD || kind == BPF_LDX
-                             ? load_word(instruction, call, memory)
-                             : apply_operation(code, accumulator, operand);
-      if (!value) break;
-      if (kind == BPF_JMP) {
-        index += *value != 0 ? instruction.jt : instruction.jf;
-      } else {
-        (kind == BPF_LDX ? index_register : accumulator) = *value;
-      }
+      (kind == BPF_LDX ? index_register : accumulator) = *value;
     }
   }
   return SECCOMP_RET_KILL;
+}
+
+bool is_seccomp_installation(const Registers& registers) {
+  const auto operation = static_cast<std::uint32_t>(registers.rdi);
+  // libseccomp detects supported flags with a null program.
+  if (registers.rdx == 0) return false;
+  if (registers.orig_rax == SYS_seccomp) return operation == SECCOMP_SET_MODE_FILTER;
+  return registers.orig_rax == SYS_prctl && operation == PR_SET_SECCOMP &&
+         registers.rsi == SECCOMP_MODE_FILTER;
 }
 
 void ServiceConfinement::observe_event(const TaskEvent& event) {
   if (event.is_termination()) installing_process_ids_.erase(event.task_id);
   if (event.kind != TaskEventKind::Seccomp) return;
   const std::optional<Registers> registers = read_registers(event.task_id);
-  if (registers && is_filter_installation(*registers)) record_filter(event.task_id, registers->rdx);
+  if (registers && is_seccomp_installation(*registers))
+    record_filter(event.task_id, registers->rdx);
 }
 
 void ServiceConfinement::record_filter(int task_id, std::uint64_t program_address) {

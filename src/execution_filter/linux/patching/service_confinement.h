@@ -14,6 +14,9 @@ namespace tocsin {
 // instruction gives SECCOMP_RET_KILL.
 [[nodiscard]] std::uint32_t evaluate_seccomp_filter(ByteView program, const seccomp_data& call);
 
+// At a Seccomp stop: whether the call installs a filter.
+[[nodiscard]] bool is_seccomp_installation(const Registers& registers);
+
 // The seccomp filters that a traced service installs itself. They also apply to injected calls, and
 // may kill the process. Reading an installed filter needs CAP_SYS_ADMIN, so each is copied from the
 // arguments of its installation. A task with any such filter is assumed to have all of them.

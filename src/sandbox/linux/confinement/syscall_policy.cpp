@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/netlink.h>
+#include <linux/seccomp.h>
 #include <linux/sockios.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -175,6 +176,15 @@ void skip_process_changes(SeccompPolicy& policy) {
   policy.add_rules(kReturnSuccess, kIdentitySyscalls);
   // A process that is not dumpable hides its entries in /proc.
   policy.add_rule(kReturnSuccess, SYS_prctl, {{0, Condition::MaskedEqual, PR_SET_DUMPABLE}});
+  // The service's own filter could kill it at an injected call. A null program probes for support.
+  policy.add_rule(kReturnSuccess, SYS_prctl,
+                  {{0, Condition::MaskedEqual, PR_SET_SECCOMP},
+                   {1, Condition::Equal, SECCOMP_MODE_FILTER},
+                   {2, Condition::NotEqual, 0}});
+  policy.add_rule(kReturnSuccess, SYS_seccomp,
+                  {{0, Condition::MaskedEqual, SECCOMP_SET_MODE_FILTER},
+                   {1, Condition::AllBitsClear, SECCOMP_FILTER_FLAG_NEW_LISTENER},
+                   {2, Condition::NotEqual, 0}});
   // Lowering RLIMIT_CORE from 1 to 0 would enable the host's core_pattern pipe.
   policy.add_rule(kReturnSuccess, SYS_setrlimit, {{0, Condition::MaskedEqual, RLIMIT_CORE}});
   // A skipped call cannot return the old limit.
