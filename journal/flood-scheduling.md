@@ -72,3 +72,16 @@ agent: archives then has a p99 of 0.4 to 1.5 s, so the flood is about its whole 
 - dispatch has eight workers, of which long-lived clients hold four, and each screened frame holds one for longer.
 - portal and invoices peak at about 900 sessions/s behind the guard. Their bodies are compressed, so each variant also needs
   a replica run with its login.
+
+Nodes at 8a964ea, `--tls-group X25519`, same addresses: failed sessions of 500. The other 23 toys had none at 1,000 variants/s.
+
+| Variants/s | dispatch | spooler | archives | interchange | labels | docks | invoices | portal | bookings | bookings-route |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1,000 | 97 | 2 | 27 | 99 | 287 | 4 | 358 | 408 | 2 | 328, and a restart |
+| 500 | 12 | 0 | 52 | 0 | 1 | 0 | 128 | 404 | | |
+| 250 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 374 | | |
+
+Ten more runs of bookings-route had no restart, and nine no failure. With `skip_screening = "never"` all of eight runs had 1 to 29.
+
+portal failed even at 100 variants/s, but not with `--no-large`: after its 1 MB requests the shared replica gave no result for
+several seconds. I did not find the cause. Short sessions now run in isolation during such a stall.

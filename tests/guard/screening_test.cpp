@@ -347,6 +347,14 @@ TEST_F(ScreeningTest, repeats_a_run_that_was_built_for_a_replica_that_has_since_
   EXPECT_EQ(connections[1].service.receive_until_end(), "");
 }
 
+TEST_F(ScreeningTest, screens_in_isolation_while_the_shared_replica_is_stalled) {
+  is_screening_automatic_ = false;
+  add_filter();
+  EXPECT_EQ(deliver_input("benign"), "benign");
+  EXPECT_EQ(deliver_input("TRIGGER"), "");
+  EXPECT_EQ(get_status().counters.unscreened_frame_count, 0);
+}
+
 TEST_F(ScreeningTest, releases_waiting_sessions_whose_clients_have_gone) {
   is_screening_automatic_ = false;
   add_filter(kUncovered);

@@ -169,6 +169,11 @@ void ScreeningPipeline::review_backlog() {
     if (current_time >= job.next_ranking_time) update_ranking(job, current_time);
     if (is_untried(job) && should_skip_waiting_job(job, untried_count, current_time)) {
       finish_job(job, ScreeningAction::PassUnscreened);
+    } else if (job.stage == ScreeningStage::Shared && skip_policy_.protection.is_covered &&
+               shared_pool_.is_stalled(current_time) && job.has_short_history()) {
+      // One request can keep the shared replica busy until its CPU limit.
+      shared_pool_.cancel_request(job.entry);
+      enter_stage(job, ScreeningStage::Attribution);
     } else if (job.is_running) {
       continue;
 

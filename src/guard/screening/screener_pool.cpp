@@ -14,6 +14,7 @@ constexpr std::size_t kMaxOutstandingBytes = std::size_t{4} << 20;
 constexpr Duration kScaleUpDelay = 50ms;
 constexpr std::size_t kMinScaleUpCount = 8;
 constexpr float kMaxUnthrottledRisk = 2.5;
+constexpr Duration kStallTimeout = 1s;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 5s;
 // Silence is counted in intervals, so that a pause of the whole host uses only one.
@@ -48,6 +49,11 @@ screening_wire::Request* ScreenerPool::add_notification() {
   return is_ready() ? &screeners_.front().channel.add_request(false) : nullptr;
 }
 
+bool ScreenerPool::is_stalled(TimePoint current_time) const {
+  return is_ready() && !screeners_.front().request_bytes.empty() &&
+         current_time - screeners_.front().progress_time > kStallTimeout;
+}
+
 bool ScreenerPool::is_next_request_throttled() const {
   return is_throttled_ && queue_.size() > 0 && queue_.get_lowest_risk() > kMaxUnthrottledRisk;
 }
@@ -59,7 +65,10 @@ void ScreenerPool::dispatch_requests() {
     screening_wire::Request& request = screener->channel.add_request(true);
     request.set_request_id(*request_id);
     handlers_.build_request(*request_id, request);
-    if (screener->request_bytes.empty()) screener->silent_duration = {};
+    if (screener->request_bytes.empty()) {
+      screener->silent_duration = {};
+      screener->progress_time = get_current_time();
+    }
     screener->outstanding_bytes += screener->request_bytes[*request_id] = request.ByteSizeLong();
   }
   start_needed_screener();
@@ -103,6 +112,7 @@ void ScreenerPool::attach_screener(std::uint64_t screener_id, FileDescriptor& so
 
 void ScreenerPool::handle_results(Screener& screener, const screening_wire::ResultBatch& batch) {
   screener.is_ready = true;
+  screener.progress_time = get_current_time();
   screener.silent_duration = retry_delay_ = {};
   for (const screening_wire::Result& result : batch.results()) {
     if (const auto node = screener.request_bytes.extract(result.request_id()))

@@ -49,6 +49,8 @@ class ScreenerPool {
   [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
   [[nodiscard]] std::size_t get_screener_count() const { return screeners_.size(); }
   [[nodiscard]] bool is_ready() const { return !screeners_.empty() && screeners_.front().is_ready; }
+  // The first screener has had requests for a while, and no result.
+  [[nodiscard]] bool is_stalled(TimePoint current_time) const;
   // The last screener ended before it was ready.
   [[nodiscard]] bool has_failed() const { return retry_delay_ > Duration::zero() && !is_ready(); }
 
@@ -62,6 +64,7 @@ class ScreenerPool {
         request_bytes;  // Of outstanding requests, by ID.
     std::size_t outstanding_bytes = 0;
     Duration silent_duration{};
+    TimePoint progress_time;
     bool is_ready = false;
   };
 
