@@ -24,6 +24,7 @@ constexpr Duration kPollInterval = 100ms;
 // After every gate is open, links are still being dialled and replicas started.
 constexpr Duration kSettleTime = 500ms;
 constexpr Duration kSettleTimePerHost = 4ms;
+constexpr Duration kReleaseLeadTime = 1s;
 constexpr Duration kDefaultDuration = 1s;
 constexpr Duration kDefaultMultiMachineDuration = 10s;
 // A machine keeps its agents running this long after --duration, so that the hosts of other
@@ -172,6 +173,9 @@ class Controller {
     start_hosts();
     require_success(context_.fleet.wait_until_ready(context_.loop));
     const UnixTime ready_time = get_unix_time();
+    // Starting hosts blocks the event loop, so clock samples of that time can be wrong by 0.5 s.
+    if (plan_.is_multi_machine())
+      context_.loop.run_until(get_common_start_time() - kReleaseLeadTime);
     context_.release_time =
         plan_.is_multi_machine()
             ? get_common_start_time()

@@ -39,6 +39,11 @@ The review found a fourth change. From 2e04e95 the audit omitted the second bug'
 bug was triggered, which is weaker. That near miss and the full-disk bound are now restored. The
 1,000-host and 10,000-host runs after the baseline used the weaker audit.
 
+### Simultaneous triggers
+
+Machines fixed their release time from clock samples taken while they started hosts, so the triggers of `--detectors` were
+226 ms apart. They now fix it one second before the release, which gave 2 ms. Merged times always used the best sample.
+
 ### Closures after a flapping partition
 
 With `--hosts 1000 --deadline 3s --fault flapping-partition:site-1:0s:10s`, two gates of the flapped site
