@@ -30,7 +30,8 @@ TEST(Messages, rejects_values_over_their_limits_by_name) {
       {SyncRequest{.bucket_digests = std::vector<std::uint64_t>(513)}, "bucket_count=513"},
       {FetchRequest{.sequences = std::vector<std::uint64_t>(65)}, "sequence_count=65"},
       {RosterChunk{.total_bytes = kMaxRosterTransferBytes + 1}, "roster_bytes=33554433"},
-      {RosterChunk{.total_bytes = 5, .data = "a"}, "roster_chunk_bytes=1"}};
+      {RosterChunk{.total_bytes = 5, .data = "a"}, "roster_chunk_bytes=1"},
+      {RosterChunk{.data = Bytes(kMaxMessageBytes, 'r')}, "message_bytes="}};
   for (const auto& [message, expected_text] : cases) {
     const auto result = decode_message(encode_message(message));
     ASSERT_FALSE(result) << expected_text;
