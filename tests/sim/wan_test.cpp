@@ -235,14 +235,14 @@ TEST_P(Wan, three_alerts_of_one_origin_cross_a_single_relay_among_forgers) {
   EXPECT_TRUE(send_alerts_through_single_relay(0));
 }
 
-// One lossy path bounds only the probability: about 2% of these runs are late.
+// One lossy path bounds only the probability of a late alert.
 TEST_P(Wan, single_relay_repeats_alerts_at_half_loss) {
   int late_count = 0;
   for (int index = 0; index < 50; ++index) {
     settings_.seed = 50 * GetParam() + index;
     late_count += send_alerts_through_single_relay(0.5) ? 0 : 1;
   }
-  EXPECT_LE(late_count, 5);
+  EXPECT_LE(late_count, 1);
 }
 
 TEST_P(Wan, host_of_a_small_fleet_gets_an_alert_from_any_relay_that_it_can_reach) {

@@ -33,8 +33,8 @@ bool Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
   // The datagram authenticates the origin of a verified record.
   if (!chunk.is_relayed) record.origin_id = context_.get_host_id(sender);
   if (Partner* partner = partners_.find_partner(sender)) {
-    partner->received_alert_key = std::hash<AlertId>{}(record.alert_id);
-    if (!chunk.is_relayed) partner->received_claim_key = compute_claim_key(record.claim);
+    partner->received_alert_keys.add_key(std::hash<AlertId>{}(record.alert_id));
+    if (!chunk.is_relayed) partner->received_claim_keys.add_key(compute_claim_key(record.claim));
   }
   Bytes data = std::exchange(chunk.data, {});
   if (data.size() != record.alert_bytes) {

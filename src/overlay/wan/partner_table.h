@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -7,6 +9,19 @@
 #include "overlay/rate_limiter.h"
 
 namespace tocsin::overlay::wan {
+
+class RecentKeys {
+ public:
+  void add_key(std::uint64_t key) {
+    if (has_key(key)) return;
+    std::shift_right(keys_.begin(), keys_.end(), 1);
+    keys_.front() = key;
+  }
+  [[nodiscard]] bool has_key(std::uint64_t key) const { return std::ranges::count(keys_, key) > 0; }
+
+ private:
+  std::array<std::uint64_t, 4> keys_{};
+};
 
 // A host of another site that this one exchanges alerts with.
 struct Partner {
@@ -18,9 +33,9 @@ struct Partner {
   bool is_fallback = false;
 
   std::optional<std::vector<std::uint32_t>> build_tags;  // From its newest Summary.
-  // Of its newest verified record and of its newest record, which need not be sent back.
-  std::uint64_t received_claim_key = 0;
-  std::uint64_t received_alert_key = 0;
+  // Of its newest verified records and of its newest records, which need not be sent back.
+  RecentKeys received_claim_keys;
+  RecentKeys received_alert_keys;
 
   // What it may still fetch for the last Summary that it was sent.
   std::int64_t allowed_bytes = 0;

@@ -9,6 +9,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::array<Duration, 7> kRoundIntervals{100ms, 150ms, 250ms, 400ms, 600ms, 700ms, 1s};
+// The first rounds of all sites fill a thin link, so few of their copies arrive.
+constexpr Duration kFirstRepetitionDelay = 600ms;
+constexpr Duration kRepetitionInterval = 100ms;  // For each target.
 constexpr std::size_t kDrawCount = 3;
 constexpr std::size_t kOriginRoundPeriod = 3;
 constexpr Duration kRedrawByteInterval = 20us;  // The first downloads have this long to end.
@@ -71,6 +74,7 @@ void Spreader::handle_membership_change() {
 void Spreader::run() {
   for (Spread& spread : spreads_) {
     if (await_time(spread.next_time)) run_round(spread);
+    if (!spread.targets.empty() && await_time(spread.repetition_time)) send_repetition(spread);
   }
   std::erase_if(spreads_, [](const Spread& spread) {
     const bool is_small = spread.offer.record.alert_bytes <= kSmallAlertBytes;
@@ -101,8 +105,14 @@ void Spreader::assign_weights(Spread& spread) {
       if (!partners_.is_small_fleet()) return;
       // A site's only relay may be a partner's only honest path, and that path may lose packets.
       if (spread.matching_weight >= 1 && !context_.runs_claimed_build(spread.offer.record.claim)) {
-        spread.matching_weight = compute_rarity_weight(
-            context_.peers, [&](const Peer& peer) { return peer.is_ready() && !runs_build(peer); });
+        const auto is_relay = [&](const Peer& peer) {
+          return peer.is_ready() && !runs_build(peer);
+        };
+        spread.matching_weight = compute_rarity_weight(context_.peers, is_relay);
+        if (context_.peers.count_peers(is_relay) == 0 &&
+            spread.offer.record.alert_bytes <= kSmallAlertBytes) {
+          spread.repetition_time = get_time() + kFirstRepetitionDelay;
+        }
       }
       // A partner's newest build may be unknown, and in a small fleet copies for all cost little.
       spread.other_weight = spread.matching_weight;
@@ -152,6 +162,14 @@ void Spreader::run_round(Spread& spread) {
   schedule_run(spread.next_time);
 }
 
+// One datagram at a time, because a full queue admits only the start of a burst.
+void Spreader::send_repetition(Spread& spread) {
+  send_to_target(spread, spread.targets[spread.repetition_count++ % spread.targets.size()]);
+  spread.repetition_time = get_time() + context_.random.draw_duration(2 * kRepetitionInterval /
+                                                                      std::ssize(spread.targets));
+  schedule_run(spread.repetition_time);
+}
+
 void Spreader::send_to_target(Spread& spread, Target& target) {
   Record& record = spread.offer.record;
   const Partner* partner = partners_.find_partner(target.host);
@@ -159,8 +177,8 @@ void Spreader::send_to_target(Spread& spread, Target& target) {
   // variant may matter to another build, even if the partner has proved the claim.
   const bool acts_alone = spread.is_origin && spread.step_index % kOriginRoundPeriod == 0;
   if (partner == nullptr || context_.is_muted(target.host) ||
-      partner->received_alert_key == std::hash<AlertId>{}(record.alert_id) ||
-      (partner->received_claim_key == spread.claim_key &&
+      partner->received_alert_keys.has_key(std::hash<AlertId>{}(record.alert_id)) ||
+      (partner->received_claim_keys.has_key(spread.claim_key) &&
        !(acts_alone && spread.step_index == 0))) {
     return;
   }
@@ -212,7 +230,7 @@ void Spreader::offer_to_fleet(Spread& spread) {
   for (HostIndex host = 0; host < membership.get_host_count(); ++host) {
     const Partner* partner = partners_.find_partner(host);
     if (membership.is_same_site(context_.self, host) ||
-        (partner != nullptr && partner->received_claim_key == spread.claim_key) ||
+        (partner != nullptr && partner->received_claim_keys.has_key(spread.claim_key)) ||
         context_.random.draw_fraction() * pair_count >= kMaxFleetOfferCount)
       continue;
     context_.sign_record(spread.offer.get_log(), spread.offer.record);

@@ -41,12 +41,15 @@ class Spreader : public Component {
     std::vector<Target> targets;
     std::size_t step_index = 0;  // Counts the rounds of all draws.
     TimePoint next_time;
+    TimePoint repetition_time = kNever;  // A site's only relay also sends between the rounds.
+    std::size_t repetition_count = 0;
   };
 
   void run() override;
   void assign_weights(Spread& spread);
   void draw_targets(Spread& spread);
   void run_round(Spread& spread);
+  void send_repetition(Spread& spread);
   void send_to_target(Spread& spread, Target& target);
   void send_to_stalled_neighbours(Spread& spread);
   void offer_to_fleet(Spread& spread);
