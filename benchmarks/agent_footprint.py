@@ -119,7 +119,7 @@ def report_commands(host: Host) -> None:
         "service list": [],
         "service test": ["echod"],
         "gate open": ["--for", "1s"],
-        "fleet status": [],
+        "fleet status": ["--site", "site-0"],  # The hosts of other sites would time out.
         "config check": [],
         "roster show": [],
     }
