@@ -59,5 +59,17 @@ them, they were checked again, and no input could skip screening.
 2eecd4b sends the supervisor only the new execution filter, and updates a sum of hashes instead of hashing the set. No
 gain was established: 10,000 alerts without execution filters took 353 s at a load average of 20 to 60. Before it, half of
 the profiled time was screeners, which restart for each filter. With an execution filter for every bug, each restart
-also patches every function: the first 100 alerts took 6 s, and the tenth hundred 27 s. Updating running screeners is
-the next step.
+also patches every function: the first 100 alerts took 6 s, and the tenth hundred 27 s.
+
+The guess that running screeners need updates was wrong: a new bug crashes the replica, so another one starts anyway.
+Profiles showed two other causes. Single runs of real processes, on six reserved cores of a busy machine:
+
+| Cause | Change | Before, s | After, s |
+|---|---|---|---|
+| Each function cost two injected system calls and a page. | Neighbouring trampolines share pages and one mapping. | 500 covered bugs: 56 | 23 |
+| The guard stopped its screeners for every filter, even one without checks. | A new filter restarts them only if the agent says so. | 800 bugs, 100 covered: 30 | 9.6 |
+
+At 7bc871c, 10,000 alerts took 89 s on 32 idle cores. A filter with checks still restarts the screeners.
+
+`benchmarks.agent_footprint` then seemed to hang. Since fleet queries use datagrams, an absent host refuses nothing,
+so `fleet status` over 40,000 absent hosts lasts until its timeout of 2 minutes. The benchmark now asks the live site.
