@@ -34,6 +34,8 @@ int EventLoop::compute_timeout_ms() const {
 }
 
 void EventLoop::dispatch_timers() {
+  // Thousands of timers can be due at once, and must not keep the descriptors waiting.
+  constexpr Duration kMaxBatchDuration = std::chrono::milliseconds(100);
   if (timers_.empty()) return;
   // The comparison is strict, so a timer that a handler starts runs in a later iteration.
   const TimePoint current_time = get_current_time();
@@ -41,6 +43,7 @@ void EventLoop::dispatch_timers() {
     Timer* timer = timers_.begin()->second;
     timer->cancel();
     timer->handler_();
+    if (get_current_time() - current_time > kMaxBatchDuration) return;
   }
 }
 
