@@ -83,5 +83,8 @@ Nodes at 8a964ea, `--tls-group X25519`, same addresses: failed sessions of 500. 
 
 Ten more runs of bookings-route had no restart, and nine no failure. With `skip_screening = "never"` all of eight runs had 1 to 29.
 
-portal failed even at 100 variants/s, but not with `--no-large`: after its 1 MB requests the shared replica gave no result for
-several seconds. I did not find the cause. Short sessions now run in isolation during such a stall.
+portal failed even at 100 variants/s. Variants that awaited a fresh replica held all 64 of its threads, and with no reply there
+was no delay to measure. Counting 24 waiting confirmations as a flood took it from 337 failures of 500 to none, at 250 variants/s.
+
+I first blamed its 1 MB requests, because in one run they timed out and the next phase began with a stall of several seconds.
+That did not recur in five runs, and I did not find its cause. Short sessions now run in isolation while the shared replica stalls.

@@ -62,7 +62,11 @@ void FloodControl::record_exploit(TimePoint current_time) {
   if (!sporadic_budget_.try_take_tokens(current_time)) window_end_time_ = attack_end_time_;
   if (!exploit_budget_.try_take_tokens(current_time) ||
       service_delay.get_delay(current_time) + get_admission_delay(current_time) > kMinFloodDelay)
-    flood_end_time_ = current_time + kFloodPeriod;
+    record_flood(current_time);
+}
+
+void FloodControl::record_flood(TimePoint current_time) {
+  flood_end_time_ = current_time + kFloodPeriod;
 }
 
 void FloodControl::record_misranked_input(float risk) {

@@ -35,6 +35,7 @@ class FloodControl {
   static constexpr std::size_t kMaxConnectionWindow = 4096;
 
   void record_exploit(TimePoint current_time);
+  void record_flood(TimePoint current_time);
   // For a probable exploit that a replica has answered without a failure.
   void record_misranked_input(float risk);
   [[nodiscard]] bool is_under_attack(TimePoint current_time) const {

@@ -12,6 +12,8 @@ constexpr std::size_t kMaxRetryCount = 16;
 constexpr std::size_t kMaxDiscardedRunCount = 3;
 constexpr Duration kRefutationExpiry = std::chrono::minutes(10);
 constexpr std::size_t kMaxPermittedSignatureCount = 4096;
+// Each can hold one of the service's workers, and with none free no reply shows the delay.
+constexpr std::size_t kMaxQueuedConfirmationCount = 24;
 constexpr std::size_t kMaxOptionalClassificationCount = 8;
 
 }  // namespace
@@ -144,6 +146,9 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
   if (job.has_failed_alone && !is_timeout && job.stage != ScreeningStage::Confirmation) {
     const TimePoint current_time = get_current_time();
     record_exploit(job.entry.client);
+    if (job.protocol == Protocol::Tcp &&
+        confirmation_pool_.get_queued_count() >= kMaxQueuedConfirmationCount)
+      flood_control_.record_flood(current_time);
     // Before the model learns this failure, so that it alone never causes the input to be shed.
     rank_job(job, current_time);
     const bool is_one_request = job.protocol == Protocol::Tcp || !must_split;
