@@ -128,3 +128,31 @@ index now has a limit, and that log is refused in 319 MiB.
 The inventory was rewritten in 47 ways and `tocsin.toml` in 29, as spreadsheets, editors and people
 would. None was misread. A port of `17400.0`, as data frames write it, is now accepted, and a missing
 column is named. The 22 other rejections already named their cause.
+
+## Version 0.4.0
+
+Real processes, at load averages of 30 to 170.
+
+**Fuzzing.** New targets: `elf_module` (ELF, call frame information and patch planning), `directive`, `sealed_datagram`
+and `overlay_reflected_datagram` (directives and fleet queries). `framing` and `exec_call` now also reach input features,
+`cmd` scripts and the critical-call check. At 7bc871c all 36 targets ran for 40 s each: 4,715,523 executions and no
+failure. That is shallow: the slowest target ran 1,343 inputs, and `elf_module` 5,239. Not fuzzed: the Windows PE reader.
+
+**Threads.** `scripts/test-threads` gave no report at 7bc871c. It includes 600 TLS clients, 16 at a time, of which half
+reset during the handshake while certificates are reloaded. OpenSSL is not instrumented.
+
+**ASan and UBSan** gave no report at 7bc871c. The simulator's tests were stopped before half had run; one took 215 s.
+One limit test failed: when a gate opened for 256 connections with 128 KiB of one-byte frames, the guard processed them
+all in one batch of timers and did not answer its agent for 15 s. Since 441184e a batch yields after 100 ms.
+
+| Input | Result | CPU, s |
+|---|---|---|
+| Filters for 10,240 functions | 1,024 are patched and each stops its overflow; the others are reported | 0.2 |
+| 640 checks; 5,120 bytes of text | Refused | |
+| Scripts of 128 KiB with 250 and 2,560 of the service's own programs (the test keeps 32 KiB) | Allowed; refused. Each program costs another pass over the script. | 1.2 |
+| 655,360 attackers in distinct subnets | 6 MiB more | 0.4 |
+| 5,120 inputs of 640 KiB for the risk model | Within 8 MiB | 0.1 |
+| 320,000 tokens; a request of 10 MiB | The newest are translated; 18 MiB more | 1.0 |
+| 10,240 repeated tokens | A valid script with 1,024 bindings | 0.04 |
+
+Not tried at ten times: the overlay's new limits, directives, UDP side ports and the screening backlog.

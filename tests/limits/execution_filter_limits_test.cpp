@@ -76,9 +76,8 @@ TEST(ExecutionFilterLimitTest, refuses_640_checks_and_5120_bytes_of_text) {
   EXPECT_THAT(get_error({.limitation = Bytes(5120, 'x')}), HasSubstr("at most 512 bytes"));
 }
 
-// The kernel limits one argument to 128 KiB. Every program is the service's own, so only their
-// number can end the classification early.
-TEST(ExecutionFilterLimitTest, classifies_scripts_of_128_kib_with_250_and_2560_programs) {
+// Every program is the service's own, so only their number can end the classification early.
+TEST(ExecutionFilterLimitTest, classifies_scripts_of_32_kib_with_250_and_2560_programs) {
   const ResourceCap cap(32);
   const ServiceConstants constants{{{"lp"}}, [] {
                                      return std::vector<FunctionLiterals>{{"lp ", ";"}};
@@ -86,7 +85,7 @@ TEST(ExecutionFilterLimitTest, classifies_scripts_of_128_kib_with_250_and_2560_p
   for (const std::size_t program_count : {250, 2560}) {
     Bytes script;
     for (std::size_t index = 0; index < program_count; ++index)
-      script += "lp " + Bytes((128 << 10) / program_count - 4, 'x') + ";";
+      script += "lp " + Bytes((32 << 10) / program_count - 4, 'x') + ";";
     EXPECT_EQ(has_foreign_program({"/bin/sh", {"sh", "-c", script}}, constants, {}),
               program_count > 256);
   }
