@@ -13,7 +13,6 @@
 #include <sodium.h>
 #include <sys/socket.h>
 #include <unistd.h>
-#include <zlib.h>
 
 #include <algorithm>
 #include <array>
@@ -23,6 +22,7 @@
 #include <map>
 #include <thread>
 
+#include "services/gzip.h"
 #include "services/jsoncpp.h"
 #include "services/support.h"
 
@@ -73,24 +73,6 @@ bool read_request(std::istream& input, Request& request) {
   return input.read(request.body.data(), static_cast<std::streamsize>(size)).good();
 }
 
-// Returns an empty string if `compressed` is invalid or expands past max_body_bytes.
-std::string decompress_gzip(std::string& compressed) {
-  z_stream stream{};
-  int status = inflateInit2(&stream, 16 + MAX_WBITS);
-  stream.next_in = reinterpret_cast<Bytef*>(compressed.data());
-  stream.avail_in = static_cast<uInt>(compressed.size());
-  std::string text;
-  std::array<Bytef, 4096> chunk{};
-  while (status == Z_OK && text.size() < max_body_bytes) {
-    stream.next_out = chunk.data();
-    stream.avail_out = chunk.size();
-    status = inflate(&stream, Z_NO_FLUSH);
-    text.append(chunk.data(), stream.next_out);
-  }
-  inflateEnd(&stream);
-  return status == Z_STREAM_END ? text : "";
-}
-
 std::string sign_cookie(std::time_t expiry) {
   const std::string prefix = "auth=" + std::to_string(expiry) + ".";
   std::array<unsigned char, crypto_auth_BYTES> mac{};
@@ -117,7 +99,9 @@ std::string build_response(Request& request) {
   if (request.start_line.starts_with("GET /status ")) {
     return toy::format_json_response("200 OK", toy::format_status());
   }
-  if (request.headers["content-encoding"] == "gzip") request.body = decompress_gzip(request.body);
+  if (request.headers["content-encoding"] == "gzip") {
+    request.body = toy::decompress_gzip(request.body, max_body_bytes);
+  }
   const Json::Value fields = toy::parse_json_object(request.body);
   Json::Value reply;
   if (request.start_line.starts_with("POST /signin ") && fields["password"] == "toy-password") {
