@@ -80,13 +80,15 @@ Each run of `bookings` resumes and stops 65 threads. Resuming only those that ar
 Each host's first request after the alert started a screener, during or just after the flood. Delaying that start would
 let a variant restart the service, so one now starts with the service and waits for the first filter (097f027). It costs one more
 frozen replica. Heap checks need another allocator and do not use it. With `--hosts 120 --benign-rate 120`, alternating, the last
-host took 136, 140 and 120 ms against 152, 152 and 137.
+host took 136, 140 and 120 ms against 152, 152 and 137. At 1,000 hosts and the default benign rate it gained nothing
+measurable, and the gate closures remained, so screener starts are not their whole cause.
 
 ## Result
 
 [performance.md](../docs/performance.md) has the figures for 1,000 hosts. The version is still slower than 0.3.0.
 At 7c19ee9 they were 249 ms three times (0.3.0: 280, 184, 194), and 417, 508 and 473 ms with hostile peers (435, 521, 446). Two
-of those six drills failed, with one and two gate closures.
+of those six drills failed, with one and two gate closures. At 23a6195, before the standby: 242, 217 and 252 ms (179, 202, 170),
+and 537, 515 and 464 ms (448, 462, 445); one drill had 169 closures.
 
 Unpinning a replay for 500 ms once it has waited 2 ms for its CPU gave 237 and 248 ms against 249 in those runs. That is
 within the noise, so it was not committed. A third run of it left a host unprotected, for a reason that was not recorded.
