@@ -70,7 +70,7 @@ void GapFinder::visit_node(IndexHash hash, int depth, Search& search) {
 void GapFinder::visit_entry(const IndexEntry& entry, Search& search) {
   if (!should_visit(entry.group, entry.group, search) ||
       is_verified(entry.claim_key, entry.key_suffix) ||
-      (search.scope == Scope::All &&
+      (search.scope >= Scope::Forwarded &&
        !index_.find_records(LogKind::Relayed, entry.claim_key).empty())) {
     return;
   }
@@ -108,10 +108,27 @@ bool GapFinder::is_in_scope(std::uint32_t first_group, std::uint32_t last_group,
     const std::uint32_t group = compute_group(log, service.keys);
     return first_group <= group && group <= last_group;
   };
+  if (scope == Scope::Forwarded &&
+      (first_group < kRelayedGroupBit || includes_remote_build(first_group, last_group))) {
+    return true;
+  }
   return scope == Scope::All ||
          std::ranges::any_of(context_.services, [&](const LocalService& service) {
            return contains_group(LogKind::Verified, service) ||
-                  (scope == Scope::Needed && contains_group(LogKind::Relayed, service));
+                  (scope >= Scope::Needed && contains_group(LogKind::Relayed, service));
+         });
+}
+
+bool GapFinder::includes_remote_build(std::uint32_t first_group, std::uint32_t last_group) const {
+  const auto is_included = [&](std::uint64_t build_key) {
+    const std::uint32_t group = compute_group(LogKind::Relayed, {.build_key = build_key});
+    return first_group <= group && group <= last_group;
+  };
+  return context_.peers.count_peers([&](const Peer& peer) {
+    return std::ranges::any_of(peer.link.services, is_included, &ServiceKeys::build_key);
+  }) > 0 ||
+         std::ranges::any_of(partners_.get_partners(), [&](const Partner& partner) {
+           return partner.build_tags && std::ranges::any_of(*partner.build_tags, is_included);
          });
 }
 

@@ -4,6 +4,7 @@
 
 #include "overlay/checks/check_scheduler.h"
 #include "overlay/wan/claim_index.h"
+#include "overlay/wan/partner_table.h"
 
 namespace tocsin::overlay::wan {
 
@@ -27,13 +28,15 @@ struct Gaps {
 class GapFinder {
  public:
   enum class Scope : std::uint8_t {
-    Verified,  // Verified claims for this host's services.
-    Needed,    // Also relayed claims for its builds.
-    All,       // Also what it would only relay.
+    Verified,   // Verified claims for this host's services.
+    Needed,     // Also relayed claims for its builds.
+    Forwarded,  // Also all verified claims, and those for the builds of its peers and partners.
+    All,        // Also relayed claims for builds that may not exist.
   };
 
-  GapFinder(Context& context, ClaimIndex& index, const CheckScheduler& checks)
-      : context_(context), index_(index), checks_(checks) {}
+  GapFinder(Context& context, PartnerTable& partners, ClaimIndex& index,
+            const CheckScheduler& checks)
+      : context_(context), partners_(partners), index_(index), checks_(checks) {}
 
   [[nodiscard]] Gaps find_gaps(HostIndex owner, const AlertDigest& digest, Scope scope);
   // `owner` answered a claim with this alert, or with a zero ID if it has none.
@@ -57,9 +60,12 @@ class GapFinder {
                                  Scope scope) const;
   [[nodiscard]] bool should_visit(std::uint32_t first_group, std::uint32_t last_group,
                                   const Search& search) const;
+  [[nodiscard]] bool includes_remote_build(std::uint32_t first_group,
+                                           std::uint32_t last_group) const;
   [[nodiscard]] bool is_verified(std::uint64_t claim_key, std::uint64_t key_suffix = 0);
 
   Context& context_;
+  PartnerTable& partners_;
   ClaimIndex& index_;
   const CheckScheduler& checks_;
   std::uint64_t salt_ = compute_key(std::to_string(context_.random.draw_integer()));

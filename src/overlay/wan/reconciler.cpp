@@ -149,9 +149,12 @@ void Reconciler::run() {
 void Reconciler::run_repair(HostIndex host, Goal& goal) {
   goal.gaps = find_gaps(host, goal.digest, Scope::Needed);
   Partner* partner = partners_.find_partner(host);
+  const std::size_t relay_count = context_.logs.relayed.get_entries().size();
   if (!goal.gaps.needs_request() && !context_.membership->is_same_site(context_.self, host) &&
-      context_.logs.relayed.get_entries().size() < kMaxRepairedRelayCount) {
-    goal.gaps = find_gaps(host, goal.digest, Scope::All);
+      relay_count < kMaxRepairedRelayCount) {
+    // In a small fleet, a chain of relays may be the only honest path.
+    const bool fetches_any_build = relay_count < kMaxBlindRelayCount || partners_.is_small_fleet();
+    goal.gaps = find_gaps(host, goal.digest, fetches_any_build ? Scope::All : Scope::Forwarded);
   }
   if (goal.gaps.needs_request() &&
       (partner != nullptr ? partners_.try_charge_budget(partner->request_budget,

@@ -20,7 +20,7 @@ class Reconciler : public Component {
         partners_(partners),
         index_(index),
         checks_(checks),
-        gap_finder_(context, index, checks) {}
+        gap_finder_(context, partners, index, checks) {}
 
   // Returns whether everything is processed. Fetching continues for a second after each call.
   [[nodiscard]] bool catch_up_with(HostIndex witness, const AlertDigest& digest);

@@ -148,6 +148,11 @@ void Spreader::run_round(Spread& spread) {
   const Record& record = spread.offer.record;
   const std::size_t round_index = spread.step_index % kRoundIntervals.size();
   if (round_index == 0) draw_targets(spread);
+  // The first records of a flood are as likely to be forged as the later ones.
+  const double relay_count = relay_count_.get_count(get_time());
+  if (spread.offer.is_relayed && relay_count > kMaxBlindRelayCount && !partners_.is_small_fleet()) {
+    spread.other_weight = kBlindRelayWeight / (relay_count * relay_count);
+  }
   for (Target& target : spread.targets) send_to_target(spread, target);
   if (spread.reaches_neighbours && round_index >= kFirstNeighbourRound)
     send_to_stalled_neighbours(spread);

@@ -19,6 +19,7 @@ constexpr Duration kUploadBurst = 30s;
 constexpr Duration kUploadSlot = 500ms;
 // Earlier repetitions of a request have probably crossed the reply, or are hostile.
 constexpr Duration kMinRepetitionInterval = 1500ms;
+constexpr Duration kRepetitionIntervalPerWitness = 250ms;
 constexpr Duration kWitnessRetention = 3min;
 // At 50% loss a chunk takes two copies on average, and more behind a full queue.
 constexpr std::size_t kCreditPerChunk = 10;
@@ -26,6 +27,8 @@ constexpr std::size_t kRequestedCreditPerChunk = 3;
 // A host of this site that has had more replies leaves half of the LAN budget to the others.
 constexpr std::uint32_t kPriorityReplyCount = 4;
 constexpr std::size_t kFirstChunkCredit = 2;
+// The rounds of offers, and the requests that follow the last.
+constexpr Duration kSingleChunkCreditDuration = 5s;
 
 std::uint64_t compute_credit_key(HostId host_id, bool is_relayed, std::uint64_t sequence) {
   return host_id ^ mix_bits(2 * sequence + (is_relayed ? 1 : 0));
@@ -39,9 +42,12 @@ void Uploader::grant_allowance(Partner& partner) const {
 }
 
 void Uploader::grant_credit(HostIndex host, const RecordChunk& offer) {
+  const std::size_t chunk_count = count_chunks(offer.record.alert_bytes);
   credits_[compute_credit_key(context_.get_host_id(host), offer.is_relayed,
                               offer.record.sequence)] = {
-      kFirstChunkCredit + kCreditPerChunk * (count_chunks(offer.record.alert_bytes) - 1)};
+      .chunk_count = kFirstChunkCredit + kCreditPerChunk * (chunk_count - 1),
+      .expiry_time =
+          chunk_count == 1 ? context_.current_time + kSingleChunkCreditDuration : kNever};
 }
 
 std::size_t Uploader::send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
@@ -63,7 +69,9 @@ void Uploader::handle_chunk_request(HostIndex requester, const ChunkRequest& req
   if (credits_.get_value(key).chunk_count == 0 || request.chunk_indexes.empty()) return;
   Credit& credit = credits_[key];
   const std::pair identity(request.request_id, request.chunk_indexes.front());
-  if (std::exchange(credit.last_request, identity) == identity) return;
+  if (context_.current_time >= credit.expiry_time ||
+      std::exchange(credit.last_request, identity) == identity)
+    return;
   const std::size_t chunk_count = std::min(request.chunk_indexes.size(), credit.chunk_count);
   credit.chunk_count -= chunk_count;
   auto record = context_.load_record(to_log_kind(request.is_relayed), request.sequence);
@@ -118,7 +126,7 @@ void Uploader::answer_request(HostIndex requester, const IndexRequest& request) 
 void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& request) {
   const std::uint64_t repetition_key =
       mix_bits(mix_bits(context_.get_host_id(requester)) + request.claim_key);
-  if (repetition_times_.get_value(repetition_key) > context_.current_time) return;
+  if (repetitions_.get_value(repetition_key).next_time > context_.current_time) return;
   const bool is_relayed = index_.find_records(LogKind::Verified, request.claim_key).empty();
   const LogKind log = to_log_kind(is_relayed);
   // Forgeries can share the claim of a true relayed alert.
@@ -137,7 +145,13 @@ void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& req
   }
   if (encoded_alert.size() <= kChunkBytes && candidates.size() == 1 &&
       !context_.membership->is_same_site(context_.self, requester)) {
-    repetition_times_[repetition_key] = context_.current_time + kMinRepetitionInterval;
+    // The more witnesses this site has, the less a requester depends on this one.
+    const Duration max_interval = std::max<Duration>(
+        kMinRepetitionInterval, kRepetitionIntervalPerWitness * estimate_site_witness_count());
+    Repetition& repetition = repetitions_[repetition_key];
+    repetition.next_time =
+        context_.current_time +
+        compute_backoff(kMinRepetitionInterval, repetition.sent_count++, max_interval);
   }
   context_.sign_record(log, *record);
   const RecordChunk offer{is_relayed, *record};

@@ -8,6 +8,8 @@ namespace tocsin::overlay::wan {
 
 // A ClaimRequest for a larger alert is answered only now and then.
 inline constexpr std::size_t kSmallAlertBytes = 4096;
+// Beyond this many relayed alerts, those for builds that no known host runs are probably forged.
+inline constexpr std::size_t kMaxBlindRelayCount = 8;
 
 // Sends alerts and index nodes, and bounds what other hosts can make this site send.
 //
@@ -46,6 +48,12 @@ class Uploader {
     std::size_t chunk_count = 0;
     bool is_requested = false;                             // Its use then delays the next credit.
     std::pair<std::uint16_t, std::uint16_t> last_request;  // Its ID and first chunk.
+    TimePoint expiry_time = kNever;
+  };
+
+  struct Repetition {
+    TimePoint next_time = kDistantPast;  // When the alert may be sent again.
+    std::uint32_t sent_count = 0;
   };
 
   void handle_request(HostIndex requester, IndexRequest request);
@@ -75,8 +83,7 @@ class Uploader {
   PerLog<RateLimiter> upload_budgets_;  // Separate, because forgers choose what is relayed.
   TimePoint slot_end_time_ = kDistantPast;
   double slot_alert_bytes_ = 0;
-  // By requester and claim: when that alert may be sent again.
-  BoundedMap<std::uint64_t, std::optional<TimePoint>, 256> repetition_times_;
+  BoundedMap<std::uint64_t, Repetition, 256> repetitions_;  // By requester and claim.
   BoundedMap<HostIndex, RecentCount, 4096> reply_counts_;
 };
 
