@@ -48,7 +48,7 @@ Adversary::Adversary(std::shared_ptr<const AttackInputs> inputs, std::uint64_t r
 void Adversary::activate(Behaviour behaviour, TimePoint current_time) {
   behaviour_ = behaviour;
   lease_attacker_ = std::make_unique<LeaseAttacker>(behaviour, random_.draw_integer(), network_);
-  if (behaviour == Behaviour::InventIndex) {
+  if (behaviour >= Behaviour::InventIndex) {
     const auto hash =
         overlay::wan::compute_index_hash(WanAttacker::make_invented_index(inputs_->target));
     lease_attacker_->set_false_digest({hash, hash});
@@ -91,9 +91,8 @@ void Adversary::handle_datagram(overlay::Node& node, std::optional<HostIndex> se
   }
   if (behaviour_ && overlay::wan::is_wan_datagram(payload)) {
     if (auto record = WanAttacker::extract_record(payload)) observe_records({.records = {*record}});
-    if (behaviour_ == Behaviour::InventIndex && sender && WanAttacker::is_node_request(payload)) {
-      network_.send_datagram(*sender, WanAttacker::make_invented_index(inputs_->target),
-                             DatagramSecurity::Sealed);
+    if (behaviour_ >= Behaviour::InventIndex && sender) {
+      wan_attacker_.answer_catch_up(*sender, payload, inputs_->target, *behaviour_);
     }
     return;
   }

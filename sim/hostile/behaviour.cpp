@@ -9,9 +9,10 @@ namespace tocsin::hostile {
 namespace {
 
 // In the order of the enumerators.
-constexpr std::array<std::string_view, 14> kNames{
-    "silent",  "withhold",  "garble", "forge",   "forge-hanging", "forge-relayed", "flood-variants",
-    "trickle", "reconnect", "lie",    "collude", "flood-lease",   "invent-digest", "invent-index"};
+constexpr std::array<std::string_view, 15> kNames{
+    "silent",        "withhold",       "garble",        "forge",        "forge-hanging",
+    "forge-relayed", "flood-variants", "trickle",       "reconnect",    "lie",
+    "collude",       "flood-lease",    "invent-digest", "invent-index", "stall-alert"};
 
 }  // namespace
 

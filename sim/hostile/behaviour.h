@@ -29,6 +29,7 @@ enum class Behaviour : std::uint8_t {
   FloodLease,    // Demands statements and boosts that it does not need.
   InventDigest,  // Signs a digest of alerts that do not exist.
   InventIndex,   // Also delivers the index of those alerts, but not the alerts.
+  StallAlert,    // Also defers requests for them, or trickles chunks of the largest possible alert.
 };
 
 inline constexpr Duration kTrickleByteInterval = std::chrono::milliseconds(50);

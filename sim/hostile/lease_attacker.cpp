@@ -46,6 +46,7 @@ void LeaseAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
     return network_.send_datagram(peer, garbled, get_security(datagram));
   }
   if (falsifies_statements()) {
+    if (std::holds_alternative<AgreementReply>(datagram)) return;
     if (auto* reply = std::get_if<StatementReply>(&datagram)) falsify_statement(reply->statement);
   }
   if (behaviour_ == Behaviour::Lie) {

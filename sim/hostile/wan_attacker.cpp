@@ -44,8 +44,23 @@ void WanAttacker::broadcast_datagram(const Datagram& datagram) {
   }
 }
 
-bool WanAttacker::is_node_request(ByteView payload) {
-  return std::holds_alternative<NodeRequest>(decode_datagram(payload).value_or(Summary{}));
+void WanAttacker::answer_catch_up(overlay::HostIndex requester, ByteView payload,
+                                  const overlay::ServiceBuild& target, Behaviour behaviour) {
+  const Datagram request = decode_datagram(payload).value_or(Summary{});
+  if (std::holds_alternative<NodeRequest>(request)) {
+    return network_.send_datagram(requester, make_invented_index(target), DatagramSecurity::Sealed);
+  }
+  if (behaviour != Behaviour::StallAlert || !std::holds_alternative<ClaimRequest>(request)) return;
+  Datagram reply = ClaimDeferral{};
+  if (random_.draw_index(2) == 0) {
+    RecordChunk& chunk = reply.emplace<RecordChunk>();
+    chunk.record.sequence = 1;
+    chunk.record.claim = {target.service, target.build_id};
+    chunk.record.alert_bytes = kMaxEncodedAlertBytes;
+    chunk.chunk_index = random_.draw_index(kMaxEncodedAlertBytes / kChunkBytes);
+    chunk.data.resize(kChunkBytes);
+  }
+  network_.send_datagram(requester, encode_datagram(reply), DatagramSecurity::Sealed);
 }
 
 Bytes WanAttacker::make_invented_index(const overlay::ServiceBuild& target) {

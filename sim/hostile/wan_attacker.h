@@ -20,8 +20,10 @@ class WanAttacker {
   void send_record(const overlay::Record& record);
   // Asks every partner for an alert with the claim, and for chunks of its first alert.
   void request_uploads(const overlay::Claim& claim);
+  // Answers a request for the invented index, or for its alert.
+  void answer_catch_up(overlay::HostIndex requester, ByteView payload,
+                       const overlay::ServiceBuild& target, Behaviour behaviour);
 
-  [[nodiscard]] static bool is_node_request(ByteView payload);
   // The encoding of an index with one claim for `target`, on which all colluders agree.
   [[nodiscard]] static Bytes make_invented_index(const overlay::ServiceBuild& target);
   // The record of a datagram that holds a whole alert.

@@ -214,7 +214,7 @@ std::vector<Bytes> make_datagram_seeds() {
            HeartbeatPoll{1, heartbeats}, HeartbeatList{0, heartbeats}, RoundCall{true},
            StatementDemand{{1, 2}, true, {0, 3}}, StatementRequest{}, StatementReply{},
            StatementBatch{{1, 2}, 1, {ShortHash{}}, {{1}}}, BoostRequest{}, EpochVotes{1, {{3}}},
-           EpochNotice{1}}) {
+           EpochNotice{1}, AgreementRequest{1}, AgreementReply{1}}) {
     const Bytes payload = encode_datagram(datagram);
     seeds.push_back(join_parts({payload, "\x11", payload, "\x40"}));
   }

@@ -293,6 +293,17 @@ TEST_P(LeaseRequirement, withheld_alerts_do_not_hold_the_fleet_closed) {
   expect_opening_of_closed_fleet("invent-index", 3s + overlay::kLeaseDuration);
 }
 
+TEST_P(LeaseRequirement, deferred_and_trickled_alerts_hold_the_fleet_closed_only_for_a_poll) {
+  start_congested_fleet(0.15);
+  turn_hostile("stall-alert");
+  isolate_every_site(6s);
+  fleet_->run_for(6s);
+  const TimePoint heal_time = fleet_->get_time();
+  expect_traffic_below(kCeilingMegabits, 20s);
+  EXPECT_TRUE(wait_until_serving(160s));
+  fmt::print("opening_ms={}\n", to_milliseconds(fleet_->get_time() - heal_time));
+}
+
 TEST_P(LeaseRequirement, traffic_stays_below_the_ceiling_in_every_state) {
   settings_.network.wan_round_trip = 280ms;
   start_sites(list_site_sizes());

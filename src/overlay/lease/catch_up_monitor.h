@@ -18,6 +18,7 @@ class CatchUpMonitor {
 
   [[nodiscard]] wan::AlertDigest get_alert_digest() { return wan_.attest_alerts(); }
   [[nodiscard]] bool has_backlog() const { return wan_.has_backlog(); }
+  [[nodiscard]] wan::IndexHash hash_verified_claims() { return wan_.hash_verified_claims(); }
   // Fetches the alerts that `witness` held under `alert_digest`. Returns whether all are processed.
   [[nodiscard]] bool catch_up_with(HostIndex witness, const wan::AlertDigest& alert_digest) {
     return wan_.catch_up_with(witness, alert_digest);

@@ -154,9 +154,23 @@ struct EpochNotice {
   TOCSIN_WIRE_FIELDS(epoch);
 };
 
-using Datagram = std::variant<HeartbeatBundle, ForwardedHeartbeats, HeartbeatPoll, HeartbeatList,
-                              RoundCall, StatementDemand, StatementRequest, StatementReply,
-                              StatementBatch, BoostRequest, EpochVotes, EpochNotice>;
+// From a closed witness to a host of the FleetPoll's sample.
+struct AgreementRequest {
+  std::uint64_t poll_id = 0;
+  wan::IndexHash claim_hash;
+  TOCSIN_WIRE_FIELDS(poll_id, claim_hash);
+};
+
+// The sender's builds and verified claims have that hash.
+struct AgreementReply {
+  std::uint64_t poll_id = 0;
+  TOCSIN_WIRE_FIELDS(poll_id);
+};
+
+using Datagram =
+    std::variant<HeartbeatBundle, ForwardedHeartbeats, HeartbeatPoll, HeartbeatList, RoundCall,
+                 StatementDemand, StatementRequest, StatementReply, StatementBatch, BoostRequest,
+                 EpochVotes, EpochNotice, AgreementRequest, AgreementReply>;
 
 // Other first bytes belong to the flood.
 [[nodiscard]] inline bool is_lease_datagram(ByteView payload) {

@@ -12,6 +12,8 @@ constexpr Duration kCatchUpGracePeriod = 500ms;
 // A shorter lease would probably end before it is renewed.
 constexpr Duration kMinOpeningRemainder = 1s;
 constexpr Duration kCatchUpPollInterval = 50ms;
+// Withheld alerts have timed out by then.
+constexpr Duration kFleetPollDelay = 5s;
 
 // Periodic rounds have found a restarted witness by then.
 constexpr Duration kMaxDiscoveryDelay = 1min;
@@ -37,6 +39,7 @@ void Lease::start(Duration delay) {
 void Lease::handle_membership_change() {
   state_.set_epoch(0);
   survey_.reset_relays();
+  fleet_poll_.cancel_poll();
   election_.reset_votes();
   relay_.reset_rounds();
   witness_.reset_destinations();
@@ -69,6 +72,7 @@ void Lease::close_lease() {
   catch_up_.handle_lease_closed();
   relay_.restart_turns();
   contact_time_ = kNever;
+  fleet_poll_.cancel_poll();
   for (WitnessEntry& entry : state_.table.get_entries()) entry.attestation = {};
   client_.reset_backoff();
   evaluation_time_ = get_time();
@@ -112,7 +116,7 @@ void Lease::fill_status(NodeStatus& status, TimePoint current_time) const {
 void Lease::run() {
   detect_lapse();
   if (get_time() >= tick_time_) run_tick();
-  const std::array<Component*, 3> roles{&client_, &relay_, &witness_};
+  const std::array<Component*, 4> roles{&client_, &relay_, &witness_, &fleet_poll_};
   do {
     for (auto& queue = state_.local_datagrams; !queue.empty(); queue.pop_front()) {
       dispatch_datagram(context_.self, queue.front());
@@ -166,6 +170,10 @@ void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
     election_.handle_votes(sender, *votes);
   } else if (const auto* notice = std::get_if<EpochNotice>(&datagram)) {
     election_.handle_notice(sender, *notice);
+  } else if (const auto* agreement_request = std::get_if<AgreementRequest>(&datagram)) {
+    fleet_poll_.handle_request(sender, *agreement_request);
+  } else if (const auto* agreement = std::get_if<AgreementReply>(&datagram)) {
+    fleet_poll_.handle_reply(sender, *agreement);
   } else if (context_.membership->is_same_site(context_.self, sender)) {
     dispatch_site_datagram(sender, datagram);
   }
@@ -199,6 +207,9 @@ void Lease::detect_lapse() {
 void Lease::try_open_lease() {
   for (WitnessEntry& entry : state_.table.get_entries()) {
     Attestation& attestation = entry.attestation;
+    // A witness that served before the contact may have been cut off together with this host.
+    if (attestation.arrival_time + kLeaseDuration <= std::min(contact_time_, get_time()))
+      attestation.is_serving = false;
     if (attestation.is_caught_up || !state_.table.is_attested(entry)) continue;
     attestation.is_caught_up = catch_up_.catch_up_with(entry.host, attestation.alert_digest);
     if (!attestation.is_caught_up) evaluation_time_ = get_time() + kCatchUpPollInterval;
@@ -213,7 +224,10 @@ void Lease::try_open_lease() {
     has_pending_witness |= state.pending_count > 0;
   }
   contact_time_ = has_contact ? std::min(contact_time_, get_time()) : kNever;
+  if (!has_contact) fleet_poll_.cancel_poll();
   if (end_time == kNever) return;
+  if (get_time() < end_time && get_time() >= contact_time_ + kFleetPollDelay)
+    fleet_poll_.start_poll();
   // An alert whose origin has gone may be known to few hosts.
   const TimePoint grace_end_time = std::max(end_time, contact_time_ + kCatchUpGracePeriod);
   if (has_pending_witness || catch_up_.has_optional_work()) end_time = grace_end_time;
@@ -223,13 +237,15 @@ void Lease::try_open_lease() {
     evaluation_time_ = get_time() + kCatchUpPollInterval;
     return;
   }
+  fleet_poll_.cancel_poll();
   context_.is_lease_open = true;
   state_.open_time = get_time();
   set_deadline(state_.table.compute_deadline());
 }
 
 CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& committee) const {
-  CatchUpState state{.contact_time = std::min(contact_time_, get_time()),
+  CatchUpState state{.has_fleet_agreement = fleet_poll_.has_agreement(),
+                     .contact_time = std::min(contact_time_, get_time()),
                      .progress_time = catch_up_.get_progress_time()};
   std::set<wan::IndexHash> claim_sets;
   for (const WitnessEntry& entry : state_.table.get_entries()) {
@@ -241,9 +257,7 @@ CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& commit
       continue;
     } else if (attestation.is_caught_up) {
       ++state.caught_up_count;
-      // A witness that served before the contact may have been cut off together with this host.
-      if (attestation.is_serving && attestation.arrival_time + kLeaseDuration > state.contact_time)
-        ++state.serving_count;
+      if (attestation.is_serving) ++state.serving_count;
     } else {
       ++state.pending_count;
       state.has_plausible_digest = state.has_plausible_digest || attestation.has_backlog ||

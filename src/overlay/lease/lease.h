@@ -2,6 +2,7 @@
 
 #include "overlay/lease/catch_up_monitor.h"
 #include "overlay/lease/committee_election.h"
+#include "overlay/lease/fleet_poll.h"
 #include "overlay/lease/heartbeat_exchange.h"
 #include "overlay/lease/opening_rule.h"
 #include "overlay/lease/relay.h"
@@ -51,6 +52,7 @@ class Lease : public Component {
   HeartbeatExchange exchange_{state_};
   RelaySurvey survey_{state_};
   CommitteeElection election_{state_};
+  FleetPoll fleet_poll_{context_, state_, catch_up_};
 
   TimePoint deadline_;  // The guard's.
   TimePoint tick_time_;

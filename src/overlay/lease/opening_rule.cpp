@@ -14,8 +14,9 @@ TimePoint compute_catch_up_end_time(const WitnessTable::CommitteeView& committee
                                     const CatchUpState& state) {
   if (state.caught_up_count < committee.quorum) return kNever;
   if (committee.quorum == 0) return state.contact_time;
-  // Either count includes an honest witness of the main part of the fleet.
-  if (state.caught_up_count + committee.min_informed_count > committee.witness_count ||
+  // Each count includes an honest host of the main part of the fleet.
+  if (state.has_fleet_agreement ||
+      state.caught_up_count + committee.min_informed_count > committee.witness_count ||
       state.serving_count >= std::max(committee.max_hostile_count + 1, committee.quorum - 1)) {
     return state.contact_time;
   }

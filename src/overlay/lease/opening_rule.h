@@ -11,8 +11,9 @@ struct CatchUpState {
   std::size_t pending_count = 0;    // The other witnesses with a statement.
   // One of their digests has resolved into an index, or two agree, or a witness reports a backlog.
   bool has_plausible_digest = false;
-  TimePoint contact_time;   // Since when a quorum has statements.
-  TimePoint progress_time;  // When a transfer from a pending witness last advanced.
+  bool has_fleet_agreement = false;  // From the FleetPoll.
+  TimePoint contact_time;            // Since when a quorum has statements.
+  TimePoint progress_time;           // When a transfer from a pending witness last advanced.
 };
 
 // A host waits for a transfer no longer than the largest alert takes on the worst supported link.

@@ -33,6 +33,12 @@ Duration get_clock(const StatementContent& content) {
   return std::chrono::milliseconds(content.clock_ms);
 }
 
+// How often a closed host asks whether a witness has opened. One interval for all witnesses would
+// make the requests a burst.
+Duration compute_opening_check_interval(const WitnessEntry& entry) {
+  return 10s + 100ms * static_cast<int>(entry.host_id % 128);
+}
+
 }  // namespace
 
 void WitnessTable::set_committee(const Committee& committee) {
@@ -164,7 +170,8 @@ void WitnessTable::add_statement(WitnessEntry& entry, const StatementContent& co
   }
   entry.record.add_statement(content.chain_id, get_clock(content), nonce_time,
                              context_.current_time);
-  if (needs_attestation(entry) && nonce_time >= context_.lease_close_time) {
+  if ((needs_attestation(entry) || (content.is_serving && awaits_opening(entry))) &&
+      nonce_time >= context_.lease_close_time) {
     entry.attestation = {context_.current_time, content.alert_digest, content.is_serving,
                          content.has_backlog};
     entry.record.clear_slip();
@@ -184,10 +191,18 @@ bool WitnessTable::needs_attestation(const WitnessEntry& entry) const {
           context_.current_time >= entry.attestation.arrival_time + kAttestationRetryInterval);
 }
 
+bool WitnessTable::awaits_opening(const WitnessEntry& entry) const {
+  return !context_.is_lease_open && !entry.attestation.is_serving &&
+         context_.current_time >=
+             entry.attestation.arrival_time + compute_opening_check_interval(entry);
+}
+
 bool WitnessTable::needs_statement(const WitnessEntry& entry) const {
+  const Duration max_age =
+      awaits_opening(entry) ? compute_opening_check_interval(entry) : kMaxStatementAge / 2;
   return &entry != own_entry_ && context_.current_time >= context_.lease_close_time &&
          (needs_attestation(entry) || get_age(entry) > kLeaseDuration - kUrgentRemainder ||
-          context_.current_time > entry.record.get_nonce_time() + kMaxStatementAge / 2);
+          context_.current_time > entry.record.get_nonce_time() + max_age);
 }
 
 TimePoint WitnessTable::compute_deadline() const {

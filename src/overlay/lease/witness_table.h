@@ -99,6 +99,7 @@ class WitnessTable {
   [[nodiscard]] TimePoint compute_deadline(const CommitteeView& committee) const;
 
  private:
+  [[nodiscard]] bool awaits_opening(const WitnessEntry& entry) const;
   [[nodiscard]] bool needs_attestation(const WitnessEntry& entry) const;
   // Removes entries without a committee, and restores the order by tag.
   void index_entries();

@@ -61,19 +61,24 @@ std::size_t compute_quorum(std::size_t witness_count, std::size_t max_count_in_t
   return std::max(min_quorum, std::min(half, std::max(kLargeFleetQuorum, max_count_in_third + 1)));
 }
 
-// The most witnesses that a set of `member_count` hosts contains, except with probability 1e-6. It
-// is exact if every host is a witness.
-std::size_t count_max_sampled_witnesses(std::size_t member_count, std::size_t host_count) {
-  if (host_count <= kMaxWitnessCount) return member_count;
+// The most hosts of a sample that a set of `member_count` hosts contains, except with probability
+// 1e-6. It is exact if the sample is the whole fleet.
+std::size_t count_max_sampled_hosts(std::size_t member_count, std::size_t host_count,
+                                    std::size_t sample_count) {
+  if (host_count <= sample_count) return member_count;
   constexpr double kDeviationCount = 4.75;
   const double share = static_cast<double>(member_count) / static_cast<double>(host_count);
-  const double variance = kMaxWitnessCount * share * (1 - share) *
-                          static_cast<double>(host_count - kMaxWitnessCount) /
+  const double mean = static_cast<double>(sample_count) * share;
+  const double variance = mean * (1 - share) * static_cast<double>(host_count - sample_count) /
                           static_cast<double>(host_count - 1);
-  return static_cast<std::size_t>(kMaxWitnessCount * share + kDeviationCount * std::sqrt(variance));
+  return static_cast<std::size_t>(mean + kDeviationCount * std::sqrt(variance));
 }
 
 }  // namespace
+
+std::size_t count_max_uninformed_hosts(std::size_t host_count, std::size_t sample_count) {
+  return count_max_sampled_hosts(host_count / 3 + host_count * 3 / 10, host_count, sample_count);
+}
 
 FleetLayout::FleetLayout(const std::vector<Member>& members) : positions_(members.size()) {
   std::map<std::uint16_t, std::vector<HostIndex>> hosts_by_site;
@@ -91,13 +96,12 @@ FleetLayout::FleetLayout(const std::vector<Member>& members) : positions_(member
 
   const std::size_t witness_count = std::min(host_count, kMaxWitnessCount);
   const auto counts = apportion_witnesses(sites, host_count, witness_count);
-  const std::size_t max_uninformed_count =
-      count_max_sampled_witnesses(host_count / 3 + host_count * 3 / 10, host_count);
+  const std::size_t max_uninformed_count = count_max_uninformed_hosts(host_count, witness_count);
   committees_.assign(
       std::min(kMaxCommitteeCount, 1 + host_count / kHostsPerStandbyCommittee),
       {.quorum =
            compute_quorum(witness_count, count_max_witnesses_in_third(sites, host_count, counts)),
-       .max_hostile_count = count_max_sampled_witnesses(host_count * 3 / 10, host_count),
+       .max_hostile_count = count_max_sampled_hosts(host_count * 3 / 10, host_count, witness_count),
        .min_informed_count = witness_count - max_uninformed_count,
        .witness_counts = std::vector<std::uint8_t>(cells_.size())});
   for (std::size_t index = 0; index < committees_.size(); ++index) {

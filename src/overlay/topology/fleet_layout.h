@@ -17,6 +17,11 @@ using Epoch = std::uint8_t;
 
 inline constexpr std::size_t kMaxWitnessCount = 128;
 
+// The most hosts of a sample that are hostile or in a given third of the fleet, except with
+// probability 1e-6.
+[[nodiscard]] std::size_t count_max_uninformed_hosts(std::size_t host_count,
+                                                     std::size_t sample_count);
+
 // The hosts whose evidence makes a lease.
 struct Committee {
   std::vector<HostIndex> witnesses;

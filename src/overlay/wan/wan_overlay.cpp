@@ -1,5 +1,7 @@
 #include "overlay/wan/wan_overlay.h"
 
+#include <set>
+
 namespace tocsin::overlay::wan {
 
 WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& checks)
@@ -69,6 +71,17 @@ void WanOverlay::handle_membership_change(const Membership& previous_membership)
 AlertDigest WanOverlay::attest_alerts() {
   uploader_.mark_as_witness();
   return index_.get_digest();
+}
+
+IndexHash WanOverlay::hash_verified_claims() {
+  std::set<std::uint64_t> keys;
+  for (const LocalService& service : context_.services) keys.insert(service.keys.build_key);
+  for (const ClaimIndex::IndexedRecord& record : index_.get_records(LogKind::Verified)) {
+    if (record.groups.verified < kProofGroupBit) keys.insert(record.claim_key);
+  }
+  Bytes encoding;
+  for (const std::uint64_t key : keys) append_big_endian(encoding, key);
+  return compute_index_hash(encoding);
 }
 
 bool WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& digest) {

@@ -21,6 +21,8 @@ class WanOverlay {
   // For a witness's statement. For the next minutes, any host may fetch what it covers.
   [[nodiscard]] AlertDigest attest_alerts();
   [[nodiscard]] bool has_backlog() const { return uploader_.has_backlog(); }
+  // Also covers this host's builds, because a host of another build need not hold an alert.
+  [[nodiscard]] IndexHash hash_verified_claims();
   // Returns whether this host has processed the alerts under a witness's digest that concern its
   // services. Otherwise it fetches them while the calls continue.
   [[nodiscard]] bool catch_up_with(HostIndex witness, const AlertDigest& digest);
