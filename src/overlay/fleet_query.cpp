@@ -38,6 +38,10 @@ Result<> FleetQuery::start_query(const std::vector<HostIndex>& hosts, Duration t
   deadline_ = get_time() + timeout;
   next_result_index_ = 0;
   for (const HostIndex host : hosts) results_.push_back({.host = host});
+  // Absent hosts occupy the window longest, so they must not use up the timeout first.
+  std::stable_partition(results_.begin(), results_.end(), [&](const HostReport& result) {
+    return context_.membership->get_member(result.host).is_counted;
+  });
   schedule_run();
   return {};
 }
@@ -45,6 +49,7 @@ Result<> FleetQuery::start_query(const std::vector<HostIndex>& hosts, Duration t
 void FleetQuery::finish_query() {
   if (!handler_) return;
   pending_hosts_.clear();
+  std::ranges::sort(results_, {}, &HostReport::host);
   std::exchange(handler_, {})(std::exchange(results_, {}));
 }
 

@@ -63,8 +63,8 @@ class Node {
   // until then, checks with the same claim wait and a closed lease stays closed.
   void handle_filter_enforced(const Claim& claim, TimePoint current_time);
 
-  // Asks each of `hosts` (which may include this one) for its self-report, in
-  // that order and 256 at a time. `handler` runs once, within `timeout`, inside a call to the Node.
+  // Asks each of `hosts` (which may include this one) for its self-report. `handler` runs once,
+  // within `timeout` and inside a call to the Node, with the results in index order.
   // Fails if a query is already running.
   [[nodiscard]] Result<> start_fleet_query(const std::vector<HostIndex>& hosts, Duration timeout,
                                            FleetQueryHandler handler, TimePoint current_time);

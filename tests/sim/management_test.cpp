@@ -111,6 +111,18 @@ TEST_P(Management, fleet_query_ends_at_its_timeout) {
   EXPECT_EQ(reports_.back().state, HostReport::State::NotAsked);
 }
 
+TEST_P(Management, fleet_query_asks_installed_hosts_first) {
+  std::vector<HostSpec> hosts(1000, {.is_counted = false});
+  hosts.front().is_counted = hosts.back().is_counted = true;
+  create_fleet(hosts);
+  for (const HostIndex host : {0, 999}) get_host(host).start_agent();
+  fleet_->run_for(1s);
+  ASSERT_TRUE(start_query(1000, 1s));
+  fleet_->run_for(2s);
+  ASSERT_EQ(reports_.size(), 1000);
+  EXPECT_EQ(reports_.back().state, HostReport::State::Answered);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Management, list_seeds());
 
 }  // namespace
