@@ -44,7 +44,8 @@ class Client {
                              SessionHandler handler) = 0;
 };
 
-// Makes all later sessions offer only this key exchange group. Returns false if it is unknown.
+// Makes all later sessions offer only these colon-separated groups. Returns false if one is
+// unknown.
 [[nodiscard]] bool set_tls_group(const std::string& name);
 
 }  // namespace tocsin::drill

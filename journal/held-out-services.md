@@ -81,3 +81,20 @@ It failed in 6 of 7 drills, always on host-6 with seed 1. Outside the drill, all
 audit draws from were sent to one host without harm. A first guess, that the variant in the host's
 `input_blocked` event had passed, was unfounded: the audit sends two. An untested hypothesis is that the
 allocation has more usable bytes in the screening replica than in the live service.
+
+## The second held-out set
+
+The toys above moved to `toys/services` once the engine had been tuned on them. Their successors in `toys/held_out` first
+met the agent at ff691b1. One run each. The drills (48 hosts, 30% hostile) ran on a machine with a load average of 45 to
+320. The load benchmark ran on idle 8-core machines, except for `permits`.
+
+| Toy | Drill, ms: plain; hardened | `benchmarks.protected_load`, all phases |
+|---|---|---|
+| `demurrage` | 73; 54 | Passed |
+| `shipments` | 479; 251 | Passed |
+| `tachographs` | 179; 428 | Passed |
+| `permits` | 1,014; 1,427 | **Failed** 295 and 289 of 300 sessions beside 1,000 variants/s, and 943 of 2,573 in the coverage phase |
+| `payroll` | **No alert** | **No filter**, so variants gained control |
+
+`permits` ran on six cores that a build was also using. Its run on an idle machine was void: the clients offered only
+X25519, and no session succeeded until they also offered the certificate's curve.

@@ -62,7 +62,7 @@ def parse_options(toys: dict[str, Toy]) -> argparse.Namespace:
     add_option("--variant-rate", type=float, default=1000, help="variants/s")
     add_option("--variants", type=int, default=10_000, help="in the coverage phase")
     add_option("--requests", type=int, default=100_000, help="benign, in the coverage phase")
-    add_option("--tls-group", help="the clients' key exchange, such as X25519 or P-384")
+    add_option("--tls-group", help="the clients' key exchange groups, such as X25519:P-256")
     add_option("--seed", type=int, default=1)
     add_option("--directory", type=Path, help="keep the agent's files and log in DIRECTORY/TOY")
     return parser.parse_args()
