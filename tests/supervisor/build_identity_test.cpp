@@ -76,5 +76,19 @@ TEST(BuildIdentityTest, includes_a_library_that_is_loaded_late_even_after_a_rest
   EXPECT_EQ(service.wait_for_start(2).build_id, extended.build_id);
 }
 
+TEST(BuildIdentityTest, excludes_libc_runtime_files_which_replicas_have_before_their_first_use) {
+  SupervisedService service(make_fixture_settings());
+  const RunningService original = service.wait_for_start();
+  FixturePool pool(original.replica_spec);
+  EXPECT_EQ(pool.run_command("iconv EUC-JP"), "ok");  // Its module links a second library.
+  for (const char* command : {"iconv ISO-8859-1//TRANSLIT", "setlocale C.utf8", "getpwnam root",
+                              "getservbyname http", "tzset Asia/Tokyo", "read /etc/localtime"}) {
+    EXPECT_EQ(pool.run_command(command), service.run_command(command)) << command;
+  }
+  for (const char* path : {"/etc/shadow", "/etc/resolv.conf"})
+    EXPECT_FALSE(ReplicaSpec(original.replica_spec).files.contains(path)) << path;
+  EXPECT_EQ(service.wait_for_start(1).build_id, original.build_id);
+}
+
 }  // namespace
 }  // namespace tocsin

@@ -50,16 +50,9 @@ bool is_outdated(const ReplicaFile& file, int current_descriptor) {
 
 bool is_public_system_file(const Path& path, int descriptor) {
   const Path real_path = read_descriptor_path(descriptor);
-  if (!is_within_directory(path.lexically_normal().native(), "/etc") &&
-      !is_within_directory(real_path.native(), "/etc"))
-    return false;
-  bool is_public =
-      !is_kernel_path(real_path) && (read_file_metadata(descriptor).mode & S_IROTH) != 0;
-  for (Path parent = real_path.parent_path(); is_public && parent.has_relative_path();
-       parent = parent.parent_path()) {
-    is_public = (read_file_metadata(parent).mode & S_IXOTH) != 0;
-  }
-  return is_public;
+  return (is_within_directory(path.lexically_normal().native(), "/etc") ||
+          is_within_directory(real_path.native(), "/etc")) &&
+         is_world_readable(real_path, read_file_metadata(descriptor).mode);
 }
 
 }  // namespace

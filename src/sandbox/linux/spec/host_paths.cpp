@@ -45,6 +45,15 @@ bool is_kernel_path(const Path& path) {
 
 bool is_elf_file(int descriptor) { return read_open_file(descriptor, 0, SELFMAG) == ELFMAG; }
 
+bool is_world_readable(const Path& path, unsigned mode) {
+  if (is_kernel_path(path) || (mode & S_IROTH) == 0) return false;
+  for (Path parent = path.parent_path(); parent.has_relative_path();
+       parent = parent.parent_path()) {
+    if ((read_file_metadata(parent).mode & S_IXOTH) == 0) return false;
+  }
+  return true;
+}
+
 bool is_script_or_configuration(const Path& path) {
   const auto& extensions = kScriptAndConfigurationExtensions;
   return std::find(extensions.begin(), extensions.end(), path.extension()) != extensions.end();

@@ -15,6 +15,8 @@ namespace tocsin {
 // True for /proc, /sys and /dev, which replicas never share with the host.
 [[nodiscard]] bool is_kernel_path(const Path& path);
 [[nodiscard]] bool is_elf_file(int descriptor);
+// True if `mode` and the directories above the canonical `path` let every user read it.
+[[nodiscard]] bool is_world_readable(const Path& path, unsigned mode);
 // Decides by the extension.
 [[nodiscard]] bool is_script_or_configuration(const Path& path);
 // True if spec.settings.files lets a replica execute `path`.

@@ -162,17 +162,21 @@ Result<> ReplicaSpecBuilder::add_file(const Path& path, FileRole role) {
   return add_open_file(path, std::move(file), role);
 }
 
+bool ReplicaSpecBuilder::insert_runtime_directory(const Path& directory) {
+  for (const std::string& private_path : private_paths_) {
+    if (is_within_directory(private_path, directory.native())) return false;
+  }
+  if (spec_.runtime_directories.insert(directory).second)
+    spec_.hidden_paths.merge(find_data_paths(directory));
+  return true;
+}
+
 bool ReplicaSpecBuilder::add_runtime_directory(const Path& path) {
   std::error_code error;
   const Path canonical_path = filesystem::weakly_canonical(spec_.working_directory / path, error);
   const std::optional<Path> directory = find_runtime_directory(spec_, canonical_path);
-  if (!directory) return false;
-  for (const std::string& private_path : private_paths_) {
-    if (is_within_directory(private_path, directory->native())) return false;
-  }
+  if (!directory || !insert_runtime_directory(*directory)) return false;
   add_symlinks(path);
-  if (spec_.runtime_directories.insert(*directory).second)
-    spec_.hidden_paths.merge(find_data_paths(*directory));
   return !is_hidden_path(spec_, canonical_path) ||
          (is_script_or_configuration(path) && add_file(path, FileRole::Support));
 }

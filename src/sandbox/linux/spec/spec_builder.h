@@ -58,6 +58,11 @@ class ReplicaSpecBuilder {
 
  private:
   [[nodiscard]] Result<> insert_file(const Path& destination, FileDescriptor file, FileRole role);
+  // Returns false if the canonical `directory` holds a private path.
+  [[nodiscard]] bool insert_runtime_directory(const Path& directory);
+  // Adds the public files that the C library loads on first use. A host must verify an alert even
+  // if no client has made its own service load them.
+  void add_libc_runtime_files();
   void add_directory_mode(const Path& directory, const Path& source);
   [[nodiscard]] Result<> add_libraries(const Path& path, const std::string& loader);
   [[nodiscard]] Result<> add_interpreter(std::string_view first_line);

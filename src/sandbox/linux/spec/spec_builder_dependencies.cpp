@@ -6,6 +6,7 @@
 #include "platform/child_process.h"
 #include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
@@ -16,8 +17,40 @@ constexpr const char* kSystemLoader = "/lib64/ld-linux-x86-64.so.2";
 constexpr std::array kHostSpecificPaths = {
     "/etc/group",         "/etc/hosts", "/etc/hosts.allow", "/etc/hosts.deny",
     "/etc/nsswitch.conf", "/etc/pam.d", "/etc/passwd",      "/etc/shells"};
+// For iconv, setlocale, gettext and tzset.
+constexpr std::array kLibcDirectories = {"/usr/lib/x86_64-linux-gnu/gconv", "/usr/lib64/gconv",
+                                         "/usr/lib/locale", "/usr/share/locale",
+                                         "/usr/share/zoneinfo"};
+// nsswitch.conf and resolv.conf are omitted: they select servers that a replica cannot reach.
+constexpr std::array kLibcFiles = {
+    "/etc/ethers",       "/etc/gai.conf",  "/etc/group",    "/etc/host.conf", "/etc/hosts",
+    "/etc/locale.alias", "/etc/localtime", "/etc/networks", "/etc/passwd",    "/etc/protocols",
+    "/etc/rpc",          "/etc/services",  "/etc/shells"};
+// For pthread_exit, pthread_cancel and backtrace.
+constexpr const char* kUnwindLibrary = "/lib/x86_64-linux-gnu/libgcc_s.so.1";
 
 }  // namespace
+
+void ReplicaSpecBuilder::add_libc_runtime_files() {
+  const auto resolve_public_path = [](const Path& path) {
+    std::error_code error;
+    const Path target = std::filesystem::canonical(path, error);
+    return !error && is_world_readable(target, read_file_metadata(target).mode)
+               ? std::optional(target)
+               : std::nullopt;
+  };
+  for (const char* path : kLibcDirectories) {
+    const std::optional<Path> directory = resolve_public_path(path);
+    if (directory && insert_runtime_directory(*directory)) add_symlinks(path);
+  }
+  for (const char* path : kLibcFiles) {
+    if (resolve_public_path(path) &&
+        !is_within_any_directory(add_symlinks(path).native(), spec_.runtime_directories)) {
+      std::ignore = add_file(path, FileRole::Support);
+    }
+  }
+  std::ignore = add_file(kUnwindLibrary, FileRole::Support);
+}
 
 Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
   const Path canonical_path = add_symlinks(path);

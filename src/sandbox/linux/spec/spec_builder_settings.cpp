@@ -109,8 +109,7 @@ Result<> ReplicaSpecBuilder::add_configured_paths() {
        {"/tmp", "/var/tmp", "/var/log", "/run", "/var/run", "/dev/shm", "."}) {
     add_scratch_directory(directory);
   }
-  // glibc loads this library on the first pthread_exit, pthread_cancel or backtrace.
-  std::ignore = add_file("/lib/x86_64-linux-gnu/libgcc_s.so.1", FileRole::Support);
+  add_libc_runtime_files();
   for (const std::string& directory : spec_.settings.scratch_directories) {
     add_scratch_directory(directory);
   }
