@@ -235,10 +235,12 @@ double Reconciler::send_request(HostIndex host, Goal& goal, double max_alert_byt
     send_datagram(context_, host, NodeRequest{{draw_key(goal.gaps.node_hashes)}});
     return 1;
   }
-  send_datagram(context_, host,
-                ClaimRequest{draw_key(goal.gaps.claim_keys),
+  const ClaimRequest request{draw_key(goal.gaps.claim_keys),
                              static_cast<std::uint32_t>(std::clamp<double>(
-                                 max_alert_bytes, kSmallAlertBytes, kMaxEncodedAlertBytes))});
+                                 max_alert_bytes, kSmallAlertBytes, kMaxEncodedAlertBytes))};
+  std::uint32_t& max_requested_bytes = max_requested_bytes_[host];
+  max_requested_bytes = std::max(max_requested_bytes, request.max_alert_bytes);
+  send_datagram(context_, host, request);
   return kClaimRequestCost;
 }
 

@@ -29,7 +29,9 @@ class Reconciler : public Component {
   // True if catch-up with `witness` has got past the root of its index, so the digest is not
   // random.
   [[nodiscard]] bool has_resolved_digest(HostIndex witness) const;
-  [[nodiscard]] bool is_catching_up_with(HostIndex host) const { return catch_ups_.contains(host); }
+  [[nodiscard]] bool has_requested_alert(HostIndex witness, std::size_t alert_bytes) const {
+    return catch_ups_.contains(witness) && alert_bytes <= max_requested_bytes_.get_value(witness);
+  }
   // When catch-up last gained an index node or part of an alert anywhere in this site, or was
   // deferred by a witness's upload budget or by an inconclusive check.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
@@ -68,6 +70,7 @@ class Reconciler : public Component {
   std::map<HostIndex, Goal> catch_ups_;
   std::map<HostIndex, Goal> repairs_;
   BoundedMap<IndexHash, bool, 4096> missing_nodes_;
+  BoundedMap<HostIndex, std::uint32_t, 4 * kMaxWitnessCount> max_requested_bytes_;
   TokenBucket<16, 100> site_repair_budget_;
   TimePoint notice_time_ = kDistantPast;
   TimePoint progress_time_ = kDistantPast;

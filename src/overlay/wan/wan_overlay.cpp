@@ -30,7 +30,8 @@ void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView paylo
   } else if (auto* node = std::get_if<IndexNode>(&*datagram)) {
     reconciler.handle_node(sender, compute_index_hash(payload), std::move(*node));
   } else if (auto* chunk = std::get_if<RecordChunk>(&*datagram)) {
-    if (admit_chunk(*sender) && downloader.handle_chunk(*sender, std::move(*chunk)))
+    if (admit_chunk(*sender, chunk->record.alert_bytes) &&
+        downloader.handle_chunk(*sender, std::move(*chunk)))
       reconciler.handle_transfer_progress(*sender);
   } else if (std::holds_alternative<ClaimDeferral>(*datagram)) {
     reconciler.handle_transfer_progress(*sender);
@@ -89,9 +90,10 @@ bool WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& digest) {
          reconciler.catch_up_with(witness, digest);
 }
 
-bool WanOverlay::admit_chunk(HostIndex sender) {
+bool WanOverlay::admit_chunk(HostIndex sender, std::size_t alert_bytes) {
   return context_.settings.is_flooding_enabled &&
-         (partners_.may_send_alerts(sender) || reconciler.is_catching_up_with(sender)) &&
+         (partners_.may_send_alerts(sender) ||
+          reconciler.has_requested_alert(sender, alert_bytes)) &&
          context_.get_account(context_.get_host_id(sender))
              .message_budget.try_take_tokens(context_.current_time);
 }

@@ -29,7 +29,7 @@ class WanOverlay {
 
  private:
   // Whether `sender` may send this host a chunk now.
-  [[nodiscard]] bool admit_chunk(HostIndex sender);
+  [[nodiscard]] bool admit_chunk(HostIndex sender, std::size_t alert_bytes);
 
   Context& context_;
   PartnerTable partners_{context_};
