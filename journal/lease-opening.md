@@ -59,6 +59,9 @@ Real processes on reserved cores, one run each.
 At 95 hosts per core, before that last change, agents ran 2.5 s late and closed. About 20 were still closed 50 s later on the saturated
 cores; the cause was not found.
 
+A later run of 190 hosts on 2 cores (once) left 21 gates closed for 26 to 33 s, all for lack of a quorum, while others
+reopened. With the affinity widened to 6 cores, all 21 opened within 2.1 s, so no state was stuck.
+
 ## Alert keys
 
 They have 128 bits. Reducing all leaves from 64 to 56 entries added a level to 1% of the catch-ups with 10,000 alerts, so only
