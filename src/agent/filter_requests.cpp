@@ -93,7 +93,8 @@ AsyncStore::CommitHandler make_change_handler(const Agent& agent, const ListedFi
           make_error("the change is in force but not yet saved: {}", commit.error().message));
     }
     agent.get_context().guard.get_status([filter, send_reply](const auto& /*status*/) {
-      filter.catalog->get_live_enforcement().call_when_enforced([filter, send_reply] { send_reply(describe_listed_filter(filter)); });
+      filter.catalog->get_live_enforcement().call_when_enforced(
+          [filter, send_reply] { send_reply(describe_listed_filter(filter)); });
     });
   };
 }

@@ -47,7 +47,7 @@ struct GuardCounters {
   std::uint64_t unscreened_frame_count = 0;  // Forwarded under execution filters alone.
   std::uint64_t shed_count = 0;              // Input that could be neither screened nor forwarded.
   std::uint64_t diverged_count = 0;  // Exchanges that the shared replica answered differently.
-  };
+};
 
 struct GuardCounterField {
   std::string_view name;
@@ -77,7 +77,7 @@ inline constexpr auto kGuardCounterFields = std::to_array<GuardCounterField>({
     {"unscreened_frame_count", &GuardCounters::unscreened_frame_count},
     {"shed_count", &GuardCounters::shed_count},
     {"diverged_count", &GuardCounters::diverged_count},
-    });
+});
 
 struct GuardServiceStatus {
   std::string name;
