@@ -48,6 +48,7 @@ void BenignDriver::send_checked_session(std::size_t host, Exchanges exchanges,
           context_.record.add_host_event(host, "benign_failed",
                                          {{"sent_unix_ns", sent_time.count()},
                                           {"has_wrong_reply", result.has_wrong_reply},
+                                          {"has_reused_login", result.has_reused_login},
                                           {"error", result.error}});
         }
         handler(result);

@@ -2,6 +2,7 @@
 
 #include "drill/audit.h"
 #include "drill/benign_driver.h"
+#include "drill/client.h"
 #include "drill/clock_sync.h"
 #include "drill/disk_faults.h"
 #include "drill/fault_injector.h"
@@ -31,6 +32,8 @@ constexpr Duration kDefaultMultiMachineDuration = 10s;
 // machines keep their leases during their audits.
 constexpr Duration kLingerTime = 10s;
 constexpr Duration kLingerTimePerHost = 200ms;
+// What common clients offer. A machine's OpenSSL configuration can prefer a far slower group.
+constexpr const char* kTlsGroups = "X25519:P-256:P-384";
 
 // The directory of the hosts' files. Destruction waits for the orphaned helpers of killed agents,
 // which may still be using it.
@@ -281,6 +284,8 @@ Result<Record> open_record(const DrillPlan& plan, const ServiceIdentity& identit
 FleetHistory run_drill(const DrillPlan& plan) {
   raise_descriptor_limit();
   raise_own_priority();
+  if (!set_tls_group(kTlsGroups))
+    print_progress_message(fmt::format("OpenSSL lacks groups={}; using its defaults", kTlsGroups));
   if (!plan.is_multi_machine()) require_success(enter_private_network());
   const FleetDirectory directory(plan.options.directory);
   std::optional<ChildProcess> toy_backend;

@@ -7,8 +7,10 @@
 #include "config/local_fleet.h"
 #include "drill/client.h"
 #include "drill/fleet_files.h"
+#include "drill/progress.h"
 #include "drill/require.h"
 #include "drill/wine_host.h"
+#include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/local_socket.h"
 
@@ -20,6 +22,7 @@ using namespace std::chrono_literals;
 constexpr Duration kStartupTimeout = 60s;
 constexpr Duration kStartupTimeoutPerHost = 200ms;
 constexpr Duration kFirstFilterTimeout = 60s;
+constexpr Duration kFirstFilterNoticeInterval = 5s;
 constexpr std::size_t kLogTailBytes = 2000;
 constexpr std::string_view kLogFileName = "output.log";
 
@@ -36,6 +39,19 @@ std::string read_lines(const Path& path, std::uint64_t offset) {
   std::string text = file ? read_open_file(file->get(), offset).value_or("") : "";
   text.resize(text.rfind('\n') + 1);
   return text;
+}
+
+// Returns the host's progress towards a filter since its last one.
+std::string describe_detection(const Path& data_directory) {
+  std::string description;
+  for (const Json& event : parse_event_lines(read_lines(data_directory / "events.jsonl", 0))) {
+    const std::string name = event.value("event", "");
+    if (name == "service_crashed") description = "the service crashed, but no alert was raised";
+    if (name == "crash_unexplained") description = event.value("reason", name);
+    if (name == "alert_raised") description = "an alert was raised";
+    if (name == "filter_saved") description.clear();
+  }
+  return description.empty() ? "the trigger caused no crash or alert" : description;
 }
 
 Result<ServiceIdentity> identify_build(const DrillPlan& plan, EventLoop& loop, bool is_windows) {
@@ -64,9 +80,15 @@ Result<ServiceIdentity> identify_build(const DrillPlan& plan, EventLoop& loop, b
       identity.bug_ids = fleet.list_saved_filter_ids(0);
       return identity.bug_ids.size() > bug_index;
     };
-    if (!loop.wait_until(has_filter, kFirstFilterTimeout)) {
-      return make_error("a single host saved no filter for bug {} of toy={}: {}", bug_index + 1,
-                        plan.options.toy_name, fleet.read_log_tail(0));
+    const TimePoint deadline = get_current_time() + kFirstFilterTimeout;
+    while (!loop.wait_until(has_filter, kFirstFilterNoticeInterval)) {
+      if (get_current_time() >= deadline) {
+        return make_error("a single host saved no filter for bug {} of toy={}: {}", bug_index + 1,
+                          plan.options.toy_name, fleet.read_log_tail(0));
+      }
+      print_progress_message(fmt::format("A single host has no filter yet for bug {} of toy={}: {}",
+                                         bug_index + 1, plan.options.toy_name,
+                                         describe_detection(fleet.get_data_directory(0))));
     }
   }
   return identity;

@@ -74,7 +74,8 @@ bool apply_host_event(FleetHistory& history, HostHistory& host, const std::strin
     host.gate_closure_times.push_back(time);
   } else if (name == "benign_failed") {
     host.benign_failures.push_back({UnixTime(event.at("sent_unix_ns").get<std::int64_t>()), time,
-                                    event.at("has_wrong_reply"), event.at("error")});
+                                    event.at("has_wrong_reply"), event.at("error"),
+                                    event.value("has_reused_login", false)});
   } else if (name == "status_read") {
     host.status = event;
   } else if (name == "host_audited") {

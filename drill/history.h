@@ -49,6 +49,7 @@ struct BenignFailure {
   UnixTime end_time{};
   bool has_wrong_reply = false;
   std::string error;
+  bool has_reused_login = false;
 };
 
 // What was observed about one host. Vectors are in order of observation.

@@ -223,7 +223,8 @@ void add_failures(const FleetHistory& history, const Json& report, scenario::Sum
 }  // namespace
 
 FailureCause classify_failure(const HostHistory& host, const BenignFailure& failure) {
-  if (failure.has_wrong_reply) return FailureCause::Blocked;
+  // A restarted service has lost its logins, and correctly refuses their tokens.
+  if (failure.has_wrong_reply && !failure.has_reused_login) return FailureCause::Blocked;
   if (host.infection_time <= failure.end_time) return FailureCause::Infection;
   if (overlaps_worm_crash(host, failure)) return FailureCause::WormCrash;
   return is_interrupted(host, failure.start_time, failure.end_time) ? FailureCause::InjectedFault

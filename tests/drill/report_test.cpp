@@ -52,10 +52,11 @@ class DrillReport : public testing::Test {
   }
 
   void add_benign_failure(std::size_t host, Duration start_time, Duration end_time,
-                          bool has_wrong_reply = false) {
+                          bool has_wrong_reply = false, bool has_reused_login = false) {
     add_event(host, end_time, "benign_failed",
               {{"sent_unix_ns", to_local_time(host, start_time)},
                {"has_wrong_reply", has_wrong_reply},
+               {"has_reused_login", has_reused_login},
                {"error", "reset"}});
   }
 
@@ -103,6 +104,13 @@ TEST_F(DrillReport, excuses_a_lost_request_only_during_a_crash_of_that_host) {
   EXPECT_EQ(report.at("benign_lost_to_crash_count"), 1);
   EXPECT_EQ(report.at("benign_blocked_count"), 4);
   EXPECT_EQ(report.at("passed"), false);
+}
+
+TEST_F(DrillReport, excuses_a_refused_login_token_only_across_a_crash) {
+  add_benign_failure(0, 990ms, 1012ms, /*has_wrong_reply=*/true, /*has_reused_login=*/true);
+  EXPECT_EQ(build_merged_report().at("passed"), true);
+  add_benign_failure(0, 1011ms, 1012ms, /*has_wrong_reply=*/true, /*has_reused_login=*/true);
+  EXPECT_EQ(build_merged_report().at("benign_blocked_count"), 1);
 }
 
 TEST_F(DrillReport, excuses_a_fault_only_until_the_host_recovers) {
