@@ -28,3 +28,6 @@ Replicas are patched after their start. With the live fix alone, a service that 
 was never covered, not even after a restart, and each of three benign requests cost a traced run (14 to 75 ms; real
 processes, busy machine). Replicas now skip the installation, like `PR_SET_DUMPABLE`; their confinement never
 depended on it. The cost: a service that tests its own filter with a forbidden call sees that call run in a replica.
+
+That rule first skipped the checkpoint's own filter too, so restored replicas kept the effects of system calls. The checkpoint
+tests caught it. Figures taken from ff691b1 to 2bc58fa include that fault.

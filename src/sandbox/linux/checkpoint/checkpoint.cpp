@@ -14,6 +14,7 @@
 #include "platform/linux/process/watchpoints.h"
 #include "sandbox/linux/checkpoint/call_injection.h"
 #include "sandbox/linux/checkpoint/reversible_calls.h"
+#include "sandbox/linux/confinement/syscall_policy.h"
 
 namespace tocsin {
 namespace {
@@ -59,7 +60,7 @@ bool install_filter(CallInjector& injector, const Bytes& instructions) {
   const Bytes header(reinterpret_cast<const char*>(program.data()), sizeof(program));
   return injector.run_call({SYS_seccomp,
                             {SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC,
-                             injector.place_data(header + instructions)}}) == 0;
+                             injector.place_data(header + instructions), kOwnFilterMarker}}) == 0;
 }
 
 }  // namespace

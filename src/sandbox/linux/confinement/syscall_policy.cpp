@@ -184,7 +184,8 @@ void skip_process_changes(SeccompPolicy& policy) {
   policy.add_rule(kReturnSuccess, SYS_seccomp,
                   {{0, Condition::MaskedEqual, SECCOMP_SET_MODE_FILTER},
                    {1, Condition::AllBitsClear, SECCOMP_FILTER_FLAG_NEW_LISTENER},
-                   {2, Condition::NotEqual, 0}});
+                   {2, Condition::NotEqual, 0},
+                   {3, Condition::NotEqual, kOwnFilterMarker}});
   // Lowering RLIMIT_CORE from 1 to 0 would enable the host's core_pattern pipe.
   policy.add_rule(kReturnSuccess, SYS_setrlimit, {{0, Condition::MaskedEqual, RLIMIT_CORE}});
   // A skipped call cannot return the old limit.

@@ -6,6 +6,9 @@
 // back to older interfaces; namespaces decide what the listed ones can reach.
 namespace tocsin {
 
+// A replica's seccomp(2) installs a filter only with this value in its unused fourth argument.
+inline constexpr std::uint32_t kOwnFilterMarker = 0x746f6373;
+
 // These stop a replica only for SIGKILL, which the replay must tell from one that comes from
 // outside.
 [[nodiscard]] bool is_signal_syscall(std::uint64_t number);
