@@ -72,3 +72,36 @@ leaves that list alerts are smaller.
 With fewer idle heartbeats, 26 of 200 seeds exceeded the 0.25 Mbit/s that liars and forgers may add.
 A small alert is now sent to one requester at most every 1.5 s, which saved 3 kB/s on one seed; 1 of 12 of those seeds still fails.
 Skipping most repairs of others' relayed alerts made no clear difference and was dropped.
+
+Counting the large site's sent bytes by datagram type showed why: fewer repairs left the spreader's repetitions of forgeries.
+Seed 20082, cumulative, with 49.3 kB/s idle and a limit of 80.5 (8ee6d9a):
+
+| Change | kB/s |
+|---|---|
+| None | 83.7 |
+| After 8 relayed alerts, repair skips unknown builds; repeated requests back off | 79.1 |
+| The first records of such a flood lose their later rounds | 75.2 |
+| Credit for a single chunk expires after 5 s | Not measured apart |
+
+I had guessed that the witnesses' reply budget supplied the repeated true alerts. Claim replies were only half of them.
+
+## Stalled forgeries
+
+The behaviour `stall-alert` lists an alert and then defers it or trickles chunks. After an outage of every site, 50 such hosts of 300
+held the fleet closed for 482 s on one of two seeds.
+
+| Option | Result |
+|---|---|
+| A shorter limit, a minimum rate, or a separate limit for deferrals | Rejected. A returning third needed 121 to 190 s for a true 1 MB alert at 15% loss (6 seeds), and a liar can imitate that transfer |
+| A limit that grows with the number of pending witnesses | Rejected on paper: it weakens P4 and gains little against 30% |
+| Every host polls a large sample | Rejected on paper: over 100 MB for a 700-host site |
+| Only witnesses poll, and the others follow the serving ones (0d33e44) | Chosen. With 30% liars, 61 to 68 s for 300 hosts (8 seeds), and 90 to 100 s for 4,800 in 60 sites (1 seed) |
+
+A host of another build need not hold a large alert, so it does not count as agreeing. That keeps P4, and leaves mixed fleets with
+the 8 minutes. By calculation, so does a fleet of thousands with few sites, where many witnesses share one link. Signed replies,
+shared within a site, would fix that case.
+
+| Finding | Change | Busiest second, Mbit/s |
+|---|---|---|
+| Asking every closed witness again after 10 s made a burst: 1.04 Mbit/s | An interval of 10 to 23 s for each witness | 0.93 at most (8 seeds) |
+| With 4,800 hosts, 1.15 Mbit/s: each trickled chunk caused up to ten requests | A chunk of an alert above the requested size is ignored (8318889) | 0.98 (1 seed) |
