@@ -1,5 +1,7 @@
 #include "drill/audit.h"
 
+#include <fmt/ranges.h>
+
 namespace tocsin::drill {
 namespace {
 
@@ -79,7 +81,11 @@ class Auditor {
 
   void check_service() {
     context_.send_session(host_, toy_.status_session, [this](const SessionResult& status) {
-      if (status.replies != initial_status_) return finish_audit("a variant harmed the service");
+      if (status.replies != initial_status_) {
+        return finish_audit(fmt::format(
+            "a variant harmed the service: replies={}, expected_replies={}, error=\"{}\"",
+            status.replies, initial_status_, status.error));
+      }
       benign_driver_.send_checked_session(
           host_, near_misses_, [this](const SessionResult& result) { finish_audit(result.error); });
     });
