@@ -69,3 +69,13 @@ answered, and the service never restarted (`TOCSIN_VARIANT_COUNT=1000`).
   scan of pending polls. With `max_connection_count = 64` on the drill's Windows hosts, 15 of 15 passed. While the
   wineserver was starved, variants also passed screening and reached the execution filter, probably because a replica
   that is silent for 50 ms counts as finished.
+
+## A restarted host passed variants unscreened
+
+The mixed drill with `crash:windows` sometimes failed its audit. With six drills at once on six to eight busy cores (real processes, Wine),
+variants reached the live service in 4 of 30 runs. Logging each skip showed why: the restarted guard had 64 waiting sessions, nearly all
+triggers, and its first screener needed over a second for a result. That counted as an overload, so all passed, and those passes made the
+attacker's address clean. Wrong guess: that a failed screener start had begun an outage.
+
+Until 64 inputs have passed a replica, that second now starts at the first result. No input then skipped, and no variant reached the
+service, in 24 runs. The cost: if the first replica starts slowly, a backlog waits for it.

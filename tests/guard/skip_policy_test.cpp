@@ -49,6 +49,17 @@ TEST_F(SkipPolicyTest, skips_unknown_clients_but_no_attacker_after_a_long_wait_i
   EXPECT_FALSE(review_input(ClientClass::Attacker, 4s, 1000));
 }
 
+TEST_F(SkipPolicyTest, does_not_count_the_first_screener_startup_as_an_overload) {
+  SkipPolicy new_policy(settings_);
+  new_policy.record_screener_startup(current_time_);
+  EXPECT_FALSE(new_policy.review_input({ClientClass::Unknown, 2s, 64}, current_time_));
+  EXPECT_TRUE(new_policy.review_input({ClientClass::Unknown, 3s, 64},
+                                      current_time_ + SkipPolicy::kMinUntestedWait));
+
+  policy_.record_screener_startup(current_time_);
+  EXPECT_TRUE(review_input(ClientClass::Unknown, 2s, 64, /*is_unusual=*/true));
+}
+
 TEST_F(SkipPolicyTest, ends_an_overload_when_the_load_falls) {
   EXPECT_TRUE(review_input(ClientClass::Clean, 50ms, 1000));
   for (int index = 0; index < 300; ++index) policy_.record_input(current_time_ += 1ms);

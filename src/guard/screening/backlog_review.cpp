@@ -152,6 +152,8 @@ void ScreeningPipeline::review_backlog() {
   isolation_pool_.set_throttled(flood_control_.is_cpu_congested(current_time));
   skip_policy_.review_service_delay(flood_control_.service_delay.get_delay(current_time),
                                     current_time);
+  if (shared_pool_.is_starting() || isolation_pool_.is_starting())
+    skip_policy_.record_screener_startup(current_time);
   const auto is_untried = [](const ScreeningJob& job) {
     return job.stage == ScreeningStage::Shared && !job.is_probable_exploit();
   };

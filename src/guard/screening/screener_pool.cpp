@@ -112,6 +112,7 @@ void ScreenerPool::attach_screener(std::uint64_t screener_id, FileDescriptor& so
 
 void ScreenerPool::handle_results(Screener& screener, const screening_wire::ResultBatch& batch) {
   screener.is_ready = true;
+  screener.has_results |= batch.results_size() > 0;
   screener.progress_time = get_current_time();
   screener.silent_duration = retry_delay_ = {};
   for (const screening_wire::Result& result : batch.results()) {

@@ -51,6 +51,9 @@ class ScreenerPool {
   [[nodiscard]] bool is_ready() const { return !screeners_.empty() && screeners_.front().is_ready; }
   // The first screener has had requests for a while, and no result.
   [[nodiscard]] bool is_stalled(TimePoint current_time) const;
+  [[nodiscard]] bool is_starting() const {
+    return !screeners_.empty() && !screeners_.front().has_results;
+  }
   // The last screener ended before it was ready.
   [[nodiscard]] bool has_failed() const { return retry_delay_ > Duration::zero() && !is_ready(); }
 
@@ -65,6 +68,7 @@ class ScreenerPool {
     std::size_t outstanding_bytes = 0;
     Duration silent_duration{};
     TimePoint progress_time;
+    bool has_results = false;
     bool is_ready = false;
   };
 

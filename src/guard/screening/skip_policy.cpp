@@ -32,6 +32,10 @@ void SkipPolicy::record_input(TimePoint current_time) {
     clean_clients_.overload_end_time = unknown_clients_.overload_end_time = {};
 }
 
+void SkipPolicy::record_screener_startup(TimePoint current_time) {
+  if (pass_count_ < kMinPassCount) startup_end_time_ = current_time + kMinUntestedWait;
+}
+
 void SkipPolicy::set_replica_availability(bool is_available, TimePoint current_time) {
   if (is_available) outage_start_time_.reset();
   if (!is_available && !outage_start_time_) outage_start_time_ = current_time;
@@ -56,7 +60,8 @@ bool SkipPolicy::should_skip_usual_input(ClientClass client_class, bool is_cut_o
 
 bool SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time) {
   const bool is_long_wait = input.wait_duration >= kMinUnknownInputWait;
-  const bool is_untested_wait_over = input.wait_duration >= kMinUntestedWait;
+  const bool is_untested_wait_over =
+      input.wait_duration >= kMinUntestedWait && current_time >= startup_end_time_;
   const bool is_tested = pass_count_ >= idle_pass_count_ + kMinPassCount ||
                          current_time < clean_clients_.overload_end_time + kMinOverloadPeriod;
   if ((is_tested || is_untested_wait_over) && input.wait_duration >= kMinCleanClientWait &&

@@ -79,6 +79,9 @@ class SkipPolicy {
   void record_exploit(ClientClass client_class, TimePoint current_time);
   // For a failure whose cause is not yet known. It may be the start of a flood.
   void suspend_skipping(TimePoint current_time);
+  // While a screener has no result yet. Before kMinPassCount passes nothing distinguishes benign
+  // input from exploits, so this time does not count towards kMinUntestedWait.
+  void record_screener_startup(TimePoint current_time);
   void set_replica_availability(bool is_available, TimePoint current_time);
 
   // True without a proven bug.
@@ -103,6 +106,7 @@ class SkipPolicy {
   TimePoint interval_start_time_;
   std::size_t interval_input_count_ = 0;
   double overload_rate_ = 0;  // The highest of the current overload, in inputs per second.
+  TimePoint startup_end_time_;
   std::optional<TimePoint> outage_start_time_;
 };
 
