@@ -72,12 +72,15 @@ TEST_F(UdpProxyTest, delivers_held_datagrams_to_an_ipv6_service) {
 TEST_F(UdpProxyTest, applies_a_new_filter_and_keeps_the_order_during_a_release) {
   start_guard();
   set_default_receive_buffer();
-  hold_datagrams(1, 1000);
+  // Windows does not pace a release, so there all datagrams must fit the receive buffer.
+  constexpr int kDatagramCount = kIsWindows ? 250 : 1000;
+  hold_datagrams(1, kDatagramCount);
   clients_[0].send_bytes("TRIGGER");
   open_gate();
   clients_[0].send_bytes("last");
   add_exact_filter({"TRIGGER"});
-  for (int index = 0; index < 1000; ++index) ASSERT_EQ(std::stoi(echo_datagram().substr(8)), index);
+  for (int index = 0; index < kDatagramCount; ++index)
+    ASSERT_EQ(std::stoi(echo_datagram().substr(8)), index);
   EXPECT_EQ(echo_datagram(), "last");
 }
 
