@@ -180,9 +180,9 @@ def check_convergence(history: History) -> Iterator[Check]:
         bugs = {bug for bug, time in proof_times.items() if time + FLOOD_SECONDS < listing["time"]}
         lacking = bugs - list_filter_bugs(listing)
         yield Check("a host ends with a filter for each bug", not lacking, listing, lacking)
-        before, after = (item for item in history["freight_status"] if item["host"] == host)
-        is_unharmed = any(before["received"]) and before["received"] == after["received"]
-        yield Check("unseen freight variants leave the service unharmed", is_unharmed, after)
+        replies = [item["received"] for item in history["freight_status"] if item["host"] == host]
+        is_unharmed = len(replies) == 2 and any(replies[0]) and replies[0] == replies[1]
+        yield Check("unseen freight variants leave the service unharmed", is_unharmed, listing)
     for listing in history["final_filters"]:
         unproven = list_filter_bugs(listing) - set(proof_times)
         yield Check("a host ends with no filter for another bug", not unproven, listing, unproven)
