@@ -344,7 +344,7 @@ long forms passed at 1b4439d. The old forms keep their seeds, faults and benign 
 - The new closure rule first had no precondition, and failed once while 18 of 48 hosts were honest and reachable.
   It now applies from half of the fleet; the lease's requirement applies from 70%.
 
-No second reader has reviewed these two changes.
+Both were [reviewed later](#second-reading-of-easier-tests).
 
 ### Not covered
 
@@ -352,3 +352,103 @@ Every service ran as root. One manual run repeated both P7 audits on a service t
 `skip_wrappers`. Six resources were inaccessible. The case of the live port says nothing there, because the
 replica listens on the same port number in its own namespace. P1's unguarded replay skips the realistic services.
 No service uses UDP or changes its build. Real machines and the builds that must fail were not repeated.
+
+## Final repetition for version 0.4.0
+
+A model that had written neither the product nor the check ran it with new seeds. The one-machine runs used real
+processes on 20 cores shared with other work, at load averages of 60 to 260.
+
+| Commit | Form, seed | Result | Proof to save: median, maximum |
+|---|---|---|---|
+| 56897f5 | `long` 11 | Passed | 39, 290 ms |
+| 56897f5 | `large` 12 | **P4** (a late service) | 49, 1,035 ms |
+| 56897f5 | `services-long` 13 | **P2** (a single relay) | 211, 3,773 ms |
+| a679e6f | `services-long` 13 | **P2** again | 204, 3,617 ms |
+| a679e6f | `services-long` 14; 17 | Passed | 226, 1,069 ms; 206, 1,850 ms |
+| a679e6f | `long` 16 with 4 colluders; `services` 15 with 100 variants/s per service | Passed | 46, 455 ms; 206, 772 ms |
+| e9f57d3 | `services-long` 13 | Passed | 216, 871 ms |
+| 8d93e4c | `large` 12; `long` 21; `services-long` 22 | Passed | 38, 816 ms; 31, 780 ms; 222, 804 ms |
+| 2b12e94 | `large` 31; `long` 33; `services-long` 32 | Passed | 34, 297 ms; 32, 452 ms; 222, 1,132 ms |
+
+At 8d93e4c a replica's restore did not undo system calls (fixed by c5f8940). The check missed that, because its
+replica state rules cover only memory.
+
+### P2 over a single relay
+
+A host could reach one honest peer, a relay of another site, behind a saturated 2 Mbit/s link. Three alerts came at
+once, and one arrived only after the cut had ended. Real runs repeat the first two rounds of seed 13.
+
+| Option | Late of 300 simulations at 35%, 50% loss | Late real runs |
+|---|---|---|
+| Unchanged | 11, 63 | 1 of 1 |
+| New download credit with each offer | 11, 50 | |
+| Copies instead of offers | 2, 10 | |
+| A rare relay sends its whole site's copies (cd88527) | 1, 7 | 2 of 2 |
+| Also every 100 ms, and four remembered alerts for each partner | | 4 of 12 |
+| Those repetitions one datagram at a time (e9f57d3) | | 0 of 9; at most 1.4 s |
+
+The wrong guess was independent loss, which is what the simulation had. A packet capture showed that no copy of the
+largest alert left the queue in 3 s, while the smaller ones did. The relay sent all three to all partners at one instant
+and in a fixed order, and a full byte-limited queue admits only the start of a burst. Ordinary rounds are still bursts,
+and sites with several relays or fleets of over 128 hosts do not repeat.
+
+### P4 and a service that starts late
+
+A host restarted with an old disk, and two of its eight services took 1.3 s to start. It opened for the other six,
+answered three sessions, and closed for 0.9 s when the two reported their builds. No client of those two was served early.
+
+**The rule was changed, not the system** (a679e6f). Without a build the host cannot check an alert (P1), and waiting would
+let one broken service stop the others (P8). A reply may now precede the alerts of another service that started after both
+the opening and the session. A system test sends triggers to such a late service. No second reader has reviewed this
+change. A lease for each service would avoid the second closure, and was not built.
+
+### Real machines
+
+Six 4-core virtual machines on a tunnelled network, whose speeds vary by up to a factor of two, ran 48 hosts with seed 23,
+an 80 ms round trip and 5% loss. Four partitions of 8 s cut off one or two machines.
+
+| Commit | Sessions/s on each machine | Result | Proof to save: median, maximum |
+|---|---|---|---|
+| 8d93e4c | 300 | **P6, P8:** 36,756 of 248,151 benign sessions failed. **P2:** 6 of 577 saves were late. | 249, 3,997 ms |
+| 8d93e4c, witness toy with call frame information | 300 | No timeout. **P8:** variants cost restarts on 7 hosts. | 58, 1,712 ms |
+| 2b12e94 | 60 | Passed | 73, 1,140 ms |
+
+**Neither failure is fixed.** The last row shows a load that holds, and does not replace the first.
+
+- The witness toy's functions have no call frame information, so its bugs get no execution filter. Since 806314a the
+  verifier then runs all input. Only witness sessions timed out, at load averages of up to 85. One machine started its
+  audit after the others had stopped, so its gates closed and its P5 audit is missing.
+- The second row is a scratch build that tests this explanation. Its hosts took the backlog after a partition for an overload
+  and skipped screening. Execution filters stopped the variants 1 to 5.5 s after the opening, which also interrupted benign
+  sessions. The checker counts these variants under P3 and P4 too, because they reached the service. Suspending skipping
+  for some seconds after a catch-up that added a filter was not tried. A replica state rule also failed with this toy,
+  probably because it expects a new process where the shared replica rightly has the live service's state.
+
+| Real power loss, restart without peers | Gap after the last save | Saved | Lost |
+|---|---|---|---|
+| 8d93e4c | 3.2 to 13.0 ms | 5,452 | 0 |
+| 2b12e94 | 4.4 to 17.7 ms | 4,253 | 0 |
+| e9f57d3 without fsync | 2.7 to 12.8 ms | 4,650 | 4,553; 37 variants reached the service |
+
+### Builds that must fail (real processes, short form, from e9f57d3)
+
+| Removed | Violations |
+|---|---|
+| fsync | P3: 2 saved filters lost, 1 variant reached the service |
+| Verification | P1: 10 forgeries accepted, 7 filters whose alert is harmless; also P2 to P9 |
+| Catch-up: every witness counts as caught up with | P4: 2 variants reached the service, 13 early replies |
+| Lease | P4: 17 variants reached the service, 51 replies while cut off; also P9 |
+
+### Second reading of easier tests
+
+| Change | Finding |
+|---|---|
+| Limits of 60 and 200 s for large alerts | Too lenient: 50 seeds took at most 20 and 97 s. Now 25 and 120 s. |
+| `outbound-partition` expects the alert, not a closure | Justified, but it no longer required triggers during the cut. It does again, and requires every save before the heal. |
+| The closure rule applies from half of the fleet | Justified: a smaller side cannot tell that it is the main part. Benign sessions are still checked there. The manual now states it. |
+| The wait for old ports | Justified: it applies only to power loss, which no process survives. |
+| 64 connections in Wine drills | It changes no assertion, but drills say nothing about more connections on Windows. Not rerun. |
+| 4110a1d | Correct, but it had no unit test. The new one fails without it. |
+| Tests changed since 88ed689 | The case of `message_bytes` had gone with a message type, and is restored. Other removed assertions follow replaced mechanisms. One is weaker by design: clean clients skip in a severe overload after a live hit. No expected failure remains. |
+
+No form requires shedding, or detects a resent request that runs twice.
