@@ -5,6 +5,7 @@
 #include "platform/clock.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/message_framing.h"
+#include "platform/random.h"
 #include "platform/system_load.h"
 #include "verifier/linux/replica_backend.h"
 #include "worker/job_runner.h"
@@ -16,6 +17,15 @@ namespace {
 constexpr Duration kReplenishDelay = std::chrono::seconds(3);
 constexpr Duration kEmptyPoolReplenishDelay = std::chrono::milliseconds(300);
 constexpr Duration kTracerIdleTimeout = std::chrono::seconds(10);
+constexpr Duration kSaturationPollInterval = std::chrono::seconds(1);
+
+// How long after an alert a saturated CPU can defer replenishment. All hosts get an alert at once,
+// so with one fixed timeout, those that share cores would start their replicas together.
+Duration draw_deferral_timeout() {
+  constexpr Duration kMinTimeout = std::chrono::seconds(15);
+  constexpr Duration kMaxJitter = std::chrono::seconds(45);
+  return kMinTimeout + Duration(generate_random_uint64() % kMaxJitter.count());
+}
 
 std::string get_search_path(const ReplicaSpec& spec) {
   constexpr std::string_view kPrefix = "PATH=";
@@ -31,6 +41,7 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
   // flooded, and while a restarted host without a free core catches up.
   TimePoint replenish_time =
       is_cpu_saturated() ? get_current_time() + kReplenishDelay : TimePoint();
+  TimePoint deferral_deadline;
   worker_protocol::Report setup_report;
   if (const Result<> status = setup.is_primary() ? backend.warm_up() : Result<>(); !status) {
     setup_report.set_error(status.error().message);
@@ -51,8 +62,10 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
   worker_protocol::Job job;
   JobRunner runner(backend, setup, get_search_path(replicas.get_spec()),
                    [&](worker_protocol::Report report) {
-                     if (!report.filter().empty() && !job.has_derivation())
+                     if (!report.filter().empty() && !job.has_derivation()) {
                        replenish_time = get_current_time() + kReplenishDelay;
+                       deferral_deadline = get_current_time() + draw_deferral_timeout();
+                     }
                      report.set_replica_error(backend.get_replica_error());
                      send_worker_report(kChannelDescriptor, report);
                    });
@@ -61,6 +74,11 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
         std::clamp(replenish_time - get_current_time(), Duration::zero(),
                    replicas.get_warm_count() > 0 ? kReplenishDelay : kEmptyPoolReplenishDelay);
     if (delay == Duration::zero() || !wait_until_readable(kChannelDescriptor, delay)) {
+      if (get_current_time() < deferral_deadline && replicas.get_warm_count() > 0 &&
+          is_cpu_saturated()) {
+        replenish_time = get_current_time() + kSaturationPollInterval;
+        continue;
+      }
       replicas.recycle_replicas();
       replenish_pool(kChannelDescriptor);
       if (!wait_until_readable(kChannelDescriptor, kTracerIdleTimeout)) backend.release_tracer();
