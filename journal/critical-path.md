@@ -93,6 +93,23 @@ and 537, 515 and 464 ms (448, 462, 445); one drill had 169 closures.
 Unpinning a replay for 500 ms once it has waited 2 ms for its CPU gave 237 and 248 ms against 249 in those runs. That is
 within the noise, so it was not committed. A third run of it left a host unprotected, for a reason that was not recorded.
 
-The audit starts a screener on every host, which with its work takes about 40 ms of CPU. At 30 hosts per core that saturates the
-machine for 4 s, and the gate closures came at about the end of that period. In an earlier series, before a31c15b, all four hostile
+The audit starts a screener on every host, which with its work takes about 40 ms of CPU. That was the first guess at the
+cause of the gate closures, and it was wrong. In an earlier series, before a31c15b, all four hostile
 drills and one of four others had closures: 5 on an undisturbed machine, and up to 722 with heavy CPU steal.
+
+## Gate closures 5 to 7 s after the alert
+
+At 8a964ea two of six 1,000-host drills failed, with 295 and 2 closures. Every worker replenished its replica pool exactly 3 s
+after its check, so all did so together. For 3 to 4 s no core was idle, the run queues peaked at 2,000 to 3,100 tasks, and each
+hop of a heartbeat waited for a CPU. The audit alone leaves about a quarter of the machine idle. Samples of 100 agents every 100 ms found
+no event loop in an uninterruptible sleep.
+
+| Variant, alternating, no hostile peers | Closures | Least remaining lease, ms | Agent's run queue wait in the worst of seconds 3 to 7, ms/s |
+|---|---|---|---|
+| 0bc61b4 | 0, 0, 16 | 855, 376, expired | 295, 399, 509 |
+| The agent's event loop at nice -10 | 0, 0 | 1,192, 1,141 | 107, 158 |
+| No replenishment while the CPU is saturated | 0, 0, 0 | 1,193, 1,200, 1,198 | 16, 17, 17 |
+
+A higher priority needs a privilege and leaves the services starved, so 7b7f7c5 defers replenishment. The deferral needs a
+usable replica, and ends at a random time 15 to 60 s after the alert. Twelve drills of it had no closure: five with hostile peers,
+five without, and two with `--duration 12s`. The drill with 40,000 agents was not repeated.
