@@ -105,3 +105,12 @@ shared within a site, would fix that case.
 |---|---|---|
 | Asking every closed witness again after 10 s made a burst: 1.04 Mbit/s | An interval of 10 to 23 s for each witness | 0.93 at most (8 seeds) |
 | With 4,800 hosts, 1.15 Mbit/s: each trickled chunk caused up to ten requests | A chunk of an alert above the requested size is ignored (8318889) | 0.98 (1 seed) |
+
+## Seeds 30000 to 30199
+
+At 8318889, 7 of the 20,815 runs of all simulator tests failed. Neither failure is fixed.
+
+| Test | Seeds | Failure |
+|---|---|---|
+| `fleet_reopens_without_its_witnesses` | 30001, 30024, 30034, 30095, 30137, 30158 | Up to 1.063 Mbit/s after the roster change; the median seed peaks at 0.85. Before 0d33e44 these six peaked at 0.81 to 0.98. Whether it raised the failure rate is unknown |
+| `catch_up_cost_follows_the_difference` | 30021 | Served after 1.01 s, against a limit of 1 s. It also fails before 0d33e44 |
