@@ -85,3 +85,8 @@ AMD EPYC machine; requests/s, median and range of three alternating runs:
 | UDP echoes, 64 flows | 59,892 (51,159 to 64,955) | 66,177 (53,938 to 66,340) |
 
 Any difference is within the noise.
+
+## Interim replies
+
+Under load Samba puts a "pending" message before some replies, live or in the replica. Comparing those by offset failed
+`service test` in 6 of 24 runs, 12 at a time. Binary replies are now aligned at their final message.

@@ -143,6 +143,28 @@ std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
   return values;
 }
 
+// A slow operation can put an interim message before its binary reply. Returns that message's
+// length, if the rest of `reply` has the length and the header of `other`, and otherwise 0.
+std::size_t count_interim_bytes(ByteView reply, ByteView other) {
+  constexpr std::size_t kHeaderBytes = 8;
+  if (other.size() < kHeaderBytes || reply.size() < other.size() + kHeaderBytes) return 0;
+  const ByteView header = other.substr(0, kHeaderBytes);
+  const std::size_t offset = reply.size() - other.size();
+  return !reply.starts_with(header) && reply.substr(offset).starts_with(header) ? offset : 0;
+}
+
+std::vector<ValuePair> find_final_binary_values(ByteView live, ByteView replica) {
+  const std::size_t live_offset = count_interim_bytes(live, replica);
+  const std::size_t replica_offset = count_interim_bytes(replica, live);
+  std::vector<ValuePair> values =
+      find_binary_values(live.substr(live_offset), replica.substr(replica_offset));
+  for (ValuePair& value : values) {
+    value.live = {value.live.begin + live_offset, value.live.end + live_offset};
+    value.replica = {value.replica.begin + replica_offset, value.replica.end + replica_offset};
+  }
+  return values;
+}
+
 bool have_same_first_fields(ByteView live, ByteView replica) {
   live = live.substr(0, live.find('\n'));
   replica = replica.substr(0, replica.find('\n'));
@@ -217,7 +239,7 @@ std::vector<ValuePair> find_chosen_values(ByteView live_reply, ByteView replica_
   const ByteView replica = replica_reply.substr(0, kMaxSearchedReplyBytes);
   if (live == replica) return {};
   if (has_binary_header(live) || has_binary_header(replica))
-    return find_binary_values(live, replica);
+    return find_final_binary_values(live, replica);
   std::vector<ValuePair> values;
   for (const ValuePair& fields : align_fields(live, replica)) {
     if (const auto value = narrow_to_value(live, replica, fields)) values.push_back(*value);
@@ -232,7 +254,9 @@ bool have_same_shape(ByteView live_reply, ByteView replica_reply) {
   if (!has_binary_header(live) && !has_binary_header(replica)) {
     return have_same_first_fields(live, replica);
   }
-  if (live.size() == replica.size()) return true;
+  if (live.size() - count_interim_bytes(live, replica) ==
+      replica.size() - count_interim_bytes(replica, live))
+    return true;
   std::size_t expected_size = live.size();
   for (const ValuePair& value : find_text_in_binary(live, replica)) {
     expected_size += value.replica.size() - value.live.size();

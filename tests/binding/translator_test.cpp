@@ -94,6 +94,21 @@ TEST(FragmentTranslator, value_can_span_the_reply_to_a_pipelined_request) {
   EXPECT_EQ(stream.translate_fragment(translator, {}, "9a77e2\n"), "8c55a1\n");
 }
 
+TEST(ReplyShape, ignores_an_interim_message_before_either_reply) {
+  const Bytes header = "\0\0\0\x10\xfe\1\2\3\0\0\0\0"s;
+  const Bytes interim = "\0\0\0\x09\xfe\1\2\3\7"s;
+  const Bytes prompt = header + "\x81\x82\x83\x84";
+  const Bytes delayed = interim + header + "\x91\x92\x93\x94";
+  for (const auto& [live, replica] : {std::pair(prompt, delayed), std::pair(delayed, prompt)}) {
+    EXPECT_TRUE(have_same_shape(live, replica));
+    const std::vector<ValuePair> values = find_chosen_values(live, replica);
+    ASSERT_EQ(values.size(), 1);
+    EXPECT_EQ(values[0].live.slice(live), live.substr(live.size() - 4));
+    EXPECT_EQ(values[0].replica.slice(replica), replica.substr(replica.size() - 4));
+  }
+  EXPECT_FALSE(have_same_shape(prompt, interim));
+}
+
 TEST(ReplyShape, differs_when_the_result_differs) {
   EXPECT_TRUE(have_same_shape("HTTP/1.1 200 OK\r\n\r\n[1]", "HTTP/1.1 200 OK\r\n\r\n[]"));
   EXPECT_TRUE(have_same_shape(":120\r\n", ":1\r\n"));
