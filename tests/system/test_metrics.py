@@ -28,7 +28,9 @@ def test_exporter_reports_a_filter_and_then_a_dead_agent(create_cluster):
     host.append_config(f'[metrics]\nlisten = "127.0.0.1:{port}"\n')
     exporter = subprocess.Popen([TOCSIN, "metrics", "serve", "-c", host.config_path])
     try:
-        metrics = wait_until(lambda: scrape_metrics(port))
+        # prometheus-cpp listens before the path is registered.
+        wait_until(lambda: not (scrape_metrics(port) or "Error 404").startswith("Error 404"))
+        metrics = scrape_metrics(port)
         assert 'tocsin_filters{service="freight"} 1\n' in metrics
         subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
         host.stop()
