@@ -98,3 +98,6 @@ met the agent at ff691b1. One run each. The drills (48 hosts, 30% hostile) ran o
 
 `permits` ran on six cores that a build was also using. Its run on an idle machine was void: the clients offered only
 X25519, and no session succeeded until they also offered the certificate's curve.
+
+`payroll`'s replicas lacked the converters that `iconv_open` loads. With them (b2d7038) its drills pass, so it is no
+longer untuned.

@@ -35,6 +35,8 @@ def test_status_and_report_distinguish_reached_patched_and_disabled_hosts(create
     for host in cluster.hosts[:4]:
         host.add_toy(FREIGHT, patched=host is patched)
     cluster.start()
+    for host in cluster.hosts[:4]:
+        host.wait_for_status(lambda status: status["services"][0]["can_verify"])
     assert set(map(tuple, read_host_states(protected).values())) == {("no_filter",)}
     freight.send_trigger(reached)
     for host in (reached, protected, disabled):
