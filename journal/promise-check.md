@@ -368,7 +368,7 @@ processes on 20 cores shared with other work, at load averages of 60 to 260.
 | a679e6f | `long` 16 with 4 colluders; `services` 15 with 100 variants/s per service | Passed | 46, 455 ms; 206, 772 ms |
 | e9f57d3 | `services-long` 13 | Passed | 216, 871 ms |
 | 8d93e4c | `large` 12; `long` 21; `services-long` 22 | Passed | 38, 816 ms; 31, 780 ms; 222, 804 ms |
-| 2b12e94 | `large` 31; `long` 33; `services-long` 32 | Passed | 34, 297 ms; 32, 452 ms; 222, 1,132 ms |
+| c5f8940 | `large` 31; `long` 33; `services-long` 32 | Passed | 34, 297 ms; 32, 452 ms; 222, 1,132 ms |
 
 At 8d93e4c a replica's restore did not undo system calls (fixed by c5f8940). The check missed that, because its
 replica state rules cover only memory.
@@ -411,7 +411,7 @@ an 80 ms round trip and 5% loss. Four partitions of 8 s cut off one or two machi
 |---|---|---|---|
 | 8d93e4c | 300 | **P6, P8:** 36,756 of 248,151 benign sessions failed. **P2:** 6 of 577 saves were late. | 249, 3,997 ms |
 | 8d93e4c, witness toy with call frame information | 300 | No timeout. **P8:** variants cost restarts on 7 hosts. | 58, 1,712 ms |
-| 2b12e94 | 60 | Passed | 73, 1,140 ms |
+| c5f8940 | 60 | Passed | 73, 1,140 ms |
 
 **Neither failure is fixed.** The last row shows a load that holds, and does not replace the first.
 
@@ -427,7 +427,7 @@ an 80 ms round trip and 5% loss. Four partitions of 8 s cut off one or two machi
 | Real power loss, restart without peers | Gap after the last save | Saved | Lost |
 |---|---|---|---|
 | 8d93e4c | 3.2 to 13.0 ms | 5,452 | 0 |
-| 2b12e94 | 4.4 to 17.7 ms | 4,253 | 0 |
+| c5f8940 | 4.4 to 17.7 ms | 4,253 | 0 |
 | e9f57d3 without fsync | 2.7 to 12.8 ms | 4,650 | 4,553; 37 variants reached the service |
 
 ### Builds that must fail (real processes, short form, from e9f57d3)
