@@ -178,7 +178,6 @@ void ScreeningPipeline::review_backlog() {
       enter_stage(job, ScreeningStage::Attribution);
     } else if (job.is_running) {
       continue;
-
     } else if (jobs_.size() > (is_expendable(job) ? max_backlog_count / 2 : max_backlog_count) ||
                (jobs_.size() >= kMinShedBacklogCount && wait_duration >= kMaxAbandonedWait &&
                 sessions_.at(job.session->session_id).has_client_gone)) {

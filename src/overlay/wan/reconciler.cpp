@@ -32,8 +32,6 @@ constexpr double kPriorClosedCount = 0.25;
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kProgressNoticeInterval = 200ms;
 
-bool is_neighbour(const Peer& peer) { return peer.is_neighbour(); }
-
 }  // namespace
 
 bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
@@ -200,14 +198,14 @@ void Reconciler::run_catch_up() {
 void Reconciler::notify_neighbours() {
   if (get_time() < notice_time_ + kNoticeInterval) return;
   notice_time_ = get_time();
-  for (const Peer* peer : context_.peers.select_peers(is_neighbour)) {
+  for (const Peer* peer : context_.peers.select_peers(std::mem_fn(&Peer::is_neighbour))) {
     send_datagram(context_, peer->index, CatchUpNotice{});
   }
 }
 
 std::vector<Peer*> Reconciler::list_catching_up_neighbours() const {
   return context_.peers.select_peers([&](const Peer& peer) {
-    return is_neighbour(peer) && get_time() < peer.link.catch_up_notice_time + 2 * kNoticeInterval;
+    return peer.is_neighbour() && get_time() < peer.link.catch_up_notice_time + 2 * kNoticeInterval;
   });
 }
 
@@ -216,7 +214,7 @@ void Reconciler::request_nodes_from_neighbour() {
   for (const auto& [host, goal] : catch_ups_) {
     hashes.insert(goal.gaps.node_hashes.begin(), goal.gaps.node_hashes.end());
   }
-  const auto neighbours = context_.peers.select_peers(is_neighbour);
+  const auto neighbours = context_.peers.select_peers(std::mem_fn(&Peer::is_neighbour));
   if (hashes.empty() || neighbours.empty()) return;
   NodeRequest request{{hashes.begin(), hashes.end()}};
   for (auto& list = request.hashes; list.size() > kMaxRequestedNodeCount; list.pop_back()) {
@@ -245,7 +243,8 @@ double Reconciler::send_request(HostIndex host, Goal& goal, double max_alert_byt
 }
 
 double Reconciler::estimate_request_share() const {
-  const auto neighbour_count = static_cast<double>(context_.peers.count_peers(is_neighbour));
+  const auto neighbour_count =
+      static_cast<double>(context_.peers.count_peers(std::mem_fn(&Peer::is_neighbour)));
   const auto closed_count = static_cast<double>(list_catching_up_neighbours().size());
   const double closed_share =
       (closed_count + kPriorClosedCount) / (neighbour_count + kPriorClosedCount);
