@@ -70,6 +70,7 @@ void ProtectedService::record_config() {
 Result<> ProtectedService::start_supervisor(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
   settings.private_paths = list_private_paths(host_config);
+  settings.instance_directory = host_config.data_directory.string();
   if (!settings.command.empty())
     settings.lock_directory =
         (host_config.data_directory / "services" / (config_.name + ".lock")).string();

@@ -35,6 +35,8 @@ struct SupervisorSettings {
   std::string lock_directory;
   // If not 0, the port that the service asks for. It gets the private port, and cannot tell.
   std::uint16_t service_port = 0;
+  // Linux: the agent's data directory, for InstanceLock. The agent fills this in.
+  std::string instance_directory;
 
   bool operator==(const SupervisorSettings&) const = default;
 };
