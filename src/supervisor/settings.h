@@ -30,13 +30,15 @@ struct SupervisorSettings {
   ReplicaSettings replica;
   // The time from SIGTERM to SIGKILL when Tocsin ends the service.
   Duration stop_timeout = std::chrono::seconds(60);
-  // With `command`: a directory that the supervisor creates and locks, so that the service does not
-  // start while its predecessor still saves its data or holds its port. The agent fills this in.
+  // Windows: a directory that the monitor creates and locks, so that the service does not start
+  // while its predecessor still saves its data or holds its port. The agent fills this in.
   std::string lock_directory;
   // If not 0, the port that the service asks for. It gets the private port, and cannot tell.
   std::uint16_t service_port = 0;
   // Linux: the agent's data directory, for InstanceLock. The agent fills this in.
   std::string instance_directory;
+  // Linux: a service does not start while this is set. The monitor fills this in.
+  bool has_stopping_predecessor = false;
 
   bool operator==(const SupervisorSettings&) const = default;
 };

@@ -76,7 +76,7 @@ TEST_F(ExecModeTest, supervisor_exits_with_the_service_and_forwards_sigterm) {
   supervisor = spawn_supervisor();
   agent_->wait_for_start(1);
   supervisor.send_signal(SIGTERM);
-  EXPECT_EQ(wait_for_exit(supervisor), 0);
+  EXPECT_EQ(wait_for_exit(supervisor), 128 + SIGTERM);
   EXPECT_EQ(send_request(backend_, "echo a"), "");
 }
 

@@ -43,7 +43,7 @@ class LifecycleTest : public testing::TestWithParam<std::string> {
   SupervisorSettings settings_{.name = "lifecycle",
                                .command = {program_, "{port}"},
                                .working_directory = directory_.get_path(),
-                               .lock_directory = directory_.get_path() / "lock"};
+                               .instance_directory = directory_.get_path()};
 };
 
 Endpoint find_free_endpoint(const std::string& address) {
@@ -124,7 +124,6 @@ TEST_P(LifecycleTest, replicas_follow_the_execution_of_a_replaced_binary) {
   service.wait_for_start();
   const RunningService upgraded =
       expect_upgrade(service, GetParam() + " " + install_version(2, "1/server"));
-  settings_.lock_directory.clear();
   EXPECT_EQ(SupervisedService(settings_).wait_for_start().build_id, upgraded.build_id);
 }
 

@@ -60,6 +60,13 @@ Result<> hand_over_ports(const AdoptionPlan& plan, const AdoptionContext& contex
   return context.wait_until_running(plan.service_name);
 }
 
+Result<> start_units(std::vector<std::string> arguments) {
+  if (arguments.empty()) return {};
+  arguments.insert(arguments.begin(), {"start", "--"});
+  TOCSIN_RETURN_IF_ERROR(run_systemctl(std::move(arguments)));
+  return {};
+}
+
 }  // namespace
 
 Path get_drop_in_path(const std::string& unit_name) {
@@ -80,13 +87,20 @@ Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context
           format_marker("END", plan.unit_name);
   TOCSIN_RETURN_IF_ERROR(parse_config(text, context.config_path));
   TOCSIN_RETURN_IF_ERROR(context.reload_agent());  // Nothing stops unless the agent answers.
+  // A stop propagates to these, and a start does not.
+  TOCSIN_ASSIGN_OR_RETURN(dependent_units, list_dependent_units(plan.unit_name));
   ignore_terminal_signals();
   if (plan.is_transparent && is_guard_restart_required())
     TOCSIN_RETURN_IF_ERROR(enable_transparent_guard());
   TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
   const Result<> result = hand_over_ports(plan, context);
-  if (result) return {};
-  const Result<> undone = undo_adoption(plan.unit_name, context);
+  if (result) {
+    const Result<> started = start_units(dependent_units);
+    if (started) return {};
+    return make_error("unit={} is adopted, but {}", plan.unit_name, started.error().message);
+  }
+  const Result<> undone =
+      undo_adoption(plan.unit_name, context).and_then([&] { return start_units(dependent_units); });
   return make_error(
       "{}; {}", result.error().message,
       undone ? "the adoption is undone" : "undoing it failed too: " + undone.error().message);
@@ -114,9 +128,7 @@ Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& cont
   filesystem::remove(get_drop_in_path(unit_name), ignored_error);
   filesystem::remove(get_drop_in_path(unit_name).parent_path(), ignored_error);
   TOCSIN_RETURN_IF_ERROR(run_systemctl({"daemon-reload"}));
-  std::ignore = run_systemctl({"reset-failed", "--", unit_name});  // Resets the start rate limit.
-  TOCSIN_RETURN_IF_ERROR(run_systemctl({"restart", "--", unit_name}));
-  return {};
+  return restart_unit(unit_name);
 }
 
 }  // namespace tocsin

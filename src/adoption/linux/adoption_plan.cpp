@@ -147,14 +147,17 @@ std::string format_replica_table(const RunningUnit& unit, const std::string& ser
 std::string format_unit_settings(const RunningUnit& unit) {
   std::string text = "PIDFile=\n";
   const std::string type = unit.get_property("Type");
-  if (type == "forking") text += "Type=exec\n";
+  if (type == "forking") text += "Type=notify\n";
+  if (type == "forking" && unit.get_property("NotifyAccess") == "none")
+    text += "Environment=TOCSIN_HIDE_NOTIFY_SOCKET=1\n";
   if (type.starts_with("notify") || unit.get_property("NotifyAccess") == "main")
     text += "NotifyAccess=all\n";
   const auto is_restricted = [&](const char* name) { return unit.get_property(name).size() > 1; };
   if (is_restricted("SystemCallFilter"))
     text +=
         "SystemCallFilter=ptrace pidfd_open pidfd_getfd process_vm_readv process_vm_writev "
-        "seccomp\n";
+        "seccomp epoll_create1 epoll_ctl epoll_wait getsid rt_sigqueueinfo rt_sigtimedwait "
+        "setsid\n";
   if (is_restricted("RestrictAddressFamilies")) text += "RestrictAddressFamilies=AF_UNIX AF_INET\n";
   const std::string user = unit.get_property("User");
   const std::string capabilities = unit.get_property("CapabilityBoundingSet");

@@ -121,6 +121,45 @@ Result<std::string> resolve_unit_name(const std::string& name) {
   return make_error("unit={} is not one service unit", name);
 }
 
+Result<std::vector<std::string>> list_dependent_units(const std::string& unit_name) {
+  std::vector<std::string> names = {unit_name};
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    TOCSIN_ASSIGN_OR_RETURN(
+        output,
+        run_systemctl({"show", "--value",
+                       "--property=RequiredBy,RequisiteOf,BoundBy,ConsistsOf,PropagatesStopTo",
+                       "--", names[index]}));
+    for (std::string name : split_words(output, " \n")) {
+      // A name with an escape sequence is quoted, and its backslashes are doubled.
+      std::erase(name, '"');
+      for (std::size_t offset = 0; (offset = name.find("\\\\", offset)) != std::string::npos;)
+        name.erase(offset++, 1);
+      if (std::ranges::count(names, name) == 0 && run_systemctl({"is-active", "--", name}))
+        names.push_back(std::move(name));
+    }
+  }
+  names.erase(names.begin());
+  return names;
+}
+
+std::string find_supervised_unit(int process_id) {
+  const Bytes groups = read_file(fmt::format("/proc/{}/cgroup", process_id)).value_or("");
+  const int tracer_id = read_status_number(process_id, "TracerPid");
+  for (const std::string& name : split_words(groups, "/\n")) {
+    if (tracer_id == 0 || !name.ends_with(".service")) continue;
+    const int main_id = std::atoi(
+        run_systemctl({"show", "--property=MainPID", "--value", "--", name}).value_or("").c_str());
+    if (main_id == tracer_id || main_id == process_id) return name;
+  }
+  return "";
+}
+
+Result<> restart_unit(const std::string& unit_name) {
+  std::ignore = run_systemctl({"reset-failed", "--", unit_name});
+  TOCSIN_RETURN_IF_ERROR(run_systemctl({"restart", "--", unit_name}));
+  return {};
+}
+
 std::vector<std::string> parse_start_commands(std::string_view text) {
   std::vector<std::string> commands;
   std::string line;

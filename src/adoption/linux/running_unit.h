@@ -38,6 +38,12 @@ struct RunningUnit {
 [[nodiscard]] Result<std::string> run_systemctl(std::vector<std::string> arguments);
 // Returns the unit's full name, with ".service" and without an alias.
 [[nodiscard]] Result<std::string> resolve_unit_name(const std::string& name);
+// Lists the active units that stop when this one does, directly or through others.
+[[nodiscard]] Result<std::vector<std::string>> list_dependent_units(const std::string& unit_name);
+// Returns the unit whose main process is the process, or its tracer, or "".
+[[nodiscard]] std::string find_supervised_unit(int process_id);
+// Like `systemctl restart`, but earlier starts do not count against the unit's start rate limit.
+[[nodiscard]] Result<> restart_unit(const std::string& unit_name);
 // Needs root.
 [[nodiscard]] Result<RunningUnit> inspect_unit(const std::string& unit_name);
 

@@ -13,15 +13,10 @@ namespace {
 
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(50);
 
-bool is_state(const ServiceEvent& event) {
-  return std::holds_alternative<RunningService>(event) ||
-         std::holds_alternative<ServiceStop>(event);
-}
-
 }  // namespace
 
 void AgentLink::report_event(ServiceEvent event) {
-  if (is_state(event)) latest_state_ = event;
+  if (is_state_event(event)) latest_state_ = event;
   const auto has_same_kind = [&](const auto& queued) { return queued.index() == event.index(); };
   const std::size_t count =
       std::count_if(queued_events_.begin(), queued_events_.end(), has_same_kind);
@@ -64,7 +59,7 @@ std::optional<AgentRequest> AgentLink::exchange_messages(bool is_readable) {
   }
   if (!is_accepted_ && std::holds_alternative<SupervisorSettings>(*request)) {
     is_accepted_ = true;
-    std::erase_if(queued_events_, is_state);
+    std::erase_if(queued_events_, is_state_event);
     if (latest_state_) queued_events_.push_front(*latest_state_);
   }
   return std::move(*request);

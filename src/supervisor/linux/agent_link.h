@@ -30,6 +30,7 @@ class AgentLink {
   [[nodiscard]] pollfd get_poll_entry() const;
   [[nodiscard]] Duration get_poll_timeout() const;
   [[nodiscard]] bool is_lost() const { return !socket_.is_valid() && socket_path_.empty(); }
+  [[nodiscard]] const Path& get_socket_path() const { return socket_path_; }
   [[nodiscard]] bool has_same_user_as_agent() const;
 
  private:

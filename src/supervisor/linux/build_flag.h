@@ -20,6 +20,11 @@ class BuildFlag {
     if (flag_) std::exchange(flag_, nullptr)->clear();
   }
 
+  [[nodiscard]] bool is_set() const { return flag_ != nullptr; }
+  void clear_if_changed(const BuildId& build_id) {
+    if (build_id != build_id_) clear();
+  }
+
   // Keeps the flag if build_id is unchanged. Returns null if no flag can be created.
   [[nodiscard]] std::shared_ptr<const SharedFlag> set_build(const BuildId& build_id) {
     if (std::exchange(build_id_, build_id) != build_id) clear();

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include <ranges>
+
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
 #include "sandbox/linux/binary/elf_file.h"
@@ -131,30 +133,43 @@ void BuildRecorder::record_listener(int task_id) {
   if (launch) server_launch_ = *launch;
 }
 
-bool BuildRecorder::record_late_exec(int task_id, const ExecCall& call, bool is_root_process) {
-  const ReplicaSpec& spec = builder_.get_spec();
-  const Path executable = read_task_link(task_id, "exe");
-  const bool is_new = !builder_.has_file_version(
-      executable, read_file_metadata(fmt::format("/proc/{}/exe", task_id)));
-  const bool is_server = executable.filename() == Path(server_executable_).filename() ||
-                         (call.calling_executable == server_executable_ &&
-                          (is_root_process || call.path == spec.program));
-  if (!is_server) {
-    // A helper's libraries stay as they are, because the server may still run the old ones.
-    if (!is_new || !spec.files.contains(executable)) return false;
-    keep_first_error(builder_.add_file(executable, FileRole::Code));
-    return true;
-  }
-  // An interpreter may be running another script.
-  const std::vector<std::string>& server_arguments = server_launch_.arguments;
-  const auto is_repeated = [&](const std::string& argument) {
+// A file name alone proves nothing: any process of the service can choose it. The arguments matter
+// too, because an interpreter may be running another script.
+bool BuildRecorder::is_server_start(const Path& executable, const ExecCall& call) const {
+  const bool has_same_name = executable.filename() == Path(server_executable_).filename();
+  const bool is_called_by_server = call.calling_executable == server_executable_;
+  if (call.is_by_server) return has_same_name || is_called_by_server;
+  const auto arguments = server_launch_.arguments | std::views::drop(1);
+  const bool repeats_arguments = std::ranges::all_of(arguments, [&](const std::string& argument) {
     return std::ranges::find(call.arguments, argument) != call.arguments.end();
-  };
-  if (!is_new && !is_root_process && server_arguments.size() > 1 &&
-      !std::all_of(server_arguments.begin() + 1, server_arguments.end(), is_repeated)) {
+  });
+  if (!repeats_arguments) return false;
+  if (executable == server_executable_) return true;
+  return is_called_by_server && (call.path == builder_.get_spec().program ||
+                                 (!arguments.empty() && (has_same_name || call.is_by_orphan)));
+}
+
+bool BuildRecorder::runs_recorded_executable(int task_id) const {
+  return builder_.has_file_version(read_task_link(task_id, "exe"),
+                                   read_file_metadata(fmt::format("/proc/{}/exe", task_id)));
+}
+
+bool BuildRecorder::record_late_exec(int task_id, const ExecCall& call) {
+  const Path executable = read_task_link(task_id, "exe");
+  if (is_server_start(executable, call)) return record_server_start(task_id);
+  // A helper's libraries stay as they are, because the server may still run the old ones.
+  if (runs_recorded_executable(task_id) || executable == server_executable_ ||
+      !builder_.get_spec().files.contains(executable)) {
     return false;
   }
-  const bool is_successor = !spec.files.contains(executable);
+  keep_first_error(builder_.add_file(executable, FileRole::Code));
+  return true;
+}
+
+bool BuildRecorder::record_server_start(int task_id) {
+  const Path executable = read_task_link(task_id, "exe");
+  const bool is_new = !runs_recorded_executable(task_id);
+  const bool is_successor = !builder_.get_spec().files.contains(executable);
   const Result<bool> has_changed = builder_.refresh_files();
   if (!has_changed) keep_first_error(forward_error(has_changed));
   if (!is_new) return has_changed.value_or(true);
@@ -162,6 +177,25 @@ bool BuildRecorder::record_late_exec(int task_id, const ExecCall& call, bool is_
   if (is_successor)
     builder_.redirect_file(std::exchange(server_executable_, executable), executable);
   return true;
+}
+
+bool BuildRecorder::record_successor(int task_id) {
+  if (read_task_link(task_id, "exe").empty() || runs_recorded_executable(task_id)) return false;
+  record_server_start(task_id);
+  for (const MemoryMapping& mapping : read_memory_mappings(task_id)) {
+    if (!mapping.is_executable || builder_.get_spec().files.contains(mapping.path)) continue;
+    if (auto file = open_regular_file(mapping.path); file && is_elf_file(file->get()))
+      add_library(mapping.path, std::move(*file), /*is_starting=*/false);
+  }
+  return true;
+}
+
+bool BuildRecorder::has_outdated_build_file() const {
+  return std::ranges::any_of(builder_.get_spec().files, [this](const auto& entry) {
+    const auto& [path, file] = entry;
+    return (file.role == FileRole::Code || file.role == FileRole::Configuration) &&
+           !builder_.has_file_version(path, read_file_metadata(path));
+  });
 }
 
 void BuildRecorder::record_startup_syscall(int task_id, const Registers& registers) {

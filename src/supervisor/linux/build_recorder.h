@@ -18,6 +18,8 @@ class BuildRecorder {
     std::string calling_executable;
     std::string path;
     std::vector<std::string> arguments;
+    bool is_by_server = false;  // The caller is the server or the main process.
+    bool is_by_orphan = false;  // Its parent is not part of the service.
   };
 
   // Adds the configured paths, and the libraries that earlier runs loaded after their start.
@@ -36,8 +38,10 @@ class BuildRecorder {
 
   // After an execve of the running service. If the server has started again, or has a successor,
   // the spec follows the files that are now on disk. Returns true if the build has changed.
-  bool record_late_exec(int task_id, const ExecCall& call, bool is_root_process);
-  // After a syscall that follows SIGHUP. Returns true if the spec has changed.
+  bool record_late_exec(int task_id, const ExecCall& call);
+  // Another process has become the server. Returns true if it runs another build.
+  bool record_successor(int task_id);
+  // After a syscall that follows a reload signal. Returns true if the spec has changed.
   bool record_reload_syscall(int task_id, const Registers& registers);
   // Before a file is mapped as code. Returns true if the spec has changed.
   bool record_library(int task_id, int descriptor, bool is_starting);
@@ -50,7 +54,11 @@ class BuildRecorder {
     return is_complete_ && first_error_.empty() && builder_.is_current();
   }
 
+  // True if a reload could change the build ID, because one of its files has changed on disk.
+  [[nodiscard]] bool has_outdated_build_file() const;
+
   [[nodiscard]] ReplicaSpec get_spec() const;
+  [[nodiscard]] Protocol get_protocol() const { return builder_.get_spec().protocol; }
   [[nodiscard]] const std::string& get_command_program() const {
     return builder_.get_spec().program;
   }
@@ -69,6 +77,9 @@ class BuildRecorder {
   };
 
   void record_executable(int task_id);
+  [[nodiscard]] bool is_server_start(const Path& executable, const ExecCall& call) const;
+  [[nodiscard]] bool runs_recorded_executable(int task_id) const;
+  bool record_server_start(int task_id);
   void record_read_file(const Path& path, FileDescriptor file);
   void add_library(const Path& path, FileDescriptor file, bool is_starting);
   void keep_first_error(const Result<>& result);

@@ -1,10 +1,12 @@
-// tocsin-supervisor                    Spawned by the agent, with its channel as descriptor 3.
-// tocsin-supervisor SOCKET COMMAND...  Executed by `tocsin exec`.
+// tocsin-supervisor                    Spawned by the agent, with its channel and lock as
+// descriptors. tocsin-supervisor SOCKET COMMAND...  Executed by `tocsin exec`.
 
 #include <sys/stat.h>
 
 #include "platform/child_process.h"
 #include "platform/linux/process/process_control.h"
+#include "supervisor/linux/instance_lock.h"
+#include "supervisor/linux/service_manager.h"
 #include "supervisor/linux/supervisor.h"
 
 namespace tocsin {
@@ -13,12 +15,11 @@ namespace {
 Result<int> run_main(const std::vector<std::string>& arguments) {
   if (arguments.empty() && S_ISSOCK(read_file_metadata(kChannelDescriptor).mode)) {
     set_close_on_exec(kChannelDescriptor);
+    set_close_on_exec(kInstanceLockDescriptor);
     return run_supervisor(AgentLink(FileDescriptor(kChannelDescriptor)), {});
   }
   if (arguments.size() < 2)
     return make_error("this program is started by `tocsin agent` or `tocsin exec`");
-  fmt::print(stderr, "tocsin exec: the service starts once the agent answers at socket={}\n",
-             arguments[0]);
   return run_supervisor(AgentLink(Path(arguments[0])), {arguments.begin() + 1, arguments.end()});
 }
 
@@ -28,6 +29,6 @@ Result<int> run_main(const std::vector<std::string>& arguments) {
 int main(int argument_count, char** arguments) {
   const tocsin::Result<int> exit_status =
       tocsin::run_main({arguments + 1, arguments + argument_count});
-  if (!exit_status) fmt::print(stderr, "tocsin-supervisor: {}\n", exit_status.error().message);
+  if (!exit_status) tocsin::print_diagnostic("tocsin-supervisor: " + exit_status.error().message);
   return exit_status.value_or(1);
 }

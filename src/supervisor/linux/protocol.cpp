@@ -38,7 +38,7 @@ void encode_settings(const SupervisorSettings& settings, wire::Settings& message
                                           settings.private_paths.end());
   message.set_stop_timeout_ns(settings.stop_timeout.count());
   message.set_service_port(settings.service_port);
-  message.set_lock_directory(settings.lock_directory);
+  message.set_has_stopping_predecessor(settings.has_stopping_predecessor);
   *message.mutable_replica() = encode_replica_settings(settings.replica);
 }
 
@@ -52,8 +52,8 @@ SupervisorSettings decode_settings(const wire::Settings& message) {
       .private_paths = {message.private_paths().begin(), message.private_paths().end()},
       .replica = decode_replica_settings(message.replica()),
       .stop_timeout = Duration(message.stop_timeout_ns()),
-      .lock_directory = message.lock_directory(),
-      .service_port = static_cast<std::uint16_t>(message.service_port())};
+      .service_port = static_cast<std::uint16_t>(message.service_port()),
+      .has_stopping_predecessor = message.has_stopping_predecessor()};
   if (message.backend_port() != 0) {
     settings.backend = {message.backend_address(),
                         static_cast<std::uint16_t>(message.backend_port())};

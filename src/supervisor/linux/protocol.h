@@ -38,6 +38,11 @@ struct FilterReport {
 using ServiceEvent = std::variant<RunningService, ServiceCrash, ServiceExec, ServiceStop,
                                   FilterReport, ExecutionFilterHit>;
 
+[[nodiscard]] inline bool is_state_event(const ServiceEvent& event) {
+  return std::holds_alternative<RunningService>(event) ||
+         std::holds_alternative<ServiceStop>(event);
+}
+
 [[nodiscard]] Result<> send_agent_request(int socket, const AgentRequest& request);
 [[nodiscard]] Result<AgentRequest> receive_agent_request(int socket);
 

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -13,6 +14,8 @@
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/process/ptrace.h"
 #include "platform/local_socket.h"
+#include "supervisor/linux/service_manager.h"
+#include "supervisor/linux/signal_relay.h"
 
 namespace tocsin {
 namespace {
@@ -21,7 +24,6 @@ constexpr int kLaunchFailureStatus = 127;
 
 // Forks at once and for each byte on `socket`. Succeeds in each child, and never in the caller.
 Result<> run_init_process(const LiveIsolation& isolation, int socket) {
-  detach_from_terminal();  // kill(0, ...) reaches a process group across PID namespaces.
   TOCSIN_RETURN_IF_ERROR(isolation.apply_isolation());
   reap_children_automatically();
   std::vector<int> kept_descriptors = list_inheritable_descriptors();
@@ -37,13 +39,20 @@ Result<> run_init_process(const LiveIsolation& isolation, int socket) {
 }
 
 // Returns only on failure.
-Result<> run_child(const ServiceLaunch& launch, const SeccompProgram& policy, int socket) {
+Result<> run_child(const ServiceLaunch& launch, const SeccompProgram& policy, int socket,
+                   int supervisor_id, bool is_session_leader) {
   // The parent writes once this process is traced; end of stream means that the parent has died.
   TOCSIN_RETURN_IF_ERROR(receive_exactly(socket, 1));
+  // kill(0, ...) must not reach the supervisor, which it would even across PID namespaces. A
+  // service manager starts each service as a session leader.
+  if (!is_session_leader || setsid() < 0) detach_from_terminal();
   if (launch.isolation) TOCSIN_RETURN_IF_ERROR(run_init_process(*launch.isolation, socket));
   TOCSIN_RETURN_IF_ERROR(enter_directory(launch.working_directory));
   TOCSIN_RETURN_IF_ERROR(policy.install());
-  return tl::make_unexpected(exec_program(launch.invocation));
+  ProgramInvocation invocation = launch.invocation;
+  invocation.environment = readdress_variables(std::move(invocation.environment), supervisor_id);
+  restore_inherited_signals();
+  return tl::make_unexpected(exec_program(invocation));
 }
 
 // Without this call the supervisor could neither confine the service's bind nor see it listen.
@@ -78,12 +87,15 @@ Result<SeccompProgram> compile_live_policy(bool translates_port) {
 
 Result<LaunchedService> launch_service(const ServiceLaunch& launch, const SeccompProgram& policy) {
   TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
+  const int supervisor_id = getpid();
+  const bool is_session_leader = getsid(0) == supervisor_id;
   set_dumpable(true);  // The child inherits this, and could not be seized without it.
   const Result<int> child_id =
       fork_into_namespaces(launch.isolation ? NamespaceSet::UserMountPid : NamespaceSet::None);
   if (child_id == 0) {
     sockets.first.reset();
-    const Result<> result = run_child(launch, policy, sockets.second.get());
+    const Result<> result =
+        run_child(launch, policy, sockets.second.get(), supervisor_id, is_session_leader);
     std::ignore = send_all(sockets.second.get(), result.error().message);
     std::_Exit(kLaunchFailureStatus);
   }

@@ -15,6 +15,7 @@
 #include "platform/random.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "supervisor/linux/authentication.h"
+#include "supervisor/linux/instance_lock.h"
 #include "supervisor/linux/protocol.h"
 
 namespace tocsin {
@@ -25,7 +26,9 @@ using namespace std::chrono_literals;
 constexpr const char* kSupervisorProgram = "tocsin-supervisor";
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMinWarningInterval = 10s;
-constexpr Duration kExitTimeout = 1s;
+// The supervisor enforces stop_timeout itself. This margin ends only one that hangs.
+constexpr Duration kExitTimeout = 30s;
+constexpr Duration kPredecessorPollInterval = 10ms;
 
 // Workers mount these directories with the agent's permissions, which the supervisor's user may
 // lack.
@@ -70,15 +73,10 @@ class Client final : public ServiceMonitor {
         listener_(io_context),
         channel_(io_context),
         retry_timer_(io_context),
-        update_timer_(io_context) {}
+        update_timer_(io_context),
+        predecessor_timer_(io_context) {}
 
-  ~Client() override {
-    channel_.close();  // A spawned supervisor then stops the service.
-    if (!process_) return;
-    std::make_shared<StoppingSupervisor>(retry_timer_.get_executor(), std::move(*process_),
-                                         settings_.stop_timeout + kExitTimeout)
-        ->poll_for_exit();
-  }
+  ~Client() override { release_supervisor(); }
 
   void update_replica_settings(const ReplicaSettings& settings) override {
     settings_.replica = settings;
@@ -115,12 +113,17 @@ class Client final : public ServiceMonitor {
   Result<> spawn_supervisor() {
     TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
     TOCSIN_ASSIGN_OR_RETURN(empty_input, create_memory_file(""));
+    TOCSIN_ASSIGN_OR_RETURN(lock, InstanceLock::acquire(settings_.instance_directory));
+    const FileDescriptor supervisor_lock = lock->take_supervisor_lock();
     // The supervisor outlives a killed agent for as long as the service needs to stop.
-    const SpawnOptions options{
+    SpawnOptions options{
         .arguments = {get_sibling_path(kSupervisorProgram)},
         .descriptors = {{0, empty_input.get()}, {kChannelDescriptor, sockets.second.get()}},
         .parent_death_signal = SIGCONT};
+    if (supervisor_lock.is_valid())
+      options.descriptors[kInstanceLockDescriptor] = supervisor_lock.get();
     TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(options));
+    instance_lock_ = std::move(lock);
     process_ = std::move(process);
     open_channel(std::move(sockets.first));
     return {};
@@ -160,7 +163,22 @@ class Client final : public ServiceMonitor {
     retry_timer_.async_wait(bind_method(method));
   }
 
+  // A spawned supervisor then stops the service.
+  void release_supervisor() {
+    channel_.close();
+    instance_lock_.reset();
+    if (!process_) return;
+    std::make_shared<StoppingSupervisor>(retry_timer_.get_executor(), std::move(*process_),
+                                         settings_.stop_timeout + kExitTimeout)
+        ->poll_for_exit();
+    process_.reset();
+  }
+
   void accept_supervisor() {
+    // The previous supervisor has gone, and its last events are still unread.
+    pollfd hangup{channel_.native_handle(), 0, 0};
+    if (poll_descriptors({&hangup, 1}, Duration::zero()))
+      return call_after_delay(&Client::accept_supervisor);
     FileDescriptor socket = accept_pending_connection(listener_.native_handle());
     if (!socket.is_valid()) return call_after_delay(&Client::accept_supervisor);
     call_when_readable(listener_, &Client::accept_supervisor);
@@ -174,11 +192,28 @@ class Client final : public ServiceMonitor {
   }
 
   void open_channel(FileDescriptor socket) {
+    settings_.has_stopping_predecessor = has_stopping_supervisor(settings_.instance_directory);
+    if (settings_.has_stopping_predecessor) wait_for_predecessors();
     // If the supervisor has already gone, receive_event reports it.
     std::ignore = send_agent_request(socket.get(), settings_);
     channel_.assign(socket.release());
     channel_.non_blocking(true);
     call_when_readable(channel_, &Client::receive_event);
+  }
+
+  // A reload can rename a service, so any stopping one may be using the same data.
+  void wait_for_predecessors() {
+    predecessor_timer_.expires_after(kPredecessorPollInterval);
+    predecessor_timer_.async_wait(bind_method(&Client::check_predecessors));
+  }
+
+  void check_predecessors() {
+    if (!channel_.is_open()) return;
+    settings_.has_stopping_predecessor = has_stopping_supervisor(settings_.instance_directory);
+    if (settings_.has_stopping_predecessor ||
+        !send_agent_request(channel_.native_handle(), settings_)) {
+      wait_for_predecessors();
+    }
   }
 
   void send_filter_update() {
@@ -223,8 +258,7 @@ class Client final : public ServiceMonitor {
   }
 
   void handle_loss(const Error& error) {
-    channel_.close();
-    process_.reset();
+    release_supervisor();
     accepts_filter_updates_.reset();
     has_sent_filters_ = false;
     filter_report_.reset();
@@ -260,11 +294,13 @@ class Client final : public ServiceMonitor {
   asio::posix::stream_descriptor channel_;
   asio::steady_timer retry_timer_;
   asio::steady_timer update_timer_;
+  asio::steady_timer predecessor_timer_;
   std::optional<FilterUpdate> filter_update_;
   std::optional<FilterReport> filter_report_;   // Of filter_update_, from the connected supervisor.
   std::optional<bool> accepts_filter_updates_;  // Known once that supervisor has reported a start.
   bool has_sent_filters_ = false;               // All of filter_update_, to that supervisor.
   std::optional<ChildProcess> process_;
+  std::unique_ptr<InstanceLock> instance_lock_;  // Of process_.
   std::optional<std::uint32_t> service_user_id_;
   std::string stop_reason_;  // `tocsin exec` exits just after it has reported one.
   TimePoint next_warning_time_;

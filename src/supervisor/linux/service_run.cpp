@@ -1,6 +1,7 @@
 #include "supervisor/linux/service_run.h"
 
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -53,9 +54,9 @@ ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort p
                        EventSink report_event)
     : error_socket_(std::move(launched.error_socket)),
       init_process_id_(is_isolated ? launched.process_id : 0),
-      main_process_id_(is_isolated ? 0 : launched.process_id),
       is_isolated_(is_isolated),
       port_(std::move(port)),
+      processes_(task_ids_, port_, recorder.get_protocol()),
       recorder_(std::move(recorder)),
       hasher_(hasher),
       build_flag_(build_flag),
@@ -64,7 +65,8 @@ ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort p
   if (is_isolated) {
     early_events_.emplace();
   } else {
-    task_ids_.insert(main_process_id_);
+    task_ids_.insert(launched.process_id);
+    processes_.set_main_process(launched.process_id);
   }
   startup_deadline_ = get_current_time() + recorder_.get_spec().settings.limits.startup_timeout;
 }
@@ -95,6 +97,9 @@ void ServiceRun::process_events() {
   }
   filters_.report_progress();
   timeout_keeper_.expire_calls(task_ids_);
+  reload_delay_.send_due_signal();
+  processes_.check_listener();
+  if (is_ready_ && !end_) report_listener_change();
   if (startup_deadline_ && get_current_time() >= *startup_deadline_) {
     startup_deadline_.reset();
     report_event_(ServiceStop{"the service runs but " + port_.describe_missing_listener()});
@@ -108,8 +113,9 @@ void ServiceRun::process_events() {
 
 Duration ServiceRun::get_poll_timeout() const {
   if (has_pending_events_ || end_) return Duration::zero();
-  return std::min(
-      {get_report_timeout(), timeout_keeper_.get_poll_timeout(), filters_.get_poll_timeout()});
+  return std::min({get_report_timeout(), timeout_keeper_.get_poll_timeout(),
+                   filters_.get_poll_timeout(), processes_.get_poll_timeout(),
+                   reload_delay_.get_poll_timeout()});
 }
 
 Duration ServiceRun::get_report_timeout() const {
@@ -124,29 +130,33 @@ void ServiceRun::apply_settings(const ReplicaSettings& settings) {
   if (is_ready_) report_build();
 }
 
-bool ServiceRun::is_root_process(int task_id) const {
-  return read_status_number(task_id, "Tgid") == task_id &&
-         !task_ids_.contains(read_status_number(task_id, "PPid"));
+void ServiceRun::report_listener_change() {
+  const bool has_outage = processes_.get_outage_time().has_value();
+  const bool had_outage = std::exchange(is_outage_reported_, has_outage);
+  if (has_outage && !had_outage) report_event_(ServiceStop{"the service has stopped listening"});
+  const int main_id = processes_.get_main_id();
+  const bool has_new_main = main_id != 0 && main_id != reported_main_id_;
+  if (!has_outage && !build_report_time_ && (had_outage || has_new_main)) report_build();
 }
 
-std::vector<int> ServiceRun::list_root_processes() const {
-  std::vector<int> process_ids;
-  std::ranges::copy_if(task_ids_, std::back_inserter(process_ids),
-                       std::bind_front(&ServiceRun::is_root_process, this));
-  return process_ids;
+void ServiceRun::forward_signal(const ReceivedSignal& signal) {
+  // A service that reads its signals from a descriptor has no signal-delivery stop.
+  const std::uint64_t blocked_signals = read_signal_set(processes_.get_main_id(), "SigBlk");
+  if (is_ready_ && can_request_reload(signal.number) &&
+      (blocked_signals >> (signal.number - 1) & 1) != 0) {
+    observe_reload(0);
+  }
+  if (!signal.is_broadcast) processes_.forward_signal(signal);
 }
 
-void ServiceRun::forward_signal(int signal_number) const {
-  for (const int process_id : list_root_processes()) signal_process(process_id, signal_number);
+void ServiceRun::begin_termination(bool is_signalled) {
+  if (!has_executed_) end_ = {"the service was stopped before it started"};
+  processes_.begin_termination(is_signalled);
 }
 
 void ServiceRun::request_termination() {
   if (!has_executed_) end_ = {"the service was stopped before it started"};
-  for (const int process_id : list_root_processes()) {
-    if (!terminating_process_ids_.insert(process_id).second) continue;
-    signal_process(process_id, SIGTERM);
-    signal_process(process_id, SIGCONT);
-  }
+  processes_.request_termination();
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
@@ -169,7 +179,7 @@ void ServiceRun::handle_event(const TaskEvent& event) {
 void ServiceRun::handle_init_event(const TaskEvent& event) {
   resume_task(event.task_id);  // This discards any signal that the service sent to it.
   if (!event.is_task_creation()) return;
-  main_process_id_ = event.value;
+  processes_.set_main_process(event.value);
   const auto early_event = std::exchange(early_events_, std::nullopt)->extract(event.value);
   if (early_event) handle_service_event(early_event.mapped());
 }
@@ -177,8 +187,9 @@ void ServiceRun::handle_init_event(const TaskEvent& event) {
 void ServiceRun::handle_service_event(const TaskEvent& event) {
   task_ids_.insert(event.task_id);
   if (patch_before_confinement(event) || filters_.handle_event(event)) return;
+  TaskEvent resumed_event = event;
   if (event.kind == TaskEventKind::Signal) {
-    handle_signal(event);
+    if (!handle_signal(event)) resumed_event.value = 0;
   } else if (event.kind == TaskEventKind::Exec) {
     handle_exec(event);
   } else if (event.is_task_creation() && !port_.is_listening()) {
@@ -193,7 +204,8 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
   }
   const bool should_stop = is_tracing_syscalls() || crash_monitor_.is_following(event.task_id) ||
                            timeout_keeper_.is_following(event.task_id);
-  resume_transparently(event, should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+  resume_transparently(resumed_event,
+                       should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
 }
 
 bool ServiceRun::patch_before_confinement(const TaskEvent& event) {
@@ -220,40 +232,79 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
   const bool has_hit_filter = filters_.remove_process(event.task_id);
   const bool has_faulted = crash_monitor_.remove_process(event.task_id) || has_hit_filter;
   exec_calls_by_task_.erase(event.task_id);
-  const int exit_status = get_exit_status(event);
-  const bool is_main = event.task_id == main_process_id_;
-  if (!is_init && !task_ids_.empty() && terminating_process_ids_.contains(event.task_id))
-    return request_termination();
-  if (!is_init && !task_ids_.empty() && (!is_main || exit_status == 0)) {
-    if (!is_main) return;
-    const std::vector<int> daemons = list_root_processes();
-    main_process_id_ = daemons.size() == 1 ? daemons.front() : 0;
-    return;
+  const bool is_main = event.task_id == processes_.get_main_id();
+  const std::optional<ProcessEnd> end =
+      is_init ? ProcessEnd{event} : processes_.observe_termination(event, has_faulted);
+  if (!end) {
+    if (is_main) retained_sockets_.clear();  // They would keep the survivors' connections open.
+    return follow_server();
   }
-  std::string reason = receive_available(error_socket_.get(), Protocol::Tcp).data;
-  if (reason.empty()) reason = "the service " + describe_termination(event);
-  end_ = {reason, exit_status, is_ready_, has_faulted && exit_status != 0};
+  end_ = describe_end(*end);
 }
 
-void ServiceRun::handle_signal(const TaskEvent& event) {
+ServiceEnd ServiceRun::describe_end(const ProcessEnd& end) const {
+  std::string reason = receive_available(error_socket_.get(), Protocol::Tcp).data;
+  if (reason.empty()) reason = "the service " + describe_termination(end.event);
+  return {reason, get_exit_status(end.event), is_ready_, end.has_crashed,
+          end.event.kind == TaskEventKind::Killed ? end.event.value : 0};
+}
+
+ServiceEnd ServiceRun::get_main_end() const {
+  return describe_end(
+      processes_.get_main_end().value_or(ProcessEnd{{0, TaskEventKind::Killed, SIGKILL}}));
+}
+
+void ServiceRun::follow_server() {
+  const int server_id = processes_.get_server_id();
+  if (server_id == 0 || std::exchange(recorded_server_id_, server_id) == server_id) return;
+  if (is_ready_ && recorder_.record_successor(server_id)) schedule_build_report();
+}
+
+bool ServiceRun::handle_signal(const TaskEvent& event) {
   if (const auto crash = crash_monitor_.observe_signal(event)) report_crash(*crash);
+  if (event.value == SIGTERM &&
+      processes_.is_repeated_termination(
+          read_status_number(event.task_id, "Tgid"),
+          read_signal_sender(event.task_id) == (is_isolated_ ? 0 : getpid()))) {
+    return false;
+  }
   if (is_fatal_signal(event.task_id, event.value)) handle_fatal_stop(event.task_id);
-  if (event.value != SIGHUP || !is_ready_) return;
+  return !is_ready_ || !can_request_reload(event.value) || handle_reload_signal(event);
+}
+
+// Services use most signals among their own processes too, so those count only from outside.
+bool ServiceRun::handle_reload_signal(const TaskEvent& event) {
+  const std::optional<int> sender_id = read_signal_sender(event.task_id);
+  const bool is_external =
+      sender_id && (is_isolated_ ? *sender_id == 0 : !task_ids_.contains(*sender_id));
+  if (!is_external && event.value != SIGHUP) return true;
+  const int process_id = read_status_number(event.task_id, "Tgid");
+  const bool is_request =
+      processes_.is_main_or_server(process_id) && has_signal_handler(event.task_id, event.value);
+  if (is_request && !processes_.is_terminating() && recorder_.has_outdated_build_file()) {
+    build_flag_.clear();
+    build_report_time_ = get_current_time() + 2 * ReloadDelay::kDrainTime;
+    if (reload_delay_.defer_signal(process_id, event.value)) return false;
+  }
+  if (is_request || event.value == SIGHUP) observe_reload(event.task_id);
+  return true;
+}
+
+void ServiceRun::observe_reload(int stopped_task_id) {
   reload_end_time_ = get_current_time() + kReloadObservationTime;
   syscall_stop_count_ = 0;
   for (const int task_id : task_ids_) {
-    if (task_id != event.task_id) interrupt_task(task_id);
+    if (task_id != stopped_task_id) interrupt_task(task_id);
   }
 }
 
 // Only if the run ends with this process: a duplicate would keep a survivor's connections open.
 void ServiceRun::handle_fatal_stop(int task_id) {
-  const auto is_main_task = [this](int id) {
-    return read_status_number(id, "Tgid") == main_process_id_;
-  };
+  const int main_id = processes_.get_main_id();
+  const auto is_main_task = [&](int id) { return read_status_number(id, "Tgid") == main_id; };
   if (retained_sockets_.empty() && is_main_task(task_id) &&
-      (terminating_process_ids_.empty() || std::ranges::all_of(task_ids_, is_main_task)))
-    retain_sockets(task_id, main_process_id_);
+      (!processes_.is_terminating() || std::ranges::all_of(task_ids_, is_main_task)))
+    retain_sockets(task_id, main_id);
 }
 
 std::vector<FileDescriptor> ServiceRun::release_sockets() {
@@ -285,12 +336,14 @@ void ServiceRun::handle_exec(const TaskEvent& event) {
   has_executed_ = true;
   if (event.value != event.task_id) task_ids_.erase(event.value);
   const auto call = exec_calls_by_task_.extract(event.value);
+  processes_.observe_exec(event.task_id);
   if (!is_ready_) return recorder_.record_launch(event.task_id);
-  if (call &&
-      recorder_.record_late_exec(event.task_id, call.mapped(), is_root_process(event.task_id))) {
-    build_flag_.clear();
-    schedule_build_report();
-  }
+  if (!call) return;
+  call.mapped().is_by_server = processes_.is_main_or_server(event.task_id);
+  call.mapped().is_by_orphan = processes_.is_root_process(event.task_id);
+  if (!recorder_.record_late_exec(event.task_id, call.mapped())) return;
+  build_flag_.clear();
+  schedule_build_report();
 }
 
 void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
@@ -321,6 +374,12 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
     return skip_syscall(task_id, registers, -EPERM);
   }
   const bool is_performed = port_.handle_syscall(task_id, process_id, registers);
+  if (registers.orig_rax == SYS_listen || (registers.orig_rax == SYS_bind && is_performed)) {
+    const FileDescriptor socket =
+        duplicate_task_descriptor(task_id, process_id, static_cast<int>(registers.rdi));
+    processes_.observe_socket(process_id, socket.get(), registers.orig_rax == SYS_listen);
+    follow_server();
+  }
   if (is_ready_) return;
   if (port_.is_listening() && !build_report_time_) {
     recorder_.record_listener(task_id);
@@ -354,11 +413,14 @@ void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   } else if (!is_ready_) {
     recorder_.record_startup_syscall(task_id, registers);
   } else if (is_tracing_syscalls() && recorder_.record_reload_syscall(task_id, registers)) {
+    reload_end_time_ = get_current_time() + kReloadObservationTime;
     schedule_build_report();
   }
 }
 
 void ServiceRun::schedule_build_report() {
+  if (build_flag_.is_set())
+    build_flag_.clear_if_changed(hasher_.compute_build_id(recorder_.get_spec()));
   build_report_time_ = get_current_time() + kBuildReportDelay;
 }
 
@@ -369,7 +431,9 @@ void ServiceRun::report_build() {
   ReplicaSpec spec = recorder_.get_spec();
   filters_.set_build(spec);
   const BuildId build_id = hasher_.compute_build_id(spec);
-  report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), main_process_id_,
+  if (is_outage_reported_) return;
+  reported_main_id_ = processes_.get_main_id();
+  report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), reported_main_id_,
                                build_flag_.set_build(build_id)});
 }
 

@@ -13,7 +13,9 @@
 #include "supervisor/linux/crash_monitor.h"
 #include "supervisor/linux/live_filters.h"
 #include "supervisor/linux/protocol.h"
+#include "supervisor/linux/reload_signals.h"
 #include "supervisor/linux/service_launcher.h"
+#include "supervisor/linux/service_processes.h"
 #include "supervisor/linux/timeout_keeper.h"
 
 namespace tocsin {
@@ -23,10 +25,11 @@ struct ServiceEnd {
   int exit_status = 0;
   bool was_ready = false;
   bool has_crashed = false;  // The process whose end ended the service had faulted.
+  int signal_number = 0;     // That killed it, if any.
 };
 
-// Monitors one run of a live service, from its launch until its main process fails or its last
-// process exits. Every syscall is observed while a new build starts and briefly after SIGHUP. At
+// Monitors one run of a live service, from its launch until its server crashes or its last process
+// exits. Every syscall is observed while a new build starts and briefly after a reload signal. At
 // other times a task stops only for signals, new tasks, exec, bind, listen and library loads.
 class ServiceRun {
  public:
@@ -46,10 +49,9 @@ class ServiceRun {
   [[nodiscard]] Duration get_poll_timeout() const;
   void apply_settings(const ReplicaSettings& settings);
   void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
-  // Signals the processes whose parent is not part of the service.
-  void forward_signal(int signal_number) const;
-  // Sends SIGTERM to those processes, and to each one that loses its parent from now on, because a
-  // wrapper script ends without passing the signal on. The run then lasts until no process is left.
+  void forward_signal(const ReceivedSignal& signal);
+  // See ServiceProcesses. The run then lasts until no process is left.
+  void begin_termination(bool is_signalled);
   void request_termination();
   // Keeps the namespaces of an ended run for a restart. The result then reaps the remaining
   // processes. Null without isolation.
@@ -58,6 +60,9 @@ class ServiceRun {
   [[nodiscard]] std::vector<FileDescriptor> release_sockets();
 
   [[nodiscard]] const std::optional<ServiceEnd>& get_end() const { return end_; }
+  // The end of a run whose remaining processes are about to be killed.
+  [[nodiscard]] ServiceEnd get_main_end() const;
+  [[nodiscard]] const ServiceProcesses& get_processes() const { return processes_; }
   [[nodiscard]] const BuildRecorder& get_recorder() const { return recorder_; }
 
  private:
@@ -65,7 +70,13 @@ class ServiceRun {
   void handle_init_event(const TaskEvent& event);
   void handle_service_event(const TaskEvent& event);
   void handle_termination(const TaskEvent& event);
-  void handle_signal(const TaskEvent& event);
+  // Returns false if the signal must not be delivered.
+  [[nodiscard]] bool handle_signal(const TaskEvent& event);
+  [[nodiscard]] bool handle_reload_signal(const TaskEvent& event);
+  void observe_reload(int stopped_task_id);
+  [[nodiscard]] ServiceEnd describe_end(const ProcessEnd& end) const;
+  void follow_server();
+  void report_listener_change();
   // Returns true if the task has been resumed, and repeats its call once it is patched.
   bool patch_before_confinement(const TaskEvent& event);
   void handle_seccomp_stop(int task_id, const Registers& registers);
@@ -78,19 +89,17 @@ class ServiceRun {
   void schedule_build_report();
   void report_build();
   [[nodiscard]] Duration get_report_timeout() const;
-  [[nodiscard]] bool is_root_process(int task_id) const;
-  [[nodiscard]] std::vector<int> list_root_processes() const;
   [[nodiscard]] bool is_tracing_syscalls() const;
 
   FileDescriptor error_socket_;
   int init_process_id_;  // 0 without isolation, and once the init process has been reaped.
-  int main_process_id_;
   bool is_isolated_;
   std::set<int> task_ids_;
   // Until the init process reports its fork, a stopped task may belong to the previous run.
   std::optional<std::map<int, TaskEvent>> early_events_;
   bool is_init_released_ = false;
   PrivatePort port_;
+  ServiceProcesses processes_;
   std::vector<FileDescriptor> retained_sockets_;  // From the main process's fatal stop on.
   BuildRecorder recorder_;
   BuildHasher& hasher_;
@@ -110,7 +119,10 @@ class ServiceRun {
   TimePoint reload_end_time_;
   std::optional<TimePoint> build_report_time_;
   std::map<int, BuildRecorder::ExecCall> exec_calls_by_task_;  // Until they succeed.
-  std::set<int> terminating_process_ids_;  // Not empty after request_termination.
+  ReloadDelay reload_delay_;
+  int recorded_server_id_ = 0;
+  int reported_main_id_ = 0;
+  bool is_outage_reported_ = false;
   std::optional<ServiceEnd> end_;
 };
 

@@ -5,10 +5,10 @@
 
 #include "platform/clock.h"
 #include "platform/linux/network/service_socket.h"
-#include "platform/private_files.h"
 #include "platform/random.h"
 #include "supervisor/linux/build_flag.h"
 #include "supervisor/linux/orphaned_connections.h"
+#include "supervisor/linux/service_manager.h"
 #include "supervisor/linux/service_run.h"
 
 namespace tocsin {
@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMinLaunchInterval = 10ms;
 constexpr Duration kMaxLaunchInterval = 2s;
+// The time in which a wrapper may start its server again, before the supervisor does.
+constexpr Duration kMaxServerAbsence = 5s;
 const ServiceEnd kRequestedRestart{"the agent restarted the service", 0, true, true};
 
 // Linux takes ephemeral ports from 32768..60999 by default, and operators rarely configure ports
@@ -43,30 +45,25 @@ class Supervisor {
 
   Result<int> run_event_loop() {
     adopt_orphans();
+    if (!is_spawned()) {
+      print_diagnostic("tocsin exec: the service starts once the agent answers at socket=" +
+                       link_.get_socket_path().native());
+    }
     while (!result_) {
       std::array<pollfd, 2> entries = {link_.get_poll_entry(),
                                        {signals_.get_descriptor(), POLLIN, 0}};
-      poll_descriptors(entries, std::min({link_.get_poll_timeout(), get_service_timeout(),
-                                          orphans_.get_poll_timeout()}));
+      poll_descriptors(entries,
+                       std::min({link_.get_poll_timeout(), get_service_timeout(),
+                                 orphans_.get_poll_timeout(), signals_.get_poll_timeout()}));
       orphans_.close_expired_connections();
-      if (entries[1].revents != 0) handle_signal(signals_.take_signal().value_or(SIGCHLD));
-      if (run_) run_->process_events();
-      if (run_ && run_->get_end()) {
-        const ServiceEnd end = is_restarting_ ? kRequestedRestart : *run_->get_end();
-        if (!is_restarting_ && end.was_ready && end.has_crashed)
-          idle_init_ = run_->release_init_process();
-        handle_end(end);
-      }
+      if (entries[1].revents != 0) signals_.receive_signals();
+      while (const auto signal = signals_.take_signal()) handle_signal(*signal);
+      if (run_) advance_run();
       if (auto request = link_.exchange_messages((entries[0].revents & ~POLLOUT) != 0)) {
         std::visit([&](auto& body) { handle_request(body); }, *request);
       }
-      if (link_.is_lost() && !is_stopping_) handle_signal(SIGTERM);
-      if (run_ && kill_time_ && get_current_time() >= *kill_time_) {
-        fmt::print(stderr, "tocsin-supervisor: killing service={} after stop_timeout={}ms\n",
-                   settings_->name, to_milliseconds(settings_->stop_timeout));
-        handle_end(kRequestedRestart);
-      }
-      if (!run_ && !result_ && get_service_timeout() <= Duration::zero() && acquire_lock()) {
+      if (link_.is_lost() && !is_stopping_) handle_signal({SIGTERM});
+      if (!run_ && !result_ && get_service_timeout() <= Duration::zero()) {
         if (const Result<> started = start_service(); !started)
           handle_end({started.error().message, 1});
       }
@@ -74,27 +71,81 @@ class Supervisor {
     return result_.value_or(0);
   }
 
+  // The signal that killed the service of `tocsin exec`, or 0.
+  [[nodiscard]] int get_fatal_signal() const { return fatal_signal_; }
+
  private:
+  [[nodiscard]] bool is_spawned() const { return exec_command_.empty(); }
+
   [[nodiscard]] Duration get_service_timeout() const {
     if (run_) {
       return std::min(run_->get_poll_timeout(),
                       kill_time_ ? *kill_time_ - get_current_time() : Duration::max());
     }
-    return settings_ ? launch_time_ + launch_interval_ - get_current_time() : Duration::max();
+    if (!settings_ || settings_->has_stopping_predecessor || signals_.has_waiting_signal())
+      return Duration::max();
+    return launch_time_ + launch_interval_ - get_current_time();
   }
 
-  void handle_signal(int signal_number) {
-    if (signal_number == SIGCHLD) return;
-    is_stopping_ |= signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGQUIT;
-    if (run_ && is_stopping_ && exec_command_.empty()) {
-      stop_service();
-    } else if (run_ && signal_number == SIGTERM) {
-      run_->request_termination();  // The service manager has its own timeout.
-    } else if (run_) {
-      run_->forward_signal(signal_number);
-    } else if (is_stopping_) {
-      result_ = 0;
+  void advance_run() {
+    // This precedes the task events: if a stop signal has ended the main process, it was sent to
+    // the supervisor first, and has been received by now.
+    if (!signals_.has_waiting_signal()) stop_defunct_service();
+    run_->process_events();
+    if (run_->get_processes().has_daemonised() && !is_spawned() &&
+        !std::exchange(has_notified_readiness_, true)) {
+      notify_readiness();  // As Type=forking would have.
     }
+    if (run_->get_end()) {
+      const ServiceEnd end = is_restarting_ ? kRequestedRestart : *run_->get_end();
+      if (!is_restarting_ && end.was_ready && end.has_crashed)
+        idle_init_ = run_->release_init_process();
+      handle_end(end);
+    } else if (kill_time_ && get_current_time() >= *kill_time_) {
+      print_diagnostic(fmt::format("tocsin-supervisor: killing service={} after stop_timeout={}ms",
+                                   settings_->name, to_milliseconds(settings_->stop_timeout)));
+      handle_end(is_restarting_ ? kRequestedRestart : run_->get_main_end());
+    }
+  }
+
+  void stop_defunct_service() {
+    const ServiceProcesses& processes = run_->get_processes();
+    if (processes.needs_termination()) {
+      // With KillSignal=SIGINT or SIGQUIT the other processes are stopping already.
+      if (broadcast_stop_time_ &&
+          get_current_time() - *broadcast_stop_time_ < settings_->stop_timeout) {
+        run_->begin_termination(/*is_signalled=*/true);
+      }
+      return stop_service();
+    }
+    const std::optional<TimePoint> outage_time = processes.get_outage_time();
+    if (!outage_time || processes.is_terminating()) return;
+    // A server that has closed its listener may be in a stop procedure of its own.
+    const bool has_server = processes.get_server_id() != 0;
+    if (get_current_time() - *outage_time <
+        (has_server ? settings_->stop_timeout : kMaxServerAbsence))
+      return;
+    is_restarting_ = true;
+    if (is_spawned() || !has_server) return stop_service();
+    run_->request_termination();  // Its unit may allow it far more than stop_timeout.
+  }
+
+  void handle_signal(const ReceivedSignal& signal) {
+    const bool is_interrupt = signal.number == SIGINT || signal.number == SIGQUIT;
+    // A service may survive those two, so only SIGTERM is final for `tocsin exec`.
+    if (signal.number == SIGTERM || (is_interrupt && (is_spawned() || !run_))) {
+      is_stopping_ = true;
+      if (!run_) result_ = 0;
+    }
+    if (!run_) return;
+    if (is_spawned() && is_stopping_) return stop_service();
+    if (is_interrupt && signal.is_broadcast) broadcast_stop_time_ = get_current_time();
+    forwarded_signals_.insert(signal.number);
+    // After a requested restart the service has had its SIGTERM.
+    if (signal.number != SIGTERM || !std::exchange(is_restarting_, false))
+      run_->forward_signal(signal);
+    // The service manager has its own timeout.
+    if (signal.number == SIGTERM) run_->begin_termination(signal.is_broadcast);
   }
 
   void stop_service() {
@@ -103,23 +154,16 @@ class Supervisor {
     run_->request_termination();
   }
 
-  // Returns false while the service's previous supervisor exists.
-  bool acquire_lock() {
-    const std::string& path = settings_->lock_directory;
-    // A full disk must not keep the service from starting.
-    if (lock_.is_valid() || path.empty() || !create_private_directory(path)) return true;
-    if (auto lock = lock_directory(path)) lock_ = std::move(*lock);
-    launch_time_ = get_current_time();
-    if (!lock_.is_valid() &&
-        std::exchange(launch_interval_, kMinLaunchInterval) == Duration::zero())
-      link_.report_stop("the service's previous instance is still stopping");
-    return lock_.is_valid();
+  void report_run_event(const ServiceEvent& event) {
+    if (!is_restarting_ || !is_state_event(event)) link_.report_event(event);
   }
 
   void handle_request(SupervisorSettings& settings) {
     is_isolated_ = link_.has_same_user_as_agent();
     if (run_ && (settings.replica != settings_->replica || !settings.replica.seed_data.empty()))
       run_->apply_settings(settings.replica);
+    if (!run_ && settings.has_stopping_predecessor)
+      link_.report_stop("the previous instance of this or another service is still stopping");
     settings_ = std::move(settings);
   }
 
@@ -131,6 +175,8 @@ class Supervisor {
   void handle_request(RestartRequest request) {
     if (!run_) return;
     if (request.is_forced) return handle_end(kRequestedRestart);
+    if (is_stopping_) return;
+    link_.report_stop(kRequestedRestart.reason);  // New clients wait for the next run.
     is_restarting_ = true;
     stop_service();
   }
@@ -150,10 +196,13 @@ class Supervisor {
     kill_time_.reset();
     is_restarting_ = false;
     if (is_stopping_) result_ = 0;
-    if (!exec_command_.empty() && (is_stopping_ || !end.was_ready || !end.has_crashed)) {
-      if (end.exit_status != 0) fmt::print(stderr, "tocsin exec: {}\n", end.reason);
-      // A service manager counts death by SIGTERM as success, but not status 143.
-      result_ = end.exit_status == 128 + SIGTERM ? 0 : end.exit_status;
+    broadcast_stop_time_.reset();
+    // The service manager expects the unit to end after its own signal, such as a watchdog's.
+    const bool was_signalled = std::exchange(forwarded_signals_, {}).contains(end.signal_number);
+    if (!is_spawned() && (is_stopping_ || was_signalled || !end.was_ready || !end.has_crashed)) {
+      if (end.exit_status != 0) print_diagnostic("tocsin exec: " + end.reason);
+      result_ = end.exit_status;
+      fatal_signal_ = end.signal_number;
     }
     const bool was_healthy =
         end.was_ready &&
@@ -193,7 +242,7 @@ class Supervisor {
     std::unique_ptr<IdleInitProcess> idle_init = std::move(idle_init_);
     const SupervisorSettings& settings = *settings_;
     TOCSIN_ASSIGN_OR_RETURN(endpoint, choose_private_endpoint());
-    TOCSIN_ASSIGN_OR_RETURN(spec, exec_command_.empty()
+    TOCSIN_ASSIGN_OR_RETURN(spec, is_spawned()
                                       ? describe_command(settings.command, settings.environment,
                                                          settings.working_directory)
                                       : describe_command(exec_command_));
@@ -229,19 +278,17 @@ class Supervisor {
         std::move(launched), is_isolated_,
         PrivatePort(settings.protocol, endpoint, settings.replica.extra_listeners, service_port),
         std::move(recorder), hasher_, build_flag_,
-        [this](const ServiceEvent& event) { link_.report_event(event); });
+        [this](const ServiceEvent& event) { report_run_event(event); });
     run_->set_filters(filter_update_);
     return {};
   }
 
   AgentLink link_;
   const std::vector<std::string> exec_command_;
-  const SignalReceiver signals_{SIGCHLD, SIGTERM, SIGINT,  SIGQUIT,
-                                SIGHUP,  SIGUSR1, SIGUSR2, SIGWINCH};
+  SignalRelay signals_{!is_spawned() && is_started_by_service_manager()};
 
   std::optional<SupervisorSettings> settings_;
   bool is_isolated_ = true;  // A service with a user of its own is kept apart by file permissions.
-  FileDescriptor lock_;
   std::array<FileDescriptor, 2> port_reservations_;  // TCP and UDP.
   FilterUpdate filter_update_;
   BuildHasher hasher_;
@@ -256,9 +303,13 @@ class Supervisor {
   TimePoint launch_time_;
   Duration launch_interval_{};
   std::optional<TimePoint> kill_time_;  // Set once the service has been asked to stop.
+  std::optional<TimePoint> broadcast_stop_time_;
+  std::set<int> forwarded_signals_;  // During this run.
+  bool has_notified_readiness_ = false;
   bool is_restarting_ = false;
   bool is_stopping_ = false;
   std::optional<Result<int>> result_;
+  int fatal_signal_ = 0;
 };
 
 }  // namespace
@@ -266,7 +317,12 @@ class Supervisor {
 Result<int> run_supervisor(AgentLink link, std::vector<std::string> exec_command) {
   // The soft limit also bounds the descriptors that all of the user's processes have in flight.
   raise_descriptor_limit();
-  return Supervisor(std::move(link), std::move(exec_command)).run_event_loop();
+  auto supervisor = std::make_unique<Supervisor>(std::move(link), std::move(exec_command));
+  Result<int> exit_status = supervisor->run_event_loop();
+  const int fatal_signal = supervisor->get_fatal_signal();
+  supervisor.reset();
+  if (fatal_signal != 0) raise_fatal_signal(fatal_signal);
+  return exit_status;
 }
 
 }  // namespace tocsin

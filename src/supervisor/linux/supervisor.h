@@ -11,7 +11,7 @@ namespace tocsin {
 // - Without exec_command the settings hold the command. The service restarts whenever it ends.
 //   Losing the link stops it, with SIGTERM first.
 // - With exec_command the supervisor stands in for the service: it forwards signals, restarts the
-//   service after a crash, and otherwise exits with the service's status.
+//   service after a crash, and otherwise ends as the service did, by its status or its signal.
 [[nodiscard]] Result<int> run_supervisor(AgentLink link, std::vector<std::string> exec_command);
 
 }  // namespace tocsin

@@ -179,12 +179,6 @@ Result<int> spawn_program(const ProgramInvocation& invocation) {
 }
 
 Error exec_program(const ProgramInvocation& invocation) {
-  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
-    std::signal(signal_number, SIG_DFL);
-  }
-  sigset_t signals;
-  sigemptyset(&signals);
-  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   restore_descriptor_limit();
   execve(invocation.program.c_str(), make_c_string_array(invocation.arguments).data(),
          make_c_string_array(invocation.environment).data());

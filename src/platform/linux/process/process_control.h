@@ -79,8 +79,9 @@ struct ProgramInvocation {
   bool operator==(const ProgramInvocation&) const = default;
 };
 
-// Both start the program with default signal actions and no signal blocked.
+// Starts the program with default signal actions and no signal blocked.
 [[nodiscard]] Result<int> spawn_program(const ProgramInvocation& invocation);
+// The program inherits the ignored and the blocked signals.
 [[nodiscard]] Error exec_program(const ProgramInvocation& invocation);
 
 void set_close_on_exec(int descriptor);

@@ -1,0 +1,196 @@
+#include "supervisor/linux/service_processes.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "platform/clock.h"
+#include "platform/files.h"
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/process_control.h"
+#include "platform/linux/process/procfs.h"
+#include "supervisor/linux/orphaned_connections.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCheckInterval = 200ms;
+// After a clean exit of the main process, the time in which another one may begin to listen.
+constexpr Duration kSuccessorTimeout = 2s;
+
+bool is_process(int task_id) { return read_status_number(task_id, "Tgid") == task_id; }
+
+}  // namespace
+
+void ServiceProcesses::observe_exec(int process_id) {
+  if (launch_session_id_ == 0) launch_session_id_ = getsid(process_id);
+  executed_ids_.insert(process_id);
+  const std::string executable =
+      is_main_or_server(process_id) ? read_task_link(process_id, "exe") : "";
+  if (process_id == main_id_) main_executable_ = executable;
+  if (process_id == server_id_) server_executable_ = executable;
+}
+
+void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen_call) {
+  if (is_listen_call != (protocol_ == Protocol::Tcp) || get_socket_protocol(socket) != protocol_ ||
+      get_bound_endpoint(socket) != port_.get_endpoint()) {
+    return;
+  }
+  // Workers may open further sockets on the port.
+  if (server_id_ == 0 || !watch_.is_listening()) {
+    server_id_ = process_id;
+    server_executable_ = read_task_link(process_id, "exe");
+    has_server_crashed_ = false;
+  }
+  watch_.add_socket(socket);
+  const bool is_first = !std::exchange(has_listened_, true);
+  if (has_daemonised_ && !is_terminating_ && (is_first || main_id_ == 0)) {
+    main_id_ = find_root_ancestor(server_id_);
+    main_end_.reset();
+  }
+  next_check_time_ = get_current_time() + (outage_time_ ? 10ms : kCheckInterval);
+}
+
+std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent& event,
+                                                                bool has_faulted) {
+  const ProcessEnd end{event, has_faulted && get_exit_status(event) != 0};
+  const bool is_main = event.task_id == main_id_;
+  const bool is_server = event.task_id == server_id_;
+  if (is_main) main_id_ = 0;
+  if (is_main) main_end_ = end;
+  if (task_ids_.empty()) return main_end_.value_or(end);
+  executed_ids_.erase(event.task_id);
+  receiver_ids_.erase(event.task_id);
+  if (is_server) {
+    has_server_crashed_ = end.has_crashed;
+    server_id_ = get_exit_status(event) == 0 && !is_terminating_ ? find_successor() : 0;
+  }
+  if (is_terminating_) {
+    if (terminated_ids_.erase(event.task_id) != 0 || is_main) terminate_root_processes();
+  } else if (is_main) {
+    if (has_server_crashed_ && (is_server || !watch_.is_listening())) return end;
+    handle_main_end(end, is_server || main_executable_ == server_executable_);
+  }
+  return std::nullopt;
+}
+
+void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
+  const bool is_clean = get_exit_status(end.event) == 0;
+  // A launcher can give up waiting for a daemon that is healthy but slow to start.
+  const bool has_left_daemon = end.event.kind == TaskEventKind::Exited && !was_server &&
+                               server_id_ != 0 && getsid(server_id_) != launch_session_id_;
+  termination_time_ = get_current_time() + (is_clean ? kSuccessorTimeout : Duration::zero());
+  if (!is_clean && !has_left_daemon) return;
+  has_daemonised_ = true;
+  if (server_id_ != 0) {
+    main_id_ = find_root_ancestor(server_id_);
+  } else if (has_listened_) {
+    return;
+  } else if (const std::vector<int> roots = list_root_processes(); roots.size() == 1) {
+    main_id_ = roots.front();
+  }
+  main_executable_ = read_task_link(main_id_, "exe");
+  main_end_.reset();
+}
+
+// A background job or a session's process can inherit the listener without ever accepting on it.
+bool ServiceProcesses::can_succeed_server(int process_id) const {
+  if (!is_process(process_id) || read_task_state(process_id) == 'Z') return false;
+  const Path executable = read_task_link(process_id, "exe");
+  if (executable.empty()) return true;  // It is not dumpable, so its descriptors are hidden too.
+  if (executable.filename() != Path(server_executable_).filename()) return false;
+  bool has_listener = false;
+  bool has_connection = false;
+  for (const int descriptor : list_task_descriptors(process_id)) {
+    const FileDescriptor socket = duplicate_task_descriptor(process_id, process_id, descriptor);
+    if (!port_.is_private_socket(socket.get())) continue;
+    const bool is_listener =
+        is_listening_socket(socket.get()) || get_socket_protocol(socket.get()) == Protocol::Udp;
+    (is_listener ? has_listener : has_connection) = true;
+  }
+  return has_listener && (!has_connection || executed_ids_.contains(process_id) ||
+                          getsid(process_id) != launch_session_id_);
+}
+
+// Returns 0 if there is none. A master precedes its workers, and a new master the old one's
+// workers.
+int ServiceProcesses::find_successor() const {
+  if (!watch_.is_listening()) return 0;
+  std::vector<int> candidates = list_root_processes();
+  std::ranges::stable_partition(candidates, [this](int id) { return executed_ids_.contains(id); });
+  const auto successor = std::ranges::find_if(
+      candidates, std::bind_front(&ServiceProcesses::can_succeed_server, this));
+  return successor == candidates.end() ? 0 : *successor;
+}
+
+bool ServiceProcesses::is_root_process(int task_id) const {
+  return is_process(task_id) && !task_ids_.contains(read_status_number(task_id, "PPid"));
+}
+
+int ServiceProcesses::find_root_ancestor(int process_id) const {
+  const int parent_id = read_status_number(process_id, "PPid");
+  // A parent that has exited no longer is one, even before it is reaped.
+  return task_ids_.contains(parent_id) ? find_root_ancestor(parent_id) : process_id;
+}
+
+std::vector<int> ServiceProcesses::list_root_processes() const {
+  std::vector<int> process_ids;
+  std::ranges::copy_if(task_ids_, std::back_inserter(process_ids),
+                       std::bind_front(&ServiceProcesses::is_root_process, this));
+  return process_ids;
+}
+
+void ServiceProcesses::forward_signal(const ReceivedSignal& signal) const {
+  if (main_id_ != 0 && signal.value) {
+    sigqueue(main_id_, signal.number, *signal.value);
+  } else {
+    signal_process(main_id_, signal.number);
+  }
+}
+
+void ServiceProcesses::begin_termination(bool is_signalled) {
+  is_signalled_ |= is_signalled;
+  is_terminating_ = true;
+  if (main_id_ == 0) terminate_root_processes();
+}
+
+void ServiceProcesses::request_termination() {
+  if (!std::exchange(is_terminating_, true)) terminate_root_processes();
+}
+
+void ServiceProcesses::terminate_root_processes() {
+  if (is_signalled_) return;
+  for (const int process_id : list_root_processes()) {
+    if (!terminated_ids_.insert(process_id).second) continue;
+    signal_process(process_id, SIGTERM);
+    signal_process(process_id, SIGCONT);
+  }
+}
+
+bool ServiceProcesses::is_repeated_termination(int process_id, bool is_from_supervisor) {
+  return !receiver_ids_.insert(process_id).second && is_from_supervisor &&
+         terminated_ids_.contains(process_id) && process_id != main_id_;
+}
+
+bool ServiceProcesses::needs_termination() const {
+  return main_end_ && !is_terminating_ && get_current_time() >= termination_time_;
+}
+
+// A reload may close the listener for a moment, so one failed check does not count.
+void ServiceProcesses::check_listener() {
+  if (!has_listened_ || get_current_time() < next_check_time_) return;
+  next_check_time_ = get_current_time() + kCheckInterval;
+  failed_check_count_ = watch_.is_listening() ? 0 : std::min(failed_check_count_ + 1, 2);
+  if (failed_check_count_ == 0) outage_time_.reset();
+  if (failed_check_count_ == 2 && !outage_time_) outage_time_ = get_current_time();
+}
+
+Duration ServiceProcesses::get_poll_timeout() const {
+  TimePoint time = has_listened_ ? next_check_time_ : TimePoint::max();
+  if (main_end_ && !is_terminating_) time = std::min(time, termination_time_);
+  return time == TimePoint::max() ? Duration::max() : time - get_current_time();
+}
+
+}  // namespace tocsin

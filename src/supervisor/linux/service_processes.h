@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "sandbox/linux/spec/private_port.h"
+#include "supervisor/linux/listener_watch.h"
+#include "supervisor/linux/signal_relay.h"
+
+namespace tocsin {
+
+struct ProcessEnd {
+  TaskEvent event;
+  bool has_crashed = false;
+};
+
+// Tracks two processes of one run, which are often the same, and decides when the run ends.
+// - The *server* listens on the private port.
+// - The *main process* gets the forwarded signals, and its end is the service's. It starts as the
+//   command's process, and passes to the server's topmost ancestor if it daemonises.
+// Invariant: the run ends with processes left only if the server has crashed. Otherwise they get
+// SIGTERM at most once, and the caller decides how long to wait.
+class ServiceProcesses {
+ public:
+  // Both must outlive this object.
+  ServiceProcesses(const std::set<int>& task_ids, PrivatePort& port, Protocol protocol)
+      : task_ids_(task_ids), port_(port), protocol_(protocol) {}
+
+  void set_main_process(int process_id) { main_id_ = process_id; }
+  void observe_exec(int process_id);
+  // Call after a bind, and before a listen.
+  void observe_socket(int process_id, int socket, bool is_listen_call);
+  // The task has left task_ids. Returns the end of the run, if it has come.
+  [[nodiscard]] std::optional<ProcessEnd> observe_termination(const TaskEvent& event,
+                                                              bool has_faulted);
+  // Updates get_outage_time if kCheckInterval has passed.
+  void check_listener();
+
+  void forward_signal(const ReceivedSignal& signal) const;
+  // From now on no process replaces the main one. Once that has ended, each process without a
+  // parent in the service gets SIGTERM, because a wrapper script does not pass it on. If
+  // is_signalled, all processes have had a stop signal, and get none.
+  void begin_termination(bool is_signalled);
+  // Like begin_termination, and sends the first SIGTERM now.
+  void request_termination();
+  // Call when SIGTERM is about to be delivered. Returns true if it is the supervisor's, and the
+  // process has had one from its parent.
+  [[nodiscard]] bool is_repeated_termination(int process_id, bool is_from_supervisor);
+
+  [[nodiscard]] int get_main_id() const { return main_id_; }
+  [[nodiscard]] int get_server_id() const { return server_id_; }
+  [[nodiscard]] bool is_main_or_server(int process_id) const {
+    return process_id != 0 && (process_id == main_id_ || process_id == server_id_);
+  }
+  [[nodiscard]] bool is_root_process(int task_id) const;
+  [[nodiscard]] bool is_terminating() const { return is_terminating_; }
+  [[nodiscard]] bool has_daemonised() const { return has_daemonised_; }
+  [[nodiscard]] const std::optional<ProcessEnd>& get_main_end() const { return main_end_; }
+  // True if the main process has ended without a successor, and the others must be stopped.
+  [[nodiscard]] bool needs_termination() const;
+  // The time since which the service, having listened, does not.
+  [[nodiscard]] std::optional<TimePoint> get_outage_time() const { return outage_time_; }
+  [[nodiscard]] Duration get_poll_timeout() const;
+
+ private:
+  void handle_main_end(const ProcessEnd& end, bool was_server);
+  [[nodiscard]] int find_successor() const;
+  [[nodiscard]] bool can_succeed_server(int process_id) const;
+  [[nodiscard]] int find_root_ancestor(int process_id) const;
+  [[nodiscard]] std::vector<int> list_root_processes() const;
+  void terminate_root_processes();
+
+  const std::set<int>& task_ids_;
+  PrivatePort& port_;
+  Protocol protocol_;
+  ListenerWatch watch_;
+
+  int main_id_ = 0;    // 0 if there is none.
+  int server_id_ = 0;  // Likewise.
+  std::string main_executable_;
+  std::string server_executable_;  // Empty until the service listens.
+  int launch_session_id_ = 0;
+  std::set<int> executed_ids_;  // The processes that have called execve since their fork.
+  bool has_listened_ = false;
+  bool has_server_crashed_ = false;
+  bool has_daemonised_ = false;
+
+  std::optional<ProcessEnd> main_end_;  // Only without a successor.
+  TimePoint termination_time_;          // With main_end_.
+  bool is_terminating_ = false;
+  bool is_signalled_ = false;
+  std::set<int> terminated_ids_;  // The supervisor has sent them SIGTERM.
+  std::set<int> receiver_ids_;    // They have received SIGTERM from anyone.
+
+  TimePoint next_check_time_;
+  int failed_check_count_ = 0;
+  std::optional<TimePoint> outage_time_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <csignal>
+#include <deque>
+#include <optional>
+
+#include "common/time.h"
+#include "platform/file_descriptor.h"
+
+namespace tocsin {
+
+struct ReceivedSignal {
+  int number = 0;
+  std::optional<sigval> value;  // From sigqueue.
+  // The service manager sent it to the whole control group, so the service has it already.
+  bool is_broadcast = false;
+};
+
+// Receives every catchable signal that is meant for the service. Create at most one, before the
+// process becomes a subreaper.
+//
+// A service manager signals either the main process or, one by one, all processes of the unit. To
+// tell these apart, an idle process in the unit, the witness, keeps the signals that it gets. A
+// signal from the manager waits until the witness has it too, or the manager has finished.
+class SignalRelay {
+ public:
+  explicit SignalRelay(bool has_service_manager);
+  SignalRelay(const SignalRelay&) = delete;
+  SignalRelay& operator=(const SignalRelay&) = delete;
+  ~SignalRelay();
+
+  // Reads the pending signals without blocking. SIGCHLD from the kernel is discarded, so poll for
+  // task events afterwards.
+  void receive_signals();
+  // Returns the received signals in their order.
+  [[nodiscard]] std::optional<ReceivedSignal> take_signal();
+  [[nodiscard]] bool has_waiting_signal() const { return !waiting_signals_.empty(); }
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] Duration get_poll_timeout() const;
+
+ private:
+  struct WaitingSignal {
+    ReceivedSignal signal;
+    int sender_id = 0;
+    TimePoint time;
+  };
+
+  void start_witness();
+  [[nodiscard]] bool take_witnessed_signal(int signal_number);
+
+  FileDescriptor descriptor_;
+  FileDescriptor witness_socket_;
+  int manager_id_ = 0;
+  std::deque<WaitingSignal> waiting_signals_;
+};
+
+// For a child that is about to call execve: undoes what SignalRelay did to the signal mask and the
+// dispositions.
+void restore_inherited_signals();
+
+// Ends the caller with that signal's default action, without a core dump.
+[[noreturn]] void raise_fatal_signal(int signal_number);
+
+}  // namespace tocsin
