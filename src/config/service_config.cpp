@@ -268,6 +268,11 @@ ServiceConfig read_service_config(TableReader& reader) {
     service.supervisor.replica.extra_listeners.push_back(
         {listener.protocol, listener.backend_port, listener.uses_tls, listener.service_port});
   }
+  service.supervisor.accepts_ipv6_clients =
+      service.guard.client_address == ClientAddressMode::Transparent &&
+      std::ranges::any_of(list_service_ports(service), [](const ServicePort& port) {
+        return port.endpoint.address.find(':') != std::string::npos;
+      });
   if (!reader.has_errors()) {
     validate_service(reader, service);
   }

@@ -52,7 +52,7 @@ void ServiceContext::report_block(const BugId& bug_id, const SocketAddress& clie
 bool ServiceContext::is_client_allowed(const asio::ip::address& client) const {
   // A transparent connection cannot change its address family.
   if (settings.client_address == ClientAddressMode::Transparent && backend &&
-      backend->address().is_v4() != client.is_v4()) {
+      backend->address().is_v6() && client.is_v4()) {
     return false;
   }
   return settings.allow.empty() || contains_address(settings.allow, client);

@@ -35,6 +35,8 @@ struct SupervisorSettings {
   std::string lock_directory;
   // If not 0, the port that the service asks for. It gets the private port, and cannot tell.
   std::uint16_t service_port = 0;
+  // A transparent guard has an IPv6 listener, and connects to ::1 for its clients.
+  bool accepts_ipv6_clients = false;
   // Linux: the agent's data directory, for InstanceLock. The agent fills this in.
   std::string instance_directory;
   // Linux: a service does not start while this is set. The monitor fills this in.

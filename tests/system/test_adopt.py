@@ -65,12 +65,10 @@ def test_adoption_is_undone_if_the_service_does_not_start(host):
 
 
 def test_unsuitable_units_are_refused(host):
-    host.run_shell("ip address add 2001:db8::1/64 dev server0")
     host.start_unit("nginx")
     for arguments, reason in [
         (["memcached"], "no running process"),
         (["systemd-journald"], "TriggeredBy"),
-        (["nginx"], "IPv6 clients"),
         (["nginx", "--port", "81"], "listener_count=0"),
         (["nginx", "--allow", "depot", "--apply"], "allow"),
         (["nginx", "--undo"], "has no table"),

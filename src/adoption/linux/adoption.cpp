@@ -73,10 +73,13 @@ Path get_drop_in_path(const std::string& unit_name) {
   return Path(kUnitDirectory) / (unit_name + ".d") / "tocsin.conf";
 }
 
-bool is_guard_restart_required() {
-  return run_systemctl({"show", "--property=AmbientCapabilities", kGuardUnit})
-             .value_or("")
-             .find("cap_net_raw") == std::string::npos;
+bool is_guard_restart_required(const AdoptionPlan& plan) {
+  if (!plan.is_transparent) return false;
+  const std::string properties =
+      run_systemctl({"show", "--property=AmbientCapabilities,ExecStartPre", kGuardUnit})
+          .value_or("");
+  return properties.find("cap_net_raw") == std::string::npos ||
+         (plan.has_ipv6_listener && properties.find("ip -6 rule") == std::string::npos);
 }
 
 Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context) {
@@ -90,8 +93,7 @@ Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context
   // A stop propagates to these, and a start does not.
   TOCSIN_ASSIGN_OR_RETURN(dependent_units, list_dependent_units(plan.unit_name));
   ignore_terminal_signals();
-  if (plan.is_transparent && is_guard_restart_required())
-    TOCSIN_RETURN_IF_ERROR(enable_transparent_guard());
+  if (is_guard_restart_required(plan)) TOCSIN_RETURN_IF_ERROR(enable_transparent_guard());
   TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
   const Result<> result = hand_over_ports(plan, context);
   if (result) {

@@ -15,8 +15,8 @@ struct AdoptionContext {
 };
 
 [[nodiscard]] Path get_drop_in_path(const std::string& unit_name);
-// True if applying a transparent plan must restart the guard, to give it CAP_NET_RAW.
-[[nodiscard]] bool is_guard_restart_required();
+// True if applying the plan must restart the guard, to give it CAP_NET_RAW and its routes.
+[[nodiscard]] bool is_guard_restart_required(const AdoptionPlan& plan);
 
 // Restarts the unit behind the guard. After a failure the unit runs as it did before.
 [[nodiscard]] Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context);

@@ -45,21 +45,13 @@ Result<> check_unit(const RunningUnit& unit) {
   return {};
 }
 
-// Replaces IPv6 sockets: a transparent connection cannot change its address family.
-Result<> restrict_to_ipv4(std::vector<UnitSocket>& sockets, bool may_drop_ipv6,
-                          AdoptionPlan& plan) {
-  if (std::ranges::none_of(sockets, is_ipv6)) return {};
-  if (!may_drop_ipv6) {
-    return make_error(
-        "transparent proxying would not serve its IPv6 clients; use --allow NETWORK or "
-        "--ipv4-only");
-  }
-  plan.notes.emplace_back("IPv6 clients will not be served. With --allow they are.");
+void restrict_to_ipv4(std::vector<UnitSocket>& sockets, AdoptionPlan& plan) {
+  if (std::ranges::none_of(sockets, is_ipv6)) return;
+  plan.notes.emplace_back("IPv6 clients will not be served.");
   for (UnitSocket& socket : sockets) {
     if (socket.endpoint.address == "::") socket.endpoint.address = "0.0.0.0";
   }
   std::erase_if(sockets, is_ipv6);
-  return {};
 }
 
 // The order is the same on every host, because alerts name a listener by its index.
@@ -80,9 +72,7 @@ Result<std::vector<UnitSocket>> select_listeners(const RunningUnit& unit,
     }
   }
   plan.is_transparent = choices.allowed_networks.empty() && std::ranges::any_of(sockets, is_public);
-  if (plan.is_transparent)
-    TOCSIN_RETURN_IF_ERROR(restrict_to_ipv4(
-        sockets, choices.may_drop_ipv6 || !unit.has_host_global_ipv6_address, plan));
+  if (choices.may_drop_ipv6) restrict_to_ipv4(sockets, plan);
   const auto get_sort_key = [](const UnitSocket& socket) {
     const auto& [address, port] = socket.endpoint;
     return std::tuple(port, socket.protocol, address != "::", address);
@@ -179,6 +169,7 @@ Result<AdoptionPlan> plan_adoption(const RunningUnit& unit, AdoptionChoices choi
         plan.unit_name.substr(0, std::min(plan.unit_name.find('@'), plan.unit_name.rfind('.')));
   TOCSIN_RETURN_IF_ERROR(validate_service_name(plan.service_name));
   TOCSIN_ASSIGN_OR_RETURN(listeners, select_listeners(unit, choices, plan));
+  plan.has_ipv6_listener = std::ranges::any_of(listeners, is_ipv6);
   const std::string& line = unit.start_commands[0];
   const std::size_t prefix_length = std::min(line.size(), line.find_first_not_of("-+!:"));
   const std::string command = line.substr(prefix_length);

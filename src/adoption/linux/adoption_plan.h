@@ -21,6 +21,7 @@ struct AdoptionPlan {
   std::string service_table;  // TOML.
   std::string drop_in;
   bool is_transparent = false;
+  bool has_ipv6_listener = false;
   std::vector<std::string> notes;  // What the operator should know or add.
 };
 

@@ -89,13 +89,6 @@ bool is_public_directory(const Path& directory) {
   return !error && is_public(directory);
 }
 
-// The fourth field of each line is the address's scope (proc(5)).
-bool has_global_ipv6_address() {
-  return std::ranges::any_of(
-      split_words(read_file("/proc/net/if_inet6").value_or(""), "\n"),
-      [](const std::string& line) { return split_words(line, " ").at(3) == "00"; });
-}
-
 }  // namespace
 
 std::string RunningUnit::get_property(const std::string& name) const {
@@ -184,7 +177,7 @@ std::vector<std::string> parse_start_commands(std::string_view text) {
 Result<RunningUnit> inspect_unit(const std::string& unit_name) {
   if (get_effective_identity().user_id != 0)
     return make_error("only root can inspect unit={}", unit_name);
-  RunningUnit unit{.has_host_global_ipv6_address = has_global_ipv6_address()};
+  RunningUnit unit;
   TOCSIN_ASSIGN_OR_RETURN(properties, run_systemctl({"show", "--", unit_name}));
   for (const std::string& line : split_words(properties, "\n"))
     unit.properties[line.substr(0, line.find('='))] = line.substr(line.find('=') + 1);

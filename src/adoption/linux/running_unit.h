@@ -29,7 +29,6 @@ struct RunningUnit {
   std::set<std::string> public_configuration_directories;
   std::set<std::string> data_directories;  // Those in /var/lib with a file that the unit has open.
   bool uses_pam = false;
-  bool has_host_global_ipv6_address = false;
 
   [[nodiscard]] std::string get_property(const std::string& name) const;
 };

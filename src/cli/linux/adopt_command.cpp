@@ -47,9 +47,10 @@ Result<AdoptionPlan> make_plan(const Config& config, const std::string& unit_nam
   TOCSIN_ASSIGN_OR_RETURN(unit, inspect_unit(unit_name));
   Result<AdoptionPlan> plan = plan_adoption(unit, std::move(choices));
   if (!plan) return make_error("cannot adopt unit={}: {}", unit_name, plan.error().message);
-  if (plan->is_transparent && is_guard_restart_required())
+  if (is_guard_restart_required(*plan))
     plan->notes.emplace_back(
-        "The guard restarts with CAP_NET_RAW, which closes the connections of all its services.");
+        "The guard restarts to get CAP_NET_RAW and its routes, which closes the connections of all "
+        "its services.");
   return plan;
 }
 

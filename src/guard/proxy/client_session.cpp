@@ -71,7 +71,10 @@ bool ClientSession::must_screen_input(TimePoint current_time) {
 
 SocketAddress ClientSession::get_backend_address() const {
   const std::uint16_t port = get_listener().backend_port;
-  return {service_.backend->address(), port != 0 ? port : service_.backend->port()};
+  const bool needs_ipv6 = service_.settings.client_address == ClientAddressMode::Transparent &&
+                          inspector_.get_session().client.address().is_v6();
+  return {needs_ipv6 ? asio::ip::address_v6::loopback() : service_.backend->address(),
+          port != 0 ? port : service_.backend->port()};
 }
 
 Result<FileDescriptor> ClientSession::connect_to_backend() const {

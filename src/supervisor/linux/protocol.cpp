@@ -38,6 +38,7 @@ void encode_settings(const SupervisorSettings& settings, wire::Settings& message
                                           settings.private_paths.end());
   message.set_stop_timeout_ns(settings.stop_timeout.count());
   message.set_service_port(settings.service_port);
+  message.set_accepts_ipv6_clients(settings.accepts_ipv6_clients);
   message.set_has_stopping_predecessor(settings.has_stopping_predecessor);
   *message.mutable_replica() = encode_replica_settings(settings.replica);
 }
@@ -53,6 +54,7 @@ SupervisorSettings decode_settings(const wire::Settings& message) {
       .replica = decode_replica_settings(message.replica()),
       .stop_timeout = Duration(message.stop_timeout_ns()),
       .service_port = static_cast<std::uint16_t>(message.service_port()),
+      .accepts_ipv6_clients = message.accepts_ipv6_clients(),
       .has_stopping_predecessor = message.has_stopping_predecessor()};
   if (message.backend_port() != 0) {
     settings.backend = {message.backend_address(),

@@ -34,10 +34,8 @@ void ServiceProcesses::observe_exec(int process_id) {
 }
 
 void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen_call) {
-  if (is_listen_call != (protocol_ == Protocol::Tcp) || get_socket_protocol(socket) != protocol_ ||
-      get_bound_endpoint(socket) != port_.get_endpoint()) {
+  if (is_listen_call != (protocol_ == Protocol::Tcp) || !port_.is_first_listener_socket(socket))
     return;
-  }
   // Workers may open further sockets on the port.
   if (server_id_ == 0 || !watch_.is_listening()) {
     server_id_ = process_id;

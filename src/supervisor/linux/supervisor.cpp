@@ -274,11 +274,10 @@ class Supervisor {
                                                       .and_then([&](const SeccompProgram& policy) {
                                                         return launch_service(launch, policy);
                                                       }));
-    run_.emplace(
-        std::move(launched), is_isolated_,
-        PrivatePort(settings.protocol, endpoint, settings.replica.extra_listeners, service_port),
-        std::move(recorder), hasher_, build_flag_,
-        [this](const ServiceEvent& event) { report_run_event(event); });
+    PrivatePort port(settings.protocol, endpoint, settings.replica.extra_listeners, service_port);
+    if (settings.accepts_ipv6_clients) port.accept_ipv6_clients();
+    run_.emplace(std::move(launched), is_isolated_, std::move(port), std::move(recorder), hasher_,
+                 build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
     run_->set_filters(filter_update_);
     return {};
   }

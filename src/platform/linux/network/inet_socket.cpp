@@ -64,7 +64,9 @@ bool set_listener_options(int descriptor, Protocol protocol, const asio::ip::add
 }
 
 bool bind_transparently(int descriptor, const asio::ip::address& source) {
-  const SocketAddress address(source, 0);
+  // A link-local source binds the socket to an interface, which must be the loopback interface.
+  const SocketAddress address(
+      source.is_v6() ? asio::ip::address_v6(source.to_v6().to_bytes(), /*scope_id=*/1) : source, 0);
   return (source.is_v6() ? set_option(descriptor, IPPROTO_IPV6, IPV6_TRANSPARENT)
                          : set_option(descriptor, IPPROTO_IP, IP_TRANSPARENT)) &&
          set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT) &&

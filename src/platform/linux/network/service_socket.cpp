@@ -56,6 +56,10 @@ bool is_ipv6_socket(int socket) {
   return get_integer_option(socket, SOL_SOCKET, SO_DOMAIN) == AF_INET6;
 }
 
+bool is_ipv6_only_socket(int socket) {
+  return get_integer_option(socket, IPPROTO_IPV6, IPV6_V6ONLY) == 1;
+}
+
 Bytes read_socket_name(int socket) {
   sockaddr_storage address{};
   socklen_t length = sizeof(address);
@@ -90,6 +94,9 @@ int bind_private_endpoint(int socket, const Endpoint& endpoint) {
     return bind_socket_address(socket, view_address(address));
   }
   set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  constexpr std::array<char, 3> kLoopbackName{"lo"};
+  if (endpoint.address == "::" && !set_option(socket, SOL_SOCKET, SO_BINDTODEVICE, kLoopbackName))
+    return errno;
   const std::string text = (endpoint.address.starts_with("::") ? "" : "::ffff:") + endpoint.address;
   sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
   if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return EINVAL;

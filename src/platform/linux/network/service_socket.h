@@ -15,6 +15,7 @@ namespace tocsin {
 // Returns std::nullopt for a socket that is neither TCP nor UDP.
 [[nodiscard]] std::optional<Protocol> get_socket_protocol(int socket);
 [[nodiscard]] bool is_ipv6_socket(int socket);
+[[nodiscard]] bool is_ipv6_only_socket(int socket);
 // Returns the result of getsockname, or nothing.
 [[nodiscard]] Bytes read_socket_name(int socket);
 // Like read_socket_name, but with this host's address on the route to the socket's peer, if it has
@@ -25,6 +26,7 @@ namespace tocsin {
 // Both return 0 or an errno value.
 [[nodiscard]] int bind_socket_address(int socket, ByteView address);
 // Binds even while the port is reserved. An IPv6 socket gets an IPv4 address in mapped form.
+// "::" stands for both families of the loopback interface.
 [[nodiscard]] int bind_private_endpoint(int socket, const Endpoint& endpoint);
 
 // Returns a socket that keeps a port of 127.0.0.1 (0: any) from other reservations, from ordinary

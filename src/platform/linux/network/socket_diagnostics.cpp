@@ -18,6 +18,7 @@ namespace {
 // The mark is a send buffer size: an unprivileged process can set it, and sock_diag reports it
 // (doubled, as socket(7) describes). The kernel's own sizes are multiples of 4.
 constexpr int kOrphanSendBufferBytes = 100'003;
+constexpr std::uint32_t kLoopbackInterfaceIndex = 1;
 
 // Older kernels send a shorter structure. The fields that are missing are 0.
 template <typename Value>
@@ -64,6 +65,7 @@ bool request_diagnostics(int diagnostics_socket, Protocol protocol, const sockad
   inet_diag_sockid& id = request.body.id;
   id.idiag_sport = split_address(source, id.idiag_src);
   id.idiag_dport = split_address(destination, id.idiag_dst);
+  id.idiag_if = kLoopbackInterfaceIndex;  // It also matches a socket without an interface.
   id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
   send(diagnostics_socket, &request, sizeof(request), 0);
 

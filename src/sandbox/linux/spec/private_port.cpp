@@ -49,12 +49,29 @@ const PrivatePort::Listener* PrivatePort::find_missing_listener() const {
 }
 
 PrivatePort::Listener* PrivatePort::find_bound_listener(int socket) {
+  const std::optional<Endpoint> bound = get_bound_endpoint(socket);
+  if (!bound) return nullptr;
+  const bool is_for_ipv6 =
+      accepts_ipv6_clients_ && (bound->address == "::1" || bound->address == "::");
   for (Listener& listener : listeners_) {
-    if (get_socket_protocol(socket) == listener.protocol &&
-        get_bound_endpoint(socket) == listener.endpoint)
+    if (get_socket_protocol(socket) == listener.protocol && bound->port == listener.endpoint.port &&
+        (is_for_ipv6 || bound->address == listener.endpoint.address))
       return &listener;
   }
   return nullptr;
+}
+
+std::string PrivatePort::choose_address(Listener& listener, const std::string& requested_address,
+                                        int socket) const {
+  if (accepts_ipv6_clients_ && listener.ipv6_address.empty() &&
+      requested_address.find(':') != std::string::npos) {
+    listener.ipv6_address = requested_address;
+  }
+  if (requested_address != listener.ipv6_address)
+    return listener.assign_address(requested_address, is_ipv6_socket(socket));
+  const bool serves_ipv4 = requested_address == "::" && !is_ipv6_only_socket(socket);
+  return serves_ipv4 && listener.assign_address("::", true) == listener.endpoint.address ? "::"
+                                                                                         : "::1";
 }
 
 bool PrivatePort::has_only_ipv4_sockets() const {
@@ -113,12 +130,11 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
            (!socket.is_valid() || get_socket_protocol(socket.get()) == candidate.protocol);
   });
   if (listener == listeners_.end()) return false;
-  const Endpoint assigned{
-      listener->assign_address(requested->address, is_ipv6_socket(socket.get())),
-      listener->endpoint.port};
+  const Endpoint assigned{choose_address(*listener, requested->address, socket.get()),
+                          listener->endpoint.port};
   const int error_number = bind_private_endpoint(socket.get(), assigned);
   listener->is_listening |=
-      listener->protocol == Protocol::Udp && error_number == 0 && assigned == listener->endpoint;
+      listener->protocol == Protocol::Udp && error_number == 0 && is_private_socket(socket.get());
   skip_syscall(task_id, registers, -error_number);
   return true;
 }

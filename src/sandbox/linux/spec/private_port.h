@@ -22,6 +22,10 @@ class PrivatePort {
   PrivatePort(Protocol protocol, const Endpoint& endpoint,
               const std::vector<PrivateListener>& extra_listeners, std::uint16_t service_port = 0);
 
+  // For a transparent guard, which cannot change a client's address family: each port is also
+  // reachable at ::1 if the service binds it for IPv6. Call it before the first bind.
+  void accept_ipv6_clients() { accepts_ipv6_clients_ = get_endpoint().address != "::1"; }
+
   // Handles a Seccomp stop. Returns true if it has performed the syscall for the task.
   bool handle_syscall(int task_id, int process_id, const Registers& registers);
 
@@ -35,6 +39,9 @@ class PrivatePort {
   [[nodiscard]] bool is_private_socket(int socket) {
     return find_bound_listener(socket) != nullptr;
   }
+  [[nodiscard]] bool is_first_listener_socket(int socket) {
+    return find_bound_listener(socket) == &listeners_.front();
+  }
 
  private:
   struct Listener {
@@ -44,6 +51,7 @@ class PrivatePort {
     std::map<std::string, std::string> assigned_addresses;
     bool is_endpoint_assigned = false;
     bool is_listening = false;
+    std::string ipv6_address;  // The requested address that IPv6 clients reach.
 
     [[nodiscard]] const std::string& assign_address(const std::string& requested_address,
                                                     bool is_ipv6_socket);
@@ -53,8 +61,11 @@ class PrivatePort {
   [[nodiscard]] bool translate_socket_name(int task_id, const Registers& registers,
                                            int socket) const;
   [[nodiscard]] Listener* find_bound_listener(int socket);
+  [[nodiscard]] std::string choose_address(Listener& listener, const std::string& requested_address,
+                                           int socket) const;
 
   std::vector<Listener> listeners_;
+  bool accepts_ipv6_clients_ = false;
 };
 
 }  // namespace tocsin
