@@ -58,6 +58,12 @@ bool ServiceContext::is_client_allowed(const asio::ip::address& client) const {
   return settings.allow.empty() || contains_address(settings.allow, client);
 }
 
+void ServiceContext::count_overflows(int descriptor, std::uint32_t& counted_overflows) {
+  const std::uint32_t overflow_count = count_dropped_datagrams(descriptor);
+  counters.dropped_datagram_count +=
+      overflow_count - std::exchange(counted_overflows, overflow_count);
+}
+
 bool ServiceContext::draw_shadow_sample() {
   return std::bernoulli_distribution(settings.shadow_share)(shadow_generator_);
 }

@@ -8,6 +8,8 @@
 #include "guard/control/agent_channel.h"
 #include "guard/inspection/block_statistics.h"
 #include "guard/inspection/session_inspector.h"
+#include "guard/proxy/session_capacity.h"
+#include "guard/proxy/source_port_pool.h"
 #include "guard/proxy/worker_threads.h"
 #include "guard/screening/screening_pipeline.h"
 #include "platform/event_loop.h"
@@ -29,6 +31,7 @@ struct GuardResources {
   std::function<std::size_t(const ServiceContext&)> get_session_limit;
   SplicePipe& splice_pipe;
   WorkerThreads& workers;
+  SourcePortPool& source_ports;
 };
 
 // The state of one guarded service, and what its sessions need from the process.
@@ -46,9 +49,10 @@ class ServiceContext : public InspectionContext {
   void send_shadow_sample(const LoggedSession& session);
 
   [[nodiscard]] bool is_client_allowed(const asio::ip::address& client) const;
-  [[nodiscard]] bool has_session_capacity() const {
-    return open_session_count < resources.get_session_limit(*this);
-  }
+  // Whether another TCP connection fits.
+  [[nodiscard]] bool has_session_capacity() const { return capacity.has_connection_capacity(); }
+  // Counts the datagrams that have overflowed a UDP socket since counted_overflows was updated.
+  void count_overflows(int descriptor, std::uint32_t& counted_overflows);
   [[nodiscard]] GuardServiceStatus get_status() const;
 
   const GuardResources& resources;
@@ -57,12 +61,10 @@ class ServiceContext : public InspectionContext {
   BlockStatistics blocks;
   std::map<std::uint64_t, EventLoop::Timer*> waiting_sessions;
   tls::Context tls_context;  // Null without settings.tls.
-  // These two are by listener index.
-  std::map<std::size_t, tls::TicketCache> tls_tickets;
-  std::map<std::size_t, bool> greets_clients;  // In the latest session, output came before input.
   TimePoint last_block_time = TimePoint::min();
   std::string listen_error;  // Not empty while a public port cannot be opened.
   std::size_t open_session_count = 0;
+  SessionCapacity capacity{*this};
   std::uint64_t backend_generation = 0;  // Changes whenever the service may have restarted.
 
  private:

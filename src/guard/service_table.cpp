@@ -7,15 +7,21 @@ namespace {
 
 // For the standard streams, the event loop, the agent's channel and a reconfiguration.
 constexpr std::size_t kReservedDescriptorCount = 16;
-// Each UDP flow takes one of the host's ephemeral ports, of which Linux has 28,232 by default.
-constexpr std::size_t kMaxUdpFlowCount = 8192;
 constexpr Duration kListenRetryDelay = std::chrono::milliseconds(50);
 
-bool has_same_socket(const GuardServiceSettings& target, std::size_t listener_index,
-                     const ListenerSettings& current) {
-  if (listener_index >= target.count_listeners()) return false;
-  const ListenerSettings listener = target.get_listener(listener_index);
-  return listener.protocol == current.protocol && listener.listen == current.listen;
+bool has_same_socket(const ListenerSettings& left, const ListenerSettings& right) {
+  return left.protocol == right.protocol && left.listen == right.listen;
+}
+
+bool has_same_backend(const ListenerSettings& left, const ListenerSettings& right) {
+  return left.protocol == right.protocol && left.backend_port == right.backend_port;
+}
+
+bool keeps_socket(const GuardServiceSettings& settings, const ListenerSettings& other) {
+  for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
+    if (has_same_socket(settings.get_listener(index), other)) return true;
+  }
+  return false;
 }
 
 bool uses_port(const GuardServiceSettings& settings, const ListenerSettings& other) {
@@ -63,17 +69,36 @@ void ServiceTable::Service::update_listen_error() {
   context.listen_error = port == ports.end() ? "" : (*port)->error;
 }
 
-void ServiceTable::Service::apply_settings(const GuardServiceSettings& settings) {
-  ports.resize(settings.count_listeners());
-  for (std::size_t index = 0; index < ports.size(); ++index) {
-    if (ports[index] && ports[index]->settings.protocol != settings.get_listener(index).protocol)
-      ports[index].reset();
+// A position identifies nothing: removing a listener moves those after it.
+std::vector<ServiceTable::Port*> ServiceTable::Service::match_ports(
+    const GuardServiceSettings& settings) const {
+  std::vector<Port*> matches(settings.count_listeners());
+  for (const auto is_match : {has_same_socket, has_same_backend}) {
+    for (std::size_t index = 0; index < matches.size(); ++index) {
+      for (const auto& port : ports) {
+        if (matches[index] == nullptr && std::ranges::count(matches, port.get()) == 0 &&
+            is_match(port->settings, settings.get_listener(index)))
+          matches[index] = port.get();
+      }
+    }
   }
+  return matches;
+}
+
+void ServiceTable::Service::apply_settings(const GuardServiceSettings& settings) {
+  std::vector<std::unique_ptr<Port>> kept_ports;
+  for (const Port* match : match_ports(settings)) {
+    kept_ports.push_back(match == nullptr ? nullptr
+                                          : std::move(*std::ranges::find(
+                                                ports, match, &std::unique_ptr<Port>::get)));
+  }
+  ports = std::move(kept_ports);
   context.settings = settings;
   for (std::size_t index = 0; index < ports.size(); ++index) {
     if (!ports[index])
       ports[index] = std::make_unique<Port>(context, index, [this] { update_listen_error(); });
     ports[index]->settings = settings.get_listener(index);
+    ports[index]->listener->set_listener_index(index);
   }
   update_listen_error();
   context.wake_waiting_sessions();
@@ -87,7 +112,8 @@ ServiceTable::ServiceTable(EventLoop& loop, AgentChannel& agent)
                  {transfer_buffer_.get(), kTransferBufferBytes},
                  [this](const ServiceContext& service) { return compute_session_limit(service); },
                  splice_pipe_,
-                 workers_},
+                 workers_,
+                 source_ports_},
       descriptor_limit_(get_descriptor_limit()) {}
 
 Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSettings>& configuration,
@@ -138,11 +164,11 @@ std::vector<ServiceTable::Port*> ServiceTable::close_conflicting_sockets(
     const SettingsByName& target) {
   std::vector<Port*> closed_ports;
   for (auto& [name, service] : services_) {
-    for (std::size_t index = 0; index < service.ports.size(); ++index) {
-      Port& port = *service.ports[index];
-      if (target.contains(name) && has_same_socket(target.at(name), index, port.settings)) continue;
+    for (const auto& entry : service.ports) {
+      Port& port = *entry;
+      if (target.contains(name) && keeps_socket(target.at(name), port.settings)) continue;
       if (std::ranges::any_of(
-              target, [&](const auto& entry) { return uses_port(entry.second, port.settings); })) {
+              target, [&](const auto& other) { return uses_port(other.second, port.settings); })) {
         port.listener->close_socket();
         closed_ports.push_back(&port);
       }
@@ -155,10 +181,9 @@ ServiceTable::SocketsByName ServiceTable::open_new_sockets(const SettingsByName&
   SocketsByName sockets;
   for (const auto& [name, settings] : target) {
     const auto current = services_.find(name);
-    const std::size_t current_count = current == services_.end() ? 0 : current->second.ports.size();
     for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
-      if (index < current_count &&
-          has_same_socket(settings, index, current->second.ports[index]->settings))
+      if (current != services_.end() &&
+          keeps_socket(current->second.context.settings, settings.get_listener(index)))
         continue;
       sockets.emplace(std::pair(name, index), open_public_socket(settings.get_listener(index)));
     }
@@ -189,9 +214,8 @@ std::size_t ServiceTable::compute_session_limit(const ServiceContext& service) c
   }
   const std::size_t available_count =
       descriptor_limit_ - std::min(descriptor_limit_, unavailable_count);
-  return std::min({available_count / get_descriptors_per_session(service),
-                   service.settings.max_connection_count,
-                   service.settings.protocol == Protocol::Udp ? kMaxUdpFlowCount : SIZE_MAX});
+  return std::min(available_count / get_descriptors_per_session(service),
+                  service.settings.max_connection_count);
 }
 
 }  // namespace tocsin

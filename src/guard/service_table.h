@@ -42,6 +42,8 @@ class ServiceTable {
   struct Service {
     Service(const GuardResources& resources, const GuardServiceSettings& settings)
         : context(resources, settings) {}
+    // For each listener of `settings`, the port whose sessions it takes over, or null.
+    [[nodiscard]] std::vector<Port*> match_ports(const GuardServiceSettings& settings) const;
     void apply_settings(const GuardServiceSettings& settings);
     void update_listen_error();
 
@@ -60,6 +62,7 @@ class ServiceTable {
   std::unique_ptr<char[]> transfer_buffer_;
   SplicePipe splice_pipe_;
   WorkerThreads workers_;
+  SourcePortPool source_ports_;
   GuardResources resources_;
   std::size_t descriptor_limit_;
   std::map<std::string, Service> services_;

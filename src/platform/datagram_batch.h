@@ -15,7 +15,7 @@ inline constexpr std::size_t kMaxDatagramBatchCount = 32;
 struct DatagramAddresses {
   SocketAddress peer;
   // The address to which the peer sent, and from which replies come. Unspecified if the socket is
-  // bound to one address.
+  // bound to one address, or after an IPv6 multicast. IPv4 addresses are not mapped on Linux.
   asio::ip::address local;
 
   bool operator==(const DatagramAddresses&) const = default;

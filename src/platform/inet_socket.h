@@ -51,8 +51,9 @@ using SocketResult = tl::expected<T, SocketError>;
     Protocol protocol, const SocketAddress& destination,
     const std::optional<asio::ip::address>& transparent_source = std::nullopt);
 
-// Opens an unconnected UDP socket on an ephemeral port. is_transparent is as for start_connect.
-[[nodiscard]] Result<FileDescriptor> open_datagram_socket(const asio::ip::address& source,
+// Opens an unconnected UDP socket, with a listener's receive buffer. Port 0 selects an ephemeral
+// one. is_transparent is as for start_connect.
+[[nodiscard]] Result<FileDescriptor> open_datagram_socket(const SocketAddress& source,
                                                           bool is_transparent = false);
 
 // Fails if this process may not use transparent_source.
@@ -77,8 +78,11 @@ using SocketResult = tl::expected<T, SocketError>;
 // The bytes in a TCP send queue, sent or not, that the peer has not acknowledged.
 [[nodiscard]] std::size_t count_unacknowledged_bytes(int descriptor);
 
+// The datagrams that have overflowed a UDP socket's receive buffer, modulo 2^32. Windows gives 0.
+[[nodiscard]] std::uint32_t count_dropped_datagrams(int descriptor);
+
 void shut_down_output(int descriptor);
-// Makes closing the descriptor send a TCP reset.
-void enable_reset_on_close(int descriptor);
+// Makes closing the descriptor send a TCP reset, also when the process is killed.
+void enable_reset_on_close(int descriptor, bool is_enabled = true);
 
 }  // namespace tocsin

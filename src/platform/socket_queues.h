@@ -30,6 +30,12 @@ struct ReceiveBufferUsage {
 [[nodiscard]] std::optional<ReceiveBufferUsage> query_udp_receive_buffer(
     int diagnostics_socket, const sockaddr* source, const sockaddr* destination);
 
+// The connections that fit in the accept queue of the TCP listener at `server`. Absent without a
+// listener. Among listeners that share the port, `sample_number` selects one.
+[[nodiscard]] std::optional<std::size_t> count_free_backlog_slots(int diagnostics_socket,
+                                                                  const sockaddr* server,
+                                                                  std::uint16_t sample_number = 0);
+
 // The length of the receive queue of the TCP socket at `server` whose peer is `client`, or 0.
 [[nodiscard]] std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,
                                                  const sockaddr* client);

@@ -122,7 +122,7 @@ Result<Context> create_server_context(const Identity& identity) {
   Context context = create_context(TLS_server_method());
   if (!context) return make_error("cannot configure TLS: {}", take_openssl_error());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  SSL_CTX_set_num_tickets(context.get(), 1);
+  SSL_CTX_set_num_tickets(context.get(), 0);  // See Stream::write_plaintext.
   SSL_CTX_set_tlsext_servername_callback(context.get(), accept_server_name);
   SSL_CTX_set_alpn_select_cb(context.get(), select_protocol, nullptr);
   TOCSIN_RETURN_IF_ERROR(use_certificate_chain(context.get(), identity.certificate));
@@ -177,7 +177,7 @@ Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
     if (const auto ticket = tickets->find(request); ticket != tickets->end() && ticket->second) {
       const auto session = copy_session(ticket->second.get());
       if (session && request.is_limited_to_tls12) renew_session_id(session.get());
-      SSL_set_session(connection, session.get());
+      stream.has_offered_ticket_ = SSL_set_session(connection, session.get()) == 1;
     }
   }
   if (request.is_limited_to_tls12) SSL_set_max_proto_version(connection, TLS1_2_VERSION);
@@ -236,8 +236,14 @@ void Stream::write_plaintext(ByteView plaintext) {
   if (!error_.empty() || plaintext.empty()) return;
   if (!is_established_) {
     unsent_plaintext_ += plaintext;
-  } else if (std::size_t length = 0;
-             SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &length) != 1) {
+    return;
+  }
+  // A client that never reads would reset the connection by closing it with a ticket unread, and so
+  // discard its own unsent data. The TLS 1.3 ticket therefore precedes the first plain text.
+  if (!std::exchange(has_written_plaintext_, true) && SSL_is_server(connection_.get()) == 1)
+    SSL_new_session_ticket(connection_.get());
+  if (std::size_t length = 0;
+      SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &length) != 1) {
     error_ = take_openssl_error();
   }
 }

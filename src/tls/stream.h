@@ -60,6 +60,9 @@ class Stream {
   [[nodiscard]] Bytes take_ciphertext();
 
   [[nodiscard]] bool is_established() const { return is_established_; }
+  [[nodiscard]] bool has_failed_to_resume() const {
+    return has_offered_ticket_ && !is_established_ && !error_.empty();
+  }
   [[nodiscard]] bool has_received_close_notify() const { return has_received_close_notify_; }
   // Not empty once the stream has failed. It then transfers no more plain text.
   [[nodiscard]] const std::string& get_error() const { return error_; }
@@ -77,6 +80,8 @@ class Stream {
   Bytes unsent_plaintext_;
   std::string error_;
   bool is_established_ = false;
+  bool has_offered_ticket_ = false;
+  bool has_written_plaintext_ = false;
   bool has_received_close_notify_ = false;
 };
 

@@ -128,6 +128,16 @@ RC_GTEST_PROP(FramerProperty, holds_nothing_when_the_client_awaits_the_service, 
   RC_ASSERT(framer.get_partial_bytes() == 0U);
 }
 
+TEST(FramerTest, keeps_empty_lines_with_the_http_request_that_they_follow) {
+  const ByteView request = "POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nab\r\n\r\n";
+  Framer framer(Framing::Http, {}, kMaxFrameBytes);
+  std::vector<Frame> frames;
+  framer.split_input(request, frames);
+  ASSERT_EQ(frames.size(), 1U);
+  EXPECT_EQ(std::size_t{frames[0].size}, request.size());
+  EXPECT_EQ(frames[0].kind, FrameKind::Request);
+}
+
 TEST(FramerTest, holds_nothing_when_the_length_prefix_has_another_layout) {
   using namespace std::string_view_literals;
   for (const ByteView request : {"\x05\0\0\0hello"sv, "\0\x05hello"sv, "\x05\0hello"sv}) {

@@ -106,11 +106,11 @@ TEST_F(ScreeningTest, passes_a_timeout_only_if_covered_and_not_from_a_proven_att
                                       : run_marker_replica(run);
   };
   add_filter(kUncovered);
-  EXPECT_EQ(deliver_input("slow"), "");
+  EXPECT_EQ(deliver_input("slow"), "<reset>");
   add_filter(kCovered);
   EXPECT_EQ(deliver_input("slow"), "slow");
   EXPECT_EQ(deliver_input("TRIGGER"), "");
-  EXPECT_EQ(deliver_input("slow"), "");
+  EXPECT_EQ(deliver_input("slow"), "<reset>");
   const GuardCounters counters = get_status().counters;
   EXPECT_EQ(counters.shed_count, 2);
   EXPECT_EQ(counters.unscreened_frame_count, 1);
@@ -127,7 +127,7 @@ screening_wire::Result make_discarded_result() {
 TEST_F(ScreeningTest, treats_input_that_every_replica_discards_as_unscreened) {
   replica_model_ = [](const ReplicaRun&) { return make_discarded_result(); };
   add_filter(kUncovered);
-  EXPECT_EQ(deliver_input("unread"), "");
+  EXPECT_EQ(deliver_input("unread"), "<reset>");
   add_filter(kCovered);
   EXPECT_EQ(deliver_input("unread"), "unread");
   const GuardCounters counters = get_status().counters;
@@ -152,7 +152,7 @@ TEST_F(ScreeningTest, sheds_a_hit_whose_input_fresh_replicas_discard) {
     return run.is_fresh ? make_discarded_result() : run_marker_replica(run);
   };
   add_filter();
-  EXPECT_EQ(deliver_input("TRIGGER"), "");
+  EXPECT_EQ(deliver_input("TRIGGER"), "<reset>");
   EXPECT_EQ(get_status().counters.shed_count, 1);
 }
 
@@ -365,7 +365,7 @@ TEST_F(ScreeningTest, releases_waiting_sessions_whose_clients_have_gone) {
     client.send_bytes("input");
     services.push_back(std::move(service));
   }
-  EXPECT_EQ(services.back().receive_until_end(), "");
+  EXPECT_EQ(services.back().receive_until_end(), "<reset>");
   EXPECT_GE(get_status().counters.shed_count,
             kSessionCount - ScreeningPipeline::kMinShedBacklogCount);
 }

@@ -277,10 +277,16 @@ TEST_F(TcpProxyTest, makes_clients_wait_while_the_service_restarts) {
 TEST_F(TcpProxyTest, reconnects_only_a_connection_that_carried_no_data) {
   start_guard();
   TestConnection connection = open_connection();
+  guard_->set_backend(settings_.name, std::nullopt);
+  guard_->set_backend(settings_.name, backend_);
+  get_status();
   connection.service.close();
   connection.service = accept_from_guard();
   connection.client.send_bytes("once");
   EXPECT_EQ(connection.service.receive_bytes(4), "once");
+  guard_->set_backend(settings_.name, std::nullopt);
+  guard_->set_backend(settings_.name, backend_);
+  get_status();
   connection.service.close();
   EXPECT_EQ(connection.client.receive_until_end(), "");
   EXPECT_EQ(get_status().counters.connect_failure_count, 1U);
@@ -299,11 +305,12 @@ TEST_F(TcpProxyTest, keeps_a_connection_that_carried_no_data_across_many_restart
   connection.exchange_messages();
 }
 
-TEST_F(TcpProxyTest, closes_a_client_that_the_service_keeps_refusing) {
+TEST_F(TcpProxyTest, connects_once_for_a_client_that_a_running_service_closes) {
   start_guard();
   TestSocket client = connect_client();
-  for (int attempt = 0; attempt < 3; ++attempt) accept_from_guard();
+  accept_from_guard();
   EXPECT_EQ(client.receive_until_end(), "");
+  EXPECT_EQ(get_status().counters.connect_failure_count, 0U);
 }
 
 TEST_F(TcpProxyTest, serves_every_client_when_descriptors_run_out) {

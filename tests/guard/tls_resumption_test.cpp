@@ -53,6 +53,16 @@ TEST_F(TlsResumptionTest,
   EXPECT_EQ(SSL_CTX_sess_hits(context_.get()), 1);
 }
 
+TEST_F(TlsResumptionTest, sends_nothing_after_the_handshake_until_there_is_plain_text) {
+  tls::Stream client = tls::Stream::connect({});
+  tls::Stream server = tls::Stream::accept(context_);
+  std::ignore = server.decrypt(client.take_ciphertext());
+  std::ignore = client.decrypt(server.take_ciphertext());
+  client.write_plaintext("record");
+  EXPECT_EQ(server.decrypt(client.take_ciphertext()), "record");
+  EXPECT_EQ(server.take_ciphertext(), "");
+}
+
 TEST_F(TlsResumptionTest, shares_no_session_id_of_an_earlier_version) {
   SSL_CTX_set_max_proto_version(context_.get(), TLS1_2_VERSION);
   for (int index = 0; index < 2; ++index) EXPECT_EQ(run_session(), "hello");

@@ -48,12 +48,15 @@ def test_only_unread_requests_survive_a_restart(create_cluster, transport, signa
     for connection, request in zip(connections, requests):
         with connection:
             assert connection.recv(100) == request
-    with partly_read, contextlib.suppress(ConnectionResetError):
-        assert partly_read.recv(100) == b""
+    with partly_read:
+        if transport == "tls":  # The service's TLS library has read the whole record.
+            assert partly_read.recv(100) == b""
+        else:
+            pytest.raises(ConnectionResetError, partly_read.recv, 100)
     assert sorted(log_path.read_bytes().splitlines(keepends=True)) == requests
 
 
-@pytest.mark.parametrize("call", ["recv", "recvmsg"])
+@pytest.mark.parametrize("call", ["recv", "recvmsg", "recv-byte"])
 def test_request_that_was_only_peeked_at_is_not_resent(create_cluster, call):
     (host,) = cluster = create_cluster(1)
     log_path = host.directory / "requests.log"

@@ -86,6 +86,10 @@ class HttpScanner final : public RequestScanner {
       }
       const auto [length, outcome] = parse_input(part);
       offset += length;
+      // A service may read empty lines together with the preceding request (RFC 9112, 2.2). If they
+      // arrived later, its close would find them unread, and discard the end of its reply.
+      if (outcome == ScanOutcome::Complete && !is_upgraded_)
+        offset = std::min(input.size(), input.find_first_not_of("\r\n", offset));
       if (offset == input.size() || outcome == ScanOutcome::Complete ||
           outcome == ScanOutcome::Unframed) {
         return {offset, outcome};

@@ -21,7 +21,8 @@ struct ScanResult {
 };
 
 // Finds the ends of requests in a byte stream, in linear time and constant memory. The boundaries
-// do not depend on how the stream is segmented.
+// do not depend on how the stream is segmented, except that empty lines between HTTP requests
+// belong to the earlier one if they arrive with it.
 class RequestScanner {
  public:
   virtual ~RequestScanner() = default;

@@ -35,6 +35,10 @@ ClientSession::~ClientSession() {
   --service_.open_session_count;
 }
 
+void ClientSession::set_listener_index(std::size_t listener_index) {
+  inspector_.get_session().listener_index = static_cast<std::uint8_t>(listener_index);
+}
+
 void ClientSession::set_wait_reason(WaitReason reason) {
   if (reason == WaitReason::Screening &&
       inspector_.get_state() == SessionInspector::State::NeedsScreening) {
@@ -95,7 +99,7 @@ void ClientSession::forward_input(ByteView input) {
   LoggedSession& session = inspector_.get_session();
   if (session.replies.get_input_bytes() == 0) service_.log.retain_sources(session, input);
   session.replies.add_input(input.size());
-  hold_timer_.cancel();
+  record_progress();
   if (shadow_delay_) shadow_timer_.start_if_idle(*shadow_delay_);
 }
 
@@ -133,6 +137,7 @@ void ClientSession::request_screening() {
     service_.log.retain_sources(session, input.messages.front());
   service_.screening.submit_input(session, std::move(input),
                                   [this](const ScreeningDecision& decision) {
+                                    is_shed_ = decision.action == ScreeningAction::Shed;
                                     inspector_.apply_decision(decision);
                                     resume_timer_.start();
                                   });

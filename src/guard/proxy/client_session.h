@@ -15,6 +15,9 @@ class ClientSession : private SessionInspector::Delegate {
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() override;
 
+  // For a listener that a reload has moved.
+  virtual void set_listener_index(std::size_t listener_index);
+
  protected:
   enum class WaitReason : std::uint8_t { None, Gate, Backend, Screening };
 
@@ -27,6 +30,8 @@ class ClientSession : private SessionInspector::Delegate {
 
   // Registers for the wake-up that `reason` needs. A wait without progress ends at hold_timeout.
   void set_wait_reason(WaitReason reason);
+  // The next set_wait_reason starts a new hold_timeout.
+  void record_progress() { hold_timer_.cancel(); }
   [[nodiscard]] WaitReason get_inspector_wait_reason() const;
   [[nodiscard]] ListenerSettings get_listener() const {
     return service_.settings.get_listener(inspector_.get_session().listener_index);
@@ -42,6 +47,7 @@ class ClientSession : private SessionInspector::Delegate {
   ServiceContext& service_;
   SessionInspector inspector_;
   EventLoop::Timer resume_timer_;  // Calls resume_transfer.
+  bool is_shed_ = false;           // Screening has discarded input without proof of an exploit.
 
  private:
   void forward_input(ByteView input) override;

@@ -14,6 +14,8 @@ class Listener {
   // Neither call affects TCP connections. UDP flows end, because they reply through the socket.
   [[nodiscard]] virtual Result<> open_socket(FileDescriptor socket) = 0;
   virtual void close_socket() = 0;
+  // Also for the open sessions.
+  virtual void set_listener_index(std::size_t listener_index) = 0;
 };
 
 [[nodiscard]] std::unique_ptr<Listener> make_tcp_listener(ServiceContext& service,

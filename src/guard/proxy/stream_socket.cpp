@@ -15,12 +15,25 @@ void StreamSocket::close() {
   watch_.close();
   Bytes().swap(unsent_);
   tls_.reset();
+  handshake_step_.reset();
   state_ = {};
 }
 
 void StreamSocket::abort() {
   if (is_open()) enable_reset_on_close(get_descriptor());
   close();
+}
+
+void StreamSocket::break_connection(bool is_input_truncated) {
+  abort();
+  state_ = {.has_input_ended = true,
+            .has_output_ended = true,
+            .is_broken = true,
+            .is_input_truncated = is_input_truncated};
+}
+
+bool StreamSocket::is_acknowledged() const {
+  return is_flushed() && count_unacknowledged_bytes(get_descriptor()) == 0;
 }
 
 void StreamSocket::handle_readiness(EventLoop::Readiness readiness) {
@@ -133,7 +146,7 @@ void StreamSocket::flush() {
   if (state_.sent_offset >= get_unsent_bytes()) {
     unsent_.substr(std::exchange(state_.sent_offset, 0)).swap(unsent_);
   }
-  if (unsent_.empty() && state_.has_output_ended) shut_down_output(get_descriptor());
+  if (unsent_.empty() && state_.has_output_ended) end_socket_output();
 }
 
 void StreamSocket::end_output(bool sends_close_notify) {
@@ -142,7 +155,12 @@ void StreamSocket::end_output(bool sends_close_notify) {
     tls_->end_output();
     send_to_socket(tls_->take_ciphertext());
   }
-  if (unsent_.empty()) shut_down_output(get_descriptor());
+  if (unsent_.empty()) end_socket_output();
+}
+
+void StreamSocket::end_socket_output() {
+  shut_down_output(get_descriptor());
+  enable_reset_on_close(get_descriptor(), false);
 }
 
 std::size_t StreamSocket::send_once(ByteView data) {

@@ -13,6 +13,7 @@ namespace tocsin {
 
 // An edge-triggered stream socket that tracks its own readiness, so that no system call is spent
 // on finding that there is nothing to do. It has a buffer only while the peer is slow to read.
+// It undoes enable_reset_on_close once all its output and the end of that are in the kernel.
 class StreamSocket {
  public:
   // on_change runs after each change of readiness, and may destroy the socket.
@@ -20,8 +21,10 @@ class StreamSocket {
 
   [[nodiscard]] Result<> open(FileDescriptor descriptor);
   void close();
-  // Closes with a TCP reset, so that the peer does not take a truncated stream for a complete one.
+  // Closes with a TCP reset, even after end_output.
   void abort();
+  // Like abort, but the socket then behaves as a broken connection whose input has ended.
+  void break_connection(bool is_input_truncated);
   void set_dispatch_group(std::uint8_t group) { watch_.set_dispatch_group(group); }
 
   // From now on the data of receive and send is plain text. `ciphertext` has already been read.
@@ -61,6 +64,8 @@ class StreamSocket {
   [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_.size() - state_.sent_offset; }
   // The length of the TCP stream so far, sent or not.
   [[nodiscard]] std::uint64_t get_output_bytes() const { return state_.output_bytes; }
+  // Whether the peer's kernel has all the output, including its end.
+  [[nodiscard]] bool is_acknowledged() const;
   [[nodiscard]] bool has_urgent_data() const { return state_.has_urgent_data; }
   [[nodiscard]] bool has_input_ended() const { return state_.has_input_ended; }
   // Unlike has_input_ended, this does not wait until the input has been read.
@@ -95,6 +100,7 @@ class StreamSocket {
   void finish_handshake_step();
   // Also sends what the stream has to send.
   ByteView decrypt_input(std::span<char> buffer);
+  void end_socket_output();
   void send_to_socket(ByteView data);
   // Returns the number of bytes that were sent or discarded.
   std::size_t send_once(ByteView data);

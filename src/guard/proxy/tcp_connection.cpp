@@ -14,7 +14,10 @@ constexpr Duration kProxyHeaderTimeout = seconds(5);
 constexpr Duration kHandshakeTimeout = seconds(60);
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(250);
-constexpr std::uint8_t kMaxUnusedConnectionCount = 2;
+// The longest delay between a stopping service's first close and its listener's.
+constexpr Duration kRestartDetectionPeriod = milliseconds(100);
+// Without a view of the accept queue. Windows refuses what exceeds it, and the guard retries.
+constexpr std::size_t kAssumedBacklogCount = 64;
 // Input that crashes a service that only peeks at it would otherwise be resent forever.
 constexpr std::uint8_t kMaxResendCount = 4;
 
@@ -24,8 +27,11 @@ constexpr Duration kAttackPeriod = seconds(10);
 constexpr Duration kFirstInputTimeout = milliseconds(50);
 
 // Closing a socket that has unread input resets it, which can destroy replies in transit. So the
-// input of a client that can no longer be served is read and discarded for this long.
+// input that follows a proven exploit is read and discarded for this long.
 constexpr Duration kLingerTimeout = seconds(5);
+
+// How long the input that precedes a client's reset waits for a service that reads none of it.
+constexpr Duration kResetDeliveryTimeout = seconds(5);
 
 // Some services abandon their replies at the end of their input. After a block they receive it only
 // once they have been silent this long. HTTP answers every request, so waiting longer is justified.
@@ -48,8 +54,10 @@ constexpr int kCpuSampleReplyCount = 16;
 }  // namespace
 
 TcpConnection::TcpConnection(ServiceContext& service, std::size_t listener_index,
-                             const SocketAddress& peer)
+                             TcpConnectionGroup& group, const SocketAddress& peer)
     : ClientSession(service, listener_index, peer),
+      group_(group),
+      connect_entry_(group.connect_queue, resume_timer_),
       client_(service.resources.loop, [this] { resume_transfer(); }),
       backend_(service.resources.loop, [this] { resume_transfer(); }),
       idle_timer_(service.resources.loop, [this] { run_idle_action(); }),
@@ -99,6 +107,7 @@ bool TcpConnection::accept_client_stream() {
   }
   if (!client_.is_in_handshake()) {
     ++service_.counters.tls_failure_count;
+    client_.end_output(false);  // A reset could destroy the TLS alert.
     on_finish_();
   } else if (client_.is_readable()) {
     resume_timer_.start();
@@ -108,9 +117,7 @@ bool TcpConnection::accept_client_stream() {
 
 TcpConnection::Phase TcpConnection::choose_first_phase() const {
   const bool is_under_attack = get_current_time() < service_.last_block_time + kAttackPeriod;
-  return is_under_attack && !service_.greets_clients[inspector_.get_session().listener_index]
-             ? Phase::FirstInput
-             : Phase::Connecting;
+  return is_under_attack && !group_.greets_clients ? Phase::FirstInput : Phase::Connecting;
 }
 
 // Forwards nothing: the phase ends before the inspector could release a frame.
@@ -139,28 +146,29 @@ void TcpConnection::resume_transfer() {
   relay_output();
   WaitReason reason = phase_ == Phase::FirstInput ? inspect_first_input() : WaitReason::None;
   if (phase_ == Phase::Connecting) reason = establish_backend();
-  if (phase_ == Phase::Relaying && !is_discarding_input()) reason = relay_input();
+  if (restart_deadline_) {
+    reason = WaitReason::Backend;
+  } else if (phase_ == Phase::Relaying && !is_discarding_input()) {
+    reason = relay_input();
+  }
   if (is_discarding_input()) {
     discard_input();
   } else if (get_inspector_wait_reason() == WaitReason::Screening) {
     reason = WaitReason::Screening;
   }
 
-  // The input that precedes a reset is delivered only as far as the gate and the service accept it.
-  if (client_.is_broken() &&
-      (is_input_complete() || reason == WaitReason::Gate || backend_.get_unsent_bytes() > 0)) {
-    return abort_session();
-  }
-  if (is_output_complete() && backend_.is_input_truncated()) return forward_service_reset();
-  // Closing a plain socket ends its output too.
-  const bool is_finished = is_input_complete() && is_output_complete();
-  if (is_finished && client_.get_tls() == nullptr) return on_finish_();
-  if (is_output_complete())
-    client_.end_output(!backend_.is_open() || backend_.has_received_close_notify());
-  if (is_input_complete() && !is_terminated() && !backend_.has_output_ended()) {
+  if (client_.is_input_truncated() && is_input_complete()) return forward_reset(backend_);
+  if (is_output_complete() && !must_defer_end_of_output(reason) && !relay_end_of_output())
+    return forward_reset(client_);
+  if (is_input_complete() && !is_terminated() && !restart_deadline_ &&
+      !backend_.has_output_ended()) {
     reason = relay_end_of_input();
   }
-  if (is_finished && client_.is_flushed()) return on_finish_();
+  const bool is_service_done =
+      is_input_complete() && (backend_.has_output_ended() || is_terminated());
+  if (is_service_done && client_.has_output_ended() && client_.is_flushed()) return on_finish_();
+  if (client_.is_broken() && is_input_complete() && reason == WaitReason::None)
+    return forward_reset(backend_);
 
   set_wait_reason(reason);
   if (reason == WaitReason::Screening && client_.has_peer_closed())
@@ -174,15 +182,40 @@ void TcpConnection::abort_session() {
   on_finish_();
 }
 
+bool TcpConnection::relay_end_of_output() {
+  const bool is_blocked = is_terminated() && !is_shed_;
+  if (backend_.is_input_truncated() || (!is_blocked && (is_terminated() || has_delayed_input_)))
+    return false;
+  client_.end_output((is_blocked && !backend_.is_open()) || backend_.has_received_close_notify());
+  // The service may have ended its output, and then refused further input.
+  return !backend_.is_broken() || is_blocked || is_input_complete();
+}
+
+// The end of the output can be an acknowledgement. If input was waiting in the guard then, the end
+// is passed on only if the service still accepts that input; otherwise has_delayed_input_ stays
+// set.
+bool TcpConnection::must_defer_end_of_output(WaitReason reason) {
+  if (client_.has_output_ended()) return false;
+  const bool has_waiting_input =
+      reason != WaitReason::None && (inspector_.get_held_bytes() > 0 || client_.is_readable());
+  has_delayed_input_ |= has_waiting_input;
+  if (!has_delayed_input_ || is_discarding_input()) return false;
+  if (has_waiting_input) return true;
+  has_delayed_input_ = !backend_.is_acknowledged();
+  if (has_delayed_input_) resume_timer_.start_if_idle(increase_retry_delay());
+  return has_delayed_input_;
+}
+
 // A reset discards the send queue, and no event reports that the queue is empty, so it is polled.
-void TcpConnection::forward_service_reset() {
-  const std::size_t byte_count = count_unacknowledged_bytes(client_.get_descriptor());
-  if (byte_count == 0 || client_.is_broken()) return abort_session();
+void TcpConnection::forward_reset(const StreamSocket& receiver) {
+  if (receiver.is_broken() || receiver.is_acknowledged()) return abort_session();
   set_wait_reason(WaitReason::None);
+  const std::size_t byte_count = count_unacknowledged_bytes(receiver.get_descriptor());
   if (std::exchange(unacknowledged_bytes_, byte_count) != byte_count) {
     retry_delay_ = {};
     idle_action_ = IdleAction::Close;
-    idle_timer_.start(service_.settings.half_close_timeout);
+    idle_timer_.start(&receiver == &client_ ? service_.settings.half_close_timeout
+                                            : kResetDeliveryTimeout);
   }
   resume_timer_.start_if_idle(increase_retry_delay());
 }
@@ -209,11 +242,19 @@ Result<> TcpConnection::read_proxy_header() {
 
 TcpConnection::WaitReason TcpConnection::establish_backend() {
   if (!backend_.is_open()) {
-    if (inspector_.is_gate_closed(get_current_time())) return WaitReason::Gate;
-    if (!service_.backend || resume_timer_.is_pending()) return WaitReason::Backend;
+    const bool is_gate_closed = inspector_.is_gate_closed(get_current_time());
+    if (is_gate_closed || !service_.backend) {
+      connect_entry_.leave_queue();
+      return is_gate_closed ? WaitReason::Gate : WaitReason::Backend;
+    }
+    if (resume_timer_.is_pending()) return WaitReason::Backend;
     backend_address_ = get_backend_address();
-    const Result<> result = connect_to_backend().and_then(
-        [this](FileDescriptor descriptor) { return backend_.open(std::move(descriptor)); });
+    if (!reserve_backlog_slot()) return WaitReason::Backend;
+    std::ignore = take_backend_change();
+    const Result<> result = connect_to_backend().and_then([this](FileDescriptor descriptor) {
+      enable_reset_on_close(descriptor.get());
+      return backend_.open(std::move(descriptor));
+    });
     if (!result) schedule_reconnect();
   } else if (backend_.is_writable()) {
     // Connecting to an unused port in the ephemeral range can connect a socket to itself.
@@ -230,18 +271,40 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
                                         {inspector_.get_session().client, server}));
     }
     if (const tls::Stream* stream = client_.get_tls()) {
-      backend_.start_tls(
-          tls::Stream::connect(stream->get_client_request(),
-                               &service_.tls_tickets[inspector_.get_session().listener_index]),
-          service_.resources.workers);
+      backend_.start_tls(tls::Stream::connect(stream->get_client_request(), &group_.tls_tickets),
+                         service_.resources.workers);
     }
     return WaitReason::None;
   }
   return WaitReason::Backend;
 }
 
+// The kernel completes the guard's side of a connection that overflows the accept queue, and then
+// retransmits with an exponential back-off.
+bool TcpConnection::reserve_backlog_slot() {
+  if (std::exchange(group_.backend_generation, service_.backend_generation) !=
+      service_.backend_generation)
+    group_.free_backlog_count = 0;
+  if (group_.free_backlog_count == 0 && !connect_entry_.has_predecessor()) {
+    const bool is_observable = service_.diagnostics_socket.is_valid();
+    group_.free_backlog_count =
+        count_free_backlog_slots(service_.diagnostics_socket.get(), backend_address_.data(),
+                                 ++group_.backlog_query_count)
+            .value_or(is_observable ? 1 : kAssumedBacklogCount);
+  }
+  if (group_.free_backlog_count == 0 || connect_entry_.has_predecessor()) {
+    connect_entry_.wait_in_queue();
+    return false;
+  }
+  --group_.free_backlog_count;
+  connect_entry_.leave_queue();
+  return true;
+}
+
 void TcpConnection::schedule_reconnect() {
   backend_.abort();
+  restart_deadline_.reset();
+  has_handled_backend_end_ = has_delayed_input_ = false;
   phase_ = Phase::Connecting;
   ++service_.counters.connect_failure_count;
   resume_timer_.start(increase_retry_delay());
@@ -251,50 +314,75 @@ Duration TcpConnection::increase_retry_delay() {
   return retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
 }
 
-// A service that closes an unused connection may have exited, or may be refusing this client.
-bool TcpConnection::should_reconnect() {
-  if (!backend_.has_input_ended() || has_exchanged_data_ || backend_.has_output_ended())
-    return false;
-  if (take_backend_change()) unused_connection_count_ = 0;
-  return backend_.get_read_error() == SocketError::Failed ||
-         (!is_terminated() && unused_connection_count_++ < kMaxUnusedConnectionCount);
+// The supervisor keeps the connections of a run that has ended, and signals each with the end of
+// its output or with urgent data. The kernel then shows how much of the input was read.
+void TcpConnection::handle_backend_end() {
+  if (has_handled_backend_end_) return;
+  const auto read_bytes =
+      backend_.is_broken()
+          ? std::nullopt
+          : count_orphan_read_bytes(service_.diagnostics_socket.get(), backend_address_.data(),
+                                    get_local_address(backend_.get_descriptor()).data());
+  if (!read_bytes) {
+    if (!backend_.has_input_ended()) return;
+    has_handled_backend_end_ = has_exchanged_data_ || is_terminated();
+    if (!has_handled_backend_end_) handle_unused_backend_end();
+    return;
+  }
+  if (has_exchanged_data_) {
+    if (*read_bytes > input_offset_ || has_relayed_output_ || resend_count_ == kMaxResendCount ||
+        !inspector_.can_rewind_input()) {
+      has_handled_backend_end_ = true;
+      return backend_.break_connection(*read_bytes < backend_.get_output_bytes() ||
+                                       inspector_.get_held_bytes() > 0 || client_.is_readable());
+    }
+    ++resend_count_;
+    inspector_.rewind_input(get_current_time());
+  }
+  has_exchanged_data_ = has_inspected_end_ = false;
+  schedule_reconnect();
 }
 
-// The supervisor signals an orphaned connection with its end, or with urgent data.
-bool TcpConnection::can_resend_input() const {
-  if (!(backend_.has_input_ended() || backend_.has_urgent_data()) || !has_exchanged_data_ ||
-      has_relayed_output_ || resend_count_ == kMaxResendCount || !inspector_.can_rewind_input()) {
-    return false;
+// A service that closes an unused connection may be stopping, or may have finished with the client.
+void TcpConnection::handle_unused_backend_end() {
+  const bool has_failed_to_resume =
+      backend_.get_tls() != nullptr && backend_.get_tls()->has_failed_to_resume();
+  const bool has_lost_listener =
+      service_.diagnostics_socket.is_valid() &&
+      !count_free_backlog_slots(service_.diagnostics_socket.get(), backend_address_.data());
+  if (backend_.get_read_error() == SocketError::Failed || has_failed_to_resume ||
+      has_lost_listener || take_backend_change()) {
+    has_inspected_end_ = false;
+    return schedule_reconnect();
   }
-  const auto read_bytes =
-      count_orphan_read_bytes(service_.diagnostics_socket.get(), backend_address_.data(),
-                              get_local_address(backend_.get_descriptor()).data());
-  return read_bytes && *read_bytes <= input_offset_;
+  const TimePoint current_time = get_current_time();
+  if (!restart_deadline_) restart_deadline_ = current_time + kRestartDetectionPeriod;
+  if (current_time < *restart_deadline_)
+    return resume_timer_.start(*restart_deadline_ - current_time);
+  restart_deadline_.reset();
+  has_handled_backend_end_ = true;
+  has_delayed_input_ |= inspector_.get_held_bytes() > 0 || client_.is_readable();
 }
 
 void TcpConnection::relay_output() {
   client_.flush();
-  if (!client_.is_flushed() || !backend_.is_readable()) return;
+  if (!client_.is_flushed() || !(backend_.is_readable() || restart_deadline_)) return;
   if (const std::size_t length = transfer_output(); length > 0) {
     if (++reply_count_ % kCpuSampleReplyCount == 0) {
       set_dispatch_groups(get_incoming_cpu(client_.get_descriptor()),
                           get_incoming_cpu(backend_.get_descriptor()));
     }
-    if (!std::exchange(has_relayed_output_, true))
-      service_.greets_clients[inspector_.get_session().listener_index] = !has_exchanged_data_;
+    if (!std::exchange(has_relayed_output_, true)) group_.greets_clients = !has_exchanged_data_;
     is_output_bulk_ = length >= kMinSpliceBytes;
     inspector_.get_session().is_answered = true;
     service_.counters.output_bytes += length;
     has_exchanged_data_ = true;
     record_transfer();
-  } else if (can_resend_input()) {
-    ++resend_count_;
-    inspector_.rewind_input(get_current_time());
-    has_exchanged_data_ = has_inspected_end_ = false;
-    schedule_reconnect();
-  } else if (should_reconnect()) {
-    schedule_reconnect();
+    // A download outlasts a hold of nothing but the end of its request.
+    if (client_.has_input_ended() && inspector_.get_held_bytes() == 0) record_progress();
   }
+  if (backend_.has_input_ended() || (backend_.has_urgent_data() && !backend_.is_readable()))
+    handle_backend_end();
   if (backend_.is_readable() && client_.is_flushed()) resume_timer_.start();
 }
 
@@ -336,7 +424,8 @@ TcpConnection::WaitReason TcpConnection::relay_input() {
   if (can_read()) {
     // Input waits in the kernel while the gate is closed. add_input checks the gate again, because
     // the process can be paused between this check and the read.
-    if (inspector_.is_gate_closed(get_current_time())) return WaitReason::Gate;
+    if (inspector_.is_gate_closed(get_current_time()) && !client_.has_peer_closed())
+      return WaitReason::Gate;
     const ByteView input = client_.receive(get_buffer());
     inspector_.add_input(input, get_current_time());
     record_transfer();
@@ -365,6 +454,8 @@ bool TcpConnection::must_await_service_read() {
 TcpConnection::WaitReason TcpConnection::relay_end_of_input() {
   LoggedSession& session = inspector_.get_session();
   const TimePoint current_time = get_current_time();
+  if (inspector_.is_gate_closed(current_time) && !backend_.has_input_ended())
+    return WaitReason::Gate;
   if (!std::exchange(has_inspected_end_, true) && !session.record.empty() &&
       !backend_.has_input_ended() && inspector_.is_screening_enforced(current_time) &&
       service_.screening.must_screen_end(session, current_time)) {
@@ -398,9 +489,9 @@ bool TcpConnection::is_terminated() const {
 }
 
 bool TcpConnection::is_discarding_input() const {
-  // Until should_reconnect has declined, the input may still be needed for another connection.
+  // Until handle_backend_end has decided, the input may still be needed for another connection.
   const bool has_lost_backend =
-      backend_.is_broken() && (has_exchanged_data_ || backend_.has_input_ended());
+      backend_.is_broken() && (has_exchanged_data_ || has_handled_backend_end_);
   return is_terminated() || (phase_ == Phase::Relaying && has_lost_backend);
 }
 
@@ -411,7 +502,7 @@ bool TcpConnection::is_input_complete() const {
 
 bool TcpConnection::is_output_complete() const {
   return (phase_ == Phase::FirstInput ? is_terminated() : backend_.has_input_ended()) &&
-         client_.is_flushed();
+         !restart_deadline_ && client_.is_flushed();
 }
 
 std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action() const {
@@ -419,9 +510,11 @@ std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action
   if (inspector_.get_held_bytes() > 0 && !is_discarding_input() && backend_.is_flushed()) {
     return {IdleAction::FlushPartialFrame, settings.partial_frame_timeout};
   }
+  if (client_.is_broken() && !backend_.is_flushed())
+    return {IdleAction::Close, kResetDeliveryTimeout};
   // A peer that is slow to read is not idle. TCP itself detects one that has gone.
   if (!client_.is_flushed() || !backend_.is_flushed()) return {IdleAction::None, {}};
-  if (is_discarding_input() && is_output_complete()) return {IdleAction::EndLinger, kLingerTimeout};
+  if (is_terminated() && is_output_complete()) return {IdleAction::EndLinger, kLingerTimeout};
   if (phase_ == Phase::FirstInput) return {IdleAction::Connect, kFirstInputTimeout};
   if (is_terminated() && !backend_.has_output_ended()) {
     // In a flood, the grace periods would occupy the service's workers.
@@ -455,17 +548,14 @@ void TcpConnection::run_idle_action() {
   const IdleAction action = std::exchange(idle_action_, IdleAction::None);
   if (action == IdleAction::EndInput) {
     // A service that sees an error, not the end of the stream, usually discards a partial request.
-    if (!service_.screening.is_at_request_boundary(inspector_.get_session())) {
-      backend_.abort();
-      return on_finish_();
-    }
+    if (is_shed_ || !service_.screening.is_at_request_boundary(inspector_.get_session()))
+      backend_.break_connection(is_shed_);
     backend_.end_output();
   } else if (action == IdleAction::Connect) {
     phase_ = Phase::Connecting;
   } else if (action == IdleAction::FlushPartialFrame) {
     inspector_.flush_partial_frame();
   } else {
-    if (!is_output_complete() || backend_.is_input_truncated()) client_.abort();
     return on_finish_();
   }
   resume_transfer();

@@ -4,26 +4,42 @@
 
 #include "guard/proxy/client_session.h"
 #include "guard/proxy/proxy_protocol.h"
+#include "guard/proxy/release_queue.h"
 #include "guard/proxy/stream_socket.h"
 
 namespace tocsin {
 
+// What the connections of one TCP listener share.
+struct TcpConnectionGroup {
+  ReleaseQueue connect_queue;
+  // A lower bound of the room in the service's accept queue, valid for backend_generation.
+  std::size_t free_backlog_count = 0;
+  std::uint64_t backend_generation = 0;
+  std::uint16_t backlog_query_count = 0;  // Wraps around.
+  tls::TicketCache tls_tickets;
+  bool greets_clients = false;  // In the latest session, output came before input.
+};
+
 // One client connection and its connection to the service.
 // - Each direction reads only when all that it read before has been sent, which passes
 //   backpressure on and limits its memory to one read.
-// - Each direction ends separately, after its last byte has been sent.
-// - A reset by the service is passed on once the client has acknowledged the output before it.
+// - Each direction ends separately, after its last byte has been sent. Until then, closing its
+//   socket resets it, also if the guard is killed, so no truncated stream looks complete.
+// - A reset is passed on once the other side has acknowledged the data before it. Input that the
+//   guard sheds, or that the service refuses after the guard has delayed it, resets the client.
+// - The guard connects only while the service's accept queue has room.
 // - With TLS, each side has its own handshake and the inspector sees plain text. The server name,
 //   the application protocol and the presence of close_notify are passed on.
 // - During an attack the service gets a connection only once the first input has passed, unless the
 //   client seems to wait for a greeting. A blocked session then costs the service nothing.
-// - The service reads input at most once: the guard connects again only if the failed connection
-//   carried no data, or if the kernel shows that a process that has ended read none of the input.
+// - The service reads input at most once: the guard connects again only if the run of the service
+//   has ended, and the connection carried no data or the kernel shows that none of it was read.
 class TcpConnection final : public ClientSession {
  public:
-  TcpConnection(ServiceContext& service, std::size_t listener_index, const SocketAddress& peer);
+  TcpConnection(ServiceContext& service, std::size_t listener_index, TcpConnectionGroup& group,
+                const SocketAddress& peer);
 
-  // on_finish must destroy the connection.
+  // Requires enable_reset_on_close(client). on_finish must destroy the connection.
   [[nodiscard]] Result<> start(FileDescriptor client, std::function<void()> on_finish);
 
  private:
@@ -50,8 +66,9 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] WaitReason inspect_first_input();
   [[nodiscard]] WaitReason establish_backend();
   void schedule_reconnect();
-  [[nodiscard]] bool should_reconnect();
-  [[nodiscard]] bool can_resend_input() const;
+  [[nodiscard]] bool reserve_backlog_slot();
+  void handle_backend_end();
+  void handle_unused_backend_end();
   void relay_output();
   void set_dispatch_groups(int client_cpu, int service_cpu);
   // Returns the number of bytes read from the service.
@@ -60,7 +77,10 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] bool must_await_service_read();
   [[nodiscard]] WaitReason relay_end_of_input();
   void discard_input();
-  void forward_service_reset();
+  // Returns false if input or output was lost, so that the client must be reset.
+  [[nodiscard]] bool relay_end_of_output();
+  [[nodiscard]] bool must_defer_end_of_output(WaitReason reason);
+  void forward_reset(const StreamSocket& receiver);
   [[nodiscard]] Duration increase_retry_delay();
   [[nodiscard]] std::pair<IdleAction, Duration> choose_idle_action() const;
   void update_idle_timer(bool is_waiting);
@@ -74,6 +94,8 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] bool is_input_complete() const;
   [[nodiscard]] bool is_output_complete() const;
 
+  TcpConnectionGroup& group_;
+  ReleaseQueueEntry connect_entry_;
   StreamSocket client_;
   StreamSocket backend_;
   EventLoop::Timer idle_timer_;  // Restarts whenever data moves. Also limits a handshake.
@@ -83,16 +105,19 @@ class TcpConnection final : public ClientSession {
   std::optional<SocketAddress> proxied_server_;  // From a trusted proxy's header.
   IdleAction idle_action_ = IdleAction::None;
   Duration retry_delay_{};
-  std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_service_reset.
+  // Set while it is unknown whether a restart has closed a connection that carried no data.
+  std::optional<TimePoint> restart_deadline_;
+  std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_reset.
   std::uint64_t input_offset_ = 0;  // Of the client's first byte, in the TCP stream to the service.
   std::uint32_t read_poll_count_ = 0;
   Phase phase_;
-  std::uint8_t unused_connection_count_ = 0;  // That one run of the service accepted and closed.
   std::uint8_t resend_count_ = 0;
   std::uint8_t reply_count_ = 0;  // Wraps around.
   bool has_exchanged_data_ = false;
   bool has_relayed_output_ = false;
   bool has_inspected_end_ = false;
+  bool has_handled_backend_end_ = false;
+  bool has_delayed_input_ = false;  // The service ended its output while input was waiting.
   bool is_output_bulk_ = false;
   bool has_moved_data_ = false;  // Since idle_timer_ was last updated.
 };

@@ -17,6 +17,7 @@ class TcpListener final : public Listener {
         watch_(service.resources.loop, [this](EventLoop::Readiness) { accept_clients(); }),
         pause_timer_(service.resources.loop, [this] { watch_.set_enabled(true); }),
         admission_queue_(service, std::bind_front(&TcpListener::start_connection, this)) {}
+  ~TcpListener() override { service_.capacity.remove_connections(this, connections_.size()); }
 
   Result<> open_socket(FileDescriptor socket) override {
     return watch_.open(std::move(socket), EventLoop::Trigger::WhileReadable);
@@ -27,12 +28,17 @@ class TcpListener final : public Listener {
     watch_.close();
   }
 
+  void set_listener_index(std::size_t listener_index) override {
+    listener_index_ = listener_index;
+    for (TcpConnection& connection : connections_) connection.set_listener_index(listener_index);
+  }
+
  private:
   // An accept that finds nothing costs about as much as one that succeeds. So a quiet loop accepts
   // once, and a busy one gives new clients a share that matches the others'.
   void accept_clients() {
     for (std::size_t count = service_.resources.loop.get_ready_count(); count > 0; --count) {
-      if (!service_.has_session_capacity()) return pause_accepting();
+      if (!service_.capacity.can_accept_connection(this)) return pause_accepting();
       SocketAddress peer;
       SocketResult<FileDescriptor> client = accept_client(watch_.get_descriptor(), &peer);
       if (!client && client.error() == SocketError::OutOfResources) return pause_accepting();
@@ -49,10 +55,11 @@ class TcpListener final : public Listener {
   }
 
   void add_connection(FileDescriptor client, const SocketAddress& peer) {
+    enable_reset_on_close(client.get());
     if (!contains_address(service_.settings.trusted_proxies, peer.address()) &&
         !service_.is_client_allowed(peer.address())) {
       ++service_.counters.denied_count;
-      return enable_reset_on_close(client.get());
+      return;
     }
     admission_queue_.add_client(std::move(client), peer);
   }
@@ -60,9 +67,11 @@ class TcpListener final : public Listener {
   void start_connection(FileDescriptor client, const SocketAddress& peer,
                         std::uint64_t admission_id) {
     const auto connection =
-        connections_.emplace(connections_.end(), service_, listener_index_, peer);
+        connections_.emplace(connections_.end(), service_, listener_index_, group_, peer);
+    service_.capacity.add_connection(this);
     const auto erase_connection = [this, connection, admission_id] {
       admission_queue_.end_connection(admission_id);
+      service_.capacity.remove_connections(this, 1);
       connections_.erase(connection);
     };
     if (!connection->start(std::move(client), erase_connection)) erase_connection();
@@ -73,6 +82,7 @@ class TcpListener final : public Listener {
   EventLoop::Watch watch_;
   EventLoop::Timer pause_timer_;
   AdmissionQueue admission_queue_;
+  TcpConnectionGroup group_;
   std::list<TcpConnection> connections_;
 };
 

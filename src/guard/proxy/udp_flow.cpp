@@ -9,7 +9,6 @@ namespace {
 
 constexpr std::size_t kMaxRepliesPerEvent = 256;
 constexpr std::size_t kMaxSidePortCount = 16;
-constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
 // Replies are read between batches, so that they do not overflow the flow's own socket.
 constexpr std::size_t kMaxReleaseBatchBytes = std::size_t{64} << 10;
 
@@ -21,18 +20,31 @@ UdpFlow::UdpFlow(ServiceContext& service, std::size_t listener_index, UdpFlowGro
       group_(group),
       addresses_(addresses),
       backend_(service.resources.loop, [this](EventLoop::Readiness) { relay_replies(); }),
-      idle_timer_(service.resources.loop, [this] { check_idle_timeout(); }) {
+      idle_timer_(service.resources.loop, [this] { check_idle_timeout(); }),
+      release_entry_(group.release_queue, resume_timer_),
+      capacity_handle_(service.capacity.add_flow([this] { abort_session(); })) {
   idle_timer_.start(service.settings.udp_flow_timeout);
 }
 
 UdpFlow::~UdpFlow() {
-  leave_release_queue();
+  close_backend();
+  service_.capacity.remove_flow(capacity_handle_);
   group_.held_bytes -= accounted_held_bytes_;
   service_.counters.dropped_datagram_count += inspector_.get_held_frame_count();
 }
 
-void UdpFlow::add_datagram(ByteView datagram) {
+void UdpFlow::set_listener_index(std::size_t listener_index) {
+  ClientSession::set_listener_index(listener_index);
+  for (auto& [source, side_port] : side_ports_) side_port.set_listener_index(listener_index);
+}
+
+void UdpFlow::record_activity() {
   last_activity_time_ = get_current_time();
+  service_.capacity.record_activity(capacity_handle_);
+}
+
+void UdpFlow::add_datagram(ByteView datagram) {
+  record_activity();
   // Every flow may hold one datagram, so other clients cannot use up its share.
   const std::size_t held_count = inspector_.get_held_frame_count();
   if (held_count >= kMaxHeldDatagramCount || inspector_.get_held_bytes() >= kMaxHeldBytes ||
@@ -42,7 +54,7 @@ void UdpFlow::add_datagram(ByteView datagram) {
   }
   if (held_count > 0) {
     inspector_.hold_input(datagram);
-    return release_position_ ? update_wait() : resume_transfer();
+    return release_entry_.is_queued() ? update_wait() : resume_transfer();
   }
   follow_service_restart();
   inspector_.add_input(datagram, last_activity_time_);
@@ -50,19 +62,14 @@ void UdpFlow::add_datagram(ByteView datagram) {
 }
 
 void UdpFlow::resume_transfer() {
-  last_activity_time_ = get_current_time();
+  record_activity();
   follow_service_restart();
   const ReleaseBatch& batch = batch_.emplace(ReleaseBatch{});
   inspector_.release_frames(last_activity_time_);
   const bool has_progressed = batch.reserved_bytes > 0;
-  if (has_progressed || !batch.is_full) leave_release_queue();
-  if (batch.is_full) {
-    auto& queue = group_.release_queue;
-    if (!release_position_) release_position_ = queue.insert(queue.end(), &resume_timer_);
-    if (queue.front() == &resume_timer_) {
-      resume_timer_.start(has_progressed ? Duration() : kReleasePollInterval);
-    }
-  }
+  if (has_progressed || !batch.is_full) release_entry_.leave_queue();
+  if (batch.is_full)
+    release_entry_.wait_in_queue(has_progressed ? Duration() : kReleasePollInterval);
   batch_.reset();
   update_wait();
 }
@@ -87,37 +94,40 @@ bool UdpFlow::reserve_capacity(std::size_t datagram_bytes) {
   return !is_full;
 }
 
-void UdpFlow::leave_release_queue() {
-  if (!release_position_) return;
-  group_.release_queue.erase(*std::exchange(release_position_, std::nullopt));
-  if (!group_.release_queue.empty()) group_.release_queue.front()->start_if_idle();
-}
-
 void UdpFlow::abort_session() { group_.destroy_flow(addresses_); }
 
 // A new instance of the service has not seen the earlier datagrams, one of which may have killed
 // the old instance.
 void UdpFlow::follow_service_restart() {
   if (!take_backend_change()) return;
-  backend_.close();
+  close_backend();
   inspector_.restart_history(last_activity_time_);
 }
 
 void UdpFlow::update_wait() {
   group_.held_bytes -= std::exchange(accounted_held_bytes_, inspector_.get_held_bytes());
   group_.held_bytes += accounted_held_bytes_;
-  set_wait_reason(release_position_ ? WaitReason::Backend : get_inspector_wait_reason());
+  set_wait_reason(release_entry_.is_queued() ? WaitReason::Backend : get_inspector_wait_reason());
 }
 
 Result<> UdpFlow::open_backend() {
   if (backend_.is_open()) return {};
   backend_address_ = get_backend_address();
   const bool is_transparent = service_.settings.client_address == ClientAddressMode::Transparent;
-  const SocketAddress& source = is_transparent ? inspector_.get_session().client : backend_address_;
-  return open_datagram_socket(source.address(), is_transparent)
+  const SocketAddress& client = inspector_.get_session().client;
+  overflow_count_ = 0;
+  return service_.resources.source_ports
+      .open_socket(client, (is_transparent ? client : backend_address_).address(), is_transparent)
       .and_then([this](FileDescriptor descriptor) {
         return backend_.open(std::move(descriptor), EventLoop::Trigger::WhileReadable);
       });
+}
+
+void UdpFlow::close_backend() {
+  if (!backend_.is_open()) return;
+  service_.resources.source_ports.release_port(inspector_.get_session().client,
+                                               get_local_address(backend_.get_descriptor()).port());
+  backend_.close();
 }
 
 void UdpFlow::send_to_backend(ByteView input) {
@@ -126,24 +136,19 @@ void UdpFlow::send_to_backend(ByteView input) {
 }
 
 void UdpFlow::send_to_service(ByteView input, const SocketAddress& destination) {
-  if (backend_.is_open() && send_datagram(backend_.get_descriptor(), input, destination)) {
-    ++unanswered_count_;
-  } else {
+  if (!backend_.is_open() || !send_datagram(backend_.get_descriptor(), input, destination))
     ++service_.counters.dropped_datagram_count;
-  }
 }
 
-// Reads as many replies as are probably queued. The watch reports any others.
 void UdpFlow::relay_replies() {
-  last_activity_time_ = get_current_time();
+  record_activity();
   const std::span<char> buffer = service_.resources.transfer_buffer;
-  for (auto count =
-           std::clamp<std::size_t>(std::exchange(unanswered_count_, 0), 1, kMaxRepliesPerEvent);
-       count > 0; --count) {
+  std::size_t reply_count = 0;
+  for (; reply_count < kMaxRepliesPerEvent; ++reply_count) {
     SocketAddress source;
     const SocketResult<std::size_t> length =
         receive_datagram(backend_.get_descriptor(), buffer, source);
-    if (!length) return;
+    if (!length) break;
     inspector_.get_session().is_answered = true;
     if (source == backend_address_) {
       inspector_.add_output({buffer.data(), *length});
@@ -152,11 +157,12 @@ void UdpFlow::relay_replies() {
       relay_side_reply({buffer.data(), *length}, source);
     }
   }
+  if (reply_count > 1) service_.count_overflows(backend_.get_descriptor(), overflow_count_);
 }
 
 void UdpFlow::relay_side_reply(ByteView reply, const SocketAddress& source) {
   const bool is_new = !side_ports_.contains(source);
-  if (!source.address().is_loopback() || (is_new && !service_.has_session_capacity())) {
+  if (!source.address().is_loopback() || (is_new && !service_.capacity.make_room_for_side_port())) {
     ++service_.counters.dropped_datagram_count;
     return;
   }
@@ -167,7 +173,7 @@ void UdpFlow::relay_side_reply(ByteView reply, const SocketAddress& source) {
         }));
   }
   UdpSidePort::Handlers handlers{[this, source](ByteView input) {
-                                   last_activity_time_ = get_current_time();
+                                   record_activity();
                                    send_to_service(input, source);
                                  },
                                  [this, source] { side_ports_.erase(SocketAddress(source)); }};

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
 
 #include "guard/proxy/client_session.h"
+#include "guard/proxy/release_queue.h"
 #include "guard/proxy/udp_side_port.h"
 #include "platform/datagram_batch.h"
 #include "platform/socket_queues.h"
@@ -16,8 +16,7 @@ struct UdpFlowGroup {
   std::size_t held_bytes = 0;
   std::function<void(const DatagramAddresses&)> destroy_flow;
   std::function<void(const Datagram&)> send_reply;
-  // The resume timers of the flows that wait for the service to read. Only the first one polls.
-  std::list<EventLoop::Timer*> release_queue;
+  ReleaseQueue release_queue;  // The flows that wait for the service to read.
 };
 
 // The datagrams of one client address and port. Each flow has its own socket to the service, so
@@ -36,7 +35,7 @@ class UdpFlow final : public ClientSession {
   ~UdpFlow() override;
 
   void add_datagram(ByteView datagram);
-  [[nodiscard]] const DatagramAddresses& get_addresses() const { return addresses_; }
+  void set_listener_index(std::size_t listener_index) override;
 
  private:
   // The held datagrams that one call into the inspector releases.
@@ -52,7 +51,8 @@ class UdpFlow final : public ClientSession {
   bool reserve_capacity(std::size_t datagram_bytes) override;
 
   [[nodiscard]] Result<> open_backend();
-  void leave_release_queue();
+  void close_backend();
+  void record_activity();
   void follow_service_restart();
   void update_wait();
   void send_to_service(ByteView input, const SocketAddress& destination);
@@ -67,10 +67,11 @@ class UdpFlow final : public ClientSession {
   std::map<SocketAddress, UdpSidePort> side_ports_;  // By the address of the service's socket.
   EventLoop::Timer idle_timer_;
   std::optional<ReleaseBatch> batch_;  // Present only within resume_transfer.
-  std::optional<std::list<EventLoop::Timer*>::iterator> release_position_;
+  ReleaseQueueEntry release_entry_;
+  SessionCapacity::FlowHandle capacity_handle_;
   TimePoint last_activity_time_;
   std::size_t accounted_held_bytes_ = 0;
-  std::size_t unanswered_count_ = 0;
+  std::uint32_t overflow_count_ = 0;  // Of backend_, as already counted.
 };
 
 }  // namespace tocsin

@@ -1,5 +1,4 @@
 #include <cstring>
-#include <list>
 #include <map>
 
 #include "guard/proxy/listener.h"
@@ -23,8 +22,9 @@ class UdpListener final : public Listener {
         listener_index_(listener_index),
         watch_(service.resources.loop, [this](EventLoop::Readiness) { receive_datagrams(); }),
         reply_timer_(service.resources.loop, [this] { flush_replies(); }),
-        group_{.destroy_flow = [this](const auto& addresses) { destroy_flow(addresses); },
-               .send_reply = [this](const Datagram& reply) { enqueue_reply(reply); }} {}
+        group_{
+            .destroy_flow = [this](const auto& addresses) { flows_.erase(flows_.find(addresses)); },
+            .send_reply = [this](const Datagram& reply) { enqueue_reply(reply); }} {}
   ~UdpListener() override { flush_replies(); }
 
   Result<> open_socket(FileDescriptor socket) override {
@@ -34,15 +34,23 @@ class UdpListener final : public Listener {
 
   void close_socket() override {
     flush_replies();
-    flows_by_address_.clear();
     flows_.clear();
     watch_.close();
+    overflow_count_ = 0;
+  }
+
+  void set_listener_index(std::size_t listener_index) override {
+    listener_index_ = listener_index;
+    for (auto& [addresses, flow] : flows_) flow.set_listener_index(listener_index);
   }
 
  private:
   void receive_datagrams() {
     flush_replies();
-    for (const auto& [data, addresses] : receiver_.receive_datagrams(watch_.get_descriptor())) {
+    const std::span<const Datagram> datagrams =
+        receiver_.receive_datagrams(watch_.get_descriptor());
+    if (datagrams.size() > 1) service_.count_overflows(watch_.get_descriptor(), overflow_count_);
+    for (const auto& [data, addresses] : datagrams) {
       if (service_.is_client_allowed(unmap_address(addresses.peer.address()))) {
         find_or_create_flow(addresses).add_datagram(data);
       } else {
@@ -65,20 +73,10 @@ class UdpListener final : public Listener {
   }
 
   UdpFlow& find_or_create_flow(const DatagramAddresses& addresses) {
-    if (const auto entry = flows_by_address_.find(addresses); entry != flows_by_address_.end()) {
-      flows_.splice(flows_.end(), flows_, entry->second);
-    } else {
-      if (!flows_.empty() && !service_.has_session_capacity()) {
-        destroy_flow(flows_.front().get_addresses());
-      }
-      flows_by_address_.emplace(
-          addresses, flows_.emplace(flows_.end(), service_, listener_index_, group_, addresses));
-    }
-    return flows_.back();
-  }
-
-  void destroy_flow(const DatagramAddresses& addresses) {
-    flows_.erase(flows_by_address_.extract(addresses).mapped());
+    if (const auto entry = flows_.find(addresses); entry != flows_.end()) return entry->second;
+    service_.capacity.make_room_for_flow();
+    return flows_.try_emplace(addresses, service_, listener_index_, group_, addresses)
+        .first->second;
   }
 
   ServiceContext& service_;
@@ -88,8 +86,8 @@ class UdpListener final : public Listener {
   DatagramSender sender_;
   EventLoop::Timer reply_timer_;
   UdpFlowGroup group_;
-  std::list<UdpFlow> flows_;  // The flow whose client has been silent longest is first.
-  std::map<DatagramAddresses, std::list<UdpFlow>::iterator, AddressOrder> flows_by_address_;
+  std::map<DatagramAddresses, UdpFlow, AddressOrder> flows_;
+  std::uint32_t overflow_count_ = 0;  // Of watch_, as already counted.
 };
 
 }  // namespace

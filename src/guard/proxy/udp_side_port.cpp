@@ -13,8 +13,10 @@ UdpSidePort::UdpSidePort(ServiceContext& service, std::size_t listener_index,
   std::ignore =
       to_socket_address(get_listener().listen)
           .and_then([&](const SocketAddress& listen) {
-            return open_datagram_socket(unmap_address(
-                addresses.local.is_unspecified() ? listen.address() : addresses.local));
+            return open_datagram_socket(
+                {unmap_address(addresses.local.is_unspecified() ? listen.address()
+                                                                : addresses.local),
+                 0});
           })
           .and_then([this](FileDescriptor socket) {
             return public_socket_.open(std::move(socket), EventLoop::Trigger::WhileReadable);
@@ -36,6 +38,7 @@ void UdpSidePort::receive_input() {
   const SocketResult<std::size_t> length =
       receive_datagram(public_socket_.get_descriptor(), buffer, source);
   if (!length) return;
+  service_.count_overflows(public_socket_.get_descriptor(), overflow_count_);
   if (source != client_) {
     ++service_.counters.denied_count;
     return;

@@ -35,6 +35,7 @@ class UdpSidePort final : public ClientSession {
   Handlers handlers_;
   EventLoop::Watch public_socket_;
   TimePoint last_reply_time_;
+  std::uint32_t overflow_count_ = 0;  // Of public_socket_, as already counted.
 };
 
 }  // namespace tocsin

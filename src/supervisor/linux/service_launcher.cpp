@@ -68,9 +68,8 @@ Result<SeccompProgram> compile_live_policy(bool translates_port) {
   SeccompPolicy policy(kAllowSyscall);
   policy.add_rules(kTraceSyscall, {SYS_execve, SYS_execveat, SYS_bind, SYS_listen});
   if (translates_port) policy.add_rule(kTraceSyscall, SYS_getsockname);
-  // Reading without consuming. One byte tests for input or selects a protocol, and is no request.
-  policy.add_rule(kTraceSyscall, SYS_recvfrom,
-                  {{2, Condition::NotEqual, 1}, {3, Condition::AllBitsSet, MSG_PEEK}});
+  // Reading without consuming.
+  policy.add_rule(kTraceSyscall, SYS_recvfrom, {{3, Condition::AllBitsSet, MSG_PEEK}});
   policy.add_rule(kTraceSyscall, SYS_recvmsg, {{2, Condition::AllBitsSet, MSG_PEEK}});
   policy.add_rule(kTraceSyscall, SYS_recvmmsg, {{3, Condition::AllBitsSet, MSG_PEEK}});
   // Loading a library.

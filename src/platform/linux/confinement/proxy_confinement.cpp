@@ -63,8 +63,10 @@ Result<> confine_proxy_process() {
   policy.add_rule(kAllowSyscall, SCMP_SYS(clone), {{0, Condition::Equal, kThreadCloneFlags}});
   policy.add_rule(kAllowSyscall, SCMP_SYS(mprotect), {{2, Condition::MaskedEqual, 0, PROT_EXEC}});
   policy.add_rule(kAllowSyscall, SCMP_SYS(ioctl), {{1, Condition::Equal, SIOCOUTQ}});
-  policy.add_rule(kAllowSyscall, SCMP_SYS(getsockopt),
-                  {{1, Condition::Equal, SOL_SOCKET}, {2, Condition::Equal, SO_INCOMING_CPU}});
+  for (const std::uint64_t option : {SO_INCOMING_CPU, SO_MEMINFO}) {
+    policy.add_rule(kAllowSyscall, SCMP_SYS(getsockopt),
+                    {{1, Condition::Equal, SOL_SOCKET}, {2, Condition::Equal, option}});
+  }
   policy.add_rule(kAllowSyscall, SCMP_SYS(fcntl), {{1, Condition::Equal, F_SETPIPE_SZ}});
   policy.add_rule(kAllowSyscall, SCMP_SYS(tgkill),
                   {{0, Condition::Equal, static_cast<std::uint64_t>(getpid())}});  // abort

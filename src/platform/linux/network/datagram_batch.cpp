@@ -11,7 +11,7 @@ namespace tocsin {
 namespace {
 
 struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> bytes{};
+  std::array<char, CMSG_SPACE(sizeof(in_pktinfo)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes{};
 };
 
 struct MessageBatch {
@@ -30,15 +30,21 @@ struct MessageBatch {
   std::array<ControlBuffer, kMaxDatagramBatchCount> controls;
 };
 
-asio::ip::address decode_packet_information(const cmsghdr& control) {
-  if (control.cmsg_level == IPPROTO_IP) {
-    in_pktinfo information{};
-    std::memcpy(&information, CMSG_DATA(&control), sizeof(information));
-    return asio::ip::address_v4(ntohl(information.ipi_spec_dst.s_addr));
+// A reply cannot come from a broadcast or multicast address. For IPv4 the kernel names another one,
+// also on a dual-stack socket. For IPv6 it chooses one when the reply has no source.
+asio::ip::address decode_packet_information(msghdr& message) {
+  asio::ip::address_v6::bytes_type bytes{};
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level == IPPROTO_IP) {
+      in_pktinfo information{};
+      std::memcpy(&information, CMSG_DATA(control), sizeof(information));
+      return asio::ip::address_v4(ntohl(information.ipi_spec_dst.s_addr));
+    }
+    std::memcpy(bytes.data(), CMSG_DATA(control) + offsetof(in6_pktinfo, ipi6_addr), bytes.size());
   }
-  asio::ip::address_v6::bytes_type bytes;
-  std::memcpy(bytes.data(), CMSG_DATA(&control) + offsetof(in6_pktinfo, ipi6_addr), bytes.size());
-  return asio::ip::address_v6(bytes);
+  const asio::ip::address_v6 address(bytes);
+  return address.is_multicast() || address.is_unspecified() ? asio::ip::address() : address;
 }
 
 template <typename Information>
@@ -73,11 +79,9 @@ std::span<const Datagram> DatagramReceiver::receive_datagrams(int listener) {
   const std::size_t datagram_count =
       std::max(0, recvmmsg(listener, batch.messages.data(), datagrams_.size(), 0, nullptr));
   for (std::size_t index = 0; index < datagram_count; ++index) {
-    const mmsghdr& message = batch.messages[index];
-    const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
+    mmsghdr& message = batch.messages[index];
     datagrams_[index].data = {&buffers_[index * kReceiveBufferBytes], message.msg_len};
-    datagrams_[index].addresses.local =
-        control != nullptr ? decode_packet_information(*control) : asio::ip::address();
+    datagrams_[index].addresses.local = decode_packet_information(message.msg_hdr);
   }
   return std::span(datagrams_).first(datagram_count);
 }

@@ -1,11 +1,14 @@
 #include "platform/inet_socket.h"
 
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
+
+#include <array>
 
 #include "platform/socket_option.h"
 
@@ -15,6 +18,7 @@ namespace {
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kKeepaliveIdleSeconds = 300;
 constexpr int kUdpReceiveBufferBytes = 4 << 20;  // The kernel caps it at net.core.rmem_max.
+constexpr unsigned kLoopbackInterfaceIndex = 1;
 
 tl::unexpected<Error> make_socket_error(std::string_view operation, Protocol protocol,
                                         const SocketAddress& address) {
@@ -54,8 +58,8 @@ bool set_listener_options(int descriptor, Protocol protocol, const asio::ip::add
     if (!set_option(descriptor, SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes)) return false;
     // Only a wildcard socket has to learn the source address of each reply.
     if (!unmap_address(address).is_unspecified()) return true;
-    return is_ipv6 ? set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO)
-                   : set_option(descriptor, IPPROTO_IP, IP_PKTINFO);
+    return set_option(descriptor, IPPROTO_IP, IP_PKTINFO) &&
+           (!is_ipv6 || set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO));
   }
   return set_option(descriptor, SOL_SOCKET, SO_REUSEADDR) &&
          set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE) &&
@@ -63,13 +67,15 @@ bool set_listener_options(int descriptor, Protocol protocol, const asio::ip::add
          set_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
 }
 
-bool bind_transparently(int descriptor, const asio::ip::address& source) {
-  // A link-local source binds the socket to an interface, which must be the loopback interface.
-  const SocketAddress address(
-      source.is_v6() ? asio::ip::address_v6(source.to_v6().to_bytes(), /*scope_id=*/1) : source, 0);
-  return (source.is_v6() ? set_option(descriptor, IPPROTO_IPV6, IPV6_TRANSPARENT)
-                         : set_option(descriptor, IPPROTO_IP, IP_TRANSPARENT)) &&
-         set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT) &&
+bool bind_transparently(int descriptor, SocketAddress address) {
+  const bool is_ipv6 = address.address().is_v6();
+  // A link-local address binds the socket to the interface of its scope.
+  if (is_ipv6) {
+    address.address(
+        asio::ip::address_v6(address.address().to_v6().to_bytes(), kLoopbackInterfaceIndex));
+  }
+  return (is_ipv6 ? set_option(descriptor, IPPROTO_IPV6, IPV6_TRANSPARENT)
+                  : set_option(descriptor, IPPROTO_IP, IP_TRANSPARENT)) &&
          bind(descriptor, address.data(), address.size()) == 0;
 }
 
@@ -105,7 +111,8 @@ Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& des
   FileDescriptor result = open_socket(protocol, destination);
   if (!result.is_valid() ||
       (protocol == Protocol::Tcp && !set_option(result.get(), IPPROTO_TCP, TCP_NODELAY)) ||
-      (transparent_source && !bind_transparently(result.get(), *transparent_source)) ||
+      (transparent_source && !(set_option(result.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT) &&
+                               bind_transparently(result.get(), {*transparent_source, 0}))) ||
       (connect(result.get(), destination.data(), destination.size()) != 0 &&
        errno != EINPROGRESS)) {
     return make_socket_error("connect to", protocol, destination);
@@ -113,13 +120,13 @@ Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& des
   return result;
 }
 
-Result<FileDescriptor> open_datagram_socket(const asio::ip::address& source, bool is_transparent) {
-  const SocketAddress address(source, 0);
-  FileDescriptor result = open_socket(Protocol::Udp, address);
+Result<FileDescriptor> open_datagram_socket(const SocketAddress& source, bool is_transparent) {
+  FileDescriptor result = open_socket(Protocol::Udp, source);
   if (!result.is_valid() ||
+      !set_option(result.get(), SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes) ||
       (is_transparent ? !bind_transparently(result.get(), source)
-                      : bind(result.get(), address.data(), address.size()) != 0)) {
-    return make_socket_error("bind", Protocol::Udp, address);
+                      : bind(result.get(), source.data(), source.size()) != 0)) {
+    return make_socket_error("bind", Protocol::Udp, source);
   }
   return result;
 }
@@ -176,10 +183,17 @@ std::size_t count_unacknowledged_bytes(int descriptor) {
   return byte_count;
 }
 
+std::uint32_t count_dropped_datagrams(int descriptor) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t length = sizeof(values);
+  getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &length);
+  return values[SK_MEMINFO_DROPS];
+}
+
 void shut_down_output(int descriptor) { shutdown(descriptor, SHUT_WR); }
 
-void enable_reset_on_close(int descriptor) {
-  const linger value{.l_onoff = 1, .l_linger = 0};
+void enable_reset_on_close(int descriptor, bool is_enabled) {
+  const linger value{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
   setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &value, sizeof(value));
 }
 

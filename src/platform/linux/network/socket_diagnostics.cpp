@@ -8,6 +8,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "platform/socket_option.h"
@@ -95,6 +96,20 @@ std::optional<ReceiveBufferUsage> query_udp_receive_buffer(int diagnostics_socke
   const auto values = read_attribute<MemoryInfo>(reply, INET_DIAG_SKMEMINFO);
   if (values[SK_MEMINFO_RCVBUF] == 0) return std::nullopt;
   return ReceiveBufferUsage{values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_RCVBUF]};
+}
+
+std::optional<std::size_t> count_free_backlog_slots(int diagnostics_socket, const sockaddr* server,
+                                                    std::uint16_t sample_number) {
+  // No connection has an unspecified peer address. Both families have the port at the same offset.
+  const sockaddr_in6 client{.sin6_family = server->sa_family, .sin6_port = sample_number};
+  DiagnosticsBuffer reply{};
+  if (!request_diagnostics(diagnostics_socket, Protocol::Tcp, server,
+                           reinterpret_cast<const sockaddr*>(&client), reply)) {
+    return std::nullopt;
+  }
+  // The queue is full only when its length exceeds the backlog.
+  const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
+  return std::max<std::int64_t>(0, std::int64_t{1} + summary->idiag_wqueue - summary->idiag_rqueue);
 }
 
 std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,

@@ -135,12 +135,12 @@ Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& des
   return result;
 }
 
-Result<FileDescriptor> open_datagram_socket(const asio::ip::address& source, bool is_transparent) {
+Result<FileDescriptor> open_datagram_socket(const SocketAddress& source, bool is_transparent) {
   if (is_transparent) TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
-  const SocketAddress address(source, 0);
-  FileDescriptor result = open_socket(Protocol::Udp, address);
-  if (!result.is_valid() || !bind_exclusively(result.get(), address))
-    return make_socket_error("bind", Protocol::Udp, address);
+  FileDescriptor result = open_socket(Protocol::Udp, source);
+  if (!result.is_valid() || !bind_exclusively(result.get(), source))
+    return make_socket_error("bind", Protocol::Udp, source);
+  set_option(result.get(), SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes);
   ignore_unreachable_ports(result.get());
   return result;
 }
@@ -208,10 +208,12 @@ SocketResult<std::size_t> send_datagram(int descriptor, ByteView data,
                                    destination.data(), static_cast<int>(destination.size())));
 }
 
+std::uint32_t count_dropped_datagrams(int /*descriptor*/) { return 0; }
+
 void shut_down_output(int descriptor) { shutdown(descriptor, SD_SEND); }
 
-void enable_reset_on_close(int descriptor) {
-  set_option(descriptor, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+void enable_reset_on_close(int descriptor, bool is_enabled) {
+  set_option(descriptor, SOL_SOCKET, SO_LINGER, linger{.l_onoff = is_enabled, .l_linger = 0});
 }
 
 }  // namespace tocsin

@@ -20,6 +20,12 @@ std::optional<ReceiveBufferUsage> query_udp_receive_buffer(int /*diagnostics_soc
   return std::nullopt;
 }
 
+std::optional<std::size_t> count_free_backlog_slots(int /*diagnostics_socket*/,
+                                                    const sockaddr* /*server*/,
+                                                    std::uint16_t /*sample_number*/) {
+  return std::nullopt;
+}
+
 std::size_t count_unread_tcp_bytes(int /*diagnostics_socket*/, const sockaddr* /*server*/,
                                    const sockaddr* /*client*/) {
   return 0;

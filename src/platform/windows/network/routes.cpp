@@ -7,7 +7,7 @@ namespace tocsin {
 // Only a local address can be bound. Windows does not route by source.
 bool is_routed_locally(const asio::ip::address& destination,
                        const std::optional<asio::ip::address>& /*source*/) {
-  return open_datagram_socket(destination).has_value();
+  return open_datagram_socket({destination, 0}).has_value();
 }
 
 }  // namespace tocsin

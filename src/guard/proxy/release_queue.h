@@ -1,0 +1,47 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "platform/event_loop.h"
+
+namespace tocsin {
+
+// The timers of the sessions that wait for room in one kernel queue of the service, oldest first.
+// No event reports that room, so the first session polls, and it wakes the next when it leaves.
+using ReleaseQueue = std::list<EventLoop::Timer*>;
+
+inline constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
+
+// One session's membership of a ReleaseQueue.
+class ReleaseQueueEntry {
+ public:
+  ReleaseQueueEntry(ReleaseQueue& queue, EventLoop::Timer& timer) : queue_(queue), timer_(timer) {}
+  ReleaseQueueEntry(const ReleaseQueueEntry&) = delete;
+  ReleaseQueueEntry& operator=(const ReleaseQueueEntry&) = delete;
+  ~ReleaseQueueEntry() { leave_queue(); }
+
+  // Keeps any current position. The timer fires after poll_delay if the session is first.
+  void wait_in_queue(Duration poll_delay = kReleasePollInterval) {
+    if (!position_) position_ = queue_.insert(queue_.end(), &timer_);
+    if (!has_predecessor()) timer_.start(poll_delay);
+  }
+
+  void leave_queue() {
+    if (!position_) return;
+    queue_.erase(*std::exchange(position_, std::nullopt));
+    if (!queue_.empty()) queue_.front()->start_if_idle();
+  }
+
+  [[nodiscard]] bool is_queued() const { return position_.has_value(); }
+  [[nodiscard]] bool has_predecessor() const {
+    return !queue_.empty() && queue_.front() != &timer_;
+  }
+
+ private:
+  ReleaseQueue& queue_;
+  EventLoop::Timer& timer_;
+  std::optional<ReleaseQueue::iterator> position_;
+};
+
+}  // namespace tocsin
