@@ -1,6 +1,7 @@
 // A supervised service must stop, time out, recover and upgrade itself as it does without Tocsin.
 
 #include <asio/ip/tcp.hpp>
+#include <csignal>
 
 #include "platform/linux/network/service_socket.h"
 #include "platform/shared_flag.h"
@@ -101,6 +102,42 @@ TEST_F(LifecycleTest, first_ignored_signal_does_not_restart_a_timeout) {
   RecordProperty("duration_ms", std::to_string(duration_ms));
   EXPECT_GE(duration_ms, 999);
   EXPECT_LT(duration_ms, 1900);  // A restart takes at least this long.
+}
+
+TEST_F(LifecycleTest, only_a_handled_signal_shortens_a_blocking_transfer) {
+  constexpr long kTransferBytes = 4 << 20;
+  SupervisedService service(settings_);
+  for (const std::string call : {"write", "writev", "sendmsg", "sendfile", "recv", "recvmsg"})
+    EXPECT_EQ(std::stol(service.run_command("transfer " + call)), kTransferBytes) << call;
+  EXPECT_THAT(std::stol(service.run_command("transfer-with-handler write")),
+              testing::AllOf(testing::Gt(0), testing::Lt(kTransferBytes)));
+}
+
+TEST_F(LifecycleTest, input_waits_for_the_build_that_any_reload_signal_brings) {
+  const Path config_path = directory_.get_path() / "server.conf";
+  require_value(write_file(config_path, "0"));
+  settings_.replica.files = {config_path};
+  SupervisedService service(settings_);
+  int reload_count = 0;
+  for (const int signal_number : {SIGHUP, SIGUSR1}) {
+    const RunningService previous =
+        service.starts.empty() ? service.wait_for_start() : service.starts.back();
+    const std::string count_text = std::to_string(++reload_count);
+    require_value(write_file_atomically(config_path, count_text));
+    signal_process(previous.process_id, signal_number);
+    ASSERT_TRUE(wait_until([&] { return service.run_command("reload-count") == count_text; }));
+    EXPECT_FALSE(previous.build_flag->is_set());
+    ASSERT_TRUE(wait_until(service.io_context,
+                           [&] { return service.starts.back().build_id != previous.build_id; }));
+  }
+}
+
+TEST_F(LifecycleTest, helper_with_the_file_name_of_the_server_keeps_the_build) {
+  const Path helper = install_version(2, "tools/server");
+  require_value(write_file_atomically(helper, require_value(read_file("/bin/true")), 0755));
+  SupervisedService service(settings_);
+  EXPECT_EQ(service.run_command("run-helper " + helper.native()), "1");
+  EXPECT_TRUE(service.starts[0].build_flag->is_set());
 }
 
 TEST_F(LifecycleTest, fault_whose_handler_returns_is_no_crash_even_if_the_service_exits_next) {

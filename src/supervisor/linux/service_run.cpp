@@ -167,6 +167,7 @@ bool ServiceRun::is_tracing_syscalls() const {
 
 void ServiceRun::handle_event(const TaskEvent& event) {
   if (event.task_id != init_process_id_) timeout_keeper_.observe_event(event);
+  if (event.task_id != init_process_id_ && is_ready_) transfer_keeper_.observe_event(event);
   if (event.is_termination()) return handle_termination(event);
   // A new task's events can precede its parent's, so it may already have been reaped.
   if (event.is_task_creation() && is_unreaped_task(event.value)) task_ids_.insert(event.value);
@@ -203,7 +204,8 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
     if (event.kind == TaskEventKind::Syscall) handle_syscall_stop(event.task_id, *registers);
   }
   const bool should_stop = is_tracing_syscalls() || crash_monitor_.is_following(event.task_id) ||
-                           timeout_keeper_.is_following(event.task_id);
+                           timeout_keeper_.is_following(event.task_id) ||
+                           transfer_keeper_.is_following(event.task_id);
   resume_transparently(resumed_event,
                        should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
 }

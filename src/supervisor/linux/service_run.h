@@ -17,6 +17,7 @@
 #include "supervisor/linux/service_launcher.h"
 #include "supervisor/linux/service_processes.h"
 #include "supervisor/linux/timeout_keeper.h"
+#include "supervisor/linux/transfer_keeper.h"
 
 namespace tocsin {
 
@@ -107,6 +108,7 @@ class ServiceRun {
   EventSink report_event_;
   CrashMonitor crash_monitor_;
   TimeoutKeeper timeout_keeper_;
+  TransferKeeper transfer_keeper_;
   LiveFilters filters_{task_ids_, report_event_};
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.

@@ -7,6 +7,7 @@
 #include "platform/linux/network/service_socket.h"
 #include "platform/random.h"
 #include "supervisor/linux/build_flag.h"
+#include "supervisor/linux/notification_relay.h"
 #include "supervisor/linux/orphaned_connections.h"
 #include "supervisor/linux/service_manager.h"
 #include "supervisor/linux/service_run.h"
@@ -50,14 +51,16 @@ class Supervisor {
                        link_.get_socket_path().native());
     }
     while (!result_) {
-      std::array<pollfd, 2> entries = {link_.get_poll_entry(),
-                                       {signals_.get_descriptor(), POLLIN, 0}};
+      std::array<pollfd, 3> entries = {link_.get_poll_entry(),
+                                       {signals_.get_descriptor(), POLLIN, 0},
+                                       {notifications_.get_descriptor(), POLLIN, 0}};
       poll_descriptors(entries,
                        std::min({link_.get_poll_timeout(), get_service_timeout(),
                                  orphans_.get_poll_timeout(), signals_.get_poll_timeout()}));
       orphans_.close_expired_connections();
       if (entries[1].revents != 0) signals_.receive_signals();
       while (const auto signal = signals_.take_signal()) handle_signal(*signal);
+      if (entries[2].revents != 0) notifications_.relay_messages(is_restarting_);
       if (run_) advance_run();
       if (auto request = link_.exchange_messages((entries[0].revents & ~POLLOUT) != 0)) {
         std::visit([&](auto& body) { handle_request(body); }, *request);
@@ -94,7 +97,7 @@ class Supervisor {
     run_->process_events();
     if (run_->get_processes().has_daemonised() && !is_spawned() &&
         !std::exchange(has_notified_readiness_, true)) {
-      notify_readiness();  // As Type=forking would have.
+      notifications_.notify_readiness();  // As Type=forking would have.
     }
     if (run_->get_end()) {
       const ServiceEnd end = is_restarting_ ? kRequestedRestart : *run_->get_end();
@@ -189,6 +192,7 @@ class Supervisor {
   }
 
   void handle_end(ServiceEnd end) {
+    notifications_.relay_messages(is_restarting_);
     if (run_) previous_recorder_ = run_->get_recorder();
     auto sockets = run_ && !is_stopping_ ? run_->release_sockets() : std::vector<FileDescriptor>();
     run_.reset();
@@ -199,6 +203,7 @@ class Supervisor {
     broadcast_stop_time_.reset();
     // The service manager expects the unit to end after its own signal, such as a watchdog's.
     const bool was_signalled = std::exchange(forwarded_signals_, {}).contains(end.signal_number);
+    is_stopping_ |= notifications_.has_announced_stop();
     if (!is_spawned() && (is_stopping_ || was_signalled || !end.was_ready || !end.has_crashed)) {
       if (end.exit_status != 0) print_diagnostic("tocsin exec: " + end.reason);
       result_ = end.exit_status;
@@ -263,6 +268,7 @@ class Supervisor {
       return make_error("service={} sets no backend, and its command lacks \"{{port}}\"",
                         settings.name);
     }
+    launch.invocation.environment = notifications_.adapt_environment(launch.invocation.environment);
     if (is_isolated_) launch.isolation.emplace(settings.private_paths);
 
     BuildRecorder recorder = make_recorder(std::move(spec));
@@ -285,6 +291,7 @@ class Supervisor {
   AgentLink link_;
   const std::vector<std::string> exec_command_;
   SignalRelay signals_{!is_spawned() && is_started_by_service_manager()};
+  NotificationRelay notifications_{!is_spawned()};
 
   std::optional<SupervisorSettings> settings_;
   bool is_isolated_ = true;  // A service with a user of its own is kept apart by file permissions.

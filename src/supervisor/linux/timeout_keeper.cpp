@@ -20,11 +20,7 @@ struct CallTimeout {
 std::optional<Duration> read_socket_timeout(int task_id, const Registers& registers, int option) {
   const FileDescriptor socket = duplicate_task_descriptor(
       task_id, read_status_number(task_id, "Tgid"), static_cast<int>(registers.rdi));
-  timeval time{};
-  socklen_t length = sizeof(time);
-  getsockopt(socket.get(), SOL_SOCKET, option, &time, &length);
-  if ((time.tv_sec == 0 && time.tv_usec == 0) || time.tv_sec > INT32_MAX) return std::nullopt;
-  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
+  return get_socket_timeout(socket.get(), option);
 }
 
 CallTimeout read_call_timeout(int task_id, const Registers& registers) {
@@ -58,6 +54,14 @@ bool has_failed_with_eintr(const Registers& registers) {
 }
 
 }  // namespace
+
+std::optional<Duration> get_socket_timeout(int socket, int option) {
+  timeval time{};
+  socklen_t length = sizeof(time);
+  getsockopt(socket, SOL_SOCKET, option, &time, &length);
+  if ((time.tv_sec == 0 && time.tv_usec == 0) || time.tv_sec > INT32_MAX) return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
+}
 
 void TimeoutKeeper::observe_event(const TaskEvent& event) {
   if (event.is_termination()) {

@@ -9,6 +9,9 @@
 
 namespace tocsin {
 
+// `option` is SO_RCVTIMEO or SO_SNDTIMEO.
+[[nodiscard]] std::optional<Duration> get_socket_timeout(int socket, int option);
+
 // Keeps tracing from extending a live service's timeouts.
 //
 // A signal that a traced task ignores still wakes it. The kernel resumes most calls with their

@@ -1,0 +1,126 @@
+#include "supervisor/linux/notification_relay.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <cstring>
+
+#include "common/text.h"
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/process/process_control.h"
+#include "platform/linux/process/ptrace.h"
+#include "platform/random.h"
+#include "platform/socket_option.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxMessageBytes = 4096;  // As in systemd.
+constexpr int kMaxBatchCount = 64;
+constexpr Duration kSendTimeout = std::chrono::seconds(30);
+
+struct Notification {
+  std::string text;
+  std::vector<FileDescriptor> descriptors;
+  ucred sender{0, ~0U, ~0U};
+};
+
+// A leading "@" stands for the abstract namespace.
+bool apply_address(decltype(&connect) function, int socket, std::string_view path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.empty() || path.size() > sizeof(address.sun_path)) return false;
+  path.copy(address.sun_path, path.size());
+  if (path.front() == '@') address.sun_path[0] = '\0';
+  return function(socket, reinterpret_cast<sockaddr*>(&address),
+                  offsetof(sockaddr_un, sun_path) + path.size()) == 0;
+}
+
+FileDescriptor open_datagram_socket() {
+  return FileDescriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+}
+
+std::optional<Notification> receive_notification(int socket) {
+  Notification notification{.text = std::string(kMaxMessageBytes, '\0')};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred)) +
+                                        CMSG_SPACE(kMaxDescriptorsPerMessage * sizeof(int))>
+      control{};
+  iovec buffer{notification.text.data(), kMaxMessageBytes};
+  msghdr header{.msg_iov = &buffer,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  const ssize_t length = recvmsg(socket, &header, MSG_CMSG_CLOEXEC);
+  if (length < 0) return std::nullopt;
+  notification.text.resize(length);
+  for (cmsghdr* entry = CMSG_FIRSTHDR(&header); entry; entry = CMSG_NXTHDR(&header, entry)) {
+    if (entry->cmsg_type == SCM_CREDENTIALS)
+      std::memcpy(&notification.sender, CMSG_DATA(entry), sizeof(ucred));
+    if (entry->cmsg_type != SCM_RIGHTS) continue;
+    std::vector<int> descriptors((entry->cmsg_len - CMSG_LEN(0)) / sizeof(int));
+    std::memcpy(descriptors.data(), CMSG_DATA(entry), descriptors.size() * sizeof(int));
+    for (const int descriptor : descriptors) notification.descriptors.emplace_back(descriptor);
+  }
+  return notification;
+}
+
+}  // namespace
+
+NotificationRelay::NotificationRelay(bool has_service_manager) {
+  const char* const manager_path = std::getenv("NOTIFY_SOCKET");
+  if (!has_service_manager || manager_path == nullptr) return;
+  manager_path_ = manager_path;
+  const std::string path = fmt::format("@tocsin-notify-{:016x}", generate_random_uint64());
+  FileDescriptor socket = open_datagram_socket();
+  if (!set_option(socket.get(), SOL_SOCKET, SO_PASSCRED) ||
+      !apply_address(bind, socket.get(), path))
+    return;
+  path_ = path;
+  socket_ = std::move(socket);
+}
+
+std::vector<std::string> NotificationRelay::adapt_environment(
+    std::vector<std::string> environment) const {
+  if (std::erase(environment, "TOCSIN_HIDE_NOTIFY_SOCKET=1") != 0) {
+    std::erase(environment, "NOTIFY_SOCKET=" + manager_path_);
+  } else if (!path_.empty()) {
+    set_variable(environment, "NOTIFY_SOCKET=" + path_);
+  }
+  return environment;
+}
+
+void NotificationRelay::relay_messages(bool is_restarting) {
+  for (int count = 0; count < kMaxBatchCount && socket_.is_valid(); ++count) {
+    const std::optional<Notification> notification = receive_notification(socket_.get());
+    if (!notification) return;
+    // Anyone can send to an abstract socket. A task of the service may have changed its user.
+    const ucred& sender = notification->sender;
+    if (sender.uid != geteuid() && !is_unreaped_task(sender.pid)) continue;
+    std::vector<std::string> lines = split_words(notification->text, "\n");
+    std::erase_if(lines, [&](const std::string& line) {
+      return line.starts_with("MAINPID") || (is_restarting && line == "STOPPING=1");
+    });
+    has_announced_stop_ |= std::ranges::count(lines, "STOPPING=1") != 0;
+    if (!lines.empty())
+      send_message(fmt::to_string(fmt::join(lines, "\n")), notification->descriptors);
+  }
+}
+
+void NotificationRelay::notify_readiness() const { send_message("READY=1", {}); }
+
+void NotificationRelay::send_message(const std::string& text,
+                                     const std::vector<FileDescriptor>& descriptors) const {
+  const FileDescriptor socket = open_datagram_socket();
+  if (!apply_address(connect, socket.get(), manager_path_)) return;
+  std::vector<int> numbers;
+  std::ranges::transform(descriptors, std::back_inserter(numbers), &FileDescriptor::get);
+  pollfd writable{socket.get(), POLLOUT, 0};
+  poll_descriptors({&writable, 1}, kSendTimeout);
+  std::ignore = send_with_descriptors(socket.get(), text, numbers);
+}
+
+}  // namespace tocsin

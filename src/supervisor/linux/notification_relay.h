@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "platform/file_descriptor.h"
+
+namespace tocsin {
+
+// Passes a service's sd_notify(3) messages on to the service manager, as those of the unit's main
+// process. It omits what would make the manager lose track of a service that restarts in its unit.
+// Without a notification socket it does nothing.
+class NotificationRelay {
+ public:
+  explicit NotificationRelay(bool has_service_manager);
+
+  // Gives the service the relay's socket in place of the manager's. With
+  // TOCSIN_HIDE_NOTIFY_SOCKET=1 it gets neither: the unit has Type=notify only for the supervisor.
+  [[nodiscard]] std::vector<std::string> adapt_environment(
+      std::vector<std::string> environment) const;
+
+  // Call it before reaping tasks, while each sender can still be identified.
+  void relay_messages(bool is_restarting);
+  void notify_readiness() const;
+
+  // True once the manager has been told STOPPING=1, after which it expects the unit to end.
+  [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+
+ private:
+  void send_message(const std::string& text, const std::vector<FileDescriptor>& descriptors) const;
+
+  std::string manager_path_;
+  std::string path_;  // Empty if the service uses manager_path_.
+  FileDescriptor socket_;
+  bool has_announced_stop_ = false;
+};
+
+}  // namespace tocsin

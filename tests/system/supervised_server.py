@@ -1,0 +1,89 @@
+"""Usage: supervised_server.py PORT DIRECTORY [MODE...]
+
+A server for the tests of supervision. It logs its start, its signals and its end to DIRECTORY/log.
+After SIGTERM or SIGINT it saves for 0.3 s, and for as long as DIRECTORY/hold exists.
+"""
+
+import ctypes
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+PORT, DIRECTORY, *MODES = sys.argv[1:]
+SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGALRM}
+SIGNALS |= {signal.SIGTTIN, signal.SIGRTMIN + 1}
+if "handle-abort" in MODES:
+    SIGNALS.add(signal.SIGABRT)
+SYSTEMD = ctypes.CDLL("libsystemd.so.0")
+
+
+def write_log(line):
+    with open(f"{DIRECTORY}/log", "a") as log:
+        log.write(f"{line}\n")
+
+
+def save_and_exit():
+    SYSTEMD.sd_notify(0, b"STOPPING=1")
+    if "signal-group" in MODES:
+        os.kill(0, signal.SIGHUP)
+    time.sleep(0.3)
+    while os.path.exists(f"{DIRECTORY}/hold"):
+        time.sleep(0.01)
+    write_log("saved")
+    os._exit(0)
+
+
+def handle_signal(signal_number, _frame=None):
+    write_log(int(signal_number))
+    if signal_number in (signal.SIGTERM, signal.SIGINT):
+        threading.Thread(target=save_and_exit).start()
+
+
+def run_command(command):
+    if command == "job":  # It inherits the listener.
+        subprocess.Popen(["sleep", "600"], pass_fds=[listener.fileno()])
+    if command == "detached-job":
+        subprocess.run("setsid sleep 600 &", shell=True, check=True)
+    if command == "exit":
+        os._exit(0)
+    if command == "close":
+        listener.close()
+    if command == "load":
+        ctypes.CDLL("libsqlite3.so.0")
+    if command == "watchdog":
+        return SYSTEMD.sd_watchdog_enabled(0, None)
+    return os.getpid()
+
+
+def serve_clients():
+    while listener.fileno() >= 0:
+        with listener.accept()[0] as client:
+            client.sendall(b"%d" % run_command(client.recv(64).decode()))
+
+
+if "sigwait" in MODES:
+    signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
+for number in SIGNALS:
+    signal.signal(number, handle_signal)
+write_log("started")
+listener = socket.create_server(("127.0.0.1", int(PORT)))
+if "daemon" in MODES:
+    ready_read, ready_write = os.pipe()
+    if os.fork():
+        os.read(ready_read, 1)
+        write_log("launched")
+        os._exit(0)
+    os.setsid()
+    time.sleep(0.5)
+    os.write(ready_write, b"+")
+threading.Thread(target=serve_clients, daemon=True).start()
+SYSTEMD.sd_notify(0, b"READY=1\nMAINPID=%d" % os.getpid())
+while True:
+    if "sigwait" in MODES:
+        handle_signal(signal.sigwait(SIGNALS))
+    else:
+        time.sleep(0.02)

@@ -1,0 +1,132 @@
+"""A unit behaves the same under systemd before and after `tocsin service adopt`."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.systemd_host import create_systemd_host
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
+
+SERVER_COMMAND = "/usr/bin/python3 /opt/server.py 7000 /var/lib/store"
+UNIT_TEXT = """[Unit]
+StartLimitIntervalSec=0
+[Service]
+User=www-data
+StateDirectory=store
+Restart=on-abort
+ExecReload=/bin/kill -HUP $MAINPID
+"""
+UNIT_SETTINGS = {
+    "simple": f"ExecStart={SERVER_COMMAND}",
+    "sigwait": f"ExecStart={SERVER_COMMAND} sigwait",
+    "sigint": f"KillSignal=SIGINT\nExecStart={SERVER_COMMAND} sigwait",
+    "notify": f"Type=notify\nKillMode=mixed\nWatchdogSec=1h\nExecStart={SERVER_COMMAND}",
+    "forking": f"Type=forking\nExecStart={SERVER_COMMAND} daemon",
+}
+CLEAN_RESTART = ["started", "15", "saved", "started"]
+
+
+@pytest.fixture
+def host(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as systemd_host:
+        source = Path(__file__).with_name("supervised_server.py").read_text()
+        systemd_host.write_file("/opt/server.py", source)
+        yield systemd_host
+
+
+def run_command(host, command):
+    script = f"bash -c 'exec 3<>/dev/tcp/127.0.0.1/7000; printf {command} >&3; cat <&3'"
+    return host.run_shell(script, check=False).stdout
+
+
+def read_log(host, directory="store"):
+    return host.run_shell(f"cat /var/lib/{directory}/log", check=False).stdout.split()
+
+
+def read_state(host):
+    return host.run_shell("systemctl show -p ActiveState,Result,NRestarts store").stdout.split()
+
+
+def start_store(host, kind):
+    host.write_file("/etc/systemd/system/store.service", f"{UNIT_TEXT}{UNIT_SETTINGS[kind]}\n")
+    host.start_unit("store tocsin")
+    wait_until(lambda: run_command(host, "ping"))
+
+
+def record_lifecycle(host):
+    """Return what the service and systemd observe during a reload, a restart, a kill and a stop."""
+    host.run_shell("rm /var/lib/store/log; systemctl reload store")
+    wait_until(lambda: read_log(host))
+    observations = [run_command(host, "watchdog")]
+    host.run_shell("systemctl restart store; echo restarted >>/var/lib/store/log")
+    pid = wait_until(lambda: run_command(host, "ping"))
+    log = read_log(host)
+    observations.append("launched" in log[: log.index("restarted")])
+    host.run_shell(f"kill -KILL {pid}")
+    wait_until(lambda: {"ActiveState=failed", "NRestarts=1"} & set(read_state(host)))
+    assert "NRestarts=1" in read_state(host)
+    wait_until(lambda: run_command(host, "ping") and "ActiveState=active" in read_state(host))
+    host.run_shell("systemctl stop store")
+    log = [line for line in read_log(host) if line != "restarted"]
+    return [*observations, read_state(host), log]
+
+
+@pytest.mark.parametrize("kind", UNIT_SETTINGS)
+def test_adoption_changes_nothing_that_the_service_or_systemd_observes(host, kind):
+    start_store(host, kind)
+    expected = record_lifecycle(host)
+    start_store(host, kind)
+    host.run("service", "adopt", "store", "--apply")
+    wait_until(lambda: run_command(host, "ping"))
+    assert record_lifecycle(host) == expected
+
+
+@pytest.mark.parametrize("user", ["root", "tocsin"])
+def test_service_restart_leaves_the_unit_active(host, user):
+    start_store(host, "notify")
+    drop_in = "[Service]\nExecStop=/bin/touch /var/lib/store/stopped\n"
+    host.write_file("/etc/systemd/system/store.service.d/stop.conf", drop_in)
+    host.run("service", "adopt", "store", "--apply")
+    old_pid = run_command(host, "ping")
+    host.run_shell("rm -f /var/lib/store/log /var/lib/store/stopped")
+    host.run_shell(f"runuser -u {user} tocsin service restart store")
+    wait_until(lambda: run_command(host, "ping") not in ("", old_pid))
+    assert read_log(host) == CLEAN_RESTART[1:]
+    assert "ActiveState=active" in read_state(host)
+    assert (host.root / "var/lib/store/stopped").exists() == (user == "root")
+
+
+def test_command_service_saves_after_a_crash_of_the_packaged_agent(host):
+    host.run_shell("install -d -o tocsin /var/lib/tocsin/store")
+    command = ["/usr/bin/python3", "/opt/server.py", "{port}", "/var/lib/tocsin/store"]
+    host.add_service(name="store", listen="127.0.0.1:7000", command=command)
+    host.start_unit("tocsin")
+    host.wait_until_serving()
+    host.run_shell("systemctl kill --kill-whom=main --signal=KILL tocsin")
+    wait_until(lambda: read_log(host, "tocsin/store").count("started") == 2)
+    assert read_log(host, "tocsin/store") == CLEAN_RESTART
+
+
+def test_adoption_starts_the_units_that_its_stop_has_ended(host):
+    start_store(host, "simple")
+    dependencies = {"app": "Requires=store", "job": "PartOf=app", "idle": "Requires=store"}
+    for name, dependency in dependencies.items():
+        text = f"[Unit]\n{dependency}.service\n[Service]\nExecStart=/bin/sleep 600\n"
+        host.write_file(f"/etc/systemd/system/{name}.service", text)
+    host.start_unit("app job")
+    host.run("service", "adopt", "store", "--apply")
+    states = host.run_shell("systemctl is-active store app job idle", check=False).stdout
+    assert states.split() == ["active", "active", "active", "inactive"]
+
+
+@pytest.mark.parametrize("old_version, is_restarted", [("0.3.0", True), ("0.4.0", False)])
+def test_upgrade_restarts_only_a_guard_that_would_refuse_the_agent(host, old_version, is_restarted):
+    host.start_unit("tocsin")
+    query = "systemctl show -P InvocationID tocsin-guard"
+    invocation_id = host.run_shell(query).stdout
+    host.run_shell(f"/var/lib/dpkg/info/tocsin.postinst configure {old_version}")
+    assert (host.run_shell(query).stdout != invocation_id) == is_restarted
+    assert host.get_status()

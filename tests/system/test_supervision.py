@@ -1,0 +1,228 @@
+"""A service stops, restarts and gets signals as it does without Tocsin."""
+
+import os
+import resource
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import (
+    TIMEOUT_SECONDS,
+    TOCSIN,
+    is_process_running,
+    list_descendant_pids,
+    wait_until,
+)
+
+SERVER_PATH = Path(__file__).with_name("supervised_server.py")
+SIGTERM = str(int(signal.SIGTERM))
+CLEAN_RESTART = ["started", SIGTERM, "saved", "started"]
+
+
+def read_process_name(pid):
+    try:
+        return Path(f"/proc/{pid}/comm").read_text().strip()
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
+class Service:
+    def __init__(self, host, directory):
+        self.host = host
+        self.directory = directory
+        self.hold_path = directory / "hold"
+        self.process = None
+
+    def make_command(self, *modes, script=None):
+        command = ["/usr/bin/python3", str(SERVER_PATH), "{port}", str(self.directory), *modes]
+        return ["sh", "-c", script, "wrapper", *command] if script else command
+
+    def start_with_agent(self, *modes, script=None, **settings):
+        command = self.make_command(*modes, script=script)
+        self.host.add_service(name="store", listen=self.host.listen, command=command, **settings)
+        self.host.start()
+        self.host.wait_until_serving()
+
+    def start_with_exec(self, *modes, prefix=(), **options):
+        if self.host.process is None:
+            self.host.add_service(name="store", listen=self.host.listen, service_port=7000)
+            self.host.start()
+        command = [*prefix, TOCSIN, "exec", "-c", self.host.config_path, "--service", "store"]
+        self.process = subprocess.Popen([*command, "--", *self.make_command(*modes)], **options)
+
+    def run_command(self, command):
+        with socket.create_connection(("127.0.0.1", self.host.port), TIMEOUT_SECONDS) as client:
+            client.sendall(command.encode())
+            try:
+                return int(client.recv(64) or 0)
+            except ConnectionResetError:
+                return 0
+
+    def read_log(self):
+        path = self.directory / "log"
+        return path.read_text().split() if path.exists() else []
+
+    def wait_for_start(self, start_count):
+        wait_until(lambda: self.read_log().count("started") >= start_count)
+        self.host.wait_until_serving()
+
+    def wait_for_stop_reason(self, text):
+        wait_until(lambda: text in str(self.host.read_events("service_stopped")))
+
+
+@pytest.fixture
+def service(create_cluster, tmp_path):
+    (host,) = create_cluster(1)
+    host.append_config('supervisor_socket_directory = "sockets"\n')
+    result = Service(host, tmp_path)
+    yield result
+    result.hold_path.unlink(missing_ok=True)
+    if result.process:
+        result.process.kill()
+        result.process.wait()
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_renamed_service_waits_for_its_predecessor(service, has_crashed):
+    host = service.host
+    service.start_with_agent()
+    service.hold_path.touch()
+    host.config_path.write_text(host.config_path.read_text().replace('"store"', '"depot"'))
+    if has_crashed:
+        host.stop()
+        host.start()
+    else:
+        host.run("config", "reload")
+    wait_until(
+        lambda: service.read_log().count("started") == 2
+        or "still stopping" in str(host.read_events("service_stopped"))
+    )
+    service.hold_path.unlink()
+    service.wait_for_start(2)
+    assert service.read_log() == CLEAN_RESTART
+
+
+def test_service_saves_when_the_agent_cannot_receive_its_report(service):
+    service.start_with_agent()
+    pid = service.host.process.pid
+    with socket.create_connection(("127.0.0.1", service.host.port)) as client:
+        limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+        soft_limit = len(os.listdir(f"/proc/{pid}/fd")) + 3
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (soft_limit, limits[1]))
+        client.sendall(b"load")
+        service.wait_for_stop_reason("supervisor was lost")
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    service.wait_for_start(2)
+    assert service.read_log()[:4] == CLEAN_RESTART
+
+
+def test_server_saves_after_its_wrapper_is_killed(service):
+    service.start_with_agent(script='"$@"; exit')
+    os.kill(service.host.get_service_status()["pid"], signal.SIGKILL)
+    service.wait_for_start(2)
+    assert service.read_log() == CLEAN_RESTART
+
+
+def test_daemon_outlives_a_launcher_that_gives_up(service):
+    service.start_with_agent("daemon", script='"$@"; exit 1')
+    wait_until(lambda: "launched" in service.read_log())
+    wait_until(lambda: read_process_name(service.host.get_service_status()["pid"]) == "python3")
+    assert service.run_command("ping")
+    assert service.read_log() == ["started", "launched"]
+
+
+def test_server_that_exits_is_restarted_although_a_job_has_its_listener(service):
+    service.start_with_agent()
+    service.run_command("job")
+    service.run_command("exit")
+    service.wait_for_start(2)
+    assert service.run_command("ping")
+
+
+def test_server_that_closes_its_listener_is_shown_as_down_and_restarted(service):
+    service.start_with_agent(stop_timeout="3s")
+    service.run_command("close")
+    service.wait_for_stop_reason("stopped listening")
+    service.wait_for_start(2)
+    assert service.read_log() == CLEAN_RESTART
+
+
+def test_new_clients_wait_for_the_next_run_during_a_restart(service):
+    service.start_with_agent()
+    service.hold_path.touch()
+    service.host.run("service", "restart", "store")
+    service.host.wait_for_status(lambda status: not status["serving"])
+    service.hold_path.unlink()
+    assert service.run_command("ping")
+    assert service.read_log() == CLEAN_RESTART
+
+
+@pytest.mark.xfail(strict=True, reason="an isolated service has its own PID namespace")
+def test_service_knows_the_process_id_that_the_host_uses(service):
+    service.start_with_agent()
+    assert service.run_command("ping") == service.host.get_service_status()["pid"]
+
+
+def test_exec_forwards_each_signal_to_the_main_process_only(service):
+    service.start_with_exec("handle-abort")
+    service.wait_for_start(1)
+    service.run_command("detached-job")
+
+    def find_job():
+        pids = list_descendant_pids(service.process.pid)
+        return next((pid for pid in pids if read_process_name(pid) == "sleep"), None)
+
+    job_pid = wait_until(find_job)
+    numbers = [signal.SIGHUP, signal.SIGALRM, signal.SIGRTMIN + 1, signal.SIGTTIN, signal.SIGQUIT]
+    expected_log = ["started"]
+    for number in [*numbers, signal.SIGABRT]:
+        service.process.send_signal(number)
+        expected_log.append(str(int(number)))
+        wait_until(lambda: service.read_log() == expected_log or service.process.poll())
+        assert service.process.poll() is None
+    assert is_process_running(job_pid)
+
+
+def test_exec_restarts_a_service_that_survived_sigquit_and_signals_its_group(service):
+    service.start_with_exec("signal-group", start_new_session=True)
+    service.wait_for_start(1)
+    service.process.send_signal(signal.SIGQUIT)
+    wait_until(lambda: len(service.read_log()) == 2)
+    service.host.run("service", "restart", "store")
+    wait_until(lambda: service.read_log().count("started") == 2 or service.process.poll() == 0)
+    assert service.read_log() == ["started", "3", SIGTERM, "1", "saved", "started"]
+
+
+def test_exec_passes_on_ignored_signals_and_a_fatal_one_despite_a_full_log(service):
+    with open("/dev/full", "w") as log:
+        service.start_with_exec(prefix=["env", "--ignore-signal=USR1"], stderr=log)
+    wait_until(lambda: service.read_log() or service.process.poll())
+    assert service.process.poll() is None
+    service.host.wait_until_serving()
+    pid = service.host.get_service_status()["pid"]
+    service.process.send_signal(signal.SIGUSR1)
+    service.process.send_signal(signal.SIGALRM)
+    wait_until(lambda: len(service.read_log()) == 2 or service.process.poll())
+    os.kill(pid, signal.SIGKILL)
+    assert service.process.wait(TIMEOUT_SECONDS) == -signal.SIGKILL
+
+
+def test_exec_is_accepted_by_an_agent_that_missed_the_end_of_its_predecessor(service):
+    service.start_with_exec()
+    service.wait_for_start(1)
+    service.host.send_signal(signal.SIGSTOP)
+    service.process.terminate()
+    service.process.wait(TIMEOUT_SECONDS)
+    service.start_with_exec()
+
+    def is_connected():
+        command = ["ss", "--unix", "--no-header", "--processes", "state", "established"]
+        return f"pid={service.process.pid}," in subprocess.check_output(command, text=True)
+
+    wait_until(is_connected)
+    service.host.send_signal(signal.SIGCONT)
+    wait_until(lambda: service.read_log() == CLEAN_RESTART or service.process.poll())
+    assert service.process.poll() is None
