@@ -4,6 +4,7 @@ tocsin_add_library(overlay_network SOURCES overlay_network.cpp
   DEPENDS tocsin_overlay tocsin_transport)
 tocsin_add_library(agent
   SOURCES agent.cpp alert_archive.cpp alert_requests.cpp alert_reverifier.cpp control_requests.cpp
+    bug_lineage.cpp filter_catalog_inheritance.cpp protected_service_replicas.cpp
     directive_effects.cpp directive_request.cpp event_log.cpp filter_catalog.cpp
     filter_catalog_disablement.cpp filter_catalog_execution.cpp filter_requests.cpp
     fleet_requests.cpp fleet_summary.cpp host_directives.cpp incident_history.cpp lease_status.cpp

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -13,16 +15,24 @@ void AlertArchive::remember_alert(EncodedAlert alert) {
 
 void AlertArchive::save_proof(const FilterKey& key, EncodedAlert alert,
                               std::optional<Bytes> encoded_filter,
-                              const AsyncStore::CommitHandler& handler) {
+                              const AsyncStore::CommitHandler& handler,
+                              StoreTransaction other_writes) {
   const auto proof = unsaved_proofs_.emplace(unsaved_proofs_.end());
   proof->entry = {.sequence = store_.allocate_sequence(),
                   .alert_id = alert.id,
                   .key = key,
                   .first_seen_unix_ms = get_unix_time_ms()};
   if (encoded_filter) proof->filter = StoredFilter{key, alert.id, std::move(*encoded_filter)};
+  proof->other_writes = std::move(other_writes);
   proof->handler = handler;
   proof->unsubmitted_alert = std::move(alert.encoding);
   if (const Result<> submission = submit_proofs(); !submission) handler(submission);
+}
+
+bool AlertArchive::has_unsaved_filter(const FilterKey& key) const {
+  return std::ranges::any_of(unsaved_proofs_, [&](const UnsavedProof& proof) {
+    return proof.filter && proof.filter->key == key;
+  });
 }
 
 Result<> AlertArchive::submit_proofs() {
@@ -32,6 +42,7 @@ Result<> AlertArchive::submit_proofs() {
     if (!proof->unsubmitted_alert) continue;
     StoreTransaction transaction{StoredAlert{proof->entry, *proof->unsubmitted_alert}};
     if (proof->filter) transaction.emplace_back(*proof->filter);
+    transaction.insert(transaction.end(), proof->other_writes.begin(), proof->other_writes.end());
     submission = store_.submit_transaction(
         std::move(transaction), [this, proof, handler = proof->handler](const Result<>& commit) {
           if (commit) unsaved_proofs_.erase(proof);

@@ -32,12 +32,14 @@ class AlertArchive {
   // Makes a proved alert readable at once, for peers that fetch it while its filter is derived.
   void remember_alert(EncodedAlert alert);
 
-  // Commits the alert, and the filter if there is one, in one transaction. `handler` is called as
-  // by AsyncStore::submit_transaction. If the store has no room for the transaction, it is
-  // also called at once with the error, and the transaction waits here. Proofs are few: one for
-  // each bug and build, and for each improvement of a filter.
+  // Commits the alert, and the filter if there is one, in one transaction with other_writes.
+  // `handler` is called as by AsyncStore::submit_transaction. If the store has no room for the
+  // transaction, it is also called at once with the error, and the transaction waits here. Proofs
+  // are few: one for each bug and build, and for each improvement of a filter.
   void save_proof(const FilterKey& key, EncodedAlert alert, std::optional<Bytes> encoded_filter,
-                  const AsyncStore::CommitHandler& handler);
+                  const AsyncStore::CommitHandler& handler, StoreTransaction other_writes = {});
+  // True while the latest version of the filter is not durable.
+  [[nodiscard]] bool has_unsaved_filter(const FilterKey& key) const;
 
   [[nodiscard]] std::optional<Bytes> find_encoded_alert(const AlertId& alert_id);
   [[nodiscard]] Result<Alert> load_alert(const AlertId& alert_id);
@@ -54,6 +56,7 @@ class AlertArchive {
   struct UnsavedProof {
     AlertLogEntry entry;
     std::optional<StoredFilter> filter;
+    StoreTransaction other_writes;
     AsyncStore::CommitHandler handler;
     std::optional<Bytes> unsubmitted_alert;  // Until the store has accepted the transaction.
   };

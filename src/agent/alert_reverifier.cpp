@@ -12,48 +12,74 @@ constexpr Duration kMaxPassDelay = std::chrono::seconds(10);
 }  // namespace
 
 AlertReverifier::AlertReverifier(const HostContext& context, FilterCatalog& catalog,
-                                 AlertSubmitter submit_alert)
+                                 std::string service, AlertSubmitter submit_alert)
     : archive_(context.archive),
       catalog_(catalog),
+      service_(std::move(service)),
       submit_alert_(std::move(submit_alert)),
       timer_(context.io_context) {}
 
-void AlertReverifier::start_passes(std::weak_ptr<WorkerPool> pool) {
-  pool_ = std::move(pool);
-  last_alert_id_ = {};
+void AlertReverifier::start_passes() {
+  run_token_ = std::make_shared<bool>();
+  catalog_.discard_refutations();
+  stalled_check_.reset();
+  is_checking_ = false;
+  pass_count_ = 0;
   pass_delay_ = {};
-  schedule_check(Duration::zero());
+  schedule_pass(Duration::zero());
 }
 
 void AlertReverifier::reset_backoff() {
-  pass_delay_ = kMinPassDelay;
-  schedule_check(pass_delay_);
+  pass_delay_ = is_checking_ ? Duration::zero() : kMinPassDelay;
+  if (!is_checking_) schedule_pass(pass_delay_);
 }
 
-void AlertReverifier::schedule_check(Duration delay) {
-  if (!catalog_.find_unchecked_alert({})) return;
+std::string AlertReverifier::describe_stalled_check() const {
+  if (!stalled_check_ || !catalog_.is_demoted_alert(stalled_check_->first)) return {};
+  return fmt::format("alert={}: {}", stalled_check_->first.to_hex(), stalled_check_->second);
+}
+
+void AlertReverifier::schedule_pass(Duration delay) {
   timer_.expires_after(delay);
-  timer_.async_wait([this, pool = pool_](std::error_code error) {
-    if (!error && !pool.expired()) check_next_alert();
+  timer_.async_wait([this, token = std::weak_ptr(run_token_)](std::error_code error) {
+    if (error || token.expired() || is_checking_) return;
+    const std::vector<AlertId> alert_ids = catalog_.list_unchecked_alerts();
+    queued_alert_ids_.assign(alert_ids.begin(), alert_ids.end());
+    if (queued_alert_ids_.empty()) return;
+    ++pass_count_;
+    check_next_alert();
   });
 }
 
 void AlertReverifier::check_next_alert() {
-  const std::optional<AlertId> alert_id = catalog_.find_unchecked_alert(last_alert_id_);
-  if (!alert_id) {
-    last_alert_id_ = {};
-    pass_delay_ = std::clamp(2 * pass_delay_, kMinPassDelay, kMaxPassDelay);
-    return schedule_check(pass_delay_);
+  while (!queued_alert_ids_.empty()) {
+    const AlertId alert_id = queued_alert_ids_.front();
+    queued_alert_ids_.pop_front();
+    if (!catalog_.needs_check(alert_id)) continue;
+    Result<Alert> alert = archive_.load_alert(alert_id);
+    if (!alert) continue;
+    const bool is_renamed = std::exchange(alert->service, service_) != service_;
+    is_checking_ = true;
+    return submit_alert_(*alert, [this, alert_id, is_renamed,
+                                  token = std::weak_ptr(run_token_)](const CheckResult& result) {
+      if (!token.expired()) handle_verdict(alert_id, is_renamed, result);
+    });
   }
-  last_alert_id_ = *alert_id;
-  const Result<Alert> alert = archive_.load_alert(last_alert_id_);
-  if (!alert) return schedule_check(kMinPassDelay);
-  submit_alert_(*alert, [this, pool = pool_](const CheckResult& result) {
-    if (pool.expired()) return;
-    if (result.verdict == Verdict::Refuted)
-      catalog_.resolve_demoted_filter(last_alert_id_, std::nullopt);
-    schedule_check(Duration::zero());
-  });
+  is_checking_ = false;
+  pass_delay_ = std::clamp(2 * pass_delay_, kMinPassDelay, kMaxPassDelay);
+  schedule_pass(pass_delay_);
+}
+
+void AlertReverifier::handle_verdict(const AlertId& alert_id, bool is_renamed,
+                                     const CheckResult& result) {
+  if (result.verdict == Verdict::Refuted) {
+    catalog_.record_refutation(alert_id);
+  } else if (result.verdict == Verdict::Verified) {
+    if (is_renamed) catalog_.record_renamed_proof(alert_id);
+  } else if (pass_count_ > 1 && catalog_.is_demoted_alert(alert_id)) {
+    stalled_check_ = {alert_id, result.description};
+  }
+  check_next_alert();
 }
 
 }  // namespace tocsin

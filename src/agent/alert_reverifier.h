@@ -1,11 +1,11 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <deque>
 #include <functional>
 #include <memory>
 
 #include "agent/filter_catalog.h"
-#include "worker/worker_pool.h"
 
 namespace tocsin {
 
@@ -15,22 +15,32 @@ class AlertReverifier {
  public:
   using AlertSubmitter = std::function<void(const Alert&, std::function<void(const CheckResult&)>)>;
 
-  AlertReverifier(const HostContext& context, FilterCatalog& catalog, AlertSubmitter submit_alert);
+  AlertReverifier(const HostContext& context, FilterCatalog& catalog, std::string service,
+                  AlertSubmitter submit_alert);
 
-  // Starts at the first alert. Passes continue only while `pool` exists.
-  void start_passes(std::weak_ptr<WorkerPool> pool);
+  // Call it whenever the replicas have changed. It discards every refutation, and the verdict of a
+  // check that is in progress.
+  void start_passes();
+  void stop_passes() { run_token_.reset(); }
   // Continues after the shortest delay, because the catalog has a new unchecked alert.
   void reset_backoff();
+  // Why a filter stays demoted although its alert has been checked repeatedly, or an empty string.
+  [[nodiscard]] std::string describe_stalled_check() const;
 
  private:
-  void schedule_check(Duration delay);
+  void schedule_pass(Duration delay);
   void check_next_alert();
+  void handle_verdict(const AlertId& alert_id, bool is_renamed, const CheckResult& result);
 
   AlertArchive& archive_;
   FilterCatalog& catalog_;
+  std::string service_;
   AlertSubmitter submit_alert_;
-  std::weak_ptr<WorkerPool> pool_;
-  AlertId last_alert_id_;
+  std::shared_ptr<void> run_token_;  // Handlers of earlier runs see it expire.
+  std::deque<AlertId> queued_alert_ids_;
+  bool is_checking_ = false;
+  std::size_t pass_count_ = 0;
+  std::optional<std::pair<AlertId, std::string>> stalled_check_;  // With its description.
   Duration pass_delay_{};
   asio::steady_timer timer_;
 };

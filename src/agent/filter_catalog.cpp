@@ -19,13 +19,6 @@ constexpr std::uint8_t kMaxRecheckCount = 5;
 constexpr std::size_t kMaxLoadedRecheckCount = 8;
 constexpr Duration kResendInterval = std::chrono::milliseconds(500);
 
-// In the guard a demoted filter needs an ID that no filter of the running build has.
-BugId get_demoted_filter_id(const AlertId& alert_id) { return {alert_id.bytes}; }
-
-Bytes encode_demoted_filter(const Bug& bug) {
-  return encode_filter(demote_to_screening({.type = bug.type, .code_location = bug.code_location}));
-}
-
 }  // namespace
 
 FilterCatalog::FilterCatalog(const HostContext& context, std::string service)
@@ -41,20 +34,13 @@ Result<> FilterCatalog::load_build(const BuildId& build_id,
                                    const std::vector<AlertLogEntry>& entries) {
   TOCSIN_RETURN_IF_ERROR(load_disablements());
   const auto previous_records = std::move(records_);
-  const auto previous_demoted_filters = std::move(demoted_filters_);
+  const auto previous_inherited_filters = std::move(inherited_filters_);
   unload_build();
   build_id_ = build_id;
   context_.guard.discard_verdicts(service_);
   load_first_seen_times(entries);
 
-  Result<> result = list_checked_alerts(entries).and_then([&](const auto& checked_ids) {
-    return context_.archive.visit_filters(service_, [&](const StoredFilter& stored, bool is_saved) {
-      if (stored.key.build_id == build_id ||
-          !std::binary_search(checked_ids.begin(), checked_ids.end(), stored.alert_id)) {
-        load_filter(stored, is_saved);
-      }
-    });
-  });
+  Result<> result = load_stored_filters(entries);
   if (result) result = send_loaded_filters();
   if (!result) {
     build_id_ = {};
@@ -65,9 +51,11 @@ Result<> FilterCatalog::load_build(const BuildId& build_id,
   for (const auto& [bug_id, record] : previous_records) {
     if (!records_.contains(bug_id)) context_.guard.remove_filter(service_, bug_id);
   }
-  for (const auto& [alert_id, demoted] : previous_demoted_filters) {
-    if (!demoted_filters_.contains(alert_id)) {
-      context_.guard.remove_filter(service_, get_demoted_filter_id(alert_id));
+  for (const auto& [bug_id, previous] : previous_inherited_filters) {
+    const auto current = inherited_filters_.find(bug_id);
+    if (previous.is_demoted() &&
+        (current == inherited_filters_.end() || !current->second.is_demoted())) {
+      context_.guard.remove_filter(service_, get_demoted_filter_id(bug_id));
     }
   }
   update_live_filters();
@@ -78,7 +66,10 @@ void FilterCatalog::unload_build() {
   build_id_ = {};
   recent_filters_ = {};
   records_.clear();
-  demoted_filters_.clear();
+  inherited_filters_.clear();
+  unproven_alerts_.clear();
+  refuted_alert_ids_.clear();
+  retired_alert_ids_.clear();
   uncovered_bugs_.clear();
   unchecked_bugs_.clear();
   refused_filter_ids_.clear();
@@ -91,16 +82,16 @@ void FilterCatalog::load_first_seen_times(const std::vector<AlertLogEntry>& entr
   }
 }
 
-// Returns the sorted IDs of the alerts that were verified or refuted on the loaded build.
-Result<std::vector<AlertId>> FilterCatalog::list_checked_alerts(
-    const std::vector<AlertLogEntry>& entries) const {
-  TOCSIN_ASSIGN_OR_RETURN(alert_ids,
-                          context_.store.get_reader().list_non_reproducing_alerts(build_id_));
-  for (const AlertLogEntry& entry : entries) {
-    if (entry.key.build_id == build_id_) alert_ids.push_back(entry.alert_id);
-  }
-  std::sort(alert_ids.begin(), alert_ids.end());
-  return alert_ids;
+Result<> FilterCatalog::load_stored_filters(const std::vector<AlertLogEntry>& entries) {
+  const std::set<std::string> former_names = list_former_names(entries);
+  const auto is_own = [&](const AlertLogEntry& entry) { return entry.key.service == service_; };
+  if (std::ranges::none_of(entries, is_own))
+    TOCSIN_RETURN_IF_ERROR(adopt_disablements(former_names));
+  const auto visitor = std::bind_front(&FilterCatalog::load_filter, this);
+  for (const std::string& name : former_names)
+    TOCSIN_RETURN_IF_ERROR(context_.archive.visit_filters(name, visitor));
+  TOCSIN_RETURN_IF_ERROR(context_.archive.visit_filters(service_, visitor));
+  return load_unproven_alerts(entries, former_names);
 }
 
 void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
@@ -111,29 +102,27 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
     spdlog::warn("stored filter={} is invalid and will be derived again: {}", bug_id.to_hex(),
                  filter.error().message);
   }
-  const Bug bug =
-      filter ? Bug{filter->type, filter->code_location} : Bug{.code_location = "unknown"};
-  if (filter && stored.key.build_id == build_id_) {
-    const bool needs_sync = is_saved && !context_.store.is_synced();
-    records_[bug_id] = {stored.alert_id, bug, take_first_seen_time(bug_id), is_saved && !needs_sync,
-                        /*is_enforced=*/true};
-    if (filter->execution.is_derived() && uncovered_bugs_.size() >= kMaxLoadedRecheckCount)
-      records_[bug_id].recheck_count = kMaxRecheckCount;
-    set_execution_filter(bug_id, filter->execution);
-    if (needs_sync) mark_saved_after_sync(stored.key);
-    add_recent_filter(bug_id, std::move(*filter));
-    return;
-  }
-  demoted_filters_[stored.alert_id] = {
-      stored.key, bug, filter ? demote_to_screening(*filter).execution : ExecutionFilter()};
+  if (!filter || stored.key != make_key(bug_id)) return inherit_filter(stored, filter);
+  const bool needs_sync = is_saved && !context_.store.is_synced();
+  FilterRecord& record =
+      records_
+          .try_emplace(bug_id, FilterRecord{.first_seen_unix_ms = take_first_seen_time(bug_id),
+                                            .is_enforced = true})
+          .first->second;
+  uncovered_bugs_.erase(std::exchange(record.alert_id, stored.alert_id));
+  record.bug = {filter->type, filter->code_location};
+  record.is_saved = is_saved && !needs_sync;
+  record.has_saved_version |= record.is_saved;
+  if (filter->execution.is_derived() && uncovered_bugs_.size() >= kMaxLoadedRecheckCount)
+    record.recheck_count = kMaxRecheckCount;
+  set_execution_filter(bug_id, filter->execution);
+  if (needs_sync) mark_saved_after_sync(stored.key);
+  add_recent_filter(bug_id, std::move(*filter));
 }
 
 // A pass of its own keeps the short-lived requests apart from the records on the heap.
 Result<> FilterCatalog::send_loaded_filters() {
-  for (const auto& [alert_id, demoted] : demoted_filters_) {
-    if (is_disabled(demoted.key.bug_id)) continue;
-    send_guard_filter(get_demoted_filter_id(alert_id), encode_demoted_filter(demoted.bug));
-  }
+  for (const auto& [bug_id, inherited] : inherited_filters_) send_demoted_filter(bug_id);
   return context_.archive.visit_filters(
       service_, [&](const StoredFilter& stored, bool /*is_saved*/) {
         const BugId& bug_id = stored.key.bug_id;
@@ -144,40 +133,53 @@ Result<> FilterCatalog::send_loaded_filters() {
 
 void FilterCatalog::mark_saved_after_sync(const FilterKey& key) {
   // An empty transaction cannot exceed max_unsaved_bytes.
-  std::ignore = context_.store.submit_transaction({}, [this, key](const Result<>& commit) {
-    if (commit) return mark_progress(key, &FilterRecord::is_saved);
-    report_unsaved_filter(key, commit.error());
-  });
+  std::ignore = context_.store.submit_transaction(
+      {}, std::bind_front(&FilterCatalog::handle_commit, this, key));
 }
 
-void FilterCatalog::report_unsaved_filter(const FilterKey& key, const Error& error) {
-  spdlog::error("filter={} is not saved: {}", key.bug_id.to_hex(), error.message);
-  write_filter_event("filter_unsaved", key.bug_id, {{"error", error.message}});
+void FilterCatalog::handle_commit(const FilterKey& key, const Result<>& commit) {
+  if (!commit) {
+    spdlog::error("filter={} is not saved: {}", key.bug_id.to_hex(), commit.error().message);
+    return write_filter_event("filter_unsaved", key.bug_id, {{"error", commit.error().message}});
+  }
+  if (key.build_id == build_id_ && records_.contains(key.bug_id))
+    records_.at(key.bug_id).is_saved = !context_.archive.has_unsaved_filter(key);
+  mark_progress(key, &FilterRecord::has_saved_version);
 }
 
 void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
   const FilterKey key = make_key(compute_bug_id(filter.type, filter.code_location));
+  const AlertId alert_id = alert.id;
   update_suspension(key.bug_id);
   // Version 0.3.0 may have given the same alert's bug another identity.
   if (const auto old = uncovered_bugs_.find(alert.id);
       old != uncovered_bugs_.end() && old->second != key.bug_id) {
     improve_record(make_key(old->second), alert, {.execution = filter.execution});
   }
+  StoreTransaction decisions = inherit_disablement(alert_id, key.bug_id);
   if (!records_.contains(key.bug_id)) {
-    records_[key.bug_id] = {
-        alert.id, {filter.type, filter.code_location}, take_first_seen_time(key.bug_id)};
     write_filter_event("filter_derived", key.bug_id, {{"alert_id", alert.id.to_hex()}});
-    return save_and_enforce(key, std::move(alert), std::move(filter));
+    save_and_enforce(key, std::move(alert), std::move(filter), std::move(decisions));
+  } else {
+    // The log entry records that this stored alert needs no further check on this build.
+    if (unproven_alerts_.contains(alert_id)) {
+      context_.archive.save_proof(
+          key, alert, std::nullopt, [](const Result<>& /*commit*/) {}, std::move(decisions));
+    }
+    improve_record(key, std::move(alert), filter);
+    if (records_.at(key.bug_id).is_enforced) notify_overlay_when_enforced(key);
   }
-  // The log entry records that this stored alert needs no further check on this build.
-  if (demoted_filters_.contains(alert.id)) {
-    context_.archive.save_proof(key, alert, std::nullopt, [](const Result<>& /*commit*/) {});
-  }
-  improve_record(key, std::move(alert), filter);
-  if (records_.at(key.bug_id).is_enforced) {
+  resolve_proven_alert(alert_id);
+}
+
+// The overlay opens a returning host's gate after this, so a stopped service must not delay it.
+void FilterCatalog::notify_overlay_when_enforced(const FilterKey& key) {
+  const auto notify_overlay = [this, key] {
     context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id},
                                          get_current_time());
-  }
+  };
+  if (records_.at(key.bug_id).execution.checks.empty()) return notify_overlay();
+  live_.call_when_enforced(notify_overlay);
 }
 
 void FilterCatalog::improve_record(const FilterKey& key, EncodedAlert alert,
@@ -196,23 +198,30 @@ void FilterCatalog::improve_record(const FilterKey& key, EncodedAlert alert,
   save_and_enforce(key, std::move(alert), std::move(*improved));
 }
 
-void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, Filter filter) {
+void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, Filter filter,
+                                     StoreTransaction other_writes) {
+  const BugId& bug_id = key.bug_id;
+  const bool had_checks = !list_execution_filters(bug_id).empty();
+  const std::uint64_t previous_hash = hash_execution_filters(bug_id);
+  FilterRecord& record = records_
+                             .try_emplace(bug_id, FilterRecord{alert.id,
+                                                               {filter.type, filter.code_location},
+                                                               take_first_seen_time(bug_id)})
+                             .first->second;
   if (std::ranges::count(filter.execution.checks, CheckKind::CriticalCall, &ExecutionCheck::kind) >
       0)
-    filter.execution.first_alert_unix_ms = records_.at(key.bug_id).first_seen_unix_ms;
+    filter.execution.first_alert_unix_ms = record.first_seen_unix_ms;
   Bytes encoded_filter = encode_filter(filter);
+  record.is_saved = false;
   context_.archive.save_proof(key, std::move(alert), encoded_filter,
-                              [this, key](const Result<>& commit) {
-                                if (commit) return mark_progress(key, &FilterRecord::is_saved);
-                                report_unsaved_filter(key, commit.error());
-                              });
-  send_guard_filter(key.bug_id, std::move(encoded_filter));
-  const ExecutionFilter previous = records_.at(key.bug_id).execution;
-  set_execution_filter(key.bug_id, filter.execution);
-  if (previous.checks.empty() && !filter.execution.checks.empty()) {
-    execution_fingerprint_ += hash_execution_filter(key.bug_id, filter.execution);
-    if (!is_observed_ && !is_disabled(key.bug_id)) live_.add_filter(key.bug_id, filter.execution);
-  } else if (!previous.checks.empty() && previous != filter.execution) {
+                              std::bind_front(&FilterCatalog::handle_commit, this, key),
+                              std::move(other_writes));
+  send_guard_filter(bug_id, std::move(encoded_filter));
+  set_execution_filter(bug_id, filter.execution);
+  if (!had_checks && !filter.execution.checks.empty()) {
+    execution_fingerprint_ += hash_execution_filters(bug_id);
+    if (!is_observed_ && !is_disabled(bug_id)) live_.add_filter(bug_id, filter.execution);
+  } else if (hash_execution_filters(bug_id) != previous_hash) {
     update_live_filters();
   }
   if (change_handler_) change_handler_();
@@ -254,38 +263,19 @@ void FilterCatalog::handle_guard_result(const FilterKey& key, const Result<>& re
   refused_filter_ids_.erase(key.bug_id);
   if (entry == records_.end() || entry->second.is_enforced) return;
   const auto mark_enforced = [this, key] { mark_progress(key, &FilterRecord::is_enforced); };
-  // The overlay opens a returning host's gate after this, so a stopped service must not delay it.
-  const auto notify_overlay = [this, key] {
-    context_.node.handle_filter_enforced({key.service, key.build_id, key.bug_id},
-                                         get_current_time());
-  };
-  if (entry->second.execution.checks.empty()) {
-    mark_enforced();
-    return notify_overlay();
-  }
-  live_.call_when_current(mark_enforced);
-  live_.call_when_enforced(notify_overlay);
+  entry->second.execution.checks.empty() ? mark_enforced() : live_.call_when_current(mark_enforced);
+  notify_overlay_when_enforced(key);
 }
 
 void FilterCatalog::resend_refused_filters() {
   std::erase_if(refused_filter_ids_, [this](const BugId& filter_id) {
-    const auto demoted = demoted_filters_.find(AlertId{filter_id.bytes});
+    const auto inherited = inherited_filters_.find(get_demoted_filter_id(filter_id));
     return !records_.contains(filter_id) &&
-           (demoted == demoted_filters_.end() || is_disabled(demoted->second.key.bug_id));
+           (inherited == inherited_filters_.end() || !inherited->second.is_demoted() ||
+            is_disabled(inherited->first));
   });
   for (const BugId& filter_id : refused_filter_ids_)
     send_guard_filter(filter_id, load_guard_filter(filter_id));
-}
-
-std::optional<AlertId> FilterCatalog::find_unchecked_alert(const AlertId& previous_id) const {
-  std::optional<AlertId> next_id;
-  const auto search_map = [&](const auto& entries) {
-    const auto entry = entries.upper_bound(previous_id);
-    if (entry != entries.end() && (!next_id || entry->first < *next_id)) next_id = entry->first;
-  };
-  search_map(demoted_filters_);
-  search_map(uncovered_bugs_);
-  return next_id;
 }
 
 void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag) {
@@ -294,46 +284,17 @@ void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag
   FilterRecord& record = entry->second;
   if (std::exchange(record.*flag, true)) return;
   if (flag == &FilterRecord::is_enforced) write_filter_event("filter_enforced", key.bug_id);
-  if (record.is_saved && record.is_enforced) {
+  if (record.has_saved_version && record.is_enforced) {
     write_filter_event("filter_saved", key.bug_id, {{"alert_id", record.alert_id.to_hex()}});
     spdlog::info("service={} has a saved filter for {} at {}", service_, to_string(record.bug.type),
                  record.bug.code_location);
   }
 }
 
-void FilterCatalog::resolve_demoted_filter(const AlertId& alert_id,
-                                           const std::optional<Bug>& proven_bug) {
-  if (!proven_bug && uncovered_bugs_.contains(alert_id)) {
-    const BugId bug_id = uncovered_bugs_.at(alert_id);
-    ++records_.at(bug_id).recheck_count;
-    set_execution_filter(bug_id, {records_.at(bug_id).execution.checks, /*covers_bug=*/false,
-                                  "its stored alert no longer reproduces"});
-  }
-  const auto demoted = demoted_filters_.extract(alert_id);
-  if (demoted.empty()) return;
-  const BugId& previous_bug_id = demoted.mapped().key.bug_id;
-  context_.guard.remove_filter(service_, get_demoted_filter_id(alert_id));
-  Result<> submission;
-  if (!proven_bug) {
-    write_filter_event("filter_retired", previous_bug_id, {{"alert_id", alert_id.to_hex()}});
-    submission = context_.store.submit_transaction({NonReproductionMark{alert_id, build_id_}});
-  } else if (const DisabledFilter* previous_disablement = find_disablement(previous_bug_id)) {
-    // The same bug has another site, and so another ID, in this build.
-    DisabledFilter disablement = *previous_disablement;
-    disablement.bug_id = compute_bug_id(proven_bug->type, proven_bug->code_location);
-    submission = apply_disablement(disablement, {});
-  }
-  update_live_filters();
-  if (!submission) spdlog::warn("service={}: {}", service_, submission.error().message);
-}
-
 void FilterCatalog::withdraw_guard_filters(const BugId& bug_id, const std::string& reason) {
   context_.guard.remove_filter(service_, bug_id);
-  for (const auto& [alert_id, demoted] : demoted_filters_) {
-    if (demoted.key.bug_id == bug_id) {
-      context_.guard.remove_filter(service_, get_demoted_filter_id(alert_id));
-    }
-  }
+  if (inherited_filters_.contains(bug_id))
+    context_.guard.remove_filter(service_, get_demoted_filter_id(bug_id));
   write_filter_event("filter_disabled", bug_id, {{"reason", reason}});
 }
 
@@ -361,11 +322,7 @@ Bytes FilterCatalog::load_guard_filter(const BugId& filter_id) const {
 void FilterCatalog::restore_guard_filters(const BugId& bug_id) {
   if (is_disabled(bug_id)) return;
   if (records_.contains(bug_id)) send_guard_filter(bug_id, load_guard_filter(bug_id));
-  for (const auto& [alert_id, demoted] : demoted_filters_) {
-    if (demoted.key.bug_id == bug_id) {
-      send_guard_filter(get_demoted_filter_id(alert_id), encode_demoted_filter(demoted.bug));
-    }
-  }
+  send_demoted_filter(bug_id);
   write_filter_event("filter_enabled", bug_id);
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "agent/bug_lineage.h"
 #include "agent/host_context.h"
 #include "agent/live_enforcement.h"
 #include "config/config.h"
@@ -19,18 +20,26 @@ struct FilterRecord {
   AlertId alert_id;  // The alert that the filter was derived from.
   Bug bug;
   std::int64_t first_seen_unix_ms = 0;
-  bool is_saved = false;  // Durable in the store.
+  bool has_saved_version = false;  // This version or one that it replaced is durable in the store.
   // Acknowledged by the guard and the supervisor, or sent before the service could be served.
   bool is_enforced = false;
   std::uint8_t recheck_count = 0;  // Checks of its alert that have left the bug uncovered.
+  bool is_saved = false;           // This version is durable.
   ExecutionFilter execution;
 };
 
-// A filter of another build, which screens until its alert is checked on the running build.
-struct DemotedFilter {
-  FilterKey key;
-  Bug bug;
-  ExecutionFilter execution;  // Still applied where the code is unchanged.
+// The filters that one bug has on other builds. Their checks stay applied wherever their code is,
+// because a replay that misses the bug does not show that it is gone.
+struct InheritedFilter {
+  FilterKey key;  // The next three members are those of the newest filter too.
+  AlertId alert_id;
+  Bug bug{.code_location = "unknown"};
+  std::vector<ExecutionFilter> versions;  // Newest first, and with different checks.
+  std::set<AlertId> demoted_alert_ids;    // Those that have had no verdict on the loaded build.
+  bool has_proof = false;                 // One of its alerts was proved on the loaded build.
+
+  // A demoted filter also screens. Without a proof it is retired afterwards.
+  [[nodiscard]] bool is_demoted() const { return !demoted_alert_ids.empty(); }
 };
 
 // How far an enabled bug is protected without screening.
@@ -41,8 +50,8 @@ enum class BugProtection : std::uint8_t {
 };
 
 struct FilterCounts {
-  std::size_t saved_count = 0;  // Saved and enforced, or saved and disabled.
-  std::size_t unsaved_count = 0;
+  std::size_t saved_count = 0;    // A version is saved, and no input can pass the enabled filter.
+  std::size_t unsaved_count = 0;  // The others, and those whose latest version is not saved.
   std::size_t disabled_count = 0;
   std::size_t demoted_count = 0;
   std::size_t covered_count = 0;  // Enabled, with an applied execution filter that covers the bug.
@@ -51,15 +60,18 @@ struct FilterCounts {
 // The filters of one service, kept consistent between the store, the guard and the live service.
 // Not thread-safe. Invariants:
 // - There is at most one filter for each bug of the loaded build.
-// - The guard has every filter and every demoted filter whose bug is not disabled, and the live
-//   service has their execution filters unless it is only observed.
+// - The guard has every filter and every demoted filter whose bug is not disabled.
+// - The live service has the execution filters of every build, unless it is only observed or the
+//   bug is disabled.
+// - A refutation ends only screening, and holds only until discard_refutations.
 // Store and guard handlers refer to the catalog, so it must live as long as the event loop runs.
 class FilterCatalog {
  public:
   FilterCatalog(const HostContext& context, std::string service);
 
-  // Switches to the filters of `build_id`. Those of other builds become demoted filters, unless
-  // their alerts were already checked on this build. After an error the service must not be served.
+  // Switches to the filters of `build_id`. Those of other builds are inherited, and demoted unless
+  // all their alerts have had a verdict on this build. After an error the service must not be
+  // served.
   [[nodiscard]] Result<> load_build(const BuildId& build_id);
   // For a caller that already has the result of AlertArchive::list_entries.
   [[nodiscard]] Result<> load_build(const BuildId& build_id,
@@ -71,13 +83,21 @@ class FilterCatalog {
   // overlay::Node::handle_filter_enforced.
   void install_filter(EncodedAlert alert, Filter filter);
 
-  // Ends the screening for a demoted filter. `proven_bug` is what its alert proves on the loaded
-  // build; its filter must already be installed.
-  void resolve_demoted_filter(const AlertId& alert_id, const std::optional<Bug>& proven_bug);
-
-  // Returns the next stored alert that must be checked on the loaded build: that of a demoted
-  // filter, or of a filter that has no execution filter yet.
-  [[nodiscard]] std::optional<AlertId> find_unchecked_alert(const AlertId& previous_id) const;
+  // The stored alerts that must be checked on the loaded build, most urgent first: those without a
+  // proof on it, and those of filters that have no execution filter yet.
+  [[nodiscard]] std::vector<AlertId> list_unchecked_alerts() const;
+  [[nodiscard]] bool needs_check(const AlertId& alert_id) const;
+  [[nodiscard]] bool is_demoted_alert(const AlertId& alert_id) const;
+  void record_refutation(const AlertId& alert_id);
+  // The alert has the service's former name, and its copy with the present name was proved.
+  void record_renamed_proof(const AlertId& former_alert_id);
+  // Call it whenever the replicas of the running build have changed.
+  void discard_refutations();
+  void set_replica_failure(bool has_failure);
+  // The next load_build also inherits from each other service that has proofs on that build.
+  void set_configured_services(std::set<std::string> names) {
+    configured_services_ = std::move(names);
+  }
 
   // Call it for each new monitor and configuration.
   void set_live_service(std::weak_ptr<ServiceMonitor> monitor, const ServiceConfig& config);
@@ -87,13 +107,18 @@ class FilterCatalog {
   void set_change_handler(std::function<void()> handler) { change_handler_ = std::move(handler); }
   // Those of the enabled bugs, also in observe mode.
   [[nodiscard]] ExecutionFilterSet get_execution_filters(bool includes_disabled = false) const;
-  // Changes when either result of get_execution_filters does.
+  // Changes when the checks in either result of get_execution_filters do.
   [[nodiscard]] std::uint64_t get_execution_fingerprint() const { return execution_fingerprint_; }
   [[nodiscard]] BugProtection get_weakest_protection() const;
   // Returns why no execution filter stops the bug in the live service, or an empty string.
   [[nodiscard]] std::string_view find_coverage_gap(const BugId& bug_id) const;
+  // Returns the bug for a key of get_execution_filters.
+  [[nodiscard]] BugId find_bug_id(const BugId& filter_id) const;
+  // Returns an inherited filter of the bug that fits the running build and is applied, or null.
+  [[nodiscard]] const ExecutionFilter* find_applied_version(const BugId& bug_id) const;
 
-  // Both take effect at once. `handler` reports whether the change is durable.
+  // Both take effect at once, also for the bug's IDs on other builds. `handler` reports whether the
+  // change is durable.
   [[nodiscard]] Result<> disable_filter(const BugId& bug_id, std::optional<Duration> duration,
                                         std::string reason, AsyncStore::CommitHandler handler);
   [[nodiscard]] Result<> enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler);
@@ -118,10 +143,14 @@ class FilterCatalog {
 
   [[nodiscard]] const DisabledFilter* find_disablement(const BugId& bug_id) const;
   [[nodiscard]] const std::map<BugId, FilterRecord>& get_records() const { return records_; }
-  [[nodiscard]] const std::map<AlertId, DemotedFilter>& get_demoted_filters() const {
-    return demoted_filters_;
+  [[nodiscard]] const std::map<BugId, InheritedFilter>& get_inherited_filters() const {
+    return inherited_filters_;
   }
+  [[nodiscard]] bool is_observed() const { return is_observed_; }
+  [[nodiscard]] const std::string& get_service() const { return service_; }
   [[nodiscard]] FilterCounts get_counts() const;
+  // The retired filters whose checks are applied to the running build, as hexadecimal IDs.
+  [[nodiscard]] std::vector<std::string> list_retained_filters() const;
   [[nodiscard]] FilterKey make_key(const BugId& bug_id) const {
     return {service_, build_id_, bug_id};
   }
@@ -133,27 +162,53 @@ class FilterCatalog {
   Result<> load_disablements();
   void load_first_seen_times(const std::vector<AlertLogEntry>& entries);
   std::int64_t take_first_seen_time(const BugId& bug_id);
-  [[nodiscard]] Result<std::vector<AlertId>> list_checked_alerts(
-      const std::vector<AlertLogEntry>& entries) const;
+  Result<> load_stored_filters(const std::vector<AlertLogEntry>& entries);
   void load_filter(const StoredFilter& stored, bool is_saved);
   Result<> send_loaded_filters();
   void improve_record(const FilterKey& key, EncodedAlert alert, const Filter& candidate);
-  void save_and_enforce(const FilterKey& key, EncodedAlert alert, Filter filter);
+  void save_and_enforce(const FilterKey& key, EncodedAlert alert, Filter filter,
+                        StoreTransaction other_writes = {});
+  void handle_commit(const FilterKey& key, const Result<>& commit);
+  void notify_overlay_when_enforced(const FilterKey& key);
+
+  [[nodiscard]] static BugId get_demoted_filter_id(BugId bug_id);  // Its own inverse.
+  [[nodiscard]] static Bytes encode_demoted_filter(const Bug& bug);
+  void send_demoted_filter(const BugId& bug_id);
+  [[nodiscard]] std::set<std::string> list_former_names(
+      const std::vector<AlertLogEntry>& entries) const;
+  void inherit_filter(const StoredFilter& stored, const Result<Filter>& filter);
+  Result<> load_unproven_alerts(const std::vector<AlertLogEntry>& entries,
+                                const std::set<std::string>& former_names);
+  void finish_recheck(const AlertId& alert_id);
+  void resolve_proven_alert(const AlertId& alert_id);
+  void end_demotion(const AlertId& alert_id);
+  [[nodiscard]] bool needs_verifier(const BugId& bug_id, const InheritedFilter& inherited) const;
+  void submit_writes(StoreTransaction writes);
+
+  // Returns each execution filter of the bug under its key in get_execution_filters.
+  [[nodiscard]] std::map<BugId, const ExecutionFilter*> list_execution_filters(
+      const BugId& bug_id) const;
+  void visit_bugs(const std::function<void(const BugId&)>& visitor) const;
+  [[nodiscard]] std::uint64_t hash_execution_filters(const BugId& bug_id) const;
   void set_execution_filter(const BugId& bug_id, ExecutionFilter execution);
   void send_guard_filter(const BugId& filter_id, Bytes encoded_filter);
   void handle_guard_result(const FilterKey& key, const Result<>& result);
   void resend_refused_filters();
   // Takes time in proportion to the number of filters.
   void update_live_filters();
-  [[nodiscard]] std::uint64_t hash_execution_filter(const BugId& bug_id,
-                                                    const ExecutionFilter& filter) const;
   void mark_saved_after_sync(const FilterKey& key);
-  void report_unsaved_filter(const FilterKey& key, const Error& error);
   void add_recent_filter(const BugId& bug_id, Filter filter);
   void update_suspension(const BugId& bug_id);
   void withdraw_guard_filters(const BugId& bug_id, const std::string& reason);
   void restore_guard_filters(const BugId& bug_id);
-  Result<> apply_disablement(const DisabledFilter& disablement, AsyncStore::CommitHandler handler);
+  [[nodiscard]] Result<BugLineage> load_lineage() const;
+  Result<> adopt_disablements(const std::set<std::string>& former_names);
+  // Applies what a proof of a stored alert means for its new bug, and returns the writes for that.
+  StoreTransaction inherit_disablement(const AlertId& alert_id, const BugId& bug_id);
+  // Without `disablement` it enables the bug.
+  Result<> submit_decision(const BugId& bug_id, const std::optional<DisabledFilter>& disablement,
+                           AsyncStore::CommitHandler handler);
+  void apply_decisions(const StoreTransaction& writes);
   void mark_progress(const FilterKey& key, bool FilterRecord::*flag);
   void write_filter_event(std::string_view name, const BugId& bug_id, nlohmann::json fields = {});
   void schedule_expiry();
@@ -163,7 +218,13 @@ class FilterCatalog {
   BuildId build_id_;  // All zero while no build is loaded.
   FilterSet recent_filters_;
   std::map<BugId, FilterRecord> records_;
-  std::map<AlertId, DemotedFilter> demoted_filters_;
+  std::map<BugId, InheritedFilter> inherited_filters_;
+  // The stored alerts without a proof on the loaded build, each with its key in inherited_filters_.
+  std::map<AlertId, BugId> unproven_alerts_;
+  std::set<AlertId> refuted_alert_ids_;  // Since discard_refutations.
+  std::set<AlertId> retired_alert_ids_;  // Refuted on the last build that gave them a verdict.
+  bool has_replica_failure_ = false;
+  std::set<std::string> configured_services_;
   std::map<BugId, DisabledFilter> disablements_;
   std::map<BugId, std::int64_t> first_seen_unix_ms_;  // Of the bugs that have no record.
   std::function<bool(const BugId&)> suspension_rule_;

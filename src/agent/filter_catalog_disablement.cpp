@@ -6,14 +6,30 @@
 
 namespace tocsin {
 
+namespace {
+
+constexpr std::int64_t kMaxClockStepMs = std::int64_t{24} * 60 * 60 * 1000;
+
+// A clock that is far behind the time of the command would prolong the disablement by as much.
+bool has_ended(const DisabledFilter& disablement) {
+  const std::int64_t current_ms = get_unix_time_ms();
+  return disablement.expiry_unix_ms &&
+         (*disablement.expiry_unix_ms <= current_ms ||
+          disablement.disabled_unix_ms > current_ms + kMaxClockStepMs);
+}
+
+}  // namespace
+
 Result<> FilterCatalog::load_disablements() {
   if (has_loaded_disablements_) return {};
   TOCSIN_ASSIGN_OR_RETURN(disablements, context_.store.get_reader().list_disabled_filters());
   for (const DisabledFilter& disablement : disablements) {
-    const bool is_expired =
-        disablement.expiry_unix_ms && *disablement.expiry_unix_ms <= get_unix_time_ms();
-    if (disablement.service == service_ && !is_expired)
+    if (disablement.service != service_) continue;
+    if (!has_ended(disablement)) {
       disablements_[disablement.bug_id] = disablement;
+    } else if (*disablement.expiry_unix_ms <= get_unix_time_ms()) {
+      submit_writes({FilterEnablement{service_, disablement.bug_id}});
+    }
   }
   has_loaded_disablements_ = true;
   schedule_expiry();
@@ -27,23 +43,95 @@ Result<> FilterCatalog::disable_filter(const BugId& bug_id, std::optional<Durati
     disablement.expiry_unix_ms =
         disablement.disabled_unix_ms + *duration / std::chrono::milliseconds(1);
   }
-  return apply_disablement(disablement, std::move(handler));
+  return submit_decision(bug_id, disablement, std::move(handler));
 }
 
-Result<> FilterCatalog::apply_disablement(const DisabledFilter& disablement,
-                                          AsyncStore::CommitHandler handler) {
-  TOCSIN_RETURN_IF_ERROR(context_.store.submit_transaction({disablement}, std::move(handler)));
-  disablements_[disablement.bug_id] = disablement;
-  withdraw_guard_filters(disablement.bug_id, disablement.reason);
+Result<BugLineage> FilterCatalog::load_lineage() const {
+  TOCSIN_ASSIGN_OR_RETURN(entries, context_.archive.list_entries());
+  BugLineage lineage;
+  for (const AlertLogEntry& entry : entries) {
+    if (entry.key.service == service_)
+      lineage.add_proof(entry.alert_id, entry.key.build_id, entry.key.bug_id);
+  }
+  return lineage;
+}
+
+Result<> FilterCatalog::submit_decision(const BugId& bug_id,
+                                        const std::optional<DisabledFilter>& disablement,
+                                        AsyncStore::CommitHandler handler) {
+  TOCSIN_ASSIGN_OR_RETURN(lineage, load_lineage());
+  StoreTransaction writes;
+  for (const BugId& equivalent_id : lineage.list_equivalent_ids(bug_id)) {
+    if (disablement) {
+      std::get<DisabledFilter>(writes.emplace_back(*disablement)).bug_id = equivalent_id;
+    } else {
+      writes.emplace_back(FilterEnablement{service_, equivalent_id});
+    }
+  }
+  TOCSIN_RETURN_IF_ERROR(context_.store.submit_transaction(writes, std::move(handler)));
+  apply_decisions(writes);
+  return {};
+}
+
+void FilterCatalog::apply_decisions(const StoreTransaction& writes) {
+  for (const StoreWrite& write : writes) {
+    if (const auto* disablement = std::get_if<DisabledFilter>(&write)) {
+      disablements_[disablement->bug_id] = *disablement;
+      withdraw_guard_filters(disablement->bug_id, disablement->reason);
+    } else if (const BugId& bug_id = std::get<FilterEnablement>(write).bug_id;
+               disablements_.erase(bug_id) != 0) {
+      restore_guard_filters(bug_id);
+    }
+  }
+  schedule_expiry();
   update_live_filters();
+}
+
+StoreTransaction FilterCatalog::inherit_disablement(const AlertId& alert_id, const BugId& bug_id) {
+  const auto source = unproven_alerts_.find(alert_id);
+  if (disablements_.empty() || source == unproven_alerts_.end() || source->second == bug_id)
+    return {};
+  Result<BugLineage> lineage = load_lineage();
+  if (!lineage) return {};
+  lineage->add_proof(alert_id, build_id_, bug_id);
+  if (lineage->has_common_build(source->second, bug_id)) return {};
+  const std::vector<BugId> candidates = lineage->list_candidates(source->second, bug_id);
+  const DisabledFilter* const current = find_disablement(bug_id);
+  const auto has_disablement = [this](const BugId& id) { return disablements_.contains(id); };
+  const auto is_original = [&](const BugId& id) {
+    return has_disablement(id) &&
+           disablements_.at(id).disabled_unix_ms == current->disabled_unix_ms;
+  };
+  StoreTransaction writes;
+  if (!std::ranges::all_of(candidates, has_disablement)) {
+    // The bug may be an enabled one, whose alert had no verdict when the disablement was copied.
+    if (current != nullptr && std::ranges::any_of(candidates, is_original))
+      writes.emplace_back(FilterEnablement{service_, bug_id});
+  } else if (current == nullptr) {
+    std::get<DisabledFilter>(writes.emplace_back(disablements_.at(source->second))).bug_id = bug_id;
+  }
+  if (!writes.empty()) apply_decisions(writes);
+  return writes;
+}
+
+Result<> FilterCatalog::adopt_disablements(const std::set<std::string>& former_names) {
+  if (former_names.empty()) return {};
+  TOCSIN_ASSIGN_OR_RETURN(disablements, context_.store.get_reader().list_disabled_filters());
+  StoreTransaction writes;
+  for (DisabledFilter& disablement : disablements) {
+    if (!former_names.contains(disablement.service) || has_ended(disablement)) continue;
+    writes.emplace_back(FilterEnablement{disablement.service, disablement.bug_id});
+    disablement.service = service_;
+    writes.emplace_back(disablements_[disablement.bug_id] = disablement);
+  }
+  submit_writes(std::move(writes));
   schedule_expiry();
   return {};
 }
 
 void FilterCatalog::set_suspension_rule(std::function<bool(const BugId&)> rule) {
   suspension_rule_ = std::move(rule);
-  for (const auto& [bug_id, record] : records_) update_suspension(bug_id);
-  for (const auto& [alert_id, demoted] : demoted_filters_) update_suspension(demoted.key.bug_id);
+  visit_bugs(std::bind_front(&FilterCatalog::update_suspension, this));
   update_live_filters();
 }
 
@@ -56,11 +144,7 @@ void FilterCatalog::update_suspension(const BugId& bug_id) {
 }
 
 Result<> FilterCatalog::enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler) {
-  TOCSIN_RETURN_IF_ERROR(
-      context_.store.submit_transaction({FilterEnablement{service_, bug_id}}, std::move(handler)));
-  if (disablements_.erase(bug_id) != 0) restore_guard_filters(bug_id);
-  update_live_filters();
-  return {};
+  return submit_decision(bug_id, std::nullopt, std::move(handler));
 }
 
 void FilterCatalog::schedule_expiry() {
@@ -68,6 +152,7 @@ void FilterCatalog::schedule_expiry() {
   for (auto entry = disablements_.begin(); entry != disablements_.end();) {
     const std::optional<std::int64_t> expiry_ms = entry->second.expiry_unix_ms;
     if (expiry_ms && *expiry_ms <= get_unix_time_ms()) {
+      submit_writes({FilterEnablement{service_, entry->first}});
       restore_guard_filters(disablements_.extract(entry++).key());
       continue;
     }

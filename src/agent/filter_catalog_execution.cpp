@@ -1,5 +1,6 @@
 // The part of FilterCatalog that applies execution filters and reports their coverage.
 #include <algorithm>
+#include <cstring>
 
 #include "agent/filter_catalog.h"
 
@@ -8,6 +9,20 @@ namespace {
 
 std::uint64_t hash_encoding(ByteView encoding) {
   return load_big_endian<std::uint64_t>(compute_sha256(encoding).as_bytes());
+}
+
+// The key of a bug's further execution filters is its ID with another ending.
+constexpr std::size_t kSharedIdBytes = kDigestBytes - sizeof(std::uint64_t);
+
+std::uint64_t hash_checks(const BugId& bug_id, const ExecutionFilter& filter) {
+  return hash_encoding(Bytes(bug_id.as_bytes()) +
+                       encode_execution_filter({.checks = filter.checks}));
+}
+
+BugId make_version_id(BugId bug_id, const ExecutionFilter& filter) {
+  const std::uint64_t hash = hash_checks(bug_id, filter);
+  std::memcpy(&bug_id.bytes[kSharedIdBytes], &hash, sizeof(hash));
+  return bug_id;
 }
 
 }  // namespace
@@ -25,16 +40,61 @@ void FilterCatalog::update_live_filters() {
   if (build_id_ == BuildId()) return;
   execution_fingerprint_ =
       hash_encoding(encode_execution_filter_set({.allowed_programs = allowed_programs_}));
-  for (const auto& [bug_id, filter] : get_execution_filters(/*includes_disabled=*/true).filters)
-    execution_fingerprint_ += hash_execution_filter(bug_id, filter);
+  visit_bugs(
+      [&](const BugId& bug_id) { execution_fingerprint_ += hash_execution_filters(bug_id); });
   live_.set_filters(is_observed_ ? ExecutionFilterSet() : get_execution_filters());
   if (change_handler_) change_handler_();
 }
 
-std::uint64_t FilterCatalog::hash_execution_filter(const BugId& bug_id,
-                                                   const ExecutionFilter& filter) const {
-  return hash_encoding(Bytes(bug_id.as_bytes()) + (is_disabled(bug_id) ? '0' : '1') +
-                       encode_execution_filter(filter));
+std::uint64_t FilterCatalog::hash_execution_filters(const BugId& bug_id) const {
+  std::uint64_t sum = 0;
+  for (const auto& [filter_id, filter] : list_execution_filters(bug_id))
+    sum += hash_checks(filter_id, *filter);
+  return is_disabled(bug_id) ? -sum : sum;
+}
+
+void FilterCatalog::visit_bugs(const std::function<void(const BugId&)>& visitor) const {
+  for (const auto& [bug_id, record] : records_) visitor(bug_id);
+  for (const auto& [bug_id, inherited] : inherited_filters_) {
+    if (!records_.contains(bug_id)) visitor(bug_id);
+  }
+}
+
+std::map<BugId, const ExecutionFilter*> FilterCatalog::list_execution_filters(
+    const BugId& bug_id) const {
+  std::map<BugId, const ExecutionFilter*> filters;
+  const auto record = records_.find(bug_id);
+  const ExecutionFilter* const own = record == records_.end() ? nullptr : &record->second.execution;
+  if (own != nullptr && !own->checks.empty()) filters[bug_id] = own;
+  const auto inherited = inherited_filters_.find(bug_id);
+  if (inherited == inherited_filters_.end()) return filters;
+  for (const ExecutionFilter& version : inherited->second.versions) {
+    if (own != nullptr && own->checks == version.checks) continue;
+    const bool is_first = own == nullptr && filters.empty();
+    filters[is_first ? bug_id : make_version_id(bug_id, version)] = &version;
+  }
+  return filters;
+}
+
+BugId FilterCatalog::find_bug_id(const BugId& filter_id) const {
+  BugId first_id = filter_id;
+  std::fill(first_id.bytes.begin() + kSharedIdBytes, first_id.bytes.end(), 0);
+  const auto entry = inherited_filters_.lower_bound(first_id);
+  return entry != inherited_filters_.end() &&
+                 entry->first.as_bytes().starts_with(filter_id.as_bytes().substr(0, kSharedIdBytes))
+             ? entry->first
+             : filter_id;
+}
+
+const ExecutionFilter* FilterCatalog::find_applied_version(const BugId& bug_id) const {
+  if (is_observed_ || is_disabled(bug_id) || records_.contains(bug_id) || !live_.is_current())
+    return nullptr;
+  const ExecutionFilter* applied = nullptr;
+  for (const auto& [filter_id, filter] : list_execution_filters(bug_id)) {
+    if (live_.find_failure(filter_id) == nullptr && (applied == nullptr || filter->covers_bug))
+      applied = filter;
+  }
+  return applied;
 }
 
 void FilterCatalog::handle_filter_report() {
@@ -44,19 +104,23 @@ void FilterCatalog::handle_filter_report() {
 
 ExecutionFilterSet FilterCatalog::get_execution_filters(bool includes_disabled) const {
   ExecutionFilterSet set{.allowed_programs = allowed_programs_};
-  const auto add_filter = [&](const BugId& bug_id, const ExecutionFilter& filter) {
-    if (!filter.checks.empty() && (includes_disabled || !is_disabled(bug_id)))
-      set.filters.emplace(bug_id, filter);
-  };
-  for (const auto& [bug_id, record] : records_) add_filter(bug_id, record.execution);
-  for (const auto& [alert_id, demoted] : demoted_filters_)
-    add_filter(demoted.key.bug_id, demoted.execution);
+  visit_bugs([&](const BugId& bug_id) {
+    if (!includes_disabled && is_disabled(bug_id)) return;
+    for (const auto& [filter_id, filter] : list_execution_filters(bug_id)) {
+      ExecutionFilter& copy = set.filters[filter_id] = *filter;
+      if (filter_id == bug_id && records_.contains(bug_id)) continue;
+      // With the build in the set, a report about the previous build cannot pass for current.
+      copy.covers_bug = false;
+      copy.limitation = fmt::format("it was not derived on build={}", build_id_.to_hex());
+    }
+  });
   return set;
 }
 
 std::string_view FilterCatalog::find_coverage_gap(const BugId& bug_id) const {
   const auto entry = records_.find(bug_id);
   if (is_disabled(bug_id)) return "the filter is disabled";
+  if (const ExecutionFilter* applied = find_applied_version(bug_id)) return applied->limitation;
   if (entry == records_.end() || !entry->second.execution.is_derived())
     return "none has been derived on this build yet";
   if (!entry->second.execution.covers_bug) return entry->second.execution.limitation;
@@ -68,21 +132,41 @@ std::string_view FilterCatalog::find_coverage_gap(const BugId& bug_id) const {
 BugProtection FilterCatalog::get_weakest_protection() const {
   const auto is_enabled = [this](const BugId& bug_id) { return !is_disabled(bug_id); };
   if (std::ranges::any_of(unchecked_bugs_, is_enabled) ||
-      std::ranges::any_of(demoted_filters_, is_enabled,
-                          [](const auto& entry) { return entry.second.key.bug_id; })) {
+      std::ranges::any_of(inherited_filters_, [this](const auto& entry) {
+        return needs_verifier(entry.first, entry.second);
+      })) {
     return BugProtection::None;
   }
-  const bool are_filters_applied = !is_observed_ && live_.is_current() && !live_.has_failures();
+  bool are_filters_applied = !is_observed_ && live_.is_current();
+  for (const auto& [bug_id, reason] : live_.get_failures()) {
+    if (!records_.contains(bug_id) || is_disabled(bug_id)) continue;
+    // A screening replica has the same limit, so it lacks these checks too.
+    if (reason.starts_with(kFunctionLimitFailure)) return BugProtection::None;
+    are_filters_applied = false;
+  }
   return are_filters_applied || std::ranges::none_of(records_, is_enabled,
                                                      [](const auto& entry) { return entry.first; })
              ? BugProtection::Covered
              : BugProtection::Checked;
 }
 
+std::vector<std::string> FilterCatalog::list_retained_filters() const {
+  std::vector<std::string> filter_ids;
+  for (const auto& [bug_id, inherited] : inherited_filters_) {
+    if (!inherited.is_demoted() && find_applied_version(bug_id) != nullptr)
+      filter_ids.push_back(bug_id.to_hex());
+  }
+  return filter_ids;
+}
+
 FilterCounts FilterCatalog::get_counts() const {
-  FilterCounts counts{.demoted_count = demoted_filters_.size()};
+  FilterCounts counts;
+  for (const auto& [bug_id, inherited] : inherited_filters_)
+    counts.demoted_count += inherited.is_demoted() ? 1 : 0;
   for (const auto& [bug_id, record] : records_) {
-    ++(record.is_saved && record.is_enforced ? counts.saved_count : counts.unsaved_count);
+    const bool is_in_force = record.is_enforced || !live_.is_backend_open();
+    counts.saved_count += record.has_saved_version && is_in_force ? 1 : 0;
+    counts.unsaved_count += record.is_saved && is_in_force ? 0 : 1;
     counts.disabled_count += is_disabled(bug_id) ? 1 : 0;
     counts.covered_count += find_coverage_gap(bug_id).empty() ? 1 : 0;
   }

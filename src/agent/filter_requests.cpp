@@ -3,12 +3,15 @@
 namespace tocsin {
 namespace {
 
-// A filter of the running build, or a demoted one.
+// A filter of the running build, or an inherited one.
 struct ListedFilter {
   FilterCatalog* catalog = nullptr;
   FilterKey key;
   FilterRecord record;
-  bool is_demoted = false;
+  std::string_view state = "enforced";
+
+  // It is not listed, but it can be shown and disabled, because its checks may still be applied.
+  [[nodiscard]] bool is_retired() const { return state == "retired"; }
 };
 
 std::vector<ListedFilter> list_filters(const Agent& agent) {
@@ -18,12 +21,12 @@ std::vector<ListedFilter> list_filters(const Agent& agent) {
     for (const auto& [bug_id, record] : catalog.get_records()) {
       filters.push_back({&catalog, catalog.make_key(bug_id), record});
     }
-    for (const auto& [alert_id, demoted] : catalog.get_demoted_filters()) {
-      if (catalog.get_records().contains(demoted.key.bug_id)) continue;
+    for (const auto& [bug_id, inherited] : catalog.get_inherited_filters()) {
+      if (catalog.get_records().contains(bug_id)) continue;
       filters.push_back({&catalog,
-                         demoted.key,
-                         {.alert_id = alert_id, .bug = demoted.bug, .is_saved = true},
-                         /*is_demoted=*/true});
+                         inherited.key,
+                         {.alert_id = inherited.alert_id, .bug = inherited.bug, .is_saved = true},
+                         inherited.is_demoted() ? "demoted" : "retired"});
     }
   }
   return filters;
@@ -36,20 +39,22 @@ Result<ListedFilter> select_filter(const Agent& agent, const Json& request) {
   std::vector<ListedFilter> filters = list_filters(agent);
   std::erase_if(filters, [&](const ListedFilter& filter) {
     return !has_id_prefix(filter.key.bug_id.as_bytes(), prefix) ||
-           (!service.empty() && filter.key.service != service);
+           (!service.empty() && filter.catalog->get_service() != service);
   });
+  if (!std::ranges::all_of(filters, &ListedFilter::is_retired))
+    std::erase_if(filters, std::mem_fn(&ListedFilter::is_retired));
   TOCSIN_RETURN_IF_ERROR(require_unique_match("filter", prefix, filters.size()));
   return filters.front();
 }
 
 Json describe_listed_filter(const ListedFilter& filter) {
   Json description{{"id", filter.key.bug_id.to_hex()},
-                   {"service", filter.key.service},
+                   {"service", filter.catalog->get_service()},
                    {"type", to_string(filter.record.bug.type)},
                    {"site", filter.record.bug.code_location},
                    {"alert_id", filter.record.alert_id.to_hex()},
                    {"saved", filter.record.is_saved},
-                   {"state", filter.is_demoted ? "demoted" : "enforced"}};
+                   {"state", filter.state}};
   const BugId& bug_id = filter.key.bug_id;
   const auto& hit_counts = filter.catalog->get_live_enforcement().get_hit_counts();
   const std::string_view coverage_gap = filter.catalog->find_coverage_gap(bug_id);
@@ -121,8 +126,9 @@ Json describe_block(const BlockEvent& block) {
 Result<> handle_filter_list_request(Agent& agent, const Json& /*request*/,
                                     const ReplySender& send_reply) {
   Json filters = Json::array();
-  for (const ListedFilter& filter : list_filters(agent))
-    filters.push_back(describe_listed_filter(filter));
+  for (const ListedFilter& filter : list_filters(agent)) {
+    if (!filter.is_retired()) filters.push_back(describe_listed_filter(filter));
+  }
   send_reply(std::move(filters));
   return {};
 }
@@ -140,10 +146,11 @@ Result<> handle_filter_show_request(Agent& agent, const Json& request,
     reply["execution_checks"].push_back(
         {{"kind", to_string(check.kind)}, {"location", to_string(check.location)}});
   }
-  reply["condition"] = describe_filter(listed.is_demoted ? demote_to_screening(filter) : filter);
+  reply["condition"] =
+      describe_filter(listed.state == "enforced" ? filter : demote_to_screening(filter));
   agent.get_context().guard.get_filter_hits(
-      key.service, [reply, bug_id = key.bug_id,
-                    send_reply](const Result<std::vector<FilterHits>>& hits) mutable {
+      listed.catalog->get_service(), [reply, bug_id = key.bug_id, send_reply](
+                                         const Result<std::vector<FilterHits>>& hits) mutable {
         if (!hits) return send_reply(forward_error(hits));
         reply.update(describe_hits(*hits, bug_id));
         send_reply(std::move(reply));

@@ -66,6 +66,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
                                  std::min(filters.saved_count, filters.disabled_count));
     entry.set_unsaved_filter_count(filters.unsaved_count);
     entry.set_disabled_filter_count(filters.disabled_count);
+    entry.set_has_retained_filter(!service->get_catalog().list_retained_filters().empty());
     entry.set_has_refuted_alert(service->get_check_count(Verdict::Refuted) > 0);
     entry.set_has_retired_filter(std::ranges::any_of(
         agent.get_incidents().get_bugs(),

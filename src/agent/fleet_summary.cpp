@@ -27,7 +27,7 @@ std::string classify_filters(const ServiceReport& service, const ServiceReport* 
         service.saved_filter_count() >= own->saved_filter_count() + own->disabled_filter_count();
     return has_all ? "protected" : "exposed";
   }
-  if (service.saved_filter_count() > 0) return "protected";
+  if (service.saved_filter_count() > 0 || service.has_retained_filter()) return "protected";
   const bool is_reliable =
       service.can_verify() && !service.has_warning() && !service.is_gate_closed();
   return is_reliable &&

@@ -31,7 +31,9 @@ void LiveEnforcement::handle_report() {
   if (!is_current()) return;
   const auto previous_failures = std::exchange(failures_, *monitor_.lock()->get_filter_failures());
   for (const auto& [bug_id, reason] : failures_) {
-    if (previous_failures.contains(bug_id) || !event_budget_.try_take_tokens(get_current_time()))
+    // A filter of another build is expected not to fit.
+    if (previous_failures.contains(bug_id) || reason.starts_with(kMissingCodeFailure) ||
+        !event_budget_.try_take_tokens(get_current_time()))
       continue;
     events_.write_event("execution_filter_failed",
                         {{"service", service_}, {"filter_id", bug_id.to_hex()}, {"error", reason}});

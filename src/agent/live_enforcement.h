@@ -34,7 +34,8 @@ class LiveEnforcement {
   // Calls `handler`, possibly at once, when no input can reach a process without the latest
   // filters.
   void call_when_enforced(std::function<void()> handler);
-  [[nodiscard]] bool has_failures() const { return !failures_.empty(); }
+  [[nodiscard]] bool is_backend_open() const { return is_backend_open_; }
+  [[nodiscard]] const std::map<BugId, std::string>& get_failures() const { return failures_; }
   [[nodiscard]] const std::string* find_failure(const BugId& bug_id) const;
 
   // Since the agent's start.

@@ -19,12 +19,7 @@ constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 // Input that is forwarded this soon after a filter is sent may have preceded it in the guard.
 constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
 
-void post_inconclusive_result(asio::io_context& io_context,
-                              ProtectedService::VerdictHandler handler) {
-  asio::post(io_context, [handler = std::move(handler)] {
-    handler({.description = "the service has not started, or changed during the check"});
-  });
-}
+constexpr std::size_t kMaxUnexplainedCrashCount = 16;
 
 // The policy decides what is a violation, so a filter or a refutation holds under one policy only.
 BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySettings& policy) {
@@ -53,9 +48,10 @@ ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& ca
       config_(std::move(config)),
       on_build_changed_(std::move(on_build_changed)),
       screening_(context, catalog, config_.name),
-      reverifier_(context, catalog, [this](const Alert& alert, VerdictHandler handler) {
-        submit_alert(alert, ClaimMatching::AnyViolation, std::move(handler));
-      }) {
+      reverifier_(context, catalog, config_.name,
+                  [this](const Alert& alert, VerdictHandler handler) {
+                    submit_alert(alert, ClaimMatching::AnyViolation, std::move(handler));
+                  }) {
   record_config();
   set_gate_override({});  // A detached guard may still have one from the previous agent.
 }
@@ -82,11 +78,7 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
             if (detector_) detector_->report_exec(exec.call.path, exec.call.arguments);
           },
       .on_stopped = [this](const std::string& reason) { handle_stopped(reason); },
-      .on_filter_hit =
-          [this](const ExecutionFilterHit& hit) {
-            catalog_.get_live_enforcement().handle_hit(hit);
-            report_bypass(hit.bug_id, "an execution filter stopped it in the live service", {});
-          },
+      .on_filter_hit = std::bind_front(&ProtectedService::handle_filter_hit, this),
       .on_filter_report =
           [this] {
             catalog_.handle_filter_report();
@@ -97,6 +89,9 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
       ServiceMonitor::create(context_.io_context, std::move(settings),
                              host_config.supervisor_socket_directory, std::move(handlers)));
   supervisor_ = std::move(supervisor);
+  std::set<std::string> service_names;
+  for (const ServiceConfig& service : host_config.services) service_names.insert(service.name);
+  catalog_.set_configured_services(std::move(service_names));
   catalog_.set_live_service(supervisor_, config_);
   return {};
 }
@@ -109,16 +104,16 @@ bool ProtectedService::can_update_config(const ServiceConfig& config) const {
 }
 
 void ProtectedService::update_config(ServiceConfig config) {
-  supervisor_->update_replica_settings(config.supervisor.replica);
   is_seed_data_outdated_ = !config.supervisor.replica.seed_data.empty();
   const bool is_changed = config != config_;
   config_ = std::move(config);
+  send_replica_settings();
   if (is_changed) record_config();
   catalog_.set_live_service(supervisor_, config_);
   if (is_changed && pool_) {
     abandon_checks();
     start_pool();
-    serve_deferred_build();  // Any crash analysis has ended with its detector.
+    resume_waiting_checks();
   }
 }
 
@@ -136,9 +131,6 @@ void ProtectedService::handle_ready(RunningService service) {
 
 void ProtectedService::serve_build(const RunningService& service) {
   const bool is_new_build = !pool_ || last_start_->build_id != service.build_id;
-  const bool are_replicas_outdated =
-      std::exchange(is_seed_data_outdated_, false) ||
-      (!is_new_build && last_start_->replica_spec.settings != service.replica_spec.settings);
   last_start_ = service;
   if (is_new_build) {
     abandon_checks();
@@ -147,12 +139,13 @@ void ProtectedService::serve_build(const RunningService& service) {
       return defer_build(service, kLoadRetryDelay);
     }
     screening_.set_bypass_description({});
+    is_seed_data_outdated_ = false;
     start_pool();
     on_build_changed_();
-  } else if (are_replicas_outdated) {
-    abandon_checks();
-    start_pool();
+  } else {
+    follow_replica_spec();
   }
+  resume_waiting_checks();
   is_backend_pending_ = true;
   open_pending_backend();
 }
@@ -194,17 +187,32 @@ void ProtectedService::handle_stopped(const std::string& reason) {
   context_.events.write_event("service_stopped", {{"service", config_.name}, {"reason", reason}});
 }
 
+void ProtectedService::handle_filter_hit(ExecutionFilterHit hit) {
+  hit.bug_id = catalog_.find_bug_id(hit.bug_id);
+  catalog_.get_live_enforcement().handle_hit(hit);
+  if (catalog_.get_records().contains(hit.bug_id))
+    return report_bypass(hit.bug_id, "an execution filter stopped it in the live service", {});
+  // An inherited check has acted, so this build has the bug and needs an alert that reaches it.
+  if (hit.action == HitAction::EndedProcess) report_crash(std::nullopt);
+}
+
+void ProtectedService::report_crash(std::optional<std::uint64_t> target_address) {
+  if (!detector_) return;
+  if (unexplained_crashes_.size() < kMaxUnexplainedCrashCount)
+    unexplained_crashes_.push_back(target_address);
+  detector_->report_crash(target_address);
+}
+
 void ProtectedService::handle_crash(const ServiceCrash& crash) {
-  if (detector_) {
-    detector_->report_crash(crash.transfer ? std::optional(crash.transfer->target) : std::nullopt);
-  }
+  report_crash(crash.transfer ? std::optional(crash.transfer->target) : std::nullopt);
   context_.events.write_event("service_crashed",
                               {{"service", config_.name}, {"signal", crash.signal_number}});
 }
 
 void ProtectedService::start_pool() {
   context_.guard.discard_verdicts(config_.name);  // Its screeners have the previous settings.
-  WorkerPoolOptions options = make_pool_options(config_, last_start_->replica_spec);
+  pool_spec_ = last_start_->replica_spec;
+  WorkerPoolOptions options = make_pool_options(config_, pool_spec_);
   screening_.prepare_screener(options.replica_spec);
   pool_ = std::make_shared<WorkerPool>(context_.io_context, std::move(options));
   for (const auto& [bug_id, record] : catalog_.get_records()) pool_->add_known_bug(record.bug);
@@ -215,13 +223,19 @@ void ProtectedService::start_pool() {
           },
       .on_detection = [this](Detection detection) { handle_detection(std::move(detection)); },
       .on_known_bug_reached = std::bind_front(&ProtectedService::handle_known_bug_reached, this),
-      .on_analysis_finished = [this] { serve_deferred_build(); },
+      .on_analysis_finished =
+          [this] {
+            unexplained_crashes_.clear();
+            serve_deferred_build();
+            replace_outdated_pool();
+          },
       .on_variant =
           [this](const Bug& bug, const ReplayScript& script, bool was_forwarded) {
             input_filters_->offer_input(bug, script, was_forwarded);
           },
       .on_unexplained_crash =
           [this](const std::string& reason) {
+            unexplained_crashes_.clear();
             context_.events.write_event("crash_unexplained",
                                         {{"service", config_.name}, {"reason", reason}});
           },
@@ -231,7 +245,8 @@ void ProtectedService::start_pool() {
   last_filter_time_ = get_current_time();
   input_filters_ = std::make_unique<InputFilterUpdater>(
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
-  reverifier_.start_passes(pool_);
+  for (const auto& target_address : unexplained_crashes_) detector_->report_crash(target_address);
+  reverifier_.start_passes();
 }
 
 void ProtectedService::call_when_abandoned(const std::shared_ptr<std::function<void()>>& handler) {
@@ -243,6 +258,10 @@ void ProtectedService::abandon_checks() {
   for (const auto& entry : std::exchange(abandonment_handlers_, {})) {
     if (const auto handler = entry.lock()) asio::post(context_.io_context, *handler);
   }
+  reverifier_.stop_passes();
+  replacement_timer_.reset();
+  repair_timer_.reset();
+  catalog_.set_replica_failure(false);
   input_filters_.reset();
   detector_.reset();
   pool_.reset();
@@ -251,37 +270,48 @@ void ProtectedService::abandon_checks() {
       install_filter(std::move(proof->alert),
                      make_script_filter(proof->bug, to_script(check.alert)));
     } else {
-      post_inconclusive_result(context_.io_context, std::move(check.handler));
+      post_inconclusive_result(std::move(check.handler));
     }
   }
 }
 
 void ProtectedService::check_alert(const Alert& alert, ClaimMatching matching,
                                    VerdictHandler handler, std::optional<CheckAttempt> attempt) {
-  start_check({alert, std::move(handler)}, matching, attempt);
+  start_check({alert, std::move(handler), matching, attempt});
 }
 
 void ProtectedService::submit_alert(const Alert& alert, ClaimMatching matching,
                                     VerdictHandler handler) {
-  start_check({alert, std::move(handler), /*should_publish=*/true}, matching, std::nullopt);
+  start_check({alert, std::move(handler), matching, std::nullopt, /*should_publish=*/true});
 }
 
-void ProtectedService::start_check(PendingCheck pending_check, ClaimMatching matching,
-                                   std::optional<CheckAttempt> attempt) {
-  if (!pool_)
-    return post_inconclusive_result(context_.io_context, std::move(pending_check.handler));
+void ProtectedService::post_inconclusive_result(VerdictHandler handler,
+                                                std::string description) const {
+  asio::post(context_.io_context,
+             [handler = std::move(handler), description = std::move(description)] {
+               handler({.description = description});
+             });
+}
+
+void ProtectedService::start_check(PendingCheck pending_check) {
+  if (!pool_) return post_inconclusive_result(std::move(pending_check.handler));
   const auto check = pending_checks_.insert(pending_checks_.end(), std::move(pending_check));
   check->start_time = get_current_time();
-  if (attempt) check->queue_duration = attempt->queue_duration;
   pool_->check_alert(
-      check->alert, matching,
+      check->alert, check->matching,
       {.on_verdict = [this, check](const CheckResult& result) { handle_verdict(check, result); },
        .on_filter =
            [this, check](Filter filter) {
              install_filter(std::move(check->proof->alert), std::move(filter));
              pending_checks_.erase(check);
+           },
+       .on_absent_paths =
+           [this, check](const std::vector<std::string>& paths) {
+             if (!request_libraries(paths)) return false;
+             wait_for_libraries(check);
+             return true;
            }},
-      attempt);
+      check->attempt);
 }
 
 void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
@@ -290,19 +320,22 @@ void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
   const VerdictHandler handler = std::move(check->handler);
   if (result.verdict == Verdict::Verified) {
     const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug));
-    write_proof_event("alert_verified", proof,
-                      {{"check_ms", to_milliseconds(get_current_time() - check->start_time)},
-                       {"queue_ms", to_milliseconds(check->queue_duration)},
-                       {"failed_check_count", get_check_count(Verdict::Refuted) +
-                                                  get_check_count(Verdict::Inconclusive)}});
+    write_proof_event(
+        "alert_verified", proof,
+        {{"check_ms", to_milliseconds(get_current_time() - check->start_time)},
+         {"queue_ms", to_milliseconds(check->attempt.value_or(CheckAttempt()).queue_duration)},
+         {"failed_check_count",
+          get_check_count(Verdict::Refuted) + get_check_count(Verdict::Inconclusive)}});
     if (check->should_publish) publish_alert(proof);
   } else {
     pending_checks_.erase(check);
   }
+  if (result.verdict == Verdict::Inconclusive && !repair_timer_) watch_for_repair();
   handler(result);
 }
 
 void ProtectedService::handle_detection(Detection detection) {
+  if (detection.source == DetectionSource::CrashMonitor) unexplained_crashes_.clear();
   Finding& finding = detection.finding;
   const bool has_reached_service =
       detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe;
@@ -325,6 +358,7 @@ void ProtectedService::handle_detection_filter(Filter filter) {
 }
 
 void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {
+  unexplained_crashes_.clear();
   const BugId bug_id = compute_bug_id(bug.type, bug.code_location);
   context_.events.write_event("known_bug_reached",
                               {{"service", config_.name},
@@ -379,13 +413,11 @@ void ProtectedService::publish_alert(const Proof& proof) {
 
 void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
   const Bug bug{filter.type, filter.code_location};
-  const AlertId alert_id = alert.id;
   const bool is_covered = filter.execution.covers_bug;
   const bool is_new_bug =
       !catalog_.get_records().contains(compute_bug_id(bug.type, bug.code_location));
   last_filter_time_ = get_current_time();
   catalog_.install_filter(std::move(alert), std::move(filter));
-  catalog_.resolve_demoted_filter(alert_id, bug);
   if (!is_covered && is_new_bug) reverifier_.reset_backoff();
 }
 

@@ -30,6 +30,8 @@ class ProtectedService {
   ProtectedService(const HostContext& context, FilterCatalog& catalog, ServiceConfig config,
                    std::function<void()> on_build_changed);
 
+  ~ProtectedService() { fail_waiting_checks(); }
+
   [[nodiscard]] Result<> start_supervisor(const Config& host_config);
   // False if the service must be created anew.
   [[nodiscard]] bool can_update_config(const ServiceConfig& config) const;
@@ -66,6 +68,7 @@ class ProtectedService {
   // Empty while the service is running.
   [[nodiscard]] const std::string& get_stop_reason() const { return stop_reason_; }
   [[nodiscard]] const ServiceScreening& get_screening() const { return screening_; }
+  [[nodiscard]] const AlertReverifier& get_reverifier() const { return reverifier_; }
   [[nodiscard]] std::uint64_t get_check_count(Verdict verdict) const {
     return check_counts_.at(static_cast<std::size_t>(verdict));
   }
@@ -80,9 +83,11 @@ class ProtectedService {
   struct PendingCheck {
     Alert alert;
     VerdictHandler handler;
+    ClaimMatching matching = ClaimMatching::AnyViolation;
+    std::optional<CheckAttempt> attempt;
     bool should_publish = false;
+    int library_request_count = 0;
     TimePoint start_time;
-    Duration queue_duration{};
     std::optional<Proof> proof;  // Set while the filter is derived.
     bool is_detection = false;
   };
@@ -93,13 +98,32 @@ class ProtectedService {
     asio::steady_timer timer;
   };
 
+  using Timer = std::shared_ptr<asio::steady_timer>;  // Resetting it cancels it.
+
+  void start_timer(Timer& timer, Duration delay, void (ProtectedService::*method)());
+  // Replaces the pool if the last start has other replicas of the same build.
+  void follow_replica_spec();
+  void replace_outdated_pool();
+  // Polls a failed pool, and rechecks the stored alerts once it works again.
+  void watch_for_repair();
+  void send_replica_settings();
+  // Returns true if one of the paths may be a library that the pool's replicas have yet to get.
+  bool request_libraries(const std::vector<std::string>& absent_paths);
+  void wait_for_libraries(std::list<PendingCheck>::iterator check);
+  void resume_waiting_checks();
+  void fail_waiting_checks();
+
   void handle_ready(RunningService service);
   void serve_build(const RunningService& service);
   void open_pending_backend();
   void defer_build(RunningService service, Duration delay);
   void serve_deferred_build();
-  void start_check(PendingCheck pending_check, ClaimMatching matching,
-                   std::optional<CheckAttempt> attempt);
+  void start_check(PendingCheck pending_check);
+  void post_inconclusive_result(
+      VerdictHandler handler,
+      std::string description = "the service has not started, or changed during the check") const;
+  void handle_filter_hit(ExecutionFilterHit hit);
+  void report_crash(std::optional<std::uint64_t> target_address);
   void handle_stopped(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_detection(Detection detection);
@@ -125,6 +149,14 @@ class ProtectedService {
   std::string stop_reason_ = "the service has not started";
   std::array<std::uint64_t, 3> check_counts_{};  // Indexed by Verdict.
   std::list<PendingCheck> pending_checks_;
+  std::list<PendingCheck> waiting_checks_;  // For a pool with requested_libraries_.
+  std::vector<std::string> requested_libraries_;
+  OpaqueReplicaSpec pool_spec_;
+  // The target addresses of the crashes under analysis. The next detector takes them over.
+  std::vector<std::optional<std::uint64_t>> unexplained_crashes_;
+  Timer replacement_timer_;  // Set while the pool is outdated.
+  Timer library_timer_;
+  Timer repair_timer_;  // Set while the pool has failed.
   TimePoint gate_override_;
   TimePoint last_filter_time_;  // When a filter was last sent to the guard.
   ServiceScreening screening_;

@@ -62,6 +62,11 @@ std::vector<std::string> ServiceScreening::list_warnings(const GuardServiceStatu
     warnings.push_back(
         fmt::format("service={} cannot be screened: {}", service_, launcher_.get_last_error()));
   }
+  if (is_holding_all_input(status)) {
+    warnings.push_back(fmt::format(
+        "service={} serves no client: a bug without an execution filter needs screening",
+        service_));
+  }
   if (status.divergent_share > kMaxDivergentShare) {
     warnings.push_back(
         fmt::format("service={} may restart for each variant: its replicas cannot follow {:.0f}% "

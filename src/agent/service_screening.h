@@ -22,6 +22,11 @@ class ServiceScreening {
   void set_bypass_description(std::string description);
 
   [[nodiscard]] const std::string& get_bypass_description() const { return bypass_description_; }
+  // No replica can screen, and an uncovered bug forbids passing input without screening.
+  [[nodiscard]] bool is_holding_all_input(const GuardServiceStatus& status) const {
+    return status.has_screener_failed && !catalog_.is_observed() &&
+           catalog_.get_weakest_protection() != BugProtection::Covered;
+  }
   // The reasons for which a variant may reach the service despite screening.
   [[nodiscard]] std::vector<std::string> list_warnings(const GuardServiceStatus& status) const;
 

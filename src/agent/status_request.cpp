@@ -74,7 +74,8 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"listen", to_string(settings.listen)},
       {"protocol", to_string(settings.protocol)},
       {"mode", to_string(settings.mode)},
-      {"serving", is_gate_open && guard.has_backend && listener_error.empty()},
+      {"serving", is_gate_open && guard.has_backend && listener_error.empty() &&
+                      !service.get_screening().is_holding_all_input(guard)},
       {"listener_error", listener_error},
       {"running", service.get_stop_reason().empty()},
       {"stop_reason", service.get_stop_reason()},
@@ -89,6 +90,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"unsaved_filter_count", filters.unsaved_count},
       {"disabled_filter_count", filters.disabled_count},
       {"demoted_filter_count", filters.demoted_count},
+      {"retained_filter_ids", service.get_catalog().list_retained_filters()},
       {"covered_filter_count", filters.covered_count},
       {"execution_hit_count", service.get_catalog().get_live_enforcement().get_total_hit_count()},
       {"verified_check_count", service.get_check_count(Verdict::Verified)},
@@ -226,6 +228,8 @@ std::vector<std::string> list_service_warnings(const ProtectedService& service,
   add_warning("CANNOT BE VERIFIED, so no alert protects it", pool.error);
   add_warning("screens all input because a variant passed its filter",
               service.get_screening().get_bypass_description());
+  add_warning("keeps a demoted filter because its check is inconclusive",
+              service.get_reverifier().describe_stalled_check());
   const DetectorHealth health = get_detector_health(service);
   add_warning("crashed without an alert", health.unexplained_crash_reason);
   if (health.has_low_fidelity()) {

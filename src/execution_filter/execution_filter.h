@@ -17,6 +17,10 @@ namespace tocsin {
 inline constexpr std::size_t kMaxExecutionCheckCount = 64;
 inline constexpr std::size_t kMaxExecutionFilterTextBytes = 512;
 
+// How the reasons begin for which a filter is applied to no process of a build, live or replica.
+inline constexpr std::string_view kMissingCodeFailure = "the build does not have the code at ";
+inline constexpr std::string_view kFunctionLimitFailure = "max_function_count=";
+
 // The values are stored. A kind applies to the whole function at the check's location, unless it
 // names one instruction.
 enum class CheckKind : std::uint8_t {

@@ -20,6 +20,8 @@ class OpaqueReplicaSpec {
 
   // The command, identity and paths, from which a candidate build is derived. No file content.
   [[nodiscard]] nlohmann::json describe_build() const;
+  // True if both start the same replicas, so that a verdict of one holds for the other.
+  [[nodiscard]] bool is_equivalent(const OpaqueReplicaSpec& other) const;
   // Writes a few bytes only, so it does not block on an idle channel.
   [[nodiscard]] Result<> send_to_worker(int channel) const;
 
@@ -28,5 +30,11 @@ class OpaqueReplicaSpec {
  private:
   std::shared_ptr<const ReplicaSpec> spec_;
 };
+
+// Of the paths that one replay has looked up in vain.
+inline constexpr std::size_t kMaxReportedPathCount = 256;
+
+// Returns those of the paths at which this host may have a shared library, one for each file name.
+[[nodiscard]] std::vector<std::string> select_libraries(const std::vector<std::string>& paths);
 
 }  // namespace tocsin

@@ -28,6 +28,7 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
   message.set_max_memory_bytes(settings.limits.max_memory_bytes);
   message.set_max_scratch_bytes(settings.limits.max_scratch_bytes);
   message.set_max_task_count(settings.limits.max_task_count);
+  encode_strings(settings.requested_libraries, message.mutable_requested_libraries());
   encode_strings(settings.login, message.mutable_login());
   if (settings.tls) {
     message.set_tls_certificate(settings.tls->certificate);
@@ -65,6 +66,7 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
     const Endpoint endpoint{stub.address(), static_cast<std::uint16_t>(stub.port())};
     settings.backend_stubs.push_back({endpoint, stub.greeting(), stub.reply()});
   }
+  decode_strings(message.requested_libraries(), settings.requested_libraries);
   decode_strings(message.login(), settings.login);
   if (!message.tls_key().empty()) {
     settings.tls = {message.tls_certificate(), message.tls_key(), message.replica_certificate(),

@@ -45,8 +45,14 @@ struct StoredFilter {
   Bytes encoded_filter;
 };
 
-// Write: records that an alert does not reproduce on a build, so that it is not checked again.
+// Write: records that an alert did not reproduce on a build, so that its filter is not demoted.
 struct NonReproductionMark {
+  AlertId alert_id;
+  BuildId build_id;
+};
+
+// Write: deletes a NonReproductionMark, if there is one.
+struct MarkRemoval {
   AlertId alert_id;
   BuildId build_id;
 };
@@ -67,8 +73,8 @@ struct FilterEnablement {
   BugId bug_id;
 };
 
-using StoreWrite =
-    std::variant<StoredAlert, StoredFilter, NonReproductionMark, DisabledFilter, FilterEnablement>;
+using StoreWrite = std::variant<StoredAlert, StoredFilter, NonReproductionMark, MarkRemoval,
+                                DisabledFilter, FilterEnablement>;
 
 // Applied atomically and in order, for example {StoredAlert{...}, StoredFilter{...}}.
 // Every write is idempotent, so a transaction whose outcome is unknown can be repeated.

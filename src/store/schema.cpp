@@ -82,6 +82,12 @@ Result<> write_record(Database& database, const NonReproductionMark& mark) {
                                     {mark.build_id.as_bytes(), mark.alert_id.as_bytes()});
 }
 
+Result<> write_record(Database& database, const MarkRemoval& removal) {
+  return database.execute_statement(
+      "DELETE FROM non_reproductions WHERE build_id = ? AND alert_id = ?",
+      {removal.build_id.as_bytes(), removal.alert_id.as_bytes()});
+}
+
 Result<> write_record(Database& database, const DisabledFilter& record) {
   return database.execute_statement(
       "REPLACE INTO disabled_filters VALUES (?1, ?2, ?3, ?4, row_checksum(?1, ?2, ?3, ?4, ?5), ?5)",

@@ -47,6 +47,11 @@ class ReplayBackend {
       const Violation& violation, const ReplayScript& script) = 0;
   // Replays the script to find what the replica lacks. Each clause of the result starts with "; ".
   [[nodiscard]] virtual std::string explain_replay(const ReplayScript& /*script*/) { return {}; }
+  // Replays the script to find the paths of libraries that the replica may lack.
+  [[nodiscard]] virtual Result<std::vector<std::string>> list_absent_paths(
+      const ReplayScript& /*script*/) {
+    return std::vector<std::string>();
+  }
   [[nodiscard]] virtual const ServiceProfile& get_profile() const = 0;
   [[nodiscard]] virtual const ReplicaSettings& get_settings() const = 0;
 };

@@ -68,6 +68,10 @@ Result<JobRunner::Report> JobRunner::run_check(const worker_protocol::Job& job) 
       verification, verify_alert(replayer_, alert, matching, get_tracing_policy(job), known_bugs_));
   Report verdict_report;
   set_verdict(verdict_report, verification.result);
+  if (!verification.proof) {
+    TOCSIN_ASSIGN_OR_RETURN(paths, replayer_.get_backend().list_absent_paths(to_script(alert)));
+    verdict_report.mutable_absent_paths()->Assign(paths.begin(), paths.end());
+  }
   if (!request.needs_filter() || !verification.proof) return verdict_report;
   return send_verdict_and_make_filter(std::move(verdict_report), verification.observation.script,
                                       *verification.proof);

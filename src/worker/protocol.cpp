@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sandbox/opaque_replica_spec.h"
+
 namespace tocsin {
 namespace {
 
@@ -145,6 +147,12 @@ Result<WorkerReport> decode_worker_report(ByteView payload, const worker_protoco
   report.tracing_error = decode_text(message.tracing_error());
   report.self_test.tracing_error = report.tracing_error;
   report.replica_error = decode_text(message.replica_error());
+  for (const std::string& path : message.absent_paths()) {
+    if (report.absent_paths.size() < kMaxReportedPathCount && path.size() <= kMaxTextBytes &&
+        path.find('\0') == std::string::npos) {
+      report.absent_paths.push_back(path);
+    }
+  }
   report.native_run_count = message.native_run_count();
   report.traced_run_count = message.traced_run_count();
   if (report.is_filter_pending != ((job.check().needs_filter() || job.has_analysis()) &&

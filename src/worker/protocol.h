@@ -26,6 +26,7 @@ struct WorkerReport {
   bool has_exceeded_budget = false;
   std::string tracing_error;
   std::string replica_error;
+  std::vector<std::string> absent_paths;  // Arbitrary bytes without a null byte.
   std::uint32_t native_run_count = 0;
   std::uint32_t traced_run_count = 0;
 

@@ -66,6 +66,10 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
           *pending = {report.result.check.bug, script};
           scheduler->add_known_bug(report.result.check.bug);
         }
+        if (report.result.check.verdict == Verdict::Refuted && handlers.on_absent_paths &&
+            handlers.on_absent_paths(report.absent_paths)) {
+          return;
+        }
         handlers.on_verdict(report.result.check);
       };
   scheduler_->submit_job(std::move(job));

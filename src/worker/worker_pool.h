@@ -66,6 +66,9 @@ struct CheckHandlers {
   // Called exactly once after a Verified verdict; with the exact-match filter if derivation or the
   // worker fails. If it is empty, no filter is derived.
   std::function<void(Filter)> on_filter;
+  // Optional. It receives the paths that a refuted input has looked up in vain. If it returns true,
+  // the refutation does not count, and on_verdict is not called.
+  std::function<bool(const std::vector<std::string>&)> on_absent_paths;
 };
 
 // Runs the sandbox jobs of one build of one service in tocsin-worker processes.

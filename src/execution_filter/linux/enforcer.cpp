@@ -5,9 +5,12 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 
+#include "execution_filter/linux/module_versions.h"
 #include "execution_filter/linux/stop_analysis.h"
 #include "platform/clock.h"
+#include "platform/linux/io/open_file.h"
 #include "platform/linux/process/process_control.h"
 
 namespace tocsin {
@@ -22,6 +25,8 @@ struct AddressSpace {
   bool is_uncertain = false;       // It was copied while its parent was being changed.
   bool has_refused_plans = false;  // With kInjectionRefusal.
   std::uint64_t update_count = 0;
+  ModuleVersions versions;
+  std::shared_ptr<const FilterPlans> own_plans;  // Null if it runs only the build's files.
 };
 
 struct Task {
@@ -31,9 +36,25 @@ struct Task {
   bool is_loading_module = false;
   bool is_group_stopped = false;
   std::optional<Registers> vfork_registers;
+  std::optional<ModuleVersion> loading_version;  // If that module is not the build's file.
 
   [[nodiscard]] bool needs_update() const { return space->is_outdated || is_loading_module; }
 };
+
+std::set<std::string> list_checked_modules(const ExecutionFilterSet& filters) {
+  std::set<std::string> modules;
+  for (const auto& [bug_id, filter] : filters.filters) {
+    for (const ExecutionCheck& check : filter.checks) modules.insert(check.location.module);
+  }
+  return modules;
+}
+
+// A function that keeps its plan keeps its patch.
+void add_known_plans(const FilterPlans& source, FilterPlans& known_plans) {
+  const std::set known(known_plans.functions.begin(), known_plans.functions.end());
+  std::ranges::copy_if(source.functions, std::back_inserter(known_plans.functions),
+                       [&](const auto& plan) { return !known.contains(plan); });
+}
 
 class Enforcer final : public ExecutionFilterEnforcer {
  public:
@@ -42,10 +63,19 @@ class Enforcer final : public ExecutionFilterEnforcer {
   void set_filters(const ExecutionFilterSet& filters, const std::shared_ptr<BuildImages>& images,
                    const std::vector<int>& task_ids) override {
     if (!plans_.images && filters.filters.empty()) return;
-    FilterPlans plans = plan_filters(filters, images, options_, plans_);
+    FilterPlans known_plans = plans_;
+    bool has_other_code = false;
+    for (const auto& [task_id, task] : tasks_) {
+      if (task.space->own_plans) add_known_plans(*task.space->own_plans, known_plans);
+      has_other_code |= !task.space->versions.is_empty();
+    }
+    if (plans_.images && plans_.images != images) has_other_code |= keep_replaced_modules(*images);
+    FilterPlans plans = plan_filters(filters, images, options_, known_plans);
     const bool is_changed =
-        plans.functions != plans_.functions || plans.failures != plans_.failures;
+        has_other_code || plans.functions != plans_.functions || plans.failures != plans_.failures;
     plans_ = std::move(plans);
+    filters_ = filters;
+    checked_modules_ = list_checked_modules(filters);
     for (const int task_id : task_ids) get_task(task_id);
     if (!is_changed) return;
     update_time_ = get_current_time();
@@ -70,7 +100,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
     } else if (event.kind == TaskEventKind::Exec) {
       if (event.value != event.task_id) tasks_.erase(event.value);
       task = {task.process_id, std::make_shared<AddressSpace>()};
-      task.is_loading_module = is_checked_module(event.task_id, task, "exe");
+      observe_module(event.task_id, task, "exe");
     } else if (event.kind == TaskEventKind::Seccomp) {
       response = handle_syscall(event.task_id, task);
     } else if (event.kind == TaskEventKind::Signal) {
@@ -131,10 +161,47 @@ class Enforcer final : public ExecutionFilterEnforcer {
     tasks_[event.value] = std::move(child);
   }
 
+  [[nodiscard]] const FilterPlans& get_plans(const AddressSpace& space) const {
+    return space.own_plans ? *space.own_plans : plans_;
+  }
+
+  // Returns true if `images` replaces a file, which processes may still run.
+  bool keep_replaced_modules(const BuildImages& images) {
+    const std::vector<ModuleVersion> versions = list_replaced_modules(*plans_.images, images);
+    for (const auto& [task_id, task] : tasks_) {
+      for (const ModuleVersion& version : versions) task.space->versions.add_version(version);
+    }
+    return !versions.empty();
+  }
+
+  // Plans the filters for the files that the process maps.
+  void select_plans(int task_id, Task& task) {
+    AddressSpace& space = *task.space;
+    if (const auto version = std::exchange(task.loading_version, std::nullopt))
+      space.versions.add_version(*version);
+    const auto previous_plans = std::exchange(space.own_plans, nullptr);
+    auto images = space.versions.select_images(task_id, plans_.images, filters_);
+    if (images != plans_.images) {
+      FilterPlans known_plans = plans_;
+      if (previous_plans) add_known_plans(*previous_plans, known_plans);
+      space.own_plans = std::make_shared<const FilterPlans>(
+          plan_filters(filters_, std::move(images), options_, known_plans));
+      plans_.next_function_id = space.own_plans->next_function_id;
+      for (const auto& [bug_id, reason] : space.own_plans->failures)
+        plans_.failures.try_emplace(bug_id, fmt::format("task_id={} runs other code", task_id));
+    }
+    // The filters of a new module can also have checks in code that other threads are running.
+    if (space.is_outdated || (!previous_plans && !space.own_plans)) return;
+    for (const auto& [other_id, other] : tasks_) {
+      if (other_id != task_id && other.space == task.space) interrupt_task(other_id);
+    }
+  }
+
   void update_process(int task_id, Task& task) {
     AddressSpace& space = *task.space;
     if (std::exchange(space.is_uncertain, false))
-      space.patches.remove_everything(task_id, *plans_.images);
+      space.patches.remove_everything(task_id, *get_plans(space).images);
+    select_plans(task_id, task);
     space.has_refused_plans = false;
     const auto handle_failure = [&](const FunctionPlan& plan, const Error& error) {
       if (!read_registers(task_id)) return;
@@ -146,7 +213,8 @@ class Enforcer final : public ExecutionFilterEnforcer {
           plans_.failures[entry.bug_id] = error.message;
       }
     };
-    space.patches.apply_plans(task_id, plans_.functions, *plans_.images, confinement_,
+    const FilterPlans& plans = get_plans(space);
+    space.patches.apply_plans(task_id, plans.functions, *plans.images, confinement_,
                               handle_failure);
     ++space.update_count;
     space.is_outdated = task.is_loading_module = false;
@@ -159,24 +227,28 @@ class Enforcer final : public ExecutionFilterEnforcer {
                     [](const auto& entry) { return entry.second == kInjectionRefusal; });
   }
 
-  [[nodiscard]] bool is_checked_module(int task_id, const Task& task,
-                                       std::string_view link_name) const {
+  // The task is about to run the file that /proc/TASK/link_name leads to.
+  void observe_module(int task_id, Task& task, std::string_view link_name) const {
     const std::string module = get_module_name({.path = read_task_link(task_id, link_name)});
-    if (module == kLibcModule && task.space->patches.get_runtime_address() != 0) return true;
-    return std::ranges::any_of(plans_.functions, [&](const auto& plan) {
-      return module.starts_with(plan->get_module());  // " (deleted)" may follow.
-    });
+    const auto has_module = [&](const auto& plan) { return plan->get_module() == module; };
+    task.is_loading_module |=
+        (module == kLibcModule && task.space->patches.get_runtime_address() != 0) ||
+        std::ranges::any_of(plans_.functions, has_module);
+    if (!checked_modules_.contains(module)) return;
+    auto file = open_regular_file(fmt::format("/proc/{}/{}", task_id, link_name));
+    if (!file) return;
+    ModuleVersion version{module, std::make_shared<const FileDescriptor>(std::move(*file))};
+    if (!has_module_version(*plans_.images, version)) task.loading_version = std::move(version);
+    task.is_loading_module |= task.loading_version || !task.space->versions.is_empty();
   }
 
   EnforcerResponse handle_syscall(int task_id, Task& task) {
     const std::optional<Registers> registers = read_registers(task_id);
     if (!registers) return {};
-    if (registers->orig_rax == SYS_mmap && (registers->rdx & PROT_EXEC) != 0) {
-      task.is_loading_module |=
-          is_checked_module(task_id, task, fmt::format("fd/{}", static_cast<int>(registers->r8)));
-    }
-    const std::optional<BugId> bug_id =
-        classify_exec_call(plans_, task_id, *registers, task.vfork_registers.value_or(*registers));
+    if (registers->orig_rax == SYS_mmap && (registers->rdx & PROT_EXEC) != 0)
+      observe_module(task_id, task, fmt::format("fd/{}", static_cast<int>(registers->r8)));
+    const std::optional<BugId> bug_id = classify_exec_call(
+        get_plans(*task.space), task_id, *registers, task.vfork_registers.value_or(*registers));
     if (!bug_id) return {};
     skip_syscall(task_id, *registers, -EPERM);
     return {true, {{*bug_id, HitAction::FailedCall, task.process_id, task_id}}};
@@ -214,12 +286,14 @@ class Enforcer final : public ExecutionFilterEnforcer {
       continue_at(*original + registers->rip - address);
     }
     const auto bug_id =
-        is_crash ? classify_fault(plans_, patches, event.task_id, *registers) : std::nullopt;
+        is_crash ? classify_fault(get_plans(*task.space), patches, event.task_id, *registers)
+                 : std::nullopt;
     return bug_id ? end_process(*bug_id, event.task_id, task) : EnforcerResponse{};
   }
 
   EnforcerResponse handle_request(int task_id, const Task& task, Registers registers) {
-    const auto hit = answer_runtime_request(plans_, task.space->patches, task_id, registers);
+    const auto hit =
+        answer_runtime_request(get_plans(*task.space), task.space->patches, task_id, registers);
     if (!hit) return {true};
     if (options_.mode == EnforcementMode::Live || !hit->can_skip) {
       return end_process(hit->bug_id, task_id, task);
@@ -237,6 +311,8 @@ class Enforcer final : public ExecutionFilterEnforcer {
   }
 
   PlanOptions options_;
+  ExecutionFilterSet filters_;
+  std::set<std::string> checked_modules_;
   FilterPlans plans_;  // It has no images until there has been a filter.
   std::map<int, Task> tasks_;
   TimePoint update_time_;

@@ -23,7 +23,9 @@ struct EnforcerResponse {
 
 // Keeps a set of execution filters applied to the traced processes of one service, live or replica,
 // and to their future children. The tracer's thread owns it, and resumes the tasks itself.
-// Invariant: after set_filters, no task runs an instruction before its process has the filters.
+// Invariant: after set_filters, no task runs an instruction before its process has the filters. A
+// process has each filter whose code it maps, also from a file that the build lacks or has
+// replaced.
 class ExecutionFilterEnforcer {
  public:
   [[nodiscard]] static std::unique_ptr<ExecutionFilterEnforcer> create(

@@ -20,7 +20,7 @@ Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPl
     const auto& [module, offset] = check.location;
     const ModuleImage* const image = plans.images->find_module(module);
     if (image == nullptr || hash_function_code(*image, offset) != check.code_hash) {
-      return make_error("the build does not have the code at {}", to_string(check.location));
+      return make_error("{}{}", kMissingCodeFailure, to_string(check.location));
     }
     const std::uint64_t begin = image->get_frame_table().find_function(offset).first;
     if (check.kind == CheckKind::CriticalCall) {
@@ -46,7 +46,7 @@ bool plan_functions(ChecksByFunction& checks_by_function, PlanOptions options,
     if (plans.functions.size() == kMaxFunctionCount) {
       for (const BugCheck& entry : checks) {
         plans.failures[entry.bug_id] =
-            fmt::format("max_function_count={} is reached", kMaxFunctionCount);
+            fmt::format("{}{} is reached", kFunctionLimitFailure, kMaxFunctionCount);
       }
       continue;
     }
@@ -80,7 +80,7 @@ FilterPlans plan_filters(const ExecutionFilterSet& filters, std::shared_ptr<Buil
   for (const auto& [bug_id, filter] : filters.filters) {
     const Result<> added = add_filter(bug_id, filter, plans, checks_by_function);
     if (!added) plans.failures[bug_id] = added.error().message;
-    if (options.mode == EnforcementMode::Live)
+    if (added && options.mode == EnforcementMode::Live)
       plans.first_alert_unix_ms = std::max(plans.first_alert_unix_ms, filter.first_alert_unix_ms);
   }
   FunctionPlans known_plans = previous.functions;

@@ -50,7 +50,7 @@ Result<> ExecutionFilterEnforcer::apply_check(const BugId& bug_id, const Executi
                                               const LoadedModule& module) {
   const std::uint64_t offset = check.location.offset;
   if (hash_function_code(*module.image, offset) != check.code_hash)
-    return make_error("the function at {} has changed", to_string(check.location));
+    return make_error("{}{}", kMissingCodeFailure, to_string(check.location));
   if (check.kind == CheckKind::CriticalCall) return {};
   const void* owner = &filters_.filters.at(bug_id);
   if (check.kind == CheckKind::Frame) {

@@ -4,6 +4,7 @@
 #include "execution_filter/linux/filter_plans.h"
 #include "platform/heap.h"
 #include "sandbox/linux/confinement/failure_log.h"
+#include "sandbox/linux/spec/absent_paths.h"
 #include "sandbox/linux/spec/host_paths.h"
 
 namespace tocsin {
@@ -78,6 +79,15 @@ std::string ReplicaBackend::explain_replay(const ReplayScript& script) {
                                escape_bytes(unlisted_call->path));
   }
   return explanation;
+}
+
+Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayScript& script) {
+  if (!can_load_libraries_) can_load_libraries_ = can_load_libraries(replicas_.get_spec());
+  if (!*can_load_libraries_) return std::vector<std::string>();
+  AbsentPathObserver observer;
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
+  TOCSIN_RETURN_IF_ERROR(replica.replay_script(script, {.stop_handler = &observer}));
+  return observer.take_paths();
 }
 
 Result<> ReplicaBackend::warm_up() {

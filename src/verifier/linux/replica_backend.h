@@ -20,6 +20,7 @@ class ReplicaBackend final : public ReplayBackend {
   Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
                                                   const ReplayScript& script) override;
   [[nodiscard]] std::string explain_replay(const ReplayScript& script) override;
+  Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script) override;
   [[nodiscard]] const ServiceProfile& get_profile() const override { return profile_; }
   [[nodiscard]] const ReplicaSettings& get_settings() const override {
     return replicas_.get_spec().settings;
@@ -40,6 +41,7 @@ class ReplicaBackend final : public ReplayBackend {
 
   ReplicaPool& replicas_;
   const std::shared_ptr<BuildImages> images_ = std::make_shared<BuildImages>(replicas_.get_spec());
+  std::optional<bool> can_load_libraries_;
   std::string replica_error_;
   ServiceProfile profile_;
   std::optional<Tracer> tracer_;

@@ -255,13 +255,23 @@ BuildImages::BuildImages(const ReplicaSpec& build)
   }
 }
 
+std::shared_ptr<BuildImages> BuildImages::replace_module(
+    const std::string& module, std::shared_ptr<const FileDescriptor> file) const {
+  auto copy = std::make_shared<BuildImages>(*this);
+  copy->replacement_inodes_[module] = read_file_metadata(file->get()).inode;
+  copy->descriptors_[module] = std::move(file);
+  copy->images_.erase(module);
+  copy->metadata_.erase(module);
+  return copy;
+}
+
 const ModuleImage* BuildImages::find_module(const std::string& module) {
   const auto descriptor = descriptors_.find(module);
   if (descriptor == descriptors_.end()) return nullptr;
   const auto [entry, is_new] = images_.try_emplace(module);
   if (is_new) {
     if (auto file = ElfFile::open(fmt::format("/proc/self/fd/{}", descriptor->second->get()))) {
-      entry->second = std::make_unique<ModuleImage>(std::move(*file));
+      entry->second = std::make_shared<const ModuleImage>(std::move(*file));
     }
   }
   return entry->second.get();
@@ -269,6 +279,11 @@ const ModuleImage* BuildImages::find_module(const std::string& module) {
 
 ModuleMap BuildImages::read_modules(int task_id) {
   std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);
+  for (const auto& [module, inode] : replacement_inodes_) {
+    for (MemoryMapping& mapping : mappings) {
+      if (mapping.inode != inode && get_module_name(mapping) == module) mapping.path += " (other)";
+    }
+  }
   for (const MemoryMapping& code : mappings) {
     if (!code.is_executable || code.inode == 0 || descriptors_.contains(get_module_name(code)))
       continue;

@@ -58,7 +58,14 @@ class ModuleImage {
 // Opens the modules of one build on demand, from the descriptors that hold the running build.
 class BuildImages {
  public:
+  using ModuleFiles = std::map<std::string, std::shared_ptr<const FileDescriptor>>;
+
   explicit BuildImages(const ReplicaSpec& build);
+
+  // Returns a copy in which `module` is `file`. It shares the other open modules.
+  [[nodiscard]] std::shared_ptr<BuildImages> replace_module(
+      const std::string& module, std::shared_ptr<const FileDescriptor> file) const;
+  [[nodiscard]] const ModuleFiles& get_module_files() const { return descriptors_; }
 
   // `module` is a file name, as in CodeAddress. Returns null if the build has no such ELF file.
   [[nodiscard]] const ModuleImage* find_module(const std::string& module);
@@ -72,8 +79,9 @@ class BuildImages {
   [[nodiscard]] const std::vector<Bytes>& get_unlisted_paths() const { return unlisted_paths_; }
 
  private:
-  std::map<std::string, std::shared_ptr<const FileDescriptor>> descriptors_;
-  std::map<std::string, std::unique_ptr<ModuleImage>> images_;
+  ModuleFiles descriptors_;
+  std::map<std::string, std::shared_ptr<const ModuleImage>> images_;
+  std::map<std::string, std::uint64_t> replacement_inodes_;  // By module.
   std::map<std::string, FileMetadata> metadata_;  // Of descriptors_, once it has been needed.
   std::vector<Bytes> texts_;
   std::vector<Bytes> unlisted_paths_;

@@ -45,6 +45,29 @@ bool is_kernel_path(const Path& path) {
 
 bool is_elf_file(int descriptor) { return read_open_file(descriptor, 0, SELFMAG) == ELFMAG; }
 
+bool is_shared_library(int descriptor) {
+  constexpr std::size_t kMaxSegmentCount = 64;
+  Elf64_Ehdr header{};
+  read_open_file(descriptor, 0, sizeof(header))
+      .value_or("")
+      .copy(reinterpret_cast<char*>(&header), sizeof(header));
+  if (!is_elf_file(descriptor) || header.e_type != ET_DYN || header.e_machine != EM_X86_64)
+    return false;
+  std::vector<Elf64_Phdr> segments(std::min<std::size_t>(header.e_phnum, kMaxSegmentCount));
+  const std::size_t table_bytes = segments.size() * sizeof(Elf64_Phdr);
+  read_open_file(descriptor, header.e_phoff, table_bytes)
+      .value_or("")
+      .copy(reinterpret_cast<char*>(segments.data()), table_bytes);
+  // A few libraries can also be executed.
+  return std::ranges::count(segments, Elf64_Word{PT_INTERP}, &Elf64_Phdr::p_type) == 0 ||
+         has_library_name(read_descriptor_path(descriptor));
+}
+
+bool has_library_name(const Path& path) {
+  const std::string name = path.filename();
+  return name.ends_with(".so") || name.find(".so.") != std::string::npos;
+}
+
 bool is_world_readable(const Path& path, unsigned mode) {
   if (is_kernel_path(path) || (mode & S_IROTH) == 0) return false;
   for (Path parent = path.parent_path(); parent.has_relative_path();

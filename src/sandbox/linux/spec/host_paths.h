@@ -15,6 +15,9 @@ namespace tocsin {
 // True for /proc, /sys and /dev, which replicas never share with the host.
 [[nodiscard]] bool is_kernel_path(const Path& path);
 [[nodiscard]] bool is_elf_file(int descriptor);
+// False for a program, also if it is position-independent. It reads the ELF headers only.
+[[nodiscard]] bool is_shared_library(int descriptor);
+[[nodiscard]] bool has_library_name(const Path& path);
 // True if `mode` and the directories above the canonical `path` let every user read it.
 [[nodiscard]] bool is_world_readable(const Path& path, unsigned mode);
 // Decides by the extension.

@@ -2,9 +2,51 @@
 
 #include <nlohmann/json.hpp>
 
-#include "sandbox/linux/spec/replica_spec.h"
+#include "platform/linux/io/open_file.h"
+#include "sandbox/linux/spec/host_paths.h"
+#include "sandbox/linux/spec/spec_encoding.h"
 
 namespace tocsin {
+namespace {
+
+// Returns all that decides how a replica behaves, with each open file's identity for its content.
+std::pair<Bytes, std::vector<FileMetadata>> describe_replicas(ReplicaSpec spec) {
+  spec.unlisted_files.clear();
+  spec.absent_paths.clear();
+  spec.settings.requested_libraries.clear();
+  std::vector<int> descriptors;
+  Bytes encoding = encode_replica_spec(spec, descriptors).SerializeAsString();
+  std::vector<FileMetadata> files;
+  files.reserve(descriptors.size());
+  for (const int descriptor : descriptors) files.push_back(read_file_metadata(descriptor));
+  return {std::move(encoding), std::move(files)};
+}
+
+// The service's user may have access to a path that the caller cannot examine.
+bool may_be_library(const Path& path) {
+  if (!path.is_absolute() || is_kernel_path(path)) return false;
+  if (const auto file = open_regular_file(path)) return is_shared_library(file->get());
+  return !can_access_file(path, /*must_be_executable=*/false) && errno == EACCES &&
+         has_library_name(path);
+}
+
+}  // namespace
+
+std::vector<std::string> select_libraries(const std::vector<std::string>& paths) {
+  std::vector<std::string> libraries;
+  std::set<std::string> readable_names;
+  for (const std::string& path : paths) {
+    if (readable_names.contains(Path(path).filename()) || !may_be_library(path)) continue;
+    libraries.push_back(path);
+    if (can_access_file(path, /*must_be_executable=*/false))
+      readable_names.insert(Path(path).filename());
+  }
+  return libraries;
+}
+
+bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
+  return describe_replicas(*this) == describe_replicas(other);
+}
 
 OpaqueReplicaSpec::OpaqueReplicaSpec() : OpaqueReplicaSpec(ReplicaSpec()) {}
 

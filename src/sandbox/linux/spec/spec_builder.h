@@ -64,7 +64,11 @@ class ReplicaSpecBuilder {
   // if no client has made its own service load them.
   void add_libc_runtime_files();
   void add_directory_mode(const Path& directory, const Path& source);
+  [[nodiscard]] Result<std::vector<Path>> list_libraries(const Path& path,
+                                                         const std::string& loader) const;
   [[nodiscard]] Result<> add_libraries(const Path& path, const std::string& loader);
+  // Replaces no file, because the live service may still run the old one.
+  void add_requested_library(const Path& path);
   [[nodiscard]] Result<> add_interpreter(std::string_view first_line);
   [[nodiscard]] Result<> add_argument_path(const Path& path);
   [[nodiscard]] Result<> add_listed_path(const Path& path);

@@ -74,7 +74,8 @@ Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
   return add_interpreter(ByteView(file.content).substr(0, file.content.find('\n')));
 }
 
-Result<> ReplicaSpecBuilder::add_libraries(const Path& path, const std::string& loader) {
+Result<std::vector<Path>> ReplicaSpecBuilder::list_libraries(const Path& path,
+                                                             const std::string& loader) const {
   // The loader resolves the libraries as it would for a real start, and runs none of their code.
   TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
   TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn({{loader, "--list", path},
@@ -85,12 +86,37 @@ Result<> ReplicaSpecBuilder::add_libraries(const Path& path, const std::string& 
     return make_error("cannot list the libraries of path={}: {}", path.string(),
                       exit_status ? escape_bytes(listing) : "the loader exceeded startup_timeout");
   }
+  std::vector<Path> libraries;
   for (const std::string& line : split_words(listing, "\n")) {
     const std::size_t start = line.find('/');
-    if (start == std::string::npos) continue;
-    TOCSIN_RETURN_IF_ERROR(
-        add_file(line.substr(start, line.rfind(" (0x") - start), FileRole::Code));
+    if (start != std::string::npos)
+      libraries.emplace_back(line.substr(start, line.rfind(" (0x") - start));
   }
+  return libraries;
+}
+
+void ReplicaSpecBuilder::add_requested_library(const Path& path) {
+  const auto add_new_library = [this](const Path& library) {
+    auto file = open_regular_file(library);
+    if (!file || !is_shared_library(file->get())) return false;
+    const Path canonical_path = read_descriptor_path(file->get());
+    if (is_within_any_directory(canonical_path.native(), private_paths_)) return false;
+    add_symlinks(library);
+    if (spec_.files.contains(canonical_path)) return false;
+    add_runtime_directory(library);
+    return add_open_file(library, std::move(*file), FileRole::Code).has_value();
+  };
+  if (!add_new_library(path)) return;
+  // A dependency that only the service can locate is requested after the next replay.
+  for (const Path& library : list_libraries(path, kSystemLoader).value_or(std::vector<Path>())) {
+    if (!spec_.symlinks.contains(add_symlinks(library.parent_path()) / library.filename()))
+      add_new_library(library);
+  }
+}
+
+Result<> ReplicaSpecBuilder::add_libraries(const Path& path, const std::string& loader) {
+  TOCSIN_ASSIGN_OR_RETURN(libraries, list_libraries(path, loader));
+  for (const Path& library : libraries) TOCSIN_RETURN_IF_ERROR(add_file(library, FileRole::Code));
   std::ignore = add_file("/etc/ld.so.cache", FileRole::Support);  // The loader works without it.
   return add_file(loader, FileRole::Code);
 }

@@ -125,6 +125,7 @@ Result<> ReplicaSpecBuilder::add_configured_paths() {
     is_adding_listed_files_ = false;
     TOCSIN_RETURN_IF_ERROR(added);
   }
+  for (const std::string& path : spec_.settings.requested_libraries) add_requested_library(path);
   for (const SeedData& seed : spec_.settings.seed_data) TOCSIN_RETURN_IF_ERROR(add_seed_data(seed));
   return {};
 }

@@ -112,6 +112,17 @@ OpaqueReplicaSpec::OpaqueReplicaSpec() : OpaqueReplicaSpec(ReplicaSpec()) {}
 OpaqueReplicaSpec::OpaqueReplicaSpec(ReplicaSpec spec)
     : settings(spec.settings), spec_(std::make_shared<const ReplicaSpec>(std::move(spec))) {}
 
+bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
+  const auto get_members = [](const ReplicaSpec& spec) {
+    return std::tie(spec.arguments, spec.environment, spec.working_directory, spec.protocol,
+                    spec.fixed_port, spec.code_files, spec.configuration_files, spec.setup_error);
+  };
+  return settings == other.settings && get_members(*spec_) == get_members(*other.spec_);
+}
+
+// No replay on Windows reports the paths that it has looked up.
+std::vector<std::string> select_libraries(const std::vector<std::string>& /*paths*/) { return {}; }
+
 nlohmann::json OpaqueReplicaSpec::describe_build() const {
   nlohmann::json files = nlohmann::json::array();
   for (const auto& [path, digest] : spec_->code_files) files.push_back(path);

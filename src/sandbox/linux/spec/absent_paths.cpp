@@ -1,0 +1,43 @@
+#include "sandbox/linux/spec/absent_paths.h"
+
+#include <algorithm>
+
+#include "sandbox/linux/binary/elf_file.h"
+#include "sandbox/linux/spec/host_paths.h"
+#include "sandbox/linux/spec/path_arguments.h"
+#include "sandbox/opaque_replica_spec.h"
+
+namespace tocsin {
+
+bool can_load_libraries(const ReplicaSpec& spec) {
+  return std::ranges::any_of(spec.files, [](const auto& entry) {
+    const auto& [path, file] = entry;
+    const std::string name = Path(path).filename();
+    if (file.role != FileRole::Code || !file.descriptor || name == "libc.so.6" ||
+        name.starts_with("ld-linux")) {
+      return false;
+    }
+    const auto elf = ElfFile::open(fmt::format("/proc/self/fd/{}", file.descriptor->get()));
+    const ByteView names = elf ? elf->get_section_content(".dynstr") : "";
+    // A static program, or one without section headers, does not show its imports.
+    return names.empty() || names.find("dlopen") != ByteView::npos ||
+           names.find("dlmopen") != ByteView::npos;
+  });
+}
+
+StopAction AbsentPathObserver::handle_event(const TaskEvent& event) {
+  if (event.kind != TaskEventKind::Syscall) return StopAction::Default;
+  const auto registers = read_registers(event.task_id);
+  if (!registers || static_cast<std::int64_t>(registers->rax) != -ENOENT)
+    return StopAction::Default;
+  const std::optional<Path> path = read_path_argument(event.task_id, *registers);
+  if (!path || std::ranges::count(paths_, path->native()) != 0) return StopAction::Default;
+  if (paths_.size() == kMaxReportedPathCount) {
+    const auto other = std::ranges::find_if_not(paths_, has_library_name);
+    paths_.erase(other == paths_.end() ? paths_.begin() : other);
+  }
+  paths_.push_back(*path);
+  return StopAction::Default;
+}
+
+}  // namespace tocsin

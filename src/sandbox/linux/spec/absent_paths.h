@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sandbox/linux/replay/replica.h"
+
+namespace tocsin {
+
+// True if a program or library of the build imports dlopen or dlmopen. The files that the C library
+// loads by itself are in every replica.
+[[nodiscard]] bool can_load_libraries(const ReplicaSpec& spec);
+
+// Collects the paths that a replica looks up in vain. Each may be a library that the live service
+// has not loaded yet.
+class AbsentPathObserver final : public StopHandler {
+ public:
+  StopAction handle_event(const TaskEvent& event) override;
+  // Distinct, in the order of the calls.
+  [[nodiscard]] std::vector<std::string> take_paths() { return std::move(paths_); }
+
+ private:
+  std::vector<std::string> paths_;
+};
+
+}  // namespace tocsin
