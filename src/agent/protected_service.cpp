@@ -448,7 +448,10 @@ void ProtectedService::screen_session(ObservedSession session,
     const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.code_location);
     const bool is_disabled = catalog_.is_disabled(bug_id);
     // The replay stops at a violation, so it has not classified the input after a disabled bug's.
-    send_verdict({is_disabled ? ScreeningOutcome::EndedEarly : ScreeningOutcome::Block, bug_id});
+    if (is_disabled) return send_verdict({ScreeningOutcome::EndedEarly, bug_id});
+    send_verdict({result.depends_on_end_of_input ? ScreeningOutcome::BlockAtEndOfInput
+                                                 : ScreeningOutcome::Block,
+                  bug_id});
   });
 }
 

@@ -57,7 +57,7 @@ void ServiceScreening::set_bypass_description(std::string description) {
 std::vector<std::string> ServiceScreening::list_warnings(const GuardServiceStatus& status) const {
   // Replies that depend on stored data differ now and then in any service.
   constexpr double kMaxDivergentShare = 0.25;
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings = status.screening_warnings;
   if (status.has_screener_failed) {
     warnings.push_back(
         fmt::format("service={} cannot be screened: {}", service_, launcher_.get_last_error()));

@@ -26,6 +26,7 @@ ServiceContext::ServiceContext(const GuardResources& shared_resources,
       shadow_limiter_(kMaxShadowBytesPerSecond) {}
 
 void ServiceContext::wake_waiting_sessions() {
+  if (!waiting_sessions.empty()) screening.handle_backlog_release();
   for (const auto& [session_id, timer] : waiting_sessions) timer->start();
 }
 

@@ -34,6 +34,21 @@ bool ScreenedSession::has_pending_live_reply() const {
                      std::mem_fn(&Operation::has_live_reply));
 }
 
+bool ScreenedSession::is_source_closed(const Operation& operation) {
+  if (operation.connection_index() == 0 || !operation.has_input()) return false;
+  Connection* const connection = find_connection(operation.connection_index());
+  if (connection == nullptr) return false;
+  connection->socket.complete_reply();
+  return connection->socket.is_closed() && connection->socket.has_socket();
+}
+
+void ScreenedSession::skip_source(std::uint32_t connection_index) {
+  const auto& operations = requests_.front().operations();
+  while (operation_index_ < operations.size() &&
+         operations[operation_index_].connection_index() == connection_index)
+    ++operation_index_;
+}
+
 void ScreenedSession::prepare_step() {
   while (!step_ && !requests_.empty()) {
     const screening_wire::Request& request = requests_.front();
@@ -45,6 +60,10 @@ void ScreenedSession::prepare_step() {
       continue;
     }
     const Operation& operation = request.operations(operation_index_);
+    if (is_source_closed(operation)) {
+      skip_source(operation.connection_index());
+      continue;
+    }
     if (operation.has_input() || operation.has_end_input()) return;
     ++operation_index_;
     if (Connection* connection = find_connection(operation.connection_index())) {
@@ -70,6 +89,7 @@ bool ScreenedSession::start_step() {
     return false;
   }
   step_ = {connection, operation.is_history(), operation.has_end_input(), get_current_time()};
+  if (operation.connection_index() == 0 && connection->is_reopened) result_.set_is_reopened(true);
   last_round_id_ = context_.round_id;
   last_step_time_ = step_->start_time;
   ++step_count_;
@@ -232,7 +252,14 @@ void ScreenedSession::record_round(const screening_wire::Result& round) {
   if (round.outcome() == screening_wire::CLEAN) return;
   if (step_->is_history && !round.has_replica_ended()) return;
   if (step_->is_history && requests_.front().session_id() == 0) {
-    result_.set_has_skipped_history(true);
+    const std::uint32_t index =
+        requests_.front().operations(operation_index_ - 1).connection_index();
+    if (index == 0) {
+      result_.set_has_skipped_history(true);
+    } else {
+      result_.add_skipped_connection_indexes(index);
+      skip_source(index);
+    }
     request_step_count_ = 0;
     step_.reset();
     return;

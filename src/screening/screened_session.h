@@ -97,6 +97,10 @@ class ScreenedSession {
   };
 
   [[nodiscard]] Connection* find_connection(std::uint32_t connection_index);
+  // Whether the operation is input of another session, whose connection the replica has closed. On
+  // a new connection the rest of that session would issue no token.
+  [[nodiscard]] bool is_source_closed(const screening_wire::Operation& operation);
+  void skip_source(std::uint32_t connection_index);
   // Returns null if the session is lost.
   [[nodiscard]] Connection* prepare_connection(const screening_wire::Operation& operation);
   // Returns false if the session is lost.

@@ -207,6 +207,8 @@ bool Screener::advance_histories() {
   bool has_advanced = false;
   for (ScreenedSession* session : round_sessions_) has_advanced |= session->advance_history();
   std::erase_if(round_sessions_, has_no_step);
+  // The limits are those of one request, not of a whole history.
+  if (has_advanced && sessions_.contains(0)) context_.replica->restart_limits();
   return has_advanced;
 }
 

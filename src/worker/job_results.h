@@ -50,7 +50,8 @@ struct SessionResult {
   CheckResult check;
   bool is_faithful = false;      // Refuted, and the replica answered as the live service did.
   bool has_ended_early = false;  // Refuted, but the replica never read the last message.
-  Duration duration{};           // The time for which the job occupied a worker.
+  bool depends_on_end_of_input = false;  // Verified; as in Proof.
+  Duration duration{};                   // The time for which the job occupied a worker.
 };
 
 struct SelfTestResult {

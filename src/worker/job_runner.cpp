@@ -128,6 +128,8 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
         verification, classify_script(replayer_, script, get_tracing_policy(job), known_bugs_));
     const ReplayOutcome& outcome = verification.observation.outcome;
     set_verdict(report, verification.result);
+    report.set_depends_on_end_of_input(verification.proof &&
+                                       verification.proof->depends_on_end_of_input);
     if (report.has_bug()) break;
     if (outcome.sent_message_count < script.messages.size()) report.set_has_ended_early(true);
     if (!verification.observation.divergence) report.set_is_faithful(true);

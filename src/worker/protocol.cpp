@@ -78,6 +78,7 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(message.bug()));
     result.check.verdict = Verdict::Verified;
     result.check.bug = std::move(bug);
+    result.depends_on_end_of_input = message.depends_on_end_of_input();
   } else {
     result.has_ended_early = message.has_ended_early();
     result.is_faithful = message.is_faithful();

@@ -38,6 +38,7 @@ TEST_F(EnforcementTest, stops_a_trigger_on_a_connection_that_predates_the_filter
 
 TEST_F(EnforcementTest, stops_the_last_segment_of_a_trigger_that_began_before_the_filter) {
   settings_.framing = Framing::Stream;
+  replica_model_ = [](const ReplicaRun&) { return screening_wire::Result(); };  // No reply.
   start_guard();
   auto [client, service] = open_connection();
   client.send_bytes("..TRIG");
@@ -239,8 +240,10 @@ TEST_F(EnforcementTest, serves_a_session_whose_joined_head_and_tail_form_a_trigg
 
   add_exact_filter({"TRIGGER"});
   connection.exchange_messages();
+  // The history is erased now, so the hit is no proof. The bug is uncovered, so it may not pass.
   connection.client.send_bytes("TRIGGER");
-  EXPECT_EQ(connection.service.receive_until_end(), "");
+  run_until([&] { return get_status().counters.inconclusive_count == 1; });
+  EXPECT_FALSE(connection.service.has_input());
 }
 
 TEST_F(EnforcementTest, counts_every_hit_and_bounds_events_clients_and_samples) {

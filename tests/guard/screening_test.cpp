@@ -1,45 +1,10 @@
 #include "guard/screening/screening_pipeline.h"
-#include "tests/guard/guard_fixture.h"
+#include "tests/guard/screening_fixture.h"
 
 namespace tocsin {
 namespace {
 
-constexpr ScreeningPolicy kCovered{.is_covered = true, .is_checked = true};
-constexpr ScreeningPolicy kUncovered{.is_checked = true};
 constexpr std::size_t kUploadBytes = 600'000;
-
-class ScreeningTest : public GuardFixture {
- protected:
-  void SetUp() override { start_guard(); }
-
-  void add_filter(const ScreeningPolicy& policy = kCovered) {
-    add_exact_filter({"alert"});
-    guard_->set_screening_policy(settings_.name, policy);
-    get_status();
-  }
-
-  // Returns what the service receives of a session that consists of `input`.
-  Bytes deliver_input(ByteView input, const std::string& source_address = "") {
-    auto [client, service] = open_connection(source_address);
-    client.send_bytes(input);
-    client.end_output();
-    return service.receive_until_end();
-  }
-
-  static void send_unanswered(TestConnection& connection, ByteView input,
-                              std::size_t segment_bytes = 50'000) {
-    for (std::size_t offset = 0; offset < input.size(); offset += segment_bytes) {
-      const ByteView segment = input.substr(offset, segment_bytes);
-      connection.client.send_bytes(segment);
-      ASSERT_EQ(connection.service.receive_bytes(segment.size()), segment);
-    }
-  }
-
-  static bool is_stopped(TestConnection& connection, ByteView input) {
-    connection.client.send_bytes(input);
-    return connection.service.receive_bytes(input.size()).empty();
-  }
-};
 
 TEST_F(ScreeningTest, keeps_its_screeners_for_a_new_filter_until_the_agent_restarts_them) {
   add_filter();
@@ -186,7 +151,7 @@ TEST_F(ScreeningTest, serves_benign_input_after_a_flood_has_corrupted_every_reus
   }
 }
 
-TEST_F(ScreeningTest, serves_an_attacker_address_and_sheds_its_variants_when_they_exceed_capacity) {
+TEST_F(ScreeningTest, serves_a_hostile_address_and_sheds_its_variants_when_they_exceed_capacity) {
   add_filter();
   TestConnection benign = open_connection();
   std::vector<TestConnection> variants;
@@ -212,30 +177,11 @@ TEST_F(ScreeningTest, has_the_agent_classify_all_input_while_a_bug_has_no_check)
   EXPECT_EQ(deliver_input("TRIGGER"), "");
 }
 
-TEST_F(ScreeningTest, blocks_an_unterminated_exploit_that_follows_an_answered_request) {
-  replica_model_ = [](const ReplicaRun& run) {
-    return run.has_end_of_input ? run_marker_replica(run) : make_run_result(screening_wire::CLEAN);
-  };
-  add_filter();
-  TestConnection connection = open_connection();
-  EXPECT_TRUE(is_stopped(connection, "benign\nTRIGGER"));
-}
-
 TEST_F(ScreeningTest, blocks_a_crash_only_if_the_agent_proves_a_violation) {
   replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::CRASH); };
   add_filter();
   EXPECT_EQ(deliver_input("plain crash"), "plain crash");
   EXPECT_EQ(deliver_input("TRIGGER"), "");
-}
-
-TEST_F(ScreeningTest, blocks_unanswered_input_that_is_an_exploit_once_the_stream_ends) {
-  replica_model_ = [](const ReplicaRun& run) {
-    return run.has_end_of_input ? run_marker_replica(run) : screening_wire::Result();
-  };
-  add_filter();
-  TestConnection connection = open_connection();
-  EXPECT_FALSE(is_stopped(connection, "TRIG"));
-  EXPECT_TRUE(is_stopped(connection, "GER"));
 }
 
 TEST_F(ScreeningTest, resets_instead_of_ending_a_stream_whose_earlier_input_is_an_exploit) {
@@ -353,21 +299,6 @@ TEST_F(ScreeningTest, screens_in_isolation_while_the_shared_replica_is_stalled) 
   EXPECT_EQ(deliver_input("benign"), "benign");
   EXPECT_EQ(deliver_input("TRIGGER"), "");
   EXPECT_EQ(get_status().counters.unscreened_frame_count, 0);
-}
-
-TEST_F(ScreeningTest, releases_waiting_sessions_whose_clients_have_gone) {
-  is_screening_automatic_ = false;
-  add_filter(kUncovered);
-  constexpr std::size_t kSessionCount = 400;
-  std::vector<TestSocket> services;
-  for (std::size_t index = 0; index < kSessionCount; ++index) {
-    auto [client, service] = open_connection();
-    client.send_bytes("input");
-    services.push_back(std::move(service));
-  }
-  EXPECT_EQ(services.back().receive_until_end(), "<reset>");
-  EXPECT_GE(get_status().counters.shed_count,
-            kSessionCount - ScreeningPipeline::kMinShedBacklogCount);
 }
 
 }  // namespace

@@ -83,7 +83,6 @@ TEST_F(SkipPolicyTest, passes_nothing_unscreened_while_a_bug_is_uncovered) {
   policy_.protection.is_covered = false;
   policy_.set_replica_availability(false, current_time_ - 1min);
   EXPECT_FALSE(review_input(ClientClass::Clean, 30s, 4000));
-  EXPECT_FALSE(policy_.should_skip_in_flood(false));
   EXPECT_FALSE(should_skip(ClientClass::Clean));
 }
 
@@ -104,7 +103,6 @@ TEST_F(SkipPolicyTest, ends_optional_skipping_after_a_live_hit) {
   settings_.skip_screening = ScreeningSkip::CleanClients;
   EXPECT_TRUE(should_skip(ClientClass::Clean));
   policy_.protection.has_live_hit = true;
-  EXPECT_FALSE(policy_.should_skip_in_flood(false));
   EXPECT_FALSE(review_input(ClientClass::Clean, 100ms, 1000));
   EXPECT_FALSE(should_skip(ClientClass::Clean));
   EXPECT_TRUE(review_input(ClientClass::Clean, 4s, 1000));
@@ -113,10 +111,21 @@ TEST_F(SkipPolicyTest, ends_optional_skipping_after_a_live_hit) {
 
 TEST_F(SkipPolicyTest, serves_a_covered_service_whose_replicas_are_unavailable) {
   policy_.set_replica_availability(false, current_time_);
-  EXPECT_FALSE(should_skip(ClientClass::Unknown, /*is_cut_off=*/true));
+  EXPECT_FALSE(should_skip(ClientClass::Unknown));
   current_time_ += SkipPolicy::kMinOutageDuration;
-  EXPECT_TRUE(should_skip(ClientClass::Unknown, /*is_cut_off=*/true));
+  EXPECT_TRUE(should_skip(ClientClass::Unknown));
   EXPECT_FALSE(should_skip(ClientClass::Attacker));
+}
+
+TEST_F(SkipPolicyTest, awaits_replicas_if_cut_off_or_suspended_or_configured_never_to_skip) {
+  policy_.set_replica_availability(false, current_time_ - 1min);
+  EXPECT_FALSE(should_skip(ClientClass::Clean, /*is_cut_off=*/true));
+  policy_.suspend_skipping(current_time_ + 1s);
+  EXPECT_FALSE(should_skip(ClientClass::Clean));
+  current_time_ += 1s;
+  EXPECT_TRUE(should_skip(ClientClass::Clean));
+  settings_.skip_screening = ScreeningSkip::Never;
+  EXPECT_FALSE(should_skip(ClientClass::Clean));
 }
 
 }  // namespace

@@ -44,6 +44,12 @@ def get_guard_status(host):
     return host.get_service_status()["guard"]
 
 
+def has_screened_input(host, previous_status):
+    status = get_guard_status(host)
+    return (status["screening_count"] > previous_status["screening_count"]
+            and status["screening_session_count"] == 0)
+
+
 def list_screener_pids(host):
     pids = []
     for pid in list_descendant_pids(host.process.pid):
@@ -175,12 +181,10 @@ def test_blocks_a_variant_that_arrives_byte_by_byte_and_fires_at_the_end(protect
     with Connection(protected_host) as connection:
         for value in b"COPY " + VARIANT:
             previous = get_guard_status(protected_host)
-            if previous["blocked_count"] > 0:
-                break
             connection.socket.sendall(bytes([value]))
-            keys = ["input_bytes", "blocked_count"]
-            wait_until(lambda: any(get_guard_status(protected_host)[k] > previous[k] for k in keys))
-    assert get_guard_status(protected_host)["blocked_count"] == 1
+            wait_until(lambda: has_screened_input(protected_host, previous))
+        connection.socket.shutdown(socket.SHUT_WR)
+        wait_until(lambda: get_guard_status(protected_host)["blocked_count"] == 1)
 
 
 def test_stops_a_variant_after_a_megabyte_and_serves_a_benign_megabyte(protected_host):

@@ -92,6 +92,7 @@ struct GuardServiceStatus {
   std::uint64_t screener_count = 0;
   bool has_screener_failed = false;
   double divergent_share = 0;  // Of the recent exchanges in the shared replica.
+  std::vector<std::string> screening_warnings;
 };
 
 inline constexpr std::size_t kMaxBlockSampleBytes = 512;

@@ -140,7 +140,8 @@ guard_wire::ScreeningVerdict encode_message(const ScreeningVerdict& verdict) {
 }
 
 ScreeningVerdict decode_message(const guard_wire::ScreeningVerdict& message) {
-  if (message.outcome() > static_cast<std::uint32_t>(ScreeningOutcome::EndedEarly)) return {};
+  if (message.outcome() > static_cast<std::uint32_t>(ScreeningOutcome::BlockAtEndOfInput))
+    return {};
   return {static_cast<ScreeningOutcome>(message.outcome()), decode_bug_id(message.bug_id())};
 }
 
@@ -195,6 +196,7 @@ guard_wire::ServiceStatus encode_message(const GuardServiceStatus& status) {
   message.set_screener_count(status.screener_count);
   message.set_has_screener_failed(status.has_screener_failed);
   message.set_divergent_share(status.divergent_share);
+  for (const std::string& text : status.screening_warnings) message.add_screening_warnings(text);
   for (const auto& field : kGuardCounterFields) message.add_counters(status.counters.*field.member);
   return message;
 }
@@ -213,6 +215,8 @@ GuardServiceStatus decode_message(const guard_wire::ServiceStatus& message) {
                             .screener_count = message.screener_count(),
                             .has_screener_failed = message.has_screener_failed(),
                             .divergent_share = message.divergent_share()};
+  for (const Bytes& text : message.screening_warnings())
+    status.screening_warnings.push_back(escape_bytes(text));
   const int counter_count = std::min<int>(message.counters_size(), kGuardCounterFields.size());
   for (int index = 0; index < counter_count; ++index) {
     status.counters.*kGuardCounterFields.at(index).member = message.counters(index);

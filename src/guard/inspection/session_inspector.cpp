@@ -1,6 +1,7 @@
 #include "guard/inspection/session_inspector.h"
 
 #include <algorithm>
+#include <span>
 
 namespace tocsin {
 namespace {
@@ -35,7 +36,7 @@ Framer SessionInspector::make_framer() const {
 SessionInspector::~SessionInspector() { context_.log.close_session(session_); }
 
 void SessionInspector::add_input(ByteView input, TimePoint current_time) {
-  if (state_ == State::Terminated) return;
+  if (is_stream_rejected()) return;
   if (held_bytes_.empty()) {
     unsplit_bytes_ = input.size();
     split_frames(input);
@@ -59,7 +60,12 @@ void SessionInspector::release_frames(TimePoint current_time) {
 }
 
 void SessionInspector::flush_partial_frame() {
-  if (state_ != State::Terminated) framer_.flush_partial_frame(held_frames_);
+  if (!is_stream_rejected()) framer_.flush_partial_frame(held_frames_);
+}
+
+void SessionInspector::end_input() {
+  has_input_ended_ = true;
+  flush_partial_frame();
 }
 
 Admission SessionInspector::get_admission(TimePoint current_time) const {
@@ -94,6 +100,7 @@ std::size_t SessionInspector::process_frames(ByteView input, TimePoint current_t
     return 0;
   }
   state_ = State::Idle;
+  if (is_deferred(current_time)) return 0;
   if (screening_generation_ != context_.screening_generation) approved_frame_count_ = 0;
   std::size_t length = 0;
   auto frame = held_frames_.begin();
@@ -101,6 +108,7 @@ std::size_t SessionInspector::process_frames(ByteView input, TimePoint current_t
     if (is_datagram() && !delegate_.reserve_capacity(frame->size)) break;
     const ByteView bytes = input.substr(length, frame->size);
     const FilterAction action = admit_frame(bytes, frame->kind, admission, current_time);
+    session_->has_rejected_input |= action == FilterAction::Block;
     if (action == FilterAction::Screen || (action == FilterAction::Block && !is_datagram())) {
       state_ = action == FilterAction::Screen ? State::NeedsScreening : State::Terminated;
       break;
@@ -112,12 +120,20 @@ std::size_t SessionInspector::process_frames(ByteView input, TimePoint current_t
   }
   if (!is_datagram() && length > 0) delegate_.forward_input(input.substr(0, length));
 
+  if (length > 0) deferral_.reset();
+
   const bool is_terminated = state_ == State::Terminated;
+  if (is_terminated) reject_stream();
   held_frames_.erase(held_frames_.begin(), is_terminated ? held_frames_.end() : frame);
   if (held_frames_.empty() && held_frames_.capacity() > kMaxIdleFrameCapacity) {
     held_frames_.shrink_to_fit();
   }
   return is_terminated ? input.size() : length;
+}
+
+bool SessionInspector::is_deferred(TimePoint current_time) const {
+  return deferral_ && needs_input() && !has_input_ended_ && current_time < deferral_->deadline &&
+         context_.settings.mode == GuardMode::Enforce;
 }
 
 FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admission admission,
@@ -145,6 +161,8 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
   }
   session_->is_answered = false;
   session_->may_end_inside_request = may_end_inside_request(bytes, kind);
+  session_->ends_request = kind == FrameKind::Request;
+  is_last_frame_screened_ = is_approved && !is_batch_unscreened_;
   context_.log.enforce_limits(
       session_, {context_.settings.max_session_bytes, context_.settings.max_session_frame_count});
   ++counters.frame_count;
@@ -173,7 +191,9 @@ bool SessionInspector::is_screening_enforced(TimePoint current_time) const {
 }
 
 ScreeningInput SessionInspector::start_screening(TimePoint current_time) {
-  ScreeningInput input{.is_cut_off = get_admission(current_time) == Admission::Screen};
+  ScreeningInput input{.is_cut_off = get_admission(current_time) == Admission::Screen,
+                       .follows_wait = deferral_.has_value(),
+                       .follows_rejection = is_stream_rejected()};
   for (std::size_t length = 0;
        input.frame_count < std::min(max_batch_frame_count_, held_frames_.size());
        ++input.frame_count) {
@@ -188,28 +208,49 @@ ScreeningInput SessionInspector::start_screening(TimePoint current_time) {
       input.frame_count > 0 &&
       may_end_inside_request(input.messages.back(), held_frames_[input.frame_count - 1].kind);
   batch_frame_count_ = input.frame_count;
+  input.can_split = batch_frame_count_ > get_min_batch_frame_count();
+  input.continuation = get_continuation();
   screening_generation_ = context_.screening_generation;
+  screening_time_ = current_time;
   state_ = State::AwaitsVerdict;
   return input;
 }
 
+Continuation SessionInspector::get_continuation() const {
+  const bool has_later_frames = batch_frame_count_ < held_frames_.size();
+  if (batch_frame_count_ == 0 || (has_input_ended_ && !has_later_frames))
+    return Continuation::EndOfStream;
+  if (deferral_ && needs_input()) return deferral_->continuation;
+  const bool is_full = batch_frame_count_ == kMaxScreeningBatchFrameCount ||
+                       (has_later_frames && batch_frame_count_ < max_batch_frame_count_);
+  return is_full || is_datagram() ? Continuation::NotAwaitable : Continuation::Awaitable;
+}
+
+// Deferred frames are never screened without the next one again, so halving and deferring end.
+std::size_t SessionInspector::get_min_batch_frame_count() const {
+  return deferral_ ? deferral_->frame_count + 1 : 1;
+}
+
 void SessionInspector::apply_decision(const ScreeningDecision& decision) {
+  if (is_stream_rejected()) {
+    state_ = State::Terminated;
+    return;
+  }
   state_ = State::Idle;
   if (context_.settings.mode == GuardMode::Observe) return;
-  if (decision.discards_history) restart_history(session_->last_input_time);
+  if (decision.discards_history) {
+    restart_history(session_->last_input_time);
+    session_->has_erased_history = !is_datagram() && has_discarded_input_;
+  }
   const ScreeningAction action = decision.action;
   const bool is_pass = action == ScreeningAction::Pass || action == ScreeningAction::PassUnscreened;
   const bool follows_pass = std::exchange(has_previous_batch_passed_, is_pass);
   if (is_pass) {
-    approved_frame_count_ = batch_frame_count_;
-    is_batch_unscreened_ = action == ScreeningAction::PassUnscreened;
-    if (batch_frame_count_ == held_frames_.size()) {
-      max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
-    } else if (follows_pass) {  // Both halves have passed, so the reason for halving has gone.
-      max_batch_frame_count_ = std::min(2 * max_batch_frame_count_, kMaxScreeningBatchFrameCount);
-    }
+    approve_batch(action == ScreeningAction::Pass, follows_pass);
   } else if (action == ScreeningAction::Split) {
-    max_batch_frame_count_ = batch_frame_count_ / 2;
+    split_batch();
+  } else if (action == ScreeningAction::AwaitInput) {
+    defer_batch(decision.has_reply);
   } else if (action != ScreeningAction::Retry) {
     const std::size_t size = batch_frame_count_ == 0 ? 0 : held_frames_.front().size;
     if (action == ScreeningAction::Block)
@@ -218,15 +259,72 @@ void SessionInspector::apply_decision(const ScreeningDecision& decision) {
   }
 }
 
+void SessionInspector::approve_batch(bool is_screened, bool follows_pass) {
+  approved_frame_count_ = batch_frame_count_;
+  is_batch_unscreened_ = !is_screened;
+  deferral_.reset();
+  if (batch_frame_count_ == held_frames_.size()) {
+    max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
+  } else if (follows_pass) {  // Both halves have passed, so the reason for halving has gone.
+    max_batch_frame_count_ = std::min(2 * max_batch_frame_count_, kMaxScreeningBatchFrameCount);
+  }
+}
+
+void SessionInspector::split_batch() {
+  max_batch_frame_count_ = (get_min_batch_frame_count() + batch_frame_count_ - 1) / 2;
+}
+
+// The client may send nothing until it has the reply. So the answered part goes first if it can be
+// separated, and otherwise the batch waits only as long as an incomplete request does.
+void SessionInspector::defer_batch(bool has_reply) {
+  if (has_reply && batch_frame_count_ > get_min_batch_frame_count()) return split_batch();
+  if (has_reply && separate_last_line()) {
+    max_batch_frame_count_ = batch_frame_count_;
+    return;
+  }
+  const GuardServiceSettings& settings = context_.settings;
+  deferral_ = {
+      batch_frame_count_,
+      screening_time_ + (has_reply ? settings.partial_frame_timeout : settings.hold_timeout),
+      has_reply ? Continuation::NotAwaitable : Continuation::TimedOut};
+  max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
+}
+
+bool SessionInspector::separate_last_line() {
+  std::size_t offset = 0;
+  for (const Frame& frame : std::span(held_frames_).first(batch_frame_count_ - 1))
+    offset += frame.size;
+  const auto last = held_frames_.begin() + static_cast<std::ptrdiff_t>(batch_frame_count_ - 1);
+  const ByteView bytes = ByteView(held_bytes_).substr(offset, last->size);
+  if (last->kind != FrameKind::Chunk || !may_end_inside_request(bytes, last->kind)) return false;
+  last->size = bytes.rfind('\n') + 1;
+  held_frames_.insert(last + 1,
+                      {static_cast<std::uint32_t>(bytes.size() - last->size), FrameKind::Chunk});
+  return true;
+}
+
 void SessionInspector::reject_first_frame() {
+  session_->has_rejected_input = true;
   if (is_datagram()) {
     held_bytes_.erase(0, held_frames_.front().size);
     held_frames_.erase(held_frames_.begin());
     max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
-  } else {
-    Bytes().swap(held_bytes_);
-    std::vector<Frame>().swap(held_frames_);
-    state_ = State::Terminated;
+    return;
+  }
+  Bytes().swap(held_bytes_);
+  std::vector<Frame>().swap(held_frames_);
+  state_ = State::Terminated;
+  if (batch_frame_count_ > 0) reject_stream();
+}
+
+// The service gets to answer the last forwarded frame only if that is a whole request. Where
+// neither the framing, a reply nor a replica has shown that, screening finds out first.
+void SessionInspector::reject_stream() {
+  unsplit_bytes_ = 0;
+  deferral_.reset();
+  if (!session_->record.empty() && !session_->is_answered && !session_->ends_request &&
+      !session_->may_end_inside_request && !is_last_frame_screened_) {
+    state_ = State::NeedsScreening;
   }
 }
 
@@ -246,6 +344,7 @@ void SessionInspector::rewind_input(TimePoint current_time) {
   restart_history(current_time);
   framer_ = make_framer();
   held_frames_.clear();
+  deferral_.reset();
   unsplit_bytes_ = 0;
   state_ = State::Idle;
   hold_input(input);

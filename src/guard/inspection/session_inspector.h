@@ -37,6 +37,9 @@ struct InspectionContext {
 // - Held frames are screened as one batch. After a failure the batch is halved until the
 // responsible
 //   frame is found, so the frames before it are still served.
+// - A batch that would be an exploit if the stream ended after it is deferred: it stays held like
+// an
+//   incomplete request, and is screened again with the input or the end that follows.
 // - Input that passes at once is copied only into the session log.
 class SessionInspector {
  public:
@@ -82,6 +85,8 @@ class SessionInspector {
   void release_frames(TimePoint current_time);
   // Makes an incomplete request a frame; release_frames classifies it.
   void flush_partial_frame();
+  // flush_partial_frame, for a client that has ended its stream.
+  void end_input();
   // The end of the stream is then screened like a frame. Requires state Idle and no held input.
   void hold_end_of_input() { state_ = State::NeedsScreening; }
 
@@ -95,7 +100,7 @@ class SessionInspector {
   // and can_rewind_input().
   void rewind_input(TimePoint current_time);
   [[nodiscard]] bool can_rewind_input() const {
-    return state_ != State::Terminated && !has_discarded_input_ && !session_->record.is_truncated();
+    return !is_stream_rejected() && !has_discarded_input_ && !session_->record.is_truncated();
   }
 
   [[nodiscard]] bool is_gate_closed(TimePoint current_time) const {
@@ -105,13 +110,27 @@ class SessionInspector {
   [[nodiscard]] LoggedSession& get_session() const { return *session_; }
   [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_.size(); }
   [[nodiscard]] std::size_t get_held_frame_count() const { return held_frames_.size(); }
+  // Whether no held frame can proceed without more input, or a timeout.
+  [[nodiscard]] bool needs_input() const {
+    return held_frames_.size() == (deferral_ ? deferral_->frame_count : 0);
+  }
   [[nodiscard]] bool has_approved_frame() const { return approved_frame_count_ > 0; }
   // Whether input waits for screening, unless it may skip it.
   [[nodiscard]] bool is_screening_enforced(TimePoint current_time) const;
 
  private:
+  // The leading held frames, after ScreeningAction::AwaitInput.
+  struct Deferral {
+    std::size_t frame_count = 0;
+    TimePoint deadline;
+    Continuation continuation = Continuation::TimedOut;  // At the deadline.
+  };
+
   [[nodiscard]] Framer make_framer() const;
   [[nodiscard]] bool is_datagram() const { return framer_.is_datagram(); }
+  [[nodiscard]] bool is_stream_rejected() const {
+    return session_->has_rejected_input && !is_datagram();
+  }
   [[nodiscard]] Admission get_admission(TimePoint current_time) const;
   [[nodiscard]] bool must_hold(Admission admission) const;
   // `input` starts with held_frames_ and ends with the unsplit bytes. Returns as process_frames.
@@ -124,7 +143,16 @@ class SessionInspector {
                            TimePoint current_time);
   void append_to_log(ByteView bytes, FrameKind kind);
   [[nodiscard]] FilterVerdict classify_last_frame(Admission admission) const;
+  [[nodiscard]] bool is_deferred(TimePoint current_time) const;
+  [[nodiscard]] Continuation get_continuation() const;
+  [[nodiscard]] std::size_t get_min_batch_frame_count() const;
+  void approve_batch(bool is_screened, bool follows_pass);
+  void split_batch();
+  void defer_batch(bool has_reply);
+  // Makes the unterminated line at the end of the batch a frame of its own, or returns false.
+  bool separate_last_line();
   void reject_first_frame();
+  void reject_stream();
 
   InspectionContext& context_;
   Delegate& delegate_;
@@ -137,7 +165,11 @@ class SessionInspector {
   std::size_t batch_frame_count_ = 0;     // Held frames in the outstanding screening request.
   std::size_t max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
   std::uint64_t screening_generation_ = 0;  // Of the latest screening request.
+  TimePoint screening_time_;                // Of the same.
+  std::optional<Deferral> deferral_;
   State state_ = State::Idle;
+  bool has_input_ended_ = false;
+  bool is_last_frame_screened_ = false;  // Of those forwarded.
   bool is_batch_unscreened_ = false;
   bool has_previous_batch_passed_ = false;
   bool has_discarded_input_ = false;  // By restart_history.

@@ -64,8 +64,8 @@ std::size_t count_reported_bytes(const ObservedSession& session) {
 
 }  // namespace
 
-ObservedSession to_observed_session(const LoggedSession& session) {
-  const SessionRecord& record = session.record;
+ObservedSession to_observed_session(const LoggedSession& session, bool uses_archive) {
+  const SessionRecord& record = uses_archive ? session.archive.value() : session.record;
   ObservedSession result{.session_id = session.session_id,
                          .listener_index = session.listener_index,
                          .is_closed = session.retention != Retention::Open,
@@ -73,7 +73,7 @@ ObservedSession to_observed_session(const LoggedSession& session) {
                          .start_time = session.start_time,
                          .last_input_time = session.last_input_time,
                          .is_answered = session.is_answered,
-                         .is_truncated = record.is_truncated()};
+                         .is_truncated = !uses_archive && !session.has_whole_stream()};
   const SessionView view = record.get_view();
   std::size_t offset = 0;
   for (const FrameBoundary& frame : view.frames) {
@@ -111,31 +111,82 @@ void SessionLog::add_output(Handle session, ByteView output) {
 }
 
 void SessionLog::enforce_limits(Handle session, RetentionLimits limits) {
-  if (get_tier(Retention::Open).used_bytes > kOpenBudgetBytes) {
-    limits.max_bytes = std::min(limits.max_bytes, kReducedSessionBytes);
-  }
+  update_archive(*session, limits);
   session->record.enforce_limits(limits);
+  update_used_bytes(*session);
+  const std::size_t byte_count = session->record.get_allocated_bytes();
+  set_excess_bytes(*session, byte_count - std::min(byte_count, kReducedSessionBytes));
+  while (excess_bytes_ > kOpenBudgetBytes && large_sessions_.size() > 1)
+    reduce_oldest_session(limits);
+}
+
+void SessionLog::update_archive(LoggedSession& session, const RetentionLimits& limits) {
+  if (session.archive) {
+    const SessionView view = session.record.get_view();
+    const std::size_t offset = view.frames.size() > 1 ? view.frames.last(2)[0].end_offset : 0;
+    archive_bytes_ -= session.archive->get_allocated_bytes();
+    session.archive->append_frame(view.bytes.substr(offset), true, view.frames.back().is_separate);
+  } else if (session.has_whole_stream() && session.record.exceeds_limits(limits)) {
+    session.archive = session.record;
+  } else {
+    return;
+  }
+  archive_bytes_ += session.archive->get_allocated_bytes();
+  if (archive_bytes_ > kArchiveBudgetBytes ||
+      session.archive->exceeds_limits(
+          {kArchiveByteFactor * limits.max_bytes, kArchiveFrameFactor * limits.max_frame_count}))
+    discard_archive(session);
+}
+
+void SessionLog::discard_archive(LoggedSession& session) {
+  if (session.archive) archive_bytes_ -= session.archive->get_allocated_bytes();
+  session.archive.reset();
+}
+
+void SessionLog::set_excess_bytes(LoggedSession& session, std::size_t byte_count) {
+  excess_bytes_ += byte_count - std::exchange(session.excess_bytes, byte_count);
+  if (const auto position = std::exchange(session.large_session_position, std::nullopt))
+    large_sessions_.erase(*position);
+  if (byte_count > 0)
+    session.large_session_position = large_sessions_.insert(large_sessions_.end(), &session);
+}
+
+void SessionLog::reduce_oldest_session(RetentionLimits limits) {
+  LoggedSession& session = *large_sessions_.front();
+  limits.max_bytes = std::min(limits.max_bytes, kReducedSessionBytes);
+  if (!session.record.get_view().frames.empty()) session.record.enforce_limits(limits);
+  session.record.shrink_to_fit();
   update_used_bytes(session);
+  set_excess_bytes(session, 0);
 }
 
 void SessionLog::close_session(Handle session) {
   release_sources(*session);
+  set_excess_bytes(*session, 0);
+  discard_archive(*session);
   if (session->record.empty()) return erase_session(session);
   // A frame that was classified and not forwarded has enlarged the record without enforce_limits.
   if (session->record.get_allocated_bytes() > session->accounted_bytes)
     session->record.shrink_to_fit();
-  update_used_bytes(session);
+  update_used_bytes(*session);
   move_session(session, Retention::RecentlyClosed);
+  // A crash closes idle connections too, and they must not evict the session that caused it.
+  std::list<LoggedSession>& closed = get_tier(Retention::RecentlyClosed).sessions;
+  const auto previous =
+      std::find_if(std::next(closed.rbegin()), closed.rend(), [&](const LoggedSession& other) {
+        return other.last_input_time <= session->last_input_time;
+      });
+  if (session->is_answered) closed.splice(previous.base(), closed, session);
   evict_sessions();
 }
 
-void SessionLog::update_used_bytes(Handle session) {
-  const std::size_t byte_count = session->record.get_allocated_bytes() +
-                                 session->replies.get_allocated_bytes() +
-                                 session->token_keys.size() * kBytesPerTokenKey +
-                                 (session->token_keys.empty() ? 0 : sizeof(LoggedSession));
-  get_tier(session->retention).used_bytes +=
-      byte_count - std::exchange(session->accounted_bytes, byte_count);
+void SessionLog::update_used_bytes(LoggedSession& session) {
+  const std::size_t byte_count = session.record.get_allocated_bytes() +
+                                 session.replies.get_allocated_bytes() +
+                                 session.token_keys.size() * kBytesPerTokenKey +
+                                 (session.token_keys.empty() ? 0 : sizeof(LoggedSession));
+  get_tier(session.retention).used_bytes +=
+      byte_count - std::exchange(session.accounted_bytes, byte_count);
 }
 
 void SessionLog::move_session(Handle session, Retention retention) {
@@ -184,7 +235,7 @@ void SessionLog::erase_session(Handle session) {
 }
 
 std::size_t SessionLog::get_allocated_bytes() const {
-  std::size_t byte_count = 0;
+  std::size_t byte_count = archive_bytes_;
   for (const Tier& tier : tiers_) byte_count += tier.used_bytes;
   return byte_count;
 }
@@ -287,7 +338,7 @@ std::vector<const LoggedSession*> SessionLog::list_client_sessions(const LoggedS
   for (const Tier& tier : std::span(tiers_).first(2)) {
     for (const LoggedSession& other : tier.sessions) {
       if (other.session_id != session.session_id && !other.record.empty() &&
-          other.client.address() == session.client.address()) {
+          other.has_whole_stream() && other.client.address() == session.client.address()) {
         result.push_back(&other);
       }
     }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <list>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -29,6 +30,9 @@ struct LoggedSession {
   TimePoint last_input_time;  // Of a forwarded frame or end of stream.
   bool is_answered = false;   // The service has sent data since the last frame.
   SessionRecord record;
+  // Every frame of an open session that has outgrown `record`, while the log has room for them. It
+  // is slow to replay, and serves only to prove or refute a failure of the head and tail.
+  std::optional<SessionRecord> archive;
   std::size_t accounted_bytes = 0;
   ReplyRecord replies;
   std::vector<std::uint64_t> token_keys;
@@ -38,16 +42,34 @@ struct LoggedSession {
   std::uint8_t indexed_output_count = 0;
   Retention retention = Retention::Open;
   bool is_token_repeated = false;
-  bool may_end_inside_request = false;  // As in ScreeningInput, of the last frame.
+  // As in ScreeningInput, of the last frame.
+  bool may_end_inside_request = false;
+  bool ends_request = false;
+  bool has_erased_history = false;  // The stream began before the record's first frame.
+  bool has_rejected_input = false;  // A frame was blocked or shed.
+  // Set while an open session's record exceeds kReducedSessionBytes.
+  std::optional<std::list<LoggedSession*>::iterator> large_session_position;
+  std::size_t excess_bytes = 0;  // By how much.
   // The last shared replica that ran the session, and so has its tokens. Only screening uses it.
   mutable std::uint64_t replica_number = 0;
+  // Its input ends a replica, so screening does not replay it as a source.
+  mutable bool is_unreplayable = false;
+
+  // Whether the record holds every byte that the service has received from the client.
+  [[nodiscard]] bool has_whole_stream() const {
+    return !record.is_truncated() && !has_erased_history;
+  }
 };
 
-[[nodiscard]] ObservedSession to_observed_session(const LoggedSession& session);
+// uses_archive requires session.archive.
+[[nodiscard]] ObservedSession to_observed_session(const LoggedSession& session,
+                                                  bool uses_archive = false);
 
 // The open and the recently closed sessions of one service. No I/O.
-// Bounds: closed sessions use at most kMaxClosedBytes; the oldest go first. While open sessions
-// use over kOpenBudgetBytes, each one that grows is limited to kReducedSessionBytes.
+// Bounds: closed sessions use at most kMaxClosedBytes; those with the oldest input go first. Each
+// open session has kReducedSessionBytes, and they share kOpenBudgetBytes for the excess. Beyond
+// that the sessions with the oldest input lose their excess, so idle ones never cut a new one.
+// Archives share kArchiveBudgetBytes.
 // A login must outlast the sessions that use it, so older sessions that issued a token get another
 // kMaxTokenBytes, and so do those whose token was repeated most recently.
 class SessionLog {
@@ -60,6 +82,10 @@ class SessionLog {
   static constexpr std::size_t kMaxReferencedBytes = std::size_t{32} << 20;
   static constexpr std::size_t kOpenBudgetBytes = std::size_t{128} << 20;
   static constexpr std::size_t kReducedSessionBytes = std::size_t{32} << 10;
+  static constexpr std::size_t kArchiveBudgetBytes = std::size_t{64} << 20;
+  // The limits of one archive, as multiples of RetentionLimits.
+  static constexpr std::size_t kArchiveByteFactor = 8;
+  static constexpr std::size_t kArchiveFrameFactor = 64;
   static constexpr std::size_t kMaxReportedBytes = std::size_t{16} << 20;
   static constexpr std::size_t kMaxReportedAnsweredCount = 1024;
 
@@ -84,7 +110,7 @@ class SessionLog {
 
   // Orders sessions by how likely each is to have caused a crash or an exec at current_time.
   [[nodiscard]] std::vector<ObservedSession> get_recent_sessions(TimePoint current_time) const;
-  // Returns the latest other sessions of the session's client address, oldest first.
+  // Returns the latest other whole sessions of the session's client address, oldest first.
   [[nodiscard]] std::vector<const LoggedSession*> list_client_sessions(const LoggedSession& session,
                                                                        std::size_t max_count) const;
   [[nodiscard]] std::size_t get_allocated_bytes() const;
@@ -103,13 +129,21 @@ class SessionLog {
   // Appends the sources of `session` that `members` lacks, up to kMaxScriptConnectionCount in all.
   void append_sources(const LoggedSession& session, const Session& messages,
                       bool includes_binary_keys, std::vector<const LoggedSession*>& members) const;
-  void update_used_bytes(Handle session);
+  void update_used_bytes(LoggedSession& session);
+  // Also makes the session the last to be reduced.
+  void set_excess_bytes(LoggedSession& session, std::size_t byte_count);
+  void update_archive(LoggedSession& session, const RetentionLimits& limits);
+  void discard_archive(LoggedSession& session);
+  void reduce_oldest_session(RetentionLimits limits);
   void move_session(Handle session, Retention retention);
   void release_sources(LoggedSession& session);
   void evict_sessions();
   void erase_session(Handle session);
 
   std::array<Tier, 5> tiers_;
+  std::list<LoggedSession*> large_sessions_;  // The one with the oldest input is first.
+  std::size_t excess_bytes_ = 0;              // Their sum.
+  std::size_t archive_bytes_ = 0;
   std::unordered_map<std::uint64_t, Handle> sessions_by_token_key_;
   std::unordered_map<std::uint64_t, Handle> issuing_sessions_by_id_;
 };

@@ -30,7 +30,7 @@ void SessionRecord::remove_last_frame() {
 }
 
 void SessionRecord::enforce_limits(const RetentionLimits& limits) {
-  if (fits_limits(0, frames_.size(), limits, 8)) return;
+  if (!exceeds_limits(limits)) return;
   merge_old_fragments(limits);
   erase_middle_requests(limits);
   if (!fits_limits(find_last_request(), frames_.size(), limits, 6)) cut_last_request(limits);

@@ -35,6 +35,9 @@ class SessionRecord {
   // Undoes the append_frame call that came last; enforce_limits must not come between them.
   void remove_last_frame();
   void enforce_limits(const RetentionLimits& limits);
+  [[nodiscard]] bool exceeds_limits(const RetentionLimits& limits) const {
+    return !fits_limits(0, frames_.size(), limits, 8);
+  }
   void shrink_to_fit() { bytes_.shrink_to_fit(); }
 
   [[nodiscard]] SessionView get_view() const { return {bytes_, frames_, total_frame_count_}; }

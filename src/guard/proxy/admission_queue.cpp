@@ -1,5 +1,7 @@
 #include "guard/proxy/admission_queue.h"
 
+#include <algorithm>
+
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -22,22 +24,55 @@ void AdmissionQueue::add_client(FileDescriptor client, const SocketAddress& peer
   if (service_.settings.mode != GuardMode::Enforce ||
       !clients.is_in_attacking_subnet(peer.address(), current_time))
     return start_connection_(std::move(client), peer, 0);
-  queues_.at(clients.classify_client(peer.address(), current_time) == ClientClass::Attacker ? 1 : 0)
-      .push_back({std::move(client), peer, current_time});
+  QueueIndex index = Neighbours;
+  if (clients.classify_client(peer.address(), current_time) == ClientClass::Attacker)
+    index = clients.is_hostile(peer.address(), current_time) ? Hostile : Attackers;
+  queues_.at(index).push_back({std::move(client), peer, current_time});
   last_client_ = peer.address();
   admit_clients();
-  if (4 * (queues_[0].size() + queues_[1].size()) > service_.resources.get_session_limit(service_))
-    shed_client(queues_.at(queues_[1].empty() ? 0 : 1));
+  enforce_size_limit();
+}
+
+void AdmissionQueue::enforce_size_limit() {
+  std::size_t count = 0;
+  for (const Queue& queue : queues_) count += queue.size();
+  if (count == 0 || 4 * count <= service_.resources.get_session_limit(service_)) return;
+  if (!queues_[Hostile].empty()) return shed_client(queues_[Hostile], ShedCause::HostileClient);
+  Queue& queue = *std::find_if_not(queues_.rbegin(), queues_.rend(), std::mem_fn(&Queue::empty));
+  service_.has_session_capacity() ? admit_client(queue)
+                                  : shed_client(queue, ShedCause::ConnectionLimit);
 }
 
 void AdmissionQueue::end_connection(std::uint64_t admission_id) {
   if (admission_times_.erase(admission_id) > 0 && timer_.is_pending()) timer_.start();
 }
 
-void AdmissionQueue::shed_client(std::deque<WaitingClient>& queue) {
-  ++service_.counters.shed_count;
+void AdmissionQueue::shed_client(Queue& queue, ShedCause cause) {
+  service_.screening.record_shed(cause);
   enable_reset_on_close(queue.front().socket.get());
   queue.pop_front();
+}
+
+void AdmissionQueue::admit_client(Queue& queue) {
+  WaitingClient client = std::move(queue.front());
+  queue.pop_front();
+  admission_times_.emplace(++last_admission_id_, get_current_time());
+  start_connection_(std::move(client.socket), client.peer, last_admission_id_);
+}
+
+void AdmissionQueue::expire_clients(TimePoint current_time) {
+  const auto has_waited = [&](const Queue& queue, Duration duration) {
+    return !queue.empty() && current_time - queue.front().accept_time > duration;
+  };
+  const Duration hold_timeout = service_.settings.hold_timeout;
+  for (Queue* queue : {&queues_[Neighbours], &queues_[Attackers]}) {
+    for (; has_waited(*queue, std::min(kMaxWait, hold_timeout)); queue->pop_front())
+      queues_[Overdue].push_back(std::move(queue->front()));
+  }
+  while (has_waited(queues_[Overdue], hold_timeout))
+    shed_client(queues_[Overdue], ShedCause::HoldTimeout);
+  while (has_waited(queues_[Hostile], kMaxWait))
+    shed_client(queues_[Hostile], ShedCause::HostileClient);
 }
 
 void AdmissionQueue::admit_clients() {
@@ -48,22 +83,18 @@ void AdmissionQueue::admit_clients() {
   Duration wait_duration{};
   const bool is_shared =
       service_.screening.get_clients().is_in_benign_subnet(last_client_, current_time);
-  for (std::deque<WaitingClient>& queue : queues_) {
-    while (!queue.empty() && current_time - queue.front().accept_time > kMaxWait)
-      shed_client(queue);
+  expire_clients(current_time);
+  for (const Queue& queue : queues_) {
     if (!queue.empty())
       wait_duration = std::max(wait_duration, current_time - queue.front().accept_time);
   }
+  service_.screening.record_wait(wait_duration);
   const std::size_t window = service_.screening.get_flood_control().update_connection_window(
       admission_times_.size(), wait_duration, is_shared, current_time);
-  for (std::deque<WaitingClient>& queue : queues_) {
+  for (Queue& queue : queues_) {
     while (!queue.empty() && service_.has_session_capacity() &&
-           (admission_times_.size() < window || minimum_budget_.try_take_tokens(current_time))) {
-      WaitingClient client = std::move(queue.front());
-      queue.pop_front();
-      admission_times_.emplace(++last_admission_id_, current_time);
-      start_connection_(std::move(client.socket), client.peer, last_admission_id_);
-    }
+           (admission_times_.size() < window || minimum_budget_.try_take_tokens(current_time)))
+      admit_client(queue);
     if (!queue.empty()) timer_.start_if_idle(kPollInterval);
   }
 }

@@ -17,7 +17,8 @@ class AdmissionQueue {
   using Handler =
       std::function<void(FileDescriptor client, const SocketAddress&, std::uint64_t admission_id)>;
 
-  // A connection is shed after this wait, or when the queue has a quarter of the session limit.
+  // After this wait a hostile client's connection is shed. Any other yields to newer ones, whose
+  // clients are more likely to be still waiting, and is shed after hold_timeout.
   static constexpr Duration kMaxWait = std::chrono::seconds(3);
 
   AdmissionQueue(ServiceContext& service, Handler start_connection);
@@ -32,14 +33,21 @@ class AdmissionQueue {
     TimePoint accept_time;
   };
 
+  // In the order of admission.
+  enum QueueIndex : std::uint8_t { Neighbours, Attackers, Overdue, Hostile, QueueCount };
+  using Queue = std::deque<WaitingClient>;
+
   void admit_clients();
-  void shed_client(std::deque<WaitingClient>& queue);
+  void admit_client(Queue& queue);
+  void shed_client(Queue& queue, ShedCause cause);
+  // Keeps the queues within a quarter of the session limit.
+  void enforce_size_limit();
+  void expire_clients(TimePoint current_time);
 
   ServiceContext& service_;
   Handler start_connection_;
   EventLoop::Timer timer_;
-  // For ClientClass::AttackerSubnet, which goes first, and ClientClass::Attacker.
-  std::array<std::deque<WaitingClient>, 2> queues_;
+  std::array<Queue, QueueCount> queues_;
   std::map<std::uint64_t, TimePoint> admission_times_;  // Of the connections in the window.
   std::uint64_t last_admission_id_ = 0;
   asio::ip::address last_client_;  // A sample of those in queues_.

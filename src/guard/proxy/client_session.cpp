@@ -137,7 +137,7 @@ void ClientSession::request_screening() {
     service_.log.retain_sources(session, input.messages.front());
   service_.screening.submit_input(session, std::move(input),
                                   [this](const ScreeningDecision& decision) {
-                                    is_shed_ = decision.action == ScreeningAction::Shed;
+                                    is_shed_ |= decision.action == ScreeningAction::Shed;
                                     inspector_.apply_decision(decision);
                                     resume_timer_.start();
                                   });

@@ -126,9 +126,8 @@ TcpConnection::WaitReason TcpConnection::inspect_first_input() {
       get_inspector_wait_reason() != WaitReason::Gate) {
     return get_inspector_wait_reason();
   }
-  const bool has_frame = inspector_.get_held_frame_count() > 0;
-  if (!has_frame) inspector_.hold_input(client_.receive(get_buffer()));
-  if (client_.has_input_ended()) inspector_.flush_partial_frame();
+  if (inspector_.needs_input()) inspector_.hold_input(client_.receive(get_buffer()));
+  if (client_.has_input_ended()) inspector_.end_input();
   const TimePoint current_time = get_current_time();
   if (inspector_.has_approved_frame() || !must_screen_input(current_time) ||
       (client_.has_input_ended() && inspector_.get_held_bytes() == 0)) {
@@ -136,7 +135,7 @@ TcpConnection::WaitReason TcpConnection::inspect_first_input() {
     return WaitReason::None;
   }
   inspector_.release_frames(current_time);
-  if (client_.is_readable() && inspector_.get_held_frame_count() == 0) resume_timer_.start();
+  if (client_.is_readable() && inspector_.needs_input()) resume_timer_.start();
   return get_inspector_wait_reason();
 }
 
@@ -171,8 +170,6 @@ void TcpConnection::resume_transfer() {
     return forward_reset(backend_);
 
   set_wait_reason(reason);
-  if (reason == WaitReason::Screening && client_.has_peer_closed())
-    service_.screening.mark_client_gone(inspector_.get_session());
   update_idle_timer(reason != WaitReason::None);
 }
 
@@ -432,7 +429,7 @@ TcpConnection::WaitReason TcpConnection::relay_input() {
     if (can_read()) resume_timer_.start();
   }
   if (client_.has_input_ended() && inspector_.get_held_bytes() > 0) {
-    inspector_.flush_partial_frame();
+    inspector_.end_input();
     inspector_.release_frames(get_current_time());
   }
   return get_inspector_wait_reason();
@@ -463,7 +460,8 @@ TcpConnection::WaitReason TcpConnection::relay_end_of_input() {
   }
   if (get_inspector_wait_reason() == WaitReason::Screening) return WaitReason::Screening;
   backend_.end_output(client_.has_received_close_notify());
-  session.last_input_time = current_time;  // Some bugs fire on this.
+  if (!backend_.has_input_ended())
+    session.last_input_time = current_time;  // Some bugs fire on this.
   return WaitReason::None;
 }
 

@@ -9,7 +9,12 @@ namespace tocsin {
 namespace {
 
 constexpr Duration kReviewInterval = std::chrono::milliseconds(10);
+// Beyond half of this or of the session limit, input that is known to be harmful is shed.
 constexpr std::size_t kMaxBacklogCount = 8192;
+// For ScreeningStage::Unproven. A bug that is not covered by then has no execution filter.
+constexpr Duration kMaxCoverageWait = std::chrono::seconds(10);
+// Older sessions whose next input arrives later than this after a release were idle, not waiting.
+constexpr Duration kMaxReleaseDelay = std::chrono::milliseconds(200);
 // Indexed by ClientClass.
 constexpr std::array kClientRisks = {-4.0F, -2.0F, 0.0F, 0.0F};
 // An isolated run repeats the session's history, so a long one needs a higher risk.
@@ -19,6 +24,14 @@ constexpr float kFailureRisk = 4;
 constexpr float kRankStep = 0.01F;
 constexpr std::size_t kMaxRoundSize = 24;
 constexpr float kBacklogWeight = 0.1F;
+
+ShedCause get_shed_cause(const ScreeningJob& job) {
+  return job.has_failed_alone ? ShedCause::UnconfirmedFailure : ShedCause::HostileClient;
+}
+
+bool is_untried(const ScreeningJob& job) {
+  return job.stage == ScreeningStage::Shared && !job.is_probable_exploit();
+}
 
 }  // namespace
 
@@ -44,7 +57,7 @@ ScreeningStage ScreeningPipeline::choose_first_stage(const ScreeningJob& job) co
                            clients_.is_in_attacking_subnet(job.entry.client, current_time);
   const float max_risk = kMaxBenignRisk - (is_in_flood ? std::log1p(round_size_) : 0);
   const bool needs_precheck = job.entry.risk > max_risk && !job.is_prechecked &&
-                              !job.session->record.is_truncated() &&
+                              job.session->has_whole_stream() &&
                               (job.has_short_history() || job.entry.risk >= kMinLongSessionRisk);
   return needs_precheck ? ScreeningStage::Precheck : ScreeningStage::Shared;
 }
@@ -68,11 +81,17 @@ float ScreeningPipeline::get_queue_rank(const ScreeningJob& job) const {
          (job.stage == ScreeningStage::Precheck ? 2 * kRankStep : 0);
 }
 
-bool ScreeningPipeline::should_skip_in_flood(const asio::ip::address& client, bool is_cut_off,
-                                             TimePoint current_time) const {
-  return flood_control_.is_window_congested(current_time) &&
-         skip_policy_.should_skip_in_flood(is_cut_off) &&
-         clients_.is_in_benign_subnet(client, current_time);
+bool ScreeningPipeline::is_hostile(const ScreeningJob& job) const {
+  return clients_.is_hostile(job.entry.client, get_current_time());
+}
+
+// Such input has collected while a worm may have been probing, and its arrival is no overload. A
+// session that began in the backlog belongs to it until it is longer than a worm's.
+bool ScreeningPipeline::is_released(const LoggedSession& session, TimePoint current_time) const {
+  return session.start_time < release_time_ &&
+         current_time < release_time_ + context_.settings.hold_timeout &&
+         (session.last_input_time < release_time_ ||
+          session.record.get_view().total_frame_count < ClientHistory::kMinCleanPassCount);
 }
 
 // One exploit must not leave the other clients of its address or subnet to an overload.
@@ -97,33 +116,33 @@ bool ScreeningPipeline::should_skip_waiting_job(const ScreeningJob& job, std::si
                                                 TimePoint current_time) {
   return skip_policy_.should_skip_all_input(classify_client(job), job.input.is_cut_off,
                                             current_time) ||
-         skip_policy_.review_input({.client_class = get_skip_class(job.entry.client, current_time),
-                                    .wait_duration = current_time - job.start_time,
-                                    .backlog_count = backlog_count,
-                                    .is_cut_off = job.input.is_cut_off,
-                                    .is_unusual = job.is_unusual,
-                                    .resembles_exploit = job.content_risk > kMaxBenignRisk},
-                                   current_time);
+         (!is_released(*job.session, current_time) && !job.input.follows_wait &&
+          skip_policy_.review_input({.client_class = get_skip_class(job.entry.client, current_time),
+                                     .wait_duration = current_time - job.start_time,
+                                     .backlog_count = backlog_count,
+                                     .is_cut_off = job.input.is_cut_off,
+                                     .is_unusual = job.is_unusual,
+                                     .resembles_exploit = job.content_risk > kMaxBenignRisk},
+                                    current_time));
 }
 
 bool ScreeningPipeline::may_skip(const LoggedSession& session, TimePoint current_time) const {
+  if (is_released(session, current_time)) return false;
   const asio::ip::address client = session.client.address();
   return skip_policy_.should_skip_all_input(clients_.classify_client(client, current_time),
                                             /*is_cut_off=*/false, current_time) ||
          skip_policy_.should_skip_usual_input(get_skip_class(client, current_time),
-                                              /*is_cut_off=*/false, current_time) ||
-         should_skip_in_flood(client, /*is_cut_off=*/false, current_time);
+                                              /*is_cut_off=*/false, current_time);
 }
 
 bool ScreeningPipeline::should_skip(const LoggedSession& session, bool is_cut_off,
                                     TimePoint current_time) {
+  if (is_released(session, current_time)) return false;
   const ClientClass client_class = clients_.classify_client(session.client.address(), current_time);
   if (skip_policy_.should_skip_all_input(client_class, is_cut_off, current_time)) return true;
   skip_policy_.record_input(current_time);
-  const bool skips_usual_input = skip_policy_.should_skip_usual_input(
-      get_skip_class(session.client.address(), current_time), is_cut_off, current_time);
-  if (!skips_usual_input &&
-      !should_skip_in_flood(session.client.address(), is_cut_off, current_time))
+  if (!skip_policy_.should_skip_usual_input(get_skip_class(session.client.address(), current_time),
+                                            is_cut_off, current_time))
     return false;
   SessionView history = session.record.get_view();
   history.frames = history.frames.first(history.frames.size() - 1);
@@ -131,9 +150,7 @@ bool ScreeningPipeline::should_skip(const LoggedSession& session, bool is_cut_of
   const InputFeatures features = extract_features(
       history, session.is_answered || get_protocol(session) == Protocol::Udp,
       history.bytes.substr(history.frames.empty() ? 0 : history.frames.back().end_offset));
-  if (skips_usual_input ? is_unusual(features, client_class)
-                        : !risk_model_.is_unlike_exploits(features))
-    return false;
+  if (is_unusual(features, client_class)) return false;
   last_skip_time_ = current_time;
   if (client_class != ClientClass::Clean)
     clients_.record_pass(session.client.address(), current_time);
@@ -154,47 +171,73 @@ void ScreeningPipeline::review_backlog() {
                                     current_time);
   if (shared_pool_.is_starting() || isolation_pool_.is_starting())
     skip_policy_.record_screener_startup(current_time);
-  const auto is_untried = [](const ScreeningJob& job) {
-    return job.stage == ScreeningStage::Shared && !job.is_probable_exploit();
-  };
+  review_waiting_jobs(current_time);
   const auto untried_count = static_cast<std::size_t>(
       std::ranges::count_if(jobs_, [&](const auto& entry) { return is_untried(entry.second); }));
-  const std::size_t max_backlog_count = std::min(kMaxBacklogCount, handlers_.get_session_limit());
   round_size_ = std::lerp(round_size_, static_cast<float>(std::min(untried_count, kMaxRoundSize)),
                           kBacklogWeight);
   std::vector<ScreeningJob*> probable_exploits;
   for (auto next = jobs_.begin(); next != jobs_.end();) {
     ScreeningJob& job = (next++)->second;
-    const Duration wait_duration = current_time - job.start_time;
-    if (wait_duration < kReviewInterval) break;
-    if (!job.on_decision) continue;
-    if (current_time >= job.next_ranking_time) update_ranking(job, current_time);
-    if (is_untried(job) && should_skip_waiting_job(job, untried_count, current_time)) {
-      finish_job(job, ScreeningAction::PassUnscreened);
-    } else if (job.stage == ScreeningStage::Shared && skip_policy_.protection.is_covered &&
-               shared_pool_.is_stalled(current_time) && job.has_short_history()) {
-      // One request can keep the shared replica busy until its CPU limit.
-      shared_pool_.cancel_request(job.entry);
-      enter_stage(job, ScreeningStage::Attribution);
-    } else if (job.is_running) {
-      continue;
-    } else if (jobs_.size() > (is_expendable(job) ? max_backlog_count / 2 : max_backlog_count) ||
-               (jobs_.size() >= kMinShedBacklogCount && wait_duration >= kMaxAbandonedWait &&
-                sessions_.at(job.session->session_id).has_client_gone)) {
-      finish_job(job, ScreeningAction::Shed);
-    } else if (job.is_probable_exploit() && job.round_id == 0 && !is_outside_flood(job) &&
-               (job.has_failed_alone || !job.is_prechecked)) {
-      probable_exploits.push_back(&job);
-    }
+    if (current_time - job.start_time < kReviewInterval) break;
+    if (job.on_decision) review_job(job, untried_count, probable_exploits, current_time);
   }
   shed_probable_exploits(std::move(probable_exploits), current_time);
   if (!jobs_.empty() || flood_control_.is_under_attack(current_time)) schedule_review();
 }
 
-// Such input gives way at half of the limit, so it never causes other input to be shed.
-bool ScreeningPipeline::is_expendable(const ScreeningJob& job) const {
-  return job.has_failed_alone || sessions_.at(job.session->session_id).has_client_gone ||
-         classify_client(job) == ClientClass::Attacker;
+// New input that queues behind a released backlog does not show an overload either.
+void ScreeningPipeline::review_waiting_jobs(TimePoint current_time) {
+  const auto is_queued = [](const auto& entry) {
+    return entry.second.on_decision && entry.second.stage != ScreeningStage::Unproven;
+  };
+  has_released_input_ =
+      current_time < release_time_ + context_.settings.hold_timeout &&
+      std::ranges::any_of(jobs_, [&](const auto& entry) {
+        const ScreeningJob& job = entry.second;
+        return is_queued(entry) && job.session->last_input_time < release_time_ &&
+               (job.frame_index == 0 || job.start_time < release_time_ + kMaxReleaseDelay);
+      });
+  if (has_released_input_ && !shared_pool_.has_failed() && agent_.is_open())
+    skip_policy_.suspend_skipping(current_time + 2 * kReviewInterval);
+  if (const auto oldest = std::ranges::find_if(jobs_, is_queued); oldest != jobs_.end())
+    record_wait(current_time - oldest->second.start_time);
+}
+
+void ScreeningPipeline::record_wait(Duration wait_duration) {
+  const TimePoint current_time = get_current_time();
+  BacklogCause cause = has_released_input_ ? BacklogCause::ReleasedInput : BacklogCause::Load;
+  if (flood_control_.are_exploits_frequent(current_time)) cause = BacklogCause::Flood;
+  if (!skip_policy_.protection.is_checked) cause = BacklogCause::UncheckedBug;
+  if (!jobs_.empty() && !shared_pool_.is_ready() && !isolation_pool_.is_ready())
+    cause = BacklogCause::NoReplica;
+  warnings_.record_wait(cause, wait_duration, current_time);
+}
+
+// Adds the job to probable_exploits if it may be shed for its risk.
+void ScreeningPipeline::review_job(ScreeningJob& job, std::size_t untried_count,
+                                   std::vector<ScreeningJob*>& probable_exploits,
+                                   TimePoint current_time) {
+  if (job.stage == ScreeningStage::Unproven) {
+    if (current_time - job.start_time >= kMaxCoverageWait) shed_job(job, ShedCause::UncoveredBug);
+    return;
+  }
+  if (current_time >= job.next_ranking_time) update_ranking(job, current_time);
+  if (is_untried(job) && should_skip_waiting_job(job, untried_count, current_time))
+    return finish_job(job, ScreeningAction::PassUnscreened);
+  if (job.stage == ScreeningStage::Shared && skip_policy_.protection.is_covered &&
+      shared_pool_.is_stalled(current_time) && job.has_short_history()) {
+    // One request can keep the shared replica busy until its CPU limit.
+    shared_pool_.cancel_request(job.entry);
+    return enter_stage(job, ScreeningStage::Attribution);
+  }
+  if (job.is_running || !(job.has_failed_alone || is_hostile(job))) return;
+  if (2 * jobs_.size() > std::min(kMaxBacklogCount, handlers_.get_session_limit())) {
+    shed_job(job, get_shed_cause(job));
+  } else if (job.is_probable_exploit() && job.round_id == 0 && !is_outside_flood(job) &&
+             (job.has_failed_alone || !job.is_prechecked)) {
+    probable_exploits.push_back(&job);
+  }
 }
 
 // The model knows least at the start of a flood, which is also when most input waits.
@@ -214,6 +257,7 @@ void ScreeningPipeline::update_ranking(ScreeningJob& job, TimePoint current_time
 bool ScreeningPipeline::exceeds_waiting_risk(const ScreeningJob& job,
                                              TimePoint current_time) const {
   return job.on_decision && job.is_probable_exploit() &&
+         (job.has_failed_alone || is_hostile(job)) &&
          clients_.is_in_attacking_subnet(job.entry.client, current_time) &&
          job.entry.risk > flood_control_.get_max_waiting_risk(current_time);
 }
@@ -224,7 +268,7 @@ void ScreeningPipeline::shed_probable_exploits(std::vector<ScreeningJob*> jobs,
   for (std::size_t index = 0; index < jobs.size(); ++index) {
     ScreeningJob& job = *jobs[index];
     if (index >= kMaxProbableExploitCount || exceeds_waiting_risk(job, current_time))
-      finish_job(job, ScreeningAction::Shed);
+      shed_job(job, get_shed_cause(job));
   }
 }
 

@@ -17,8 +17,9 @@ enum class ClientClass : std::uint8_t {
   Attacker,        // An exploit came from the address, which benign clients may share.
 };
 
-// What screening has seen from each client address. It decides only the order of screening and who
-// may skip it, so a client that trains it gains no control of the service. No I/O.
+// What screening has seen from each client address. It decides only the order of screening, who
+// may skip it and who may be shed, so a client that trains it gains no control of the service. No
+// I/O.
 class ClientHistory {
  public:
   static constexpr std::size_t kMaxClientCount = 65536;  // Of each kind.
@@ -33,10 +34,20 @@ class ClientHistory {
   // For input that is probably an exploit.
   void mark_attacking_subnet(const asio::ip::address& client, TimePoint current_time);
   void record_pass(const asio::ip::address& client, TimePoint current_time);
+  // For a session that has ended without a rejection, or is longer than a worm's.
+  void record_benign_session(const asio::ip::address& client, TimePoint current_time) {
+    benign_clients_.insert(client, current_time);
+  }
   void forget_passes(const asio::ip::address& client) { pass_counts_.erase(client); }
 
   [[nodiscard]] ClientClass classify_client(const asio::ip::address& client,
                                             TimePoint current_time) const;
+
+  // Whether it is an attacker without a benign session. Only such a client's input is shed untried.
+  [[nodiscard]] bool is_hostile(const asio::ip::address& client, TimePoint current_time) const {
+    return attackers_.contains(client, current_time - kAttackerExpiry) &&
+           !benign_clients_.contains(client, TimePoint::min());
+  }
 
   // Whether its subnet is sending exploits now, and its own latest inputs have not all passed.
   [[nodiscard]] bool is_in_attacking_subnet(const asio::ip::address& client,
@@ -71,6 +82,7 @@ class ClientHistory {
 
   AddressSet attackers_;
   AddressSet attacking_subnets_;
+  AddressSet benign_clients_;
   // The time of each subnet's first pass, unless an exploit followed too soon.
   std::unordered_map<asio::ip::address, TimePoint> subnet_pass_times_;
   TimePoint first_pass_time_ = TimePoint::max();

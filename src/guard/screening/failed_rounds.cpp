@@ -19,13 +19,14 @@ void ScreeningPipeline::join_failed_round(ScreeningJob* job, const RunResult& re
                                 .follows_hit = has_shared_replica_hit_};
     has_shared_replica_hit_ |= result.outcome() == screening_wire::HIT;
     if (result.outcome() == screening_wire::HIT && !flood_control_.is_flooded(get_current_time()))
-      skip_policy_.suspend_skipping(get_current_time());
+      skip_policy_.suspend_skipping(get_current_time() + SkipPolicy::kMinUnknownInputWait);
     round_timer_.start_if_idle();
   }
   FailedRound& round = failed_rounds_.at(*joinable_round_id_);
   round.has_lost_candidate |= job == nullptr;
   if (job == nullptr) return;
   job->round_id = *joinable_round_id_;
+  job->has_inexact_failure = false;
   round.job_ids.push_back(job->entry.screening_id);
   enter_stage(*job, ScreeningStage::Candidate);
 }
@@ -57,7 +58,10 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
                                : Phase::LongSessions;
   while (round.unexplained_count > 0) {
     if (std::ranges::any_of(candidates, is_in_isolation)) return false;
-    if (round.phase >= last_phase) break;
+    if (round.phase >= last_phase ||
+        (round.phase == Phase::LongSessions &&
+         std::ranges::any_of(candidates, &ScreeningJob::has_inexact_failure)))
+      break;
     round.phase = static_cast<Phase>(static_cast<int>(round.phase) + 1);
     const bool has_recent_sessions = round.phase == Phase::RecentSessions;
     for (ScreeningJob* job : candidates) {
@@ -67,10 +71,30 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
     }
   }
   for (ScreeningJob* job : candidates) job->round_id = 0;
-  if (!round.has_known_cause && !round.has_lost_candidate)
+  if (round.unexplained_count > 0 &&
+      std::ranges::any_of(candidates, &ScreeningJob::has_inexact_failure)) {
+    resolve_inexact_failures(round, candidates);
+  } else if (!round.has_known_cause && !round.has_lost_candidate) {
     resolve_unexplained_round(round, candidates);
+  }
   release_candidates(candidates);
   return true;
+}
+
+// A run on a stream with a gap proves nothing, but it can tell which of the exact streams in the
+// shared replica has failed. Each such input runs again outside the round, which decides its fate.
+void ScreeningPipeline::resolve_inexact_failures(const FailedRound& round,
+                                                 std::vector<ScreeningJob*>& candidates) {
+  const auto suspects = std::ranges::partition(
+      candidates, [](const ScreeningJob* job) { return !job->has_inexact_failure; });
+  for (ScreeningJob* job : suspects) {
+    SessionState& state = sessions_.at(job->session->session_id);
+    if (suspects.size() == 1 && !round.has_lost_candidate && !state.has_gap)
+      state.failed_frame_count = job->get_end_frame_count();
+    job->has_inexact_failure = false;
+    enter_stage(*job, ScreeningStage::Attribution);
+  }
+  candidates.erase(suspects.begin(), suspects.end());
 }
 
 void ScreeningPipeline::release_candidates(const std::vector<ScreeningJob*>& candidates) {
@@ -104,23 +128,23 @@ void ScreeningPipeline::release_candidates(const std::vector<ScreeningJob*>& can
 void ScreeningPipeline::resolve_unexplained_round(const FailedRound& round,
                                                   std::vector<ScreeningJob*>& candidates) {
   if (round.outcome != screening_wire::HIT && round.outcome != screening_wire::CRASH) return;
-  const auto is_truncated = [](const ScreeningJob* job) {
-    return job->session->record.is_truncated();
-  };
-  const bool is_truncation_unique = std::ranges::count_if(candidates, is_truncated) == 1;
-  const auto must_shed = [&](const ScreeningJob* job) {
-    if (job->session->record.is_last_request_cut()) return true;
+  const bool is_hit = round.outcome == screening_wire::HIT;
+  const auto is_suspect = [](const ScreeningJob* job) { return job->is_run_inexact; };
+  const bool is_suspect_unique = std::ranges::count_if(candidates, is_suspect) == 1;
+  const std::size_t stopped_count = std::erase_if(candidates, [&](ScreeningJob* job) {
+    if (!is_suspect(job) || !(is_hit || job->session->record.is_last_request_cut())) return false;
     // A replica that has seen only forwarded input fails where the live service would.
-    return is_truncation_unique && is_truncated(job) && round.outcome == screening_wire::HIT &&
-           !sessions_.at(job->session->session_id).has_gap &&
-           (!round.follows_hit || !skip_policy_.may_pass_unscreened(classify_client(*job)));
-  };
-  const auto first_shed =
-      std::partition(candidates.begin(), candidates.end(), std::not_fn(must_shed));
-  if (first_shed == candidates.end() && round.follows_hit) replace_reused_replicas();
-  std::for_each(first_shed, candidates.end(),
-                [this](ScreeningJob* job) { finish_job(*job, ScreeningAction::Shed); });
-  candidates.erase(first_shed, candidates.end());
+    if (is_suspect_unique && !sessions_.at(job->session->session_id).has_gap &&
+        ((is_hit ? !round.follows_hit : job->input.is_cut_off) ||
+         !skip_policy_.may_pass_unscreened(classify_client(*job)))) {
+      shed_job(*job, ShedCause::UnconfirmedFailure);
+      return true;
+    }
+    if (skip_policy_.protection.is_covered) return false;
+    hold_unproven_input(*job);
+    return true;
+  });
+  if (stopped_count == 0 && round.follows_hit) replace_reused_replicas();
 }
 
 void ScreeningPipeline::replace_reused_replicas() {

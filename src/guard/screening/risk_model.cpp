@@ -17,11 +17,6 @@ constexpr float kLearningRate = 0.7F;
 constexpr float kGradientSmoothing = 0.01F;
 constexpr float kMinLearnedError = 0.002F;
 constexpr float kMinMisrankedError = 0.3F;
-// For is_unlike_exploits. The first half of these exploits only trains the model.
-constexpr std::size_t kMinExploitCount = 32;
-constexpr float kMaxUnlikeRisk = -4.5;
-constexpr float kUnlikeFactor = 3;      // The margin grows where exploits have ranked as benign.
-constexpr float kMinRiskDecay = 0.02F;  // For each exploit.
 
 }  // namespace
 
@@ -62,12 +57,6 @@ float RiskModel::estimate_risk(const InputFeatures& features) const {
   return risk;
 }
 
-bool RiskModel::is_unlike_exploits(const InputFeatures& features) const {
-  return exploit_count_ >= kMinExploitCount && !is_outlier(features) &&
-         estimate_risk(features) <=
-             std::min(kMaxUnlikeRisk, kUnlikeFactor * (min_exploit_risk_ - 1));
-}
-
 float RiskModel::update_weights(const InputFeatures& features, bool is_exploit) {
   const float error = (is_exploit ? 1.0F : 0.0F) - 1 / (1 + std::exp(-estimate_risk(features)));
   if (std::abs(error) < kMinLearnedError) return 0;
@@ -100,8 +89,6 @@ void RiskModel::add_benign_input(const InputFeatures& features) {
 
 void RiskModel::add_exploit(const InputFeatures& features) {
   weights_.resize(kWeightCount);
-  if (++exploit_count_ > kMinExploitCount / 2)
-    min_exploit_risk_ = std::min(min_exploit_risk_ + kMinRiskDecay, estimate_risk(features));
   update_weights(features, true);
   for (int count = 0; count < kSamplesPerExploit && !benign_samples_.empty(); ++count)
     update_weights(benign_samples_[generator_() % benign_samples_.size()], false);

@@ -20,8 +20,6 @@ class RiskModel {
   // Whether a frequent field is longer than in any benign input so far. It needs no exploit to
   // learn from, so it also applies to the first one.
   [[nodiscard]] bool is_outlier(const InputFeatures& features) const;
-  // Whether many exploits are known, and each had a much higher risk when it arrived.
-  [[nodiscard]] bool is_unlike_exploits(const InputFeatures& features) const;
 
   void add_benign_input(const InputFeatures& features);
   void add_exploit(const InputFeatures& features);
@@ -46,8 +44,6 @@ class RiskModel {
 
   std::vector<FieldStatistics> fields_;
   std::vector<Weight> weights_;
-  std::size_t exploit_count_ = 0;
-  float min_exploit_risk_ = 0;
   // Exploits can outnumber benign input, so each is learned together with some of these.
   std::vector<InputFeatures> benign_samples_;
   std::minstd_rand generator_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): only selects samples.

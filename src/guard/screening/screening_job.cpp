@@ -14,13 +14,14 @@ constexpr std::size_t kMaxShortHistoryBytes = std::size_t{32} << 10;
 
 bool ScreeningJob::has_short_history() const {
   const SessionView view = session->record.get_view();
-  return !session->record.is_truncated() && view.bytes.size() <= kMaxShortHistoryBytes &&
+  return session->has_whole_stream() && view.bytes.size() <= kMaxShortHistoryBytes &&
          std::cmp_less_equal(std::ranges::count(view.frames, true, &FrameBoundary::is_separate),
                              kMaxShortHistoryRequestCount);
 }
 
-ObservedSession ScreeningJob::describe_session(const SessionLog& log, bool includes_input) const {
-  ObservedSession history = to_observed_session(*session);
+ObservedSession ScreeningJob::describe_session(const SessionLog& log, bool includes_input,
+                                               bool uses_archive) const {
+  ObservedSession history = to_observed_session(*session, uses_archive);
   const std::uint64_t later_count = session->record.get_view().total_frame_count - frame_index;
   const std::size_t count =
       scope.has_history ? history.messages.size() - std::min(history.messages.size(), later_count)
@@ -30,6 +31,10 @@ ObservedSession ScreeningJob::describe_session(const SessionLog& log, bool inclu
   history.replies.resize(count);
   history.messages.insert(history.messages.end(), input.messages.begin(), input.messages.end());
   log.attach_sources(*session, history);
+  std::erase_if(history.sources, [&](const ObservedSession& source) {
+    const LoggedSession* logged = log.find_session(source.session_id);
+    return logged != nullptr && logged->is_unreplayable;
+  });
   if (!includes_input) history.messages.resize(count);
   history.follows_reply.resize(history.messages.size(), true);
   return history;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 
@@ -20,6 +21,7 @@ enum class ScreeningStage : std::uint8_t {
   NoHistory,              // Isolated, because the shared replica's history has a gap.
   EndProbe,               // Isolated, and followed by the end of the stream.
   Confirmation,           // In a fresh replica, after an isolated hit.
+  Unproven,               // No run: it can neither pass nor be blocked, and waits for coverage.
   Classification,         // By the agent, after an isolated crash or a new program.
   HistoryClassification,  // By the agent, without the input.
 };
@@ -58,18 +60,30 @@ struct ScreeningJob {
   bool has_complete_run = false;        // A replica has survived the whole input.
   bool is_prechecked = false;           // Its Precheck was clean.
   bool has_failed_alone = false;
+  // Its latest run was on a stream that the client has not sent: one with a gap, or without its
+  // start. A failure of such a run proves nothing.
+  bool is_run_inexact = false;
+  bool has_inexact_failure = false;
+  bool has_tried_archive = false;
+  bool has_failed_at_invented_end = false;  // In EndProbe.
   bool has_reply = false;
   bool ends_request = false;  // The end of the stream cannot turn the input into an exploit.
   bool discards_history = false;
   BugId bug_id;
-  std::vector<Bytes> exec_signatures;  // Those that await classification.
+  std::vector<Bytes> exec_signatures;     // Those that await classification.
+  std::vector<std::uint64_t> source_ids;  // Of its latest request, from connection_index 1 on.
 
   [[nodiscard]] bool is_probable_exploit() const { return entry.risk > kMaxBenignRisk; }
+  // The session's frames up to the end of the input. The end of the stream counts as one.
+  [[nodiscard]] std::uint64_t get_end_frame_count() const {
+    return frame_index + std::max<std::size_t>(input.frame_count, 1);
+  }
   // Whether an isolated run costs about as much as the input alone.
   [[nodiscard]] bool has_short_history() const;
   // Returns the retained frames before the input, and the sessions that they or the input depend
   // on.
-  [[nodiscard]] ObservedSession describe_session(const SessionLog& log, bool includes_input) const;
+  [[nodiscard]] ObservedSession describe_session(const SessionLog& log, bool includes_input,
+                                                 bool uses_archive = false) const;
 };
 
 // Returns a batch of the frames from frame_index on, and advances frame_index over those that are

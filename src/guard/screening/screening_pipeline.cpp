@@ -68,6 +68,10 @@ void ScreeningPipeline::set_policy(ScreeningPolicy policy) {
         policy.has_live_hit && get_current_time() > last_skip_time_ + kMaxLiveHitDelay;
   }
   skip_policy_.protection = policy;
+  for (auto next = jobs_.begin(); policy.is_covered && next != jobs_.end();) {
+    ScreeningJob& job = (next++)->second;
+    if (job.stage == ScreeningStage::Unproven) finish_job(job, ScreeningAction::Retry);
+  }
   if (!has_gained_checks) return;
   // Replicas now show what this input awaits from the agent, which is far slower.
   for (auto& [job_id, job] : jobs_) {
@@ -94,7 +98,14 @@ void ScreeningPipeline::restart_screeners() {
   for (ScreenerPool* pool : {&shared_pool_, &isolation_pool_, &confirmation_pool_})
     pool->stop_screeners();
   if (!agent_.is_open()) classifications_.abandon_outstanding_requests();
-  skip_policy_.set_replica_availability(agent_.is_open(), get_current_time());
+  update_replica_availability(/*has_pool_failed=*/false);
+}
+
+// The lease of a stopped agent expires soon, and then the gate's policy decides.
+void ScreeningPipeline::update_replica_availability(bool has_pool_failed) {
+  skip_policy_.set_replica_availability(
+      agent_.is_open() && !has_pool_failed,
+      std::max(get_current_time(), agent_.is_open() ? TimePoint() : context_.gate.lease_deadline));
 }
 
 void ScreeningPipeline::resume_screening() {
@@ -106,8 +117,17 @@ void ScreeningPipeline::resume_screening() {
 }
 
 void ScreeningPipeline::record_block(const asio::ip::address& client, bool is_screened) {
+  const TimePoint current_time = get_current_time();
   if (!is_screened) record_exploit(client);
-  clients_.mark_attacker(client, get_current_time());
+  // The worm is among the clients that could skip.
+  if (clients_.is_in_benign_subnet(client, current_time))
+    skip_policy_.suspend_skipping(current_time + SkipPolicy::kMaxSuspension);
+  clients_.mark_attacker(client, current_time);
+}
+
+void ScreeningPipeline::record_shed(ShedCause cause) {
+  ++context_.counters.shed_count;
+  warnings_.record_shed(cause, get_current_time());
 }
 
 void ScreeningPipeline::fill_status(GuardServiceStatus& status) const {
@@ -116,10 +136,12 @@ void ScreeningPipeline::fill_status(GuardServiceStatus& status) const {
     status.screener_count += pool->get_screener_count();
   status.has_screener_failed = shared_pool_.has_failed();
   status.divergent_share = divergent_share_;
+  status.screening_warnings = warnings_.list_warnings(context_.settings.name, get_current_time());
 }
 
 bool ScreeningPipeline::is_at_request_boundary(const LoggedSession& session) const {
-  if ((session.is_answered && !session.may_end_inside_request) || session.record.empty())
+  if ((session.is_answered && !session.may_end_inside_request) || session.ends_request ||
+      session.record.empty())
     return true;
   const auto state = sessions_.find(session.session_id);
   return state != sessions_.end() &&
@@ -135,6 +157,8 @@ bool ScreeningPipeline::must_screen_end(const LoggedSession& session,
 
 void ScreeningPipeline::submit_input(const LoggedSession& session, ScreeningInput input,
                                      DecisionHandler handler) {
+  // Observe mode may have left a job for frames that the service already has.
+  if (ScreeningJob* job = find_job(sessions_[session.session_id].job_id)) remove_job(*job);
   start_job({.session = &session,
              .input = std::move(input),
              .frame_index = session.record.get_view().total_frame_count,
@@ -166,15 +190,16 @@ void ScreeningPipeline::add_live_reply(const LoggedSession& session, ByteView re
   }
 }
 
-void ScreeningPipeline::mark_client_gone(const LoggedSession& session) {
-  const auto state = sessions_.find(session.session_id);
-  if (state != sessions_.end()) state->second.has_client_gone = true;
-}
-
 void ScreeningPipeline::end_session(const LoggedSession& session) {
   const auto state = sessions_.find(session.session_id);
+  ScreeningJob* const job = state == sessions_.end() ? nullptr : find_job(state->second.job_id);
+  const TimePoint current_time = get_current_time();
+  if (job == nullptr && !session.record.empty() && !session.has_rejected_input)
+    clients_.record_benign_session(session.client.address(), current_time);
   if (state == sessions_.end()) return;
-  ScreeningJob* const job = find_job(state->second.job_id);
+  if (job != nullptr && job->on_decision &&
+      current_time - job->start_time >= context_.settings.hold_timeout)
+    warnings_.record_shed(ShedCause::HoldTimeout, current_time);
   if (job != nullptr && !job->on_decision) {
     job->session_copy = std::make_unique<LoggedSession>(session);
     job->session = job->session_copy.get();
@@ -206,14 +231,19 @@ void ScreeningPipeline::start_job(ScreeningJob job) {
   job.features = extract_features(
       job.session->record.get_view(), job.session->is_answered || job.protocol == Protocol::Udp,
       job.input.messages.empty() ? ByteView() : job.input.messages.front());
+  if (job.frame_index >= ClientHistory::kMinCleanPassCount && !job.session->has_rejected_input)
+    clients_.record_benign_session(job.entry.client, job.start_time);
   rank_job(job, job.start_time);
   sessions_[job.session->session_id].job_id = last_id_;
   ++context_.counters.screening_count;
   schedule_review();
   ScreeningJob& started = jobs_.emplace_hint(jobs_.end(), last_id_, std::move(job))->second;
+  if (started.input.follows_rejection) return enter_stage(started, ScreeningStage::Attribution);
+  if (started.input.continuation == Continuation::TimedOut)
+    return shed_job(started, ShedCause::HoldTimeout);
   if (exceeds_waiting_risk(started, started.start_time) &&
       !sample_budget_.try_take_tokens(started.start_time))
-    return finish_job(started, ScreeningAction::Shed);
+    return shed_job(started, ShedCause::HostileClient);
   enter_stage(started, choose_first_stage(started));
 }
 
@@ -223,7 +253,7 @@ ScreeningJob* ScreeningPipeline::find_job(std::uint64_t job_id) {
 }
 
 ScreenerPool* ScreeningPipeline::find_pool(ScreeningStage stage) {
-  if (stage == ScreeningStage::Candidate || stage >= ScreeningStage::Classification) return nullptr;
+  if (stage == ScreeningStage::Candidate || stage >= ScreeningStage::Unproven) return nullptr;
   if (stage == ScreeningStage::Shared) return &shared_pool_;
   return stage == ScreeningStage::Confirmation ? &confirmation_pool_ : &isolation_pool_;
 }
@@ -234,10 +264,11 @@ void ScreeningPipeline::enter_stage(ScreeningJob& job, ScreeningStage stage, Iso
   job.is_running = false;
   if (ScreenerPool* pool = find_pool(stage))
     return pool->submit_request({job.entry.screening_id, job.entry.client, get_queue_rank(job)});
-  if (stage == ScreeningStage::Candidate) return;
+  if (stage < ScreeningStage::Classification) return;
   job.classification_id = classifications_.enqueue_request(
       {job.entry.client, job.entry.risk,
        [this, &job] {
+         job.is_run_inexact = !job.scope.has_history || !job.session->has_whole_stream();
          return job.describe_session(context_.log, job.stage == ScreeningStage::Classification);
        },
        [this, &job](const ScreeningVerdict& verdict) {
@@ -256,10 +287,11 @@ bool ScreeningPipeline::follow_session(const ScreeningJob& job) {
         std::ranges::any_of(context_.log.find_sources(*job.session, job.input.messages.front()),
                             [this](std::uint64_t session_id) {
                               const LoggedSession* source = context_.log.find_session(session_id);
-                              return source != nullptr && source->replica_number != replica_number_;
+                              return source != nullptr && !source->is_unreplayable &&
+                                     source->replica_number != replica_number_;
                             });
   }
-  if (needs_history) state.has_gap = job.session->record.is_truncated();
+  if (needs_history) state.has_gap = !has_exact_history(job);
   state.replica_number = job.session->replica_number = replica_number_;
   state.followed_frame_count = job.frame_index + job.input.frame_count;
   state.reply_bytes = 0;
@@ -276,27 +308,43 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
                             (!is_shared || jobs_.size() <= kMaxTimerBacklogCount));
   request.set_session_id(is_shared ? job.session->session_id : 0);
   request.set_starts_session(!is_shared || follow_session(job));
-  if (request.starts_session()) {
-    const ObservedSession history = job.describe_session(context_.log, /*includes_input=*/false);
-    std::uint32_t connection_index = 0;
-    for (const ObservedSession& source : history.sources) {
-      const LoggedSession* logged = context_.log.find_session(source.session_id);
-      if (!is_shared || logged == nullptr ||
-          std::exchange(logged->replica_number, replica_number_) != replica_number_ ||
-          job.retry_count > 0)
-        add_history_operations(request, source, ++connection_index);
-    }
-    if (job.scope.has_recent_sessions) {
-      for (const LoggedSession* other :
-           context_.log.list_client_sessions(*job.session, kMaxRecentSessionCount)) {
-        if (std::ranges::count(history.sources, other->session_id, &ObservedSession::session_id) ==
-            0)
-          add_history_operations(request, to_observed_session(*other), ++connection_index);
-      }
-    }
-    add_history_operations(request, history, 0);
-  }
+  job.is_run_inexact =
+      is_shared ? sessions_.at(job.session->session_id).has_gap : !has_exact_history(job);
+  if (request.starts_session()) add_history(job, request);
   add_input_operations(request, job);
+}
+
+bool ScreeningPipeline::uses_archive(const ScreeningJob& job) const {
+  return job.session->archive && sessions_.at(job.session->session_id).needs_archive;
+}
+
+bool ScreeningPipeline::has_exact_history(const ScreeningJob& job) const {
+  return job.scope.has_history && (job.session->has_whole_stream() || uses_archive(job));
+}
+
+void ScreeningPipeline::add_history(ScreeningJob& job, screening_wire::Request& request) {
+  const ObservedSession history =
+      job.describe_session(context_.log, /*includes_input=*/false, uses_archive(job));
+  job.source_ids.clear();
+  const auto add_source = [&](const ObservedSession& source) {
+    job.source_ids.push_back(source.session_id);
+    add_history_operations(request, source, job.source_ids.size());
+  };
+  for (const ObservedSession& source : history.sources) {
+    const LoggedSession* logged = context_.log.find_session(source.session_id);
+    if (job.stage != ScreeningStage::Shared || logged == nullptr ||
+        std::exchange(logged->replica_number, replica_number_) != replica_number_ ||
+        job.retry_count > 0)
+      add_source(source);
+  }
+  if (job.scope.has_recent_sessions) {
+    for (const LoggedSession* other :
+         context_.log.list_client_sessions(*job.session, kMaxRecentSessionCount)) {
+      if (std::ranges::count(job.source_ids, other->session_id) == 0)
+        add_source(to_observed_session(*other));
+    }
+  }
+  add_history_operations(request, history, 0);
 }
 
 void ScreeningPipeline::handle_results(const ScreenerPool& pool,
@@ -317,7 +365,7 @@ void ScreeningPipeline::handle_results(const ScreenerPool& pool,
     ++replica_number_;
     has_shared_replica_hit_ = false;
   }
-  skip_policy_.set_replica_availability(agent_.is_open() && !pool.has_failed(), get_current_time());
+  update_replica_availability(pool.has_failed());
   if (batch.compared_count() == 0) return;
   const std::uint32_t diverged_count = std::min(batch.diverged_count(), batch.compared_count());
   context_.counters.diverged_count += diverged_count;
@@ -342,7 +390,7 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
   if (action == ScreeningAction::Pass && finished.ends_request)
     sessions_.at(session.session_id).boundary_frame_count = end_index;
   if ((action == ScreeningAction::Pass || action == ScreeningAction::PassUnscreened) &&
-      !finished.has_failed_alone) {
+      !finished.has_failed_alone && !finished.has_inexact_failure) {
     clients_.record_pass(finished.entry.client, get_current_time());
     risk_model_.add_benign_input(finished.features);
   }
@@ -350,15 +398,19 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
   if (action == ScreeningAction::Pass && finished.has_reply)
     flood_control_.record_misranked_input(finished.entry.risk);
   if (action == ScreeningAction::PassUnscreened) last_skip_time_ = get_current_time();
-  if (action == ScreeningAction::Block) risk_model_.add_exploit(finished.features);
+  if (action == ScreeningAction::Block) {
+    risk_model_.add_exploit(finished.features);
+    // A UDP flow continues, and the shared replica cannot follow it without the blocked datagram.
+    sessions_.at(session.session_id).failed_frame_count = UINT64_MAX;
+  }
   if (action == ScreeningAction::Shed) {
     clients_.forget_passes(finished.entry.client);
     if (finished.is_probable_exploit())
       clients_.mark_attacking_subnet(finished.entry.client, get_current_time());
   }
   if (finished.on_decision) {
-    if (action == ScreeningAction::Shed) ++context_.counters.shed_count;
-    return finished.on_decision({action, finished.bug_id, finished.discards_history});
+    return finished.on_decision(
+        {action, finished.bug_id, finished.discards_history, finished.has_reply});
   }
   if (action == ScreeningAction::Block && context_.settings.mode == GuardMode::Observe)
     handlers_.on_violation(finished.bug_id, session.client, finished.input.messages.back());
@@ -375,8 +427,15 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
 
 void ScreeningPipeline::finish_unscreened(ScreeningJob& job) {
   ++context_.counters.inconclusive_count;
-  const bool may_pass = skip_policy_.may_pass_unscreened(classify_client(job));
-  finish_job(job, may_pass ? ScreeningAction::PassUnscreened : ScreeningAction::Shed);
+  if (skip_policy_.may_pass_unscreened(classify_client(job)))
+    return finish_job(job, ScreeningAction::PassUnscreened);
+  shed_job(job, ShedCause::Inconclusive);
+}
+
+void ScreeningPipeline::shed_job(ScreeningJob& job, ShedCause cause) {
+  if (job.input.follows_rejection) return finish_job(job, ScreeningAction::Retry);
+  if (job.on_decision) record_shed(cause);
+  finish_job(job, ScreeningAction::Shed);
 }
 
 }  // namespace tocsin

@@ -10,16 +10,19 @@
 #include "guard/screening/risk_model.h"
 #include "guard/screening/screener_pool.h"
 #include "guard/screening/screening_job.h"
+#include "guard/screening/screening_warnings.h"
 #include "guard/screening/skip_policy.h"
+#include "platform/clock.h"
 
 namespace tocsin {
 
 // Screens the input of one service. Input runs once in a shared replica, which follows every
 // session. If a round of that replica fails, its inputs run again in isolation until the failure is
 // explained, and the responsible one is confirmed in a fresh replica. See ScreeningStage.
-// During an attack, probable exploits run in isolation first, and are shed if they delay other
-// input. Invariants:
-// - Input is blocked only after it has committed a violation alone in a fresh replica.
+// During an attack, probable exploits run in isolation first. Invariants:
+// - Input is blocked only after it has committed a violation alone in a fresh replica, and the
+//   client's exact stream has failed: there, or in the shared replica if it is too long to retain.
+// - Input that no replica has run is shed only for a hostile client. Other input waits.
 // - A session has at most one job. Only Shed can be delivered within submit_input.
 // - No screener runs until input needs one.
 class ScreeningPipeline {
@@ -34,9 +37,6 @@ class ScreeningPipeline {
 
   static constexpr std::size_t kMaxBackgroundJobCount = 256;
   static constexpr std::size_t kMaxProbableExploitCount = 256;  // That wait for a replica.
-  // A backlog of this size sheds the input of closed connections after kMaxAbandonedWait.
-  static constexpr std::size_t kMinShedBacklogCount = 128;
-  static constexpr Duration kMaxAbandonedWait = std::chrono::seconds(3);
 
   ScreeningPipeline(EventLoop& loop, AgentChannel& agent, InspectionContext& context,
                     Handlers handlers);
@@ -54,7 +54,6 @@ class ScreeningPipeline {
   // Observe mode: screens the session's last frame, which has been forwarded, unless too many wait.
   void observe_frame(const LoggedSession& session);
   void add_live_reply(const LoggedSession& session, ByteView reply);
-  void mark_client_gone(const LoggedSession& session);
   // The session's DecisionHandler is not called afterwards.
   void end_session(const LoggedSession& session);
 
@@ -68,12 +67,18 @@ class ScreeningPipeline {
   void restart_screeners();
   // Call it when the agent has supplied a back end.
   void resume_screening();
+  // Call it when sessions have waited for the gate or the back end, and may now continue.
+  void handle_backlog_release() { release_time_ = get_current_time(); }
   void attach_screener(std::uint64_t screener_id, FileDescriptor socket);
   void apply_verdict(std::uint64_t classification_id, const ScreeningVerdict& verdict) {
     classifications_.apply_verdict(classification_id, verdict);
   }
   // is_screened: as in BlockEvent.
   void record_block(const asio::ip::address& client, bool is_screened);
+
+  void record_shed(ShedCause cause);
+  // For input that has been waiting for wait_duration.
+  void record_wait(Duration wait_duration);
 
   [[nodiscard]] const ClientHistory& get_clients() const { return clients_; }
   [[nodiscard]] FloodControl& get_flood_control() { return flood_control_; }
@@ -88,10 +93,12 @@ class ScreeningPipeline {
     // the current one.
     std::uint64_t replica_number = 0;
     std::optional<std::uint64_t> followed_frame_count;
-    bool has_gap = false;                               // That history was truncated.
+    bool has_gap = false;        // What it has is not the client's exact stream.
+    bool needs_archive = false;  // Its head and tail have failed.
+    // The client's exact stream is known to fail within this many frames.
+    std::uint64_t failed_frame_count = 0;
     std::size_t reply_bytes = 0;                        // Sent to it since the last input.
     std::optional<std::uint64_t> boundary_frame_count;  // See is_at_request_boundary.
-    bool has_client_gone = false;
   };
 
   // A round of the shared replica that ended in a hit, a crash, a timeout or a new program.
@@ -118,16 +125,24 @@ class ScreeningPipeline {
   [[nodiscard]] ScreenerPool* find_pool(ScreeningStage stage);
   void enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope = {});
   void build_request(ScreeningJob& job, screening_wire::Request& request);
+  [[nodiscard]] bool uses_archive(const ScreeningJob& job) const;
+  [[nodiscard]] bool has_exact_history(const ScreeningJob& job) const;
+  void add_history(ScreeningJob& job, screening_wire::Request& request);
+  void update_replica_availability(bool has_pool_failed);
   void handle_results(const ScreenerPool& pool, const screening_wire::ResultBatch& batch);
   void finish_job(ScreeningJob& job, ScreeningAction action);
   void finish_unscreened(ScreeningJob& job);
+  void shed_job(ScreeningJob& job, ShedCause cause);
   ScreeningJob remove_job(ScreeningJob& job);
   void forget_session(std::uint64_t session_id);
 
   // backlog_review.cpp: which input goes first, skips or is shed.
   [[nodiscard]] ClientClass classify_client(const ScreeningJob& job) const;
-  [[nodiscard]] bool should_skip_in_flood(const asio::ip::address& client, bool is_cut_off,
-                                          TimePoint current_time) const;
+  [[nodiscard]] bool is_hostile(const ScreeningJob& job) const;
+  [[nodiscard]] bool is_released(const LoggedSession& session, TimePoint current_time) const;
+  void review_waiting_jobs(TimePoint current_time);
+  void review_job(ScreeningJob& job, std::size_t untried_count,
+                  std::vector<ScreeningJob*>& probable_exploits, TimePoint current_time);
   [[nodiscard]] ClientClass get_skip_class(const asio::ip::address& client,
                                            TimePoint current_time) const;
   [[nodiscard]] bool should_skip_waiting_job(const ScreeningJob& job, std::size_t backlog_count,
@@ -139,7 +154,6 @@ class ScreeningPipeline {
   [[nodiscard]] float get_queue_rank(const ScreeningJob& job) const;
   void schedule_review();
   void review_backlog();
-  [[nodiscard]] bool is_expendable(const ScreeningJob& job) const;
   void update_ranking(ScreeningJob& job, TimePoint current_time);
   [[nodiscard]] bool exceeds_waiting_risk(const ScreeningJob& job, TimePoint current_time) const;
   void shed_probable_exploits(std::vector<ScreeningJob*> jobs, TimePoint current_time);
@@ -149,11 +163,25 @@ class ScreeningPipeline {
   void handle_result(ScreeningJob& job, const RunResult& result);
   void handle_isolated_failure(ScreeningJob& job, const RunResult& result);
   void handle_finished_run(ScreeningJob& job, const RunResult& result);
+  void handle_lost_run(ScreeningJob& job, const RunResult& result);
+  void record_run(ScreeningJob& job, const RunResult& result);
+  void handle_proving_failure(ScreeningJob& job, const RunResult& result);
+  // Whether the failure of the job's latest run counts against the client.
+  [[nodiscard]] bool is_failure_exact(const ScreeningJob& job) const;
+  // Returns whether the job runs again, with the session's archive.
+  bool retry_with_archive(ScreeningJob& job);
+  void handle_unproven_hit(ScreeningJob& job);
+  void hold_unproven_input(ScreeningJob& job);
+  void await_continuation(ScreeningJob& job);
+  [[nodiscard]] bool needs_run_without_history(const ScreeningJob& job) const;
+  [[nodiscard]] bool needs_end_probe(const ScreeningJob& job) const;
   void continue_after_clean_run(ScreeningJob& job);
   void handle_discarded_input(ScreeningJob& job);
   void record_exploit(const asio::ip::address& client);
   [[nodiscard]] bool should_shed_failure(const ScreeningJob& job);
   void handle_classification(ScreeningJob& job, const ScreeningVerdict& verdict);
+  void handle_violation(ScreeningJob& job, const ScreeningVerdict& verdict);
+  void block_if_exact(ScreeningJob& job);
 
   // failed_rounds.cpp: finding the responsible input.
   void join_failed_round(ScreeningJob* job, const RunResult& result);
@@ -162,6 +190,7 @@ class ScreeningPipeline {
   // Returns true once the round needs no further run.
   bool advance_failed_round(FailedRound& round);
   void resolve_unexplained_round(const FailedRound& round, std::vector<ScreeningJob*>& candidates);
+  void resolve_inexact_failures(const FailedRound& round, std::vector<ScreeningJob*>& candidates);
   void release_candidates(const std::vector<ScreeningJob*>& candidates);
   void replace_reused_replicas();
 
@@ -172,6 +201,7 @@ class ScreeningPipeline {
   RiskModel risk_model_;
   SkipPolicy skip_policy_;
   FloodControl flood_control_;
+  ScreeningWarnings warnings_;
   ScreenerPool shared_pool_;
   ScreenerPool isolation_pool_;
   ScreenerPool confirmation_pool_;
@@ -190,6 +220,8 @@ class ScreeningPipeline {
   TimePoint review_time_;  // The deadline of review_timer_.
   float round_size_ = 0;   // The moving average of the jobs that a failed round would delay.
   TimePoint last_skip_time_;
+  TimePoint release_time_;           // Of the latest backlog.
+  bool has_released_input_ = false;  // Some of it is still waiting.
   bool has_missed_exploit_ = false;  // There was a live hit that skipping does not explain.
   bool has_hit_at_end_of_input_ = false;
   // Until then, reused replicas are no evidence, because a fresh one has refuted a hit.

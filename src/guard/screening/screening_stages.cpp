@@ -29,6 +29,11 @@ bool ScreeningPipeline::has_failed(const ScreeningJob& job, const RunResult& res
 
 void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result) {
   const bool is_lost = result.outcome() == screening_wire::LOST;
+  record_run(job, result);
+  if (job.input.follows_rejection && !is_lost) {
+    job.ends_request = result.has_reply() && !has_failed(job, result);
+    return finish_job(job, job.ends_request ? ScreeningAction::Pass : ScreeningAction::Retry);
+  }
   // A request that was built for the previous replica lacks the logins that only that one had.
   const bool is_stale =
       job.stage == ScreeningStage::Shared && job.replica_number != replica_number_;
@@ -40,20 +45,39 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
       job.stage == ScreeningStage::Shared && (result.is_refused() || result.has_pending_sleep());
   if ((is_stale || is_unfinished) && result.outcome() == screening_wire::CLEAN)
     return enter_stage(job, ScreeningStage::Attribution);
-  if (!is_lost) return handle_finished_run(job, result);
+  is_lost ? handle_lost_run(job, result) : handle_finished_run(job, result);
+}
+
+void ScreeningPipeline::record_run(ScreeningJob& job, const RunResult& result) {
+  job.discards_history |= result.has_skipped_history();
+  job.is_run_inexact |= result.has_skipped_history() || result.is_reopened();
+  if (job.stage == ScreeningStage::Shared)
+    sessions_.at(job.session->session_id).has_gap |= job.is_run_inexact;
+  for (const std::size_t index : result.skipped_connection_indexes()) {
+    if (index == 0 || index > job.source_ids.size()) continue;
+    if (const LoggedSession* source = context_.log.find_session(job.source_ids[index - 1]))
+      source->is_unreplayable = true;
+  }
+}
+
+void ScreeningPipeline::handle_lost_run(ScreeningJob& job, const RunResult& result) {
   if (!result.has_replica_ended() && shared_pool_.is_ready() &&
       !eviction_budget_.try_take_tokens(get_current_time())) {
     skip_policy_.record_overload(ClientClass::Clean, get_current_time());
   }
-  if (++job.retry_count > kMaxRetryCount) return finish_unscreened(job);
-  enter_stage(job, job.stage, job.scope);
+  // The archive may take longer to replay than a screener may be silent.
+  sessions_.at(job.session->session_id).needs_archive = false;
+  if (++job.retry_count <= kMaxRetryCount) return enter_stage(job, job.stage, job.scope);
+  if (job.stage != ScreeningStage::Shared) return finish_unscreened(job);
+  // An isolated replica evicts no session.
+  job.retry_count = 0;
+  enter_stage(job, ScreeningStage::Attribution);
 }
 
 void ScreeningPipeline::handle_finished_run(ScreeningJob& job, const RunResult& result) {
   if (const TimePoint current_time = get_current_time();
       job.stage == ScreeningStage::Shared && !job.is_prechecked)
     flood_control_.replica_delay.add_latency(current_time - job.start_time, current_time);
-  job.discards_history |= result.has_skipped_history();
   if (!result.has_discarded_input()) job.discarded_run_count = 0;
   const bool is_failure = has_failed(job, result);
   if (is_failure && job.stage != ScreeningStage::Shared)
@@ -63,7 +87,8 @@ void ScreeningPipeline::handle_finished_run(ScreeningJob& job, const RunResult& 
       job.stage != ScreeningStage::NoHistory)
     return handle_discarded_input(job);
   // The shared replica took the request for a part of an earlier one, of which bytes are missing.
-  job.discards_history |= job.stage == ScreeningStage::NoHistory && result.has_reply();
+  job.discards_history |=
+      job.stage == ScreeningStage::NoHistory && result.has_reply() && !job.session->archive;
   job.has_reply = result.has_reply();
   job.ends_request = (job.has_reply && !job.input.may_end_inside_request) ||
                      job.input.ends_request || job.stage == ScreeningStage::EndProbe;
@@ -86,27 +111,42 @@ void ScreeningPipeline::handle_finished_run(ScreeningJob& job, const RunResult& 
 void ScreeningPipeline::handle_discarded_input(ScreeningJob& job) {
   if (++job.discarded_run_count < kMaxDiscardedRunCount)
     return enter_stage(job, job.stage, job.scope);
-  if (job.has_failed_alone) return finish_job(job, ScreeningAction::Shed);
+  if (job.has_failed_alone) return shed_job(job, ShedCause::UnconfirmedFailure);
   finish_unscreened(job);
 }
 
-void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
-  const bool is_stream = job.protocol == Protocol::Tcp;
+// After a gap the replica may take an exploit for the rest of an earlier request. A failure without
+// the history proves nothing, so it matters only if the archive can confirm it, or if no execution
+// filter would act.
+bool ScreeningPipeline::needs_run_without_history(const ScreeningJob& job) const {
   const LoggedSession& session = *job.session;
-  if (job.input.messages.empty()) return finish_job(job, ScreeningAction::Pass);
-  if (job.stage < ScreeningStage::NoHistory && is_stream && !job.ends_request && !job.has_reply &&
-      session.is_answered && sessions_.at(session.session_id).has_gap) {
-    return enter_stage(job, ScreeningStage::NoHistory, {.has_history = false});
-  }
+  return !job.ends_request && !job.has_reply && session.is_answered && !job.has_tried_archive &&
+         sessions_.at(session.session_id).has_gap &&
+         (session.archive || !skip_policy_.protection.is_covered || job.input.is_cut_off);
+}
+
+// Once the service has input that is an exploit at the end of the stream, neither closing nor
+// resetting its connection is safe.
+bool ScreeningPipeline::needs_end_probe(const ScreeningJob& job) const {
+  // Such input would pass whatever the probe shows.
+  if (skip_policy_.protection.is_covered && !job.input.is_cut_off && job.on_decision &&
+      (job.input.continuation == Continuation::NotAwaitable ||
+       !(job.session->has_whole_stream() || job.session->archive)))
+    return false;
   // Answered input is far more often a body without a final newline, so only some of it is probed.
   const bool may_be_partial = !job.has_reply || job.is_probable_exploit() ||
                               (classify_client(job) != ClientClass::Clean &&
                                !flood_control_.is_flooded(get_current_time()));
-  // Once the service has such input, neither closing nor resetting its connection is safe.
-  const bool can_fail_at_end = has_hit_at_end_of_input_ ||
-                               context_.filters.depends_on_end_of_input() ||
-                               (!job.ends_request && may_be_partial && job.has_short_history());
-  if (job.stage < ScreeningStage::EndProbe && is_stream && can_fail_at_end)
+  return has_hit_at_end_of_input_ || context_.filters.depends_on_end_of_input() ||
+         job.input.follows_wait || (!job.ends_request && may_be_partial && job.has_short_history());
+}
+
+void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
+  const bool is_stream = job.protocol == Protocol::Tcp;
+  if (job.input.messages.empty()) return finish_job(job, ScreeningAction::Pass);
+  if (job.stage < ScreeningStage::NoHistory && is_stream && needs_run_without_history(job))
+    return enter_stage(job, ScreeningStage::NoHistory, {.has_history = false});
+  if (job.stage < ScreeningStage::EndProbe && is_stream && needs_end_probe(job))
     return enter_stage(job, ScreeningStage::EndProbe, {.has_end_of_input = true});
   // Without a check, a native run shows only the hijacks that crash or run a program. The agent
   // finds the others, at hundreds of times the cost. For unknown bugs it gets a bounded share of
@@ -134,15 +174,78 @@ void ScreeningPipeline::record_exploit(const asio::ip::address& client) {
   schedule_review();
 }
 
+bool ScreeningPipeline::is_failure_exact(const ScreeningJob& job) const {
+  return !job.is_run_inexact ||
+         job.frame_index < sessions_.at(job.session->session_id).failed_frame_count;
+}
+
 void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResult& result) {
+  const screening_wire::Outcome outcome = result.outcome();
+  job.bug_id = BugId::from_bytes(result.bug_id()).value_or(BugId());
+  job.exec_signatures.assign(result.exec_signatures().begin(), result.exec_signatures().end());
+  job.has_failed_at_invented_end =
+      job.scope.has_end_of_input && job.input.continuation != Continuation::EndOfStream &&
+      (result.is_at_end_of_input() || outcome == screening_wire::CLEAN);
+  if (outcome == screening_wire::TIMEOUT ||
+      (is_failure_exact(job) && !job.has_failed_at_invented_end))
+    return handle_proving_failure(job, result);
+  if (!job.has_failed_at_invented_end && retry_with_archive(job)) return;
+  job.has_inexact_failure = true;
+  if (job.round_id != 0 && outcome != screening_wire::CLEAN) {
+    enter_stage(job, ScreeningStage::Candidate);
+    return round_timer_.start_if_idle();
+  }
+  leave_failed_round(job, 1);
+  if (outcome != screening_wire::HIT)
+    return enter_stage(job, ScreeningStage::Classification, job.scope);
+  if (job.has_failed_at_invented_end && job.input.continuation == Continuation::Awaitable)
+    return await_continuation(job);
+  handle_unproven_hit(job);
+}
+
+bool ScreeningPipeline::retry_with_archive(ScreeningJob& job) {
+  SessionState& state = sessions_.at(job.session->session_id);
+  if (!job.session->archive || job.has_tried_archive) return false;
+  job.has_tried_archive = state.needs_archive = true;
+  // Otherwise the gap would fail the shared replica again.
+  if (state.has_gap) state.followed_frame_count.reset();
+  job.scope.has_history = true;
+  enter_stage(job, job.stage, job.scope);
+  return true;
+}
+
+// If the hit is real, the execution filter stops it at the cost of a restart.
+void ScreeningPipeline::handle_unproven_hit(ScreeningJob& job) {
+  if (!skip_policy_.protection.is_covered) return hold_unproven_input(job);
+  if (is_hostile(job)) return shed_job(job, ShedCause::HostileClient);
+  ++context_.counters.inconclusive_count;
+  finish_job(job, ScreeningAction::PassUnscreened);
+}
+
+// A new bug is covered soon after its alert. A datagram would delay the rest of its flow.
+void ScreeningPipeline::hold_unproven_input(ScreeningJob& job) {
+  ++context_.counters.inconclusive_count;
+  if (job.on_decision && job.protocol == Protocol::Tcp)
+    return enter_stage(job, ScreeningStage::Unproven);
+  if (job.input.can_split) return finish_job(job, ScreeningAction::Split);
+  shed_job(job, ShedCause::UncoveredBug);
+}
+
+void ScreeningPipeline::await_continuation(ScreeningJob& job) {
+  if (job.input.continuation != Continuation::Awaitable) return hold_unproven_input(job);
+  finish_job(job, ScreeningAction::AwaitInput);
+}
+
+void ScreeningPipeline::handle_proving_failure(ScreeningJob& job, const RunResult& result) {
   leave_failed_round(job, std::max(result.hit_count(), 1U));
+  // The verifier and the parts of a split batch may have only the head and tail.
+  if (uses_archive(job) && !job.is_run_inexact && result.outcome() != screening_wire::TIMEOUT)
+    sessions_.at(job.session->session_id).failed_frame_count = job.get_end_frame_count();
   const bool is_new_program = result.outcome() == screening_wire::CLEAN;
   const bool is_timeout = result.outcome() == screening_wire::TIMEOUT;
   const bool is_fresh = job.stage == ScreeningStage::Confirmation || result.is_first_run();
-  const bool must_split = job.input.frame_count > 1 && job.on_decision && !is_new_program;
+  const bool must_split = job.input.can_split && !is_new_program;
   job.has_failed_alone = !is_new_program;
-  job.bug_id = BugId::from_bytes(result.bug_id()).value_or(BugId());
-  job.exec_signatures.assign(result.exec_signatures().begin(), result.exec_signatures().end());
   if (job.has_failed_alone && !is_timeout && job.stage != ScreeningStage::Confirmation) {
     const TimePoint current_time = get_current_time();
     record_exploit(job.entry.client);
@@ -157,7 +260,7 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
     has_hit_at_end_of_input_ |= job.input.messages.empty();
     if (is_one_request && !is_fresh && should_shed_failure(job)) {
       clients_.mark_attacker(job.entry.client, current_time);
-      return finish_job(job, ScreeningAction::Shed);
+      return shed_job(job, ShedCause::UnconfirmedFailure);
     }
   }
   if (must_split) return finish_job(job, ScreeningAction::Split);
@@ -183,18 +286,21 @@ bool ScreeningPipeline::should_shed_failure(const ScreeningJob& job) {
 
 void ScreeningPipeline::handle_classification(ScreeningJob& job, const ScreeningVerdict& verdict) {
   if (verdict.outcome == ScreeningOutcome::Inconclusive) {
-    if (job.has_complete_run && !job.has_failed_alone && job.exec_signatures.empty())
+    if (job.has_complete_run && !job.has_failed_alone && !job.has_inexact_failure &&
+        job.exec_signatures.empty())
       return finish_job(job, ScreeningAction::Pass);
     ++context_.counters.inconclusive_count;
-    if (++job.retry_count > kMaxRetryCount) return finish_job(job, ScreeningAction::Shed);
+    if (++job.retry_count > kMaxRetryCount) return shed_job(job, ShedCause::Inconclusive);
     return enter_stage(job, job.stage, job.scope);
   }
-  const bool is_violation = verdict.outcome == ScreeningOutcome::Block;
+  const bool is_violation = verdict.outcome == ScreeningOutcome::Block ||
+                            verdict.outcome == ScreeningOutcome::BlockAtEndOfInput;
   if (job.stage == ScreeningStage::HistoryClassification) {
     job.discards_history |= is_violation;
-    return finish_job(job, is_violation ? ScreeningAction::Retry : ScreeningAction::Block);
+    return is_violation ? finish_job(job, ScreeningAction::Retry) : block_if_exact(job);
   }
-  if (verdict.outcome != ScreeningOutcome::Pass && job.input.frame_count > 1 && job.on_decision)
+  if (is_violation) return handle_violation(job, verdict);
+  if (verdict.outcome != ScreeningOutcome::Pass && job.input.can_split)
     return finish_job(job, ScreeningAction::Split);
   if (verdict.outcome == ScreeningOutcome::EndedEarly && job.discards_history)
     return finish_job(job, ScreeningAction::Retry);
@@ -203,16 +309,28 @@ void ScreeningPipeline::handle_classification(ScreeningJob& job, const Screening
       permitted_exec_signatures_.clear();
     permitted_exec_signatures_.insert(job.exec_signatures.begin(), job.exec_signatures.end());
   }
-  if (!is_violation) return finish_job(job, ScreeningAction::Pass);
+  finish_job(job, ScreeningAction::Pass);
+}
+
+// No check has stopped this violation, so the input never passes on the strength of one.
+void ScreeningPipeline::handle_violation(ScreeningJob& job, const ScreeningVerdict& verdict) {
+  if (job.protocol == Protocol::Tcp && job.input.continuation != Continuation::EndOfStream &&
+      (job.has_failed_at_invented_end || verdict.outcome == ScreeningOutcome::BlockAtEndOfInput))
+    return await_continuation(job);
+  if (job.input.can_split) return finish_job(job, ScreeningAction::Split);
   job.bug_id = verdict.bug_id;
-  if (!job.has_failed_alone) record_exploit(job.entry.client);
+  if (!job.has_failed_alone && is_failure_exact(job)) record_exploit(job.entry.client);
   // The history alone can commit a violation: a UDP flow outlives an exploit that it has delivered,
   // and joining the head and tail of a benign session can form one.
   const bool can_history_violate =
       job.scope.has_history && job.frame_index > 0 && !job.input.messages.empty() &&
       (job.protocol == Protocol::Udp || job.session->record.is_truncated());
   if (can_history_violate) return enter_stage(job, ScreeningStage::HistoryClassification);
-  finish_job(job, ScreeningAction::Block);
+  block_if_exact(job);
+}
+
+void ScreeningPipeline::block_if_exact(ScreeningJob& job) {
+  is_failure_exact(job) ? finish_job(job, ScreeningAction::Block) : hold_unproven_input(job);
 }
 
 }  // namespace tocsin

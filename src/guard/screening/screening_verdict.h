@@ -14,6 +14,8 @@ enum class ScreeningOutcome : std::uint8_t {
   Block,
   // The replay did not reach the last message, or reached a bug whose filter is disabled.
   EndedEarly,
+  // Block, but the violation follows the end of the stream, with which every replay ends.
+  BlockAtEndOfInput,
 };
 
 struct ScreeningVerdict {
@@ -31,6 +33,14 @@ struct ScreeningPolicy {
   bool operator==(const ScreeningPolicy&) const = default;
 };
 
+// What is known of the client's stream after a ScreeningInput.
+enum class Continuation : std::uint8_t {
+  Awaitable,     // More input or the end of the stream may follow, and the input can wait for it.
+  EndOfStream,   // The client has ended its stream.
+  NotAwaitable,  // The batch is full, or the client seems to be waiting for a reply.
+  TimedOut,      // The input has waited for hold_timeout, and nothing has followed.
+};
+
 // Held input of one session, which the service would receive at once.
 struct ScreeningInput {
   Session messages;  // Datagrams, or one run of consecutive frames. Empty: the end of the stream.
@@ -39,6 +49,11 @@ struct ScreeningInput {
   bool ends_request = false;  // The framing shows that the last frame is a whole request.
   // The last frame is a fragment or has an unterminated line, so a reply may answer only its start.
   bool may_end_inside_request = false;
+  bool can_split = false;  // ScreeningAction::Split would give a smaller batch.
+  Continuation continuation = Continuation::NotAwaitable;
+  bool follows_wait = false;  // Its start has had the decision AwaitInput.
+  // A frame has been rejected. The job only finds out whether the earlier ones are whole requests.
+  bool follows_rejection = false;
 };
 
 enum class ScreeningAction : std::uint8_t {
@@ -46,8 +61,10 @@ enum class ScreeningAction : std::uint8_t {
   PassUnscreened,
   Split,  // Screen fewer frames: one of them is responsible for a failure of the replica.
   Block,
-  Shed,  // The input is unscreened and may not pass.
+  Shed,  // The input may not pass, although nothing is proven.
   Retry,
+  // The input would be an exploit if the stream ended after it. Screen it again with what follows.
+  AwaitInput,
 };
 
 struct ScreeningDecision {
@@ -55,6 +72,7 @@ struct ScreeningDecision {
   BugId bug_id;  // For Block.
   // The retained history ends a replica by itself, so it does not describe the live service.
   bool discards_history = false;
+  bool has_reply = false;  // For AwaitInput: the replica has answered the input.
 };
 
 }  // namespace tocsin

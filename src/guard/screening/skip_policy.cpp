@@ -4,18 +4,17 @@
 
 namespace tocsin {
 
+bool SkipPolicy::allows_skipping(bool is_cut_off, TimePoint current_time) const {
+  return protection.is_covered && settings_.skip_screening != ScreeningSkip::Never && !is_cut_off &&
+         current_time >= clean_clients_.suspension_end_time;
+}
+
 bool SkipPolicy::allows_optional_skipping(ClientClass client_class, bool is_cut_off,
                                           TimePoint current_time) const {
-  return protection.is_covered && settings_.skip_screening != ScreeningSkip::Never && !is_cut_off &&
-         current_time >= clean_clients_.suspension_end_time &&
+  return allows_skipping(is_cut_off, current_time) &&
          (client_class == ClientClass::Clean ||
           (client_class == ClientClass::Unknown && !protection.has_live_hit &&
            current_time >= unknown_clients_.suspension_end_time));
-}
-
-bool SkipPolicy::should_skip_in_flood(bool is_cut_off) const {
-  return protection.is_covered && settings_.skip_screening != ScreeningSkip::Never && !is_cut_off &&
-         !protection.has_live_hit;
 }
 
 void SkipPolicy::record_input(TimePoint current_time) {
@@ -36,15 +35,15 @@ void SkipPolicy::record_screener_startup(TimePoint current_time) {
   if (pass_count_ < kMinPassCount) startup_end_time_ = current_time + kMinUntestedWait;
 }
 
-void SkipPolicy::set_replica_availability(bool is_available, TimePoint current_time) {
+void SkipPolicy::set_replica_availability(bool is_available, TimePoint start_time) {
   if (is_available) outage_start_time_.reset();
-  if (!is_available && !outage_start_time_) outage_start_time_ = current_time;
+  if (!is_available && !outage_start_time_) outage_start_time_ = start_time;
 }
 
 bool SkipPolicy::should_skip_all_input(ClientClass client_class, bool is_cut_off,
                                        TimePoint current_time) const {
   if (outage_start_time_ && current_time - *outage_start_time_ >= kMinOutageDuration)
-    return may_pass_unscreened(client_class);
+    return may_pass_unscreened(client_class) && allows_skipping(is_cut_off, current_time);
   return settings_.skip_screening == ScreeningSkip::CleanClients && !protection.has_live_hit &&
          client_class == ClientClass::Clean &&
          allows_optional_skipping(client_class, is_cut_off, current_time);
@@ -92,9 +91,8 @@ void SkipPolicy::record_exploit(ClientClass client_class, TimePoint current_time
   end_time = std::min(std::max(end_time, current_time) + kSuspensionIncrement, max_end_time);
 }
 
-void SkipPolicy::suspend_skipping(TimePoint current_time) {
-  TimePoint& end_time = clean_clients_.suspension_end_time;
-  end_time = std::max(end_time, current_time + kMinUnknownInputWait);
+void SkipPolicy::suspend_skipping(TimePoint end_time) {
+  clean_clients_.suspension_end_time = std::max(clean_clients_.suspension_end_time, end_time);
 }
 
 void SkipPolicy::record_overload(ClientClass client_class, TimePoint current_time) {

@@ -21,8 +21,9 @@ struct WaitingInput {
 // Decides which input passes unscreened. No I/O. Invariants:
 // - Input passes unscreened only if execution filters cover every proven bug, so at worst it costs
 //   a restart.
-// - For a host that is cut off, load is no reason to skip. After a live hit, only a severe overload
-//   is, and only for clean clients.
+// - Input that can wait for a replica never skips for a host that is cut off, under
+//   ScreeningSkip::Never or during a suspension.
+// - After a live hit, only a severe overload is a reason to skip, and only for clean clients.
 class SkipPolicy {
  public:
   // The backlog is an overload once its count times the wait exceeds this. So one request outwaits
@@ -61,9 +62,6 @@ class SkipPolicy {
   // For new input that is neither a probable exploit nor an outlier.
   [[nodiscard]] bool should_skip_usual_input(ClientClass client_class, bool is_cut_off,
                                              TimePoint current_time) const;
-  // For input that is unlike every exploit, when a flood from the benign clients' own addresses
-  // would otherwise fail them.
-  [[nodiscard]] bool should_skip_in_flood(bool is_cut_off) const;
   void record_input(TimePoint current_time);
   // backlog_count inputs are still waiting.
   void record_pass(std::size_t backlog_count) {
@@ -77,12 +75,13 @@ class SkipPolicy {
   // The clients of that class, and those of lower risk, then skip.
   void record_overload(ClientClass client_class, TimePoint current_time);
   void record_exploit(ClientClass client_class, TimePoint current_time);
-  // For a failure whose cause is not yet known. It may be the start of a flood.
-  void suspend_skipping(TimePoint current_time);
+  // For all clients.
+  void suspend_skipping(TimePoint end_time);
   // While a screener has no result yet. Before kMinPassCount passes nothing distinguishes benign
   // input from exploits, so this time does not count towards kMinUntestedWait.
   void record_screener_startup(TimePoint current_time);
-  void set_replica_availability(bool is_available, TimePoint current_time);
+  // An outage counts from start_time, which may be in the future.
+  void set_replica_availability(bool is_available, TimePoint start_time);
 
   // True without a proven bug.
   ScreeningPolicy protection{.is_covered = true, .is_checked = true};
@@ -94,6 +93,7 @@ class SkipPolicy {
     Duration overload_period{};
   };
 
+  [[nodiscard]] bool allows_skipping(bool is_cut_off, TimePoint current_time) const;
   [[nodiscard]] bool allows_optional_skipping(ClientClass client_class, bool is_cut_off,
                                               TimePoint current_time) const;
 

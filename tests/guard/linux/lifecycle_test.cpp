@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "filter/filter.h"
+#include "guard/screening/skip_policy.h"
 #include "platform/child_process.h"
 #include "platform/proxy_confinement.h"
 #include "tests/guard/guard_fixture.h"
@@ -107,13 +108,16 @@ TEST_F(LifecycleTest, repeats_a_screening_request_for_the_next_agent) {
   EXPECT_EQ(get_status().counters.screened_frame_count, 1);
 }
 
-TEST_F(LifecycleTest, serves_under_the_screen_policy_while_no_agent_runs) {
+TEST_F(LifecycleTest, holds_input_under_the_screen_policy_while_no_agent_runs) {
   const ChildProcess process = spawn_detached_guard();
   settings_.gate_policy = GatePolicy::Screen;
+  settings_.hold_timeout = 2 * SkipPolicy::kMinOutageDuration;
   start_guard();
   close_gate();
   guard_.reset();
-  open_connection().exchange_messages();
+  auto [client, service] = open_connection();
+  client.send_bytes("TRIGGER\n");
+  EXPECT_EQ(service.receive_until_end(), "<reset>");
 }
 
 TEST_F(LifecycleTest, attaches_again_after_a_detached_guard_restarts) {
