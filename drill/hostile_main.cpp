@@ -12,6 +12,7 @@
 #include "drill/traffic.h"
 #include "drill/trickle/socket_trickler.h"
 #include "platform/clock.h"
+#include "scenario/command_line.h"
 #include "sim/hostile/hostile_node.h"
 #include "toys/freight/messages.h"
 
@@ -137,7 +138,8 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--bug-id", options.bug_id, "Filter ID of the toy's first bug")->required();
   parser.add_option("--seed", options.seed, "Seed of the drill");
   parser.add_option("--variants", options.variant_count, "Number of the drill's variants");
-  CLI11_PARSE(parser, argument_count, arguments);
+  if (const auto status = tocsin::parse_command_line(parser, argument_count, arguments))
+    return *status;
   std::signal(SIGPIPE, SIG_IGN);
   tocsin::raise_descriptor_limit();
   try {

@@ -10,6 +10,7 @@
 #include "drill/report.h"
 #include "drill/require.h"
 #include "report/html_report.h"
+#include "scenario/command_line.h"
 
 namespace tocsin::drill {
 namespace {
@@ -124,7 +125,8 @@ int run_command(int argument_count, char** arguments) {
         ->check(check_parent_directory);
   }
   parser.get_option("--report")->excludes("--machines");
-  CLI11_PARSE(parser, argument_count, arguments);
+  if (const auto status = tocsin::parse_command_line(parser, argument_count, arguments))
+    return *status;
 
   if (merge->parsed()) {
     return print_report(require_success(merge_records({record_paths.begin(), record_paths.end()})),

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "scenario/command_line.h"
 #include "scenario/summary.h"
 #include "sim/outbreak.h"
 
@@ -144,7 +145,8 @@ int run_command(int argument_count, char** arguments) {
   add_run_options(parser, options);
   parser.set_config("--options-file", "", "TOML file of options; the command line overrides it");
   parser.allow_config_extras(CLI::config_extras_mode::error);
-  CLI11_PARSE(parser, argument_count, arguments);
+  if (const auto status = tocsin::parse_command_line(parser, argument_count, arguments))
+    return *status;
   apply_wan_options(wan, options);
 
   const Result<nlohmann::json> report = simulate_outbreak(options);

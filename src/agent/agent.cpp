@@ -6,7 +6,7 @@
 #include <asio/post.hpp>
 
 #include "agent/control_requests.h"
-#include "config/tls_identities.h"
+#include "config/file_checks.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 #include "roster/roster_update.h"
@@ -23,12 +23,13 @@ overlay::CheckVerdict to_overlay_verdict(Verdict verdict) {
                                      : overlay::CheckVerdict::Inconclusive;
 }
 
-Result<Config> load_reloadable_config(const Config& current) {
-  TOCSIN_ASSIGN_OR_RETURN(config, load_config(current.path));
-  TOCSIN_RETURN_IF_ERROR(load_tls_identities(config));
+// Returns the newest roster.
+Result<std::shared_ptr<const Roster>> check_reloaded_config(Config& config, const Config& current,
+                                                            const PublicKey& current_key) {
+  TOCSIN_ASSIGN_OR_RETURN(identity, check_config_files(config));
   const std::pair<std::string_view, bool> fixed_keys[] = {
       {"data_directory", config.data_directory == current.data_directory},
-      {"key_file", config.key_file == current.key_file},
+      {"key_file", identity.key.get_public_key() == current_key},
       {"listen", config.listen == current.listen},
       {"dscp", config.dscp == current.dscp},
       {"control_socket", config.control_socket == current.control_socket},
@@ -40,7 +41,7 @@ Result<Config> load_reloadable_config(const Config& current) {
     if (!is_unchanged)
       return make_error("{}: a change of {} requires a restart", config.path.string(), key);
   }
-  return config;
+  return identity.roster;
 }
 
 }  // namespace
@@ -67,7 +68,8 @@ Agent::Agent(asio::io_context& io_context, Config config, HostIdentity identity,
 Result<> Agent::start(CompletionHandler handler) {
   TOCSIN_RETURN_IF_ERROR(network_.start(
       make_transport_handlers(), [this] { node_.handle_timer(get_current_time()); }, config_.dscp));
-  directives_.load_directives(config_.operator_key);
+  TOCSIN_RETURN_IF_ERROR(incidents_.load_history());
+  TOCSIN_RETURN_IF_ERROR(directives_.load_directives(config_.operator_key));
   configure_services(config_, std::move(handler));
 
   TOCSIN_ASSIGN_OR_RETURN(entries, archive_.list_entries());
@@ -109,6 +111,7 @@ void Agent::schedule_guard_poll() {
     if (error) return;
     guard_.get_status([this](const Result<std::vector<GuardServiceStatus>>& statuses) {
       if (statuses) guard_statuses_ = *statuses;
+      if (!listen_error_.empty()) follow_roster_address();
       schedule_guard_poll();
     });
   });
@@ -171,7 +174,7 @@ TransportHandlers Agent::make_transport_handlers() {
   return handlers;
 }
 
-void Agent::reload_config(const CompletionHandler& handler) {
+void Agent::reload_config(const CompletionHandler& handler, bool is_roster_only) {
   const auto finish_reload = [this, handler](const Result<>& result) {
     reload_error_ = result ? "" : result.error().message;
     if (result) {
@@ -184,11 +187,20 @@ void Agent::reload_config(const CompletionHandler& handler) {
     }
     handler(result);
   };
-  Result<Config> config = load_reloadable_config(config_);
+  Result<Config> config = load_config(config_.requested_path);
+  if (!config) return finish_reload(forward_error(config));
+  const PublicKey host_key = network_.get_identity().key.get_public_key();
+  const auto adopt_newest_roster = std::bind_front(&Agent::adopt_roster, this);
+  if (is_roster_only && config->operator_key == config_.operator_key) {
+    return handler(
+        load_host_identity(config_).and_then([&](const HostIdentity& identity) -> Result<> {
+          if (identity.key.get_public_key() == host_key)
+            return adopt_newest_roster(identity.roster);
+          return make_error("a change of key_file requires a restart");
+        }));
+  }
   const Result<> result =
-      config.and_then(load_newest_roster).and_then([this](std::shared_ptr<const Roster> roster) {
-        return adopt_roster(std::move(roster));
-      });
+      check_reloaded_config(*config, config_, host_key).and_then(adopt_newest_roster);
   if (!result) return finish_reload(result);
   configure_services(std::move(*config), finish_reload);
 }
@@ -208,7 +220,7 @@ void Agent::configure_services(Config config, CompletionHandler handler) {
     file_config_ = config;
     config_ = imposed_config;
     const Result<> replacement = replace_services();
-    directives_.load_directives(config_.operator_key);
+    directives_.set_operator_key(config_.operator_key);
     apply_directives();
     handler(replacement);
   });
@@ -263,10 +275,21 @@ Result<> Agent::adopt_roster(std::shared_ptr<const Roster> roster) {
   const HostIdentity& identity = network_.get_identity();
   if (roster->get_version() <= identity.roster->get_version()) return {};
   TOCSIN_RETURN_IF_ERROR(network_.set_roster(std::move(roster)));
+  follow_roster_address();
   node_.set_membership(make_membership(*identity.roster), identity.index,
                        network_.get_transport().list_connected_peers(), get_current_time());
+  events_.set_host_name(identity.roster->get_host(identity.index).name);
   events_.write_event("roster_adopted", {{"roster_version", identity.roster->get_version()}});
+  apply_directives();  // The host may be in another site now.
   return {};
+}
+
+void Agent::follow_roster_address() {
+  if (config_.listen) return;
+  const HostIdentity& identity = network_.get_identity();
+  const Result<> result = network_.start_listening(
+      get_default_listen_endpoint(identity.roster->get_host(identity.index).address));
+  listen_error_ = result ? "" : result.error().message;
 }
 
 Result<> Agent::accept_offered_roster(Bytes encoding) {
@@ -274,8 +297,12 @@ Result<> Agent::accept_offered_roster(Bytes encoding) {
   TOCSIN_RETURN_IF_ERROR(
       check_roster_version(network_.get_identity().roster->get_version(), roster->get_version()));
   TOCSIN_RETURN_IF_ERROR(adopt_roster(roster));
-  writer_.submit_write("the new roster",
-                       [config = config_, roster] { return save_roster_update(config, *roster); });
+  writer_.submit_write("the new roster", [config = config_, roster = roster]() -> Result<> {
+    // `roster apply` may have saved a newer one since a failed attempt.
+    const auto saved = load_newest_roster(config);
+    if (saved && (*saved)->get_version() > roster->get_version()) return {};
+    return save_roster_update(config, *roster);
+  });
   return {};
 }
 

@@ -26,7 +26,10 @@ class Agent final : private overlay::HostEnvironment {
   [[nodiscard]] Result<> start(CompletionHandler handler);
 
   // Reads the configuration and roster files again. After an error the old configuration stays.
-  void reload_config(const CompletionHandler& handler);
+  // With is_roster_only it also stays, unless the operator key has changed.
+  void reload_config(const CompletionHandler& handler, bool is_roster_only = false);
+  // The later of this and a directive's deadline opens the service's gate.
+  void set_local_gate_deadline(const std::string& service, TimePoint deadline);
 
   // Applies and spreads a signed directive. Returns whether it is new.
   [[nodiscard]] Result<bool> add_directive(ByteView encoding) {
@@ -34,6 +37,8 @@ class Agent final : private overlay::HostEnvironment {
   }
 
   [[nodiscard]] const HostDirectives& get_directives() const { return directives_; }
+  [[nodiscard]] HostDirectives& get_directives() { return directives_; }
+  [[nodiscard]] const BackgroundWriter& get_writer() const { return writer_; }
   [[nodiscard]] const IncidentHistory& get_incidents() const { return incidents_; }
   [[nodiscard]] IncidentHistory& get_incidents() { return incidents_; }
   // With the modes that directives impose.
@@ -46,6 +51,8 @@ class Agent final : private overlay::HostEnvironment {
   [[nodiscard]] GuardServiceStatus get_recent_guard_status(std::string_view service) const;
   // Why the last reload was refused; empty if it succeeded.
   [[nodiscard]] const std::string& get_reload_error() const { return reload_error_; }
+  // Why the peer port of the newest roster is not open yet.
+  [[nodiscard]] const std::string& get_listen_error() const { return listen_error_; }
 
  private:
   void start_check(overlay::CheckId check_id, const AlertId& alert_id, const Alert& alert,
@@ -76,6 +83,7 @@ class Agent final : private overlay::HostEnvironment {
   void impose_filter_suspensions(const std::string& service, FilterCatalog& catalog);
   void apply_directives();
   Result<> adopt_roster(std::shared_ptr<const Roster> roster);
+  void follow_roster_address();
   Result<> accept_offered_roster(Bytes encoding);
   void record_lease_state(overlay::LeaseState state);
 
@@ -88,8 +96,7 @@ class Agent final : private overlay::HostEnvironment {
   AlertArchive archive_;
   EventLog events_;
   HostDirectives directives_;
-  // By service: the deadline that a directive last gave its gate.
-  std::map<std::string, TimePoint> directed_gate_deadlines_;
+  std::map<std::string, TimePoint> local_gate_deadlines_;  // Of `tocsin gate open`, by service.
   OverlayNetwork network_;
   GuardClient guard_;
   overlay::Node node_;
@@ -98,6 +105,7 @@ class Agent final : private overlay::HostEnvironment {
   std::map<std::string, FilterCatalog> catalogs_;
   ServiceMap services_;
   std::string reload_error_;
+  std::string listen_error_;
   TimePoint lease_deadline_;
   bool has_announced_build_ = false;
   bool is_lease_recorded_open_ = false;

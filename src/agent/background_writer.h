@@ -1,37 +1,51 @@
 #pragma once
 
-#include <spdlog/spdlog.h>
-
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
+#include <condition_variable>
 #include <functional>
-#include <optional>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
 
 #include "common/result.h"
 
 namespace tocsin {
 
-// Saves files in order on a thread that starts on first use, to keep fsync off the event loop.
+// Saves files on a thread that starts on first use, to keep fsync off the event loop. The newest
+// write of each subject is repeated every second until it succeeds, and once more on destruction.
 class BackgroundWriter {
  public:
+  using Write = std::function<Result<>()>;
+  using ResultHandler = std::function<void(const Result<>&)>;
+
   BackgroundWriter() = default;
   BackgroundWriter(const BackgroundWriter&) = delete;
   BackgroundWriter& operator=(const BackgroundWriter&) = delete;
-  ~BackgroundWriter() {
-    if (thread_) thread_->join();
-  }
+  ~BackgroundWriter();
 
-  // A failure is logged with `subject`.
-  void submit_write(std::string subject, std::function<Result<>()> write) {
-    if (!thread_) thread_.emplace(1);
-    asio::post(*thread_, [subject = std::move(subject), write = std::move(write)] {
-      if (const Result<> result = write(); !result)
-        spdlog::error("{} is not saved: {}", subject, result.error().message);
-    });
-  }
+  // Replaces any waiting write of `subject`. `handler` receives the result of the next attempt, on
+  // the writer's thread.
+  void submit_write(const std::string& subject, Write write, ResultHandler handler = {});
+  // Describes each subject whose latest attempt failed.
+  [[nodiscard]] std::vector<std::string> list_failures() const;
 
  private:
-  std::optional<asio::thread_pool> thread_;
+  struct PendingWrite {
+    Write write;
+    std::vector<ResultHandler> handlers;
+  };
+
+  void run_writes();
+  void attempt_write(const std::string& subject, PendingWrite pending);
+
+  mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
+  std::condition_variable condition_;
+  std::map<std::string, PendingWrite> pending_writes_;
+  std::map<std::string, std::string> failures_;
+  bool has_new_write_ = false;
+  bool is_stopping_ = false;
+  std::thread thread_;
 };
 
 }  // namespace tocsin

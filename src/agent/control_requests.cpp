@@ -5,20 +5,18 @@
 namespace tocsin {
 namespace {
 
-Result<> handle_reload_request(Agent& agent, const Json& /*request*/,
-                               const ReplySender& send_reply) {
-  agent.reload_config([send_reply](const Result<>& result) {
-    send_reply(result.map([] { return Json::object(); }));
-  });
+Result<> handle_reload_request(Agent& agent, const Json& request, const ReplySender& send_reply) {
+  agent.reload_config(
+      [send_reply](const Result<>& result) {
+        send_reply(result.map([] { return Json::object(); }));
+      },
+      request.value("roster_only", false));
   return {};
 }
 
 Result<> handle_acknowledge_request(Agent& agent, const Json& /*request*/,
                                     const ReplySender& send_reply) {
   agent.get_incidents().acknowledge_attacks();
-  for (const auto& [name, service] : agent.get_services()) {
-    if (Detector* detector = service->get_detector()) detector->acknowledge_crashes();
-  }
   agent.get_context().events.write_event("attacks_acknowledged");
   send_reply(Json::object());
   return {};

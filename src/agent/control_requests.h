@@ -58,7 +58,8 @@ ControlHandler handle_running_build_request;
 // This host's answer to a peer's fleet status query.
 [[nodiscard]] Bytes encode_self_report(const Agent& agent, std::size_t max_bytes);
 // The conditions of one service that need an operator.
-[[nodiscard]] std::vector<std::string> list_service_warnings(const ProtectedService& service,
+[[nodiscard]] std::vector<std::string> list_service_warnings(const Agent& agent,
+                                                             const ProtectedService& service,
                                                              const GuardServiceStatus& guard);
 // Fails unless `site` is empty or in the roster.
 [[nodiscard]] Result<> check_site_name(const Roster& roster, const std::string& site);

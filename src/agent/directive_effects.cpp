@@ -1,4 +1,6 @@
 // The members of Agent that apply directives to the services.
+#include <spdlog/spdlog.h>
+
 #include "agent/agent.h"
 #include "platform/clock.h"
 
@@ -32,18 +34,20 @@ void Agent::impose_filter_suspensions(const std::string& service, FilterCatalog&
   });
 }
 
+void Agent::set_local_gate_deadline(const std::string& service, TimePoint deadline) {
+  local_gate_deadlines_[service] = deadline;
+  apply_directives();
+}
+
 void Agent::apply_directives() {
   node_.set_directives(directives_.get_set().list_encodings(), get_current_time());
   for (auto& [name, catalog] : catalogs_) impose_filter_suspensions(name, catalog);
   for (const auto& [name, service] : services_) {
     const Directive* directive = find_directive(DirectiveKind::OpenGates, name);
     const TimePoint deadline =
-        directive != nullptr ? directives_.get_deadline(*directive) : TimePoint();
-    // A longer `tocsin gate open` on this host stays.
-    if (std::exchange(directed_gate_deadlines_[name], deadline) == service->get_gate_override() ||
-        deadline > service->get_gate_override()) {
-      service->set_gate_override(deadline);
-    }
+        std::max(local_gate_deadlines_[name],
+                 directive != nullptr ? directives_.get_deadline(*directive) : TimePoint());
+    if (deadline != service->get_gate_override()) service->set_gate_override(deadline);
   }
   const auto get_mode = [](const ServiceConfig& service) { return service.guard.mode; };
   if (pending_configuration_count_ > 0 ||

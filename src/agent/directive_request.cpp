@@ -42,8 +42,13 @@ Result<> handle_directive_request(Agent& agent, const Json& request,
   TOCSIN_RETURN_IF_ERROR(agent.add_directive(encoding));
   const DirectiveSet& set = agent.get_directives().get_set();
   for (const DirectiveSet::Entry& entry : set.get_entries()) {
-    if (entry.encoding != encoding || set.is_superseded(entry.directive)) continue;
-    send_reply(describe_directive(directive));
+    if (entry.encoding != encoding || set.is_superseded(entry.directive, unix_time_ms)) continue;
+    agent.get_directives().save_directives(
+        [send_reply, description = describe_directive(directive)](const Result<>& result) {
+          if (result) return send_reply(description);
+          send_reply(make_error("the directive is in effect, but a restart can lose it: {}",
+                                result.error().message));
+        });
     return {};
   }
   return make_error("a newer directive supersedes this one");

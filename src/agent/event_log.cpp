@@ -12,8 +12,9 @@ void EventLog::write_event(std::string_view name, nlohmann::json fields) {
   fields["host"] = host_name_;
   if (!fields.contains("time_unix_ns")) fields["time_unix_ns"] = get_unix_time_ns();
   const Result<> result = append_line(encode_json(fields) + '\n');
-  if (!result && !has_failed_write_) spdlog::warn("{}: {}", path_.string(), result.error().message);
-  has_failed_write_ = !result;
+  if (!result && write_error_.empty())
+    spdlog::warn("{}: {}", path_.string(), result.error().message);
+  write_error_ = result ? "" : result.error().message;
   observer_(fields);
 }
 

@@ -22,6 +22,9 @@ class EventLog {
 
   // Adds the keys "event", "host" and, unless present, "time_unix_ns" to `fields`.
   void write_event(std::string_view name, nlohmann::json fields = {});
+  void set_host_name(std::string host_name) { host_name_ = std::move(host_name); }
+  // Empty if the latest event was written.
+  [[nodiscard]] const std::string& get_write_error() const { return write_error_; }
 
  private:
   Result<> append_line(const std::string& line);
@@ -31,7 +34,7 @@ class EventLog {
   Observer observer_;
   FileDescriptor file_;
   FileMetadata opened_metadata_;
-  bool has_failed_write_ = false;
+  std::string write_error_;
 };
 
 }  // namespace tocsin

@@ -72,7 +72,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
         agent.get_incidents().get_bugs(),
         [&](const auto& bug) { return bug.service() == entry.name() && bug.is_retired(); }));
     entry.set_has_warning(
-        !list_service_warnings(*service, agent.get_recent_guard_status(name)).empty());
+        !list_service_warnings(agent, *service, agent.get_recent_guard_status(name)).empty());
   }
   if (const auto directives = agent.get_directives().get_set().get_entries(); !directives.empty())
     report.set_newest_directive_unix_ms(directives.front().directive.issue_unix_ms);

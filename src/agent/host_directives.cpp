@@ -1,7 +1,11 @@
 #include "agent/host_directives.h"
 
-#include <asio/io_context.hpp>
+#include <spdlog/spdlog.h>
 
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
+#include "agent/saved_state.h"
 #include "directive/directive.pb.h"
 #include "platform/clock.h"
 #include "platform/files.h"
@@ -16,34 +20,61 @@ HostDirectives::HostDirectives(asio::io_context& io_context, Path path, Backgrou
       on_change_(std::move(on_change)),
       timer_(io_context) {}
 
-void HostDirectives::load_directives(const PublicKey& operator_key) {
-  if (std::exchange(operator_key_, operator_key) == operator_key) return;
-  // Peers supply what a missing or damaged file lacks.
+Result<> HostDirectives::load_directives(const PublicKey& operator_key) {
+  operator_key_ = operator_key;
   directive_wire::SavedDirectives saved;
-  saved.ParseFromString(read_file(path_).value_or(""));
-  for (Bytes& encoding : std::exchange(set_, {}).list_encodings())
-    saved.add_encodings(std::move(encoding));
-  for (const Bytes& encoding : saved.encodings())
-    std::ignore = set_.add_directive(encoding, operator_key_);
+  TOCSIN_RETURN_IF_ERROR(load_saved_message(path_, saved));
+  for (const Bytes& encoding : saved.encodings()) {
+    if (const auto result = set_.add_directive(encoding, operator_key_); !result)
+      spdlog::warn("{}: ignored a directive: {}", path_.string(), result.error().message);
+  }
   update_time();
+  return {};
+}
+
+void HostDirectives::set_operator_key(const PublicKey& operator_key) {
+  if (std::exchange(operator_key_, operator_key) == operator_key) return;
+  for (const auto& [directive, encoding] : set_.get_entries()) {
+    if (directive.duration_ms > 0 && !set_.is_superseded(directive, unix_time_ms_))
+      dropped_expiry_unix_ms_ = std::max(dropped_expiry_unix_ms_, directive.get_expiry_unix_ms());
+  }
+  set_ = {};
+  // The file may hold directives of this key, if a mistaken change is being undone.
+  std::ignore = load_directives(operator_key);
+}
+
+bool HostDirectives::has_dropped_directive() const {
+  return set_.get_entries().empty() && get_unix_time_ms() < dropped_expiry_unix_ms_;
 }
 
 Result<bool> HostDirectives::add_directive(ByteView encoding) {
   TOCSIN_ASSIGN_OR_RETURN(is_new, set_.add_directive(encoding, operator_key_));
   if (!is_new) return false;
   update_time();
-  directive_wire::SavedDirectives saved;
   for (const DirectiveSet::Entry& entry : set_.get_entries()) {
-    saved.add_encodings(entry.encoding);
     if (entry.encoding == encoding)
       events_.write_event("directive_received",
                           {{"directive", describe_directive(entry.directive)}});
   }
-  writer_.submit_write("a directive", [path = path_, content = saved.SerializeAsString()] {
-    return write_file_atomically(path, content);
-  });
+  save_directives();
   on_change_();
   return true;
+}
+
+void HostDirectives::save_directives(BackgroundWriter::ResultHandler handler) {
+  directive_wire::SavedDirectives saved;
+  for (const DirectiveSet::Entry& entry : set_.get_entries()) saved.add_encodings(entry.encoding);
+  writer_.submit_write(
+      "the directives",
+      [path = path_, content = saved.SerializeAsString()] {
+        return write_file_atomically(path, content);
+      },
+      [executor = timer_.get_executor(),
+       handler = std::move(handler)](const Result<>& result) mutable {
+        // What the handler owns must be destroyed on the event loop.
+        if (handler)
+          asio::post(executor, [handler = std::exchange(handler, {}), result] { handler(result); });
+      });
 }
 
 bool HostDirectives::update_time() {
@@ -69,11 +100,19 @@ TimePoint HostDirectives::get_deadline(const Directive& directive) const {
   return update_time_ + std::chrono::milliseconds(directive.get_expiry_unix_ms() - unix_time_ms_);
 }
 
-nlohmann::json HostDirectives::describe_directives(std::string_view site) const {
+nlohmann::json HostDirectives::describe_directives(std::string_view site,
+                                                   const std::vector<std::string>& services) const {
   nlohmann::json descriptions = nlohmann::json::array();
-  for (const auto& [directive, encoding] : set_.get_entries()) {
+  for (const DirectiveSet::Entry& entry : set_.get_entries()) {
+    const Directive& directive = entry.directive;
     const DirectiveState state = get_directive_state(directive, unix_time_ms_);
-    if (state == DirectiveState::Expired || set_.is_superseded(directive) ||
+    const auto is_superseded = [&](std::string_view service) {
+      return set_.is_superseded(directive, unix_time_ms_, site, service);
+    };
+    const bool has_ended = directive.service.empty() && !services.empty()
+                               ? std::ranges::all_of(services, is_superseded)
+                               : is_superseded(directive.service);
+    if (state == DirectiveState::Expired || has_ended ||
         (!directive.site.empty() && directive.site != site))
       continue;
     descriptions.emplace_back(describe_directive(directive))["in_effect"] =

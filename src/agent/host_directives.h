@@ -18,9 +18,13 @@ class HostDirectives {
   HostDirectives(asio::io_context& io_context, Path path, BackgroundWriter& writer,
                  EventLog& events, std::function<void()> on_change);
 
-  // Replaces the set by those saved or held directives that operator_key has signed.
-  void load_directives(const PublicKey& operator_key);
+  [[nodiscard]] Result<> load_directives(const PublicKey& operator_key);
+  // Drops the directives that operator_key has not signed.
+  void set_operator_key(const PublicKey& operator_key);
+  // Returns whether the directive is new. It is then saved in the background.
   [[nodiscard]] Result<bool> add_directive(ByteView encoding);
+  // `handler` runs on the event loop, after the first attempt.
+  void save_directives(BackgroundWriter::ResultHandler handler = {});
 
   // Returns null if none applies.
   [[nodiscard]] const Directive* find_current_directive(const DirectiveTarget& target) const {
@@ -28,8 +32,11 @@ class HostDirectives {
   }
   [[nodiscard]] TimePoint get_deadline(const Directive& directive) const;
   [[nodiscard]] const DirectiveSet& get_set() const { return set_; }
-  // Lists those for `site` that are neither expired nor superseded.
-  [[nodiscard]] nlohmann::json describe_directives(std::string_view site) const;
+  // Lists those that are not expired, nor superseded on a host of `site` with these services.
+  [[nodiscard]] nlohmann::json describe_directives(std::string_view site,
+                                                   const std::vector<std::string>& services) const;
+  // Whether a replacement of the operator key has ended a directive before its expiry.
+  [[nodiscard]] bool has_dropped_directive() const;
 
  private:
   // Returns whether the state of any directive changed.
@@ -42,6 +49,7 @@ class HostDirectives {
   PublicKey operator_key_;
   DirectiveSet set_;
   std::int64_t unix_time_ms_ = 0;  // At update_time_.
+  std::int64_t dropped_expiry_unix_ms_ = 0;
   TimePoint update_time_;
   asio::steady_timer timer_;
 };

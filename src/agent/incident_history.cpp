@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <nlohmann/json.hpp>
 
+#include "agent/saved_state.h"
 #include "common/endpoint.h"
 
 namespace tocsin {
@@ -29,11 +30,9 @@ void add_source(fleet_wire::BugReport& bug, const std::string& address, std::uin
 }  // namespace
 
 IncidentHistory::IncidentHistory(asio::io_context& io_context, Path path, BackgroundWriter& writer)
-    : path_(std::move(path)), writer_(writer), save_timer_(io_context) {
-  if (!history_.ParseFromString(read_file(path_).value_or(""))) {
-    spdlog::warn("{} is damaged; fleet status may omit earlier attacks", path_.string());
-  }
-}
+    : path_(std::move(path)), writer_(writer), save_timer_(io_context) {}
+
+Result<> IncidentHistory::load_history() { return load_saved_message(path_, history_); }
 
 IncidentHistory::~IncidentHistory() {
   if (is_save_pending_) save_history();
@@ -56,7 +55,27 @@ fleet_wire::BugReport& IncidentHistory::find_or_add_bug(const std::string& servi
   return bug;
 }
 
+std::string IncidentHistory::get_unexplained_crash(std::string_view service) const {
+  for (const fleet_wire::UnexplainedCrash& crash : history_.crashes()) {
+    if (crash.service() == service) return crash.reason();
+  }
+  return {};
+}
+
+void IncidentHistory::record_crash(const std::string& service, const std::string& reason) {
+  auto& crashes = *history_.mutable_crashes();
+  const auto entry = std::find_if(crashes.begin(), crashes.end(),
+                                  [&](const auto& crash) { return crash.service() == service; });
+  fleet_wire::UnexplainedCrash& crash = entry == crashes.end() ? *crashes.Add() : *entry;
+  if (crash.reason() == reason) return;
+  crash.set_service(service);
+  crash.set_reason(reason);
+  save_history();
+}
+
 void IncidentHistory::add_event(const nlohmann::json& event) {
+  if (event.at("event") == "crash_unexplained")
+    return record_crash(event.value("service", ""), event.value("reason", ""));
   if (!event.contains("filter_id")) return;
   fleet_wire::BugReport& bug = find_or_add_bug(
       event.value("service", ""), decode_hex(event.value("filter_id", "")).value_or(""));
@@ -99,6 +118,7 @@ void IncidentHistory::acknowledge_attacks() {
     bug.clear_reach_time();
     bug.clear_sources();
   }
+  history_.clear_crashes();
   save_history();
 }
 

@@ -19,13 +19,17 @@ class IncidentHistory {
   IncidentHistory& operator=(const IncidentHistory&) = delete;
   ~IncidentHistory();
 
+  [[nodiscard]] Result<> load_history();
   void add_event(const nlohmann::json& event);
-  // Forgets that exploits reached the host, and their sources.
+  // Forgets that exploits reached the host, their sources, and crashes without an alert.
   void acknowledge_attacks();
 
   [[nodiscard]] const auto& get_bugs() const { return history_.bugs(); }
+  // Empty unless the service has crashed without an alert.
+  [[nodiscard]] std::string get_unexplained_crash(std::string_view service) const;
 
  private:
+  void record_crash(const std::string& service, const std::string& reason);
   fleet_wire::BugReport& find_or_add_bug(const std::string& service, const Bytes& filter_id);
   void save_history();
 

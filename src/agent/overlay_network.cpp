@@ -13,7 +13,7 @@ std::shared_ptr<const overlay::Membership> make_membership(const Roster& roster)
     const RosterHost host = roster.get_host(index);
     members.push_back({.host_id = overlay::compute_host_id(host.public_key.get_bytes()),
                        .site_index = roster.get_site_index(index),
-                       .is_counted = host.is_installed && !host.is_intermittent});
+                       .is_counted = host.is_counted()});
   }
   return std::make_shared<overlay::Membership>(roster.get_version(), std::move(members));
 }
@@ -37,6 +37,13 @@ Result<> OverlayNetwork::set_roster(std::shared_ptr<const Roster> roster) {
   identity_.index = index;
   identity_.roster = std::move(roster);
   return {};
+}
+
+bool OverlayNetwork::has_counted_host() const {
+  for (HostIndex index = 0; index < identity_.roster->get_host_count(); ++index) {
+    if (identity_.roster->get_host(index).is_counted()) return true;
+  }
+  return false;
 }
 
 bool OverlayNetwork::verify_statement(HostIndex signer, ByteView statement, ByteView signature) {

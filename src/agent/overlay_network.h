@@ -25,6 +25,11 @@ class OverlayNetwork final : public overlay::NetworkEnvironment {
   // Fails, and changes nothing, if the host's key is not in `roster`.
   [[nodiscard]] Result<> set_roster(std::shared_ptr<const Roster> roster);
 
+  [[nodiscard]] Result<> start_listening(const Endpoint& endpoint) {
+    return transport_->start_listening(endpoint);
+  }
+
+  [[nodiscard]] bool has_counted_host() const;
   [[nodiscard]] const HostIdentity& get_identity() const { return identity_; }
   [[nodiscard]] const Transport& get_transport() const { return *transport_; }
 

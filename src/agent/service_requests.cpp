@@ -124,7 +124,7 @@ Result<> handle_gate_open_request(Agent& agent, const Json& request,
   if (!selected_name.empty()) TOCSIN_RETURN_IF_ERROR(select_service(agent, selected_name));
   for (const auto& [name, service] : agent.get_services()) {
     if (!selected_name.empty() && name != selected_name) continue;
-    service->set_gate_override(get_current_time() + duration);
+    agent.set_local_gate_deadline(name, get_current_time() + duration);
     agent.get_context().events.write_event("gate_overridden",
                                            {{"service", name},
                                             {"duration_ms", to_milliseconds(duration)},

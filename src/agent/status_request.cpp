@@ -1,6 +1,7 @@
 #include "agent/control_requests.h"
 #include "agent/lease_status.h"
 #include "agent/listener_health.h"
+#include "agent/saved_state.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -152,6 +153,16 @@ std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeSt
   std::ranges::move(list_lease_warnings(node, *agent.get_network().get_identity().roster),
                     std::back_inserter(warnings));
   add_warning("the store cannot save", agent.get_context().store.get_status().last_error);
+  std::ranges::move(agent.get_writer().list_failures(), std::back_inserter(warnings));
+  add_warning("events are being lost", agent.get_context().events.get_write_error());
+  add_warning("saved data was damaged, and filters or settings may be lost",
+              describe_damaged_files(agent.get_config().data_directory));
+  if (agent.get_directives().has_dropped_directive())
+    warnings.emplace_back("the new operator key has ended every directive; issue them again");
+  if (!agent.get_network().has_counted_host())
+    warnings.emplace_back(
+        "the roster counts no host, so the gate stays open when this one is cut off");
+  add_warning("the roster has a new peer port", agent.get_listen_error());
   add_warning("the last reload was refused", agent.get_reload_error());
   for (const std::string& warning : transport.recent_warnings) add_warning("peer link", warning);
   return warnings;
@@ -174,11 +185,13 @@ Json describe_host(const Agent& agent,
               {"lease", describe_lease(node, *identity.roster, identity.index, get_current_time())},
               {"overlay", describe_overlay(node, transport, *identity.roster)},
               {"warnings", list_warnings(agent, node, transport)}};
-  status["directives"] = agent.get_directives().describe_directives(host.site);
+  std::vector<std::string> service_names;
+  for (const auto& [name, service] : agent.get_services()) service_names.push_back(name);
+  status["directives"] = agent.get_directives().describe_directives(host.site, service_names);
   for (const Json& directive : status["directives"]) {
     if (directive.at("in_effect") == false)
       status["warnings"].push_back(
-          "a directive is not in effect: this host's clock is over a day behind");
+          "a directive is not in effect: this host's clock is over a day behind the issuer's");
   }
   if (!guard_statuses)
     status["warnings"].push_back("the guard does not answer: " + guard_statuses.error().message);
@@ -189,7 +202,7 @@ Json describe_host(const Agent& agent,
   Json services = Json::array();
   for (const auto& [name, service] : agent.get_services()) {
     services.push_back(describe_service(*service, guard_by_name[name]));
-    for (std::string& warning : list_service_warnings(*service, guard_by_name[name]))
+    for (std::string& warning : list_service_warnings(agent, *service, guard_by_name[name]))
       status["warnings"].push_back(std::move(warning));
   }
 
@@ -215,7 +228,7 @@ Json describe_host(const Agent& agent,
 
 }  // namespace
 
-std::vector<std::string> list_service_warnings(const ProtectedService& service,
+std::vector<std::string> list_service_warnings(const Agent& agent, const ProtectedService& service,
                                                const GuardServiceStatus& guard) {
   std::vector<std::string> warnings;
   const auto add_warning = [&](std::string_view condition, const std::string& reason) {
@@ -231,7 +244,8 @@ std::vector<std::string> list_service_warnings(const ProtectedService& service,
   add_warning("keeps a demoted filter because its check is inconclusive",
               service.get_reverifier().describe_stalled_check());
   const DetectorHealth health = get_detector_health(service);
-  add_warning("crashed without an alert", health.unexplained_crash_reason);
+  add_warning("crashed without an alert",
+              agent.get_incidents().get_unexplained_crash(service.get_config().name));
   if (health.has_low_fidelity()) {
     add_warning("has a low replay fidelity, so an exploit may give no alert",
                 fmt::format("{} of {} sampled sessions replay as they ran live",

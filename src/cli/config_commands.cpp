@@ -2,8 +2,7 @@
 
 #include "cli/agent_client.h"
 #include "cli/command_groups.h"
-#include "config/host_identity.h"
-#include "config/tls_identities.h"
+#include "config/file_checks.h"
 
 namespace tocsin {
 namespace {
@@ -14,51 +13,9 @@ struct CheckOptions {
   bool is_json = false;
 };
 
-Result<> check_path_exists(std::string_view key, const std::string& path) {
-  if (std::error_code error; !exists(std::filesystem::status(path, error))) {
-    return make_error("{}=\"{}\": {}", key, escape_bytes(path), error.message());
-  }
-  return {};
-}
-
-Result<> check_service_files(const SupervisorSettings& settings) {
-  if (!settings.working_directory.empty()) {
-    TOCSIN_RETURN_IF_ERROR(check_path_exists("working_directory", settings.working_directory));
-  }
-  // With `tocsin exec` the service's own user reads the files, and this user may not see them.
-  if (settings.command.empty()) {
-    return {};
-  }
-  for (const std::string& path : settings.replica.files) {
-    TOCSIN_RETURN_IF_ERROR(check_path_exists("replica.files", path));
-  }
-  for (const SeedData& seed : settings.replica.seed_data) {
-    TOCSIN_RETURN_IF_ERROR(check_path_exists("replica.seed_data.source", seed.source));
-  }
-  // A bare program name is searched in the agent's PATH, which may differ from this command's.
-  const Path program = settings.command.front();
-  return program.has_parent_path()
-             ? check_path_exists("command", (settings.working_directory / program).string())
-             : Result<>();
-}
-
-Result<> check_files(const Config& config) {
-  TOCSIN_RETURN_IF_ERROR(load_host_identity(config));
-  for (const ServiceConfig& service : config.services) {
-    if (const Result<> result = check_service_files(service.supervisor); !result) {
-      return make_error("{}: service \"{}\": {}", config.path.string(), service.name,
-                        result.error().message);
-    }
-  }
-  return {};
-}
-
 Result<> check_config(const CheckOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
-  if (!options.is_syntax_only) {
-    TOCSIN_RETURN_IF_ERROR(check_files(config));
-    TOCSIN_RETURN_IF_ERROR(load_tls_identities(config));
-  }
+  if (!options.is_syntax_only) TOCSIN_RETURN_IF_ERROR(check_config_files(config));
   nlohmann::json services = nlohmann::json::array();
   std::string text = fmt::format("{} is valid, with service_count={}\n", config.path.string(),
                                  config.services.size());

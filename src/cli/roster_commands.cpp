@@ -109,7 +109,8 @@ Result<> apply_roster(const RosterOptions& options) {
   }
   TOCSIN_ASSIGN_OR_RETURN(is_agent_running, has_local_listener(config.control_socket));
   if (is_agent_running) {
-    if (const auto reply = send_control_request(config.control_socket, {{"command", "reload"}});
+    if (const auto reply = send_control_request(config.control_socket,
+                                                {{"command", "reload"}, {"roster_only", true}});
         !reply) {
       return make_error("the roster is saved, but the agent's reload failed: {}",
                         reply.error().message);

@@ -143,7 +143,9 @@ Result<Config> load_config(const Path& path) {
   if (error) {
     return make_error("cannot resolve the directory of {}: {}", path.string(), error.message());
   }
-  return parse_config(text, directory / path.filename());
+  TOCSIN_ASSIGN_OR_RETURN(config, parse_config(text, directory / path.filename()));
+  config.requested_path = std::filesystem::absolute(path, error);
+  return config;
 }
 
 Result<Path> load_key_path(const Path& config_path) {

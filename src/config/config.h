@@ -34,7 +34,8 @@ struct ServiceConfig {
 
 // Invariants: every path is absolute, and service names and listeners are unique.
 struct Config {
-  Path path;  // The configuration file.
+  Path path;            // The configuration file.
+  Path requested_path;  // The same, with the symbolic links that a reload follows again.
   Path data_directory;
   Path key_file;
   Path roster_file;

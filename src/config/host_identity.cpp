@@ -25,6 +25,13 @@ Result<> write_roster(const Path& path, const Roster& roster) {
   return {};
 }
 
+tl::unexpected<Error> make_file_error(const Config& config, std::string_view key, const Path& value,
+                                      const Error& error) {
+  return make_error("{}: {}=\"{}\": {}", config.path.string(), key, value.string(), error.message);
+}
+
+}  // namespace
+
 Endpoint get_default_listen_endpoint(const Endpoint& roster_address) {
   if (is_loopback(roster_address)) {
     return roster_address;
@@ -32,13 +39,6 @@ Endpoint get_default_listen_endpoint(const Endpoint& roster_address) {
   const bool is_ipv6 = roster_address.address.find(':') != std::string::npos;
   return {is_ipv6 ? "::" : "0.0.0.0", roster_address.port};
 }
-
-tl::unexpected<Error> make_file_error(const Config& config, std::string_view key, const Path& value,
-                                      const Error& error) {
-  return make_error("{}: {}=\"{}\": {}", config.path.string(), key, value.string(), error.message);
-}
-
-}  // namespace
 
 Result<HostIdentity> load_host_identity(const Config& config) {
   const auto key = PrivateKey::load(config.key_file);
@@ -58,6 +58,9 @@ Result<HostIdentity> load_host_identity(const Config& config) {
 Result<std::shared_ptr<const Roster>> load_newest_roster(const Config& config) {
   const Path update_path = get_roster_update_path(config);
   const auto provisioned = Roster::load(config.roster_file, config.operator_key);
+  // A read error must not bring back an older roster.
+  if (std::error_code error; exists(update_path, error))
+    TOCSIN_RETURN_IF_ERROR(read_file(update_path));
   const auto update = Roster::load(update_path, config.operator_key);
   if (provisioned && update) {
     return (*update)->get_version() > (*provisioned)->get_version() ? update : provisioned;

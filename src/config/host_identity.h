@@ -18,10 +18,13 @@ struct HostIdentity {
   Endpoint listen_endpoint;
 };
 
+[[nodiscard]] Endpoint get_default_listen_endpoint(const Endpoint& roster_address);
+
 // Fails if the key is not in the roster.
 [[nodiscard]] Result<HostIdentity> load_host_identity(const Config& config);
 
-// Fails only if neither file is valid; logs a warning if one exists and is invalid.
+// Fails if neither file is valid or the update is unreadable; logs a warning if one exists and is
+// invalid.
 [[nodiscard]] Result<std::shared_ptr<const Roster>> load_newest_roster(const Config& config);
 
 // These replace roster_file and DATA/roster.signed. They block until the file is durable.

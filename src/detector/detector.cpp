@@ -91,7 +91,6 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
         timer_(io_context),
         shadow_budget_(settings.shadow_cpu_share) {}
 
-  void acknowledge_crashes() { unexplained_crash_reason_.clear(); }
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
   [[nodiscard]] bool is_analysing() const {
@@ -100,8 +99,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   }
   [[nodiscard]] DetectorHealth get_health() const {
     return {shadow_results_.size(),
-            static_cast<std::size_t>(std::ranges::count(shadow_results_, true)),
-            unexplained_crash_reason_};
+            static_cast<std::size_t>(std::ranges::count(shadow_results_, true))};
   }
 
   void report_crash(std::optional<std::uint64_t> target_address) {
@@ -425,12 +423,11 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     const TracedCrash crash = *std::exchange(traced_crash_, std::nullopt);
     if (crash.crash_count == 0) return;
     counters_.unexplained_crash_count += crash.crash_count;
-    unexplained_crash_reason_ =
+    const std::string reason =
         crash.is_reproduced
             ? "a recent session crashes a replica too, but commits no provable violation"
             : "no recent session crashes a replica";
-    if (handlers_.on_unexplained_crash && !is_stopped_)
-      handlers_.on_unexplained_crash(unexplained_crash_reason_);
+    if (handlers_.on_unexplained_crash && !is_stopped_) handlers_.on_unexplained_crash(reason);
   }
 
   WorkerPool& pool_;
@@ -451,7 +448,6 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   TimePoint search_start_time_;
   TimePoint last_violation_time_ = TimePoint::min();
   std::optional<TracedCrash> traced_crash_;
-  std::string unexplained_crash_reason_;
   DesignedCalls designed_calls_;
   std::vector<Bug> bugs_in_analysis_;
   std::list<asio::steady_timer> retry_timers_;
@@ -487,8 +483,6 @@ void Detector::screen_session(ObservedSession session, WorkerPool::SessionHandle
 }
 
 bool Detector::is_analysing() const { return implementation_->is_analysing(); }
-
-void Detector::acknowledge_crashes() { implementation_->acknowledge_crashes(); }
 
 DetectorHealth Detector::get_health() const { return implementation_->get_health(); }
 

@@ -41,7 +41,6 @@ struct DetectorHealth {
   // Of the latest shadow replays: how many there were, and how many got as far as the live session.
   std::size_t sample_count = 0;
   std::size_t faithful_count = 0;
-  std::string unexplained_crash_reason;  // That of the latest such crash.
 
   [[nodiscard]] bool has_low_fidelity() const {
     return sample_count >= 5 && 2 * faithful_count < sample_count;
@@ -86,8 +85,6 @@ class Detector {
 
   [[nodiscard]] DetectorCounters get_counters() const;
   [[nodiscard]] DetectorHealth get_health() const;
-  // Clears DetectorHealth::unexplained_crash_reason.
-  void acknowledge_crashes();
   // True while a reported event may still lead to on_detection.
   [[nodiscard]] bool is_analysing() const;
 

@@ -8,6 +8,10 @@ namespace {
 
 constexpr std::int64_t kMaxClockLagMs = std::int64_t{24} * 3600 * 1000;
 
+bool is_premature(const Directive& directive, std::int64_t unix_time_ms) {
+  return unix_time_ms + kMaxClockLagMs < directive.issue_unix_ms;
+}
+
 bool matches_target(const Directive& directive, const DirectiveTarget& target) {
   return directive.kind == target.kind &&
          (directive.site.empty() || directive.site == target.site) &&
@@ -23,8 +27,8 @@ bool matches_target(const Directive& directive, const DirectiveTarget& target) {
 DirectiveState get_directive_state(const Directive& directive, std::int64_t unix_time_ms) {
   if (directive.duration_ms == 0 || unix_time_ms >= directive.get_expiry_unix_ms())
     return DirectiveState::Expired;
-  return unix_time_ms + kMaxClockLagMs < directive.issue_unix_ms ? DirectiveState::Premature
-                                                                 : DirectiveState::Current;
+  return is_premature(directive, unix_time_ms) ? DirectiveState::Premature
+                                               : DirectiveState::Current;
 }
 
 Result<bool> DirectiveSet::add_directive(ByteView encoding, const PublicKey& operator_key) {
@@ -43,19 +47,23 @@ Result<bool> DirectiveSet::add_directive(ByteView encoding, const PublicKey& ope
 const Directive* DirectiveSet::find_current_directive(const DirectiveTarget& target,
                                                       std::int64_t unix_time_ms) const {
   for (const auto& [directive, encoding] : entries_) {
-    if (!matches_target(directive, target)) continue;
+    if (!matches_target(directive, target) || is_premature(directive, unix_time_ms)) continue;
     return get_directive_state(directive, unix_time_ms) == DirectiveState::Current ? &directive
                                                                                    : nullptr;
   }
   return nullptr;
 }
 
-bool DirectiveSet::is_superseded(const Directive& directive) const {
+bool DirectiveSet::is_superseded(const Directive& directive, std::int64_t unix_time_ms,
+                                 std::string_view site, std::string_view service) const {
+  if (site.empty()) site = directive.site;
+  if (service.empty()) service = directive.service;
   for (const Entry& newer : entries_) {
     if (&newer.directive == &directive) break;
+    if (is_premature(newer.directive, unix_time_ms) && !is_premature(directive, unix_time_ms))
+      continue;
     const auto is_covered = [&](std::string_view prefix) {
-      return matches_target(newer.directive,
-                            {directive.kind, directive.site, directive.service, prefix});
+      return matches_target(newer.directive, {directive.kind, site, service, prefix});
     };
     const auto& prefixes = directive.filter_id_prefixes;
     if (prefixes.empty() ? is_covered("") : std::ranges::all_of(prefixes, is_covered)) return true;

@@ -11,7 +11,8 @@ inline constexpr std::size_t kMaxDirectiveCount = 128;
 enum class DirectiveState : std::uint8_t { Premature, Current, Expired };
 
 // A directive that was issued over a day ahead of the host's clock is premature. Otherwise a peer
-// could replay any old directive to a host whose clock is unset.
+// could replay any old directive to a host whose clock is unset. It supersedes nothing, because the
+// issuer's clock may be the wrong one.
 [[nodiscard]] DirectiveState get_directive_state(const Directive& directive,
                                                  std::int64_t unix_time_ms);
 
@@ -41,7 +42,9 @@ class DirectiveSet {
   [[nodiscard]] const Directive* find_current_directive(const DirectiveTarget& target,
                                                         std::int64_t unix_time_ms) const;
   // Whether one newer directive covers the whole scope of `directive`, which is an entry's.
-  [[nodiscard]] bool is_superseded(const Directive& directive) const;
+  // `site` and `service` narrow that scope.
+  [[nodiscard]] bool is_superseded(const Directive& directive, std::int64_t unix_time_ms,
+                                   std::string_view site = {}, std::string_view service = {}) const;
 
   // Newest first.
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }

@@ -285,6 +285,9 @@ Result<Bytes> sign_roster(std::uint64_t version, const std::vector<RosterHost>& 
     return make_error("roster has version=0, expected at least 1");
   }
   TOCSIN_RETURN_IF_ERROR(validate_roster_hosts(hosts));
+  // Without a witness every lease is open, also on a host that is cut off.
+  if (std::ranges::none_of(hosts, &RosterHost::is_counted))
+    return make_error("no host has installed=yes and intermittent=no, so none can renew a lease");
   std::map<std::string_view, std::uint16_t> site_indexes;
   Bytes site_records;
   Bytes host_records;

@@ -35,6 +35,7 @@ struct RosterHost {
   bool is_intermittent = false;  // Often offline (a laptop): does not count towards leases.
   bool is_installed = true;      // False until the roll-out reaches it: does not count either.
 
+  [[nodiscard]] bool is_counted() const { return is_installed && !is_intermittent; }
   friend bool operator==(const RosterHost&, const RosterHost&) = default;
 };
 

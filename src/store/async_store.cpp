@@ -83,8 +83,14 @@ StoreStatus AsyncStore::get_status() const {
 void AsyncStore::run_writer() {
   const auto has_work = [this] { return !pending_transactions_.empty(); };
   std::unique_lock lock(mutex_);
-  while (true) {
-    condition_.wait(lock, [&] { return is_stopping_ || has_work(); });
+  const auto must_wake = [&] { return is_stopping_ || has_work(); };
+  for (bool has_log_changed = false; true; has_log_changed = true) {
+    if (has_log_changed && !condition_.wait_for(lock, options_.checkpoint_delay, must_wake)) {
+      lock.unlock();
+      std::ignore = store_->restart_wal();
+      lock.lock();
+    }
+    condition_.wait(lock, must_wake);
     if (!has_work()) {
       return;
     }

@@ -20,6 +20,8 @@ namespace tocsin {
 
 struct AsyncStoreOptions {
   std::chrono::milliseconds retry_interval{250};
+  // After this long without a commit, the log is checkpointed.
+  std::chrono::milliseconds checkpoint_delay{1000};
   // Bounds the memory held by transactions that wait for a slow or failing disk.
   std::size_t max_unsaved_bytes = std::size_t{64} << 20;
 };

@@ -2,7 +2,9 @@
 
 #include <sqlite3.h>
 
+#include <cerrno>
 #include <span>
+#include <tuple>
 
 #include "common/digest.h"
 
@@ -85,26 +87,40 @@ ByteView SqlRow::get_bytes(int column_index) const {
 void Database::Deleter::operator()(sqlite3* connection) const { sqlite3_close(connection); }
 void Database::Deleter::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
-Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path,
-                                                 WalIndexLocation wal_index_location) {
+Result<std::unique_ptr<Database>> Database::open_connection(const std::filesystem::path& path,
+                                                            int flags, const char* vfs_name) {
   std::unique_ptr<Database> database(new Database());
   database->path_ = path.string();
   sqlite3* connection = nullptr;
-  const int result_code = sqlite3_open_v2(
-      make_database_uri(path).c_str(), &connection,
-      SQLITE_OPEN_URI | SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,
-      find_vfs_name(wal_index_location));
+  const int result_code = sqlite3_open_v2(make_database_uri(path).c_str(), &connection,
+                                          SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX | flags, vfs_name);
   database->connection_.reset(connection);
   TOCSIN_RETURN_IF_ERROR(database->check_result_code(result_code));
-  // SQLite gives the log and its index the same mode.
-  std::error_code error;
-  std::filesystem::permissions(path, std::filesystem::perms{0600}, error);
-  if (error) {
-    return make_error("cannot set mode=0600 on {}: {}", path.string(), error.message());
-  }
   TOCSIN_RETURN_IF_ERROR(database->check_result_code(
       sqlite3_create_function(connection, "row_checksum", -1, SQLITE_UTF8 | SQLITE_DETERMINISTIC,
                               nullptr, compute_row_checksum, nullptr, nullptr)));
+  return database;
+}
+
+Result<std::unique_ptr<Database>> Database::open_read_only(const std::filesystem::path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(database, open_connection(path, SQLITE_OPEN_READONLY, nullptr));
+  // SQLite then also reads a file that is shorter than its header says.
+  std::ignore = database->execute_script("PRAGMA writable_schema = ON");
+  return database;
+}
+
+Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path,
+                                                 WalIndexLocation wal_index_location) {
+  TOCSIN_ASSIGN_OR_RETURN(database,
+                          open_connection(path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
+                                          find_vfs_name(wal_index_location)));
+  sqlite3* const connection = database->connection_.get();
+  // SQLite gives the log and its index the same mode. A read-only disk refuses any change.
+  std::error_code error;
+  std::filesystem::permissions(path, std::filesystem::perms{0600}, error);
+  if (error && error != std::errc::read_only_file_system) {
+    return make_error("cannot set mode=0600 on {}: {}", path.string(), error.message());
+  }
   // The hook also replaces automatic checkpoints, which would add fsync calls to some commits.
   sqlite3_wal_hook(connection, record_wal_page_count, &database->wal_page_count_);
   // Keeps the log's disk blocks across restarts, so that commits overwrite instead of allocating.
@@ -172,6 +188,18 @@ Result<> Database::run_transaction(const std::function<Result<>()>& body) {
 }
 
 bool Database::is_read_only() const { return sqlite3_db_readonly(connection_.get(), "main") == 1; }
+
+bool Database::has_read_failed() const {
+  for (const int operation : {SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}) {
+    sqlite3_file* file = nullptr;
+    sqlite3_file_control(connection_.get(), "main", operation, static_cast<void*>(&file));
+    int error_number = 0;
+    if (file != nullptr && file->pMethods != nullptr)
+      file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &error_number);
+    if (error_number == EIO || error_number == ENXIO || error_number == ERANGE) return true;
+  }
+  return false;
+}
 
 Result<> Database::check_result_code(int result_code) {
   if (result_code == SQLITE_OK || result_code == SQLITE_DONE) {

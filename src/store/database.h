@@ -54,6 +54,10 @@ class Database {
   [[nodiscard]] static Result<std::unique_ptr<Database>> open(const std::filesystem::path& path,
                                                               WalIndexLocation wal_index_location);
 
+  // Changes neither the file nor its log.
+  [[nodiscard]] static Result<std::unique_ptr<Database>> open_read_only(
+      const std::filesystem::path& path);
+
   // Runs statements that have no parameters.
   [[nodiscard]] Result<> execute_script(const char* sql);
   // Runs one statement. `sql` must have static storage duration: its address is the cache key.
@@ -69,6 +73,8 @@ class Database {
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_read_only() const;
+  // SQLite reports some failed reads of the file or its log as corruption.
+  [[nodiscard]] bool has_read_failed() const;
   // The primary SQLite result code of the latest failure.
   [[nodiscard]] int get_last_error_code() const { return last_error_code_; }
   // The length of the write-ahead log after this connection's latest commit.
@@ -81,6 +87,8 @@ class Database {
   };
 
   Database() = default;
+  static Result<std::unique_ptr<Database>> open_connection(const std::filesystem::path& path,
+                                                           int flags, const char* vfs_name);
   Result<sqlite3_stmt*> prepare_statement(const char* sql);
   Result<> check_result_code(int result_code);
 

@@ -44,15 +44,13 @@ constexpr const char* kFindDamage = R"sql(
   LIMIT 1
 )sql";
 
-// Damage can change the format version too, and must not then pass for a later release's store.
+// Damage can change user_version too, and must not then pass for a later release's store. So a
+// later format must also add the column store_info.format_version.
 const char* select_damage_query(std::int64_t format_version) {
-  constexpr std::int64_t kMaxPlausibleFormatVersion = 255;
   if (format_version == kFormatVersion) return kFindDamage;
   if (format_version == 0) return "SELECT 'tables without a format version' FROM sqlite_schema";
-  if (format_version < 0 || format_version > kMaxPlausibleFormatVersion) {
-    return "SELECT 'the format version is out of range'";
-  }
-  return "SELECT integrity_check FROM pragma_integrity_check WHERE integrity_check != 'ok' LIMIT 1";
+  return "SELECT 'the format version does not match the tables' WHERE NOT EXISTS"
+         " (SELECT 1 FROM pragma_table_info('store_info') WHERE name = 'format_version')";
 }
 
 constexpr const char* kInsertAlert =
@@ -124,6 +122,9 @@ Result<std::optional<std::string>> find_damage(Database& database) {
             select_damage_query(format_version), {},
             [&](const SqlRow& row) { damage = escape_bytes(row.get_bytes(0)); });
       });
+  if ((damage || !result) && database.has_read_failed()) {
+    return make_error("{}: disk I/O error during a read", database.get_path());
+  }
   if (is_file_writable && database.is_read_only()) {
     return "the file header forbids writing";
   }

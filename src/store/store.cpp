@@ -4,7 +4,10 @@
 
 #include <tuple>
 
+#include "platform/files.h"
 #include "platform/private_files.h"
+#include "store/log_inspection.h"
+#include "store/salvage.h"
 #include "store/schema.h"
 
 namespace tocsin {
@@ -19,14 +22,37 @@ constexpr const char* kWriterSettings =
 constexpr const char* kReaderSettings =
     "PRAGMA query_only = ON; PRAGMA temp_store = MEMORY; PRAGMA cache_size = -128;";
 
+Path choose_damaged_path(const Path& path) {
+  std::error_code error;
+  for (int number = 1;; ++number) {
+    Path destination = path.parent_path() / fmt::format("damaged-store-{}.db", number);
+    if (!exists(destination, error) && !exists(Path(destination.string() + "-wal"), error))
+      return destination;
+  }
+}
+
+// Only what two connections find is damage: a failed read can look like it.
+Result<std::optional<std::string>> find_repeated_damage(const Path& path,
+                                                        WalIndexLocation wal_index_location,
+                                                        std::unique_ptr<Database>& database) {
+  if (std::error_code error;
+      file_size(path, error) == 0 && exists(Path(path.string() + "-wal"), error)) {
+    return "the file is empty";
+  }
+  Result<std::optional<std::string>> damage;
+  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+    TOCSIN_ASSIGN_OR_RETURN(connection, Database::open(path, wal_index_location));
+    damage = find_damage(*connection);
+    if (damage && !*damage) database = std::move(connection);
+    if (!damage || !*damage) break;
+  }
+  return damage;
+}
+
 // Returns the new name of the database. Renaming inside one directory also works on a full disk.
 Result<Path> move_damaged_database(const Path& path) {
   std::error_code error;
-  Path destination;
-  int number = 0;
-  do {
-    destination = path.parent_path() / fmt::format("damaged-store-{}.db", ++number);
-  } while (std::filesystem::exists(destination, error));
+  Path destination = choose_damaged_path(path);
   // The database moves last, so an interruption cannot pair its log with a new database.
   for (const char* suffix : {"-wal", "-shm", "-journal", ""}) {
     if (std::filesystem::exists(path.string() + suffix, error))
@@ -49,10 +75,15 @@ Result<std::unique_ptr<Store>> Store::open(const Path& data_directory) {
   std::unique_ptr<Store> store(new Store());
   store->directory_lock_ = std::move(directory_lock);
   const Path path = data_directory / "store.db";
+  TOCSIN_RETURN_IF_ERROR(store->inspect_log(path));
   // On a full disk the index file cannot be created, but the saved filters must still load.
   if (!store->open_connections(path, WalIndexLocation::SharedFile)) {
     store->writer_.reset();
     TOCSIN_RETURN_IF_ERROR(store->open_connections(path, WalIndexLocation::ProcessMemory));
+  }
+  if (!store->salvaged_records_.empty() &&
+      !store->commit_transaction(std::exchange(store->salvaged_records_, {}))) {
+    *store->damage_report_ += ", which could not be saved";
   }
   TOCSIN_ASSIGN_OR_RETURN(last_sequence,
                           store->writer_->query_integer("SELECT max(sequence) FROM alerts"));
@@ -76,18 +107,26 @@ Result<> Store::open_connections(const Path& path, WalIndexLocation wal_index_lo
 }
 
 Result<> Store::open_verified_writer(const Path& path, WalIndexLocation wal_index_location) {
-  TOCSIN_ASSIGN_OR_RETURN(database, Database::open(path, wal_index_location));
-  TOCSIN_ASSIGN_OR_RETURN(damage, find_damage(*database));
-  if (!damage) {
-    writer_ = std::move(database);
-    return {};
-  }
-  database.reset();
+  TOCSIN_ASSIGN_OR_RETURN(damage, find_repeated_damage(path, wal_index_location, writer_));
+  if (!damage) return {};
   TOCSIN_ASSIGN_OR_RETURN(destination, move_damaged_database(path));
-  damage_report_ = fmt::format("the store is damaged ({}); moved it to {} and started an empty one",
-                               *damage, destination.string());
+  salvaged_records_ = read_intact_records(destination);
+  damage_report_ = fmt::format("the store is damaged ({}); moved it to {} and kept record_count={}",
+                               *damage, destination.string(), salvaged_records_.size());
   TOCSIN_ASSIGN_OR_RETURN(empty_database, Database::open(path, wal_index_location));
   writer_ = std::move(empty_database);
+  return {};
+}
+
+Result<> Store::inspect_log(const Path& path) {
+  const Path log_path = path.string() + "-wal";
+  if (std::error_code error; !exists(log_path, error)) return {};
+  TOCSIN_ASSIGN_OR_RETURN(log, read_file(log_path, SIZE_MAX / 2));
+  if (!has_damaged_commit(log)) return {};
+  const Path destination = choose_damaged_path(path).string() + "-wal";
+  damage_report_ = fmt::format("the store's log is damaged, and its later commits are lost; see {}",
+                               destination.string());
+  std::ignore = write_file(destination, log, 0600);  // The store must open on a full disk too.
   return {};
 }
 

@@ -16,23 +16,22 @@
 namespace tocsin {
 
 // The SQLite database DATA/store.db, with blocking writes. The agent uses it through AsyncStore.
-// SQLite discards a damaged write-ahead log from the damaged frame on, which has the effect of an
-// old disk.
 //
-// Thread safety: one thread may call commit_transaction() and run_maintenance() while another calls
+// Thread safety: one thread may call commit_transaction() and the checkpoints while another calls
 // the remaining functions.
 class Store {
  public:
   // Creates `data_directory` (mode 0700) and the database if necessary, and verifies every record.
   // Holds an exclusive lock on the directory until destruction, and fails if another process has
-  // it. Moves a damaged database to DATA/damaged-store-N.db and starts an empty one.
+  // it. Moves a damaged database to DATA/damaged-store-N.db and keeps its intact records. Copies a
+  // damaged log to DATA/damaged-store-N.db-wal. A read error is no damage, and fails the call.
   [[nodiscard]] static Result<std::unique_ptr<Store>> open(
       const std::filesystem::path& data_directory);
   ~Store();
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
 
-  // What was damaged and where it was moved, if open() set a database aside.
+  // What was damaged and where it was moved, if open() set a file aside.
   [[nodiscard]] const std::optional<std::string>& get_damage_report() const {
     return damage_report_;
   }
@@ -49,14 +48,17 @@ class Store {
   // Checkpoints the write-ahead log if it has grown. Call it after a commit has been reported, so
   // that the checkpoint's fsync calls stay off the critical path.
   [[nodiscard]] Result<> run_maintenance();
+  // Checkpoints a log of any length. SQLite cannot tell damage to its last commit from an
+  // interrupted write, so no commit should stay only there.
+  [[nodiscard]] Result<> restart_wal();
 
  private:
   Store() = default;
   Result<> open_connections(const std::filesystem::path& path, WalIndexLocation wal_index_location);
   Result<> open_verified_writer(const std::filesystem::path& path,
                                 WalIndexLocation wal_index_location);
+  Result<> inspect_log(const std::filesystem::path& path);
   Result<> sync_loaded_records();
-  Result<> restart_wal();
 
   FileDescriptor directory_lock_;
   std::unique_ptr<Database> writer_;
@@ -64,6 +66,7 @@ class Store {
   std::uint64_t last_sequence_ = 0;
   std::atomic<bool> is_synced_ = false;
   std::optional<std::string> damage_report_;
+  StoreTransaction salvaged_records_;  // Until they have been committed.
 };
 
 }  // namespace tocsin

@@ -27,8 +27,7 @@ std::optional<asio::ip::udp::endpoint> parse_socket_address(const Endpoint& endp
 
 DatagramPort::DatagramPort(asio::io_context& io_context, DatagramCipher cipher, std::uint8_t dscp,
                            DatagramHandler handler)
-    : ipv4_socket_(io_context),
-      ipv6_socket_(io_context),
+    : io_context_(io_context),
       cipher_(std::move(cipher)),
       dscp_(dscp),
       handler_(std::move(handler)) {
@@ -84,27 +83,33 @@ void DatagramPort::send_output_to_unlisted(HostIndex peer, const SocketAddress& 
 }
 
 void DatagramPort::send_output(const SocketAddress& destination) {
-  Socket& socket = get_socket(destination);
-  if (!socket.is_open() && open_socket({destination.protocol(), 0})) return;
+  if (get_socket(destination) == nullptr && open_socket({destination.protocol(), 0})) return;
   std::error_code error;
-  counters_.sent_bytes += socket.send_to(asio::buffer(output_), destination, 0, error);
+  counters_.sent_bytes +=
+      get_socket(destination)->send_to(asio::buffer(output_), destination, 0, error);
 }
 
-DatagramPort::Socket& DatagramPort::get_socket(const SocketAddress& address) {
+DatagramPort::Socket*& DatagramPort::get_socket(const SocketAddress& address) {
   return address.address().is_v4() ? ipv4_socket_ : ipv6_socket_;
 }
 
 std::error_code DatagramPort::open_socket(const SocketAddress& local_address) {
-  Socket& socket = get_socket(local_address);
   std::error_code error;
   std::error_code ignored_error;
+  for (Socket& socket : sockets_) {
+    if (socket.local_endpoint(ignored_error) != local_address) continue;
+    get_socket(local_address) = &socket;
+    return {};
+  }
+  Socket& socket = sockets_.emplace_back(io_context_);
   socket.open(local_address.protocol(), error);
   if (!error) socket.non_blocking(true, error);
   if (!error) socket.bind(local_address, error);
   if (error) {
-    socket.close(ignored_error);
+    sockets_.pop_back();
     return error;
   }
+  get_socket(local_address) = &socket;
   socket.set_option(asio::socket_base::receive_buffer_size(kSocketBufferBytes), ignored_error);
   socket.set_option(asio::socket_base::send_buffer_size(kSocketBufferBytes), ignored_error);
   set_dscp(socket.native_handle(), dscp_);

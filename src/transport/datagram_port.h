@@ -2,6 +2,7 @@
 
 #include <array>
 #include <asio/ip/udp.hpp>
+#include <list>
 #include <memory>
 #include <optional>
 
@@ -22,6 +23,7 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   DatagramPort(asio::io_context& io_context, DatagramCipher cipher, std::uint8_t dscp,
                DatagramHandler handler);
 
+  // Earlier endpoints still receive.
   [[nodiscard]] Result<> start_listening(const Endpoint& endpoint);
   void set_roster(std::shared_ptr<const Roster> roster);
   // The destination is `observed_address`, or else the roster's address. If a sealed datagram of
@@ -40,7 +42,7 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
     TimePoint expiry_time;
   };
 
-  Socket& get_socket(const SocketAddress& address);
+  Socket*& get_socket(const SocketAddress& address);
   std::error_code open_socket(const SocketAddress& local_address);
   void receive_next_datagram(Socket& socket);
   void receive_pending_datagrams(Socket& socket);
@@ -49,9 +51,11 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   void send_output_to_unlisted(HostIndex peer, const SocketAddress& destination);
   void send_output(const SocketAddress& destination);
 
-  // The socket of the family that the host does not listen on opens on first use.
-  Socket ipv4_socket_;
-  Socket ipv6_socket_;
+  asio::io_context& io_context_;
+  std::list<Socket> sockets_;
+  // For sending. That of the family that the host does not listen on opens on first use.
+  Socket* ipv4_socket_ = nullptr;
+  Socket* ipv6_socket_ = nullptr;
   DatagramCipher cipher_;
   std::optional<RoamingBudget> roaming_budget_;  // Absent if the roster lacks this host.
   std::uint8_t dscp_;

@@ -36,7 +36,7 @@ Endpoint make_peer_endpoint(const asio::ip::address& address, std::uint16_t port
 }
 
 LinkPool::LinkPool(asio::io_context& io_context, std::shared_ptr<LinkContext> context)
-    : context_(std::move(context)), acceptor_(io_context), accept_retry_timer_(io_context) {}
+    : context_(std::move(context)), io_context_(io_context) {}
 
 LinkPool::~LinkPool() {
   context_->owner = nullptr;
@@ -48,37 +48,43 @@ LinkPool::~LinkPool() {
 }
 
 Result<> LinkPool::start_listening(const Endpoint& endpoint) {
+  tcp::acceptor acceptor(io_context_);
   try {
     const tcp::endpoint local_endpoint(asio::ip::make_address(endpoint.address), endpoint.port);
-    acceptor_.open(local_endpoint.protocol());
-    tune_peer_socket(acceptor_.native_handle());
-    set_dscp(acceptor_.native_handle(), context_->limits.dscp);
-    acceptor_.bind(local_endpoint);
-    acceptor_.listen();
-    listen_endpoint_ = acceptor_.local_endpoint();
+    for (const Listener& listener : listeners_) {
+      if (listener.acceptor.local_endpoint() != local_endpoint) continue;
+      listen_endpoint_ = local_endpoint;
+      return {};
+    }
+    acceptor.open(local_endpoint.protocol());
+    tune_peer_socket(acceptor.native_handle());
+    set_dscp(acceptor.native_handle(), context_->limits.dscp);
+    acceptor.bind(local_endpoint);
+    acceptor.listen();
+    listen_endpoint_ = acceptor.local_endpoint();
   } catch (const std::system_error& error) {
     return make_error("cannot listen for peers on listen=\"{}\": {}", to_string(endpoint),
                       error.code().message());
   }
-  accept_connection();
+  accept_connection(listeners_.emplace_back(Listener{std::move(acceptor)}));
   return {};
 }
 
-void LinkPool::accept_connection() {
-  acceptor_.async_accept(
-      [this, context = context_](const std::error_code& error, tcp::socket socket) {
+void LinkPool::accept_connection(Listener& listener) {
+  listener.acceptor.async_accept(
+      [this, &listener, context = context_](const std::error_code& error, tcp::socket socket) {
         if (context->owner == nullptr) {
           return;
         }
         if (!error) {
           add_inbound_link(std::move(socket));
-          accept_connection();
+          accept_connection(listener);
           return;
         }
-        accept_retry_timer_.expires_after(kAcceptRetryInterval);
-        accept_retry_timer_.async_wait([this, context](const std::error_code&) {
+        listener.retry_timer.expires_after(kAcceptRetryInterval);
+        listener.retry_timer.async_wait([this, &listener, context](const std::error_code&) {
           if (context->owner != nullptr) {
-            accept_connection();
+            accept_connection(listener);
           }
         });
       });
@@ -97,7 +103,7 @@ LinkPointer LinkPool::create_outbound_link(const Endpoint& endpoint, const Publi
   std::error_code error;
   const tcp::endpoint remote_endpoint(asio::ip::make_address(endpoint.address, error),
                                       endpoint.port);
-  LinkPointer link = add_link(tcp::socket(acceptor_.get_executor()), TlsRole::Client,
+  LinkPointer link = add_link(tcp::socket(io_context_), TlsRole::Client,
                               {.endpoint = remote_endpoint, .key = key});
   if (error) {
     link->fail_link(LinkFailureType::Protocol,

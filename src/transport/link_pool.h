@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -16,6 +17,7 @@ class LinkPool {
   LinkPool(const LinkPool&) = delete;
   LinkPool& operator=(const LinkPool&) = delete;
 
+  // Earlier endpoints stay open.
   [[nodiscard]] Result<> start_listening(const Endpoint& endpoint);
   // Returns a link with a handshake deadline. The caller starts or fails it.
   [[nodiscard]] LinkPointer create_outbound_link(const Endpoint& endpoint, const PublicKey& key);
@@ -29,14 +31,19 @@ class LinkPool {
   }
 
  private:
-  void accept_connection();
+  struct Listener {
+    asio::ip::tcp::acceptor acceptor;
+    asio::steady_timer retry_timer{acceptor.get_executor()};
+  };
+
+  void accept_connection(Listener& listener);
   void add_inbound_link(asio::ip::tcp::socket socket);
   LinkPointer add_link(asio::ip::tcp::socket socket, TlsRole role, LinkPeer peer);
 
   std::shared_ptr<LinkContext> context_;
-  asio::ip::tcp::acceptor acceptor_;
+  asio::io_context& io_context_;
+  std::list<Listener> listeners_;
   asio::ip::tcp::endpoint listen_endpoint_;
-  asio::steady_timer accept_retry_timer_;
   std::vector<std::weak_ptr<Link>> links_;  // Oldest first. A link's handlers keep it alive.
 };
 

@@ -19,7 +19,7 @@ class RosterTransport final : public Transport, private LinkOwner {
   RosterTransport(asio::io_context& io_context, std::shared_ptr<LinkContext> context,
                   const PublicKey& own_key, std::shared_ptr<const Roster> roster,
                   TransportHandlers handlers, DatagramCipher cipher);
-  [[nodiscard]] Result<> start_listening(const Endpoint& endpoint);
+  [[nodiscard]] Result<> start_listening(const Endpoint& endpoint) override;
 
   void connect_peer(HostIndex index) override;
   void disconnect_peer(HostIndex index) override;

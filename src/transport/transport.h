@@ -120,6 +120,8 @@ class Transport {
   virtual void set_roster(std::shared_ptr<const Roster> roster) = 0;
   [[nodiscard]] virtual std::vector<HostIndex> list_connected_peers() const = 0;
 
+  // Moves to another endpoint. The earlier ones stay open, for peers that have an older roster.
+  [[nodiscard]] virtual Result<> start_listening(const Endpoint& endpoint) = 0;
   [[nodiscard]] virtual Endpoint get_listen_endpoint() const = 0;
   [[nodiscard]] virtual TransportStatus get_status() const = 0;
 };

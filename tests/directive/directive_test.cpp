@@ -46,12 +46,20 @@ TEST(Directive, has_no_effect_after_its_expiry_or_with_an_unset_clock) {
   EXPECT_EQ(set.find_current_directive(kTarget, 0), nullptr);
 }
 
+TEST(Directive, is_not_superseded_by_one_from_a_clock_that_is_a_year_ahead) {
+  DirectiveSet set;
+  add_signed_directive(set, {.issue_unix_ms = kTimeMs + 31'536'000'000, .duration_ms = 1000});
+  add_signed_directive(set, {.issue_unix_ms = kTimeMs, .duration_ms = 10});
+  EXPECT_EQ(set.find_current_directive(kTarget, kTimeMs), &set.get_entries()[1].directive);
+  EXPECT_FALSE(set.is_superseded(set.get_entries()[1].directive, kTimeMs));
+}
+
 TEST(Directive, cannot_be_replayed_after_its_cancellation_is_dropped) {
   DirectiveSet set;
   const Directive disablement{.issue_unix_ms = kTimeMs, .duration_ms = 100'000};
   add_signed_directive(set, {.issue_unix_ms = kTimeMs + 1});
   add_signed_directive(set, disablement);
-  EXPECT_TRUE(set.is_superseded(set.get_entries()[1].directive));
+  EXPECT_TRUE(set.is_superseded(set.get_entries()[1].directive, kTimeMs));
   for (std::int64_t index = 2; index < static_cast<std::int64_t>(kMaxDirectiveCount) + 4; ++index) {
     add_signed_directive(set, {DirectiveKind::OpenGates, kTimeMs + index});
     ASSERT_FALSE(add_signed_directive(set, disablement));

@@ -43,8 +43,19 @@ class AsyncStoreTest : public testing::Test {
   std::optional<AsyncStore> store{std::in_place, io_context,
                                   require_value(Store::open(directory.get_path())),
                                   AsyncStoreOptions{.retry_interval = std::chrono::milliseconds(1),
+                                                    .checkpoint_delay = std::chrono::hours(1),
                                                     .max_unsaved_bytes = 20000}};
 };
+
+TEST_F(AsyncStoreTest, moves_a_commit_from_the_log_to_the_database_when_idle) {
+  store.reset();
+  store.emplace(io_context, require_value(Store::open(directory.get_path())));
+  require_value(submit_alert());
+  EXPECT_TRUE(wait_until([&] {
+    return read_file(directory.get_path() / "store.db").value_or("").find(Bytes(100, 'f')) !=
+           Bytes::npos;
+  }));
+}
 
 TEST_F(AsyncStoreTest, reads_and_submits_while_sync_is_blocked) {
   require_value(submit_alert());

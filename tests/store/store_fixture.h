@@ -36,6 +36,7 @@ class InstrumentedDisk {
   }
 
   std::atomic<int> sync_count = 0;
+  std::atomic<int> remaining_read_count = 0;  // The read that makes it 0 fails, as after EIO.
   std::atomic<bool> is_full = false;
   std::atomic<bool> is_sync_failing = false;
   std::atomic<bool> is_sync_blocked = false;
@@ -53,11 +54,18 @@ class InstrumentedDisk {
         instance->real_vfs_->xOpen(instance->real_vfs_, name, file, flags, output_flags);
     if (result == SQLITE_OK && name != nullptr) {
       OpenFile& entry = instance->files_[file] = {name, file->pMethods, *file->pMethods};
+      entry.methods.xRead = read_data;
       entry.methods.xWrite = write_data;
       entry.methods.xSync = sync_data;
       file->pMethods = &entry.methods;
     }
     return result;
+  }
+
+  static int read_data(sqlite3_file* file, void* data, int size, sqlite3_int64 offset) {
+    return --instance->remaining_read_count == 0
+               ? SQLITE_IOERR_CORRUPTFS
+               : instance->files_.at(file).real_methods->xRead(file, data, size, offset);
   }
 
   static int write_data(sqlite3_file* file, const void* data, int size, sqlite3_int64 offset) {

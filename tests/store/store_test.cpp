@@ -164,9 +164,11 @@ TEST_F(StoreTest, refuses_second_open_of_one_directory) {
 }
 
 TEST_F(StoreTest, refuses_newer_format_without_moving_it) {
-  Bytes content = close_and_read_database();
-  constexpr std::size_t kUserVersionLastByte = 63;
-  content[kUserVersionLastByte] = 2;
+  store.reset();
+  require_value(require_value(Database::open(database_path, WalIndexLocation::SharedFile))
+                    ->execute_script("ALTER TABLE store_info ADD format_version DEFAULT 2;"
+                                     "PRAGMA user_version = 2"));
+  const Bytes content = require_value(read_file(database_path));
   EXPECT_THAT([&] { reopen_with_database(content); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("format_version=2")));
   EXPECT_EQ(require_value(read_file(database_path)), content);
@@ -179,14 +181,66 @@ TEST_F(StoreTest, sets_damaged_database_aside) {
       Bytes(8192, 'x'), content.substr(0, content.size() / 2),
       Bytes(content).replace(content.rfind(Bytes(100, 'f')), 1, "g")};
   int damage_count = 0;
+  std::vector<std::size_t> kept_counts;
   for (const Bytes& damaged_content : damaged_contents) {
     reopen_with_database(damaged_content);
     const std::string file_name = fmt::format("damaged-store-{}.db", ++damage_count);
     EXPECT_THAT(store->get_damage_report(), testing::Optional(HasSubstr(file_name)));
     EXPECT_EQ(require_value(read_file(directory.get_path() / file_name)), damaged_content);
-    commit_alerts(1);
-    EXPECT_THAT(list_sequences(store->get_reader()), ElementsAre(1));
+    kept_counts.push_back(count_filters(store->get_reader()));
+    commit_writes({StoredFilter{make_filter_key(100), {}, "new"}});
+    EXPECT_EQ(count_filters(store->get_reader()), kept_counts.back() + 1);
+    EXPECT_LE(list_sequences(store->get_reader()).size(), kept_counts.back());
   }
+  EXPECT_THAT(kept_counts, ElementsAre(0, testing::Lt(20), 19));
+}
+
+TEST_F(StoreTest, keeps_filters_and_disablements_when_an_alert_or_the_version_is_damaged) {
+  commit_alerts(3);
+  commit_writes({DisabledFilter{"manifest", make_filter_key(1).bug_id, 10, 20, "ticket 7"}});
+  const Bytes content = close_and_read_database();
+  constexpr std::size_t kUserVersionLastByte = 63;
+  for (const std::size_t offset : {content.rfind(Bytes(100, 'a')), kUserVersionLastByte}) {
+    reopen_with_database(Bytes(content).replace(offset, 1, "\x81"));
+    EXPECT_TRUE(store->get_damage_report());
+    EXPECT_EQ(count_filters(store->get_reader()), 3);
+    EXPECT_EQ(require_value(store->get_reader().list_disabled_filters()).size(), 1U);
+  }
+}
+
+TEST_F(StoreTest, takes_no_failed_read_for_damage) {
+  commit_alerts(3);
+  for (int read_number = 1; read_number <= 40; ++read_number) {
+    store.reset();
+    disk.remaining_read_count = read_number;
+    std::ignore = Store::open(directory.get_path());
+    disk.remaining_read_count = 0;
+    reopen_store();
+    ASSERT_FALSE(exists(directory.get_path() / "damaged-store-1.db")) << read_number;
+    ASSERT_EQ(count_filters(store->get_reader()), 3);
+  }
+}
+
+TEST_F(StoreTest, reports_a_damaged_log_but_no_interrupted_write) {
+  commit_alerts(3);
+  const Bytes database = require_value(read_file(database_path));
+  const Bytes log = require_value(read_file(database_path.string() + "-wal"));
+  const auto is_damage_reported = [&](const Bytes& database_content, const Bytes& log_content) {
+    const TemporaryDirectory copy;
+    require_value(write_file(copy.get_path() / "store.db", database_content));
+    require_value(write_file(copy.get_path() / "store.db-wal", log_content));
+    return require_value(Store::open(copy.get_path()))->get_damage_report().has_value();
+  };
+  const std::size_t first_filter_offset = log.find(Bytes(100, 'f'));
+  std::mt19937 random(1);
+  for (std::size_t index = 0; index < 100; ++index) {
+    Bytes damaged_log = log;
+    const std::size_t offset = index < 56 ? index : random() % first_filter_offset;
+    damaged_log[offset] ^= 1;
+    EXPECT_TRUE(is_damage_reported(database, damaged_log)) << "offset=" << offset;
+    EXPECT_FALSE(is_damage_reported(database, log.substr(0, random() % log.size())));
+  }
+  EXPECT_TRUE(is_damage_reported("", log));
 }
 
 TEST_F(StoreTest, sets_aside_database_that_is_overwritten_from_any_header_byte_on) {
@@ -202,26 +256,24 @@ TEST_F(StoreTest, sets_aside_database_that_is_overwritten_from_any_header_byte_o
   }
 }
 
-TEST_F(StoreTest, opens_intact_or_empty_and_writable_after_any_changed_byte) {
+TEST_F(StoreTest, opens_with_intact_records_only_and_writable_after_any_changed_byte) {
   commit_alerts(3);
   const Bytes content = close_and_read_database();
   constexpr std::size_t kHeaderBytes = 100;
   std::mt19937 random(1);
   for (std::size_t index = 0; index < 400; ++index) {
     const std::size_t offset = index < kHeaderBytes ? index : random() % content.size();
-    if (offset == 63) {
-      continue;  // This gives a plausible format version, which has its own test.
-    }
     SCOPED_TRACE(offset);
     Bytes damaged_content = content;
     damaged_content[offset] ^= 0x55;
     reopen_with_database(damaged_content);
-    commit_alerts(1);
+    commit_writes(make_alert_transaction(100));
     std::size_t intact_count = 0;
     require_value(store->get_reader().visit_filters("manifest", [&](const StoredFilter& filter) {
       intact_count += filter.encoded_filter == Bytes(3000, 'f') ? 1 : 0;
     }));
-    ASSERT_EQ(intact_count, store->get_damage_report() ? 1 : 4);
+    ASSERT_EQ(intact_count, count_filters(store->get_reader()));
+    ASSERT_GE(intact_count, store->get_damage_report() ? 1 : 4);
   }
 }
 

@@ -1,10 +1,13 @@
 #include "cli/candidate_build.h"
 
+#include <fmt/format.h>
+
 #include "agent/control_requests.h"
 #include "config/private_paths.h"
 #include "config/tls_identities.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/process_control.h"
+#include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/spec_builder.h"
 #include "sandbox/linux/spec/tls_substitution.h"
 
@@ -41,13 +44,31 @@ Result<ReplicaSpec> make_configured_spec(const SupervisorSettings& settings,
   return add_command_files(spec, private_paths);
 }
 
-std::optional<Path> find_replaced_file(const Json& running_build,
-                                       const Arguments& candidate_command) {
+bool is_elf_path(const Path& path) {
+  const Result<FileDescriptor> file = open_regular_file(path);
+  return file && is_elf_file(file->get());
+}
+
+// Other files share the names of programs, as in /etc/default and /etc/pam.d.
+Result<std::optional<Path>> find_replaced_file(const Json& running_build,
+                                               const Arguments& candidate_command) {
   if (candidate_command.size() != 1) return std::nullopt;
+  const Path candidate = candidate_command[0];
+  const auto arguments = running_build.at("arguments").get<Arguments>();
+  std::vector<std::string> matches;
   for (const std::string path : running_build.at("files")) {
-    if (Path(path).filename() == Path(candidate_command[0]).filename()) return path;
+    if (Path(path).filename() != candidate.filename()) continue;
+    // An upgrade may have removed the file.
+    if (read_file_metadata(Path(path)).mode != 0 && is_elf_path(path) != is_elf_path(candidate))
+      continue;
+    if (path == running_build.at("program") || std::ranges::count(arguments, path) > 0) return path;
+    matches.push_back(path);
   }
-  return std::nullopt;
+  if (matches.size() > 1) {
+    return make_error("candidate={} could replace any of {}; give the whole command after --",
+                      candidate.string(), fmt::join(matches, ", "));
+  }
+  return matches.empty() ? std::nullopt : std::optional<Path>(matches[0]);
 }
 
 Result<ReplicaSpec> inherit_settings(const SupervisorSettings& settings, const Json& running_build,
@@ -82,7 +103,7 @@ Result<OpaqueReplicaSpec> make_candidate_spec(const Config& config, const Servic
   TOCSIN_RETURN_IF_ERROR(add_replica_identity(settings.replica));
   if (running_build.is_null())
     return make_configured_spec(settings, private_paths, candidate_command);
-  const std::optional<Path> replaced_path = find_replaced_file(running_build, candidate_command);
+  TOCSIN_ASSIGN_OR_RETURN(replaced_path, find_replaced_file(running_build, candidate_command));
   const Arguments command =
       replaced_path ? Arguments{running_build.at("program").get<std::string>()} : candidate_command;
   TOCSIN_ASSIGN_OR_RETURN(spec, inherit_settings(settings, running_build, command));

@@ -12,6 +12,7 @@
 #include "platform/random.h"
 #include "platform/signals.h"
 #include "platform/system_load.h"
+#include "platform/users.h"
 
 namespace tocsin {
 namespace {
@@ -72,5 +73,7 @@ const int kReloadSignal = SIGBREAK;
 
 // No write raises a signal.
 void ignore_write_signals() {}
+
+Result<> check_user_exists(const std::string& /*user*/) { return {}; }
 
 }  // namespace tocsin

@@ -1,0 +1,52 @@
+#include "config/file_checks.h"
+
+#include "config/tls_identities.h"
+#include "platform/users.h"
+
+namespace tocsin {
+namespace {
+
+Result<> check_path_exists(std::string_view key, const std::string& path) {
+  if (std::error_code error; !exists(std::filesystem::status(path, error))) {
+    return make_error("{}=\"{}\": {}", key, escape_bytes(path), error.message());
+  }
+  return {};
+}
+
+Result<> check_service_files(const SupervisorSettings& settings) {
+  if (!settings.working_directory.empty()) {
+    TOCSIN_RETURN_IF_ERROR(check_path_exists("working_directory", settings.working_directory));
+  }
+  if (!settings.user.empty()) TOCSIN_RETURN_IF_ERROR(check_user_exists(settings.user));
+  // With `tocsin exec` the service's own user reads the files, and this user may not see them.
+  if (settings.command.empty()) {
+    return {};
+  }
+  for (const std::string& path : settings.replica.files) {
+    TOCSIN_RETURN_IF_ERROR(check_path_exists("replica.files", path));
+  }
+  for (const SeedData& seed : settings.replica.seed_data) {
+    TOCSIN_RETURN_IF_ERROR(check_path_exists("replica.seed_data.source", seed.source));
+  }
+  // A bare program name is searched in the agent's PATH, which may differ from this command's.
+  const Path program = settings.command.front();
+  return program.has_parent_path()
+             ? check_path_exists("command", (settings.working_directory / program).string())
+             : Result<>();
+}
+
+}  // namespace
+
+Result<HostIdentity> check_config_files(Config& config) {
+  TOCSIN_ASSIGN_OR_RETURN(identity, load_host_identity(config));
+  for (const ServiceConfig& service : config.services) {
+    if (const Result<> result = check_service_files(service.supervisor); !result) {
+      return make_error("{}: service \"{}\": {}", config.path.string(), service.name,
+                        result.error().message);
+    }
+  }
+  TOCSIN_RETURN_IF_ERROR(load_tls_identities(config));
+  return identity;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,234 @@
+"""A command has the effect that it reports, and each decision of the operator keeps its own."""
+
+import csv
+import io
+import os
+import shutil
+import signal
+
+import pytest
+
+from harness.cluster import TOY_DIRECTORY, run_tocsin, wait_until
+from tests.system import freight
+from tests.system.freight import FREIGHT
+from tests.system.test_directives import issue_directive, wait_for_service
+from tests.system.test_host_faults import start_with_wrapper, wait_for_warning
+
+
+def replace_config_text(host, old_text, new_text):
+    text = host.config_path.read_text()
+    assert old_text in text
+    host.config_path.write_text(text.replace(old_text, new_text))
+
+
+def read_inventory(cluster):
+    return list(csv.DictReader(io.StringIO((cluster.directory / "inventory.csv").read_text())))
+
+
+def sign_roster(cluster, rows, key_path=None):
+    stem = cluster.directory / "next"
+    with open(f"{stem}.csv", "w", newline="") as file:
+        writer = csv.DictWriter(file, list(rows[0]))
+        writer.writeheader()
+        writer.writerows(rows)
+    previous_path = cluster.directory / "roster.signed"
+    run_tocsin("roster", "build", f"{stem}.csv", "--previous", previous_path, "-o", f"{stem}.json")
+    key_path = key_path or cluster.directory / "operator.key"
+    run_tocsin("roster", "sign", f"{stem}.json", "--key", key_path, "-o", f"{stem}.signed")
+    return f"{stem}.signed"
+
+
+@pytest.mark.parametrize("mistake", ["command", "user"])
+def test_check_and_reload_refuse_the_same_file_and_the_service_keeps_running(
+    create_cluster, mistake
+):
+    (host,) = create_cluster(1, FREIGHT)
+    pid = host.get_service_status()["pid"]
+    if mistake == "command":
+        replace_config_text(host, "/freightd", "/freigthd")
+    else:
+        listen, backend = (f"127.0.0.2:{port}" for port in (host.port, host.peer_port))
+        host.add_service(name="other", listen=listen, backend=backend, user="rooot")
+    for command in ("check", "reload"):
+        assert mistake in host.run("config", command, check=False).stderr
+    assert host.get_status()["serving"]
+    assert host.get_service_status()["pid"] == pid
+
+
+def test_reload_follows_a_switched_directory_link(create_cluster, tmp_path):
+    (host,) = create_cluster(1)
+    host.add_toy(FREIGHT, mode="observe")
+    replace_config_text(host, '"data"', f'"{host.data_directory}"')
+    next_directory = host.directory.with_name("next")
+    shutil.copytree(host.directory, next_directory)
+    link = tmp_path / "current"
+    link.symlink_to(host.directory)
+    host.config_path = link / "tocsin.toml"
+    host.start()
+    host.wait_until_serving()
+    link.unlink()
+    link.symlink_to(next_directory)
+    replace_config_text(host, '"observe"', '"enforce"')
+    host.run("config", "reload")
+    assert host.get_service_status()["mode"] == "enforce"
+
+
+def test_roster_is_applied_without_a_pending_edit_and_renames_the_host(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT, mode="observe")
+    replace_config_text(host, '"observe"', '"enforce"')
+    (row,) = read_inventory(cluster)
+    host.run("roster", "apply", sign_roster(cluster, [{**row, "name": "renamed"}]))
+    assert host.get_service_status()["mode"] == "observe"
+    assert host.read_events("roster_adopted")[0]["host"] == "renamed"
+
+
+def test_roster_for_a_new_host_key_asks_for_a_restart(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    (row,) = read_inventory(cluster)
+    (host.directory / "host.key").unlink()
+    public_key = host.run("key", "generate").stdout.strip()
+    added_row = {**row, "name": "clone", "address": "127.0.0.2:1", "public_key": public_key}
+    roster_path = sign_roster(cluster, [row, {**added_row, "installed": "no"}][::-1])
+    assert "restart" in host.run("roster", "apply", roster_path, check=False).stderr
+
+
+def test_roster_without_a_counted_host_is_refused(create_cluster):
+    cluster = create_cluster(2)
+    with pytest.raises(AssertionError, match="no host has installed=yes"):
+        sign_roster(cluster, [{**row, "installed": "no"} for row in read_inventory(cluster)])
+
+
+def test_host_that_moves_to_another_site_leaves_the_directives_of_the_old_one(create_cluster):
+    first, second = cluster = create_cluster(2, FREIGHT)
+    rows = read_inventory(cluster)
+    issue_directive(cluster, "observe", "--for", "1h", "--site", rows[1]["site"])
+    wait_for_service(cluster, "mode", "observe")
+    rows[1]["site"] = "Hull"
+    first.run("roster", "apply", sign_roster(cluster, rows))
+    wait_for_service([second], "mode", "enforce")
+
+
+def test_fleet_follows_a_roster_that_changes_the_peer_ports(create_cluster):
+    *running_hosts, absent = cluster = create_cluster(4)
+    for host in cluster:
+        replace_config_text(host, f'listen = "127.0.0.1:{host.peer_port}"\n', "")
+        host.add_toy(FREIGHT)
+    cluster.start()
+    absent.stop()
+    rows = [
+        {**row, "address": f"127.0.0.1:{cluster.ports.reserve_ports()}"}
+        for row in read_inventory(cluster)
+    ]
+    running_hosts[0].run("roster", "apply", sign_roster(cluster, rows))
+    absent.start()
+    for host in cluster:
+        host.wait_for_status(lambda status: status["roster_version"] == 2)
+    absent.stop()
+    cluster.start([absent])
+    freight.protect_cluster(cluster)
+
+
+def test_local_and_directed_gate_openings_do_not_end_each_other(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT, stop_timeout="7s")
+
+    def get_remaining_minutes():
+        return round(host.get_service_status()["gate_override_remaining_ms"] / 600_000) * 10
+
+    issue_directive(cluster, "open-gates", "--for", "2h")
+    host.run("gate", "open", "--for", "1h")
+    assert get_remaining_minutes() == 120
+    issue_directive(cluster, "reset-gates", "--site", host.get_status()["site"])
+    assert get_remaining_minutes() == 60
+    assert host.get_status()["directives"] == []
+    replace_config_text(host, '"7s"', '"8s"')
+    host.run("config", "reload")
+    assert get_remaining_minutes() == 60
+
+
+def test_new_operator_key_warns_of_the_directives_that_it_ends(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    issue_directive(cluster, "observe", "--for", "1h")
+    old_key, new_key = (
+        run_tocsin("key", "generate", path).stdout.strip()
+        for path in (cluster.directory / "operator.key", tmp_path / "new.key")
+    )
+    roster_path = sign_roster(cluster, read_inventory(cluster), tmp_path / "new.key")
+    replace_config_text(host, old_key, new_key)
+    host.run("roster", "apply", roster_path)
+    wait_for_warning(host, "has ended every directive")
+
+
+def test_crash_warning_lasts_until_it_is_acknowledged(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT, hold_timeout="50s")
+
+    def has_warning():
+        return any("without an alert" in warning for warning in host.get_status()["warnings"])
+
+    os.kill(host.get_service_status()["pid"], signal.SIGSEGV)
+    wait_until(has_warning)
+    replace_config_text(host, '"50s"', '"40s"')
+    host.run("config", "reload")
+    assert has_warning()
+    host.stop(signal.SIGTERM)
+    cluster.start()
+    assert has_warning()
+    host.run("alert", "acknowledge")
+    assert not has_warning()
+
+
+def test_candidate_replaces_the_program_and_not_a_text_file_of_its_name(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1)
+    settings = FREIGHT.get_service_settings(TOY_DIRECTORY, host.listen, False)
+    paths = [tmp_path / name / "freightd" for name in ("a-defaults", "installed", "patched")]
+    for path in paths:
+        path.parent.mkdir()
+    paths[0].write_text("OPTIONS=\n")
+    shutil.copy(settings["command"][0], paths[1])
+    shutil.copy(FREIGHT.get_service_settings(TOY_DIRECTORY, "", True)["command"][0], paths[2])
+    host.add_toy(FREIGHT, command=[paths[1], "{port}"], replica={"files": [paths[0]]})
+    cluster.start()
+    freight.protect_cluster(cluster)
+    alert_id = host.query("alert", "list")[0]["id"]
+    assert host.run("alert", "verify", alert_id, paths[2], check=False).returncode == 3
+    assert host.run("alert", "verify", alert_id, paths[1], check=False).returncode == 0
+
+
+def test_directive_that_cannot_be_saved_fails_and_is_saved_later(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    obstacle = host.data_directory / "directives"
+    obstacle.mkdir()
+    result = issue_directive(cluster, "observe", "--for", "1h", check=False)
+    assert "a restart can lose it" in result.stderr
+    wait_for_warning(host, "cannot save the directives")
+    obstacle.rmdir()
+    host.wait_for_status(lambda status: not status["warnings"])
+    host.stop()
+    cluster.start()
+    assert host.get_service_status()["mode"] == "observe"
+
+
+def test_status_warns_of_damaged_data_and_of_lost_events(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    (host.data_directory / "events.jsonl").mkdir(parents=True)
+    (host.data_directory / "store.db").write_bytes(b"x" * 8192)
+    cluster.start()
+    wait_for_warning(host, "events are being lost")
+    wait_for_warning(host, "damaged-store-1.db")
+
+
+def test_agent_enforces_its_filter_on_a_read_only_disk(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    host.append_config(f'control_socket = "{host.directory}/control.sock"\n')
+    host.add_toy(FREIGHT)
+    cluster.start()
+    freight.protect_cluster(cluster)
+    host.stop(signal.SIGTERM)
+    script = 'mount --bind -o ro "$1" "$1" && shift && exec "$@"'
+    start_with_wrapper(host, "unshare", "-rm", "sh", "-c", script, "sh", host.data_directory)
+    host.wait_until_serving()
+    freight.assert_protected(host)
+
+
+@pytest.mark.parametrize("command", ["drill", "simulate"])
+def test_invalid_option_gives_the_usage_status(command):
+    assert run_tocsin(command, "--hosts", "many", check=False).returncode == 2
