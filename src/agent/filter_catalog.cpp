@@ -70,6 +70,9 @@ void FilterCatalog::unload_build() {
   unproven_alerts_.clear();
   refuted_alert_ids_.clear();
   retired_alert_ids_.clear();
+  exact_alert_ids_.clear();
+  own_check_hashes_.clear();
+  inherited_check_hashes_.clear();
   uncovered_bugs_.clear();
   unchecked_bugs_.clear();
   refused_filter_ids_.clear();
@@ -156,7 +159,7 @@ void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
       old != uncovered_bugs_.end() && old->second != key.bug_id) {
     improve_record(make_key(old->second), alert, {.execution = filter.execution});
   }
-  StoreTransaction decisions = inherit_disablement(alert_id, key.bug_id);
+  StoreTransaction decisions = inherit_disablement(alert_id, key.bug_id, filter);
   if (!records_.contains(key.bug_id)) {
     write_filter_event("filter_derived", key.bug_id, {{"alert_id", alert.id.to_hex()}});
     save_and_enforce(key, std::move(alert), std::move(filter), std::move(decisions));
@@ -213,13 +216,21 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
     filter.execution.first_alert_unix_ms = record.first_seen_unix_ms;
   Bytes encoded_filter = encode_filter(filter);
   record.is_saved = false;
+  const std::uint64_t check_hash = hash_relocatable_checks(filter.execution);
+  const bool replaces_inherited_checks =
+      inherited_check_hashes_.contains(check_hash) && !own_check_hashes_.contains(check_hash);
+  const bool is_rechecked = is_demoted_alert(alert.id);
   context_.archive.save_proof(key, std::move(alert), encoded_filter,
                               std::bind_front(&FilterCatalog::handle_commit, this, key),
                               std::move(other_writes));
   send_guard_filter(bug_id, std::move(encoded_filter));
   set_execution_filter(bug_id, filter.execution);
-  if (!had_checks && !filter.execution.checks.empty()) {
-    execution_fingerprint_ += hash_execution_filters(bug_id);
+  if (replaces_inherited_checks) {
+    // The processes have these checks already, at most under another ID.
+    is_rechecked && !is_disabled(bug_id) ? defer_live_update() : update_live_filters();
+  } else if (!had_checks && !filter.execution.checks.empty()) {
+    if (is_rechecked) defer_live_update();
+    if (!is_rechecked) execution_fingerprint_ += hash_execution_filters(bug_id);
     if (!is_observed_ && !is_disabled(bug_id)) live_.add_filter(bug_id, filter.execution);
   } else if (hash_execution_filters(bug_id) != previous_hash) {
     update_live_filters();
@@ -231,6 +242,7 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
 void FilterCatalog::set_execution_filter(const BugId& bug_id, ExecutionFilter execution) {
   FilterRecord& record = records_.at(bug_id);
   record.execution = std::move(execution);
+  own_check_hashes_.insert(hash_relocatable_checks(record.execution));
   unchecked_bugs_.erase(bug_id);
   if (!record.execution.covers_bug) unchecked_bugs_.insert(bug_id);
   if (record.execution.covers_bug || record.recheck_count == kMaxRecheckCount) {

@@ -91,6 +91,10 @@ class FilterCatalog {
   void record_refutation(const AlertId& alert_id);
   // The alert has the service's former name, and its copy with the present name was proved.
   void record_renamed_proof(const AlertId& former_alert_id);
+  // True for a stored alert that must first be checked with ClaimMatching::Exact: its bug is
+  // disabled, and the result tells whether a proof shows the same bug.
+  [[nodiscard]] bool needs_exact_check(const Alert& alert) const;
+  void record_exact_proof(const AlertId& alert_id) { exact_alert_ids_.insert(alert_id); }
   // Call it whenever the replicas of the running build have changed.
   void discard_refutations();
   void set_replica_failure(bool has_failure);
@@ -188,6 +192,9 @@ class FilterCatalog {
   // Returns each execution filter of the bug under its key in get_execution_filters.
   [[nodiscard]] std::map<BugId, const ExecutionFilter*> list_execution_filters(
       const BugId& bug_id) const;
+  // Equal for the filters that an unchanged function gets in two builds.
+  [[nodiscard]] static std::uint64_t hash_relocatable_checks(const ExecutionFilter& filter);
+  void defer_live_update();
   void visit_bugs(const std::function<void(const BugId&)>& visitor) const;
   [[nodiscard]] std::uint64_t hash_execution_filters(const BugId& bug_id) const;
   void set_execution_filter(const BugId& bug_id, ExecutionFilter execution);
@@ -204,7 +211,9 @@ class FilterCatalog {
   [[nodiscard]] Result<BugLineage> load_lineage() const;
   Result<> adopt_disablements(const std::set<std::string>& former_names);
   // Applies what a proof of a stored alert means for its new bug, and returns the writes for that.
-  StoreTransaction inherit_disablement(const AlertId& alert_id, const BugId& bug_id);
+  StoreTransaction inherit_disablement(const AlertId& alert_id, const BugId& bug_id,
+                                       const Filter& filter);
+  [[nodiscard]] bool is_moved_bug(const AlertId& alert_id, const Filter& filter) const;
   // Without `disablement` it enables the bug.
   Result<> submit_decision(const BugId& bug_id, const std::optional<DisabledFilter>& disablement,
                            AsyncStore::CommitHandler handler);
@@ -223,6 +232,12 @@ class FilterCatalog {
   std::map<AlertId, BugId> unproven_alerts_;
   std::set<AlertId> refuted_alert_ids_;  // Since discard_refutations.
   std::set<AlertId> retired_alert_ids_;  // Refuted on the last build that gave them a verdict.
+  // Results of hash_relocatable_checks. A record's checks stand for the equal inherited ones.
+  std::set<std::uint64_t> own_check_hashes_;
+  std::set<std::uint64_t> inherited_check_hashes_;
+  std::set<AlertId> exact_alert_ids_;
+  bool has_deferred_update_ = false;
+  asio::steady_timer update_timer_{context_.io_context};
   bool has_replica_failure_ = false;
   std::set<std::string> configured_services_;
   std::map<BugId, DisabledFilter> disablements_;

@@ -87,7 +87,25 @@ void FilterCatalog::apply_decisions(const StoreTransaction& writes) {
   update_live_filters();
 }
 
-StoreTransaction FilterCatalog::inherit_disablement(const AlertId& alert_id, const BugId& bug_id) {
+bool FilterCatalog::needs_exact_check(const Alert& alert) const {
+  if (disablements_.empty()) return false;
+  const auto source = unproven_alerts_.find(EncodedAlert(alert).id);
+  return source != unproven_alerts_.end() && disablements_.contains(source->second);
+}
+
+// After a patch, an alert can run on into a bug that nobody has seen. That is another function, in
+// which other bytes of the input commit the violation.
+bool FilterCatalog::is_moved_bug(const AlertId& alert_id, const Filter& filter) const {
+  const InheritedFilter& source = inherited_filters_.at(unproven_alerts_.at(alert_id));
+  const auto has_same_checks = [&](const ExecutionFilter& version) {
+    return hash_relocatable_checks(version) == hash_relocatable_checks(filter.execution);
+  };
+  return exact_alert_ids_.contains(alert_id) ||
+         std::ranges::any_of(source.versions, has_same_checks);
+}
+
+StoreTransaction FilterCatalog::inherit_disablement(const AlertId& alert_id, const BugId& bug_id,
+                                                    const Filter& filter) {
   const auto source = unproven_alerts_.find(alert_id);
   if (disablements_.empty() || source == unproven_alerts_.end() || source->second == bug_id)
     return {};
@@ -107,7 +125,7 @@ StoreTransaction FilterCatalog::inherit_disablement(const AlertId& alert_id, con
     // The bug may be an enabled one, whose alert had no verdict when the disablement was copied.
     if (current != nullptr && std::ranges::any_of(candidates, is_original))
       writes.emplace_back(FilterEnablement{service_, bug_id});
-  } else if (current == nullptr) {
+  } else if (current == nullptr && is_moved_bug(alert_id, filter)) {
     std::get<DisabledFilter>(writes.emplace_back(disablements_.at(source->second))).bug_id = bug_id;
   }
   if (!writes.empty()) apply_decisions(writes);

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "agent/filter_catalog.h"
+#include "common/hash.h"
 
 namespace tocsin {
 namespace {
@@ -11,6 +12,7 @@ std::uint64_t hash_encoding(ByteView encoding) {
   return load_big_endian<std::uint64_t>(compute_sha256(encoding).as_bytes());
 }
 
+constexpr Duration kMaxUpdateDelay = std::chrono::seconds(10);
 // The key of a bug's further execution filters is its ID with another ending.
 constexpr std::size_t kSharedIdBytes = kDigestBytes - sizeof(std::uint64_t);
 
@@ -27,6 +29,23 @@ BugId make_version_id(BugId bug_id, const ExecutionFilter& filter) {
 
 }  // namespace
 
+std::uint64_t FilterCatalog::hash_relocatable_checks(const ExecutionFilter& filter) {
+  ExecutionFilter relocatable{.checks = filter.checks};
+  for (ExecutionCheck& check : relocatable.checks) {
+    if (check.signature.hash != 0) check.location.offset = check.code_hash = 0;
+  }
+  return hash_bytes(encode_execution_filter(relocatable));
+}
+
+// Each update restarts the screeners, so the rechecks after a build change share one.
+void FilterCatalog::defer_live_update() {
+  if (std::exchange(has_deferred_update_, true)) return;
+  update_timer_.expires_after(kMaxUpdateDelay);
+  update_timer_.async_wait([this](std::error_code error) {
+    if (!error && has_deferred_update_) update_live_filters();
+  });
+}
+
 void FilterCatalog::set_live_service(std::weak_ptr<ServiceMonitor> monitor,
                                      const ServiceConfig& config) {
   live_.set_monitor(std::move(monitor));
@@ -37,6 +56,7 @@ void FilterCatalog::set_live_service(std::weak_ptr<ServiceMonitor> monitor,
 
 // Without a loaded build a supervisor keeps the filters that it has.
 void FilterCatalog::update_live_filters() {
+  has_deferred_update_ = false;
   if (build_id_ == BuildId()) return;
   execution_fingerprint_ =
       hash_encoding(encode_execution_filter_set({.allowed_programs = allowed_programs_}));
@@ -69,7 +89,7 @@ std::map<BugId, const ExecutionFilter*> FilterCatalog::list_execution_filters(
   const auto inherited = inherited_filters_.find(bug_id);
   if (inherited == inherited_filters_.end()) return filters;
   for (const ExecutionFilter& version : inherited->second.versions) {
-    if (own != nullptr && own->checks == version.checks) continue;
+    if (own_check_hashes_.contains(hash_relocatable_checks(version))) continue;
     const bool is_first = own == nullptr && filters.empty();
     filters[is_first ? bug_id : make_version_id(bug_id, version)] = &version;
   }

@@ -49,8 +49,10 @@ void FilterCatalog::inherit_filter(const StoredFilter& stored, const Result<Filt
   if (!filter) return;
   inherited.bug = {filter->type, filter->code_location};
   if (filter->execution.checks.empty()) return;
+  const std::uint64_t hash = hash_relocatable_checks(filter->execution);
+  inherited_check_hashes_.insert(hash);
   std::erase_if(inherited.versions, [&](const ExecutionFilter& version) {
-    return version.checks == filter->execution.checks;
+    return hash_relocatable_checks(version) == hash;
   });
   inherited.versions.insert(inherited.versions.begin(), filter->execution);
 }
@@ -163,6 +165,9 @@ void FilterCatalog::end_demotion(const AlertId& alert_id) {
   context_.guard.remove_filter(service_, get_demoted_filter_id(bug_id));
   if (!inherited.has_proof && !records_.contains(bug_id))
     write_filter_event("filter_retired", bug_id, {{"alert_id", alert_id.to_hex()}});
+  const auto is_demoted = [](const auto& entry) { return entry.second.is_demoted(); };
+  if (has_deferred_update_ && std::ranges::none_of(inherited_filters_, is_demoted))
+    return update_live_filters();
   if (change_handler_) change_handler_();
 }
 

@@ -297,8 +297,10 @@ void ProtectedService::start_check(PendingCheck pending_check) {
   if (!pool_) return post_inconclusive_result(std::move(pending_check.handler));
   const auto check = pending_checks_.insert(pending_checks_.end(), std::move(pending_check));
   check->start_time = get_current_time();
+  check->is_exact_trial =
+      !check->has_failed_exact_trial && catalog_.needs_exact_check(check->alert);
   pool_->check_alert(
-      check->alert, check->matching,
+      check->alert, check->is_exact_trial ? ClaimMatching::Exact : check->matching,
       {.on_verdict = [this, check](const CheckResult& result) { handle_verdict(check, result); },
        .on_filter =
            [this, check](Filter filter) {
@@ -316,10 +318,17 @@ void ProtectedService::start_check(PendingCheck pending_check) {
 
 void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
                                       const CheckResult& result) {
+  if (check->is_exact_trial && result.verdict == Verdict::Refuted) {
+    PendingCheck next_check = std::move(*check);
+    pending_checks_.erase(check);
+    next_check.has_failed_exact_trial = true;
+    return start_check(std::move(next_check));
+  }
   ++check_counts_.at(static_cast<std::size_t>(result.verdict));
   const VerdictHandler handler = std::move(check->handler);
   if (result.verdict == Verdict::Verified) {
     const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug));
+    if (check->is_exact_trial) catalog_.record_exact_proof(proof.alert.id);
     write_proof_event(
         "alert_verified", proof,
         {{"check_ms", to_milliseconds(get_current_time() - check->start_time)},

@@ -87,6 +87,9 @@ class ProtectedService {
     std::optional<CheckAttempt> attempt;
     bool should_publish = false;
     int library_request_count = 0;
+    // See FilterCatalog::needs_exact_check. `matching` applies once that check has refuted.
+    bool is_exact_trial = false;
+    bool has_failed_exact_trial = false;
     TimePoint start_time;
     std::optional<Proof> proof;  // Set while the filter is derived.
     bool is_detection = false;

@@ -45,11 +45,22 @@ enum class CheckKind : std::uint8_t {
   CriticalCall,
 };
 
+// Identifies a function in a build in which it has another position. Linux only; all zero if
+// absent.
+struct FunctionSignature {
+  std::uint64_t hash = 0;  // Of its instructions, without the addresses in them.
+  std::uint32_t function_bytes = 0;
+  std::uint32_t check_offset = 0;  // Of the check's location from the function's start.
+
+  bool operator==(const FunctionSignature&) const = default;
+};
+
 struct ExecutionCheck {
   CheckKind kind = CheckKind::Frame;
   CodeAddress location;
   // Of the function's instructions. The check applies to every build in which they are unchanged.
   std::uint64_t code_hash = 0;
+  FunctionSignature signature;
 
   bool operator==(const ExecutionCheck&) const = default;
 };

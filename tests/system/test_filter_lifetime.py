@@ -124,6 +124,23 @@ def test_check_stays_after_a_password_change_until_it_is_disabled(host, service)
     assert label.send_variant(host, prefix=b"Lc") == "MARKER"
 
 
+def test_check_follows_its_function_when_an_update_also_changes_the_password(host, service):
+    service.password_path.write_text("b")
+    update_program(host, service, PADDING_BYTES=64)
+    assert host.read_events("filter_retired")
+    assert label.send_variant(host, prefix=b"Lb") == "CLOSED"
+
+
+def test_hit_in_a_moved_function_counts_for_the_new_filter(host, service):
+    update_program(host, service, PADDING_BYTES=64)
+    label.wait_for_coverage(host)
+    private_port = int(host.get_service_status()["backend"].rpartition(":")[2])
+    with label.open_connection(private_port) as connection:
+        label.exchange_request(connection, label.build_trigger(label.MARKER_ADDRESS))
+    (hit,) = wait_until(lambda: host.read_events("execution_filter_hit"))
+    assert hit["filter_id"] == get_filter_id(host)
+
+
 def test_longer_stored_alert_keeps_the_filter_after_a_partial_patch(create_cluster, service):
     service.install_program()
     (host,) = service.start_cluster(create_cluster(1))
@@ -166,10 +183,11 @@ def test_replicas_follow_new_seed_data_at_a_restart(create_cluster, service):
     "earlier_macros, macros, is_served",
     [
         ({}, {}, True),
+        ({}, {"PADDING_BYTES": 64}, True),
         ({"LABEL_BYTES": PATCHED_LABEL_BYTES}, {"LABEL_BYTES": PATCHED_LABEL_BYTES}, True),
         ({}, {"LABEL_BYTES": 80}, False),
     ],
-    ids=["unchanged", "long-patched", "changed"],
+    ids=["unchanged", "moved", "long-patched", "changed"],
 )
 def test_update_whose_replicas_fail(create_cluster, service, earlier_macros, macros, is_served):
     service.install_program()
@@ -213,6 +231,17 @@ def test_patch_of_a_disabled_bug_disables_no_other(create_cluster, service, macr
     label.wait_for_coverage(host, 2)
     host.run("filter", "disable", label_filter_id)
     update_program(host, service, MAX_LABEL_LENGTH=64, **macros)
+    assert label.list_filter_states(host) == ["enforced"]
+    assert label.send_variant(host, **NOTE_TRIGGER) == "CLOSED"
+
+
+def test_patch_of_a_disabled_bug_does_not_disable_an_unknown_one(create_cluster, service):
+    service.install_program()
+    (host,) = service.start_cluster(create_cluster(1))
+    service.submit_alert(host, length=1056)
+    label.wait_for_coverage(host)
+    host.run("filter", "disable", get_filter_id(host))
+    update_program(host, service, LABEL_BYTES=PATCHED_LABEL_BYTES)
     assert label.list_filter_states(host) == ["enforced"]
     assert label.send_variant(host, **NOTE_TRIGGER) == "CLOSED"
 

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "execution_filter/linux/check_selection.h"
+#include "execution_filter/linux/code/check_relocation.h"
 #include "execution_filter/linux/filter_plans.h"
 #include "execution_filter/linux/replay_handler.h"
 
@@ -116,7 +117,9 @@ Result<ExecutionFilter> select_and_try_checks(const Violation& violation,
     if (trial_count == kMaxTrialCount || !trial.add_tail_call_checks())
       return make_empty_filter(limitation);
   }
-  for (const ExecutionCheck& check : filter.checks) {
+  for (ExecutionCheck& check : filter.checks) {
+    check.signature = compute_function_signature(*images->find_module(check.location.module),
+                                                 check.location.offset);
     if (!has_unchecked_store(check, *images)) continue;
     filter.limitation = "a checked function has a store that no template fits";
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "execution_filter/linux/code/check_relocation.h"
+
 namespace tocsin {
 namespace {
 
@@ -16,12 +18,12 @@ Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPl
   const bool has_persistent_code =
       std::ranges::count(filter.checks, CheckKind::CodeOverwrite, &ExecutionCheck::kind) != 0;
   bool has_writer = false;
-  for (const ExecutionCheck& check : filter.checks) {
+  for (const ExecutionCheck& original : filter.checks) {
+    const ModuleImage* const image = plans.images->find_module(original.location.module);
+    const auto relocated = image == nullptr ? std::nullopt : relocate_check(*image, original);
+    if (!relocated) return make_error("{}{}", kMissingCodeFailure, to_string(original.location));
+    const ExecutionCheck& check = *relocated;
     const auto& [module, offset] = check.location;
-    const ModuleImage* const image = plans.images->find_module(module);
-    if (image == nullptr || hash_function_code(*image, offset) != check.code_hash) {
-      return make_error("{}{}", kMissingCodeFailure, to_string(check.location));
-    }
     const std::uint64_t begin = image->get_frame_table().find_function(offset).first;
     if (check.kind == CheckKind::CriticalCall) {
       plans.critical_calls[bug_id].push_back({module, begin});

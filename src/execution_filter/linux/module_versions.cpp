@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "execution_filter/linux/code/function_code.h"
+#include "execution_filter/linux/code/check_relocation.h"
 
 namespace tocsin {
 namespace {
@@ -20,7 +20,7 @@ bool has_checked_code(BuildImages& images, const std::string& module,
   const auto is_present = [&](const ExecutionCheck& check) {
     const ModuleImage* const image =
         check.location.module == module ? images.find_module(module) : nullptr;
-    return image != nullptr && hash_function_code(*image, check.location.offset) == check.code_hash;
+    return image != nullptr && relocate_check(*image, check).has_value();
   };
   return std::ranges::any_of(filters.filters, [&](const auto& entry) {
     return std::ranges::any_of(entry.second.checks, is_present);

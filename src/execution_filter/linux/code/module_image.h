@@ -38,6 +38,9 @@ class ModuleImage {
   // scans the whole file, and may err towards true.
   [[nodiscard]] bool is_address_taken(std::uint64_t offset) const;
 
+  // The cache of check_relocation.cpp: for a length, the start of each such function by its hash.
+  mutable std::map<std::uint64_t, std::multimap<std::uint64_t, std::uint64_t>> function_hashes;
+
  private:
   struct Symbols {
     std::map<std::uint64_t, std::string_view> imports;

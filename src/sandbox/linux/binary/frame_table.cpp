@@ -22,11 +22,15 @@ FrameTable::Rules FrameTable::find_rules(std::uint64_t module_offset) const {
 FrameTable::FunctionRange FrameTable::find_function(std::uint64_t module_offset) const {
   const std::optional<GElf_Phdr> index = file_.find_segment(PT_GNU_EH_FRAME);
   if (index) return search_index(*index, module_offset);
-  if (scanned_functions_.empty()) scanned_functions_ = scan_records();
   const auto function =
-      std::ranges::upper_bound(scanned_functions_, module_offset, {}, &FunctionRange::second);
+      std::ranges::upper_bound(list_functions(), module_offset, {}, &FunctionRange::second);
   return function != scanned_functions_.end() && function->first <= module_offset ? *function
                                                                                   : FunctionRange();
+}
+
+const std::vector<FrameTable::FunctionRange>& FrameTable::list_functions() const {
+  if (scanned_functions_.empty()) scanned_functions_ = scan_records();
+  return scanned_functions_;
 }
 
 std::int64_t FrameTable::load_field(std::uint64_t file_offset) const {

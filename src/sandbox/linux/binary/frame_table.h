@@ -26,6 +26,7 @@ class FrameTable {
   [[nodiscard]] Rules find_rules(std::uint64_t module_offset) const;
   // Returns module offsets, or two zeros.
   [[nodiscard]] FunctionRange find_function(std::uint64_t module_offset) const;
+  [[nodiscard]] const std::vector<FunctionRange>& list_functions() const;
 
  private:
   [[nodiscard]] std::int64_t load_field(std::uint64_t file_offset) const;
@@ -36,8 +37,7 @@ class FrameTable {
   ElfFile file_;
   std::unique_ptr<Dwarf_CFI, decltype(&dwarf_cfi_end)> table_;
   std::uint64_t link_address_;
-  mutable std::vector<FunctionRange>
-      scanned_functions_;  // Sorted. Only for a file without an index.
+  mutable std::vector<FunctionRange> scanned_functions_;  // Sorted. Filled on demand.
 };
 
 }  // namespace tocsin
