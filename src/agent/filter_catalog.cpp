@@ -52,11 +52,7 @@ Result<> FilterCatalog::load_build(const BuildId& build_id,
     if (!records_.contains(bug_id)) context_.guard.remove_filter(service_, bug_id);
   }
   for (const auto& [bug_id, previous] : previous_inherited_filters) {
-    const auto current = inherited_filters_.find(bug_id);
-    if (previous.is_demoted() &&
-        (current == inherited_filters_.end() || !current->second.is_demoted())) {
-      context_.guard.remove_filter(service_, get_demoted_filter_id(bug_id));
-    }
+    if (previous.is_demoted()) resolved_bugs_.push_back(bug_id);
   }
   update_live_filters();
   return result;
@@ -107,11 +103,9 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   }
   if (!filter || stored.key != make_key(bug_id)) return inherit_filter(stored, filter);
   const bool needs_sync = is_saved && !context_.store.is_synced();
-  FilterRecord& record =
-      records_
-          .try_emplace(bug_id, FilterRecord{.first_seen_unix_ms = take_first_seen_time(bug_id),
-                                            .is_enforced = true})
-          .first->second;
+  if (!records_.contains(bug_id))
+    records_[bug_id] = {.first_seen_unix_ms = take_first_seen_time(bug_id), .is_enforced = true};
+  FilterRecord& record = records_.at(bug_id);
   uncovered_bugs_.erase(std::exchange(record.alert_id, stored.alert_id));
   record.bug = {filter->type, filter->code_location};
   record.is_saved = is_saved && !needs_sync;
@@ -206,11 +200,11 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
   const BugId& bug_id = key.bug_id;
   const bool had_checks = !list_execution_filters(bug_id).empty();
   const std::uint64_t previous_hash = hash_execution_filters(bug_id);
-  FilterRecord& record = records_
-                             .try_emplace(bug_id, FilterRecord{alert.id,
-                                                               {filter.type, filter.code_location},
-                                                               take_first_seen_time(bug_id)})
-                             .first->second;
+  if (!records_.contains(bug_id)) {
+    records_[bug_id] = {
+        alert.id, {filter.type, filter.code_location}, take_first_seen_time(bug_id)};
+  }
+  FilterRecord& record = records_.at(bug_id);
   if (std::ranges::count(filter.execution.checks, CheckKind::CriticalCall, &ExecutionCheck::kind) >
       0)
     filter.execution.first_alert_unix_ms = record.first_seen_unix_ms;

@@ -186,6 +186,7 @@ class FilterCatalog {
   void finish_recheck(const AlertId& alert_id);
   void resolve_proven_alert(const AlertId& alert_id);
   void end_demotion(const AlertId& alert_id);
+  void remove_demoted_filters();
   [[nodiscard]] bool needs_verifier(const BugId& bug_id, const InheritedFilter& inherited) const;
   void submit_writes(StoreTransaction writes);
 
@@ -236,6 +237,7 @@ class FilterCatalog {
   std::set<std::uint64_t> own_check_hashes_;
   std::set<std::uint64_t> inherited_check_hashes_;
   std::set<AlertId> exact_alert_ids_;
+  std::vector<BugId> resolved_bugs_;  // The guard has their demoted filters until the next update.
   bool has_deferred_update_ = false;
   asio::steady_timer update_timer_{context_.io_context};
   bool has_replica_failure_ = false;

@@ -58,6 +58,7 @@ void FilterCatalog::set_live_service(std::weak_ptr<ServiceMonitor> monitor,
 void FilterCatalog::update_live_filters() {
   has_deferred_update_ = false;
   if (build_id_ == BuildId()) return;
+  remove_demoted_filters();
   execution_fingerprint_ =
       hash_encoding(encode_execution_filter_set({.allowed_programs = allowed_programs_}));
   visit_bugs(

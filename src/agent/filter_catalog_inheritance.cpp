@@ -162,13 +162,21 @@ void FilterCatalog::end_demotion(const AlertId& alert_id) {
   const BugId bug_id = unproven_alerts_.at(alert_id);
   InheritedFilter& inherited = inherited_filters_.at(bug_id);
   if (inherited.demoted_alert_ids.erase(alert_id) == 0 || inherited.is_demoted()) return;
-  context_.guard.remove_filter(service_, get_demoted_filter_id(bug_id));
+  resolved_bugs_.push_back(bug_id);
   if (!inherited.has_proof && !records_.contains(bug_id))
     write_filter_event("filter_retired", bug_id, {{"alert_id", alert_id.to_hex()}});
   const auto is_demoted = [](const auto& entry) { return entry.second.is_demoted(); };
-  if (has_deferred_update_ && std::ranges::none_of(inherited_filters_, is_demoted))
-    return update_live_filters();
+  if (std::ranges::none_of(inherited_filters_, is_demoted)) return update_live_filters();
+  defer_live_update();
   if (change_handler_) change_handler_();
+}
+
+void FilterCatalog::remove_demoted_filters() {
+  for (const BugId& bug_id : std::exchange(resolved_bugs_, {})) {
+    const auto entry = inherited_filters_.find(bug_id);
+    if (entry == inherited_filters_.end() || !entry->second.is_demoted())
+      context_.guard.remove_filter(service_, get_demoted_filter_id(bug_id));
+  }
 }
 
 void FilterCatalog::set_replica_failure(bool has_failure) {
