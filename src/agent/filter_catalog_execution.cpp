@@ -32,7 +32,10 @@ BugId make_version_id(BugId bug_id, const ExecutionFilter& filter) {
 std::uint64_t FilterCatalog::hash_relocatable_checks(const ExecutionFilter& filter) {
   ExecutionFilter relocatable{.checks = filter.checks};
   for (ExecutionCheck& check : relocatable.checks) {
-    if (check.signature.hash != 0) check.location.offset = check.code_hash = 0;
+    const auto signature = filter.signatures.find(check.code_hash);
+    if (signature == filter.signatures.end()) continue;
+    check.location.offset -= signature->second.begin;
+    check.code_hash = signature->second.hash;
   }
   return hash_bytes(encode_execution_filter(relocatable));
 }

@@ -49,9 +49,11 @@ Bytes encode_execution_filter(const ExecutionFilter& filter) {
     encoded.set_module(check.location.module);
     encoded.set_offset(check.location.offset);
     encoded.set_code_hash(check.code_hash);
-    encoded.set_signature_hash(check.signature.hash);
-    encoded.set_function_bytes(check.signature.function_bytes);
-    encoded.set_check_offset(check.signature.check_offset);
+    if (!filter.signatures.contains(check.code_hash)) continue;
+    const FunctionSignature& signature = filter.signatures.at(check.code_hash);
+    encoded.set_signature_hash(signature.hash);
+    encoded.set_function_begin(signature.begin);
+    encoded.set_function_length(signature.length);
   }
   message.set_covers_bug(filter.covers_bug);
   message.set_limitation(filter.limitation);
@@ -75,11 +77,12 @@ Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
       return make_error("execution check has unknown kind={}", check.kind());
     }
     TOCSIN_RETURN_IF_ERROR(check_text("module", check.module()));
-    filter.checks.push_back(
-        {static_cast<CheckKind>(check.kind()),
-         {check.module(), check.offset()},
-         check.code_hash(),
-         {check.signature_hash(), check.function_bytes(), check.check_offset()}});
+    filter.checks.push_back({static_cast<CheckKind>(check.kind()),
+                             {check.module(), check.offset()},
+                             check.code_hash()});
+    if (check.function_length() == 0) continue;
+    filter.signatures[check.code_hash()] = {check.signature_hash(), check.function_begin(),
+                                            check.function_length()};
   }
   if (filter.covers_bug && filter.checks.empty()) {
     return make_error("execution filter has covers_bug=true and check_count=0");

@@ -45,12 +45,11 @@ enum class CheckKind : std::uint8_t {
   CriticalCall,
 };
 
-// Identifies a function in a build in which it has another position. Linux only; all zero if
-// absent.
+// Identifies a function in a build in which it has another position.
 struct FunctionSignature {
-  std::uint64_t hash = 0;  // Of its instructions, without the addresses in them.
-  std::uint32_t function_bytes = 0;
-  std::uint32_t check_offset = 0;  // Of the check's location from the function's start.
+  std::uint64_t hash = 0;   // Of its instructions, without the addresses in them.
+  std::uint64_t begin = 0;  // Its module offset in the build of the filter.
+  std::uint64_t length = 0;
 
   bool operator==(const FunctionSignature&) const = default;
 };
@@ -60,7 +59,6 @@ struct ExecutionCheck {
   CodeAddress location;
   // Of the function's instructions. The check applies to every build in which they are unchanged.
   std::uint64_t code_hash = 0;
-  FunctionSignature signature;
 
   bool operator==(const ExecutionCheck&) const = default;
 };
@@ -72,6 +70,8 @@ struct ExecutionFilter {
   std::string limitation;  // Why covers_bug is false. Printable ASCII.
   // CriticalCall: when this host first saw the bug. Later changes to data files are not trusted.
   std::int64_t first_alert_unix_ms = 0;
+  // By ExecutionCheck::code_hash. Linux only, and only for a function that is unique in its module.
+  std::map<std::uint64_t, FunctionSignature> signatures;
 
   // False for a filter that version 0.3.0 stored.
   [[nodiscard]] bool is_derived() const { return covers_bug || !limitation.empty(); }

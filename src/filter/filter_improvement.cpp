@@ -41,6 +41,9 @@ ExecutionFilter combine_execution_filters(ExecutionFilter current,
   for (const ExecutionCheck& check : candidate.checks) {
     if (current.checks.size() < kMaxExecutionCheckCount && !has_check(current, check)) {
       current.checks.push_back(check);
+      if (const auto entry = candidate.signatures.find(check.code_hash);
+          entry != candidate.signatures.end())
+        current.signatures.insert(*entry);
     }
   }
   return current;

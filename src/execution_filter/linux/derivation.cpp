@@ -117,9 +117,8 @@ Result<ExecutionFilter> select_and_try_checks(const Violation& violation,
     if (trial_count == kMaxTrialCount || !trial.add_tail_call_checks())
       return make_empty_filter(limitation);
   }
-  for (ExecutionCheck& check : filter.checks) {
-    check.signature = compute_function_signature(*images->find_module(check.location.module),
-                                                 check.location.offset);
+  add_function_signatures(*images, filter);
+  for (const ExecutionCheck& check : filter.checks) {
     if (!has_unchecked_store(check, *images)) continue;
     filter.limitation = "a checked function has a store that no template fits";
   }
@@ -144,8 +143,9 @@ Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
   filter.checks.insert(filter.checks.end(), branch_filter.checks.begin(),
                        branch_filter.checks.end());
   if (filter.checks.size() > kMaxExecutionCheckCount) return branch_filter;
-  return ExecutionFilter{std::move(filter.checks), branch_filter.covers_bug,
-                         branch_filter.limitation};
+  branch_filter.checks = std::move(filter.checks);
+  branch_filter.signatures.merge(filter.signatures);
+  return branch_filter;
 }
 
 }  // namespace tocsin

@@ -19,12 +19,12 @@ Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPl
       std::ranges::count(filter.checks, CheckKind::CodeOverwrite, &ExecutionCheck::kind) != 0;
   bool has_writer = false;
   for (const ExecutionCheck& original : filter.checks) {
-    const ModuleImage* const image = plans.images->find_module(original.location.module);
-    const auto relocated = image == nullptr ? std::nullopt : relocate_check(*image, original);
+    const auto relocated = relocate_check(*plans.images, filter, original);
     if (!relocated) return make_error("{}{}", kMissingCodeFailure, to_string(original.location));
     const ExecutionCheck& check = *relocated;
     const auto& [module, offset] = check.location;
-    const std::uint64_t begin = image->get_frame_table().find_function(offset).first;
+    const std::uint64_t begin =
+        plans.images->find_module(module)->get_frame_table().find_function(offset).first;
     if (check.kind == CheckKind::CriticalCall) {
       plans.critical_calls[bug_id].push_back({module, begin});
       continue;

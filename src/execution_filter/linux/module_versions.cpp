@@ -17,13 +17,10 @@ bool is_mapped(const std::vector<MemoryMapping>& mappings, const ModuleVersion& 
 
 bool has_checked_code(BuildImages& images, const std::string& module,
                       const ExecutionFilterSet& filters) {
-  const auto is_present = [&](const ExecutionCheck& check) {
-    const ModuleImage* const image =
-        check.location.module == module ? images.find_module(module) : nullptr;
-    return image != nullptr && relocate_check(*image, check).has_value();
-  };
   return std::ranges::any_of(filters.filters, [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.checks, is_present);
+    return std::ranges::any_of(entry.second.checks, [&](const ExecutionCheck& check) {
+      return check.location.module == module && relocate_check(images, entry.second, check);
+    });
   });
 }
 

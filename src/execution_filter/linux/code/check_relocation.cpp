@@ -60,22 +60,28 @@ std::optional<std::uint64_t> find_unique_function(const ModuleImage& image, std:
 
 }  // namespace
 
-FunctionSignature compute_function_signature(const ModuleImage& image, std::uint64_t offset) {
-  const auto [begin, end] = image.get_frame_table().find_function(offset);
-  const std::uint64_t hash = hash_instructions(image, {begin, end});
-  if (!find_unique_function(image, end - begin, hash)) return {};
-  return {hash, static_cast<std::uint32_t>(end - begin),
-          static_cast<std::uint32_t>(offset - begin)};
+void add_function_signatures(BuildImages& images, ExecutionFilter& filter) {
+  for (const ExecutionCheck& check : filter.checks) {
+    const ModuleImage& image = *images.find_module(check.location.module);
+    const auto [begin, end] = image.get_frame_table().find_function(check.location.offset);
+    const std::uint64_t hash = hash_instructions(image, {begin, end});
+    if (find_unique_function(image, end - begin, hash))
+      filter.signatures[check.code_hash] = {hash, begin, end - begin};
+  }
 }
 
-std::optional<ExecutionCheck> relocate_check(const ModuleImage& image, ExecutionCheck check) {
-  if (hash_function_code(image, check.location.offset) == check.code_hash) return check;
-  const FunctionSignature& signature = check.signature;
-  if (signature.check_offset >= signature.function_bytes) return std::nullopt;
-  const auto begin = find_unique_function(image, signature.function_bytes, signature.hash);
-  if (!begin) return std::nullopt;
-  check.location.offset = *begin + signature.check_offset;
-  check.code_hash = hash_function_code(image, *begin);
+std::optional<ExecutionCheck> relocate_check(BuildImages& images, const ExecutionFilter& filter,
+                                             ExecutionCheck check) {
+  const ModuleImage* const image = images.find_module(check.location.module);
+  if (image == nullptr) return std::nullopt;
+  if (hash_function_code(*image, check.location.offset) == check.code_hash) return check;
+  if (!filter.signatures.contains(check.code_hash)) return std::nullopt;
+  const FunctionSignature& signature = filter.signatures.at(check.code_hash);
+  const std::uint64_t position = check.location.offset - signature.begin;
+  const auto begin = find_unique_function(*image, signature.length, signature.hash);
+  if (!begin || position >= signature.length) return std::nullopt;
+  check.location.offset = *begin + position;
+  check.code_hash = hash_function_code(*image, *begin);
   return check;
 }
 

@@ -8,13 +8,13 @@
 // Nearly every rebuild moves most functions without changing them. Their checks follow them.
 namespace tocsin {
 
-// Returns the signature of the function at `offset`, or an empty one if another function of the
-// module has the same. It is stored, so the algorithm must not change.
-[[nodiscard]] FunctionSignature compute_function_signature(const ModuleImage& image,
-                                                           std::uint64_t offset);
+// Adds the signature of each checked function, unless another function of its module has the same.
+// Signatures are stored, so the algorithm must not change.
+void add_function_signatures(BuildImages& images, ExecutionFilter& filter);
 
-// Returns the check for the position of its function in `image`, if `image` has that function.
-[[nodiscard]] std::optional<ExecutionCheck> relocate_check(const ModuleImage& image,
+// Returns a check of `filter` for the position of its function in `images`, if they have it.
+[[nodiscard]] std::optional<ExecutionCheck> relocate_check(BuildImages& images,
+                                                           const ExecutionFilter& filter,
                                                            ExecutionCheck check);
 
 }  // namespace tocsin
