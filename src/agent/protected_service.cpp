@@ -99,11 +99,13 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
 bool ProtectedService::can_update_config(const ServiceConfig& config) const {
   SupervisorSettings settings = config.supervisor;
   const ReplicaSettings replica = std::exchange(settings.replica, config_.supervisor.replica);
+  settings.stop_timeout = config_.supervisor.stop_timeout;
   return settings == config_.supervisor && config.call_policy == config_.call_policy &&
          replica.extra_listeners == settings.replica.extra_listeners;
 }
 
 void ProtectedService::update_config(ServiceConfig config) {
+  supervisor_->set_stop_timeout(config.supervisor.stop_timeout);
   is_seed_data_outdated_ = !config.supervisor.replica.seed_data.empty();
   const bool is_changed = config != config_;
   config_ = std::move(config);

@@ -25,7 +25,8 @@ class ServiceMonitor {
  public:
   struct Handlers {
     // The service listens: after each start, after a reconnection, and again whenever its build
-    // changes while it runs (dlopen, execve, or new configuration after SIGHUP). Compare build_id.
+    // changes while it runs (dlopen, execve, or new configuration after a signal). Compare
+    // build_id.
     std::function<void(const RunningService&)> on_ready;
     std::function<void(const ServiceCrash&)> on_crash;
     std::function<void(const ServiceExec&)> on_exec;
@@ -50,6 +51,8 @@ class ServiceMonitor {
   // Reads the seed data again too. The service runs on; on_ready follows if either may have
   // changed.
   virtual void update_replica_settings(const ReplicaSettings& settings) = 0;
+  // Applies to stops that begin later. The service runs on.
+  virtual void set_stop_timeout(Duration timeout) = 0;
   // If is_forced, the service is killed at once, for example because an exploit reached it.
   virtual void restart_service(bool is_forced) = 0;
   void restart_service() { restart_service(/*is_forced=*/false); }

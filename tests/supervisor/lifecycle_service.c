@@ -74,6 +74,7 @@ static long measure_late_signal(void) {
 }
 
 static void reload_configuration(int signal_number) {
+  close(open(".", O_RDONLY | O_DIRECTORY));
   close(open("server.conf", O_RDONLY));
   reload_count += signal_number != 0;
 }

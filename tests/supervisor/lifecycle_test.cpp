@@ -132,6 +132,24 @@ TEST_F(LifecycleTest, input_waits_for_the_build_that_any_reload_signal_brings) {
   }
 }
 
+TEST_F(LifecycleTest, replicas_follow_a_reload_that_enables_or_disables_a_file_by_a_symlink) {
+  const Path link = directory_.get_path() / "server.conf";
+  const Path target = directory_.get_path() / "available.conf";
+  require_value(write_file(target, "0"));
+  settings_.replica.files = {target};
+  SupervisedService service(settings_);
+  const int process_id = service.wait_for_start().process_id;
+  const auto has_link = [&] {
+    return ReplicaSpec(service.starts.back().replica_spec).symlinks.contains(link);
+  };
+  std::filesystem::create_symlink(target, link);
+  signal_process(process_id, SIGHUP);
+  ASSERT_TRUE(wait_until(service.io_context, has_link));
+  std::filesystem::remove(link);
+  signal_process(process_id, SIGHUP);
+  EXPECT_TRUE(wait_until(service.io_context, std::not_fn(has_link)));
+}
+
 TEST_F(LifecycleTest, helper_with_the_file_name_of_the_server_keeps_the_build) {
   const Path helper = install_version(2, "tools/server");
   require_value(write_file_atomically(helper, require_value(read_file("/bin/true")), 0755));

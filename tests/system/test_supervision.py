@@ -119,6 +119,16 @@ def test_service_saves_when_the_agent_cannot_receive_its_report(service):
     assert service.read_log()[:4] == CLEAN_RESTART
 
 
+def test_reload_applies_a_longer_stop_timeout_without_a_restart(service):
+    host = service.host
+    service.start_with_agent(stop_timeout="1ms")
+    host.config_path.write_text(host.config_path.read_text().replace('"1ms"', '"60s"'))
+    host.run("config", "reload")
+    host.run("service", "restart", "store")
+    service.wait_for_start(2)
+    assert service.read_log() == CLEAN_RESTART
+
+
 def test_server_saves_after_its_wrapper_is_killed(service):
     service.start_with_agent(script='"$@"; exit')
     os.kill(service.host.get_service_status()["pid"], signal.SIGKILL)

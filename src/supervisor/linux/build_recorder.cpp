@@ -237,15 +237,23 @@ bool BuildRecorder::record_reload_syscall(int task_id, const Registers& register
   const auto call = read_successful_open(task_id, registers);
   if (!call || call->is_write) return false;
   auto file = reopen_descriptor(task_id, call->descriptor);
-  if (!file || is_elf_file(file->get())) return false;
+  if (!file) return builder_.remove_deleted_entries(call->path);  // It may be a directory.
+  if (is_elf_file(file->get())) return false;
   const ReplicaSpec& spec = builder_.get_spec();
   const auto known = spec.files.find(read_descriptor_path(file->get()));
+  const bool is_known = known != spec.files.end();
+  if (is_known && !is_outdated(known->second, file->get())) {
+    // A new symlink can enable a file, as in Debian's sites-enabled.
+    const auto previous_symlinks = spec.symlinks;
+    builder_.add_symlinks(call->path);
+    return spec.symlinks != previous_symlinks;
+  }
   const bool is_listed =
       is_within_any_directory(call->path.lexically_normal().native(), spec.settings.files);
-  if (known == spec.files.end() ? !is_listed : !is_outdated(known->second, file->get()))
-    return false;
-  const FileRole role = is_listed ? FileRole::Configuration : known->second.role;
-  keep_first_error(builder_.replace_file(call->path, std::move(*file), role));
+  if (!is_known && !is_listed && !is_public_system_file(call->path, file->get())) return false;
+  const FileRole unlisted_role = is_known ? known->second.role : FileRole::Support;
+  keep_first_error(builder_.replace_file(call->path, std::move(*file),
+                                         is_listed ? FileRole::Configuration : unlisted_role));
   return true;
 }
 

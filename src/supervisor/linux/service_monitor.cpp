@@ -83,6 +83,11 @@ class Client final : public ServiceMonitor {
     if (channel_.is_open()) std::ignore = send_agent_request(channel_.native_handle(), settings_);
   }
 
+  void set_stop_timeout(Duration timeout) override {
+    if (std::exchange(settings_.stop_timeout, timeout) != timeout)
+      update_replica_settings(settings_.replica);
+  }
+
   void restart_service(bool is_forced) override {
     if (channel_.is_open())
       std::ignore = send_agent_request(channel_.native_handle(), RestartRequest{is_forced});

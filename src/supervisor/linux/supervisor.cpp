@@ -80,12 +80,16 @@ class Supervisor {
  private:
   [[nodiscard]] bool is_spawned() const { return exec_command_.empty(); }
 
+  [[nodiscard]] bool is_waiting_for_predecessor() const {
+    return settings_->has_stopping_predecessor && launch_time_ == TimePoint();
+  }
+
   [[nodiscard]] Duration get_service_timeout() const {
     if (run_) {
       return std::min(run_->get_poll_timeout(),
                       kill_time_ ? *kill_time_ - get_current_time() : Duration::max());
     }
-    if (!settings_ || settings_->has_stopping_predecessor || signals_.has_waiting_signal())
+    if (!settings_ || is_waiting_for_predecessor() || signals_.has_waiting_signal())
       return Duration::max();
     return launch_time_ + launch_interval_ - get_current_time();
   }
@@ -165,9 +169,9 @@ class Supervisor {
     is_isolated_ = link_.has_same_user_as_agent();
     if (run_ && (settings.replica != settings_->replica || !settings.replica.seed_data.empty()))
       run_->apply_settings(settings.replica);
-    if (!run_ && settings.has_stopping_predecessor)
-      link_.report_stop("the previous instance of this or another service is still stopping");
     settings_ = std::move(settings);
+    if (is_waiting_for_predecessor())
+      link_.report_stop("the previous instance of this or another service is still stopping");
   }
 
   // A running service is not given up because of an agent's new configuration.

@@ -31,7 +31,7 @@ class DebuggingMonitor final : public ServiceMonitor {
         settings_(std::move(settings)),
         handlers_(std::move(handlers)),
         timer_(io_context) {
-    start_timer(Duration::zero(), &DebuggingMonitor::start_run);
+    start_timer(Duration::zero(), &DebuggingMonitor::start_first_run);
   }
   ~DebuggingMonitor() override { end_run(settings_.stop_timeout); }
 
@@ -41,6 +41,8 @@ class DebuggingMonitor final : public ServiceMonitor {
     run_->update_replica_settings(settings_);
     link_->post_event(BuildChange{});
   }
+
+  void set_stop_timeout(Duration timeout) override { settings_.stop_timeout = timeout; }
 
   void restart_service(bool is_forced) override {
     end_run(is_forced ? Duration::zero() : settings_.stop_timeout);
@@ -93,6 +95,14 @@ class DebuggingMonitor final : public ServiceMonitor {
     std::mutex mutex_;
     DebuggingMonitor* monitor_;
   };
+
+  // A reload can rename a service, so any stopping one may be using the same data.
+  void start_first_run() {
+    if (!has_stopping_service()) return start_run();
+    start_timer(kMinRetryDelay, &DebuggingMonitor::start_first_run);
+    call_if_set(handlers_.on_stopped,
+                "the previous instance of this or another service is still stopping");
+  }
 
   void start_run() {
     if (const Result<> result = create_run(); !result)

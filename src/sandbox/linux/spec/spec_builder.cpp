@@ -132,6 +132,23 @@ Result<bool> ReplicaSpecBuilder::refresh_files() {
   return has_build_changed;
 }
 
+bool ReplicaSpecBuilder::remove_deleted_entries(const Path& directory) {
+  std::error_code error;
+  const Path parent = filesystem::canonical(directory, error);
+  const auto is_deleted = [&](const Path& path) {
+    return path.parent_path() == parent &&
+           filesystem::symlink_status(path, error).type() == filesystem::file_type::not_found;
+  };
+  const std::size_t file_count = std::erase_if(spec_.files, [&](const auto& entry) {
+    const auto& [path, file] = entry;
+    return file.role != FileRole::Code && file.role != FileRole::Seed && is_deleted(path) &&
+           source_metadata_.erase(path) != 0;
+  });
+  return file_count + std::erase_if(spec_.symlinks,
+                                    [&](const auto& link) { return is_deleted(link.first); }) >
+         0;
+}
+
 void ReplicaSpecBuilder::redirect_file(const Path& path, const Path& target) {
   if (spec_.files.erase(path) != 0) spec_.symlinks[path] = target;
 }

@@ -48,6 +48,9 @@ class ReplicaSpecBuilder {
   // Replaces the files and symlinks that have changed on disk, except seed data. Returns true if
   // code or configuration is among them.
   [[nodiscard]] Result<bool> refresh_files();
+  // Removes the symlinks, configuration and support files directly in `directory` that are no
+  // longer on disk. Returns true if there were any.
+  [[nodiscard]] bool remove_deleted_entries(const Path& directory);
   // Makes a file of the spec a symlink to `target`. Both paths are canonical.
   void redirect_file(const Path& path, const Path& target);
 
