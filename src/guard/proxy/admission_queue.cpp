@@ -66,8 +66,14 @@ void AdmissionQueue::expire_clients(TimePoint current_time) {
   };
   const Duration hold_timeout = service_.settings.hold_timeout;
   for (Queue* queue : {&queues_[Neighbours], &queues_[Attackers]}) {
-    for (; has_waited(*queue, std::min(kMaxWait, hold_timeout)); queue->pop_front())
-      queues_[Overdue].push_back(std::move(queue->front()));
+    while (has_waited(*queue, std::min(kMaxWait, hold_timeout))) {
+      if (service_.screening.get_clients().is_hostile(queue->front().peer.address(), current_time)) {
+        shed_client(*queue, ShedCause::HostileClient);
+      } else {
+        queues_[Overdue].push_back(std::move(queue->front()));
+        queue->pop_front();
+      }
+    }
   }
   while (has_waited(queues_[Overdue], hold_timeout))
     shed_client(queues_[Overdue], ShedCause::HoldTimeout);

@@ -59,6 +59,14 @@ ClientClass ClientHistory::classify_client(const asio::ip::address& client,
                                                    : ClientClass::Unknown;
 }
 
+bool ClientHistory::is_hostile(const asio::ip::address& client, TimePoint current_time) const {
+  const TimePoint min_time = current_time - kAttackerExpiry;
+  return attackers_.contains(client, min_time) &&
+         !benign_clients_.contains(client, TimePoint::min()) &&
+         (!login_clients_.contains(client, TimePoint::min()) ||
+          login_abusers_.contains(client, min_time));
+}
+
 bool ClientHistory::is_in_attacking_subnet(const asio::ip::address& client,
                                            TimePoint current_time) const {
   return attacking_subnets_.contains(get_subnet(client), current_time - kAttackingSubnetExpiry) &&

@@ -38,16 +38,21 @@ class ClientHistory {
   void record_benign_session(const asio::ip::address& client, TimePoint current_time) {
     benign_clients_.insert(client, current_time);
   }
+  // The same, for a session that has obtained a token and used none. It counts as benign until
+  // record_login_abuse shows that the client's exploits begin with one.
+  void record_login(const asio::ip::address& client, TimePoint current_time) {
+    login_clients_.insert(client, current_time);
+  }
+  void record_login_abuse(const asio::ip::address& client, TimePoint current_time) {
+    login_abusers_.insert(client, current_time);
+  }
   void forget_passes(const asio::ip::address& client) { pass_counts_.erase(client); }
 
   [[nodiscard]] ClientClass classify_client(const asio::ip::address& client,
                                             TimePoint current_time) const;
 
   // Whether it is an attacker without a benign session. Only such a client's input is shed untried.
-  [[nodiscard]] bool is_hostile(const asio::ip::address& client, TimePoint current_time) const {
-    return attackers_.contains(client, current_time - kAttackerExpiry) &&
-           !benign_clients_.contains(client, TimePoint::min());
-  }
+  [[nodiscard]] bool is_hostile(const asio::ip::address& client, TimePoint current_time) const;
 
   // Whether its subnet is sending exploits now, and its own latest inputs have not all passed.
   [[nodiscard]] bool is_in_attacking_subnet(const asio::ip::address& client,
@@ -83,6 +88,8 @@ class ClientHistory {
   AddressSet attackers_;
   AddressSet attacking_subnets_;
   AddressSet benign_clients_;
+  AddressSet login_clients_;
+  AddressSet login_abusers_;
   // The time of each subnet's first pass, unless an exploit followed too soon.
   std::unordered_map<asio::ip::address, TimePoint> subnet_pass_times_;
   TimePoint first_pass_time_ = TimePoint::max();

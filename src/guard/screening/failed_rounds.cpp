@@ -85,8 +85,9 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
 // shared replica has failed. Each such input runs again outside the round, which decides its fate.
 void ScreeningPipeline::resolve_inexact_failures(const FailedRound& round,
                                                  std::vector<ScreeningJob*>& candidates) {
-  const auto suspects = std::ranges::partition(
-      candidates, [](const ScreeningJob* job) { return !job->has_inexact_failure; });
+  std::vector<ScreeningJob*> suspects;
+  std::ranges::copy_if(candidates, std::back_inserter(suspects), &ScreeningJob::has_inexact_failure);
+  std::erase_if(candidates, std::mem_fn(&ScreeningJob::has_inexact_failure));
   for (ScreeningJob* job : suspects) {
     SessionState& state = sessions_.at(job->session->session_id);
     if (suspects.size() == 1 && !round.has_lost_candidate && !state.has_gap)
@@ -94,7 +95,6 @@ void ScreeningPipeline::resolve_inexact_failures(const FailedRound& round,
     job->has_inexact_failure = false;
     enter_stage(*job, ScreeningStage::Attribution);
   }
-  candidates.erase(suspects.begin(), suspects.end());
 }
 
 void ScreeningPipeline::release_candidates(const std::vector<ScreeningJob*>& candidates) {

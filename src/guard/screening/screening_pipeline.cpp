@@ -194,8 +194,11 @@ void ScreeningPipeline::end_session(const LoggedSession& session) {
   const auto state = sessions_.find(session.session_id);
   ScreeningJob* const job = state == sessions_.end() ? nullptr : find_job(state->second.job_id);
   const TimePoint current_time = get_current_time();
-  if (job == nullptr && !session.record.empty() && !session.has_rejected_input)
-    clients_.record_benign_session(session.client.address(), current_time);
+  if (job == nullptr && !session.record.empty() && !session.has_rejected_input) {
+    const bool is_login = !session.token_keys.empty() && session.source_ids.empty();
+    is_login ? clients_.record_login(session.client.address(), current_time)
+             : clients_.record_benign_session(session.client.address(), current_time);
+  }
   if (state == sessions_.end()) return;
   if (job != nullptr && job->on_decision &&
       current_time - job->start_time >= context_.settings.hold_timeout)
