@@ -17,6 +17,11 @@ enum class Build : std::uint8_t {
   Absent,  // The host does not run the service.
 };
 
+// As vulnerable as Build::Vulnerable, with another ID. Requires index < 252.
+[[nodiscard]] constexpr Build make_distinct_build(std::size_t index) {
+  return static_cast<Build>(static_cast<std::size_t>(Build::Absent) + 1 + index);
+}
+
 struct Exploit {
   std::uint32_t bug_index = 0;
   std::uint32_t variant_index = 0;
@@ -27,7 +32,8 @@ struct Exploit {
     return bug_index == other.bug_index && variant_index % 16 == other.variant_index % 16;
   }
   [[nodiscard]] bool triggers_build(Build build) const {
-    return build == Build::Vulnerable || (build == Build::LargerBuffer && is_long);
+    return build == Build::Vulnerable || build > Build::Absent ||
+           (build == Build::LargerBuffer && is_long);
   }
 };
 

@@ -75,7 +75,12 @@ void SimulatedHost::store_proof(const Exploit& exploit) {
 
 void SimulatedHost::set_build(Build build) {
   build_ = build;
-  get_node().set_services(list_services(), network_.get_time());
+  if (is_running()) get_node().set_services(list_services(), world_.get_time());
+}
+
+void SimulatedHost::set_replica_misconfiguration(bool is_misconfigured) {
+  is_misconfigured_ = is_misconfigured;
+  if (is_running()) get_node().handle_replica_change(world_.get_time());
 }
 
 void SimulatedHost::install_roster(const Bytes& encoding) {
@@ -151,10 +156,11 @@ void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*aler
   // A retry with few senders runs at idle priority, so it delays no other work.
   const Duration idle_cost = attempt.index > 0 && !attempt.has_many_senders ? cost : Duration();
   schedule_task(
-      cost - idle_cost, costs.check_padding + idle_cost, [this, check_id, alert, exploit] {
-        if (network_.get_time() < replica_repair_time_) {
+      cost - idle_cost, costs.check_padding + check_delay_ + idle_cost,
+      [this, check_id, alert, exploit, attempt] {
+        if (network_.get_time() < replica_repair_time_ || attempt.index < first_attempt_index_) {
           node_->handle_check_result(check_id, CheckVerdict::Inconclusive, {}, network_.get_time());
-        } else if (exploit && exploit->triggers_build(build_)) {
+        } else if (exploit && exploit->triggers_build(build_) && !is_misconfigured_) {
           derive_filter(*exploit, encode_alert(alert));
           node_->handle_check_result(check_id, CheckVerdict::Verified,
                                      make_claim(build_, exploit->bug_index).bug_id,
@@ -191,6 +197,11 @@ void SimulatedHost::set_lease_deadline(TimePoint deadline) {
   opening_filter_count_ = std::count_if(proofs_.begin(), proofs_.end(), [&](const auto& entry) {
     return entry.second.is_enforced && entry.second.build == build_;
   });
+  std::set<std::uint32_t> bug_indexes;
+  for (const auto& [alert_id, proof] : proofs_) {
+    if (proof.is_enforced && proof.build == build_) bug_indexes.insert(proof.exploit.bug_index);
+  }
+  min_opening_bug_count_ = std::min(min_opening_bug_count_, bug_indexes.size());
 }
 
 void SimulatedHost::offer_roster(Bytes encoding) {
@@ -207,6 +218,7 @@ bool SimulatedHost::offer_directive(ByteView encoding) {
 
 void SimulatedHost::create_node() {
   directives_.clear();
+  min_opening_bug_count_ = SIZE_MAX;
   const auto& membership = roster_->second;
   network_.set_membership(membership);
   node_ = std::make_unique<overlay::Node>(

@@ -37,6 +37,18 @@ class SimulatedHost : private overlay::HostEnvironment {
 
   // Makes every check inconclusive for `duration`.
   void break_replicas(Duration duration) { replica_repair_time_ = world_.get_time() + duration; }
+  // Likewise, and reports a sandbox failure meanwhile.
+  void break_sandbox(Duration duration) {
+    break_replicas(duration);
+    sandbox_repair_time_ = replica_repair_time_;
+  }
+  // Adds `delay` to each check, and makes the attempts before `first_attempt_index` inconclusive.
+  void slow_down_checks(Duration delay, std::uint32_t first_attempt_index = 0) {
+    check_delay_ = delay;
+    first_attempt_index_ = first_attempt_index;
+  }
+  // While true, the replicas refute every alert.
+  void set_replica_misconfiguration(bool is_misconfigured);
   void set_build(Build build);
   void install_roster(const Bytes& encoding);
   void issue_directive(ByteView encoding) {
@@ -63,6 +75,8 @@ class SimulatedHost : private overlay::HostEnvironment {
   [[nodiscard]] bool has_filter(std::optional<std::uint32_t> bug_index = std::nullopt) const;
   // The filters that were enforced at the instant that the gate last opened.
   [[nodiscard]] std::size_t get_last_opening_filter_count() const { return opening_filter_count_; }
+  // The fewest bugs that had an enforced filter at any opening since the agent started.
+  [[nodiscard]] std::size_t get_min_opening_bug_count() const { return min_opening_bug_count_; }
   [[nodiscard]] std::uint64_t get_roster_version() const { return roster_->second->get_version(); }
   [[nodiscard]] Duration get_agent_cpu_time() const { return network_.get_agent_cpu_time(); }
   [[nodiscard]] std::size_t get_valid_check_count() const { return valid_check_count_; }
@@ -87,6 +101,9 @@ class SimulatedHost : private overlay::HostEnvironment {
 
   void start_check(overlay::CheckId check_id, const AlertId& alert_id, const Alert& alert,
                    CheckAttempt attempt) override;
+  bool has_sandbox_failure(std::string_view /*service*/) override {
+    return network_.get_time() < sandbox_repair_time_;
+  }
   overlay::Coverage get_coverage(const Alert& alert) override;
   std::optional<Bytes> load_alert(const AlertId& alert_id) override;
   void set_lease_deadline(TimePoint deadline) override;
@@ -126,7 +143,12 @@ class SimulatedHost : private overlay::HostEnvironment {
   bool has_power_ = true;
   TimePoint resume_time_;
   TimePoint replica_repair_time_;
+  TimePoint sandbox_repair_time_;
+  Duration check_delay_{};
+  std::uint32_t first_attempt_index_ = 0;
+  bool is_misconfigured_ = false;
   TimePoint lease_deadline_;
+  std::size_t min_opening_bug_count_ = SIZE_MAX;
   std::size_t opening_filter_count_ = 0;
   bool is_analysing_ = false;
   std::set<Bytes, std::greater<>> directives_;

@@ -170,6 +170,7 @@ TransportHandlers Agent::make_transport_handlers() {
   handlers.on_datagram = [this](std::optional<HostIndex> sender, ByteView payload) {
     node_.handle_datagram(sender, payload, get_current_time());
   };
+  handlers.on_roster = [this](Bytes encoding) { offer_roster(std::move(encoding)); };
   handlers.on_warning = [](const std::string& warning) { spdlog::warn("{}", warning); };
   return handlers;
 }
@@ -350,13 +351,14 @@ std::optional<Bytes> Agent::load_alert(const AlertId& alert_id) {
 }
 
 void Agent::set_lease_deadline(TimePoint deadline) {
-  guard_.set_lease_deadline(deadline);
+  guard_.set_lease_deadline(deadline, closed_services_);
   const TimePoint current_time = get_current_time();
   // The previous lease may have ended while the process was paused.
   if (std::exchange(lease_deadline_, deadline) <= current_time)
     record_lease_state(overlay::LeaseState::NoQuorum);
   // The overlay revokes a lease only to repeat catch-up for a new build.
-  if (deadline <= current_time) return record_lease_state(overlay::LeaseState::CatchingUp);
+  if (deadline <= current_time || !closed_services_.empty())
+    return record_lease_state(overlay::LeaseState::CatchingUp);
   if (has_announced_build_ || config_.services.empty())
     record_lease_state(overlay::LeaseState::Open);
   lease_timer_.expires_after(deadline - current_time);

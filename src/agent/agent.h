@@ -61,6 +61,9 @@ class Agent final : private overlay::HostEnvironment {
   overlay::Coverage get_coverage(const Alert& alert) override;
   std::optional<Bytes> load_alert(const AlertId& alert_id) override;
   void set_lease_deadline(TimePoint deadline) override;
+  void set_closed_services(std::vector<std::string> names) override {
+    closed_services_ = std::move(names);
+  }
   ByteView get_roster_encoding() override;
   void offer_roster(Bytes encoding) override;
   bool offer_directive(ByteView encoding) override {
@@ -107,6 +110,7 @@ class Agent final : private overlay::HostEnvironment {
   std::string reload_error_;
   std::string listen_error_;
   TimePoint lease_deadline_;
+  std::vector<std::string> closed_services_;
   bool has_announced_build_ = false;
   bool is_lease_recorded_open_ = false;
   asio::steady_timer lease_timer_;

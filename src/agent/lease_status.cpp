@@ -59,6 +59,12 @@ std::vector<std::string> list_lease_warnings(const overlay::NodeStatus& node,
         node.heard_witnesses.size(), node.heard_witnesses.size() + node.unheard_witnesses.size(),
         node.witness_quorum));
   }
+  if (!node.overdue_services.empty()) {
+    warnings.push_back(fmt::format(
+        "service={} is closed until its missed alerts are checked and its supervisor has applied "
+        "their filters",
+        join_names(node.overdue_services)));
+  }
   std::vector<std::string> hosts;
   for (const auto host : node.udp_blocked_peers) hosts.emplace_back(roster.get_host(host).name);
   if (!hosts.empty()) {

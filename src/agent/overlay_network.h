@@ -41,6 +41,7 @@ class OverlayNetwork final : public overlay::NetworkEnvironment {
   void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) override {
     transport_->send_datagram(peer, payload, security);
   }
+  void send_roster_offer(HostIndex peer) override { transport_->send_roster_offer(peer); }
   std::size_t get_queued_bytes(HostIndex peer) override {
     return transport_->get_queued_bytes(peer);
   }

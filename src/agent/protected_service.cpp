@@ -249,6 +249,7 @@ void ProtectedService::start_pool() {
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
   for (const auto& target_address : unexplained_crashes_) detector_->report_crash(target_address);
   reverifier_.start_passes();
+  context_.node.handle_replica_change(get_current_time());
 }
 
 void ProtectedService::call_when_abandoned(const std::shared_ptr<std::function<void()>>& handler) {

@@ -139,7 +139,9 @@ void GuardServer::handle_command(const Command& command) {
 Result<> GuardServer::execute_command(const Command& command, Response& response) {
   if (command.has_configure()) return configure_services(command.configure());
   if (command.has_lease_deadline()) {
-    set_lease_deadline(TimePoint(Duration(command.lease_deadline())));
+    const guard_wire::PartialLease& partial = command.partial_lease();
+    closed_services_ = {partial.closed_services().begin(), partial.closed_services().end()};
+    set_lease_deadline(TimePoint(Duration(std::max(command.lease_deadline(), partial.deadline()))));
     return {};
   }
   if (command.has_query_status()) {
@@ -181,7 +183,8 @@ Result<> GuardServer::configure_services(const guard_wire::Configuration& messag
 void GuardServer::set_lease_deadline(TimePoint deadline) {
   lease_deadline_ = deadline;
   services_.visit_services([&](ServiceContext& service) {
-    set_gate_deadline(service, &Gate::lease_deadline, deadline);
+    const bool is_closed = closed_services_.contains(service.settings.name);
+    set_gate_deadline(service, &Gate::lease_deadline, is_closed ? TimePoint() : deadline);
   });
 }
 

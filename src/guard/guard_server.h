@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "guard/control/agent_channel.h"
 #include "guard/service_table.h"
 #include "platform/event_loop.h"
@@ -33,6 +35,7 @@ class GuardServer {
   EventLoop::Timer accept_retry_timer_;
   ServiceTable services_;
   TimePoint lease_deadline_;
+  std::set<std::string> closed_services_;  // The lease does not apply to them.
   RateLimiter diagnostic_limiter_{1};
   bool is_configured_ = false;  // By the present agent.
   bool is_new_agent_ = false;   // It has sent no command yet.

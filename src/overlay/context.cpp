@@ -4,6 +4,12 @@ namespace tocsin::overlay {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+constexpr std::uint64_t kUncountedDrawDivisor = 4;
+
+}  // namespace
+
 Duration compute_backoff(Duration initial, std::uint32_t exponent, Duration maximum) {
   return std::min(std::min(initial, maximum) * (1 << std::min(exponent, 16U)), maximum);
 }
@@ -32,6 +38,11 @@ bool Context::is_muted(HostIndex index) const {
   return account != accounts.end() && account->second.mute_end_time > current_time;
 }
 
+bool Context::lacks_working_link(const Peer& peer) const {
+  return peer.interest >= Interest::Repair && !is_muted(peer) &&
+         (!peer.is_ready() || network.is_delivery_stalled(peer.index));
+}
+
 void Context::expire_accounts() {
   // By then every budget of an account is full and every count has expired.
   constexpr Duration kRetention = 20min;
@@ -49,10 +60,32 @@ void Context::penalise_host(HostId host_id) {
   account.mute_end_time = current_time + compute_backoff(2s, 2 * previous_count, 2min);
 }
 
-std::size_t Context::draw_other_site() {
+HostIndex Context::draw_site_host(std::size_t site_index) {
+  const auto& counted_hosts = membership->get_counted_site_hosts(site_index);
+  const auto& hosts = counted_hosts.empty() || random.draw_index(kUncountedDrawDivisor) == 0
+                          ? membership->get_site_hosts(site_index)
+                          : counted_hosts;
+  return hosts.empty() ? self : hosts[random.draw_index(hosts.size())];
+}
+
+HostIndex Context::draw_remote_host() {
+  const std::size_t own_site = membership->get_member(self).site_index;
   const std::size_t site_count = membership->get_site_count();
-  return (membership->get_member(self).site_index + 1 + random.draw_index(site_count - 1)) %
-         site_count;
+  if (site_count == 1) return self;
+  std::vector<std::size_t> sites;
+  for (std::size_t site = 0; site < site_count; ++site) {
+    if (site != own_site && !membership->get_counted_site_hosts(site).empty())
+      sites.push_back(site);
+  }
+  if (sites.empty() || random.draw_index(kUncountedDrawDivisor) == 0)
+    return draw_site_host((own_site + 1 + random.draw_index(site_count - 1)) % site_count);
+  return draw_site_host(sites[random.draw_index(sites.size())]);
+}
+
+std::size_t Context::count_sharing_hosts() const {
+  const Member& member = membership->get_member(self);
+  return member.is_counted ? membership->get_counted_site_hosts(member.site_index).size()
+                           : membership->get_site_size(self);
 }
 
 const LocalService* Context::find_service(std::string_view name) const {
@@ -65,6 +98,23 @@ const LocalService* Context::find_service(std::string_view name) const {
 bool Context::runs_claimed_build(const Claim& claim) const {
   const LocalService* service = find_service(claim.service);
   return service != nullptr && service->build.build_id == claim.build_id;
+}
+
+bool Context::can_prove_claim(const Claim& claim) const {
+  return runs_claimed_build(claim) && !find_service(claim.service)->has_sandbox_failure();
+}
+
+bool Context::is_service_open(std::string_view name) const {
+  const LocalService* service = find_service(name);
+  return service != nullptr ? service->is_open : is_lease_open;
+}
+
+std::vector<ServiceKeys> Context::list_verifiable_services() const {
+  std::vector<ServiceKeys> keys;
+  for (const LocalService& service : services) {
+    if (!service.has_sandbox_failure()) keys.push_back(service.keys);
+  }
+  return keys;
 }
 
 std::optional<Record> Context::load_record(LogKind log, std::uint64_t sequence) {

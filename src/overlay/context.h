@@ -31,6 +31,11 @@ inline constexpr std::size_t kSendWatermarkBytes = std::size_t{256} << 10;
 struct LocalService {
   ServiceBuild build;
   ServiceKeys keys;
+  ServiceMask mask = 0;
+  bool is_open = false;                     // Written by the lease.
+  TimePoint sandbox_failure_time = kNever;  // Since when no replica can start.
+
+  [[nodiscard]] bool has_sandbox_failure() const { return sandbox_failure_time != kNever; }
 };
 
 // The state that all components of one Node share.
@@ -48,9 +53,10 @@ struct Context {
   std::unordered_map<HostId, Account> accounts;  // At most one per enrolled host.
   PerLog<AlertLog> logs;
   Counters counters;
-  // These two are written by the lease.
-  bool is_lease_open = false;
-  TimePoint lease_close_time = kDistantPast;
+  // These three are written by the lease.
+  bool is_lease_open = false;  // It is being extended. Single services may still be closed.
+  bool is_catching_up = true;  // The lease or a service awaits peers' alerts.
+  TimePoint lease_close_time = kDistantPast;  // When the lease or a service last closed.
 
   [[nodiscard]] HostId get_host_id(HostIndex index) const {
     return membership->get_member(index).host_id;
@@ -61,14 +67,27 @@ struct Context {
   void expire_accounts();
   [[nodiscard]] bool is_muted(const Peer& peer) const;
   [[nodiscard]] bool is_muted(HostIndex index) const;
+  // True for a chosen peer that is not muted, and whose link is down or stalled.
+  [[nodiscard]] bool lacks_working_link(const Peer& peer) const;
   // Mutes a host for 2 s, and four times longer after each repetition, up to 2 minutes.
   void penalise_host(HostId host_id);
 
-  // Requires at least two sites.
-  [[nodiscard]] std::size_t draw_other_site();
+  // Three in four draws are of a counted host, if there is one, because in a staged roll-out most
+  // others do not run. They return `self` if there is no host.
+  [[nodiscard]] HostIndex draw_site_host(std::size_t site_index);
+  [[nodiscard]] HostIndex draw_remote_host();
+  // Among how many hosts this one assumes that its site's periodic work is shared.
+  [[nodiscard]] std::size_t count_sharing_hosts() const;
 
   [[nodiscard]] const LocalService* find_service(std::string_view name) const;
   [[nodiscard]] bool runs_claimed_build(const Claim& claim) const;
+  // Also requires working replicas.
+  [[nodiscard]] bool can_prove_claim(const Claim& claim) const;
+  // For a service that this host does not run, it is the state of the lease.
+  [[nodiscard]] bool is_service_open(std::string_view name) const;
+  // What peers are told. A host whose replicas fail needs signed records, like one of another
+  // build.
+  [[nodiscard]] std::vector<ServiceKeys> list_verifiable_services() const;
 
   // A record with its alert, unless it has left the log or the alert is unreadable.
   [[nodiscard]] std::optional<Record> load_record(LogKind log, std::uint64_t sequence);

@@ -12,6 +12,9 @@ constexpr Duration kRepairInterval = 2s;
 constexpr Duration kIgnorePeriod = 10s;
 constexpr std::size_t kKeyBytes = sizeof(std::uint64_t);
 constexpr std::size_t kTypicalDatagramBytes = 200;
+constexpr std::uint64_t kKeyListDivisor = 3;
+constexpr Duration kSiteReplyByteInterval = 200us;
+constexpr Duration kReplyBurst = 4s;
 
 }  // namespace
 
@@ -24,8 +27,9 @@ void DirectiveExchange::set_directives(std::vector<Bytes> encodings) {
   });
   if (added == encodings_.end()) return;
   for (int count = 0; count < kPushCount; ++count) {
-    send_datagram(draw_site_host(context_.membership->get_member(context_.self).site_index),
-                  DatagramType::Directive, *added);
+    send_datagram(
+        context_.draw_site_host(context_.membership->get_member(context_.self).site_index),
+        DatagramType::Directive, *added);
   }
   change_time_ = get_time();
   repair_time_ = get_time() + context_.random.draw_duration(kRepairInterval);
@@ -41,17 +45,22 @@ void DirectiveExchange::handle_link_ready(HostIndex peer) {
 void DirectiveExchange::handle_datagram(HostIndex sender, ByteView payload) {
   const auto type = static_cast<DatagramType>(payload.front());
   const ByteView content = payload.substr(1);
-  if (type != DatagramType::Directive) {
-    if (context_.membership->is_same_site(sender, context_.self))
-      handle_key_list(sender, content, type == DatagramType::KeyListReply);
-    return;
-  }
+  if (type != DatagramType::Directive)
+    return handle_key_list(sender, content, type == DatagramType::KeyListReply);
   if (get_time() >= ignore_end_time_) {
     ignored_senders_.clear();
+    accepted_encodings_.clear();
     ignore_end_time_ = get_time() + kIgnorePeriod;
   }
-  if (ignored_senders_.contains(sender) || std::ranges::count(encodings_, content) > 0) return;
-  if (!context_.host.offer_directive(content)) ignored_senders_.insert(sender);
+  if (ignored_senders_.contains(sender) || std::ranges::count(encodings_, content) > 0 ||
+      std::ranges::count(accepted_encodings_, content) > 0) {
+    return;
+  }
+  if (context_.host.offer_directive(content)) {
+    accepted_encodings_.emplace_back(content);
+  } else {
+    ignored_senders_.insert(sender);
+  }
 }
 
 void DirectiveExchange::handle_key_list(HostIndex sender, ByteView key_list, bool is_reply) {
@@ -63,17 +72,18 @@ void DirectiveExchange::handle_key_list(HostIndex sender, ByteView key_list, boo
   for (std::size_t index = 0; index < encodings_.size(); ++index) {
     if (peer_keys.erase(ByteView(key_list_).substr(index * kKeyBytes, kKeyBytes)) == 0 &&
         sent_count++ < kMaxRepairCount) {
-      send_datagram(sender, DatagramType::Directive, encodings_[index]);
+      send_reply(sender, DatagramType::Directive, encodings_[index]);
     }
   }
-  if (!is_reply && !peer_keys.empty()) send_datagram(sender, DatagramType::KeyListReply, key_list_);
+  if (!is_reply && !peer_keys.empty()) send_reply(sender, DatagramType::KeyListReply, key_list_);
 }
 
 void DirectiveExchange::run() {
   if (encodings_.empty()) return;
   if (await_time(repair_time_)) {
-    send_datagram(draw_site_host(context_.membership->get_member(context_.self).site_index),
-                  DatagramType::KeyList, key_list_);
+    send_datagram(
+        context_.draw_site_host(context_.membership->get_member(context_.self).site_index),
+        DatagramType::KeyList, key_list_);
     repair_time_ = get_time() + kRepairInterval;
     schedule_run(repair_time_);
   }
@@ -85,16 +95,20 @@ void DirectiveExchange::send_to_other_site() {
   // The rate has fallen since this send was scheduled.
   if (random.draw_duration(get_site_send_interval()) > scheduled_interval_)
     return schedule_wan_send(0);
-  // Half of the sends are of the newest directive, and the others favour new ones.
-  const Bytes& encoding = encodings_[random.draw_index(2) *
-                                     random.draw_index(1 + random.draw_index(encodings_.size()))];
-  send_datagram(draw_site_host(context_.draw_other_site()), DatagramType::Directive, encoding);
-  schedule_wan_send(encoding.size() + get_datagram_overhead_bytes(DatagramSecurity::Sealed));
+  // Directives, mostly new ones, need no reply. A list of keys finds any other that a site lacks.
+  const bool is_key_list = encodings_.size() > 1 && random.draw_index(kKeyListDivisor) == 0;
+  const Bytes& content =
+      is_key_list ? key_list_
+                  : encodings_[random.draw_index(2) *
+                               random.draw_index(1 + random.draw_index(encodings_.size()))];
+  send_datagram(context_.draw_remote_host(),
+                is_key_list ? DatagramType::KeyList : DatagramType::Directive, content);
+  schedule_wan_send(content.size() + get_datagram_overhead_bytes(DatagramSecurity::Sealed));
 }
 
 void DirectiveExchange::schedule_wan_send(std::size_t sent_bytes) {
   scheduled_interval_ = get_site_send_interval();
-  const std::size_t factor = 2 * context_.membership->get_site_size(context_.self) *
+  const std::size_t factor = 2 * context_.count_sharing_hosts() *
                              std::max(sent_bytes, kTypicalDatagramBytes) / kTypicalDatagramBytes;
   wan_send_time_ =
       get_time() + 1ms +
@@ -106,9 +120,17 @@ Duration DirectiveExchange::get_site_send_interval() const {
   return std::clamp<Duration>((get_time() - change_time_) / 20, 10ms, 300ms);
 }
 
-HostIndex DirectiveExchange::draw_site_host(std::size_t site_index) {
-  const auto& hosts = context_.membership->get_site_hosts(site_index);
-  return hosts.empty() ? context_.self : hosts[context_.random.draw_index(hosts.size())];
+void DirectiveExchange::send_reply(HostIndex peer, DatagramType type, ByteView content) {
+  const auto site_size =
+      static_cast<std::int64_t>(context_.membership->get_site_size(context_.self));
+  const std::int64_t byte_count =
+      std::ssize(content) +
+      static_cast<std::int64_t>(get_datagram_overhead_bytes(DatagramSecurity::Sealed));
+  if (context_.membership->is_same_site(peer, context_.self) ||
+      wan_reply_budget_.try_add_cost(get_time(), kSiteReplyByteInterval * byte_count * site_size,
+                                     kReplyBurst)) {
+    send_datagram(peer, type, content);
+  }
 }
 
 void DirectiveExchange::send_datagram(HostIndex peer, DatagramType type, ByteView content) {

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "alert/alert.h"
 #include "common/bytes.h"
@@ -34,6 +36,10 @@ class NetworkEnvironment {
   // lost, duplicated or reordered.
   virtual void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) = 0;
 
+  // Offers this host's roster by datagram, for a peer that no link reaches. It may lack this host's
+  // key. A peer with an older roster fetches it.
+  virtual void send_roster_offer(HostIndex /*peer*/) {}
+
   // `statement` starts with a domain separation prefix.
   [[nodiscard]] virtual Bytes sign_statement(ByteView statement) = 0;
   [[nodiscard]] virtual bool verify_statement(HostIndex signer, ByteView statement,
@@ -64,6 +70,9 @@ class HostEnvironment {
   // The guard may serve until `deadline`. It replaces the previous value and may be earlier. After
   // a lapse it is renewed only once catch-up is complete and the resulting filters are enforced.
   virtual void set_lease_deadline(TimePoint deadline) = 0;
+  // The services that the next deadlines do not apply to, because they are still catching up. It is
+  // followed by set_lease_deadline, and is empty unless another service is open.
+  virtual void set_closed_services(std::vector<std::string> /*names*/) {}
 
   // The signed encoding of the current roster; valid until the Node's current call returns.
   [[nodiscard]] virtual ByteView get_roster_encoding() = 0;

@@ -50,6 +50,7 @@ class Node::Components {
 
   void handle_timer() {
     timer_deadline_ = kNever;
+    update_sandbox_states();
     if (context.current_time < next_account_expiry_time_) return;
     next_account_expiry_time_ = context.current_time + 1min;
     context.expire_accounts();
@@ -107,16 +108,43 @@ class Node::Components {
     lease.handle_catch_up_progress();
   }
 
+  void update_sandbox_states() {
+    bool has_changed = false;
+    for (LocalService& service : context.services) {
+      const bool has_failure = context.host.has_sandbox_failure(service.build.service);
+      if (has_failure == service.has_sandbox_failure()) continue;
+      service.sandbox_failure_time = has_failure ? context.current_time : kNever;
+      has_changed = true;
+    }
+    if (!has_changed) return;
+    checks.review_deferred_alerts();
+    // Peers sign what this host must now relay, and it may have dropped what it can now check.
+    links.broadcast_hello();
+    fetch_alerts_again();
+  }
+
+  void fetch_alerts_again() {
+    router.resubmit_relayed_log();
+    receiver.reset_cursors();
+    wan.handle_service_change();
+  }
+
   // Returns whether a name or build is new.
   bool replace_services(std::vector<ServiceBuild> builds) {
     assert(builds.size() <= kMaxServiceCount);
     std::vector<LocalService> previous = std::exchange(context.services, {});
     bool has_new_build = false;
     for (ServiceBuild& build : builds) {
-      const auto is_unchanged = [&](const LocalService& service) { return service.build == build; };
-      if (std::erase_if(previous, is_unchanged) == 0) has_new_build = true;
-      const ServiceKeys keys = compute_service_keys(build.service, build.build_id);
-      context.services.push_back({std::move(build), keys});
+      if (const auto same = std::ranges::find(previous, build, &LocalService::build);
+          same != previous.end()) {
+        context.services.push_back(std::move(*same));
+        previous.erase(same);
+      } else {
+        has_new_build = true;
+        const ServiceKeys keys = compute_service_keys(build.service, build.build_id);
+        context.services.push_back({std::move(build), keys});
+      }
+      context.services.back().mask = ServiceMask{1} << ((context.services.size() - 1) % 64);
     }
     for (const LocalService& service : previous) checks.handle_build_change(service.build.service);
     return has_new_build;
@@ -178,7 +206,7 @@ class Node::Components {
       return {};
     }
     if (auto* batch = std::get_if<RecordBatch>(&message)) {
-      if (!context.is_lease_open) handle_check_progress();
+      if (context.is_catching_up) handle_check_progress();
       return receiver.handle_record_batch(peer, std::move(*batch));
     }
     if (const auto* request = std::get_if<FetchRequest>(&message)) {
@@ -268,16 +296,26 @@ void Node::start(std::vector<ServiceBuild> services,
 void Node::set_services(std::vector<ServiceBuild> services, TimePoint current_time) {
   Components& node = *components_;
   node.process_event(current_time, [&] {
-    if (node.replace_services(std::move(services))) {
-      node.lease.close_lease();
-      node.router.handle_build_change();
-      node.receiver.reset_cursors();
-      node.wan.handle_service_change();
-      node.links.set_start_time(current_time);
+    const std::size_t previous_count = node.context.services.size();
+    const bool has_new_build = node.replace_services(std::move(services));
+    if (has_new_build || node.context.services.size() != previous_count) {
+      node.lease.handle_service_change(has_new_build);
+      node.fetch_alerts_again();
     }
+    if (has_new_build) node.links.set_start_time(current_time);
     node.cohorts.clear_referrals();
     node.links.broadcast_hello();
     node.topology.schedule_run();
+  });
+}
+
+void Node::handle_replica_change(TimePoint current_time) {
+  Components& node = *components_;
+  node.process_event(current_time, [&] {
+    node.update_sandbox_states();
+    node.checks.handle_replica_change();
+    node.lease.handle_service_change(false);
+    node.fetch_alerts_again();
   });
 }
 
@@ -329,6 +367,7 @@ void Node::handle_check_result(CheckId check_id, CheckVerdict verdict, const Bug
                                TimePoint current_time) {
   Components& node = *components_;
   node.process_event(current_time, [&] {
+    node.update_sandbox_states();
     if (auto record = node.checks.finish_check(check_id, verdict, bug_id)) {
       node.publish_record(*record, false);
     }

@@ -34,8 +34,10 @@ class Node {
   void start(std::vector<ServiceBuild> services, const std::vector<VerifiedAlert>& stored_alerts,
              TimePoint current_time, Duration max_dial_delay = {});
   // Replaces the services that can be checked, at most kMaxServiceCount. Alerts for other services
-  // are only relayed. A new name or build repeats catch-up, with the lease closed until it ends.
+  // are only relayed. A service with a new name or build is closed until it has caught up.
   void set_services(std::vector<ServiceBuild> services, TimePoint current_time);
+  // A service's replicas have new settings or data, so alerts without a proof are checked again.
+  void handle_replica_change(TimePoint current_time);
   // Switches to the indexes of a new roster. `connected_peers` are the links that were kept; all
   // attempts count as cancelled. Ends a running fleet query.
   void set_membership(std::shared_ptr<const Membership> membership, HostIndex self,
@@ -60,7 +62,7 @@ class Node {
   // Floods an alert that this host proved on the running build. Idempotent.
   void publish_alert(const Claim& claim, Bytes encoded_alert, TimePoint current_time);
   // Reports that the guard enforces a filter for `claim`, new or not. Required after every proof:
-  // until then, checks with the same claim wait and a closed lease stays closed.
+  // until then, checks with the same claim wait and a closed service stays closed.
   void handle_filter_enforced(const Claim& claim, TimePoint current_time);
 
   // Asks each of `hosts` (which may include this one) for its self-report. `handler` runs once,

@@ -11,7 +11,7 @@ namespace tocsin::overlay {
 inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(2900);
 
 struct Settings {
-  // Flood links that a host keeps inside its site. Small sites make up the number over the WAN.
+  // Flood links that a host keeps inside its site.
   std::size_t neighbour_count = 16;
   // Copies of a small alert that a site sends to other sites at once.
   std::size_t site_wan_link_count = 64;

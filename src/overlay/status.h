@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -41,7 +42,8 @@ struct Counters {
 struct NodeStatus {
   LeaseState lease_state = LeaseState::NoQuorum;
   TimePoint lease_deadline;
-  std::uint8_t epoch = 0;  // How often the committee of witnesses was replaced.
+  std::vector<std::string> overdue_services;  // Still closed long after contact with the fleet.
+  std::uint8_t epoch = 0;                     // How often the committee of witnesses was replaced.
   std::size_t witness_quorum = 0;
   std::vector<HostIndex> heard_witnesses;  // Their evidence is younger than a lease.
   std::vector<HostIndex> unheard_witnesses;

@@ -20,6 +20,10 @@ inline constexpr TimePoint kNever = TimePoint::max();
 
 inline constexpr std::size_t kMaxServiceCount = 256;
 
+// A set of this host's services. Those whose indexes differ by 64 share a bit.
+using ServiceMask = std::uint64_t;
+inline constexpr ServiceMask kAllServices = ~ServiceMask{0};
+
 // The build of a service that a host runs.
 struct ServiceBuild {
   std::string service;

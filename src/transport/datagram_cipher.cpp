@@ -3,13 +3,15 @@
 #include <openssl/evp.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace tocsin {
 namespace {
 
 constexpr std::size_t kSenderBytes = 8;
-constexpr std::size_t kHeaderBytes = kSenderBytes + crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
+constexpr std::size_t kNonceBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
+constexpr std::size_t kHeaderBytes = kSenderBytes + kNonceBytes;
 constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 constexpr ByteView kKeyLabel = "tocsin datagram key 1";
 
@@ -38,28 +40,22 @@ Result<DatagramCipher> DatagramCipher::create(const PrivateKey& host_key,
   sodium_memzero(signing_key.data(), signing_key.size());
   randombytes_buf(cipher.nonce_.data(), cipher.nonce_.size());
   cipher.roster_ = std::move(roster);
+  cipher.public_key_ = host_key.get_public_key().get_bytes();
   cipher.sender_field_ = host_key.get_public_key().get_bytes().substr(0, kSenderBytes);
   return cipher;
 }
 
 void DatagramCipher::set_roster(std::shared_ptr<const Roster> roster) {
-  for (const auto& [old_index, key] : std::exchange(shared_keys_, {})) {
+  for (auto& [old_index, state] : std::exchange(peer_states_, {})) {
     if (const auto index = roster->find_host_by_prefix(roster_->get_public_key_bytes(old_index))) {
-      shared_keys_[*index] = key;
+      peer_states_[*index] = std::move(state);
     }
   }
   roster_ = std::move(roster);
 }
 
 bool DatagramCipher::seal_payload(HostIndex peer, ByteView payload, Bytes& output) {
-  const std::optional<Key>& key = get_shared_key(peer);
-  if (!key) return false;
-  sodium_increment(nonce_.data(), nonce_.size());
-  output.append(sender_field_).append(nonce_.begin(), nonce_.end());
-  return crypto_aead_chacha20poly1305_ietf_encrypt(extend_bytes(output, payload.size() + kTagBytes),
-                                                   nullptr, get_data(payload), payload.size(),
-                                                   get_data(sender_field_), kSenderBytes, nullptr,
-                                                   nonce_.data(), key->data()) == 0;
+  return seal_with_key(get_peer_state(peer).key, sender_field_, payload, output);
 }
 
 std::optional<HostIndex> DatagramCipher::find_sender(ByteView datagram) const {
@@ -70,28 +66,85 @@ std::optional<HostIndex> DatagramCipher::find_sender(ByteView datagram) const {
 }
 
 bool DatagramCipher::open_datagram(HostIndex sender, ByteView datagram, Bytes& payload) {
-  const std::optional<Key>& key = get_shared_key(sender);
-  const ByteView ciphertext = datagram.substr(kHeaderBytes);
+  PeerState& state = get_peer_state(sender);
+  if (!open_with_key(state.key, kSenderBytes, datagram, payload)) return false;
+  // sodium_increment() counts in little-endian order.
+  Bytes nonce(datagram.substr(kSenderBytes, kNonceBytes));
+  std::ranges::reverse(nonce);
+  return state.replay_window.try_add_nonce(
+      load_big_endian<std::uint64_t>(nonce),
+      load_big_endian<std::uint32_t>(ByteView(nonce).substr(sizeof(std::uint64_t))));
+}
+
+bool DatagramCipher::seal_introduction(ByteView peer_key, ByteView payload, Bytes& output) {
+  return seal_with_key(get_shared_key(peer_key), public_key_, payload, output);
+}
+
+bool DatagramCipher::open_introduction(ByteView datagram, Bytes& payload) {
+  return open_with_key(get_shared_key(datagram.substr(0, kPublicKeyBytes)), kPublicKeyBytes,
+                       datagram, payload);
+}
+
+bool DatagramCipher::has_cached_key(ByteView peer_key) const {
+  const auto peer = roster_->find_host_by_prefix(peer_key);
+  return peer ? has_shared_key(*peer) : peer_key == unlisted_public_key_;
+}
+
+std::optional<ByteView> DatagramCipher::find_introduced_key(ByteView datagram) const {
+  if (datagram.size() <= kPublicKeyBytes + kNonceBytes + kTagBytes ||
+      datagram.starts_with(public_key_)) {
+    return std::nullopt;
+  }
+  return datagram.substr(0, kPublicKeyBytes);
+}
+
+DatagramCipher::PeerState& DatagramCipher::get_peer_state(HostIndex peer) {
+  const auto [entry, is_new] = peer_states_.try_emplace(peer);
+  if (is_new) entry->second.key = derive_key(roster_->get_public_key_bytes(peer));
+  return entry->second;
+}
+
+const std::optional<DatagramCipher::Key>& DatagramCipher::get_shared_key(ByteView peer_key) {
+  if (const auto peer = roster_->find_host_by_prefix(peer_key)) return get_peer_state(*peer).key;
+  if (peer_key != unlisted_public_key_) {
+    unlisted_public_key_ = peer_key;
+    unlisted_key_ = derive_key(peer_key);
+  }
+  return unlisted_key_;
+}
+
+std::optional<DatagramCipher::Key> DatagramCipher::derive_key(ByteView peer_key) const {
+  Key public_key;
+  Key secret;
+  if (crypto_sign_ed25519_pk_to_curve25519(public_key.data(), get_data(peer_key)) != 0 ||
+      crypto_scalarmult(secret.data(), secret_key_.data(), public_key.data()) != 0) {
+    return std::nullopt;
+  }
+  Key key;
+  crypto_generichash(key.data(), key.size(), get_data(kKeyLabel), kKeyLabel.size(), secret.data(),
+                     secret.size());
+  return key;
+}
+
+bool DatagramCipher::seal_with_key(const std::optional<Key>& key, ByteView sender_field,
+                                   ByteView payload, Bytes& output) {
+  if (!key) return false;
+  sodium_increment(nonce_.data(), nonce_.size());
+  output.append(sender_field).append(nonce_.begin(), nonce_.end());
+  return crypto_aead_chacha20poly1305_ietf_encrypt(extend_bytes(output, payload.size() + kTagBytes),
+                                                   nullptr, get_data(payload), payload.size(),
+                                                   get_data(sender_field), sender_field.size(),
+                                                   nullptr, nonce_.data(), key->data()) == 0;
+}
+
+bool DatagramCipher::open_with_key(const std::optional<Key>& key, std::size_t sender_bytes,
+                                   ByteView datagram, Bytes& payload) {
+  const ByteView ciphertext = datagram.substr(sender_bytes + kNonceBytes);
   payload.clear();
   return key && crypto_aead_chacha20poly1305_ietf_decrypt(
                     extend_bytes(payload, ciphertext.size() - kTagBytes), nullptr, nullptr,
-                    get_data(ciphertext), ciphertext.size(), get_data(datagram), kSenderBytes,
-                    get_data(datagram.substr(kSenderBytes)), key->data()) == 0;
-}
-
-const std::optional<DatagramCipher::Key>& DatagramCipher::get_shared_key(HostIndex peer) {
-  const auto [entry, is_new] = shared_keys_.try_emplace(peer);
-  Key public_key;
-  Key secret;
-  if (is_new &&
-      crypto_sign_ed25519_pk_to_curve25519(public_key.data(),
-                                           get_data(roster_->get_public_key_bytes(peer))) == 0 &&
-      crypto_scalarmult(secret.data(), secret_key_.data(), public_key.data()) == 0) {
-    Key& key = entry->second.emplace();
-    crypto_generichash(key.data(), key.size(), get_data(kKeyLabel), kKeyLabel.size(), secret.data(),
-                       secret.size());
-  }
-  return entry->second;
+                    get_data(ciphertext), ciphertext.size(), get_data(datagram), sender_bytes,
+                    get_data(datagram.substr(sender_bytes)), key->data()) == 0;
 }
 
 }  // namespace tocsin

@@ -12,6 +12,7 @@ namespace {
 
 constexpr char kPlainType = 1;
 constexpr char kSealedType = 2;
+constexpr char kIntroductionType = 3;
 constexpr int kMaxBatchSize = 64;
 constexpr Duration kUnlistedSourceRetention = std::chrono::minutes(3);
 constexpr int kSocketBufferBytes = 1 << 20;  // The kernel may grant less.
@@ -26,12 +27,24 @@ std::optional<asio::ip::udp::endpoint> parse_socket_address(const Endpoint& endp
 }  // namespace
 
 DatagramPort::DatagramPort(asio::io_context& io_context, DatagramCipher cipher, std::uint8_t dscp,
-                           DatagramHandler handler)
+                           DatagramHandler handler, std::function<void(Bytes)> on_roster)
     : io_context_(io_context),
       cipher_(std::move(cipher)),
       dscp_(dscp),
       handler_(std::move(handler)) {
-  reset_roaming_budget();
+  RosterTransfer::Handlers handlers{
+      .send_to_host =
+          [this](HostIndex peer, ByteView message) {
+            if (seal_introduction(cipher_.get_roster().get_public_key_bytes(peer), message))
+              send_output_to_host(peer, std::nullopt);
+          },
+      .send_to_address =
+          [this](ByteView key, const SocketAddress& address, ByteView message) {
+            if (seal_introduction(key, message)) send_output(address);
+          },
+      .on_roster = std::move(on_roster)};
+  roster_transfer_ = std::make_shared<RosterTransfer>(io_context, std::move(handlers));
+  apply_roster();
 }
 
 Result<> DatagramPort::start_listening(const Endpoint& endpoint) {
@@ -45,10 +58,11 @@ Result<> DatagramPort::start_listening(const Endpoint& endpoint) {
 void DatagramPort::set_roster(std::shared_ptr<const Roster> roster) {
   unlisted_sources_.clear();
   cipher_.set_roster(std::move(roster));
-  reset_roaming_budget();
+  apply_roster();
 }
 
-void DatagramPort::reset_roaming_budget() {
+void DatagramPort::apply_roster() {
+  roster_transfer_->set_roster(cipher_.share_roster(), cipher_.find_self());
   roaming_budget_.reset();
   if (const auto self = cipher_.find_self()) roaming_budget_.emplace(cipher_.get_roster(), *self);
 }
@@ -62,10 +76,21 @@ void DatagramPort::send_datagram(HostIndex peer, const std::optional<Endpoint>& 
   } else if (!cipher_.seal_payload(peer, payload, output_)) {
     return;
   }
-  const Endpoint address = observed_address.value_or(cipher_.get_roster().get_host(peer).address);
-  const std::optional<SocketAddress> destination = parse_socket_address(address);
-  if (destination && observed_address) send_output_to_unlisted(peer, *destination);
-  if (destination && !observed_address) send_output(*destination);
+  send_output_to_host(peer, observed_address);
+}
+
+bool DatagramPort::seal_introduction(ByteView key, ByteView message) {
+  output_.assign(1, kIntroductionType);
+  return cipher_.seal_introduction(key, message, output_);
+}
+
+void DatagramPort::send_output_to_host(HostIndex peer,
+                                       const std::optional<Endpoint>& observed_address) {
+  if (const auto listed = parse_socket_address(cipher_.get_roster().get_host(peer).address))
+    send_output(*listed);
+  const std::optional<SocketAddress> destination =
+      observed_address ? parse_socket_address(*observed_address) : std::nullopt;
+  if (destination) send_output_to_unlisted(peer, *destination);
   const auto unlisted = unlisted_sources_.find(peer);
   if (unlisted == unlisted_sources_.end()) return;
   if (unlisted->second.expiry_time <= get_current_time()) {
@@ -143,8 +168,10 @@ void DatagramPort::receive_pending_datagrams(Socket& socket) {
 }
 
 bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& source) {
-  if (datagram.size() < 2 || !handler_) return false;
+  if (datagram.size() < 2) return false;
   const ByteView body = datagram.substr(1);
+  if (datagram[0] == kIntroductionType) return dispatch_introduction(body, source);
+  if (!handler_) return false;
   if (datagram[0] == kPlainType && body.size() <= kMaxDatagramBytes) {
     handler_(std::nullopt, body);
     return true;
@@ -171,6 +198,15 @@ bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& sou
   }
   handler_(sender, payload_);
   return true;
+}
+
+bool DatagramPort::dispatch_introduction(ByteView body, const SocketAddress& source) {
+  const std::optional<ByteView> key = cipher_.find_introduced_key(body);
+  return key &&
+         (cipher_.has_cached_key(*key) ||
+          other_source_budget_.try_take_tokens(get_current_time())) &&
+         cipher_.open_introduction(body, payload_) &&
+         roster_transfer_->handle_message(*key, source, payload_);
 }
 
 }  // namespace tocsin

@@ -9,28 +9,29 @@
 #include "common/token_bucket.h"
 #include "transport/datagram_cipher.h"
 #include "transport/roaming_budget.h"
+#include "transport/roster_transfer.h"
 #include "transport/transport.h"
 
 namespace tocsin {
 
 // Exchanges datagrams with roster hosts on the peer port. Not thread-safe.
 //
-// A UDP payload starts with 1 for DatagramSecurity::Plain, or 2 for what DatagramCipher seals. Junk
-// gets no reply and no log entry. It costs one authentication at most, and reading yields to other
-// events after every 64 datagrams.
+// A UDP payload starts with 1 for DatagramSecurity::Plain, 2 for what DatagramCipher seals, or 3
+// for an introduction with a message of RosterTransfer. Junk gets no reply and no log entry. It
+// costs one authentication at most, and reading yields to other events after every 64 datagrams.
 class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
  public:
   DatagramPort(asio::io_context& io_context, DatagramCipher cipher, std::uint8_t dscp,
-               DatagramHandler handler);
+               DatagramHandler handler, std::function<void(Bytes)> on_roster = {});
 
   // Earlier endpoints still receive.
   [[nodiscard]] Result<> start_listening(const Endpoint& endpoint);
   void set_roster(std::shared_ptr<const Roster> roster);
-  // The destination is `observed_address`, or else the roster's address. If a sealed datagram of
-  // `peer` came from another address in the last three minutes, that address gets a copy: the host
-  // may have moved, but the datagram may also have been a replay.
+  // Sends to the roster's address. The host may have moved, so `observed_address` gets a copy, and
+  // so does another address from which a sealed datagram of `peer` came in the last three minutes.
   void send_datagram(HostIndex peer, const std::optional<Endpoint>& observed_address,
                      ByteView payload, DatagramSecurity security);
+  void send_roster_offer(HostIndex peer) { roster_transfer_->send_offer(peer); }
 
   [[nodiscard]] const DatagramCounters& get_counters() const { return counters_; }
 
@@ -47,7 +48,10 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   void receive_next_datagram(Socket& socket);
   void receive_pending_datagrams(Socket& socket);
   [[nodiscard]] bool dispatch_datagram(ByteView datagram, const SocketAddress& source);
-  void reset_roaming_budget();
+  [[nodiscard]] bool dispatch_introduction(ByteView body, const SocketAddress& source);
+  [[nodiscard]] bool seal_introduction(ByteView key, ByteView message);
+  void apply_roster();
+  void send_output_to_host(HostIndex peer, const std::optional<Endpoint>& observed_address);
   void send_output_to_unlisted(HostIndex peer, const SocketAddress& destination);
   void send_output(const SocketAddress& destination);
 
@@ -60,6 +64,7 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   std::optional<RoamingBudget> roaming_budget_;  // Absent if the roster lacks this host.
   std::uint8_t dscp_;
   DatagramHandler handler_;
+  std::shared_ptr<RosterTransfer> roster_transfer_;
   DatagramCounters counters_;
   std::unordered_map<HostIndex, UnlistedSource> unlisted_sources_;
   // Key derivations for inbound datagrams: from the named sender's roster address, and from others.

@@ -17,6 +17,9 @@ Bytes encode_link_hello(const LinkHello& hello) {
   append_big_endian(payload, hello.incarnation);
   append_big_endian(payload, hello.sequence);
   append_big_endian(payload, hello.listen_port);
+  if (hello.roster == RosterIdentity()) return payload;
+  append_big_endian(payload, hello.roster.version);
+  append_big_endian(payload, hello.roster.digest);
   return payload;
 }
 
@@ -29,7 +32,11 @@ Result<LinkHello> decode_link_hello(ByteView payload) {
   TOCSIN_ASSIGN_OR_RETURN(incarnation, reader.read_big_endian<std::uint64_t>("incarnation"));
   TOCSIN_ASSIGN_OR_RETURN(sequence, reader.read_big_endian<std::uint64_t>("sequence"));
   TOCSIN_ASSIGN_OR_RETURN(listen_port, reader.read_big_endian<std::uint16_t>("listen_port"));
-  return LinkHello{incarnation, sequence, listen_port};
+  const auto roster_version = reader.read_big_endian<std::uint64_t>("roster_version");
+  const auto roster_digest = reader.read_big_endian<std::uint64_t>("roster_digest");
+  LinkHello hello{incarnation, sequence, listen_port};
+  if (roster_version && roster_digest) hello.roster = {*roster_version, *roster_digest};
+  return hello;
 }
 
 void append_link_frame(Bytes& output, LinkFrameType type, ByteView payload) {

@@ -19,10 +19,18 @@ enum class LinkFrameType : std::uint8_t {
   KeyInUse = 5,  // Another live agent has the receiver's key. The sender then closes the link.
 };
 
+struct RosterIdentity {
+  std::uint64_t version = 0;
+  std::uint64_t digest = 0;  // The first 8 bytes of the SHA-256 of its encoding.
+
+  bool operator==(const RosterIdentity&) const = default;
+};
+
 struct LinkHello {
   std::uint64_t incarnation = 0;  // Random for each agent process.
   std::uint64_t sequence = 0;     // Orders the Hello frames of one incarnation across links.
   std::uint16_t listen_port = 0;
+  RosterIdentity roster;  // Optional, and zero if absent.
 
   bool operator==(const LinkHello&) const = default;
 };

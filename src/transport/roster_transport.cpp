@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 #include <utility>
 
+#include "common/digest.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 
@@ -20,6 +21,11 @@ Endpoint get_peer_address(const Link& link) {
   const LinkPeer& peer = link.get_peer();
   return make_peer_endpoint(peer.endpoint.address(),
                             link.is_inbound() ? peer.hello.listen_port : peer.endpoint.port());
+}
+
+RosterIdentity identify_roster(const Roster& roster) {
+  return {roster.get_version(),
+          load_big_endian<std::uint64_t>(compute_sha256(roster.get_encoding()).as_bytes())};
 }
 
 }  // namespace
@@ -54,7 +60,9 @@ RosterTransport::RosterTransport(asio::io_context& io_context, std::shared_ptr<L
       own_hello_{.incarnation = generate_random_uint64()},
       link_pool_(io_context, context_),
       datagram_port_(std::make_shared<DatagramPort>(io_context, std::move(cipher),
-                                                    context_->limits.dscp, handlers_.on_datagram)) {
+                                                    context_->limits.dscp, handlers_.on_datagram,
+                                                    handlers_.on_roster)) {
+  own_hello_.roster = identify_roster(*roster_);
   context_->owner = this;
 }
 
@@ -117,6 +125,7 @@ void RosterTransport::send_datagram(HostIndex index, ByteView payload, DatagramS
 
 void RosterTransport::set_roster(std::shared_ptr<const Roster> roster) {
   roster_ = std::move(roster);
+  own_hello_.roster = identify_roster(*roster_);
   datagram_port_->set_roster(roster_);
   for (auto& [key, peer] : std::exchange(peers_, {})) {
     discard_link(peer.dial);
@@ -207,6 +216,12 @@ Result<> RosterTransport::handle_hello(const LinkPointer& link, ByteView payload
   TOCSIN_ASSIGN_OR_RETURN(hello, decode_link_hello(payload));
   link->get_peer().hello = hello;
   link->get_peer().has_hello = true;
+  if (hello.roster.version == own_hello_.roster.version && hello.roster != own_hello_.roster) {
+    report_warning(
+        fmt::format("{} has another roster with the same roster_version={}; sign and apply one "
+                    "with a higher version",
+                    describe_link(*link), hello.roster.version));
+  }
   if (link->is_inbound()) {
     admit_inbound_link(link);
     link_pool_.enforce_inbound_limits();

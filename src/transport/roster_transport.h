@@ -27,6 +27,7 @@ class RosterTransport final : public Transport, private LinkOwner {
   [[nodiscard]] std::size_t get_queued_bytes(HostIndex index) const override;
   [[nodiscard]] bool is_delivery_stalled(HostIndex index) const override;
   void send_datagram(HostIndex index, ByteView payload, DatagramSecurity security) override;
+  void send_roster_offer(HostIndex index) override { datagram_port_->send_roster_offer(index); }
   void set_roster(std::shared_ptr<const Roster> roster) override;
   [[nodiscard]] std::vector<HostIndex> list_connected_peers() const override;
   [[nodiscard]] Endpoint get_listen_endpoint() const override;

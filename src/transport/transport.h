@@ -55,6 +55,8 @@ struct TransportHandlers {
   // `message` is valid only during the call.
   std::function<void(HostIndex, ByteView message)> on_message;
   DatagramHandler on_datagram;  // Optional.
+  // Optional. Untrusted bytes that a peer offered as a newer roster.
+  std::function<void(Bytes encoding)> on_roster;
   // Optional. A condition for the operator's log: a malformed peer message, an unknown or cloned
   // key, a changed address. Deduplicated and rate-limited.
   std::function<void(const std::string& warning)> on_warning;
@@ -114,6 +116,9 @@ class Transport {
 
   // Needs no link, and may be lost. `payload` has 1..kMaxDatagramBytes bytes.
   virtual void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) = 0;
+  // Offers the roster by datagram. A peer with an older one fetches it, even if that lacks this
+  // host.
+  virtual void send_roster_offer(HostIndex peer) = 0;
 
   // Keeps established links by key, and from now on uses the indexes of `roster`. Closes the links
   // of removed keys and cancels all dials, without on_disconnected.

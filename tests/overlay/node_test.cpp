@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "overlay/hashing.h"
 #include "overlay/protocol/messages.h"
@@ -109,6 +110,11 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
   Coverage get_coverage(const Alert& /*alert*/) override { return coverage_; }
   std::optional<Bytes> load_alert(const AlertId& /*alert_id*/) override { return std::nullopt; }
   void set_lease_deadline(TimePoint deadline) override { lease_deadline_ = deadline; }
+  void set_closed_services(std::vector<std::string> names) override {
+    closed_services_ = std::move(names);
+  }
+  bool has_sandbox_failure(std::string_view service) override { return service == broken_service_; }
+  bool offer_directive(ByteView encoding) override { return directives_.emplace(encoding).second; }
   ByteView get_roster_encoding() override { return "roster"; }
   void offer_roster(Bytes encoding) override { offered_rosters_.push_back(encoding); }
 
@@ -117,6 +123,9 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
   TimePoint time_{1s};
   TimePoint timer_deadline_;
   TimePoint lease_deadline_;
+  std::vector<std::string> closed_services_;
+  std::string broken_service_;
+  std::set<Bytes> directives_;
   std::map<HostIndex, std::uint64_t> heads_;
   std::map<HostIndex, std::uint32_t> nonces_;
   std::size_t queued_bytes_ = 0;
@@ -452,6 +461,59 @@ TEST_F(NodeTest, roster_download_moves_past_peers_that_stall_or_lie) {
   advance_time(600ms);
   EXPECT_THAT(asked_peers_, ElementsAre(1, 2, 3));
   EXPECT_THAT(offered_rosters_, ElementsAre("bad"));
+}
+
+TEST_F(NodeTest, late_service_catches_up_while_the_other_serves) {
+  const ServiceBuild other{"other", {}};
+  advance_time(100ms);
+  node_->set_services({other}, time_);
+  advance_time(1s);
+  node_->set_services({other, sim::make_service_build(Build::Vulnerable)}, time_);
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  for (const bool is_verified : {false, true}) {
+    if (is_verified) finish_check(CheckVerdict::Verified);
+    advance_time(11s);
+    EXPECT_GT(lease_deadline_, time_);
+    EXPECT_THAT(closed_services_, ElementsAre(claim_.service));
+    EXPECT_THAT(get_status().overdue_services, ElementsAre(claim_.service));
+  }
+  node_->handle_filter_enforced(claim_, time_);
+  EXPECT_THAT(closed_services_, ElementsAre());
+  EXPECT_EQ(get_status().counters.lease_lapse_count, 0);
+}
+
+TEST_F(NodeTest, unenforced_proof_closes_only_its_own_service) {
+  node_->set_services({{"other", {}}, sim::make_service_build(Build::Vulnerable)}, time_);
+  node_->publish_alert(claim_, make_record(1).encoded_alert, time_);
+  advance_time(1s);
+  EXPECT_GT(lease_deadline_, time_);
+  EXPECT_THAT(closed_services_, ElementsAre(claim_.service));
+}
+
+TEST_F(NodeTest, sandbox_failure_of_one_service_does_not_delay_the_senders_other_alerts) {
+  node_->set_services({{"other", {}}, sim::make_service_build(Build::Vulnerable)}, time_);
+  advance_time(1s);
+  broken_service_ = "other";
+  for (std::uint32_t variant = 1; variant <= 3; ++variant) {
+    Alert alert = sim::make_exploit_alert({0, variant});
+    alert.service = "other";
+    const Bytes encoding = encode_alert(alert);
+    ASSERT_TRUE(push_record(
+        1,
+        {.alert_id = compute_alert_id(encoding), .claim = {"other"}, .encoded_alert = encoding}));
+    for (int count = 0; count < 4; ++count) {
+      finish_check(CheckVerdict::Inconclusive);
+      advance_time(1s);
+    }
+  }
+  ASSERT_TRUE(push_record(1, make_record(4)));
+  EXPECT_EQ(checked_variants_.back(), 4);
+}
+
+TEST_F(NodeTest, copies_of_a_directive_do_not_make_the_host_ignore_its_sender) {
+  for (const char* payload : {"\x70one", "\x70one", "\x70two"})
+    node_->handle_datagram(1, payload, time_);
+  EXPECT_THAT(directives_, ElementsAre("one", "two"));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ Membership make_membership(const std::vector<std::size_t>& site_sizes) {
 Pairs list_pairs(const Membership& membership) {
   Pairs pairs;
   for (HostIndex host = 0; host < membership.get_host_count(); ++host) {
-    for (const Partner& partner : list_partners(membership, host, {}))
+    for (const Partner& partner : list_partners(membership, host))
       pairs.emplace(host, partner.host);
   }
   return pairs;

@@ -114,20 +114,6 @@ def check_durability(history: History) -> Iterator[Check]:
             yield Check("a saved filter is never derived again", is_first, report)
 
 
-def find_late_starts(history: History, fault: Entry) -> dict[str, float]:
-    """Return the start time of each service that started only after a restarted host had opened.
-
-    Until then its build is unknown, so the host cannot check its alerts and serves the others.
-    """
-    reports = history.list_reports(fault["host"], "gate_opened", "service_started")
-    first_times: dict[str | None, float] = {}
-    for report in reports:
-        if fault["kind"] in RESTART_KINDS and report["time"] > fault["active_time"]:
-            first_times.setdefault(report.get("service"), report["time"])
-    open_time = first_times.get(None, math.inf)
-    return {service: time for service, time in first_times.items() if service and time > open_time}
-
-
 def check_rejoin(history: History) -> Iterator[Check]:
     proof_times = history.find_proof_times(FORWARDING_SECONDS)
     for fault in history["fault"]:
@@ -145,7 +131,6 @@ def check_rejoin(history: History) -> Iterator[Check]:
             bug: history.find_report_time(host, "filter_derived", bug, fault["time"])
             for bug in missed_bugs
         }
-        late_starts = find_late_starts(history, fault)
         for session in history["benign"] + history["trigger"]:
             if session["host"] != host or session["is_exempt"] or session["time"] > end_time:
                 continue
@@ -161,15 +146,13 @@ def check_rejoin(history: History) -> Iterator[Check]:
                 is_stopped = not has_reached_service(session)
                 yield Check("a variant of a missed alert is stopped", is_stopped, session)
             if is_answered and not is_early:
-                absent_services = {
-                    service for service, time in late_starts.items() if time > session["start_time"]
-                } - {session["service"]}
                 lacking = [
                     bug
                     for bug, time in derivation_times.items()
-                    if time > session["time"] and bug[0] not in absent_services
+                    if time > session["time"] and bug[0] == session["service"]
                 ]
-                yield Check("every missed alert precedes any reply", not lacking, session, lacking)
+                rule = "every missed alert for a service precedes its replies"
+                yield Check(rule, not lacking, session, lacking)
 
 
 def check_convergence(history: History) -> Iterator[Check]:

@@ -68,6 +68,50 @@ TEST_F(DatagramTest, rejects_every_modified_or_truncated_datagram) {
   EXPECT_EQ(raw_socket.available(), 0);
 }
 
+TEST_F(DatagramTest, accepts_reordered_datagrams_once) {
+  TestNode& sender = start_node(0);
+  const Bytes first = capture_datagram(sender, "first");
+  const Bytes second = capture_datagram(sender, "second");
+  const Bytes third = capture_datagram(sender, "third");
+  const TestNode& receiver = start_node(1);
+  for (const Bytes& datagram : {second, first, second, first, third})
+    raw_socket.send_to(asio::buffer(datagram), get_address(1));
+  ASSERT_TRUE(wait_for_datagrams(receiver, 3));
+  EXPECT_EQ(receiver.datagrams, (Datagrams{{0, "second"}, {0, "first"}, {0, "third"}}));
+}
+
+TEST_F(DatagramTest, delivers_a_newer_roster_to_a_host_that_lacks_the_senders_key) {
+  TestNode& sender = start_node(3);
+  TestNode& receiver = start_node(0);
+  receiver.transport->set_roster(make_sample_roster({hosts[0], hosts[1]}));
+  std::vector<RosterHost> new_hosts = make_sample_hosts(700);
+  std::ranges::copy(hosts, new_hosts.begin());
+  const auto roster = make_sample_roster(new_hosts, 2);
+  sender.transport->set_roster(roster);
+  sender.transport->send_roster_offer(0);
+  ASSERT_TRUE(wait_until(io_context, [&] { return !receiver.rosters.empty(); }));
+  EXPECT_EQ(receiver.rosters, std::vector{roster->get_encoding()});
+}
+
+TEST_F(DatagramTest, reaches_a_host_that_has_returned_to_its_roster_address) {
+  TestNode& sender = start_node(0);
+  TestNode& moved_node = start_moved_node(1);
+  ASSERT_TRUE(dial_peer(moved_node, 0));
+  ASSERT_TRUE(wait_for_events(sender, 1));
+  moved_node.transport.reset();
+  const TestNode& receiver = start_node(1);
+  sender.transport->send_datagram(1, "payload", DatagramSecurity::Sealed);
+  EXPECT_TRUE(wait_for_datagrams(receiver, 1));
+}
+
+TEST_F(DatagramTest, warns_of_another_roster_with_the_same_version) {
+  TestNode& first = start_node(0);
+  TestNode& second = start_node(1);
+  second.transport->set_roster(make_sample_roster({hosts[0], hosts[1]}));
+  ASSERT_TRUE(dial_peer(first, 1));
+  EXPECT_TRUE(wait_for_warning(first, "another roster with the same roster_version=1"));
+}
+
 TEST_F(DatagramTest, rejects_a_datagram_that_was_sealed_for_another_host) {
   TestNode& sender = start_node(0);
   const TestNode& bystander = start_node(2);

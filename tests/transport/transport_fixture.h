@@ -23,6 +23,7 @@ struct TestNode {
   std::vector<std::string> events;  // "connected I" or "disconnected I"
   std::vector<Bytes> messages;
   std::vector<std::pair<std::optional<HostIndex>, Bytes>> datagrams;
+  std::vector<Bytes> rosters;
   std::string last_reason;
   std::string warnings;
 };
@@ -136,6 +137,7 @@ class TransportTest : public testing::Test {
         .on_message = [&](HostIndex, ByteView message) { node.messages.emplace_back(message); },
         .on_datagram = [&](std::optional<HostIndex> sender,
                            ByteView payload) { node.datagrams.emplace_back(sender, payload); },
+        .on_roster = [&](Bytes encoding) { node.rosters.push_back(std::move(encoding)); },
         .on_warning = [&](const std::string& warning) { node.warnings += warning + "\n"; }};
     node.transport =
         require_value(Transport::start(io_context, endpoint, make_sample_key(index),

@@ -288,9 +288,15 @@ void GuardClient::set_backend(const std::string& service, const std::optional<En
   implementation_->send_gate_command(command, build_flag ? build_flag->get_descriptor() : nullptr);
 }
 
-void GuardClient::set_lease_deadline(TimePoint deadline) {
+void GuardClient::set_lease_deadline(TimePoint deadline,
+                                     const std::vector<std::string>& closed_services) {
   Command command;
-  command.set_lease_deadline(deadline.time_since_epoch().count());
+  command.set_lease_deadline(closed_services.empty() ? deadline.time_since_epoch().count() : 0);
+  if (!closed_services.empty()) {
+    guard_wire::PartialLease& partial = *command.mutable_partial_lease();
+    partial.set_deadline(deadline.time_since_epoch().count());
+    partial.mutable_closed_services()->Assign(closed_services.begin(), closed_services.end());
+  }
   implementation_->send_gate_command(command);
 }
 

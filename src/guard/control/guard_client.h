@@ -76,7 +76,7 @@ class GuardClient {
                    const std::shared_ptr<const SharedFlag>& build_flag = nullptr);
 
   // For all services. A deadline in the past closes the gates.
-  void set_lease_deadline(TimePoint deadline);
+  void set_lease_deadline(TimePoint deadline, const std::vector<std::string>& closed_services = {});
   // Serves without a lease until the deadline.
   void set_gate_override(const std::string& service, TimePoint deadline);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -22,6 +23,8 @@ class RecentCount {
     last_time_ = current_time;
     return count_++;
   }
+
+  void remove_events(std::uint32_t event_count) { count_ -= std::min(count_, event_count); }
 
   bool operator==(const RecentCount&) const = default;
 
@@ -52,6 +55,11 @@ struct Account {
   TimePoint next_check_time = kDistantPast;
   RecentCount other_build_refutation_count;
   RecentCount relay_count;
+
+  void discard_penalties() {
+    penalty_count = inconclusive_count = other_build_refutation_count = {};
+    mute_end_time = next_check_time = kDistantPast;
+  }
 
   bool operator==(const Account&) const = default;
 

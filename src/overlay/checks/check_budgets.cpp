@@ -28,6 +28,13 @@ void CheckBudgets::take_token(CheckBudget budget, Account& origin) {
   if (budget == CheckBudget::Repeated) repeated_.take_tokens(time);
 }
 
+void CheckBudgets::return_token(CheckBudget budget, Account& origin) {
+  if (budget == CheckBudget::PerPeer) origin.other_build_check_budget.return_token();
+  if (budget == CheckBudget::OtherPeers) other_peers_.return_token();
+  if (budget == CheckBudget::OtherBuilds) other_builds_.return_token();
+  if (budget == CheckBudget::Repeated) repeated_.return_token();
+}
+
 void CheckBudgets::record_first_wasted_check() {
   static_cast<void>(repeated_.try_take_tokens(context_.current_time));
 }

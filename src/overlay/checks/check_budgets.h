@@ -22,6 +22,7 @@ class CheckBudgets {
 
   [[nodiscard]] TimePoint get_available_time(CheckBudget budget, const Account& origin) const;
   void take_token(CheckBudget budget, Account& origin);
+  void return_token(CheckBudget budget, Account& origin);
   // An origin's first wasted check drains Repeated too: one slow alert is retried at once, an
   // attack is not.
   void record_first_wasted_check();

@@ -28,6 +28,7 @@ struct QueuedAlert {
   bool was_deferred = false;
   bool was_inconclusive = false;
   TimePoint retry_time;
+  TimePoint min_retry_time;  // Without the delay that other forgeries add.
   Coverage coverage = Coverage::None;
   std::uint64_t filter_generation = 0;  // The set of filters that `coverage` was computed with.
 };

@@ -27,7 +27,10 @@ constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::size_t kMaxRelayedBacklogCount = 16;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxAttemptCount = 16;
+constexpr std::uint32_t kMaxFruitlessCheckCount = 64;
 constexpr Duration kDeferralDelay = 500ms;
+// Only a job shows that replicas work again.
+constexpr Duration kSandboxProbeInterval = 1s;
 
 }  // namespace
 
@@ -36,13 +39,13 @@ CheckScheduler::CheckScheduler(Context& context, Handlers handlers)
 
 bool CheckScheduler::needs_alert(const Record& offer) const {
   if (context_.find_service(offer.claim.service) == nullptr ||
-      verified_ids_.contains(offer.alert_id) || histories_.get_value(offer.alert_id).is_refuted) {
+      verdicts_.is_verified(compute_alert_key(offer.alert_id)) ||
+      verdicts_.get_history(offer.alert_id).is_refuted) {
     return false;
   }
   // The filter for a claim screens every input that could reach its bug.
-  const auto enforced = enforced_claim_keys_.find(offer.claim.service);
-  return enforced == enforced_claim_keys_.end() ||
-         !enforced->second.contains(compute_claim_key(offer.claim));
+  return !context_.runs_claimed_build(offer.claim) ||
+         !enforced_claim_keys_.contains(compute_claim_key(offer.claim));
 }
 
 bool CheckScheduler::is_behind_backlog(const Record& offer) const {
@@ -99,45 +102,44 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdic
   QueuedAlert& entry = *check.entry;
   entry.is_running = false;
   schedule_run();
-  if (check.is_obsolete) return std::nullopt;
+  // The host ends a check without a proof when it discards its replicas, so a proof is current.
+  if (check.is_obsolete && (verdict != CheckVerdict::Verified ||
+                            context_.find_service(entry.alert.service) == nullptr)) {
+    return std::nullopt;
+  }
 
   entry.was_deferred = false;
-  if (verdict != CheckVerdict::Inconclusive &&
-      histories_.get_value(entry.record.alert_id).inconclusive_count == 0) {
-    recent_check_duration_ = std::max(recent_check_duration_ / 2, get_time() - check.start_time);
-  }
-  if (verdict != CheckVerdict::Verified && context_.runs_claimed_build(entry.record.claim) &&
-      count_wasted_checks(context_.get_account(entry.record.origin_id)) == 0) {
-    budgets_.record_first_wasted_check();
-    single_sender_start_time_ =
-        get_time() +
-        std::min(kSingleSenderDelayFactor * (get_time() - check.start_time), kMaxSingleSenderDelay);
-  }
-  if (verdict == CheckVerdict::Refuted) record_refutation(entry);
-  if (verdict == CheckVerdict::Inconclusive) {
-    entry.was_inconclusive = true;
-    record_inconclusive_check(entry, get_time() - check.start_time);
-  }
-  if (verdict != CheckVerdict::Verified) return std::nullopt;
+  const Duration duration = get_time() - check.start_time;
   const Claim& claim = entry.record.claim;
-  if (context_.runs_claimed_build(claim) && claim.bug_id != bug_id) record_false_claim(entry);
-  return Record{
-      .alert_id = entry.record.alert_id,
-      .claim = {claim.service, context_.find_service(claim.service)->build.build_id, bug_id},
-      .encoded_alert = entry.record.encoded_alert};
+  if (verdict == CheckVerdict::Inconclusive && has_sandbox_failure(entry)) {
+    budgets_.return_token(check.budget, context_.get_account(entry.record.origin_id));
+    service_states_[claim.service].next_probe_time = get_time() + kSandboxProbeInterval;
+    return std::nullopt;
+  }
+  if (is_expedited(claim.service)) record_progress(entry);
+  if (verdict != CheckVerdict::Inconclusive && count_attempts(entry) == 0)
+    recent_check_duration_ = std::max(recent_check_duration_ / 2, duration);
+  if (verdict != CheckVerdict::Verified) {
+    record_failed_check(entry, verdict, duration);
+    return std::nullopt;
+  }
+  Claim proven_claim{claim.service, context_.find_service(claim.service)->build.build_id, bug_id};
+  record_proof(check, proven_claim);
+  return Record{.alert_id = entry.record.alert_id,
+                .claim = std::move(proven_claim),
+                .encoded_alert = entry.record.encoded_alert};
 }
 
 void CheckScheduler::add_stored_alert(const AlertId& alert_id, const Claim& claim,
                                       std::uint64_t claim_key) {
-  verified_ids_.insert(alert_id);
-  if (context_.runs_claimed_build(claim)) enforced_claim_keys_[claim.service].insert(claim_key);
+  verdicts_.add_proof(alert_id, claim);
+  enforced_claim_keys_.insert(claim_key);
 }
 
 void CheckScheduler::add_proof(const AlertId& alert_id, const Claim& claim) {
-  verified_ids_.insert(alert_id);
+  verdicts_.add_proof(alert_id, claim);
   const std::uint64_t claim_key = compute_claim_key(claim);
-  if (context_.runs_claimed_build(claim) &&
-      !enforced_claim_keys_[claim.service].contains(claim_key)) {
+  if (context_.runs_claimed_build(claim) && !enforced_claim_keys_.contains(claim_key)) {
     unenforced_proofs_.try_emplace(claim_key, Proof{claim.service, get_time()});
   }
   schedule_run();
@@ -145,7 +147,7 @@ void CheckScheduler::add_proof(const AlertId& alert_id, const Claim& claim) {
 
 void CheckScheduler::add_enforced_filter(const Claim& claim) {
   const std::uint64_t claim_key = compute_claim_key(claim);
-  if (context_.runs_claimed_build(claim)) enforced_claim_keys_[claim.service].insert(claim_key);
+  enforced_claim_keys_.insert(claim_key);
   unenforced_proofs_.erase(claim_key);
   ++filter_generation_;
   schedule_run();
@@ -156,37 +158,89 @@ void CheckScheduler::mark_as_attested(const AlertKey& alert_key) {
 }
 
 void CheckScheduler::handle_build_change(std::string_view service) {
-  histories_ = {};
-  other_build_check_counts_ = {};
-  processed_other_builds_ = {};
-  enforced_claim_keys_.erase(std::string(service));
   std::erase_if(unenforced_proofs_,
                 [&](const auto& proof) { return proof.second.service == service; });
   for (RunningCheck& check : running_checks_) {
     if (check.entry->alert.service == service) check.is_obsolete = true;
   }
+  handle_replica_change();
+}
+
+void CheckScheduler::handle_replica_change() {
+  verdicts_.discard_failures();
+  other_build_check_counts_ = {};
+  reproduced_claim_keys_ = {};
+  service_states_.clear();
+  forgery_count_ = false_claim_count_ = hanging_alert_count_ = {};
+  for (auto& [host_id, account] : context_.accounts) account.discard_penalties();
+  for (QueuedAlert& entry : queue_) entry.retry_time = {};
   ++filter_generation_;
+  review_deferred_alerts();
+}
+
+void CheckScheduler::handle_closure() {
+  fruitless_check_count_ = 0;
+  review_deferred_alerts();
+}
+
+void CheckScheduler::review_deferred_alerts() {
+  next_deferred_time_ = get_time();
   schedule_run();
 }
 
-bool CheckScheduler::is_suspended(HostId peer_id, AlertSource source) const {
-  return queue_.count_alerts(peer_id, source) >= kMaxRateLimitedAlertCount &&
-         ((source == AlertSource::OtherPeer && context_.is_lease_open) ||
-          count_wasted_checks(context_.get_account(peer_id)) > 0);
+bool CheckScheduler::has_direct_alerts(HostId origin_id, std::string_view service) const {
+  return has_direct_alerts(origin_id) && std::ranges::any_of(queue_, [&](const QueuedAlert& entry) {
+           return entry.record.origin_id == origin_id && entry.source != AlertSource::Relay &&
+                  entry.alert.service == service;
+         });
+}
+
+bool CheckScheduler::is_suspended(const Record& record, AlertSource source) const {
+  const std::string& service = record.claim.service;
+  return queue_.count_alerts(record.origin_id, source) >= kMaxRateLimitedAlertCount &&
+         !is_expedited(service) &&
+         ((source == AlertSource::OtherPeer && context_.is_service_open(service)) ||
+          has_wasted_checks(record.origin_id));
 }
 
 bool CheckScheduler::is_first_attempt_running(const AlertId& alert_id) const {
   return std::ranges::any_of(running_checks_, [&](const RunningCheck& check) {
-    return check.entry->record.alert_id == alert_id &&
-           histories_.get_value(alert_id).inconclusive_count == 0;
+    return check.entry->record.alert_id == alert_id && count_attempts(*check.entry) == 0;
   });
 }
 
-bool CheckScheduler::has_unchecked_priority_alert(TimePoint max_arrival_time) const {
-  return std::any_of(queue_.begin(), queue_.end(), [&](const QueuedAlert& entry) {
-    if (entry.arrival_time > max_arrival_time || entry.source != AlertSource::ChosenPeer ||
-        !context_.runs_claimed_build(entry.record.claim) ||
-        count_wasted_checks(context_.get_account(entry.record.origin_id)) > 0) {
+bool CheckScheduler::has_unenforced_proof(std::string_view service) const {
+  return std::ranges::any_of(unenforced_proofs_,
+                             [&](const auto& proof) { return proof.second.service == service; });
+}
+
+bool CheckScheduler::suspects_liars() const {
+  return false_claim_count_.get_count(get_time()) > 0 ||
+         hanging_alert_count_.get_count(get_time()) > 0 ||
+         fruitless_check_count_ >= kMaxFruitlessCheckCount;
+}
+
+bool CheckScheduler::is_expedited(std::string_view service) const {
+  return !context_.is_service_open(service) && !suspects_liars();
+}
+
+bool CheckScheduler::has_sandbox_failure(const QueuedAlert& entry) const {
+  const LocalService* service = context_.find_service(entry.alert.service);
+  return service != nullptr && service->has_sandbox_failure();
+}
+
+bool CheckScheduler::has_awaited_alert(std::string_view service, TimePoint max_arrival_time) const {
+  const auto is_for_service = [&](const QueuedAlert& entry) {
+    return entry.alert.service == service;
+  };
+  if (is_expedited(service)) {
+    return std::ranges::any_of(queue_, is_for_service) ||
+           std::ranges::any_of(deferred_queue_, is_for_service);
+  }
+  return std::ranges::any_of(queue_, [&](const QueuedAlert& entry) {
+    if (!is_for_service(entry) || entry.arrival_time > max_arrival_time ||
+        select_budget(entry, context_.get_account(entry.record.origin_id)) !=
+            CheckBudget::Unlimited) {
       return false;
     }
     const CheckAttempt attempt = get_next_attempt(entry);
@@ -195,20 +249,17 @@ bool CheckScheduler::has_unchecked_priority_alert(TimePoint max_arrival_time) co
 }
 
 bool CheckScheduler::awaits_verdict(const AlertId& alert_id) const {
-  const std::uint32_t attempt_count = histories_.get_value(alert_id).inconclusive_count;
   const auto is_awaited = [&](const QueuedAlert& entry) {
     return entry.record.alert_id == alert_id &&
-           !context_.host.has_sandbox_failure(entry.record.claim.service) &&
-           (attempt_count < kImmediateAttemptCount + 2 || blocks_opening(entry));
+           (count_attempts(entry) < kImmediateAttemptCount + 2 || blocks_opening(entry));
   };
-  return queue_.count_origins(alert_id) > 0 ||
-         (deferred_queue_.count_origins(alert_id) > 0 && attempt_count > 0 &&
-          std::any_of(deferred_queue_.begin(), deferred_queue_.end(), is_awaited));
+  return queue_.count_origins(alert_id) > 0 || (deferred_queue_.count_origins(alert_id) > 0 &&
+                                                std::ranges::any_of(deferred_queue_, is_awaited));
 }
 
 bool CheckScheduler::blocks_opening(const QueuedAlert& entry) const {
-  return !context_.is_lease_open && context_.runs_claimed_build(entry.record.claim) &&
-         !context_.host.has_sandbox_failure(entry.record.claim.service);
+  return !context_.is_service_open(entry.alert.service) &&
+         context_.runs_claimed_build(entry.record.claim);
 }
 
 bool CheckScheduler::has_runnable_alerts() const {
@@ -216,9 +267,7 @@ bool CheckScheduler::has_runnable_alerts() const {
 }
 
 void CheckScheduler::run() {
-  if (await_time(std::max(next_deferred_time_, deferred_budget_.get_available_time()))) {
-    resume_deferred_alert();
-  }
+  if (await_time(next_deferred_time_)) resume_deferred_alerts();
   remove_resolved_alerts();
   while (start_next_check()) remove_resolved_alerts();
 }
@@ -230,7 +279,10 @@ void CheckScheduler::remove_resolved_alerts() {
     const Disposition disposition = entry->is_running ? Disposition::Check : classify_alert(*entry);
     if (disposition == Disposition::Check) continue;
     QueuedAlert removed = queue_.remove_alert(entry);
-    if (removed.was_inconclusive && verified_ids_.contains(removed.record.alert_id)) {
+    // The alert was slow, and did not hang.
+    if (removed.was_inconclusive &&
+        (verdicts_.is_verified(compute_alert_key(removed.record.alert_id)) ||
+         verdicts_.get_history(removed.record.alert_id).is_refuted)) {
       Account& account = context_.get_account(removed.record.origin_id);
       account.inconclusive_count = {};
       account.next_check_time = kDistantPast;
@@ -250,8 +302,8 @@ bool CheckScheduler::is_backlogged(const QueuedAlert& entry) const {
 CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   const Record& record = entry.record;
   if (context_.find_service(record.claim.service) == nullptr) return Disposition::Drop;
-  const AlertHistory history = histories_.get_value(record.alert_id);
-  if (verified_ids_.contains(record.alert_id) || history.is_refuted ||
+  const VerdictTable::History history = verdicts_.get_history(record.alert_id);
+  if (verdicts_.is_verified(compute_alert_key(record.alert_id)) || history.is_refuted ||
       (history.inconclusive_count >= kMaxAttemptCount && !blocks_opening(entry))) {
     ++context_.counters.duplicate_alert_count;
     return Disposition::Drop;
@@ -262,16 +314,17 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   const bool is_screened = entry.coverage == Coverage::Screened;
   const bool is_same_build = context_.runs_claimed_build(record.claim);
   if (entry.coverage == Coverage::Blocked ||
-      (is_screened && enforced_claim_keys_[record.claim.service].contains(entry.claim_key))) {
+      (is_screened && is_same_build && enforced_claim_keys_.contains(entry.claim_key))) {
     ++context_.counters.covered_alert_count;
     if (is_same_build) handlers_.on_covered(record);
     return Disposition::Drop;
   }
   if (entry.was_deferred) return Disposition::Check;
-  if (history.inconclusive_count >= kImmediateAttemptCount) return Disposition::Defer;
-  // A screened input is already stopped, so it can wait even if it is contested.
-  if (is_same_build || history.inconclusive_count > 0 ||
-      (!is_screened && (record.is_contested || !context_.is_lease_open))) {
+  if (history.inconclusive_count >= kImmediateAttemptCount || has_sandbox_failure(entry))
+    return Disposition::Defer;
+  // Screening stops most variants, so on an open host they can wait even if they are contested.
+  if (is_same_build || history.inconclusive_count > 0 || (!is_screened && record.is_contested) ||
+      !context_.is_service_open(record.claim.service)) {
     return Disposition::Check;
   }
   const bool is_claim_checked =
@@ -280,34 +333,67 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
 }
 
 void CheckScheduler::retire_alert(QueuedAlert entry, Disposition disposition) {
-  const Claim& claim = entry.record.claim;
-  if (context_.find_service(claim.service) != nullptr && !context_.runs_claimed_build(claim)) {
-    processed_other_builds_[{entry.claim_key}] = true;
-    processed_other_builds_[compute_alert_key(entry.record.alert_id)] = true;
-  }
-  if (disposition == Disposition::Defer) defer_alert(std::move(entry));
+  if (disposition == Disposition::Defer) return defer_alert(std::move(entry));
+  if (context_.find_service(entry.alert.service) != nullptr)
+    verdicts_.mark_as_resolved(entry.record.alert_id, entry.claim_key);
 }
 
 void CheckScheduler::defer_alert(QueuedAlert entry) {
-  entry.was_deferred = true;
+  const AlertId alert_id = entry.record.alert_id;
   entry.source = AlertSource::Relay;
-  if (!deferred_queue_.add_alert(std::move(entry))) ++context_.counters.dropped_alert_count;
+  if (deferred_queue_.has_copy(alert_id, entry.record.origin_id) ||
+      deferred_queue_.add_alert(std::move(entry))) {
+    verdicts_.mark_as_deferred(alert_id);
+  } else {
+    ++context_.counters.dropped_alert_count;
+  }
   next_deferred_time_ = std::min(next_deferred_time_, get_time() + kDeferralDelay);
   schedule_run(next_deferred_time_);
 }
 
-void CheckScheduler::resume_deferred_alert() {
-  while (!deferred_queue_.empty()) {
-    // Each host has its own order, so the hosts of one build soon check every deferred alert.
-    QueuedAlert entry = deferred_queue_.remove_alert(
-        std::next(deferred_queue_.begin(),
-                  static_cast<std::ptrdiff_t>(context_.random.draw_index(deferred_queue_.size()))));
-    if (classify_alert(entry) == Disposition::Drop) continue;
-    if (!queue_.add_alert(std::move(entry))) ++context_.counters.dropped_alert_count;
-    break;
+void CheckScheduler::resume_deferred_alerts() {
+  std::vector<CheckQueue::Iterator> due_entries;
+  next_deferred_time_ = kNever;
+  for (auto next = deferred_queue_.begin(); next != deferred_queue_.end();) {
+    const auto entry = next++;
+    entry->was_deferred = false;
+    const Disposition disposition = classify_alert(*entry);
+    if (disposition == Disposition::Drop) {
+      retire_alert(deferred_queue_.remove_alert(entry), disposition);
+      continue;
+    }
+    const TimePoint time = disposition == Disposition::Check ? get_time() : get_resume_time(*entry);
+    next_deferred_time_ =
+        std::min(next_deferred_time_, std::max(time, get_time() + kDeferralDelay));
+    if (disposition == Disposition::Check) {
+      resume_alert(entry);
+    } else if (time <= get_time()) {
+      due_entries.push_back(entry);
+    }
   }
-  next_deferred_time_ = deferred_queue_.empty() ? kNever : get_time() + kDeferralDelay;
   schedule_run(next_deferred_time_);
+  if (due_entries.empty()) return;
+  // Each host has its own order, so the hosts of one build soon check every deferred alert.
+  const auto entry = due_entries[context_.random.draw_index(due_entries.size())];
+  entry->was_deferred = true;
+  resume_alert(entry);
+}
+
+void CheckScheduler::resume_alert(CheckQueue::Iterator entry) {
+  if (queue_.add_alert(QueuedAlert(*entry))) deferred_queue_.remove_alert(entry);
+}
+
+TimePoint CheckScheduler::get_resume_time(const QueuedAlert& entry) {
+  const ServiceState& state = service_states_[entry.alert.service];
+  if (has_sandbox_failure(entry)) {
+    const bool is_probing = std::ranges::any_of(running_checks_, [&](const RunningCheck& check) {
+      return check.entry->alert.service == entry.alert.service;
+    });
+    return is_probing ? get_time() + kSandboxProbeInterval : state.next_probe_time;
+  }
+  return reproduced_claim_keys_.get_value(entry.claim_key)
+             ? variant_budget_.get_available_time()
+             : state.deferred_budget.get_available_time();
 }
 
 bool CheckScheduler::start_next_check() {
@@ -326,10 +412,12 @@ bool CheckScheduler::start_next_check() {
   if (best_entry == queue_.end()) return false;
 
   Account& account = context_.get_account(best_entry->record.origin_id);
-  budgets_.take_token(select_budget(*best_entry, account), account);
-  static_cast<void>(deferred_budget_.try_take_tokens(get_time()));
+  const CheckBudget budget = select_budget(*best_entry, account);
+  budgets_.take_token(budget, account);
+  const bool is_probe = has_sandbox_failure(*best_entry);
+  if (!is_probe) static_cast<void>(variant_budget_.try_take_tokens(get_time()));
   // A forgery uses up a claim's check only if it is on its way to hosts that can refute it.
-  if (best_entry->is_relayed_onward) {
+  if (best_entry->is_relayed_onward && !is_probe) {
     other_build_check_counts_[best_entry->claim_key].add_event(get_time());
   }
   best_entry->is_running = true;
@@ -338,7 +426,7 @@ bool CheckScheduler::start_next_check() {
       std::ranges::find(queue_, best_entry->record.alert_id,
                         [](const QueuedAlert& copy) { return copy.record.alert_id; });
   attempt.queue_duration = get_time() - oldest_copy->arrival_time;
-  running_checks_.push_back({++last_check_id_, best_entry, get_time(), attempt});
+  running_checks_.push_back({++last_check_id_, best_entry, get_time(), attempt, budget});
   ++context_.counters.check_count;
   context_.host.start_check(last_check_id_, best_entry->record.alert_id, best_entry->alert,
                             attempt);
@@ -346,12 +434,15 @@ bool CheckScheduler::start_next_check() {
 }
 
 TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account& account) const {
-  TimePoint time = std::max(get_slot_time(entry, account), entry.retry_time);
+  TimePoint time = get_slot_time(entry, account);
   for (const auto& [claim_key, proof] : unenforced_proofs_) {
     if (proof.service != entry.alert.service) continue;
     time = std::max(
         time, proof.time + (claim_key == entry.claim_key ? kSameClaimPause : kSameServicePause));
   }
+  if (has_sandbox_failure(entry)) return time;
+  if (is_expedited(entry.alert.service)) return std::max(time, entry.min_retry_time);
+  time = std::max(time, entry.retry_time);
   if (entry.source != AlertSource::Relay && !entry.was_inconclusive && !has_several_senders(entry))
     time = std::max(time, single_sender_start_time_);
   // A hostile host can sign a true alert, so a relayed alert is slowed by a mute but not held.
@@ -370,11 +461,11 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
     // A retry with few senders yields the CPU, so it must not hold up one with many.
     const bool is_yielding = check.attempt.index > 0 && !check.attempt.has_many_senders;
     if (is_yielding && attempt.has_many_senders) continue;
+    if (check.entry->alert.service != entry.alert.service) continue;
     if (check.entry->record.alert_id == entry.record.alert_id ||
         check.entry->record.origin_id == entry.record.origin_id) {
       return kNever;
     }
-    if (check.entry->alert.service != entry.alert.service) continue;
     if (check.attempt.index > 0) {
       is_retry_running = true;
     } else {
@@ -394,9 +485,10 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
 }
 
 CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Account& account) const {
+  if (is_expedited(entry.alert.service) || has_sandbox_failure(entry))
+    return CheckBudget::Unlimited;
   // A closed host waits for its chosen peers' alerts, and an honest peer may have stored variants.
-  const bool delays_opening = !context_.is_lease_open && entry.source == AlertSource::ChosenPeer &&
-                              context_.runs_claimed_build(entry.record.claim);
+  const bool delays_opening = entry.source == AlertSource::ChosenPeer && blocks_opening(entry);
   if (count_wasted_checks(account) > 0 || (entry.repeats_claim && !delays_opening &&
                                            !has_several_senders(entry) && has_seen_forgery())) {
     return CheckBudget::Repeated;
@@ -413,7 +505,8 @@ CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Accoun
   const bool is_awaited = entry.source == AlertSource::ChosenPeer &&
                           (is_same_build || is_attested || !has_seen_forgery() ||
                            refutation_count < kMaxOwnBudgetRefutationCount);
-  if (!context_.is_lease_open && (is_awaited || (is_fetched && !is_likely_forgery))) {
+  if (!context_.is_service_open(entry.alert.service) &&
+      (is_awaited || (is_fetched && !is_likely_forgery))) {
     return CheckBudget::Unlimited;
   }
   if (is_same_build) {
@@ -429,9 +522,11 @@ CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Accoun
 CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
                                               const Account& account) const {
   const bool is_same_build = context_.runs_claimed_build(entry.record.claim);
-  return {count_wasted_checks(account),
+  // A closed service retries one alert to the end, which soon shows whether forgers are at work.
+  const bool is_depth_first = is_expedited(entry.alert.service);
+  return {std::min(count_wasted_checks(account), is_depth_first ? 1U : ~0U),
           is_same_build ? 0 : 1 + account.other_build_refutation_count.get_count(get_time()),
-          histories_.get_value(entry.record.alert_id).inconclusive_count,
+          is_depth_first ? ~count_attempts(entry) : count_attempts(entry),
           static_cast<std::uint64_t>(entry.source),
           ~queue_.count_origins(entry.record.alert_id),
           entry.random_rank};
@@ -440,7 +535,7 @@ CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
 // A retry can cost a hundred first attempts, and hostile hosts collude. So two senders do not
 // suffice: that takes a quarter of the chosen peers, all without a wasted check.
 CheckAttempt CheckScheduler::get_next_attempt(const QueuedAlert& entry) const {
-  const std::uint32_t index = histories_.get_value(entry.record.alert_id).inconclusive_count;
+  const std::uint32_t index = count_attempts(entry);
   const auto is_priority_copy = [&](const QueuedAlert& copy) {
     return copy.source == AlertSource::ChosenPeer && !copy.repeats_claim &&
            copy.record.alert_id == entry.record.alert_id &&
@@ -466,8 +561,52 @@ std::uint32_t CheckScheduler::count_wasted_checks(const Account& account) const 
          account.inconclusive_count.get_count(get_time());
 }
 
+void CheckScheduler::record_progress(const QueuedAlert& entry) {
+  progress_time_ = get_time();
+  if (!context_.is_catching_up) return;
+  for (const auto& peer : context_.peers) {
+    if (queue_.has_copy(entry.record.alert_id, context_.get_host_id(peer->index)))
+      peer->link.verdict_time = get_time();
+  }
+}
+
+void CheckScheduler::record_failed_check(QueuedAlert& entry, CheckVerdict verdict,
+                                         Duration duration) {
+  if (context_.runs_claimed_build(entry.record.claim) &&
+      !has_wasted_checks(entry.record.origin_id)) {
+    budgets_.record_first_wasted_check();
+    single_sender_start_time_ =
+        get_time() + std::min(kSingleSenderDelayFactor * duration, kMaxSingleSenderDelay);
+  }
+  const bool is_open = context_.is_service_open(entry.alert.service);
+  if (is_open || verdict == CheckVerdict::Inconclusive) {
+    auto& budget = service_states_[entry.alert.service].deferred_budget;
+    static_cast<void>(budget.try_take_tokens(get_time()));
+  }
+  if (verdict == CheckVerdict::Inconclusive) return record_inconclusive_check(entry, duration);
+  if (!is_open) ++fruitless_check_count_;
+  record_refutation(entry);
+}
+
+void CheckScheduler::record_proof(const RunningCheck& check, const Claim& proven_claim) {
+  const QueuedAlert& entry = *check.entry;
+  const std::uint64_t claim_key = compute_claim_key(proven_claim);
+  if (!enforced_claim_keys_.contains(claim_key) && !unenforced_proofs_.contains(claim_key)) {
+    budgets_.return_token(check.budget, context_.get_account(entry.record.origin_id));
+    record_progress(entry);
+  } else if (!context_.is_service_open(entry.alert.service)) {
+    ++fruitless_check_count_;
+  }
+  if (!context_.runs_claimed_build(entry.record.claim)) {
+    reproduced_claim_keys_[entry.claim_key] = true;
+    return;
+  }
+  forgery_count_.remove_events(count_attempts(entry));
+  if (claim_key != entry.claim_key) record_false_claim(entry);
+}
+
 void CheckScheduler::record_refutation(const QueuedAlert& entry) {
-  histories_[entry.record.alert_id].is_refuted = true;
+  verdicts_.edit_history(entry.record.alert_id).is_refuted = true;
   if (context_.runs_claimed_build(entry.record.claim)) {
     record_false_claim(entry);
   } else {
@@ -476,17 +615,21 @@ void CheckScheduler::record_refutation(const QueuedAlert& entry) {
 }
 
 void CheckScheduler::record_inconclusive_check(QueuedAlert& entry, Duration duration) {
-  AlertHistory& history = histories_[entry.record.alert_id];
+  VerdictTable::History& history = verdicts_.edit_history(entry.record.alert_id);
+  entry.was_inconclusive = true;
   const bool has_other_failures =
       forgery_count_.get_count(get_time()) > history.inconclusive_count + 1;
   // Among forgeries, a hang is likely to be one too. The sender's neighbours retry at random times,
   // so one of them soon finds out, and a copy from another peer is still retried at once.
-  entry.retry_time =
-      get_time() + (has_other_failures
-                        ? context_.random.draw_duration(compute_backoff(
-                              kMaxContestedRetryDelay, 2 * history.inconclusive_count, 2min))
-                        : compute_backoff(50ms, 2 * history.inconclusive_count, 1s));
-  ++history.inconclusive_count;
+  entry.retry_time = entry.min_retry_time =
+      get_time() + compute_backoff(50ms, 2 * history.inconclusive_count, 1s);
+  if (has_other_failures) {
+    entry.retry_time =
+        get_time() + context_.random.draw_duration(compute_backoff(
+                         kMaxContestedRetryDelay, 2 * history.inconclusive_count, 2min));
+  }
+  if (++history.inconclusive_count >= kImmediateAttemptCount)
+    hanging_alert_count_.add_event(get_time());
   // The delay is proportional to the time used, so a replica that fails at once costs little.
   Account& account = context_.get_account(entry.record.origin_id);
   const std::uint32_t previous_count = account.inconclusive_count.add_event(get_time());

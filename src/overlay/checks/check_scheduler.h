@@ -9,7 +9,7 @@
 #include "overlay/bounded_map.h"
 #include "overlay/checks/check_budgets.h"
 #include "overlay/checks/check_queue.h"
-#include "overlay/context.h"
+#include "overlay/checks/verdict_table.h"
 
 namespace tocsin::overlay {
 
@@ -22,9 +22,12 @@ namespace tocsin::overlay {
 // filter.
 //
 // An alert that claims another build cannot be told from a forgery when it does not reproduce. The
-// first alert of each such claim is checked at once. Later ones are deferred until the host has
-// made fewer than three checks in as many minutes, unless they are contested: those are checked
-// under a rate limit and in random order, so the hosts of one build share the work.
+// first alert of each such claim is checked at once. Later ones are deferred until the service has
+// had fewer than three fruitless checks in as many minutes, unless they are contested: those are
+// checked under a rate limit and in random order, so the hosts of one build share the work.
+//
+// A closed service defers nothing, and has no rate limit until suspects_liars(). While a service's
+// replicas fail, its alerts are deferred at no cost to their senders, and one is tried each second.
 class CheckScheduler : public Component {
  public:
   struct Handlers {
@@ -54,51 +57,62 @@ class CheckScheduler : public Component {
   // A witness's index lists this alert. A closed host checks a relayed copy as it would the
   // witness's.
   void mark_as_attested(const AlertKey& alert_key);
-  // Discards verdicts, which hold for one build only, and the results of running checks.
+  // Discards the failures of running checks, and then acts like handle_replica_change().
   void handle_build_change(std::string_view service);
+  // Discards every verdict but the proofs, and what the senders were charged for them.
+  void handle_replica_change();
+  // Required when a service closes.
+  void handle_closure();
+  // Required when a sandbox failure ends.
+  void review_deferred_alerts();
 
   [[nodiscard]] bool has_direct_alerts(HostId origin_id) const {
     return queue_.count_alerts(origin_id, AlertSource::ChosenPeer) > 0;
   }
+  [[nodiscard]] bool has_direct_alerts(HostId origin_id, std::string_view service) const;
   // True if a peer's checks are rate-limited whatever it claims, and its share of the queue is
   // full.
-  [[nodiscard]] bool is_suspended(HostId peer_id, AlertSource source) const;
-  // True if a chosen peer without a wasted check has an unchecked alert for this build. A forger
-  // can cause that for one check only.
-  [[nodiscard]] bool has_unchecked_priority_alert(TimePoint max_arrival_time) const;
+  [[nodiscard]] bool is_suspended(const Record& record, AlertSource source) const;
+  // True once an alert for this build was refuted, any alert has hung in every immediate attempt,
+  // or 64 checks since the closure have found no new bug. That bounds what forgers cost a closed
+  // host.
+  [[nodiscard]] bool suspects_liars() const;
+  // True if an alert for the closed service has no verdict. Once suspects_liars(), only alerts
+  // count that arrived by `max_arrival_time` and have no rate limit, which excludes refuted
+  // senders.
+  [[nodiscard]] bool has_awaited_alert(std::string_view service, TimePoint max_arrival_time) const;
+  // When a check last found a new bug, or ended for a closed service without suspects_liars().
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   // True if a check is running or could start within a second.
   [[nodiscard]] bool has_runnable_alerts() const;
   [[nodiscard]] bool is_first_attempt_running(const AlertId& alert_id) const;
-  [[nodiscard]] bool has_unenforced_proof() const { return !unenforced_proofs_.empty(); }
+  [[nodiscard]] bool has_unenforced_proof(std::string_view service) const;
   [[nodiscard]] bool has_seen_forgery() const { return forgery_count_.get_count(get_time()) > 0; }
-  // True if an alert for another build, with this alert key or {claim key, 0}, was checked, covered
-  // or deferred. It may have been a forgery.
-  [[nodiscard]] bool has_processed_other_build(const AlertKey& key) const {
-    return processed_other_builds_.get_value(key);
+  [[nodiscard]] bool has_wasted_checks(HostId origin_id) const {
+    return count_wasted_checks(context_.get_account(origin_id)) > 0;
   }
-  // True if the alert is queued, or if its checks have been inconclusive although replicas work.
-  // For another build's alert, which may hang this one without harm, that ends after two minutes.
+  // True if the alert is queued or deferred. For another build's alert, which may hang this one
+  // without harm, inconclusive checks end that after two minutes.
   [[nodiscard]] bool awaits_verdict(const AlertId& alert_id) const;
-  [[nodiscard]] bool was_inconclusive(const AlertId& alert_id) const {
-    return histories_.get_value(alert_id).inconclusive_count > 0;
-  }
+  [[nodiscard]] VerdictTable& get_verdicts() { return verdicts_; }
   [[nodiscard]] const CheckQueue& get_queue() const { return queue_; }
 
  private:
-  struct AlertHistory {
-    bool is_refuted = false;
-    std::uint32_t inconclusive_count = 0;
-  };
   struct RunningCheck {
     CheckId check_id;
     CheckQueue::Iterator entry;
     TimePoint start_time;
     CheckAttempt attempt;
+    CheckBudget budget;
     bool is_obsolete = false;  // The build changed after it started.
   };
   struct Proof {
     std::string service;
     TimePoint time;
+  };
+  struct ServiceState {
+    TokenBucket<3, 60'000> deferred_budget;    // Checks that prove nothing drain it while open.
+    TimePoint next_probe_time = kDistantPast;  // During a sandbox failure.
   };
   enum class Disposition : std::uint8_t { Check, Defer, Drop };
   using Rank = std::array<std::uint64_t, 6>;  // The lowest runs first.
@@ -107,12 +121,20 @@ class CheckScheduler : public Component {
   void remove_resolved_alerts();
   // True if only a verdict can tell this closed host that the alert needs no filter.
   [[nodiscard]] bool blocks_opening(const QueuedAlert& entry) const;
+  // True if the alert is checked without a rate limit, whatever its source.
+  [[nodiscard]] bool is_expedited(std::string_view service) const;
+  [[nodiscard]] bool has_sandbox_failure(const QueuedAlert& entry) const;
+  [[nodiscard]] std::uint32_t count_attempts(const QueuedAlert& entry) const {
+    return verdicts_.get_history(entry.record.alert_id).inconclusive_count;
+  }
   [[nodiscard]] bool is_backlogged(const QueuedAlert& entry) const;
   [[nodiscard]] Disposition classify_alert(QueuedAlert& entry);
   // Takes an alert that needs no check now.
   void retire_alert(QueuedAlert entry, Disposition disposition);
   void defer_alert(QueuedAlert entry);
-  void resume_deferred_alert();
+  void resume_deferred_alerts();
+  void resume_alert(CheckQueue::Iterator entry);
+  [[nodiscard]] TimePoint get_resume_time(const QueuedAlert& entry);
   [[nodiscard]] bool start_next_check();
   [[nodiscard]] TimePoint get_start_time(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] TimePoint get_slot_time(const QueuedAlert& entry, const Account& account) const;
@@ -121,6 +143,9 @@ class CheckScheduler : public Component {
   [[nodiscard]] CheckAttempt get_next_attempt(const QueuedAlert& entry) const;
   [[nodiscard]] bool has_several_senders(const QueuedAlert& entry) const;
   [[nodiscard]] std::uint32_t count_wasted_checks(const Account& account) const;
+  void record_progress(const QueuedAlert& entry);
+  void record_failed_check(QueuedAlert& entry, CheckVerdict verdict, Duration duration);
+  void record_proof(const RunningCheck& check, const Claim& proven_claim);
   void record_refutation(const QueuedAlert& entry);
   void record_inconclusive_check(QueuedAlert& entry, Duration duration);
   void record_false_claim(const QueuedAlert& entry);
@@ -132,20 +157,23 @@ class CheckScheduler : public Component {
   CheckId last_check_id_ = 0;
   Duration recent_check_duration_{};  // A decaying maximum over conclusive first attempts.
 
-  std::unordered_set<AlertId> verified_ids_;  // On any build: the host checks those again itself.
-  std::map<std::string, std::unordered_set<std::uint64_t>, std::less<>> enforced_claim_keys_;
-  std::map<std::uint64_t, Proof> unenforced_proofs_;  // By claim key.
+  VerdictTable verdicts_{context_};
+  std::unordered_set<std::uint64_t> enforced_claim_keys_;  // Of every build, running or not.
+  std::map<std::uint64_t, Proof> unenforced_proofs_;       // By claim key.
   std::uint64_t filter_generation_ = 1;
-  BoundedMap<AlertId, AlertHistory, 16384> histories_;
   BoundedMap<std::uint64_t, RecentCount, 4096> other_build_check_counts_;  // By claim key.
-  BoundedMap<AlertKey, bool, 32768> processed_other_builds_;
+  BoundedMap<std::uint64_t, bool, 4096> reproduced_claim_keys_;            // Of other builds.
   BoundedMap<AlertKey, bool, 4096> attested_alert_keys_;
-  RecentCount forgery_count_;  // Includes inconclusive checks.
+  RecentCount forgery_count_;  // Includes inconclusive checks, until their alert is proved.
   RecentCount false_claim_count_;
+  RecentCount hanging_alert_count_;
+  std::uint32_t fruitless_check_count_ = 0;  // For closed services, since the closure.
+  TimePoint progress_time_ = kDistantPast;
   TimePoint single_sender_start_time_ = kDistantPast;
 
   CheckBudgets budgets_{context_};
-  TokenBucket<3, 60'000> deferred_budget_;  // Every check drains it.
+  std::map<std::string, ServiceState, std::less<>> service_states_;
+  TokenBucket<3, 60'000> variant_budget_;  // For reproduced claims. Every check drains it.
   TimePoint next_deferred_time_ = kNever;
 };
 

@@ -20,14 +20,13 @@ Result<Alert> decode_record_alert(const Record& record) {
 }  // namespace
 
 bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t record_key) {
-  // An unknown origin is no fault of the sender, whose roster may be newer or older.
-  if ((log == LogKind::Relayed && submitted_statements_.get_value(record_key ^ offer.origin_id)) ||
-      !context_.membership->find_host(offer.origin_id)) {
+  if (log == LogKind::Relayed && submitted_statements_.get_value(record_key ^ offer.origin_id))
     return false;
-  }
   const bool needs_check = checks_.needs_alert(offer);
+  if (!context_.membership->find_host(offer.origin_id)) return needs_check;
   const bool needs_relay = should_relay(offer) && relay_.needs_record(offer, record_key);
-  if (log == LogKind::Verified || !context_.is_lease_open || is_build_nearby(offer.claim))
+  if (log == LogKind::Verified || !context_.is_service_open(offer.claim.service) ||
+      is_build_nearby(offer.claim))
     return needs_check || needs_relay;
   // Neighbours together offer far more than either queue drains. Fetching only what a queue can
   // soon use keeps transfers and signature checks independent of the number of forgers.
@@ -35,11 +34,13 @@ bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t re
          (needs_relay && !relay_.is_behind_backlog(offer));
 }
 
-Result<bool> AlertRouter::route_record(AlertSource sender, LogKind log, const Record& record) {
+Result<bool> AlertRouter::route_record(HostIndex sender, AlertSource sender_type, LogKind log,
+                                       Record record) {
   const bool is_relayed = log == LogKind::Relayed;
-  const AlertSource source = is_relayed ? AlertSource::Relay : sender;
-  if (!is_relayed && checks_.is_suspended(record.origin_id, source)) return false;
-  const bool is_relayable = !record.signature.empty() && should_relay(record);
+  const AlertSource source = is_relayed ? AlertSource::Relay : sender_type;
+  if (!is_relayed && checks_.is_suspended(record, source)) return false;
+  const bool has_known_origin = !is_relayed || context_.membership->find_host(record.origin_id);
+  const bool is_relayable = has_known_origin && !record.signature.empty() && should_relay(record);
   const std::uint64_t record_key = is_relayed || is_relayable ? compute_record_key(record) : 0;
   if (is_relayed && !needs_alert(log, record, record_key)) {
     ++context_.counters.duplicate_alert_count;
@@ -47,13 +48,17 @@ Result<bool> AlertRouter::route_record(AlertSource sender, LogKind log, const Re
   }
   TOCSIN_ASSIGN_OR_RETURN(alert, decode_record_alert(record));
   const bool needs_relay = is_relayable && relay_.needs_record(record, record_key);
-  if ((is_relayed || needs_relay) && !has_valid_signature(record)) {
+  if (((is_relayed && has_known_origin) || needs_relay) && !has_valid_signature(record)) {
     return make_error("alert_id={} has an invalid signature", record.alert_id.to_hex());
   }
   if (needs_relay) relay_.submit_record(record, record_key, source == AlertSource::ChosenPeer);
-  if (is_relayed) submitted_statements_[record_key ^ record.origin_id] = true;
+  const std::uint64_t statement_key = record_key ^ record.origin_id;
+  // An unknown origin is no fault of the sender, whose roster may be newer or older. Its signature
+  // cannot be checked, so such alerts are charged to a second account of their sender.
+  if (!has_known_origin) record.origin_id = mix_bits(~context_.get_host_id(sender));
   const bool is_accepted = checks_.submit_alert(record, std::move(alert), source,
                                                 is_relayable && relay_.has_record(record_key));
+  if (is_relayed) submitted_statements_[statement_key] = is_accepted;
   // A relayed alert that does not fit is dropped: its origin is over its quota.
   return is_accepted || is_relayed;
 }
@@ -71,7 +76,7 @@ void AlertRouter::relay_covered_record(const Record& record) {
   }
 }
 
-void AlertRouter::handle_build_change() {
+void AlertRouter::resubmit_relayed_log() {
   submitted_statements_ = {};
   for (const AlertLog::Entry& entry : context_.logs.relayed.get_entries()) {
     const Record record = entry.to_record();
@@ -117,7 +122,7 @@ bool AlertRouter::is_build_nearby(const Claim& claim) const {
 }
 
 bool AlertRouter::should_relay(const Record& record) const {
-  return !context_.runs_claimed_build(record.claim) ||
+  return !context_.can_prove_claim(record.claim) ||
          (context_.settings.forwards_before_verifying && checks_.needs_alert(record));
 }
 

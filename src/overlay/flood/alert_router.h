@@ -16,7 +16,8 @@ class AlertRouter {
   [[nodiscard]] bool needs_alert(LogKind log, const Record& offer, std::uint64_t record_key);
   // Returns false if a queue is full and the record should be requested again later. An error
   // proves that the sender is at fault.
-  [[nodiscard]] Result<bool> route_record(AlertSource sender, LogKind log, const Record& record);
+  [[nodiscard]] Result<bool> route_record(HostIndex sender, AlertSource sender_type, LogKind log,
+                                          Record record);
   // True if this origin's copy of the alert already awaits a check.
   [[nodiscard]] bool has_queued_record(const Record& record) const {
     return checks_.get_queue().has_copy(record.alert_id, record.origin_id);
@@ -24,8 +25,8 @@ class AlertRouter {
   // Relays an alert that a local filter covers, if it may matter to another build.
   void relay_covered_record(const Record& record);
 
-  // Submits the relayed log again, for the new build to check.
-  void handle_build_change();
+  // Required when earlier verdicts no longer hold.
+  void resubmit_relayed_log();
 
   void add_stored_alert(const VerifiedAlert& alert);
   // Requires alert_id, claim and encoded_alert. Returns false if the log already has the record.

@@ -78,7 +78,8 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
   if (!record.encoded_alert.empty()) {
     remove_offer(sync, record.sequence);
     record.alert_bytes = record.encoded_alert.size();
-    return router_.route_record(classify_peer(peer, record.claim), log, record);
+    const AlertSource source = classify_peer(peer, record.claim);
+    return router_.route_record(peer.index, source, log, std::move(record));
   }
   const std::uint64_t record_key = compute_record_key(record);
   const bool is_listed =
@@ -97,10 +98,10 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
 void LogReceiver::send_requests(Peer& peer, LogKind log) {
   SyncState& sync = peer.link.sync[log];
   if (is_fully_received(sync)) return;
+  fetch_offers(peer, log);
   // The scheduler's progress resumes a peer whose earlier alerts are still queued.
   if (log == LogKind::Verified && checks_.has_direct_alerts(context_.get_host_id(peer.index)))
     return;
-  fetch_offers(peer, log);
   const bool is_followed =
       log == LogKind::Verified || peer.is_flooding() || peer.interest == Interest::Repair;
   if (!is_followed || sync.cursor >= sync.head || sync.is_reply_pending || !sync.offers.empty()) {
@@ -126,8 +127,11 @@ void LogReceiver::fetch_offers(Peer& peer, LogKind log) {
   });
   for (Offer& offer : offers) {
     if (request.sequences.size() == kMaxBatchRecordCount) break;
+    const std::string& service = offer.record.claim.service;
+    if (log == LogKind::Verified && checks_.has_direct_alerts(offer.record.origin_id, service))
+      continue;
     // The first check after a restart waits for its worker, and then makes other copies needless.
-    if (offer.request_time <= get_time() && !context_.is_lease_open &&
+    if (offer.request_time <= get_time() && !context_.is_service_open(service) &&
         checks_.is_first_attempt_running(offer.record.alert_id)) {
       offer.request_time = get_time() + kDuplicateFetchDelay;
     }

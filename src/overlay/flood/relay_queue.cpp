@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kVariantRank = std::numeric_limits<std::uint32_t>::max();
+constexpr std::uint32_t kCopyRank = kVariantRank - 1;
 constexpr std::size_t kMaxBytes = std::size_t{4} << 20;
 constexpr std::size_t kMinRecordBytes = kMaxBytes / 1024;
 constexpr Duration kBatchInterval = 150ms;
@@ -100,6 +101,7 @@ void RelayQueue::run() {
     if (best->is_rate_limited && !take_token(best->rank)) break;
     relayed_keys_[best->record_key] = true;
     const Record& record = best->record;
+    relayed_alerts_[record.alert_id] = true;
     context_.logs.relayed.append_record(record, best->record_key);
     ++context_.counters.relayed_alert_count;
     if (best->is_rate_limited && is_slow(best->rank) && has_backlog(kVariantRank)) {
@@ -127,7 +129,7 @@ bool RelayQueue::has_backlog(std::uint32_t max_rank) const {
   // One honest origin can have many alerts, and many origins can have variants of one claim.
   std::set<HostId> origin_ids;
   for (const Entry& entry : entries_) {
-    if (entry.rank <= max_rank && entry.rank != kVariantRank && entry.is_rate_limited &&
+    if (entry.rank <= max_rank && entry.rank < kCopyRank && entry.is_rate_limited &&
         is_slow(entry.rank))
       origin_ids.insert(entry.record.origin_id);
     if (origin_ids.size() == kBacklogOriginCount) return true;
@@ -144,11 +146,16 @@ std::uint32_t RelayQueue::compute_rank(const Record& record) {
   constexpr std::uint32_t kRelaysPerClaim = 3;
   const RecentCount claim_count = claim_counts_.get_value(compute_claim_key(record.claim));
   // Closed hosts need the variants that witnesses hold, and share them over the LAN.
-  if (context_.is_lease_open && !record.is_contested &&
+  if (context_.is_service_open(record.claim.service) && !record.is_contested &&
       claim_count.get_count(get_time()) >= kRelaysPerClaim) {
     return kVariantRank;
   }
-  return context_.get_account(record.origin_id).relay_count.get_count(get_time());
+  const std::uint32_t rank =
+      context_.get_account(record.origin_id).relay_count.get_count(get_time());
+  // Among forgers, the earlier record may be one of theirs, which hosts check last.
+  return rank > 0 && relayed_alerts_.get_value(record.alert_id) && !has_backlog(kVariantRank)
+             ? kCopyRank
+             : rank;
 }
 
 bool RelayQueue::take_token(std::uint32_t rank) {
@@ -164,6 +171,7 @@ bool RelayQueue::take_token(std::uint32_t rank) {
         repeated_budget_.try_take_tokens(get_time() + context_.random.draw_duration(1s)));
     return take_from(first_use_budget_, is_slow(rank) ? kLargeFleetTokenCount : 1);
   }
+  if (rank == kCopyRank) return take_from(copy_budget_);
   return rank == kVariantRank ? take_from(variant_budget_) : take_from(repeated_budget_);
 }
 

@@ -12,10 +12,10 @@ namespace tocsin::overlay {
 // The origin with the fewest recent relays goes first, so sustained forgers cannot delay an honest
 // origin. First alerts leave at 125 per second, which drains 300 hostile origins within 3 s. No
 // affordable rate does that in a fleet of over 2,000 hosts, which uses one per second. An origin's
-// later alerts leave at one per second. Beyond three per claim, alerts that are not contested are
-// variants, which leave at one per 5 s. The queue and the log each hold at most 1,024 records and
-// 4 MiB, and evict from the origin that uses the most. A backlog is offered to neighbours every 4
-// s.
+// later alerts leave at one per second, and so do copies of an alert under another build's claim.
+// Beyond three per claim, alerts that are not contested are variants, which leave at one per 5 s.
+// The queue and the log each hold at most 1,024 records and 4 MiB, and evict from the origin that
+// uses the most. A backlog is offered to neighbours every 4 s.
 class RelayQueue : public Component {
  public:
   // Called with the alert of each record that enters the log.
@@ -52,10 +52,12 @@ class RelayQueue : public Component {
   RelayHandler on_relay_;
   std::vector<Entry> entries_;
   TimePoint backlog_offer_time_ = kNever;
-  BoundedMap<std::uint64_t, bool, 8192> relayed_keys_;         // Outlasts eviction from the log.
+  BoundedMap<std::uint64_t, bool, 8192> relayed_keys_;  // Outlasts eviction from the log.
+  BoundedMap<AlertId, bool, 1024> relayed_alerts_;
   BoundedMap<std::uint64_t, RecentCount, 4096> claim_counts_;  // By claim key.
   TokenBucket<250, 8> first_use_budget_;
   TokenBucket<8, 1000> repeated_budget_;
+  TokenBucket<8, 1000> copy_budget_;
   TokenBucket<1, 5000> variant_budget_;
   TokenBucket<1, 5000> push_budget_;  // Beyond it, records are offered in batches.
 };

@@ -7,8 +7,9 @@
 namespace tocsin::overlay::lease {
 namespace {
 
-// Once a quorum has statements, other sources of alerts may delay opening by this much.
+// Once a quorum has statements, the other witnesses have this long to send theirs.
 constexpr Duration kCatchUpGracePeriod = 500ms;
+constexpr Duration kOverdueDelay = 10s;
 // A shorter lease would probably end before it is renewed.
 constexpr Duration kMinOpeningRemainder = 1s;
 constexpr Duration kCatchUpPollInterval = 50ms;
@@ -60,16 +61,38 @@ bool Lease::handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
 }
 
 void Lease::handle_catch_up_progress() {
-  if (context_.is_lease_open) return;
+  if (!has_closed_gate()) return;
   evaluation_time_ = get_time();
   schedule_run();
 }
 
+void Lease::handle_service_change(bool has_new_build) {
+  const bool has_open_service = std::ranges::any_of(context_.services, &LocalService::is_open);
+  if (has_new_build && !has_open_service) return close_lease();
+  if (has_new_build) restart_catch_up();
+  // The services' masks may have moved.
+  for (WitnessEntry& entry : state_.table.get_entries())
+    entry.attestation.pending_services = kAllServices;
+  if (!context_.is_lease_open) return;
+  if (!has_closed_gate()) context_.is_catching_up = false;
+  publish_closed_services();
+  set_deadline(deadline_);
+}
+
 void Lease::close_lease() {
-  if (deadline_ > get_time()) set_deadline(get_time());
   context_.is_lease_open = false;
+  for (LocalService& service : context_.services) service.is_open = false;
+  if (deadline_ > get_time()) {
+    publish_closed_services();
+    set_deadline(get_time());
+  }
+  restart_catch_up();
+}
+
+void Lease::restart_catch_up() {
+  context_.is_catching_up = true;
   context_.lease_close_time = get_time();
-  catch_up_.handle_lease_closed();
+  catch_up_.handle_closure();
   relay_.restart_turns();
   contact_time_ = kNever;
   fleet_poll_.cancel_poll();
@@ -79,15 +102,24 @@ void Lease::close_lease() {
   schedule_run();
 }
 
+bool Lease::has_closed_gate() const {
+  return !context_.is_lease_open || !std::ranges::all_of(context_.services, &LocalService::is_open);
+}
+
 void Lease::fill_status(NodeStatus& status, TimePoint current_time) const {
   const WitnessTable& table = state_.table;
   if (table.get_committees().empty()) return;
   if (context_.is_lease_open) {
-    status.lease_state = current_time < deadline_ ? LeaseState::Open : LeaseState::NoQuorum;
+    if (current_time < deadline_)
+      status.lease_state = has_closed_gate() ? LeaseState::CatchingUp : LeaseState::Open;
   } else if (current_time < table.compute_deadline()) {
     status.lease_state = LeaseState::CatchingUp;
   }
   status.lease_deadline = deadline_;
+  for (const LocalService& service : context_.services) {
+    if (!service.is_open && contact_time_ <= current_time - kOverdueDelay)
+      status.overdue_services.push_back(service.build.service);
+  }
   status.epoch = state_.epoch;
   const WitnessTable::CommitteeView& committee = table.get_committees().front();
   status.witness_quorum = committee.quorum;
@@ -124,7 +156,8 @@ void Lease::run() {
   } while (std::ranges::any_of(roles, std::mem_fn(&Component::run_if_due)));
   if (get_time() >= evaluation_time_) {
     evaluation_time_ = kNever;
-    context_.is_lease_open ? update_deadline() : try_open_lease();
+    if (context_.is_lease_open) update_deadline();
+    if (has_closed_gate()) try_open_gates();
   }
   schedule_run(
       std::min({tick_time_, evaluation_time_, context_.is_lease_open ? deadline_ : kNever}));
@@ -204,49 +237,93 @@ void Lease::detect_lapse() {
   close_lease();
 }
 
-void Lease::try_open_lease() {
+void Lease::try_open_gates() {
+  update_attestations();
+  const bool has_margin = state_.table.compute_deadline() >= get_time() + kMinOpeningRemainder;
+  bool is_opening = context_.services.empty() && is_caught_up(nullptr) && has_margin;
+  bool awaits_alerts = false;
+  for (LocalService& service : context_.services) {
+    if (service.is_open) continue;
+    if (!is_caught_up(&service)) {
+      awaits_alerts = true;
+    } else if (has_margin && !catch_up_.has_unenforced_proof(service)) {
+      service.is_open = is_opening = true;
+    }
+  }
+  if (is_opening) {
+    if (!std::exchange(context_.is_lease_open, true)) state_.open_time = get_time();
+    publish_closed_services();
+    set_deadline(state_.table.compute_deadline());
+  }
+  context_.is_catching_up = awaits_alerts || !context_.is_lease_open;
+  if (!context_.is_catching_up) return fleet_poll_.cancel_poll();
+  if (contact_time_ != kNever) evaluation_time_ = get_time() + kCatchUpPollInterval;
+}
+
+void Lease::update_attestations() {
+  ServiceMask closed_services = context_.services.empty() ? kAllServices : 0;
+  for (const LocalService& service : context_.services) {
+    if (!service.is_open && catch_up_.can_catch_up(service)) closed_services |= service.mask;
+  }
+  has_unheard_witness_ = false;
   for (WitnessEntry& entry : state_.table.get_entries()) {
     Attestation& attestation = entry.attestation;
     // A witness that served before the contact may have been cut off together with this host.
     if (attestation.arrival_time + kLeaseDuration <= std::min(contact_time_, get_time()))
       attestation.is_serving = false;
-    if (attestation.is_caught_up || !state_.table.is_attested(entry)) continue;
-    attestation.is_caught_up = catch_up_.catch_up_with(entry.host, attestation.alert_digest);
-    if (!attestation.is_caught_up) evaluation_time_ = get_time() + kCatchUpPollInterval;
+    if (!state_.table.is_attested(entry)) {
+      has_unheard_witness_ |= entry.host != context_.self;
+      continue;
+    }
+    ServiceMask& pending_services = attestation.pending_services;
+    pending_services &= closed_services;
+    if (pending_services == 0) continue;
+    pending_services &=
+        catch_up_.catch_up_with(entry.host, attestation.alert_digest, pending_services);
+    if (pending_services != 0) evaluation_time_ = get_time() + kCatchUpPollInterval;
   }
-  TimePoint end_time = kNever;
-  bool has_contact = false;
-  bool has_pending_witness = false;
-  for (const auto& committee : state_.table.get_committees()) {
-    const CatchUpState state = count_attestations(committee);
-    end_time = std::min(end_time, compute_catch_up_end_time(committee, state));
-    has_contact |= state.caught_up_count + state.pending_count >= committee.quorum;
-    has_pending_witness |= state.pending_count > 0;
-  }
+  const bool has_contact =
+      std::ranges::any_of(state_.table.get_committees(), [&](const auto& committee) {
+        return count_attestations(committee, 0).caught_up_count >= committee.quorum;
+      });
   contact_time_ = has_contact ? std::min(contact_time_, get_time()) : kNever;
   if (!has_contact) fleet_poll_.cancel_poll();
-  if (end_time == kNever) return;
-  if (get_time() < end_time && get_time() >= contact_time_ + kFleetPollDelay)
-    fleet_poll_.start_poll();
-  // An alert whose origin has gone may be known to few hosts.
-  const TimePoint grace_end_time = std::max(end_time, contact_time_ + kCatchUpGracePeriod);
-  if (has_pending_witness || catch_up_.has_optional_work()) end_time = grace_end_time;
-  if (get_time() < end_time ||
-      state_.table.compute_deadline() < get_time() + kMinOpeningRemainder ||
-      catch_up_.has_required_work(grace_end_time)) {
-    evaluation_time_ = get_time() + kCatchUpPollInterval;
-    return;
-  }
-  fleet_poll_.cancel_poll();
-  context_.is_lease_open = true;
-  state_.open_time = get_time();
-  set_deadline(state_.table.compute_deadline());
 }
 
-CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& committee) const {
+bool Lease::is_caught_up(const LocalService* service) {
+  TimePoint end_time = kNever;
+  for (const auto& committee : state_.table.get_committees()) {
+    const CatchUpState state =
+        count_attestations(committee, service != nullptr ? service->mask : kAllServices);
+    end_time = std::min(end_time, compute_catch_up_end_time(committee, state));
+  }
+  if (end_time == kNever) return false;
+  if (get_time() < end_time && get_time() >= contact_time_ + kFleetPollDelay)
+    fleet_poll_.start_poll();
+  if (service != nullptr && !catch_up_.can_catch_up(*service)) return get_time() >= end_time;
+  // An alert may be known to few hosts.
+  const TimePoint grace_end_time = std::max(end_time, contact_time_ + kCatchUpGracePeriod);
+  if (has_unheard_witness_ || (catch_up_.suspects_liars() && catch_up_.has_runnable_alerts()))
+    end_time = grace_end_time;
+  return get_time() >= end_time && !catch_up_.has_pending_peer(service, contact_time_) &&
+         (service == nullptr || !catch_up_.has_awaited_alert(*service, grace_end_time));
+}
+
+void Lease::publish_closed_services() {
+  std::vector<std::string> names;
+  for (const LocalService& service : context_.services) {
+    if (context_.is_lease_open && !service.is_open) names.push_back(service.build.service);
+  }
+  context_.host.set_closed_services(std::move(names));
+}
+
+CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& committee,
+                                       ServiceMask services) const {
   CatchUpState state{.has_fleet_agreement = fleet_poll_.has_agreement(),
+                     .suspects_liars = catch_up_.suspects_liars(),
                      .contact_time = std::min(contact_time_, get_time()),
-                     .progress_time = catch_up_.get_progress_time()};
+                     .transfer_time = catch_up_.get_transfer_time(),
+                     .verdict_time = catch_up_.get_verdict_time()};
   std::set<wan::IndexHash> claim_sets;
   for (const WitnessEntry& entry : state_.table.get_entries()) {
     if ((entry.committee_mask & committee.mask) == 0) continue;
@@ -255,14 +332,17 @@ CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& commit
       ++state.caught_up_count;
     } else if (!state_.table.is_attested(entry)) {
       continue;
-    } else if (attestation.is_caught_up) {
+    } else if ((attestation.pending_services & services) == 0) {
       ++state.caught_up_count;
       if (attestation.is_serving) ++state.serving_count;
     } else {
       ++state.pending_count;
-      state.has_plausible_digest = state.has_plausible_digest || attestation.has_backlog ||
-                                   catch_up_.has_resolved_digest(entry.host) ||
-                                   !claim_sets.insert(attestation.alert_digest.claim_set).second;
+      if (!attestation.has_backlog && catch_up_.has_stalled(entry.host)) {
+        ++state.stalled_count;
+      }
+      state.has_resolved_digest |=
+          attestation.has_backlog || catch_up_.has_resolved_digest(entry.host);
+      state.has_repeated_digest |= !claim_sets.insert(attestation.alert_digest.claim_set).second;
     }
   }
   return state;

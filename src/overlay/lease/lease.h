@@ -19,7 +19,7 @@ class Lease : public Component {
   Lease(Context& context, CatchUpMonitor& catch_up)
       : Component(context), catch_up_(catch_up), state_(context) {}
 
-  // Must be the first call. Statements are not requested for `delay`, or until close_lease().
+  // Must be the first call. Statements are not requested for `delay`, or until a new build.
   void start(Duration delay);
   void handle_membership_change();
   // Requires is_lease_datagram(payload). Returns false if it is malformed.
@@ -28,8 +28,9 @@ class Lease : public Component {
   void handle_link_ready(HostIndex peer) { client_.handle_call(peer, {}); }
   // Reports catch-up progress, or a change of the links that it waits for.
   void handle_catch_up_progress();
-  // Closes the lease until catch-up has been repeated with new evidence.
-  void close_lease();
+  // Required after Context::services changes. A service with a new build is closed until it has
+  // repeated catch-up with new evidence.
+  void handle_service_change(bool has_new_build);
 
   void fill_status(NodeStatus& status, TimePoint current_time) const;
 
@@ -39,8 +40,17 @@ class Lease : public Component {
   void dispatch_datagram(HostIndex sender, Datagram& datagram);
   void dispatch_site_datagram(HostIndex sender, Datagram& datagram);
   void detect_lapse();
-  void try_open_lease();
-  [[nodiscard]] CatchUpState count_attestations(const WitnessTable::CommitteeView& committee) const;
+  void close_lease();
+  void restart_catch_up();
+  // True unless the lease and every service are open.
+  [[nodiscard]] bool has_closed_gate() const;
+  void try_open_gates();
+  void update_attestations();
+  // The opening rule. `service` is null on a host that has none.
+  [[nodiscard]] bool is_caught_up(const LocalService* service);
+  [[nodiscard]] CatchUpState count_attestations(const WitnessTable::CommitteeView& committee,
+                                                ServiceMask services) const;
+  void publish_closed_services();
   void update_deadline();
   void set_deadline(TimePoint deadline);
 
@@ -57,8 +67,9 @@ class Lease : public Component {
   TimePoint deadline_;  // The guard's.
   TimePoint tick_time_;
   TimePoint evaluation_time_ = kNever;
-  bool is_list_awaited_ = false;     // No HeartbeatList has arrived in this tick.
-  TimePoint contact_time_ = kNever;  // While closed: since when a quorum has statements.
+  bool is_list_awaited_ = false;      // No HeartbeatList has arrived in this tick.
+  TimePoint contact_time_ = kNever;   // While closed: since when a quorum has statements.
+  bool has_unheard_witness_ = false;  // While closed: one has no statement.
 };
 
 }  // namespace tocsin::overlay::lease

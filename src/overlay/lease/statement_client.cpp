@@ -78,7 +78,7 @@ bool StatementClient::is_urgent() const {
   const WitnessTable& table = state_.table;
   if (get_time() < context_.lease_close_time) return false;
   // The previous committee may vanish at any moment of a handover.
-  if (!context_.is_lease_open ||
+  if (context_.is_catching_up ||
       table.compute_deadline(table.get_committees().front()) < get_time() + kUrgentRemainder) {
     return true;
   }

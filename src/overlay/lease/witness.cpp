@@ -71,7 +71,7 @@ void Witness::send_statement(HostIndex relay, const StatementRequest& request,
       .next_commitment = position.next_commitment,
       // A witness that is cut off together with the asking host has little of its lease left.
       .is_serving =
-          context_.is_lease_open && state_.table.compute_deadline() > get_time() + 3 * kTick,
+          !context_.is_catching_up && state_.table.compute_deadline() > get_time() + 3 * kTick,
       .alert_digest = alert_digest,
       .has_backlog = has_backlog};
   const Bytes signature =
@@ -146,6 +146,11 @@ std::size_t Witness::count_due_bundles(CellIndex cell) {
 HostIndex Witness::draw_receiver(CellIndex cell) {
   const auto counted_hosts = state_.get_layout().get_counted_hosts(cell);
   const std::optional<HostIndex> last_relay = get_destination(cell).last_relay;
+  // A host that is not counted has no other share, and the counted ones may be down.
+  if (last_relay && !context_.membership->get_member(*last_relay).is_counted &&
+      counted_hosts.size() <= kLastRelayShareDivisor * 2 && context_.random.draw_index(2) == 0) {
+    return *last_relay;
+  }
   // In a tiny cell every host has a large share already.
   if (last_relay &&
       (counted_hosts.empty() || (counted_hosts.size() > kLastRelayShareDivisor * 2 &&

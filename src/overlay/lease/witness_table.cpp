@@ -185,14 +185,14 @@ bool WitnessTable::is_attested(const WitnessEntry& entry) const {
 }
 
 bool WitnessTable::needs_attestation(const WitnessEntry& entry) const {
-  if (context_.is_lease_open) return false;
+  if (!context_.is_catching_up) return false;
   return !is_attested(entry) ||
-         (!entry.attestation.is_caught_up &&
+         (entry.attestation.pending_services != 0 &&
           context_.current_time >= entry.attestation.arrival_time + kAttestationRetryInterval);
 }
 
 bool WitnessTable::awaits_opening(const WitnessEntry& entry) const {
-  return !context_.is_lease_open && !entry.attestation.is_serving &&
+  return context_.is_catching_up && !entry.attestation.is_serving &&
          context_.current_time >=
              entry.attestation.arrival_time + compute_opening_check_interval(entry);
 }

@@ -18,7 +18,7 @@ struct Attestation {
   wan::AlertDigest alert_digest;
   bool is_serving = false;
   bool has_backlog = false;
-  bool is_caught_up = false;  // This host has processed those alerts.
+  ServiceMask pending_services = kAllServices;  // Closed, and without a verdict on some of them.
 };
 
 // This host's state for one witness.

@@ -154,9 +154,9 @@ void LinkManager::send_ping(Peer& peer) {
 
 void LinkManager::send_hello(Peer& peer, std::uint32_t nonce) {
   peer.link.sent_state = get_link_state(peer);
-  Hello hello{context_.membership->get_version(), {}, peer.link.sent_state, nonce};
-  for (const LocalService& service : context_.services) hello.services.push_back(service.keys);
-  context_.send_message(peer, std::move(hello));
+  context_.send_message(
+      peer, Hello{context_.membership->get_version(), context_.list_verifiable_services(),
+                  peer.link.sent_state, nonce});
 }
 
 }  // namespace tocsin::overlay

@@ -18,6 +18,8 @@ Membership::Membership(std::uint64_t version, std::vector<Member> members, RingL
     const Member& member = members_[host];
     if (member.site_index >= hosts_by_site_.size()) hosts_by_site_.resize(member.site_index + 1);
     hosts_by_site_[member.site_index].push_back(host);
+    counted_hosts_by_site_.resize(hosts_by_site_.size());
+    if (member.is_counted) counted_hosts_by_site_[member.site_index].push_back(host);
     hosts_by_id_.push_back(host);
   }
   std::sort(hosts_by_id_.begin(), hosts_by_id_.end(), [&](HostIndex first, HostIndex second) {

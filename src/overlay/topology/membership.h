@@ -28,7 +28,7 @@ inline constexpr std::size_t kSiteRingCount = 32;
 
 // The overlay's view of one roster version: pseudorandom rings over each site, and the roles in the
 // lease. Adding or removing a host changes only that host's adjacencies, and no host can choose its
-// own once it is enrolled. Immutable and thread-safe. Uses 36 bytes per host.
+// own once it is enrolled. Immutable and thread-safe. Uses 40 bytes per host.
 class Membership {
  public:
   // Scanning costs one pass over a ring's hosts per query, which suits one agent. Indexing sorts
@@ -49,6 +49,9 @@ class Membership {
   [[nodiscard]] const std::vector<HostIndex>& get_site_hosts(std::size_t site_index) const {
     return hosts_by_site_[site_index];
   }
+  [[nodiscard]] const std::vector<HostIndex>& get_counted_site_hosts(std::size_t site_index) const {
+    return counted_hosts_by_site_[site_index];
+  }
   // The number of hosts in the site of `host`.
   [[nodiscard]] std::size_t get_site_size(HostIndex host) const;
   [[nodiscard]] bool is_same_site(HostIndex first, HostIndex second) const {
@@ -68,6 +71,7 @@ class Membership {
   std::uint64_t version_;
   std::vector<Member> members_;
   std::vector<std::vector<HostIndex>> hosts_by_site_;
+  std::vector<std::vector<HostIndex>> counted_hosts_by_site_;
   FleetLayout layout_;
   std::vector<HostIndex> hosts_by_id_;
   std::vector<AdjacentHosts> ring_index_;  // At host * kSiteRingCount + ring. Empty when scanning.

@@ -42,6 +42,7 @@ struct Link {
   TimePoint ping_time = kNever;                 // When the unanswered ping, if any, was sent.
   TimePoint answered_ping_time = kDistantPast;  // When the newest answered ping was sent.
   TimePoint catch_up_notice_time = kDistantPast;
+  TimePoint verdict_time = kDistantPast;  // When one of its alerts last advanced catch-up.
   std::uint64_t roster_version = 0;
   std::vector<ServiceKeys> services;
   PerLog<SyncState> sync;

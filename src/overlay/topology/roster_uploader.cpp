@@ -10,15 +10,9 @@ using namespace std::chrono_literals;
 
 constexpr int kUrgentOfferCount = 24;
 constexpr Duration kFirstRequestTimeout = 8s;
+constexpr Duration kDatagramOfferDelay = 2s;
 constexpr Duration kChunkTimeout = 30s;
 constexpr Duration kPacedChunkInterval = 8s;
-
-// Hosts that are intermittent or not installed are included only if the site has no others.
-std::vector<HostIndex> list_expected_hosts(const Membership& membership, std::size_t site_index) {
-  std::vector<HostIndex> hosts = membership.get_site_hosts(site_index);
-  std::erase_if(hosts, [&](HostIndex host) { return !membership.get_member(host).is_counted; });
-  return hosts.empty() ? membership.get_site_hosts(site_index) : hosts;
-}
 
 }  // namespace
 
@@ -30,6 +24,7 @@ void RosterUploader::handle_request(const Peer& peer, const RosterRequest& reque
   const auto upload = std::ranges::find(uploads_, peer.index, &Upload::recipient);
   if (upload == uploads_.end() || request.offset != upload->offset) return;
   upload->is_requested = true;
+  upload->datagram_offer_time = kNever;
   schedule_run();
 }
 
@@ -58,8 +53,7 @@ void RosterUploader::schedule_offer() {
   const Membership& membership = *context_.membership;
   offer_time_ = kNever;
   if (membership.get_site_count() == 1) return;
-  const auto host_count = static_cast<double>(
-      list_expected_hosts(membership, membership.get_member(context_.self).site_index).size());
+  const auto host_count = static_cast<double>(context_.count_sharing_hosts());
   const auto draw_delay = [&](bool is_urgent) {
     const double factor = -host_count * std::log1p(-context_.random.draw_fraction());
     return 1ms + std::chrono::duration_cast<Duration>(factor * get_site_offer_interval(is_urgent));
@@ -71,19 +65,23 @@ void RosterUploader::schedule_offer() {
 }
 
 void RosterUploader::offer_roster() {
-  const std::vector<HostIndex> hosts =
-      list_expected_hosts(*context_.membership, context_.draw_other_site());
-  if (hosts.empty()) return;
-  Peer& peer = context_.get_peer(hosts[context_.random.draw_index(hosts.size())]);
+  const HostIndex host = context_.draw_remote_host();
+  if (host == context_.self) return;
+  Peer& peer = context_.get_peer(host);
   if (std::exchange(peer.is_roster_recipient, true)) return;
   if (peer.phase == LinkPhase::Down) peer.has_failed = false;  // Makes the link manager dial it.
   links_.schedule_run();
   uploads_.push_back({.recipient = peer.index,
                       .is_paced = offer_time_ >= urgency_end_time_,
-                      .deadline = get_time() + kFirstRequestTimeout});
+                      .deadline = get_time() + kFirstRequestTimeout,
+                      .datagram_offer_time = get_time() + kDatagramOfferDelay});
 }
 
 void RosterUploader::continue_upload(Upload& upload) {
+  if (await_time(upload.datagram_offer_time)) {
+    upload.datagram_offer_time = kNever;
+    context_.network.send_roster_offer(upload.recipient);
+  }
   if (!upload.is_requested || !await_time(upload.send_time)) return;
   upload.is_requested = false;
   const Peer& peer = context_.get_peer(upload.recipient);

@@ -24,6 +24,7 @@ class RosterUploader : public Component {
     HostIndex recipient = 0;
     bool is_paced = false;
     TimePoint deadline;
+    TimePoint datagram_offer_time = kNever;  // Unless a request arrives over the link first.
     TimePoint send_time = kDistantPast;
     std::size_t offset = 0;
     bool is_requested = false;

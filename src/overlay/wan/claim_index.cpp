@@ -39,6 +39,10 @@ std::uint32_t compute_group(LogKind log, const ServiceKeys& keys) {
                                  : static_cast<std::uint32_t>(keys.service_key) % kProofGroupBit;
 }
 
+std::uint32_t compute_relayed_service_group(std::uint32_t verified_group) {
+  return verified_group | kRelayedGroupBit;
+}
+
 std::uint32_t compute_proof_group(std::uint64_t claim_key) {
   return kProofGroupBit | static_cast<std::uint32_t>(claim_key % kProofGroupBit);
 }
@@ -113,6 +117,9 @@ void ClaimIndex::update_nodes() {
   for (const LogKind log : {LogKind::Verified, LogKind::Relayed}) {
     for (IndexedRecord& record : records_[log]) {
       entries.push_back({{record.groups[log], record.claim_key}, record.key_suffix});
+      if (log == LogKind::Relayed)
+        entries.push_back(
+            {{compute_relayed_service_group(record.groups.verified), record.claim_key}});
     }
   }
   std::ranges::sort(entries, {}, get_sort_key);

@@ -17,6 +17,8 @@ inline constexpr std::uint32_t kRelayedGroupBit = 1U << 31;
 inline constexpr std::uint32_t kProofGroupBit = 1U << 30;
 
 [[nodiscard]] std::uint32_t compute_group(LogKind log, const ServiceKeys& keys);
+// Lists the relayed claims of every build of a service a second time.
+[[nodiscard]] std::uint32_t compute_relayed_service_group(std::uint32_t verified_group);
 [[nodiscard]] std::uint32_t compute_proof_group(std::uint64_t claim_key);
 
 struct IndexEntry : IndexNode::Entry {

@@ -175,9 +175,10 @@ void Downloader::route_alert(HostIndex sender, RecordChunk offer, Bytes encoded_
       peer != nullptr && peer->interest >= Interest::Repair && context_.runs_claimed_build(claim);
   const AlertSource source =
       is_chosen || is_neighbour ? AlertSource::ChosenPeer : AlertSource::OtherPeer;
-  const Result<bool> is_accepted = router_.has_queued_record(record)
-                                       ? true
-                                       : router_.route_record(source, offer.get_log(), record);
+  const Result<bool> is_accepted =
+      router_.has_queued_record(record)
+          ? true
+          : router_.route_record(sender, source, offer.get_log(), record);
   if (!is_accepted) {
     ++context_.counters.malformed_message_count;
     context_.penalise_host(context_.get_host_id(sender));

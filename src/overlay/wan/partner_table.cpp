@@ -6,6 +6,8 @@
 namespace tocsin::overlay::wan {
 namespace {
 
+// Both ends of a pair must compute it, so these are not settings.
+constexpr std::size_t kHostPairCount = 16;
 constexpr std::size_t kSitePairCount = 512;
 constexpr std::size_t kUncountedSitePairCount = 64;
 constexpr std::size_t kMinCountedNeighbourCount = 8;
@@ -15,20 +17,24 @@ constexpr Duration kPreviousRosterRetention = std::chrono::minutes(10);
 // Each cell has numbered ports, which its hosts hold in turn. Consecutive ports lead to one cell.
 class PairGraph {
  public:
-  PairGraph(const Membership& membership, const Settings& settings)
+  enum class Cells : std::uint8_t { All, WithCountedHosts };
+
+  PairGraph(const Membership& membership, Cells cells)
       : membership_(membership), layout_(membership.get_layout()) {
     for (CellIndex cell = 0; cell < layout_.get_cell_count(); ++cell) {
-      total_port_count_ += port_counts_.emplace_back(count_ports(layout_, cell, settings));
+      const bool is_included = cells == Cells::All || !layout_.get_counted_hosts(cell).empty();
+      total_port_count_ += port_counts_.emplace_back(is_included ? count_ports(layout_, cell) : 0);
     }
   }
 
-  static std::size_t count_ports(const FleetLayout& layout, CellIndex cell,
-                                 const Settings& settings) {
-    return std::clamp(settings.neighbour_count * layout.get_counted_hosts(cell).size(),
-                      std::min(settings.neighbour_count * layout.get_cell_hosts(cell).size(),
-                               kUncountedSitePairCount),
-                      std::max(kSitePairCount, settings.site_wan_link_count));
+  static std::size_t count_ports(const FleetLayout& layout, CellIndex cell) {
+    return std::clamp(
+        kHostPairCount * layout.get_counted_hosts(cell).size(),
+        std::min(kHostPairCount * layout.get_cell_hosts(cell).size(), kUncountedSitePairCount),
+        kSitePairCount);
   }
+
+  [[nodiscard]] std::size_t get_port_count() const { return total_port_count_; }
 
   [[nodiscard]] std::vector<Partner> list_partners(HostIndex self) const {
     std::vector<Partner> partners;
@@ -61,7 +67,9 @@ class PairGraph {
 
   // Proportional to the ports of both cells, and rounded by hash.
   [[nodiscard]] std::size_t count_pairs(CellIndex first, CellIndex second) const {
-    if (membership_.is_same_site(get_holders(first).front(), get_holders(second).front())) return 0;
+    if (port_counts_[first] == 0 || port_counts_[second] == 0 ||
+        membership_.is_same_site(get_holders(first).front(), get_holders(second).front()))
+      return 0;
     const std::size_t divisor =
         total_port_count_ - std::min(port_counts_[first], port_counts_[second]);
     const std::size_t rounding = mix_bits(mix_bits(first + 1) + mix_bits(second + 1)) % divisor;
@@ -99,18 +107,25 @@ bool Partner::runs_build(std::uint64_t build_key) const {
   return build_tags && std::ranges::count(*build_tags, static_cast<std::uint32_t>(build_key)) > 0;
 }
 
-std::vector<Partner> list_partners(const Membership& membership, HostIndex self,
-                                   const Settings& settings) {
-  return PairGraph(membership, settings).list_partners(self);
+std::vector<Partner> list_partners(const Membership& membership, HostIndex self) {
+  const PairGraph graph(membership, PairGraph::Cells::All);
+  std::vector<Partner> partners = graph.list_partners(self);
+  // In a staged roll-out many of those pairs lead to sites where no agent runs.
+  const PairGraph counted_graph(membership, PairGraph::Cells::WithCountedHosts);
+  if (3 * counted_graph.get_port_count() > 2 * graph.get_port_count()) return partners;
+  for (Partner& partner : counted_graph.list_partners(self)) {
+    if (std::ranges::count(partners, partner.host, &Partner::host) == 0)
+      partners.push_back(std::move(partner));
+  }
+  return partners;
 }
 
 PartnerTable::PartnerTable(const Context& context)
-    : context_(context),
-      partners_(list_partners(*context.membership, context.self, context.settings)) {}
+    : context_(context), partners_(list_partners(*context.membership, context.self)) {}
 
 void PartnerTable::handle_membership_change(const Membership& previous_membership) {
-  for (Partner& previous : std::exchange(
-           partners_, list_partners(*context_.membership, context_.self, context_.settings))) {
+  for (Partner& previous :
+       std::exchange(partners_, list_partners(*context_.membership, context_.self))) {
     const auto host =
         context_.membership->find_host(previous_membership.get_member(previous.host).host_id);
     if (!host || previous.is_fallback || previous.expiry_time != kNever ||
@@ -167,8 +182,7 @@ bool PartnerTable::may_send_alerts(HostIndex host) {
 
 std::int64_t PartnerTable::get_site_pair_count() const {
   const FleetLayout& layout = context_.membership->get_layout();
-  return static_cast<std::int64_t>(
-      PairGraph::count_ports(layout, layout.get_cell(context_.self), context_.settings));
+  return static_cast<std::int64_t>(PairGraph::count_ports(layout, layout.get_cell(context_.self)));
 }
 
 bool PartnerTable::try_charge_budget(RateLimiter& budget, Duration site_interval,

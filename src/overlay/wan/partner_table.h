@@ -52,9 +52,9 @@ struct Partner {
 
 // The partners of `self`. The relation is symmetric and follows from the roster, so a hostile host
 // cannot choose its victims. A site has about 512 pairs, spread evenly over its
-// counted hosts and over the other sites, and a host has about neighbour_count at most.
-[[nodiscard]] std::vector<Partner> list_partners(const Membership& membership, HostIndex self,
-                                                 const Settings& settings);
+// counted hosts and over the other sites, and a host has about 16 at most. If a third of the pairs
+// belong to sites without counted hosts, the other sites are paired again among themselves.
+[[nodiscard]] std::vector<Partner> list_partners(const Membership& membership, HostIndex self);
 
 // This host's partners. Those of the previous roster stay for ten minutes, for hosts that lag.
 // A host that is not counted may be alone in its site. Without counted neighbours it takes 16

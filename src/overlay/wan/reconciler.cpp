@@ -20,12 +20,14 @@ constexpr Duration kCatchUpRetention = 1s;
 constexpr Duration kComparisonDelayPerNode = 3ms;
 constexpr Duration kRepairRetention = 3s;
 constexpr Duration kRequestTimeout = 300ms;
+constexpr std::size_t kMinStalledRequestCount = 3;
 constexpr Duration kSiteRepairInterval = 30ms;
 constexpr std::int64_t kRepairBurstCount = 6;
-// Forgers can fill witnesses' relayed logs. Once one is seen, those are awaited only this long.
 constexpr Duration kContestedRelayTimeout = 1s;
+constexpr Duration kOtherBuildRelayTimeout = 20s;
 // A host that carries this many alerts for others fetches only those that it needs itself.
 constexpr std::size_t kMaxRepairedRelayCount = 256;
+constexpr Duration kBlindRepairInterval = 1s;
 constexpr std::size_t kMaxRequestedNodeCount = 64;
 // Other hosts of the site may be catching up although no neighbour is.
 constexpr double kPriorClosedCount = 0.25;
@@ -34,23 +36,23 @@ constexpr Duration kProgressNoticeInterval = 200ms;
 
 }  // namespace
 
-bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
+ServiceMask Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest,
+                                      ServiceMask services) {
   const auto known = catch_ups_.find(witness);
   if (known != catch_ups_.end() && get_time() < known->second.next_comparison_time &&
       digest != index_.get_digest())
-    return false;
+    return services;
   if (catch_ups_.empty()) {
     progress_ = {.start_time = get_time(),
                  .next_tick_time = get_time() + kTick / 2 + context_.random.draw_duration(kTick),
                  .request_credit = -context_.random.draw_fraction(),
                  .verified_head = context_.logs.verified.get_head()};
   }
-  const bool skips_relayed =
-      checks_.has_seen_forgery() && get_time() >= progress_.start_time + kContestedRelayTimeout;
-  Gaps gaps = find_gaps(witness, digest, skips_relayed ? Scope::Verified : Scope::Needed);
-  if (!gaps.needs_request() && !gaps.is_waiting) {
+  Gaps gaps = find_gaps(witness, digest, select_catch_up_scope(), services);
+  const ServiceMask pending_services = gaps.services;
+  if (pending_services == 0) {
     catch_ups_.erase(witness);
-    return true;
+    return 0;
   }
   notify_neighbours();
   for (const AlertKey& key : gaps.alert_keys) checks_.mark_as_attested(key);
@@ -58,13 +60,24 @@ bool Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest) {
   if (gaps.node_hashes.empty() && !std::exchange(progress_.has_found_claim, true))
     progress_time_ = get_time();
   if (gaps.has_inconclusive_check) handle_transfer_progress(witness);
+  if (gaps.awaits_check && !checks_.has_wasted_checks(context_.get_host_id(witness)))
+    progress_time_ = get_time();
   Goal& goal = catch_ups_[witness];
-  const TimePoint comparison_time =
+  goal.next_comparison_time =
       get_time() + std::max<Duration>(kTick / 2, kComparisonDelayPerNode * gaps.visited_count);
-  goal = {digest, comparison_time + kCatchUpRetention, goal.next_request_time, std::move(gaps),
-          comparison_time};
+  goal.digest = digest;
+  goal.expiry_time = goal.next_comparison_time + kCatchUpRetention;
+  goal.gaps = std::move(gaps);
   schedule_run(progress_.next_tick_time);
-  return false;
+  return pending_services;
+}
+
+// Forgers can fill honest witnesses' relayed logs, and no quorum would then ever be caught up.
+Scope Reconciler::select_catch_up_scope() const {
+  const Duration fruitless_time =
+      get_time() - std::max(progress_.start_time, checks_.get_progress_time());
+  if (checks_.suspects_liars() && fruitless_time >= kContestedRelayTimeout) return Scope::Verified;
+  return fruitless_time >= kOtherBuildRelayTimeout ? Scope::OwnBuilds : Scope::Needed;
 }
 
 bool Reconciler::has_resolved_digest(HostIndex witness) const {
@@ -73,14 +86,23 @@ bool Reconciler::has_resolved_digest(HostIndex witness) const {
          std::ranges::count(found->second.gaps.node_hashes, found->second.digest.root) == 0;
 }
 
+bool Reconciler::has_stalled(HostIndex witness) const {
+  const auto found = catch_ups_.find(witness);
+  return found != catch_ups_.end() && found->second.gaps.needs_request() &&
+         found->second.unanswered_count >= kMinStalledRequestCount &&
+         get_time() >= found->second.unanswered_time +
+                           (has_resolved_digest(witness) ? kLeaseDuration : kListingTimeout);
+}
+
 void Reconciler::repair_from(HostIndex host, const AlertDigest& digest) {
   if (digest == AlertDigest() || digest == index_.get_digest()) return;
   if (partners_.find_partner(host) == nullptr && !site_repair_budget_.try_take_tokens(get_time())) {
     return;
   }
-  if (repairs_.try_emplace(host, Goal{digest, get_time() + kRepairRetention}).second) {
-    schedule_run();
-  }
+  const auto known = repairs_.find(host);
+  if (known != repairs_.end() && get_time() < known->second.expiry_time) return;
+  repairs_[host] = {digest, get_time() + kRepairRetention};
+  schedule_run();
 }
 
 void Reconciler::reset_goals() {
@@ -104,6 +126,7 @@ void Reconciler::handle_node(std::optional<HostIndex> sender, IndexHash hash, In
     for (auto& [host, goal] : *goals) {
       if (std::erase(goal.gaps.node_hashes, hash) == 0) continue;
       goal.next_request_time = get_time();
+      goal.unanswered_count = 0;
       if (goals == &catch_ups_) progress_time_ = get_time();
     }
   }
@@ -117,12 +140,17 @@ void Reconciler::handle_answer(HostIndex sender, std::uint64_t claim_key, const 
       continue;
     gap_finder_.record_answer(sender, claim_key, alert_id);
     found->second.next_request_time = get_time();
+    found->second.unanswered_count = 0;
+    if (goals == &catch_ups_ && alert_id != AlertId()) progress_time_ = get_time();
     schedule_run();
   }
 }
 
 void Reconciler::handle_transfer_progress(HostIndex sender) {
-  if (catch_ups_.contains(sender)) handle_progress_notice({context_.random.draw_integer()});
+  const auto found = catch_ups_.find(sender);
+  if (found == catch_ups_.end()) return;
+  found->second.unanswered_count = 0;
+  handle_progress_notice({context_.random.draw_integer()});
 }
 
 void Reconciler::handle_progress_notice(const ProgressNotice& notice) {
@@ -147,12 +175,9 @@ void Reconciler::run() {
 void Reconciler::run_repair(HostIndex host, Goal& goal) {
   goal.gaps = find_gaps(host, goal.digest, Scope::Needed);
   Partner* partner = partners_.find_partner(host);
-  const std::size_t relay_count = context_.logs.relayed.get_entries().size();
-  if (!goal.gaps.needs_request() && !context_.membership->is_same_site(context_.self, host) &&
-      relay_count < kMaxRepairedRelayCount) {
-    // In a small fleet, a chain of relays may be the only honest path.
-    const bool fetches_any_build = relay_count < kMaxBlindRelayCount || partners_.is_small_fleet();
-    goal.gaps = find_gaps(host, goal.digest, fetches_any_build ? Scope::All : Scope::Forwarded);
+  if (!goal.gaps.needs_request() && !context_.membership->is_same_site(context_.self, host)) {
+    const Scope scope = select_relay_scope();
+    if (scope != Scope::Needed) goal.gaps = find_gaps(host, goal.digest, scope);
   }
   if (goal.gaps.needs_request() &&
       (partner != nullptr ? partners_.try_charge_budget(partner->request_budget,
@@ -164,6 +189,22 @@ void Reconciler::run_repair(HostIndex host, Goal& goal) {
     goal.expiry_time = goal.next_request_time =
         get_time() + kComparisonDelayPerNode * static_cast<std::int64_t>(goal.gaps.visited_count);
   }
+}
+
+// A chain of relays may be the only path to a rare service. Its alerts have few origins, and so a
+// small quota. Among forgeries, each further alert is fetched at a low rate.
+Scope Reconciler::select_relay_scope() {
+  const auto& entries = context_.logs.relayed.get_entries();
+  if (std::exchange(relayed_head_, context_.logs.relayed.get_head()) !=
+      context_.logs.relayed.get_head()) {
+    relay_time_ = get_time();
+  }
+  if (entries.size() >= kMaxRepairedRelayCount) return Scope::Needed;
+  if (get_time() >= relay_time_ + kBlindRepairInterval) return Scope::All;
+  std::set<HostId> origin_ids;
+  for (const AlertLog::Entry& entry : entries) origin_ids.insert(entry.origin_id);
+  return origin_ids.size() < kMaxBlindOriginCount || partners_.is_small_fleet() ? Scope::All
+                                                                                : Scope::Forwarded;
 }
 
 void Reconciler::run_catch_up() {
@@ -229,6 +270,7 @@ double Reconciler::send_request(HostIndex host, Goal& goal, double max_alert_byt
     return keys[context_.random.draw_index(keys.size())];
   };
   goal.next_request_time = get_time() + kRequestTimeout;
+  if (goal.unanswered_count++ == 0) goal.unanswered_time = get_time();
   if (goal.gaps.claim_keys.empty()) {
     send_datagram(context_, host, NodeRequest{{draw_key(goal.gaps.node_hashes)}});
     return 1;
@@ -261,8 +303,9 @@ double Reconciler::estimate_request_share() const {
   return std::max(share, std::min(fetched_share, kMaxShareAgainstMajority));
 }
 
-Gaps Reconciler::find_gaps(HostIndex host, const AlertDigest& digest, Scope scope) {
-  Gaps gaps = gap_finder_.find_gaps(host, digest, scope);
+Gaps Reconciler::find_gaps(HostIndex host, const AlertDigest& digest, Scope scope,
+                           ServiceMask services) {
+  Gaps gaps = gap_finder_.find_gaps(host, digest, scope, services);
   for (const IndexHash hash : gaps.node_hashes) missing_nodes_[hash] = true;
   return gaps;
 }

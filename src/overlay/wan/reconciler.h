@@ -7,6 +7,9 @@
 
 namespace tocsin::overlay::wan {
 
+// A round trip of the worst supported link, and the turns of several relays.
+inline constexpr Duration kListingTimeout = std::chrono::seconds(1);
+
 // Fetches what another host's digest covers and this host lacks: first the nodes of its index, and
 // then the alerts. It serves catch-up with witnesses, and repair with partners and the own site.
 //
@@ -22,18 +25,23 @@ class Reconciler : public Component {
         checks_(checks),
         gap_finder_(context, partners, index, checks) {}
 
-  // Returns whether everything is processed. Fetching continues for a second after each call.
-  [[nodiscard]] bool catch_up_with(HostIndex witness, const AlertDigest& digest);
+  // Returns those of `services` for which the digest may cover an alert without a verdict. Fetching
+  // continues for a second after each call.
+  [[nodiscard]] ServiceMask catch_up_with(HostIndex witness, const AlertDigest& digest,
+                                          ServiceMask services);
   // `host` is a partner or is in this site.
   void repair_from(HostIndex host, const AlertDigest& digest);
   // True if catch-up with `witness` has got past the root of its index, so the digest is not
   // random.
   [[nodiscard]] bool has_resolved_digest(HostIndex witness) const;
+  // True if `witness` has left three requests in a row unanswered, for kListingTimeout or, once its
+  // digest has resolved, for kLeaseDuration.
+  [[nodiscard]] bool has_stalled(HostIndex witness) const;
   [[nodiscard]] bool has_requested_alert(HostIndex witness, std::size_t alert_bytes) const {
     return catch_ups_.contains(witness) && alert_bytes <= max_requested_bytes_.get_value(witness);
   }
   // When catch-up last gained an index node or part of an alert anywhere in this site, or was
-  // deferred by a witness's upload budget or by an inconclusive check.
+  // deferred by a witness's upload budget or by a check.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   // Required when the roster or a build changes.
   void reset_goals();
@@ -50,10 +58,13 @@ class Reconciler : public Component {
     TimePoint next_request_time = kDistantPast;
     Gaps gaps;
     TimePoint next_comparison_time;
+    std::size_t unanswered_count = 0;  // Consecutive requests.
+    TimePoint unanswered_time;         // Of the first.
   };
 
   void run() override;
   void run_repair(HostIndex host, Goal& goal);
+  [[nodiscard]] GapFinder::Scope select_relay_scope();
   void run_catch_up();
   void notify_neighbours();
   [[nodiscard]] std::vector<Peer*> list_catching_up_neighbours() const;
@@ -61,7 +72,9 @@ class Reconciler : public Component {
   // Returns the request's cost, relative to that for a node.
   double send_request(HostIndex host, Goal& goal, double max_alert_bytes);
   [[nodiscard]] double estimate_request_share() const;
-  [[nodiscard]] Gaps find_gaps(HostIndex host, const AlertDigest& digest, GapFinder::Scope scope);
+  [[nodiscard]] Gaps find_gaps(HostIndex host, const AlertDigest& digest, GapFinder::Scope scope,
+                               ServiceMask services = kAllServices);
+  [[nodiscard]] GapFinder::Scope select_catch_up_scope() const;
 
   PartnerTable& partners_;
   ClaimIndex& index_;
@@ -72,6 +85,8 @@ class Reconciler : public Component {
   BoundedMap<IndexHash, bool, 4096> missing_nodes_;
   BoundedMap<HostIndex, std::uint32_t, 4 * kMaxWitnessCount> max_requested_bytes_;
   TokenBucket<16, 100> site_repair_budget_;
+  std::uint64_t relayed_head_ = 0;
+  TimePoint relay_time_ = kDistantPast;  // When repair first saw that head.
   TimePoint notice_time_ = kDistantPast;
   TimePoint progress_time_ = kDistantPast;
   RateLimiter progress_notice_limiter_;

@@ -28,7 +28,7 @@ constexpr std::uint32_t kMaxNewOriginRelayCount = 8;
 constexpr double kMaxRarityWeight = 8;
 // By then TCP has noticed that a neighbour does not acknowledge the record.
 constexpr std::size_t kFirstNeighbourRound = 3;
-constexpr double kMaxNeighbourRelayCount = 16;
+constexpr std::uint32_t kMaxNeighbourRelayCount = 16;
 constexpr std::size_t kFleetOfferRound = 4;
 constexpr double kMaxFleetOfferCount = 512;  // For a site.
 constexpr std::size_t kMaxSpreadCount = 32;
@@ -85,11 +85,16 @@ void Spreader::run() {
 void Spreader::assign_weights(Spread& spread) {
   const auto runs_build = [&](const auto& host) { return host.runs_build(spread.build_key); };
   if (spread.offer.is_relayed) {
-    // It may be forged. Any number of forged builds cost as much as 0.4 alerts, and N forgeries for
-    // a true build as much as ln(N). The Reconciler delivers what these weights leave out.
-    const double rank = 1 + relay_count_.add_event(get_time());
+    // It may be forged. An origin's share falls with the square of their number, and N forgeries
+    // for a true build cost as much as ln(N). The Reconciler delivers what these weights leave out.
+    const Record& record = spread.offer.record;
+    const bool is_copy = std::exchange(relayed_alerts_[record.alert_id], true);
+    if (!is_copy && relay_origins_[record.origin_id].add_event(get_time()) == 0)
+      origin_count_.add_event(get_time());
+    const double rank =
+        std::max((is_copy ? relay_count_ : origin_count_).get_count(get_time()), 1U);
     spread.matching_weight = spread.other_weight = kBlindRelayWeight / (rank * rank);
-    spread.reaches_neighbours = rank <= kMaxNeighbourRelayCount;
+    spread.reaches_neighbours = relay_count_.add_event(get_time()) < kMaxNeighbourRelayCount;
     if (std::ranges::any_of(partners_.get_partners(), runs_build)) {
       spread.matching_weight =
           1.0 / (1 + matching_relay_counts_[spread.build_key].add_event(get_time()));
@@ -122,7 +127,7 @@ void Spreader::assign_weights(Spread& spread) {
   double weight = compute_rarity_weight(context_.peers, runs_build);
   const bool is_variant = std::exchange(verified_claims_[spread.claim_key], true);
   if (is_variant || !verified_budget_.try_take_tokens(get_time())) weight *= kCatchUpWeight;
-  if (!context_.is_lease_open) weight *= kCatchUpWeight;
+  if (!context_.is_service_open(spread.offer.record.claim.service)) weight *= kCatchUpWeight;
   spread.matching_weight = spread.other_weight = weight;
 }
 
@@ -149,9 +154,10 @@ void Spreader::run_round(Spread& spread) {
   const std::size_t round_index = spread.step_index % kRoundIntervals.size();
   if (round_index == 0) draw_targets(spread);
   // The first records of a flood are as likely to be forged as the later ones.
-  const double relay_count = relay_count_.get_count(get_time());
-  if (spread.offer.is_relayed && relay_count > kMaxBlindRelayCount && !partners_.is_small_fleet()) {
-    spread.other_weight = kBlindRelayWeight / (relay_count * relay_count);
+  const double origin_count = origin_count_.get_count(get_time());
+  if (spread.offer.is_relayed && origin_count > kMaxBlindOriginCount &&
+      !partners_.is_small_fleet()) {
+    spread.other_weight = kBlindRelayWeight / (origin_count * origin_count);
   }
   for (Target& target : spread.targets) send_to_target(spread, target);
   if (spread.reaches_neighbours && round_index >= kFirstNeighbourRound)
@@ -217,11 +223,12 @@ void Spreader::send_to_target(Spread& spread, Target& target) {
 
 void Spreader::send_to_stalled_neighbours(Spread& spread) {
   for (const auto& peer : context_.peers) {
-    if (peer->interest < Interest::Repair || context_.is_muted(*peer) ||
-        (peer->is_ready() && !context_.network.is_delivery_stalled(peer->index)))
-      continue;
+    if (!context_.lacks_working_link(*peer)) continue;
     context_.sign_record(spread.offer.get_log(), spread.offer.record);
+    if (spread.offer.record.alert_bytes > kChunkBytes)
+      uploader_.grant_credit(peer->index, spread.offer);
     push_alert(spread, peer->index);
+    if (spread.pushed_alert.empty()) send_datagram(context_, peer->index, spread.offer);
   }
 }
 

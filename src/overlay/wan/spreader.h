@@ -63,6 +63,9 @@ class Spreader : public Component {
   BoundedMap<std::uint64_t, RecentCount, 1024> matching_relay_counts_;  // By build key.
   std::array<TokenBucket<3, 3000>, 2> min_weight_budgets_;
   RecentCount relay_count_;
+  BoundedMap<AlertId, bool, 1024> relayed_alerts_;
+  BoundedMap<HostId, RecentCount, 1024> relay_origins_;
+  RecentCount origin_count_;  // Of those.
 };
 
 }  // namespace tocsin::overlay::wan

@@ -14,6 +14,7 @@ constexpr std::int64_t kReplyBurstCount = 3;
 constexpr double kReplyAllowanceCount = 32;
 constexpr Duration kMinPartnerInterval = 250ms;
 constexpr Duration kLanInterval = 5s;
+constexpr Duration kUnlinkedInterval = 1s;
 constexpr Duration kHintDelay = 700ms;
 constexpr Duration kUrgentLanInterval = 40ms;
 // In a 75% hostile site, a host gets no hint, or asks only hostile hosts, with probability 6e-5.
@@ -28,6 +29,7 @@ void SummaryExchange::announce_state() {
   next_partner_time_ =
       get_time() + context_.random.draw_duration(scale_interval(kSiteAnnouncementInterval));
   next_site_time_ = get_time() + context_.random.draw_duration(kLanInterval);
+  next_unlinked_time_ = std::min(next_unlinked_time_, get_time() + kUnlinkedInterval);
   schedule_run();
 }
 
@@ -83,7 +85,8 @@ void SummaryExchange::run() {
   if (await_time(next_partner_time_)) contact_next_partner();
   if (await_time(next_site_time_)) contact_site_host();
   if (await_time(hint_time_)) send_hints();
-  schedule_run(std::min(next_partner_time_, next_site_time_));
+  if (await_time(next_unlinked_time_)) contact_unlinked_neighbours();
+  schedule_run(std::min({next_partner_time_, next_site_time_, next_unlinked_time_}));
 }
 
 void SummaryExchange::contact_next_partner() {
@@ -124,6 +127,17 @@ void SummaryExchange::contact_site_host() {
   next_site_time_ = get_time() + (urgent_site_count_ > 0 ? kUrgentLanInterval : kLanInterval);
 }
 
+// The lease needs only UDP, so what links carry must also arrive without them.
+void SummaryExchange::contact_unlinked_neighbours() {
+  next_unlinked_time_ = get_time() + kUnlinkedInterval;
+  for (const auto& peer : context_.peers) {
+    if (!context_.lacks_working_link(*peer)) continue;
+    context_.network.send_roster_offer(peer->index);
+    if (index_.get_digest() != AlertDigest())
+      send_datagram(context_, peer->index, Summary{index_.get_digest()});
+  }
+}
+
 void SummaryExchange::send_hints() {
   hint_time_ = kNever;
   for (std::size_t count = 0; count < kUrgentLanCount; ++count)
@@ -141,9 +155,9 @@ void SummaryExchange::send_to_site_host(const Datagram& datagram, DatagramSecuri
 
 Summary SummaryExchange::make_summary() {
   Summary summary{index_.get_digest()};
-  for (const LocalService& service : context_.services) {
+  for (const ServiceKeys& keys : context_.list_verifiable_services()) {
     if (summary.build_tags.size() == kMaxBuildTagCount) break;
-    summary.build_tags.push_back(static_cast<std::uint32_t>(service.keys.build_key));
+    summary.build_tags.push_back(static_cast<std::uint32_t>(keys.build_key));
   }
   return summary;
 }

@@ -6,7 +6,8 @@ namespace tocsin::overlay::wan {
 
 // Compares this host's alerts with those of others, to repair what a flood missed. The
 // hosts of a site together send their partners 8 summaries per second. Each also sends one to a
-// random host of its own site every 5 s, in case all its neighbours are hostile.
+// random host of its own site every 5 s, in case all its neighbours are hostile, and one each
+// second to every neighbour without a working link.
 class SummaryExchange : public Component {
  public:
   SummaryExchange(Context& context, PartnerTable& partners, ClaimIndex& index, Uploader& uploader,
@@ -30,6 +31,7 @@ class SummaryExchange : public Component {
   void run() override;
   void contact_next_partner();
   void contact_site_host();
+  void contact_unlinked_neighbours();
   void send_hints();
   // Does nothing in a site whose hosts are all neighbours.
   void send_to_site_host(const Datagram& datagram, DatagramSecurity security);
@@ -49,6 +51,7 @@ class SummaryExchange : public Component {
   std::size_t urgent_site_count_ = 0;
   TimePoint next_partner_time_ = kNever;
   TimePoint next_site_time_ = kNever;
+  TimePoint next_unlinked_time_ = kNever;
   ClaimHint hint_;
   TimePoint hint_time_ = kNever;
 };

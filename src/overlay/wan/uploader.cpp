@@ -27,6 +27,7 @@ constexpr std::size_t kRequestedCreditPerChunk = 3;
 // A host of this site that has had more replies leaves half of the LAN budget to the others.
 constexpr std::uint32_t kPriorityReplyCount = 4;
 constexpr std::size_t kFirstChunkCredit = 2;
+constexpr std::size_t kMaxLoadCount = 64;
 // The rounds of offers, and the requests that follow the last.
 constexpr Duration kSingleChunkCreditDuration = 5s;
 
@@ -131,10 +132,15 @@ void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& req
   const LogKind log = to_log_kind(is_relayed);
   // Forgeries can share the claim of a true relayed alert.
   const auto candidates = index_.find_records(log, request.claim_key);
-  auto record = candidates.empty()
-                    ? std::nullopt
-                    : context_.load_record(
-                          log, candidates[context_.random.draw_index(candidates.size())].sequence);
+  std::optional<Record> record;
+  if (!candidates.empty()) {
+    const std::size_t index = context_.random.draw_index(candidates.size());
+    record = context_.load_record(log, candidates[index].sequence);
+  }
+  // Only some variants of a verified claim are stored, usually the first among them.
+  for (std::size_t index = 0; !record && index < std::min(candidates.size(), kMaxLoadCount);
+       ++index)
+    record = context_.load_record(log, candidates[index].sequence);
   if (!record) return send_reply(requester, ClaimAbsence{request.claim_key});
   const Bytes encoded_alert = std::exchange(record->encoded_alert, {});
   if (encoded_alert.size() > request.max_alert_bytes ||
@@ -201,7 +207,10 @@ bool Uploader::charge_bytes(HostIndex requester, std::size_t byte_count) {
 }
 
 bool Uploader::has_budget_for(HostIndex requester) const {
+  // In a small fleet, a witness that was cut off may hold the only copy of an alert.
   return context_.current_time < witness_time_ + kWitnessRetention ||
+         (partners_.is_small_fleet() &&
+          context_.membership->get_member(context_.self).is_counted) ||
          context_.membership->is_same_site(context_.self, requester);
 }
 

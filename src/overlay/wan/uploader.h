@@ -8,8 +8,8 @@ namespace tocsin::overlay::wan {
 
 // A ClaimRequest for a larger alert is answered only now and then.
 inline constexpr std::size_t kSmallAlertBytes = 4096;
-// Beyond this many relayed alerts, those for builds that no known host runs are probably forged.
-inline constexpr std::size_t kMaxBlindRelayCount = 8;
+// Beyond this many origins, relayed alerts for builds that no known host runs are probably forged.
+inline constexpr std::size_t kMaxBlindOriginCount = 8;
 
 // Sends alerts and index nodes, and bounds what other hosts can make this site send.
 //

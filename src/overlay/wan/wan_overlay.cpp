@@ -85,9 +85,10 @@ IndexHash WanOverlay::hash_verified_claims() {
   return compute_index_hash(encoding);
 }
 
-bool WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& digest) {
-  return !context_.settings.is_flooding_enabled || witness == context_.self ||
-         reconciler.catch_up_with(witness, digest);
+ServiceMask WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& digest,
+                                      ServiceMask services) {
+  if (!context_.settings.is_flooding_enabled || witness == context_.self) return 0;
+  return reconciler.catch_up_with(witness, digest, services);
 }
 
 bool WanOverlay::admit_chunk(HostIndex sender, std::size_t alert_bytes) {

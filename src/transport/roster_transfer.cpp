@@ -1,0 +1,160 @@
+#include "transport/roster_transfer.h"
+
+#include <asio/io_context.hpp>
+#include <utility>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+enum class MessageType : std::uint8_t { Offer = 1, Request, Chunk };
+
+constexpr std::size_t kHeaderBytes = 13;
+constexpr std::size_t kChunkBytes = 1024;
+constexpr std::uint32_t kWindowChunkCount = 16;
+constexpr std::size_t kCopyCount = 3;
+constexpr Duration kUploadRetention = 10min;
+constexpr Duration kRemoteWindowInterval = 500ms;
+constexpr Duration kRetryInterval = 300ms;
+// After this many retries another offer replaces the download, and after the second it ends.
+constexpr int kStalledRetryCount = 4;
+constexpr int kMaxRetryCount = 30;
+
+std::size_t count_chunks(std::size_t byte_count) {
+  return (byte_count + kChunkBytes - 1) / kChunkBytes;
+}
+
+Bytes encode_message(MessageType type, std::uint64_t version, std::size_t number,
+                     ByteView data = {}) {
+  Bytes message(1, static_cast<char>(type));
+  append_big_endian(message, version);
+  append_big_endian(message, static_cast<std::uint32_t>(number));
+  return message.append(data);
+}
+
+}  // namespace
+
+void RosterTransfer::set_roster(std::shared_ptr<const Roster> roster,
+                                std::optional<HostIndex> self) {
+  roster_ = std::move(roster);
+  self_ = self;
+  uploads_.clear();
+  listed_download_.reset();
+  unlisted_download_.reset();
+}
+
+void RosterTransfer::send_offer(HostIndex peer) {
+  if (roster_->get_version() == 1) return;  // No roster is older.
+  const TimePoint current_time = get_current_time();
+  std::erase_if(uploads_,
+                [&](const auto& entry) { return entry.second.expiry_time <= current_time; });
+  const std::size_t total_bytes = roster_->get_encoding().size();
+  Upload& upload = uploads_[peer];
+  upload.remaining_chunk_count = kCopyCount * count_chunks(total_bytes);
+  upload.expiry_time = current_time + kUploadRetention;
+  handlers_.send_to_host(peer,
+                         encode_message(MessageType::Offer, roster_->get_version(), total_bytes));
+}
+
+bool RosterTransfer::handle_message(ByteView key, const SocketAddress& source, ByteView message) {
+  if (message.size() < kHeaderBytes) return false;
+  const auto version = load_big_endian<std::uint64_t>(message.substr(1));
+  const auto number = load_big_endian<std::uint32_t>(message.substr(1 + sizeof(version)));
+  switch (static_cast<MessageType>(message.front())) {
+    case MessageType::Offer:
+      if (number == 0 || number > kMaxRosterBytes) return false;
+      handle_offer({Bytes(key), source, version, number});
+      return true;
+    case MessageType::Request:
+      if (version == roster_->get_version()) handle_request(key, number);
+      return true;
+    case MessageType::Chunk:
+      handle_chunk(key, version, number, message.substr(kHeaderBytes));
+      return true;
+  }
+  return false;
+}
+
+void RosterTransfer::handle_offer(Download offer) {
+  std::optional<Download>& download = get_download(offer.key);
+  if (offer.version <= roster_->get_version() ||
+      (download && download->retry_count < kStalledRetryCount)) {
+    return;
+  }
+  if (!download || download->key != offer.key || download->version != offer.version)
+    download = std::move(offer);
+  send_request(*download);
+  schedule_retries();
+}
+
+void RosterTransfer::handle_request(ByteView key, std::uint32_t first_index) {
+  const std::optional<HostIndex> peer = roster_->find_host_by_prefix(key);
+  const auto entry = peer ? uploads_.find(*peer) : uploads_.end();
+  const TimePoint current_time = get_current_time();
+  if (entry == uploads_.end() || current_time < entry->second.next_send_time) return;
+  Upload& upload = entry->second;
+  if (!self_ || roster_->get_site_index(*peer) != roster_->get_site_index(*self_))
+    upload.next_send_time = current_time + kRemoteWindowInterval;
+  const ByteView encoding = roster_->get_encoding();
+  const std::size_t end_index =
+      std::min(count_chunks(encoding.size()), std::size_t{first_index} + kWindowChunkCount);
+  for (std::size_t index = first_index; index < end_index && upload.remaining_chunk_count > 0;
+       ++index, --upload.remaining_chunk_count) {
+    handlers_.send_to_host(*peer,
+                           encode_message(MessageType::Chunk, roster_->get_version(), index,
+                                          encoding.substr(index * kChunkBytes, kChunkBytes)));
+  }
+}
+
+void RosterTransfer::handle_chunk(ByteView key, std::uint64_t version, std::uint32_t index,
+                                  ByteView data) {
+  std::optional<Download>& download = get_download(key);
+  if (!download || download->key != key || download->version != version ||
+      index >= count_chunks(download->total_bytes) ||
+      data.size() != std::min(kChunkBytes, download->total_bytes - index * kChunkBytes) ||
+      !download->chunks.emplace(index, data).second) {
+    return;
+  }
+  download->retry_count = 0;
+  while (download->chunks.contains(download->missing_index)) ++download->missing_index;
+  if (download->missing_index < count_chunks(download->total_bytes)) {
+    if (download->missing_index >= download->requested_index + kWindowChunkCount)
+      send_request(*download);
+    return;
+  }
+  Bytes encoding;
+  for (const auto& [chunk_index, chunk] : download->chunks) encoding += chunk;
+  download.reset();
+  if (handlers_.on_roster) handlers_.on_roster(std::move(encoding));
+}
+
+void RosterTransfer::send_request(Download& download) {
+  download.requested_index = download.missing_index;
+  handlers_.send_to_address(
+      download.key, download.source,
+      encode_message(MessageType::Request, download.version, download.missing_index));
+}
+
+void RosterTransfer::schedule_retries() {
+  if ((!listed_download_ && !unlisted_download_) || std::exchange(is_timer_running_, true)) return;
+  timer_.expires_after(kRetryInterval);
+  timer_.async_wait([weak_self = weak_from_this()](const std::error_code& /*error*/) {
+    const auto self = weak_self.lock();
+    if (!self) return;
+    self->is_timer_running_ = false;
+    for (std::optional<Download>* download : {&self->listed_download_, &self->unlisted_download_}) {
+      if (*download && ++(*download)->retry_count > kMaxRetryCount) download->reset();
+      if (*download) self->send_request(**download);
+    }
+    self->schedule_retries();
+  });
+}
+
+std::optional<RosterTransfer::Download>& RosterTransfer::get_download(ByteView key) {
+  return roster_->find_host_by_prefix(key) ? listed_download_ : unlisted_download_;
+}
+
+}  // namespace tocsin

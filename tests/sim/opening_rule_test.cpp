@@ -1,0 +1,141 @@
+// P4 with mixed builds, minority services, slow checks and simultaneous restarts.
+#include "tests/sim/fleet_fixture.h"
+
+namespace tocsin::sim {
+namespace {
+
+class OpeningRule : public FleetFixture {
+ protected:
+  // Only the hosts of `builds` run the service.
+  static std::vector<HostSpec> make_minority(const std::vector<std::size_t>& site_sizes,
+                                             const std::map<HostIndex, Build>& builds) {
+    auto hosts = make_sites(site_sizes);
+    for (HostSpec& host : hosts) host.build = Build::Absent;
+    for (const auto& [index, build] : builds) hosts[index].build = build;
+    return hosts;
+  }
+
+  void raise_alerts(HostIndex origin, std::uint32_t bug_count) {
+    for (std::uint32_t bug = 0; bug < bug_count; ++bug) {
+      get_host(origin).send_trigger({bug});
+      fleet_->run_for(50ms);
+    }
+    fleet_->run_for(3s);
+  }
+
+  void expect_safe_restart(HostIndex host, std::size_t bug_count, Duration timeout = 10s) {
+    get_host(host).start_agent();
+    EXPECT_TRUE(wait_until_serving(timeout));
+    EXPECT_EQ(get_host(host).get_min_opening_bug_count(), bug_count);
+  }
+};
+
+TEST_P(OpeningRule, holds_at_every_opening_of_random_fleets) {
+  for (int round = 0; round < 8; ++round) {
+    std::vector<std::size_t> site_sizes(1 + random_.draw_index(4));
+    for (std::size_t& size : site_sizes) size = 3 + random_.draw_index(6);
+    auto hosts = make_sites(site_sizes);
+    const std::size_t absent_percent = random_.draw_index(90);
+    const std::size_t build_count = 1 + random_.draw_index(4);
+    for (HostSpec& host : hosts) {
+      const bool is_absent = &host != &hosts.back() && random_.draw_index(100) < absent_percent;
+      host.build = is_absent ? Build::Absent : make_distinct_build(random_.draw_index(build_count));
+    }
+    start_fleet(hosts);
+    const HostIndex origin = hosts.size() - 1;
+    raise_alerts(origin, random_.draw_index(2));
+    std::vector<HostIndex> restarted_hosts;
+    const std::size_t restarted_percent = random_.draw_index(100);
+    for (HostIndex host = 0; host < origin; ++host) {
+      if (random_.draw_index(100) >= restarted_percent) continue;
+      restarted_hosts.push_back(host);
+      get_host(host).kill_agent();
+      get_host(host).slow_down_checks(random_.draw_index(2000) * 1ms, random_.draw_index(3));
+    }
+    const std::uint32_t bug_count = 2 + random_.draw_index(3);
+    raise_alerts(origin, bug_count);
+    if (random_.draw_index(3) == 0) get_host(origin).set_build(Build::Patched);
+    for (const HostIndex host : restarted_hosts)
+      get_host(host).start_agent(random_.draw_index(100) * 1ms);
+    fleet_->run_for(100ms);
+    EXPECT_TRUE(wait_until_serving(60s)) << "round=" << round;
+    for (const HostIndex host : restarted_hosts) {
+      if (hosts[host].build == Build::Absent) continue;
+      EXPECT_EQ(get_host(host).get_min_opening_bug_count(), bug_count)
+          << "round=" << round << " host=" << host;
+    }
+  }
+}
+
+TEST_P(OpeningRule, waits_for_more_alerts_than_relays_carry) {
+  start_fleet(make_minority({5, 5}, {{0, Build::Vulnerable}, {9, Build::Vulnerable}}));
+  get_host(0).kill_agent();
+  raise_alerts(9, 80);
+  expect_safe_restart(0, 80, 30s);
+}
+
+TEST_P(OpeningRule, waits_for_another_builds_alert_that_only_relays_of_other_sites_hold) {
+  start_fleet(make_minority({1, 5}, {{0, Build::LargerBuffer}, {5, Build::Vulnerable}}));
+  get_host(0).kill_agent();
+  raise_alerts(5, 1);
+  get_host(5).cut_power();
+  expect_safe_restart(0, 1);
+}
+
+TEST_P(OpeningRule, waits_for_the_alert_of_a_removed_host) {
+  start_fleet(make_minority({6}, {{0, Build::Vulnerable}, {5, Build::Vulnerable}}));
+  get_host(0).kill_agent();
+  raise_alerts(5, 1);
+  get_host(5).cut_power();
+  std::vector<overlay::Member> members;
+  for (HostIndex host = 0; host < 5; ++host)
+    members.push_back(fleet_->get_world().get_membership()->get_member(host));
+  const Bytes roster = fleet_->sign_roster(members);
+  for (HostIndex host = 0; host < 5; ++host) get_host(host).install_roster(roster);
+  expect_safe_restart(0, 1);
+}
+
+TEST_P(OpeningRule, new_build_checks_every_variant_of_a_bug_that_the_old_build_proved) {
+  for (const bool holds_long_variant : {false, true}) {
+    create_fleet(make_sites({1, 2, 2}));
+    for (SimulatedHost& host : fleet_->get_hosts()) {
+      host.store_proof({.is_long = false});
+      if (host.get_index() > 0 || holds_long_variant) host.store_proof({.variant_index = 1});
+      if (host.get_index() > 0) host.start_agent();
+    }
+    fleet_->run_for(3s);
+    get_host(0).set_build(Build::LargerBuffer);
+    expect_safe_restart(0, 1);
+  }
+}
+
+TEST_P(OpeningRule, witness_with_unstored_variants_delivers_the_stored_one) {
+  start_fleet(make_sites({1, 2}));
+  get_host(0).kill_agent();
+  raise_alerts(1, 1);
+  for (const HostIndex host : {1, 2}) {
+    for (std::uint32_t variant = 1; variant <= 60; ++variant) {
+      get_host(host).get_node().publish_alert(make_claim(Build::Vulnerable, 0),
+                                              encode_alert(make_exploit_alert({0, variant})),
+                                              fleet_->get_time());
+    }
+  }
+  fleet_->run_for(5s);
+  expect_safe_restart(0, 1);
+}
+
+TEST_P(OpeningRule, brief_sandbox_failure_is_awaited_and_a_lasting_one_is_not) {
+  for (const Duration duration : {1s, 3600s}) {
+    start_fleet(make_sites({5}));
+    get_host(0).kill_agent();
+    raise_alerts(1, 4);
+    get_host(0).break_sandbox(duration);
+    expect_safe_restart(0, duration == 1s ? 4 : 0, 4s);
+    EXPECT_EQ(fleet_->count_muted_honest_hosts(), 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, OpeningRule, list_seeds(3));
+
+}  // namespace
+}  // namespace tocsin::sim
