@@ -1,7 +1,6 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
-#include <asio/system_timer.hpp>
 #include <map>
 #include <optional>
 #include <set>
@@ -247,7 +246,9 @@ class FilterCatalog {
   std::function<bool(const BugId&)> suspension_rule_;
   std::set<BugId> suspended_bugs_;
   bool has_loaded_disablements_ = false;
-  asio::system_timer expiry_timer_;
+  // By the start and the end of a timed disablement, in Unix time. A clock step changes none.
+  std::map<std::pair<std::int64_t, std::int64_t>, TimePoint> expiry_deadlines_;
+  asio::steady_timer expiry_timer_;
   std::set<BugId> refused_filter_ids_;
   asio::steady_timer resend_timer_{context_.io_context};
   std::map<AlertId, BugId> uncovered_bugs_;  // Their alerts are checked again.

@@ -18,6 +18,14 @@ bool has_ended(const DisabledFilter& disablement) {
           disablement.disabled_unix_ms > current_ms + kMaxClockStepMs);
 }
 
+// At most the duration of the command, whatever the clock says.
+Duration get_remaining_time(const DisabledFilter& disablement) {
+  constexpr std::int64_t kMaxRemainingMs = std::int64_t{1} << 42;  // Nanoseconds must not overflow.
+  const std::int64_t start_ms = std::max(get_unix_time_ms(), disablement.disabled_unix_ms);
+  return std::chrono::milliseconds(
+      std::clamp<std::int64_t>(*disablement.expiry_unix_ms - start_ms, 0, kMaxRemainingMs));
+}
+
 }  // namespace
 
 Result<> FilterCatalog::load_disablements() {
@@ -166,20 +174,26 @@ Result<> FilterCatalog::enable_filter(const BugId& bug_id, AsyncStore::CommitHan
 }
 
 void FilterCatalog::schedule_expiry() {
-  std::optional<std::int64_t> next_expiry_ms;
-  for (auto entry = disablements_.begin(); entry != disablements_.end();) {
-    const std::optional<std::int64_t> expiry_ms = entry->second.expiry_unix_ms;
-    if (expiry_ms && *expiry_ms <= get_unix_time_ms()) {
+  const TimePoint current_time = get_current_time();
+  const auto previous_deadlines = std::exchange(expiry_deadlines_, {});
+  TimePoint next_deadline = TimePoint::max();
+  for (auto next = disablements_.begin(); next != disablements_.end();) {
+    const auto entry = next++;
+    if (!entry->second.expiry_unix_ms) continue;
+    const std::pair period(entry->second.disabled_unix_ms, *entry->second.expiry_unix_ms);
+    const TimePoint deadline = previous_deadlines.contains(period)
+                                   ? previous_deadlines.at(period)
+                                   : current_time + get_remaining_time(entry->second);
+    if (deadline <= current_time) {
       submit_writes({FilterEnablement{service_, entry->first}});
-      restore_guard_filters(disablements_.extract(entry++).key());
-      continue;
+      restore_guard_filters(disablements_.extract(entry).key());
+    } else {
+      expiry_deadlines_[period] = deadline;
+      next_deadline = std::min(next_deadline, deadline);
     }
-    if (expiry_ms) next_expiry_ms = std::min(*expiry_ms, next_expiry_ms.value_or(*expiry_ms));
-    ++entry;
   }
-  if (!next_expiry_ms) return;
-  expiry_timer_.expires_at(
-      asio::system_timer::time_point(std::chrono::milliseconds(*next_expiry_ms)));
+  if (expiry_deadlines_.empty()) return;
+  expiry_timer_.expires_after(next_deadline - current_time);
   expiry_timer_.async_wait([this](std::error_code error) {
     if (error) return;
     schedule_expiry();

@@ -215,6 +215,7 @@ void ProtectedService::start_pool() {
   context_.guard.discard_verdicts(config_.name);  // Its screeners have the previous settings.
   pool_spec_ = last_start_->replica_spec;
   WorkerPoolOptions options = make_pool_options(config_, pool_spec_);
+  options.request_libraries = std::bind_front(&ProtectedService::request_libraries, this);
   screening_.prepare_screener(options.replica_spec);
   pool_ = std::make_shared<WorkerPool>(context_.io_context, std::move(options));
   for (const auto& [bug_id, record] : catalog_.get_records()) pool_->add_known_bug(record.bug);
@@ -310,12 +311,7 @@ void ProtectedService::start_check(PendingCheck pending_check) {
              install_filter(std::move(check->proof->alert), std::move(filter));
              pending_checks_.erase(check);
            },
-       .on_absent_paths =
-           [this, check](const std::vector<std::string>& paths) {
-             if (!request_libraries(paths)) return false;
-             wait_for_libraries(check);
-             return true;
-           }},
+       .on_missing_library = [this, check] { wait_for_libraries(check); }},
       check->attempt);
 }
 

@@ -47,9 +47,10 @@ class ReplayBackend {
       const Violation& violation, const ReplayScript& script) = 0;
   // Replays the script to find what the replica lacks. Each clause of the result starts with "; ".
   [[nodiscard]] virtual std::string explain_replay(const ReplayScript& /*script*/) { return {}; }
-  // Replays the script to find the paths of libraries that the replica may lack.
+  // Replays the script to find the paths of libraries that the replica may lack: those that it
+  // looks up in vain, and with includes_mapped_files those that are not part of its build.
   [[nodiscard]] virtual Result<std::vector<std::string>> list_absent_paths(
-      const ReplayScript& /*script*/) {
+      const ReplayScript& /*script*/, bool /*includes_mapped_files*/) {
     return std::vector<std::string>();
   }
   [[nodiscard]] virtual const ServiceProfile& get_profile() const = 0;

@@ -9,6 +9,9 @@
 namespace tocsin {
 namespace {
 
+// Of an analysis that leaves a crash unexplained: the candidates that may have lacked a library.
+constexpr std::size_t kMaxObservedCandidateCount = 2;
+
 void set_verdict(worker_protocol::Report& report, const CheckResult& result) {
   if (result.verdict == Verdict::Verified) *report.mutable_bug() = encode_bug(result.bug);
   report.set_description(result.description);
@@ -68,10 +71,8 @@ Result<JobRunner::Report> JobRunner::run_check(const worker_protocol::Job& job) 
       verification, verify_alert(replayer_, alert, matching, get_tracing_policy(job), known_bugs_));
   Report verdict_report;
   set_verdict(verdict_report, verification.result);
-  if (!verification.proof) {
-    TOCSIN_ASSIGN_OR_RETURN(paths, replayer_.get_backend().list_absent_paths(to_script(alert)));
-    verdict_report.mutable_absent_paths()->Assign(paths.begin(), paths.end());
-  }
+  if (verification.result.verdict == Verdict::Refuted)
+    TOCSIN_RETURN_IF_ERROR(add_absent_paths(to_script(alert), verdict_report));
   if (!request.needs_filter() || !verification.proof) return verdict_report;
   return send_verdict_and_make_filter(std::move(verdict_report), verification.observation.script,
                                       *verification.proof);
@@ -83,8 +84,20 @@ JobRunner::Report JobRunner::send_verdict_and_make_filter(Report verdict_report,
   verdict_report.set_is_filter_pending(true);
   send_with_statistics(std::move(verdict_report));
   Report filter_report;
-  filter_report.set_filter(encode_filter(make_proof_filter(replayer_, script, proof)));
+  const Filter filter = make_proof_filter(replayer_, script, proof);
+  filter_report.set_filter(encode_filter(filter));
+  // Only the files of the build can get checks.
+  if (!filter.execution.covers_bug)
+    std::ignore = add_absent_paths(script, filter_report, /*includes_mapped_files=*/true);
   return filter_report;
+}
+
+Result<> JobRunner::add_absent_paths(const ReplayScript& script, Report& report,
+                                     bool includes_mapped_files) {
+  TOCSIN_ASSIGN_OR_RETURN(paths,
+                          replayer_.get_backend().list_absent_paths(script, includes_mapped_files));
+  report.mutable_absent_paths()->Add(paths.begin(), paths.end());
+  return {};
 }
 
 Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& job) {
@@ -115,6 +128,12 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
     *report.mutable_bug() = encode_bug(result.finding->bug);
     return send_verdict_and_make_filter(std::move(report), to_script(result.finding->alert),
                                         *proof);
+  }
+  if (request.exec_signatures().empty() && request.event_count() > result.explained_event_count &&
+      result.error.empty() && !result.has_reproduced_crash) {
+    TOCSIN_ASSIGN_OR_RETURN(scripts, decode_scripts(request.candidates()));
+    scripts.resize(std::min(scripts.size(), kMaxObservedCandidateCount));
+    for (const ReplayScript& script : scripts) std::ignore = add_absent_paths(script, report);
   }
   return report;
 }

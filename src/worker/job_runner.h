@@ -30,6 +30,8 @@ class JobRunner {
   [[nodiscard]] Result<Report> run_derivation(const worker_protocol::DerivationRequest& request);
   [[nodiscard]] Report send_verdict_and_make_filter(Report verdict_report,
                                                     const ReplayScript& script, const Proof& proof);
+  [[nodiscard]] Result<> add_absent_paths(const ReplayScript& script, Report& report,
+                                          bool includes_mapped_files = false);
   void send_with_statistics(Report report);
 
   const ReplicaSettings& replica_settings_;

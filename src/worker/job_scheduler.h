@@ -20,6 +20,11 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
   void run_schedule();
   void submit_job(Job job);
 
+  // See WorkerPoolOptions::request_libraries.
+  bool request_libraries(const WorkerReport& report) const {
+    return !report.absent_paths.empty() && options_.request_libraries &&
+           options_.request_libraries(report.absent_paths);
+  }
   void add_known_bug(const Bug& bug);
   [[nodiscard]] bool is_known_bug(const Bug& bug) const;
   [[nodiscard]] WorkerPoolStatus get_status() const;

@@ -61,14 +61,15 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
   job.on_report =
       [script = to_script(alert), handlers = std::move(handlers), scheduler = scheduler_.get(),
        pending = std::make_shared<std::optional<PendingFilter>>()](WorkerReport report) {
+        const bool lacks_library = scheduler->request_libraries(report);
         if (*pending) return handlers.on_filter((*pending)->take_filter(report));
         if (report.is_filter_pending) {
           *pending = {report.result.check.bug, script};
           scheduler->add_known_bug(report.result.check.bug);
         }
-        if (report.result.check.verdict == Verdict::Refuted && handlers.on_absent_paths &&
-            handlers.on_absent_paths(report.absent_paths)) {
-          return;
+        if (lacks_library && report.result.check.verdict == Verdict::Refuted &&
+            handlers.on_missing_library) {
+          return handlers.on_missing_library();
         }
         handlers.on_verdict(report.result.check);
       };
@@ -88,7 +89,10 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
   job.on_report = [handler = std::move(handler), on_filter = std::move(on_filter),
                    pending = std::make_shared<std::optional<PendingFilter>>(),
                    scheduler = scheduler_.get()](WorkerReport report) {
+    const bool lacks_library = scheduler->request_libraries(report);
     if (*pending) return on_filter((*pending)->take_filter(report));
+    if (lacks_library && !report.analysis.finding)
+      report.analysis = {.error = "the replica lacks a library that the service can load"};
     const std::optional<Finding>& finding = report.analysis.finding;
     if (finding) {
       *pending = {finding->bug, to_script(finding->alert)};

@@ -40,6 +40,9 @@ struct WorkerPoolOptions {
   bool use_tracing = true;
   // Minimisation delays the alert for the whole fleet. Its optional trials stop after this time.
   Duration minimisation_timeout = std::chrono::milliseconds(10);
+  // Optional. It receives the paths at which a replay may have lacked a library, and returns true
+  // if a later pool will have one of them. A result without a proof is then inconclusive.
+  std::function<bool(const std::vector<std::string>&)> request_libraries;
 };
 
 struct JobCounters {
@@ -66,9 +69,8 @@ struct CheckHandlers {
   // Called exactly once after a Verified verdict; with the exact-match filter if derivation or the
   // worker fails. If it is empty, no filter is derived.
   std::function<void(Filter)> on_filter;
-  // Optional. It receives the paths that a refuted input has looked up in vain. If it returns true,
-  // the refutation does not count, and on_verdict is not called.
-  std::function<bool(const std::vector<std::string>&)> on_absent_paths;
+  // Optional. Called instead of on_verdict if a refutation does not count; see request_libraries.
+  std::function<void()> on_missing_library;
 };
 
 // Runs the sandbox jobs of one build of one service in tocsin-worker processes.

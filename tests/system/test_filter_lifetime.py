@@ -73,6 +73,42 @@ def test_hosts_that_have_not_loaded_a_plugin_get_its_filter_and_keep_it(create_c
     assert receiver.read_events("filter_retired") == []
 
 
+def test_bug_in_a_plugin_behind_symlinks_is_proved(create_cluster, service):
+    (service.directory / "releases").mkdir()
+    service.plugin_path.parent.rmdir()
+    service.plugin_path.parent.symlink_to("releases")
+    service.plugin_path.symlink_to("label-1.2.so")
+    service.install_program_with_plugin()
+    (host,) = service.start_cluster(create_cluster(1))
+    label.send_request(host, label.build_trigger(label.UNMAPPED_ADDRESS))
+    label.wait_for_coverage(host)
+    assert host.get_status()["warnings"] == []
+
+
+def test_plugin_in_a_package_directory_gets_checks_before_it_is_loaded(create_cluster, service):
+    package_directory = service.directory / "lib/labeld"
+    package_directory.mkdir(parents=True)
+    (service.directory / "bin").mkdir()
+    service.program_path = service.directory / "bin/labeld"
+    service.plugin_path = package_directory / "label.so"
+    service.install_program_with_plugin()
+    # Reading a file of the package at the start shares its directory with replicas.
+    service.password_path = service.password_path.rename(package_directory / "password")
+    (host,) = service.start_cluster(create_cluster(1))
+    service.submit_alert(host)
+    label.wait_for_coverage(host)
+    assert label.send_variant(host) == "CLOSED"
+
+
+def test_plugin_of_a_renamed_program_joins_its_build(create_cluster, service):
+    service.install_program_with_plugin()
+    (host,) = service.start_cluster(create_cluster(1))
+    build_id = host.get_service_status()["build_id"]
+    service.program_path.rename(service.directory / "labeld.old")
+    assert label.send_request(host, b"Labox") == "OK"
+    label.wait_for_service(host, lambda status: status["build_id"] != build_id)
+
+
 def test_host_with_a_patched_plugin_that_it_has_not_loaded_refutes(create_cluster, service):
     service.install_program_with_plugin()
     service.install_plugin(LABEL_BYTES=PATCHED_LABEL_BYTES)
@@ -251,6 +287,27 @@ def test_expired_disablement_leaves_the_store(host):
     with closing(sqlite3.connect(host.data_directory / "store.db")) as store:
         wait_until(lambda: store.execute("SELECT * FROM disabled_filters").fetchall() == [])
     assert label.list_filter_states(host) == ["enforced"]
+
+
+def test_disablement_of_no_duration_leaves_the_checks_applied(host):
+    host.run("filter", "disable", get_filter_id(host), "--for", "0s")
+    private_port = int(host.get_service_status()["backend"].rpartition(":")[2])
+    with label.open_connection(private_port) as connection:
+        variant = label.build_trigger(label.MARKER_ADDRESS)
+        assert label.exchange_request(connection, variant) == "CLOSED"
+
+
+def test_backward_clock_step_does_not_extend_a_disablement(host, tmp_path, monkeypatch):
+    offset_path = tmp_path / "clock"
+    offset_path.symlink_to("0")
+    monkeypatch.setenv("LD_PRELOAD", str(BINARY_DIRECTORY / "fixtures/wall_clock_offset.so"))
+    monkeypatch.setenv("WALL_CLOCK_OFFSET_LINK", str(offset_path))
+    restart_agent(host)
+    label.wait_for_coverage(host)
+    host.run("filter", "disable", get_filter_id(host), "--for", "1s")
+    offset_path.with_suffix(".new").symlink_to("-3600")
+    offset_path.with_suffix(".new").replace(offset_path)
+    wait_until(lambda: label.list_filter_states(host) == ["enforced"])
 
 
 def test_renamed_service_keeps_its_filter(host):

@@ -37,13 +37,6 @@ Result<FileDescriptor> reopen_descriptor(int task_id, int descriptor) {
   return open_regular_file(fmt::format("/proc/{}/fd/{}", task_id, descriptor));
 }
 
-// glibc loads these on demand, or according to the host's name service and locale settings.
-bool is_libc_plugin(const Path& path) {
-  const std::string name = path.filename();
-  return name.starts_with("libnss_") || name.starts_with("libgcc_s.so") ||
-         path.parent_path().filename() == "gconv";
-}
-
 bool is_outdated(const ReplicaFile& file, int current_descriptor) {
   if (file.role == FileRole::Seed) return false;
   return file.descriptor ||
@@ -260,7 +253,11 @@ bool BuildRecorder::record_reload_syscall(int task_id, const Registers& register
 bool BuildRecorder::record_library(int task_id, int descriptor, bool is_starting) {
   const auto& files = builder_.get_spec().files;
   // Programs that the running service executes are not part of its build.
-  const std::string executable = is_starting ? "" : read_task_link(task_id, "exe");
+  const std::string executable =
+      is_starting
+          ? ""
+          : builder_.find_file_path(read_task_link(task_id, "exe"),
+                                    read_file_metadata(fmt::format("/proc/{}/exe", task_id)));
   if (!is_starting && !files.contains(executable)) return false;
   auto file = reopen_descriptor(task_id, descriptor);
   if (!file || !is_elf_file(file->get())) return false;

@@ -81,10 +81,11 @@ std::string ReplicaBackend::explain_replay(const ReplayScript& script) {
   return explanation;
 }
 
-Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayScript& script) {
+Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayScript& script,
+                                                                   bool includes_mapped_files) {
   if (!can_load_libraries_) can_load_libraries_ = can_load_libraries(replicas_.get_spec());
   if (!*can_load_libraries_) return std::vector<std::string>();
-  AbsentPathObserver observer;
+  AbsentPathObserver observer(includes_mapped_files ? &replicas_.get_spec() : nullptr);
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   TOCSIN_RETURN_IF_ERROR(replica.replay_script(script, {.stop_handler = &observer}));
   return observer.take_paths();

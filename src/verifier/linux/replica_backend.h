@@ -20,7 +20,8 @@ class ReplicaBackend final : public ReplayBackend {
   Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
                                                   const ReplayScript& script) override;
   [[nodiscard]] std::string explain_replay(const ReplayScript& script) override;
-  Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script) override;
+  Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script,
+                                                     bool includes_mapped_files) override;
   [[nodiscard]] const ServiceProfile& get_profile() const override { return profile_; }
   [[nodiscard]] const ReplicaSettings& get_settings() const override {
     return replicas_.get_spec().settings;

@@ -1,7 +1,11 @@
 #include "sandbox/linux/spec/absent_paths.h"
 
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
 #include <algorithm>
 
+#include "platform/linux/process/procfs.h"
 #include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/path_arguments.h"
@@ -25,12 +29,21 @@ bool can_load_libraries(const ReplicaSpec& spec) {
   });
 }
 
+std::optional<Path> AbsentPathObserver::read_absent_path(int task_id) const {
+  const auto registers = read_registers(task_id);
+  if (!registers) return std::nullopt;
+  if (static_cast<std::int64_t>(registers->rax) == -ENOENT)
+    return read_path_argument(task_id, *registers);
+  if (build_ == nullptr || registers->orig_rax != SYS_mmap || (registers->rdx & PROT_EXEC) == 0)
+    return std::nullopt;
+  const Path path = read_task_link(task_id, fmt::format("fd/{}", static_cast<int>(registers->r8)));
+  if (!path.is_absolute() || build_->files.contains(path)) return std::nullopt;
+  return path;
+}
+
 StopAction AbsentPathObserver::handle_event(const TaskEvent& event) {
   if (event.kind != TaskEventKind::Syscall) return StopAction::Default;
-  const auto registers = read_registers(event.task_id);
-  if (!registers || static_cast<std::int64_t>(registers->rax) != -ENOENT)
-    return StopAction::Default;
-  const std::optional<Path> path = read_path_argument(event.task_id, *registers);
+  const std::optional<Path> path = read_absent_path(event.task_id);
   if (!path || std::ranges::count(paths_, path->native()) != 0) return StopAction::Default;
   if (paths_.size() == kMaxReportedPathCount) {
     const auto other = std::ranges::find_if_not(paths_, has_library_name);

@@ -15,11 +15,17 @@ namespace tocsin {
 // has not loaded yet.
 class AbsentPathObserver final : public StopHandler {
  public:
+  // With `build`, it also collects the libraries that the replica maps from a runtime directory.
+  explicit AbsentPathObserver(const ReplicaSpec* build) : build_(build) {}
+
   StopAction handle_event(const TaskEvent& event) override;
   // Distinct, in the order of the calls.
   [[nodiscard]] std::vector<std::string> take_paths() { return std::move(paths_); }
 
  private:
+  [[nodiscard]] std::optional<Path> read_absent_path(int task_id) const;
+
+  const ReplicaSpec* build_;
   std::vector<std::string> paths_;
 };
 

@@ -68,6 +68,12 @@ bool has_library_name(const Path& path) {
   return name.ends_with(".so") || name.find(".so.") != std::string::npos;
 }
 
+bool is_libc_plugin(const Path& path) {
+  const std::string name = path.filename();
+  return name.starts_with("libnss_") || name.starts_with("libgcc_s.so") ||
+         path.parent_path().filename() == "gconv";
+}
+
 bool is_world_readable(const Path& path, unsigned mode) {
   if (is_kernel_path(path) || (mode & S_IROTH) == 0) return false;
   for (Path parent = path.parent_path(); parent.has_relative_path();

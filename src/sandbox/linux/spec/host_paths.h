@@ -18,6 +18,8 @@ namespace tocsin {
 // False for a program, also if it is position-independent. It reads the ELF headers only.
 [[nodiscard]] bool is_shared_library(int descriptor);
 [[nodiscard]] bool has_library_name(const Path& path);
+// glibc loads these on demand, or according to the host's name service and locale settings.
+[[nodiscard]] bool is_libc_plugin(const Path& path);
 // True if `mode` and the directories above the canonical `path` let every user read it.
 [[nodiscard]] bool is_world_readable(const Path& path, unsigned mode);
 // Decides by the extension.

@@ -24,7 +24,7 @@ std::pair<Bytes, std::vector<FileMetadata>> describe_replicas(ReplicaSpec spec) 
 
 // The service's user may have access to a path that the caller cannot examine.
 bool may_be_library(const Path& path) {
-  if (!path.is_absolute() || is_kernel_path(path)) return false;
+  if (!path.is_absolute() || is_kernel_path(path) || is_libc_plugin(path)) return false;
   if (const auto file = open_regular_file(path)) return is_shared_library(file->get());
   return !can_access_file(path, /*must_be_executable=*/false) && errno == EACCES &&
          has_library_name(path);

@@ -96,6 +96,15 @@ bool ReplicaSpecBuilder::is_current() const {
          });
 }
 
+std::string ReplicaSpecBuilder::find_file_path(const std::string& path,
+                                               const FileMetadata& metadata) const {
+  if (spec_.files.contains(path)) return path;
+  const auto entry = std::ranges::find_if(source_metadata_, [&](const auto& source) {
+    return source.second.is_same_file(metadata) && spec_.files.contains(source.first);
+  });
+  return entry == source_metadata_.end() ? path : entry->first;
+}
+
 bool ReplicaSpecBuilder::has_file_version(const Path& path, const FileMetadata& metadata) const {
   const auto entry = source_metadata_.find(path);
   return entry != source_metadata_.end() && entry->second == metadata;

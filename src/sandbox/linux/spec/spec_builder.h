@@ -54,6 +54,9 @@ class ReplicaSpecBuilder {
   // Makes a file of the spec a symlink to `target`. Both paths are canonical.
   void redirect_file(const Path& path, const Path& target);
 
+  // Returns the path under which the spec has a file that may have been renamed to `path`.
+  [[nodiscard]] std::string find_file_path(const std::string& path,
+                                           const FileMetadata& metadata) const;
   [[nodiscard]] bool has_file_version(const Path& path, const FileMetadata& metadata) const;
   // True if the files and symlinks on disk are still those that were added. Seed data is exempt.
   [[nodiscard]] bool is_current() const;
