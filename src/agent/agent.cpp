@@ -111,6 +111,7 @@ void Agent::schedule_guard_poll() {
     if (error) return;
     guard_.get_status([this](const Result<std::vector<GuardServiceStatus>>& statuses) {
       if (statuses) guard_statuses_ = *statuses;
+      guard_error_ = statuses ? "" : statuses.error().message;
       if (!listen_error_.empty()) follow_roster_address();
       schedule_guard_poll();
     });
@@ -263,7 +264,25 @@ Result<> Agent::replace_services() {
   return result;
 }
 
+// A rollback brings back a retired filter without saving it again.
+void Agent::record_restored_filters() {
+  // Writing an event changes the history.
+  const auto bugs = incidents_.get_bugs();
+  for (const fleet_wire::BugReport& bug : bugs) {
+    const ProtectedService* service = find_service(bug.service());
+    const Result<BugId> bug_id = BugId::from_bytes(bug.filter_id());
+    if (!bug.is_retired() || service == nullptr || !bug_id ||
+        !service->get_catalog().get_records().contains(*bug_id))
+      continue;
+    events_.write_event("filter_restored",
+                        {{"service", bug.service()},
+                         {"filter_id", bug_id->to_hex()},
+                         {"disabled", service->get_catalog().is_disabled(*bug_id)}});
+  }
+}
+
 void Agent::announce_builds() {
+  record_restored_filters();
   std::vector<overlay::ServiceBuild> builds;
   for (const auto& [name, service] : services_) {
     if (const auto& start = service->get_last_start()) builds.push_back({name, start->build_id});
@@ -277,6 +296,7 @@ Result<> Agent::adopt_roster(std::shared_ptr<const Roster> roster) {
   if (roster->get_version() <= identity.roster->get_version()) return {};
   TOCSIN_RETURN_IF_ERROR(network_.set_roster(std::move(roster)));
   follow_roster_address();
+  roster_error_.clear();
   node_.set_membership(make_membership(*identity.roster), identity.index,
                        network_.get_transport().list_connected_peers(), get_current_time());
   events_.set_host_name(identity.roster->get_host(identity.index).name);
@@ -294,6 +314,11 @@ void Agent::follow_roster_address() {
 }
 
 Result<> Agent::accept_offered_roster(Bytes encoding) {
+  if (const auto signer = read_roster_signer(encoding); signer && *signer != config_.operator_key) {
+    roster_error_ =
+        "its signer is not operator_key; if the key was replaced, set it here and apply the new "
+        "roster";
+  }
   TOCSIN_ASSIGN_OR_RETURN(roster, Roster::decode(std::move(encoding), config_.operator_key));
   TOCSIN_RETURN_IF_ERROR(
       check_roster_version(network_.get_identity().roster->get_version(), roster->get_version()));

@@ -51,6 +51,10 @@ class Agent final : private overlay::HostEnvironment {
   [[nodiscard]] GuardServiceStatus get_recent_guard_status(std::string_view service) const;
   // Why the last reload was refused; empty if it succeeded.
   [[nodiscard]] const std::string& get_reload_error() const { return reload_error_; }
+  // Why the guard did not answer the latest poll.
+  [[nodiscard]] const std::string& get_guard_error() const { return guard_error_; }
+  // Set while peers have a newer roster that another operator key has signed.
+  [[nodiscard]] const std::string& get_roster_error() const { return roster_error_; }
   // Why the peer port of the newest roster is not open yet.
   [[nodiscard]] const std::string& get_listen_error() const { return listen_error_; }
 
@@ -77,6 +81,7 @@ class Agent final : private overlay::HostEnvironment {
   FilterCatalog& get_catalog(const std::string& service);
   void configure_services(Config config, CompletionHandler handler);
   Result<> replace_services();
+  void record_restored_filters();
   void announce_builds();
   void schedule_guard_poll();
   // These four are in directive_effects.cpp.
@@ -109,6 +114,8 @@ class Agent final : private overlay::HostEnvironment {
   ServiceMap services_;
   std::string reload_error_;
   std::string listen_error_;
+  std::string guard_error_;
+  std::string roster_error_;
   TimePoint lease_deadline_;
   std::vector<std::string> closed_services_;
   bool has_announced_build_ = false;

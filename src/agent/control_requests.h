@@ -57,6 +57,8 @@ ControlHandler handle_running_build_request;
 
 // This host's answer to a peer's fleet status query.
 [[nodiscard]] Bytes encode_self_report(const Agent& agent, std::size_t max_bytes);
+// The conditions of the host itself that need an operator, without those of its lease and links.
+[[nodiscard]] std::vector<std::string> list_host_warnings(const Agent& agent);
 // The conditions of one service that need an operator.
 [[nodiscard]] std::vector<std::string> list_service_warnings(const Agent& agent,
                                                              const ProtectedService& service,

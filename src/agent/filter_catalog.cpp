@@ -291,7 +291,9 @@ void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag
   if (std::exchange(record.*flag, true)) return;
   if (flag == &FilterRecord::is_enforced) write_filter_event("filter_enforced", key.bug_id);
   if (record.has_saved_version && record.is_enforced) {
-    write_filter_event("filter_saved", key.bug_id, {{"alert_id", record.alert_id.to_hex()}});
+    write_filter_event(
+        "filter_saved", key.bug_id,
+        {{"alert_id", record.alert_id.to_hex()}, {"disabled", is_disabled(key.bug_id)}});
     spdlog::info("service={} has a saved filter for {} at {}", service_, to_string(record.bug.type),
                  record.bug.code_location);
   }

@@ -54,6 +54,10 @@ struct FilterCounts {
   std::size_t disabled_count = 0;
   std::size_t demoted_count = 0;
   std::size_t covered_count = 0;  // Enabled, with an applied execution filter that covers the bug.
+
+  [[nodiscard]] std::size_t get_enforced_count() const {
+    return saved_count - std::min(saved_count, disabled_count);
+  }
 };
 
 // The filters of one service, kept consistent between the store, the guard and the live service.

@@ -24,10 +24,37 @@ bool is_unknown_service(const std::vector<overlay::HostReport>& answers,
   return has_answer;
 }
 
-// Bugs that reached the host go first, so that the size limit cannot hide them.
-void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::SelfReport& report) {
+// Newest first. The history is bounded and saved late, and an earlier version may have saved a
+// filter, so the catalogs complete it.
+std::vector<fleet_wire::BugReport> list_bug_reports(const Agent& agent) {
+  constexpr std::size_t kMaxReportCount = 64;
   const auto& history = agent.get_incidents().get_bugs();
   std::vector<fleet_wire::BugReport> bugs(history.rbegin(), history.rend());
+  for (const auto& [name, service] : agent.get_services()) {
+    for (const auto& [bug_id, record] : service->get_catalog().get_records()) {
+      if (!record.has_saved_version) continue;
+      auto bug = std::ranges::find_if(bugs, [&, &name = name, &bug_id = bug_id](const auto& entry) {
+        return entry.service() == name && entry.filter_id() == bug_id.as_bytes();
+      });
+      if (bug == bugs.end() && bugs.size() >= kMaxReportCount) continue;
+      if (bug == bugs.end()) bug = bugs.emplace(bug);
+      const std::uint64_t time = std::max<std::int64_t>(record.first_seen_unix_ms * 1000, 1);
+      if (bug->save_time() == 0) bug->set_save_time(time);
+      if (bug->proof_time() != 0) continue;
+      bug->set_service(name);
+      bug->set_filter_id(Bytes(bug_id.as_bytes()));
+      bug->set_proof_time(time);
+      bug->set_alert_id(Bytes(record.alert_id.as_bytes()));
+      bug->set_type(std::string(to_string(record.bug.type)));
+      bug->set_code_location(record.bug.code_location);
+    }
+  }
+  return bugs;
+}
+
+// Bugs that reached the host go first, so that the size limit cannot hide them.
+void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::SelfReport& report) {
+  std::vector<fleet_wire::BugReport> bugs = list_bug_reports(agent);
   std::stable_partition(bugs.begin(), bugs.end(),
                         [](const auto& bug) { return bug.reach_time() != 0; });
   report.set_omits_bugs(true);
@@ -48,6 +75,8 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
   const TimePoint current_time = get_current_time();
   const overlay::LeaseState lease_state =
       agent.get_context().node.get_status(current_time).lease_state;
+  const bool has_host_warning =
+      !list_host_warnings(agent).empty() || !agent.get_guard_error().empty();
   fleet_wire::SelfReport report;
   report.set_is_catching_up(lease_state == overlay::LeaseState::CatchingUp);
   for (const auto& [name, service] : agent.get_services()) {
@@ -62,8 +91,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
     entry.set_is_gate_closed(lease_state != overlay::LeaseState::Open && !entry.is_observing() &&
                              settings.gate_policy == GatePolicy::Hold &&
                              service->get_gate_override() <= current_time);
-    entry.set_saved_filter_count(filters.saved_count -
-                                 std::min(filters.saved_count, filters.disabled_count));
+    entry.set_saved_filter_count(filters.get_enforced_count());
     entry.set_unsaved_filter_count(filters.unsaved_count);
     entry.set_disabled_filter_count(filters.disabled_count);
     entry.set_has_retained_filter(!service->get_catalog().list_retained_filters().empty());
@@ -72,6 +100,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
         agent.get_incidents().get_bugs(),
         [&](const auto& bug) { return bug.service() == entry.name() && bug.is_retired(); }));
     entry.set_has_warning(
+        has_host_warning ||
         !list_service_warnings(agent, *service, agent.get_recent_guard_status(name)).empty());
   }
   if (const auto directives = agent.get_directives().get_set().get_entries(); !directives.empty())

@@ -91,12 +91,15 @@ void IncidentHistory::add_event(const nlohmann::json& event) {
       bug.set_code_location(event.value("site", ""));
     }
   }
-  if (name == "filter_retired") bug.set_is_retired(true);
+  if (name == "filter_retired" || name == "filter_restored")
+    bug.set_is_retired(name == "filter_retired");
   if (name == "filter_saved" && bug.save_time() == 0) bug.set_save_time(time);
-  // The guard's event also counts the input from which screening raised an alert.
-  const std::uint64_t count = event.value("detector", "") == "screening"
-                                  ? 0
-                                  : 1 + event.value("suppressed_count", std::uint64_t{0});
+  // The guard's event also counts the input from which screening raised an alert, and in observe
+  // mode the input that reached a known bug.
+  const std::uint64_t count =
+      event.value("detector", "") == "screening" || name == "known_bug_reached"
+          ? 0
+          : 1 + event.value("suppressed_count", std::uint64_t{0});
   if (name == "input_blocked") bug.set_blocked_count(bug.blocked_count() + count);
   if (const Result<Endpoint> client = parse_endpoint(event.value("client", ""));
       client && event.contains("reached_service")) {

@@ -87,7 +87,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"can_verify", service.can_verify()},
       {"verification_error", pool.error},
       {"tracing_error", pool.tracing_error},
-      {"filter_count", filters.saved_count},
+      {"filter_count", filters.get_enforced_count()},
       {"unsaved_filter_count", filters.unsaved_count},
       {"disabled_filter_count", filters.disabled_count},
       {"demoted_filter_count", filters.demoted_count},
@@ -147,24 +147,11 @@ Json describe_overlay(const overlay::NodeStatus& node, const TransportStatus& tr
 std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeStatus& node,
                                        const TransportStatus& transport) {
   std::vector<std::string> warnings;
-  const auto add_warning = [&](const std::string& subject, const std::string& reason) {
-    if (!reason.empty()) warnings.push_back(subject + ": " + reason);
-  };
   std::ranges::move(list_lease_warnings(node, *agent.get_network().get_identity().roster),
                     std::back_inserter(warnings));
-  add_warning("the store cannot save", agent.get_context().store.get_status().last_error);
-  std::ranges::move(agent.get_writer().list_failures(), std::back_inserter(warnings));
-  add_warning("events are being lost", agent.get_context().events.get_write_error());
-  add_warning("saved data was damaged, and filters or settings may be lost",
-              describe_damaged_files(agent.get_config().data_directory));
-  if (agent.get_directives().has_dropped_directive())
-    warnings.emplace_back("the new operator key has ended every directive; issue them again");
-  if (!agent.get_network().has_counted_host())
-    warnings.emplace_back(
-        "the roster counts no host, so the gate stays open when this one is cut off");
-  add_warning("the roster has a new peer port", agent.get_listen_error());
-  add_warning("the last reload was refused", agent.get_reload_error());
-  for (const std::string& warning : transport.recent_warnings) add_warning("peer link", warning);
+  std::ranges::move(list_host_warnings(agent), std::back_inserter(warnings));
+  for (const std::string& warning : transport.recent_warnings)
+    warnings.push_back("peer link: " + warning);
   return warnings;
 }
 
@@ -227,6 +214,27 @@ Json describe_host(const Agent& agent,
 }
 
 }  // namespace
+
+std::vector<std::string> list_host_warnings(const Agent& agent) {
+  std::vector<std::string> warnings;
+  const auto add_warning = [&](const std::string& subject, const std::string& reason) {
+    if (!reason.empty()) warnings.push_back(subject + ": " + reason);
+  };
+  add_warning("the store cannot save", agent.get_context().store.get_status().last_error);
+  std::ranges::move(agent.get_writer().list_failures(), std::back_inserter(warnings));
+  add_warning("events are being lost", agent.get_context().events.get_write_error());
+  add_warning("saved data was damaged, and filters or settings may be lost",
+              describe_damaged_files(agent.get_config().data_directory));
+  if (agent.get_directives().has_dropped_directive())
+    warnings.emplace_back("the new operator key has ended every directive; issue them again");
+  if (!agent.get_network().has_counted_host())
+    warnings.emplace_back(
+        "the roster counts no host, so the gate stays open when this one is cut off");
+  add_warning("the roster has a new peer port", agent.get_listen_error());
+  add_warning("the last reload was refused", agent.get_reload_error());
+  add_warning("a peer offers a newer roster", agent.get_roster_error());
+  return warnings;
+}
 
 std::vector<std::string> list_service_warnings(const Agent& agent, const ProtectedService& service,
                                                const GuardServiceStatus& guard) {

@@ -2,6 +2,7 @@
 #include "cli/agent_client.h"
 #include "cli/command_groups.h"
 #include "cli/text_output.h"
+#include "pcap/session_capture.h"
 #include "platform/files.h"
 
 namespace tocsin {
@@ -63,6 +64,8 @@ Result<> test_filters(const FilterOptions& options) {
   ReplayScript script;
   for (const std::string& path : options.input_paths) {
     TOCSIN_ASSIGN_OR_RETURN(content, read_file(path, kMaxEncodedAlertBytes));
+    if (has_capture_magic(content))
+      return make_error("{} is a packet capture; give the alert's file or the raw request", path);
     if (!has_alert_magic(content)) {
       script.messages.push_back(std::move(content));
       continue;

@@ -77,6 +77,16 @@ Result<> sign_roster_file(const RosterOptions& options) {
   return {};
 }
 
+// The newest saved roster, whichever key has signed it.
+std::shared_ptr<const Roster> load_former_roster(const Config& config) {
+  std::shared_ptr<const Roster> newest;
+  for (const Path& path : {config.roster_file, get_roster_update_path(config)}) {
+    const auto roster = parse_file(path.string(), decode_untrusted_roster);
+    if (roster && (!newest || (*roster)->get_version() > newest->get_version())) newest = *roster;
+  }
+  return newest;
+}
+
 // Checks `roster` against the host's current one, and saves it. Saving it again changes nothing.
 Result<> install_roster(const Config& config, const Roster& roster,
                         std::size_t allowed_removal_count) {
@@ -89,6 +99,10 @@ Result<> install_roster(const Config& config, const Roster& roster,
   }
   if (!current) {
     // After a change of operator_key no saved roster loads, but a running agent still uses one.
+    if (const auto former = load_former_roster(config)) {
+      TOCSIN_RETURN_IF_ERROR(
+          check_roster_removals(*former, roster.list_hosts(), allowed_removal_count));
+    }
     if (const auto status = send_control_request(config.control_socket, {{"command", "status"}}))
       TOCSIN_RETURN_IF_ERROR(
           check_roster_version(status->at("roster_version"), roster.get_version()));

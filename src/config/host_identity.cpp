@@ -7,10 +7,6 @@
 namespace tocsin {
 namespace {
 
-Path get_roster_update_path(const Config& config) {
-  return config.data_directory / "roster.signed";
-}
-
 // Overrides the umask, because root may write a file that the agent's user must read.
 Result<> write_roster(const Path& path, const Roster& roster) {
   TOCSIN_RETURN_IF_ERROR(create_private_directory(path.parent_path()));
@@ -31,6 +27,10 @@ tl::unexpected<Error> make_file_error(const Config& config, std::string_view key
 }
 
 }  // namespace
+
+Path get_roster_update_path(const Config& config) {
+  return config.data_directory / "roster.signed";
+}
 
 Endpoint get_default_listen_endpoint(const Endpoint& roster_address) {
   if (is_loopback(roster_address)) {

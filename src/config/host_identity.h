@@ -18,6 +18,7 @@ struct HostIdentity {
   Endpoint listen_endpoint;
 };
 
+[[nodiscard]] Path get_roster_update_path(const Config& config);
 [[nodiscard]] Endpoint get_default_listen_endpoint(const Endpoint& roster_address);
 
 // Fails if the key is not in the roster.

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxShadowBytesPerSecond = std::size_t{4} << 20;
 // The charge per sample, beyond its bytes, limits samples to about 1,000 per second.
 constexpr std::size_t kShadowSampleOverheadBytes = 4096;
+constexpr Duration kSuppressedEventDelay = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -43,10 +44,21 @@ void ServiceContext::report_block(const BugId& bug_id, const SocketAddress& clie
                                           .is_screened = is_screened,
                                           .is_forwarded = is_forwarded},
                                          get_current_time());
-  if (!event || !resources.agent.has_capacity()) return;
+  if (event) send_block_event(*event);
+  if (blocks.has_suppressed_event()) block_timer_.start_if_idle(kSuppressedEventDelay);
+}
+
+void ServiceContext::send_suppressed_events() {
+  while (const auto event = blocks.take_suppressed_event(get_current_time()))
+    send_block_event(*event);
+  if (blocks.has_suppressed_event()) block_timer_.start(kSuppressedEventDelay);
+}
+
+void ServiceContext::send_block_event(const BlockEvent& event) {
+  if (!resources.agent.has_capacity()) return;
   guard_wire::Report report;
   report.set_service(settings.name);
-  *report.mutable_block() = encode_message(*event);
+  *report.mutable_block() = encode_message(event);
   resources.agent.send_report(report);
 }
 

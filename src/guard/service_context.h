@@ -68,6 +68,10 @@ class ServiceContext : public InspectionContext {
   std::uint64_t backend_generation = 0;  // Changes whenever the service may have restarted.
 
  private:
+  void send_block_event(const BlockEvent& event);
+  void send_suppressed_events();
+
+  EventLoop::Timer block_timer_{resources.loop, [this] { send_suppressed_events(); }};
   std::minstd_rand shadow_generator_;
   RateLimiter shadow_limiter_;
 };

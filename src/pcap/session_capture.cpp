@@ -1,6 +1,7 @@
 #include "pcap/session_capture.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace tocsin {
@@ -168,6 +169,13 @@ Result<Bytes> encode_session_capture(const ReplayScript& script,
   }
   for (CapturedConnection& connection : connections) connection.close();
   return writer.take_output();
+}
+
+bool has_capture_magic(ByteView content) {
+  // Microseconds and nanoseconds in each byte order, and pcapng's section header.
+  constexpr std::array<ByteView, 5> kMagics = {"\xa1\xb2\xc3\xd4", "\xd4\xc3\xb2\xa1",
+                                               "\xa1\xb2\x3c\x4d", "\x4d\x3c\xb2\xa1", "\n\r\r\n"};
+  return std::ranges::count(kMagics, content.substr(0, 4)) > 0;
 }
 
 }  // namespace tocsin

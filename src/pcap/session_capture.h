@@ -20,4 +20,7 @@ struct CaptureListener {
                                                    const std::vector<CaptureListener>& listeners,
                                                    std::int64_t unix_time_ns);
 
+// Whether `content` starts like a pcap or pcapng file.
+[[nodiscard]] bool has_capture_magic(ByteView content);
+
 }  // namespace tocsin

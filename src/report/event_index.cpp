@@ -29,8 +29,10 @@ void replace_text(EventIndex& index, std::string& field, const std::string& text
   field = text;
 }
 
-std::optional<FilterState> find_filter_state(std::string_view event_name) {
-  if (event_name == "filter_saved" || event_name == "filter_enabled") return FilterState::Active;
+std::optional<FilterState> find_filter_state(std::string_view event_name, const Json& event) {
+  if (event_name == "filter_saved" || event_name == "filter_restored")
+    return event.value("disabled", false) ? FilterState::Inactive : FilterState::Active;
+  if (event_name == "filter_enabled") return FilterState::Active;
   if (event_name == "filter_disabled") return FilterState::Inactive;
   if (event_name == "filter_retired") return FilterState::Retired;
   return std::nullopt;
@@ -92,7 +94,7 @@ void add_event(const Json& event, EventIndex& index) {
                index, bug);
   }
   if (name == "filter_saved") host.saves.add_occurrences({1, time_ns});
-  if (const auto state = find_filter_state(name))
+  if (const auto state = find_filter_state(name, event))
     host.filter_state.update_value({*state, host_time_ns});
 }
 

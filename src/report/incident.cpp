@@ -9,16 +9,28 @@ namespace {
 
 using BugEntry = decltype(EventIndex::bugs_by_filter_id)::value_type;
 
+// A filter of a later build is as old as the first proof of its alerts on any build.
 BugEntry* select_bug(EventIndex& index, const std::string& alert_id) {
-  const auto get_rank = [](const BugEntry& entry) {
-    const std::int64_t time_ns = entry.second.events.first_time_ns;
+  std::map<std::string_view, Occurrences> proofs_by_alert_id;
+  for (const BugEntry& entry : index.bugs_by_filter_id) {
+    for (const auto& [proved_alert_id, proofs] : entry.second.proofs_by_alert_id)
+      proofs_by_alert_id[proved_alert_id].add_occurrences(proofs);
+  }
+  const auto get_rank = [&](const BugEntry& entry) {
+    std::int64_t time_ns = entry.second.events.first_time_ns;
+    for (const auto& proof : entry.second.proofs_by_alert_id)
+      time_ns = std::min(time_ns, proofs_by_alert_id[proof.first].first_time_ns);
     return time_ns == kUnknownTimeNs ? 0 : time_ns;
   };
   BugEntry* selected = nullptr;
+  std::int64_t selected_rank = -1;
   for (BugEntry& entry : index.bugs_by_filter_id) {
     const auto& proofs = entry.second.proofs_by_alert_id;
     if (proofs.empty() || (!alert_id.empty() && !proofs.contains(alert_id))) continue;
-    if (selected == nullptr || get_rank(entry) > get_rank(*selected)) selected = &entry;
+    if (const std::int64_t rank = get_rank(entry); rank > selected_rank) {
+      selected = &entry;
+      selected_rank = rank;
+    }
   }
   return selected;
 }

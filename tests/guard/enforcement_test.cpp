@@ -266,6 +266,19 @@ TEST_F(EnforcementTest, counts_every_hit_and_bounds_events_clients_and_samples) 
   EXPECT_EQ(hits[0].samples.size(), BlockStatistics::kMaxSampleCount);
 }
 
+TEST_F(EnforcementTest, credits_suppressed_events_to_their_own_client) {
+  start_guard();
+  add_exact_filter({"TRIGGER\n"});
+  for (int index = 0; index <= 60; ++index)
+    connect_client(index < 60 ? "127.0.1.1" : "127.0.1.2").send_bytes("TRIGGER\n");
+  run_until([&] {
+    std::map<std::string, std::uint64_t> counts;
+    for (const BlockEvent& event : block_events_)
+      counts[event.client.address] += 1 + event.suppressed_count;
+    return counts["127.0.1.1"] == 60 && counts["127.0.1.2"] == 1;
+  });
+}
+
 TEST_F(EnforcementTest, forwards_and_counts_in_observe_mode) {
   settings_.mode = GuardMode::Observe;
   start_guard();

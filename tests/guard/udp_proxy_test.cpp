@@ -98,6 +98,19 @@ TEST_F(UdpProxyTest, counts_held_datagrams_that_a_stalled_service_never_receives
   EXPECT_EQ(received_count + get_status().counters.dropped_datagram_count, 1000U);
 }
 
+TEST_F(UdpProxyTest, keeps_the_flow_when_a_held_datagram_expires) {
+  settings_.hold_timeout = 50ms;
+  start_guard();
+  TestSocket client = connect_client();
+  exchange_datagrams(client, "before");
+  close_gate();
+  client.send_bytes("expired");
+  run_until([&] { return get_status().counters.dropped_datagram_count == 1; });
+  open_gate();
+  exchange_datagrams(client, "after");
+  EXPECT_EQ(get_status().counters.session_count, 1U);
+}
+
 TEST_F(UdpProxyTest, relays_empty_and_maximal_datagrams_to_the_right_client) {
   start_guard();
   TestSocket first = connect_client();

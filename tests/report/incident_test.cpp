@@ -71,6 +71,13 @@ TEST_F(IncidentTest, merges_builds_that_share_an_alert_and_omits_an_older_bug) {
       has_error(describe_incident(index_, {}, Alert{"manifest", {}, {"x"}}), "no alert with"));
 }
 
+TEST_F(IncidentTest, omits_an_older_bug_that_a_later_build_has_proved_again) {
+  log_event("a", "filter_saved", 0);
+  log_event("a", "filter_saved", 10, {{"filter_id", "filter-2"}, {"alert_id", "alert-2"}});
+  log_event("a", "filter_saved", 20, {{"filter_id", "filter-3"}});
+  EXPECT_EQ(describe_logs()["alert"]["id"], "alert-2");
+}
+
 TEST_F(IncidentTest, identifies_a_source_and_counts_a_screened_exploit_once) {
   log_event("a", "alert_raised", 0, {{"detector", "screening"}});
   log_event("a", "input_blocked", 1);

@@ -64,6 +64,18 @@ def test_adoption_is_undone_if_the_service_does_not_start(host):
     assert host.get_status()["services"] == []
 
 
+def test_undo_gives_no_settings_to_another_service(host):
+    for unit in ("redis-server", "memcached"):
+        host.start_unit(unit)
+        command, expected_text = REQUESTS_BY_UNIT[unit]
+        wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
+        host.run("service", "adopt", unit, "--apply")
+    host.append_config('probe_request = "version"\n')
+    text = host.config_path.read_text()
+    assert "END comment" in host.run("service", "adopt", "memcached", "--undo", check=False).stderr
+    assert host.config_path.read_text() == text
+
+
 def test_unsuitable_units_are_refused(host):
     host.start_unit("nginx")
     for arguments, reason in [

@@ -5,6 +5,7 @@ import io
 import os
 import shutil
 import signal
+import socket
 
 import pytest
 
@@ -123,6 +124,8 @@ def test_fleet_follows_a_roster_that_changes_the_peer_ports(create_cluster):
     absent.start()
     for host in cluster:
         host.wait_for_status(lambda status: status["roster_version"] == 2)
+    for row in rows:
+        socket.create_connection(row["address"].split(":"), 30).close()
     absent.stop()
     cluster.start([absent])
     freight.protect_cluster(cluster)

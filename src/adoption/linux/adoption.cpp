@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "config/config.h"
@@ -118,7 +119,17 @@ Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& cont
                       context.config_path.native(), unit_name);
   const std::string text =
       original_text.substr(0, start) + original_text.substr(end + end_marker.size());
-  TOCSIN_RETURN_IF_ERROR(parse_config(text, context.config_path));
+  // Keys after the END comment belong to the removed table, and would pass to the preceding one.
+  const Result<Config> original = parse_config(original_text, context.config_path);
+  const Result<Config> remainder = parse_config(text, context.config_path);
+  const auto is_unchanged = [&](const ServiceConfig& service) {
+    return std::ranges::count(original->services, service) > 0;
+  };
+  if (original && !(remainder && std::ranges::all_of(remainder->services, is_unchanged))) {
+    return make_error("{}: settings of unit={} follow its END comment; move them above it",
+                      context.config_path.native(), unit_name);
+  }
+  TOCSIN_RETURN_IF_ERROR(remainder);
   ignore_terminal_signals();
   TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
   // While the guard holds the ports, the service could not start without it.

@@ -105,7 +105,7 @@ struct BlockEvent {
   Bytes sample;                        // The first kMaxBlockSampleBytes of the frame.
   bool is_screened = false;            // The proof came from screening, not from a specific filter.
   bool is_forwarded = false;           // Observe mode: the frame reached the live service.
-  std::uint64_t suppressed_count = 0;  // Events that the rate limit dropped before this one.
+  std::uint64_t suppressed_count = 0;  // Earlier ones of this bug and client, over the rate limit.
 };
 
 struct ClientHitCount {

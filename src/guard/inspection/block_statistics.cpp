@@ -31,12 +31,23 @@ std::optional<BlockEvent> BlockStatistics::record_block(BlockEvent event, TimePo
   insert_latest(hits.samples, event, kMaxSampleCount);
 
   // A flood of one bug's triggers does not hide the first hit of another.
-  if (!event_limiter_.admit_event(current_time) && hits.hit_count > 1) {
-    ++suppressed_count_;
-    return std::nullopt;
+  const bool is_admitted = event_limiter_.admit_event(current_time) || hits.hit_count == 1;
+  std::pair key(event.bug_id, event.client.address);
+  if (!is_admitted && suppressed_events_.size() >= kMaxSuppressedClientCount &&
+      !suppressed_events_.contains(key)) {
+    key.second.clear();
+    event.client = {};
   }
-  event.suppressed_count = std::exchange(suppressed_count_, 0);
-  return event;
+  if (const auto earlier = suppressed_events_.extract(key))
+    event.suppressed_count = earlier.mapped().suppressed_count + 1;
+  if (is_admitted) return event;
+  suppressed_events_.emplace(std::move(key), std::move(event));
+  return std::nullopt;
+}
+
+std::optional<BlockEvent> BlockStatistics::take_suppressed_event(TimePoint current_time) {
+  if (suppressed_events_.empty() || !event_limiter_.admit_event(current_time)) return std::nullopt;
+  return std::move(suppressed_events_.extract(suppressed_events_.begin()).mapped());
 }
 
 std::vector<FilterHits> BlockStatistics::get_filter_hits() const {

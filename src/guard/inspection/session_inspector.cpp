@@ -259,6 +259,16 @@ void SessionInspector::apply_decision(const ScreeningDecision& decision) {
   }
 }
 
+void SessionInspector::drop_held_datagrams(std::size_t datagram_count) {
+  std::size_t byte_count = 0;
+  for (const Frame frame : std::span(held_frames_).first(datagram_count)) byte_count += frame.size;
+  held_bytes_.erase(0, byte_count);
+  held_frames_.erase(held_frames_.begin(),
+                     held_frames_.begin() + static_cast<std::ptrdiff_t>(datagram_count));
+  approved_frame_count_ = 0;
+  state_ = State::Idle;
+}
+
 void SessionInspector::approve_batch(bool is_screened, bool follows_pass) {
   approved_frame_count_ = batch_frame_count_;
   is_batch_unscreened_ = !is_screened;

@@ -90,6 +90,9 @@ class SessionInspector {
   // The end of the stream is then screened like a frame. Requires state Idle and no held input.
   void hold_end_of_input() { state_ = State::NeedsScreening; }
 
+  // Drops the oldest ones. Requires a state other than AwaitsVerdict.
+  void drop_held_datagrams(std::size_t datagram_count);
+
   // Requires state NeedsScreening.
   [[nodiscard]] ScreeningInput start_screening(TimePoint current_time);
   void apply_decision(const ScreeningDecision& decision);

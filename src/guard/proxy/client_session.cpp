@@ -145,6 +145,10 @@ void ClientSession::request_screening() {
 
 void ClientSession::handle_hold_timeout() {
   ++service_.counters.hold_timeout_count;
+  if (const std::optional<Duration> delay = drop_expired_input()) {
+    hold_timer_.start(*delay);
+    return resume_timer_.start();
+  }
   abort_session();
 }
 

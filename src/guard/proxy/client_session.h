@@ -27,6 +27,8 @@ class ClientSession : private SessionInspector::Delegate {
   virtual void resume_transfer() = 0;
   virtual void abort_session() = 0;
   virtual void send_to_backend(ByteView input) = 0;
+  // At hold_timeout. Returns the time until the next input expires, or nothing to end the session.
+  virtual std::optional<Duration> drop_expired_input() { return std::nullopt; }
 
   // Registers for the wake-up that `reason` needs. A wait without progress ends at hold_timeout.
   void set_wait_reason(WaitReason reason);

@@ -52,6 +52,7 @@ void UdpFlow::add_datagram(ByteView datagram) {
     ++service_.counters.dropped_datagram_count;
     return;
   }
+  arrival_times_.push_back(last_activity_time_);
   if (held_count > 0) {
     inspector_.hold_input(datagram);
     return release_entry_.is_queued() ? update_wait() : resume_transfer();
@@ -104,7 +105,26 @@ void UdpFlow::follow_service_restart() {
   inspector_.restart_history(last_activity_time_);
 }
 
+std::optional<Duration> UdpFlow::drop_expired_input() {
+  if (inspector_.get_state() == SessionInspector::State::AwaitsVerdict) return std::nullopt;
+  const TimePoint current_time = get_current_time();
+  const Duration timeout = service_.settings.hold_timeout;
+  forget_released_datagrams();
+  std::size_t expired_count = 0;
+  for (; !arrival_times_.empty() && arrival_times_.front() + timeout <= current_time;
+       ++expired_count)
+    arrival_times_.pop_front();
+  inspector_.drop_held_datagrams(expired_count);
+  service_.counters.dropped_datagram_count += expired_count;
+  return arrival_times_.empty() ? timeout : arrival_times_.front() + timeout - current_time;
+}
+
+void UdpFlow::forget_released_datagrams() {
+  while (arrival_times_.size() > inspector_.get_held_frame_count()) arrival_times_.pop_front();
+}
+
 void UdpFlow::update_wait() {
+  forget_released_datagrams();
   group_.held_bytes -= std::exchange(accounted_held_bytes_, inspector_.get_held_bytes());
   group_.held_bytes += accounted_held_bytes_;
   set_wait_reason(release_entry_.is_queued() ? WaitReason::Backend : get_inspector_wait_reason());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 
 #include "guard/proxy/client_session.h"
@@ -48,12 +49,14 @@ class UdpFlow final : public ClientSession {
   void resume_transfer() override;
   void abort_session() override;
   void send_to_backend(ByteView input) override;
+  std::optional<Duration> drop_expired_input() override;
   bool reserve_capacity(std::size_t datagram_bytes) override;
 
   [[nodiscard]] Result<> open_backend();
   void close_backend();
   void record_activity();
   void follow_service_restart();
+  void forget_released_datagrams();
   void update_wait();
   void send_to_service(ByteView input, const SocketAddress& destination);
   void relay_replies();
@@ -70,6 +73,7 @@ class UdpFlow final : public ClientSession {
   ReleaseQueueEntry release_entry_;
   SessionCapacity::FlowHandle capacity_handle_;
   TimePoint last_activity_time_;
+  std::list<TimePoint> arrival_times_;  // Of the held datagrams.
   std::size_t accounted_held_bytes_ = 0;
   std::uint32_t overflow_count_ = 0;  // Of backend_, as already counted.
 };

@@ -1,0 +1,105 @@
+"""Status, `fleet status` and reports agree with the store and with what clients experience."""
+
+import json
+import shutil
+import signal
+
+from harness.cluster import TOY_DIRECTORY, run_tocsin, wait_until
+from tests.system import freight
+from tests.system.freight import FREIGHT
+from tests.system.test_host_faults import wait_for_warning
+from tests.system.test_operator_state import read_inventory, replace_config_text, sign_roster
+
+
+def install_program(path, name):
+    shutil.copy(TOY_DIRECTORY / name, path.with_suffix(".new"))
+    path.with_suffix(".new").rename(path)
+
+
+def replace_operator_key(cluster, hosts):
+    """Return the path of the new key."""
+    new_key_path = cluster.directory / "new.key"
+    old_key, new_key = (
+        run_tocsin("key", "generate", path).stdout.strip()
+        for path in (cluster.directory / "operator.key", new_key_path)
+    )
+    for host in hosts:
+        replace_config_text(host, old_key, new_key)
+    return new_key_path
+
+
+def test_report_follows_a_rollback_and_a_disablement(create_cluster):
+    origin, host = cluster = create_cluster(2)
+    path = host.directory / "freightd"
+    install_program(path, "freightd")
+    origin.add_toy(FREIGHT)
+    host.add_toy(FREIGHT, command=[path, "{port}"])
+    cluster.start()
+    freight.protect_cluster(cluster)
+
+    def change_build(name, event, expected_state):
+        event_count = len(host.read_events(event))
+        install_program(path, name)
+        host.run("service", "restart", FREIGHT.name)
+        wait_until(lambda: len(host.read_events(event)) > event_count)
+        report = json.loads(run_tocsin("report", cluster.directory, "--json").stdout)
+        assert report["hosts"][1]["state"] == expected_state
+
+    change_build("freightd-patched", "filter_retired", "patched")
+    change_build("freightd", "service_started", "protected")
+    host.run("filter", "disable", host.query("filter", "list")[0]["id"])
+    assert host.get_status()["filter_count"] == 0
+    change_build("freightd-hardened", "filter_saved", "unprotected")
+
+
+def test_fleet_report_has_a_filter_that_the_incident_history_lacks(create_cluster):
+    origin, host = cluster = create_cluster(2, FREIGHT)
+    freight.protect_cluster(cluster)
+    host.stop(signal.SIGTERM)
+    (host.data_directory / "incidents").unlink()
+    cluster.start([host])
+    assert origin.query("report", "--fleet")["hosts"][1]["state"] == "protected"
+
+
+def test_fleet_status_counts_an_observed_exploit_once(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT, mode="observe")
+    freight.protect_cluster(cluster)
+    wait_until(lambda: len(host.read_events("service_started")) == 2)
+    freight.send_trigger(host)
+    wait_until(lambda: host.read_events("input_observed") and host.read_events("known_bug_reached"))
+    assert host.query("fleet", "status")["attackers"][0]["exploit_count"] == 2
+
+
+def test_fleet_status_shows_a_warning_of_the_host(create_cluster):
+    (host,) = create_cluster(1, FREIGHT)
+    host.append_config("mistake = 1\n")
+    host.run("config", "reload", check=False)
+    assert "warning" in host.query("fleet", "status")["hosts"][0]["states"]
+
+
+def test_host_that_missed_a_new_operator_key_warns(create_cluster):
+    first, second = cluster = create_cluster(2)
+    shutil.copy(cluster.directory / "roster.signed", first.directory)
+    replace_config_text(first, '"../roster.signed"', '"roster.signed"')
+    cluster.start()
+    key_path = replace_operator_key(cluster, [first])
+    first.run("roster", "apply", sign_roster(cluster, read_inventory(cluster), key_path))
+    wait_for_warning(second, "its signer is not operator_key")
+
+
+def test_new_operator_key_does_not_skip_the_check_of_removals(create_cluster):
+    cluster = create_cluster(8)
+    host, stem = cluster.hosts[0], cluster.directory / "short"
+    key_path = replace_operator_key(cluster, [host])
+    stem.write_text("".join((cluster.directory / "inventory.csv").open().readlines()[:2]))
+    run_tocsin("roster", "build", stem, "--version", 2, "-o", f"{stem}.json")
+    run_tocsin("roster", "sign", f"{stem}.json", "--key", key_path, "-o", f"{stem}.signed")
+    assert "--allow-removals 7" in host.run("roster", "apply", f"{stem}.signed", check=False).stderr
+
+
+def test_filter_test_refuses_a_packet_capture(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    freight.protect_cluster(cluster)
+    path = tmp_path / "worm.pcap"
+    host.run("alert", "export", host.query("alert", "list")[0]["id"], "-o", path)
+    assert "packet capture" in host.run("filter", "test", path, check=False).stderr
