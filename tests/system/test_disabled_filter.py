@@ -1,5 +1,6 @@
 """A disabled filter exempts only its own bug."""
 
+import contextlib
 import socket
 from random import Random
 
@@ -14,12 +15,14 @@ from toys.freight.traffic import encode_frame
 def exchange_messages(host, messages):
     """Return what the toy echoes, which is the input that reached it."""
     with socket.create_connection(("127.0.0.1", host.port), TIMEOUT_SECONDS) as connection:
-        with connection.makefile("rb") as replies:
-            echo = b""
+        echo, sent_bytes = b"", 0
+        with contextlib.suppress(ConnectionResetError):  # Shed input ends with a reset.
             for message in messages:
                 connection.sendall(message)
-                echo += replies.read(len(message))
-            return echo
+                sent_bytes += len(message)
+                while len(echo) < sent_bytes and (part := connection.recv(sent_bytes - len(echo))):
+                    echo += part
+        return echo
 
 
 @pytest.mark.parametrize(
