@@ -163,11 +163,30 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
   session_->may_end_inside_request = may_end_inside_request(bytes, kind);
   session_->ends_request = kind == FrameKind::Request;
   is_last_frame_screened_ = is_approved && !is_batch_unscreened_;
+  copy_input(bytes);
   context_.log.enforce_limits(
       session_, {context_.settings.max_session_bytes, context_.settings.max_session_frame_count});
   ++counters.frame_count;
   counters.input_bytes += bytes.size();
   return FilterAction::Pass;
+}
+
+void SessionInspector::copy_input(ByteView last_frame) {
+  if (!can_copy_input_ || is_datagram()) return;
+  const SessionRecord& record = session_->record;
+  const GuardServiceSettings& settings = context_.settings;
+  if (!input_copy_.empty()) {
+    input_copy_ += last_frame;
+  } else if (!record.is_truncated() && record.exceeds_limits({settings.max_session_bytes,
+                                                              settings.max_session_frame_count})) {
+    input_copy_ = record.get_view().bytes;
+  }
+  // The log shrinks its sessions when they use too much memory, and so must the copies.
+  if (input_copy_.size() > settings.max_session_bytes ||
+      (!input_copy_.empty() && context_.log.get_allocated_bytes() > SessionLog::kOpenBudgetBytes)) {
+    can_copy_input_ = false;
+    Bytes().swap(input_copy_);
+  }
 }
 
 void SessionInspector::append_to_log(ByteView bytes, FrameKind kind) {
@@ -349,7 +368,9 @@ void SessionInspector::restart_history(TimePoint current_time) {
 }
 
 void SessionInspector::rewind_input(TimePoint current_time) {
-  const Bytes input = Bytes(session_->record.get_view().bytes) + std::exchange(held_bytes_, {});
+  const Bytes input = (input_copy_.empty() ? Bytes(session_->record.get_view().bytes)
+                                           : std::exchange(input_copy_, {})) +
+                      std::exchange(held_bytes_, {});
   session_->record = {};  // It cannot have caused a crash.
   restart_history(current_time);
   framer_ = make_framer();

@@ -76,6 +76,8 @@ class SessionInspector {
   // current_time must have been read after the input was received.
   void add_input(ByteView input, TimePoint current_time);
   void add_output(ByteView output) {
+    can_copy_input_ = false;
+    Bytes().swap(input_copy_);
     context_.log.add_output(session_, output);
     delegate_.report_output(output);
   }
@@ -103,7 +105,8 @@ class SessionInspector {
   // and can_rewind_input().
   void rewind_input(TimePoint current_time);
   [[nodiscard]] bool can_rewind_input() const {
-    return !is_stream_rejected() && !has_discarded_input_ && !session_->record.is_truncated();
+    return !is_stream_rejected() && !has_discarded_input_ &&
+           (!session_->record.is_truncated() || !input_copy_.empty());
   }
 
   [[nodiscard]] bool is_gate_closed(TimePoint current_time) const {
@@ -144,6 +147,7 @@ class SessionInspector {
   // Returns Pass, with the frame in the log; or another action, with the log unchanged.
   FilterAction admit_frame(ByteView bytes, FrameKind kind, Admission admission,
                            TimePoint current_time);
+  void copy_input(ByteView last_frame);
   void append_to_log(ByteView bytes, FrameKind kind);
   [[nodiscard]] FilterVerdict classify_last_frame(Admission admission) const;
   [[nodiscard]] bool is_deferred(TimePoint current_time) const;
@@ -175,6 +179,9 @@ class SessionInspector {
   bool is_last_frame_screened_ = false;  // Of those forwarded.
   bool is_batch_unscreened_ = false;
   bool has_previous_batch_passed_ = false;
+  // All forwarded input, from when the log cuts it until a reply or max_session_bytes.
+  Bytes input_copy_;
+  bool can_copy_input_ = true;
   bool has_discarded_input_ = false;  // By restart_history.
 };
 

@@ -103,6 +103,18 @@ TEST_F(StreamEndingTest, resets_a_client_whose_service_crashed_with_unread_input
   EXPECT_EQ(connection.client.receive_until_end(), "<reset>");
 }
 
+TEST_F(StreamEndingTest, resends_unread_input_of_more_frames_than_the_log_keeps) {
+  settings_.framing = Framing::Line;
+  start_guard();
+  TestConnection connection = open_connection();
+  Bytes input;
+  for (int index = 0; index < 1000; ++index) input += fmt::format("parcel {:020}\n", index);
+  connection.client.send_bytes(input);
+  run_until([&] { return get_status().counters.input_bytes == input.size(); });
+  ASSERT_TRUE(mark_connection_orphaned(connection.service.get_descriptor()));
+  EXPECT_EQ(accept_from_guard().receive_bytes(input.size()), input);
+}
+
 TEST_F(StreamEndingTest, fails_the_writes_of_a_client_whose_service_has_crashed) {
   start_guard();
   TestConnection connection = open_connection();
