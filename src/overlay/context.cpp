@@ -14,6 +14,10 @@ Duration compute_backoff(Duration initial, std::uint32_t exponent, Duration maxi
   return std::min(std::min(initial, maximum) * (1 << std::min(exponent, 16U)), maximum);
 }
 
+Duration compute_penalty_duration(std::uint32_t previous_count) {
+  return compute_backoff(2s, 2 * previous_count, 2min);
+}
+
 Peer& Context::get_peer(HostIndex index) {
   Peer* peer = peers.find_peer(index);
   if (peer == nullptr) {
@@ -38,6 +42,11 @@ bool Context::is_muted(HostIndex index) const {
   return account != accounts.end() && account->second.mute_end_time > current_time;
 }
 
+bool Context::is_throttled(const Peer& peer) const {
+  return is_muted(peer) ||
+         (counters.penalty_count > 0 && peer.account->throttle_end_time > current_time);
+}
+
 bool Context::lacks_working_link(const Peer& peer) const {
   return peer.interest >= Interest::Repair && !is_muted(peer) &&
          (!peer.is_ready() || network.is_delivery_stalled(peer.index));
@@ -57,7 +66,7 @@ void Context::penalise_host(HostId host_id) {
   ++counters.penalty_count;
   Account& account = get_account(host_id);
   const std::uint32_t previous_count = account.penalty_count.add_event(current_time);
-  account.mute_end_time = current_time + compute_backoff(2s, 2 * previous_count, 2min);
+  account.mute_end_time = current_time + compute_penalty_duration(previous_count);
 }
 
 HostIndex Context::draw_site_host(std::size_t site_index) {

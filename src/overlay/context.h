@@ -28,6 +28,9 @@ inline constexpr std::size_t kSendWatermarkBytes = std::size_t{256} << 10;
 // Returns initial * 2^exponent, up to `maximum`.
 [[nodiscard]] Duration compute_backoff(Duration initial, std::uint32_t exponent, Duration maximum);
 
+// 2 s, and four times longer after each repetition, up to 2 minutes.
+[[nodiscard]] Duration compute_penalty_duration(std::uint32_t previous_count);
+
 struct LocalService {
   ServiceBuild build;
   ServiceKeys keys;
@@ -69,7 +72,9 @@ struct Context {
   [[nodiscard]] bool is_muted(HostIndex index) const;
   // True for a chosen peer that is not muted, and whose link is down or stalled.
   [[nodiscard]] bool lacks_working_link(const Peer& peer) const;
-  // Mutes a host for 2 s, and four times longer after each repetition, up to 2 minutes.
+  // True if the peer is muted, or its claims have recently been refuted.
+  [[nodiscard]] bool is_throttled(const Peer& peer) const;
+  // Mutes a host for compute_penalty_duration().
   void penalise_host(HostId host_id);
 
   // Three in four draws are of a counted host, if there is one, because in a staged roll-out most

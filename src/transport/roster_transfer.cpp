@@ -1,5 +1,6 @@
 #include "transport/roster_transfer.h"
 
+#include <algorithm>
 #include <asio/io_context.hpp>
 #include <utility>
 
@@ -19,9 +20,12 @@ constexpr std::size_t kCopyCount = 3;
 constexpr Duration kUploadRetention = 10min;
 constexpr Duration kRemoteWindowInterval = 500ms;
 constexpr Duration kRetryInterval = 300ms;
-// After this many retries another offer replaces the download, and after the second it ends.
-constexpr int kStalledRetryCount = 4;
+constexpr std::size_t kMaxDownloadCount = 16;
 constexpr int kMaxRetryCount = 30;
+// The source address of an offer may be spoofed.
+constexpr int kMaxUnansweredRetryCount = 3;
+
+constexpr auto kCountReceivedChunks = [](const auto& entry) { return entry.second.chunks.size(); };
 
 std::size_t count_chunks(std::size_t byte_count) {
   return (byte_count + kChunkBytes - 1) / kChunkBytes;
@@ -42,8 +46,8 @@ void RosterTransfer::set_roster(std::shared_ptr<const Roster> roster,
   roster_ = std::move(roster);
   self_ = self;
   uploads_.clear();
-  listed_download_.reset();
-  unlisted_download_.reset();
+  listed_downloads_.clear();
+  unlisted_downloads_.clear();
 }
 
 void RosterTransfer::send_offer(HostIndex peer) {
@@ -66,7 +70,7 @@ bool RosterTransfer::handle_message(ByteView key, const SocketAddress& source, B
   switch (static_cast<MessageType>(message.front())) {
     case MessageType::Offer:
       if (number == 0 || number > kMaxRosterBytes) return false;
-      handle_offer({Bytes(key), source, version, number});
+      handle_offer(key, {source, version, number});
       return true;
     case MessageType::Request:
       if (version == roster_->get_version()) handle_request(key, number);
@@ -78,15 +82,12 @@ bool RosterTransfer::handle_message(ByteView key, const SocketAddress& source, B
   return false;
 }
 
-void RosterTransfer::handle_offer(Download offer) {
-  std::optional<Download>& download = get_download(offer.key);
-  if (offer.version <= roster_->get_version() ||
-      (download && download->retry_count < kStalledRetryCount)) {
-    return;
-  }
-  if (!download || download->key != offer.key || download->version != offer.version)
-    download = std::move(offer);
-  send_request(*download);
+void RosterTransfer::handle_offer(ByteView key, Download offer) {
+  DownloadMap& downloads = get_downloads(key);
+  if (offer.version <= roster_->get_version() || downloads.contains(Bytes(key))) return;
+  if (downloads.size() == kMaxDownloadCount)
+    downloads.erase(std::ranges::min_element(downloads, {}, kCountReceivedChunks));
+  send_request(key, downloads[Bytes(key)] = std::move(offer));
   schedule_retries();
 }
 
@@ -111,50 +112,66 @@ void RosterTransfer::handle_request(ByteView key, std::uint32_t first_index) {
 
 void RosterTransfer::handle_chunk(ByteView key, std::uint64_t version, std::uint32_t index,
                                   ByteView data) {
-  std::optional<Download>& download = get_download(key);
-  if (!download || download->key != key || download->version != version ||
-      index >= count_chunks(download->total_bytes) ||
-      data.size() != std::min(kChunkBytes, download->total_bytes - index * kChunkBytes) ||
-      !download->chunks.emplace(index, data).second) {
+  DownloadMap& downloads = get_downloads(key);
+  const auto entry = downloads.find(Bytes(key));
+  if (entry == downloads.end()) return;
+  Download& download = entry->second;
+  if (download.version != version || index >= count_chunks(download.total_bytes) ||
+      data.size() != std::min(kChunkBytes, download.total_bytes - index * kChunkBytes) ||
+      !download.chunks.emplace(index, data).second) {
     return;
   }
-  download->retry_count = 0;
-  while (download->chunks.contains(download->missing_index)) ++download->missing_index;
-  if (download->missing_index < count_chunks(download->total_bytes)) {
-    if (download->missing_index >= download->requested_index + kWindowChunkCount)
-      send_request(*download);
+  download.retry_count = 0;
+  while (download.chunks.contains(download.missing_index)) ++download.missing_index;
+  if (download.missing_index == count_chunks(download.total_bytes)) {
+    Bytes encoding;
+    for (const auto& [chunk_index, chunk] : download.chunks) encoding += chunk;
+    downloads.erase(entry);
+    if (handlers_.on_roster) handlers_.on_roster(std::move(encoding));
     return;
   }
-  Bytes encoding;
-  for (const auto& [chunk_index, chunk] : download->chunks) encoding += chunk;
-  download.reset();
-  if (handlers_.on_roster) handlers_.on_roster(std::move(encoding));
+  if (download.missing_index >= download.requested_index + kWindowChunkCount)
+    send_request(key, download);
+  std::size_t chunk_count = 0;
+  for (const auto& other : downloads) chunk_count += kCountReceivedChunks(other);
+  if (chunk_count > count_chunks(kMaxRosterBytes))
+    downloads.erase(std::ranges::max_element(downloads, {}, kCountReceivedChunks));
 }
 
-void RosterTransfer::send_request(Download& download) {
+void RosterTransfer::send_request(ByteView key, Download& download) {
   download.requested_index = download.missing_index;
   handlers_.send_to_address(
-      download.key, download.source,
+      key, download.source,
       encode_message(MessageType::Request, download.version, download.missing_index));
 }
 
 void RosterTransfer::schedule_retries() {
-  if ((!listed_download_ && !unlisted_download_) || std::exchange(is_timer_running_, true)) return;
+  if ((listed_downloads_.empty() && unlisted_downloads_.empty()) ||
+      std::exchange(is_timer_running_, true))
+    return;
   timer_.expires_after(kRetryInterval);
   timer_.async_wait([weak_self = weak_from_this()](const std::error_code& /*error*/) {
-    const auto self = weak_self.lock();
-    if (!self) return;
-    self->is_timer_running_ = false;
-    for (std::optional<Download>* download : {&self->listed_download_, &self->unlisted_download_}) {
-      if (*download && ++(*download)->retry_count > kMaxRetryCount) download->reset();
-      if (*download) self->send_request(**download);
-    }
-    self->schedule_retries();
+    if (const auto self = weak_self.lock()) self->retry_requests();
   });
 }
 
-std::optional<RosterTransfer::Download>& RosterTransfer::get_download(ByteView key) {
-  return roster_->find_host_by_prefix(key) ? listed_download_ : unlisted_download_;
+void RosterTransfer::retry_requests() {
+  is_timer_running_ = false;
+  for (DownloadMap* downloads : {&listed_downloads_, &unlisted_downloads_}) {
+    std::erase_if(*downloads, [](const auto& entry) {
+      return entry.second.retry_count >=
+             (entry.second.chunks.empty() ? kMaxUnansweredRetryCount : kMaxRetryCount);
+    });
+    for (auto& [key, download] : *downloads) {
+      ++download.retry_count;
+      send_request(key, download);
+    }
+  }
+  schedule_retries();
+}
+
+RosterTransfer::DownloadMap& RosterTransfer::get_downloads(ByteView key) {
+  return roster_->find_host_by_prefix(key) ? listed_downloads_ : unlisted_downloads_;
 }
 
 }  // namespace tocsin

@@ -20,8 +20,8 @@ namespace tocsin {
 // - a request has the index of the first of up to 16 chunks. It is as small as the offer;
 // - a chunk has its index, and then 1,024 bytes or the remainder.
 //
-// Anybody can offer, so senders inside and outside the roster have one download each, and memory
-// grows only with the chunks received.
+// Anybody can offer, so each sender has its own download, and a slow one delays no other. Senders
+// inside and outside the roster have separate limits of 16 downloads and kMaxRosterBytes.
 class RosterTransfer : public std::enable_shared_from_this<RosterTransfer> {
  public:
   using SocketAddress = asio::ip::udp::endpoint;
@@ -47,7 +47,6 @@ class RosterTransfer : public std::enable_shared_from_this<RosterTransfer> {
     TimePoint next_send_time;
   };
   struct Download {
-    Bytes key;
     SocketAddress source;
     std::uint64_t version = 0;
     std::uint32_t total_bytes = 0;
@@ -56,20 +55,22 @@ class RosterTransfer : public std::enable_shared_from_this<RosterTransfer> {
     std::uint32_t requested_index = 0;  // Of the newest request.
     int retry_count = 0;                // Since the last new chunk.
   };
+  using DownloadMap = std::map<Bytes, Download>;  // By the sender's key.
 
-  void handle_offer(Download offer);
+  void handle_offer(ByteView key, Download offer);
   void handle_request(ByteView key, std::uint32_t first_index);
   void handle_chunk(ByteView key, std::uint64_t version, std::uint32_t index, ByteView data);
-  void send_request(Download& download);
+  void send_request(ByteView key, Download& download);
   void schedule_retries();
-  [[nodiscard]] std::optional<Download>& get_download(ByteView key);
+  void retry_requests();
+  [[nodiscard]] DownloadMap& get_downloads(ByteView key);
 
   Handlers handlers_;
   std::shared_ptr<const Roster> roster_;
   std::optional<HostIndex> self_;
   std::map<HostIndex, Upload> uploads_;
-  std::optional<Download> listed_download_;
-  std::optional<Download> unlisted_download_;
+  DownloadMap listed_downloads_;
+  DownloadMap unlisted_downloads_;
   asio::steady_timer timer_;
   bool is_timer_running_ = false;
 };

@@ -77,6 +77,15 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
     node_->handle_check_result(last_check_id_, verdict, claim_.bug_id, time_);
   }
 
+  // Its next alert waits, and that of peer 8 does not.
+  void expect_throttled_peer(HostIndex peer) {
+    checked_variants_.clear();
+    ASSERT_TRUE(push_record(peer, make_record(50, Build::Vulnerable, 50)));
+    advance_time(1s);
+    ASSERT_TRUE(push_record(8, make_record(51, Build::Vulnerable, 51)));
+    EXPECT_THAT(checked_variants_, ElementsAre(51));
+  }
+
   [[nodiscard]] NodeStatus get_status() const { return node_->get_status(time_); }
 
   void connect_peer(HostIndex /*peer*/) override {}
@@ -205,7 +214,7 @@ TEST_F(NodeTest, repair_follows_every_alert) {
   }
 }
 
-TEST_F(NodeTest, refuted_peer_stays_muted_after_it_reconnects) {
+TEST_F(NodeTest, refuted_peer_stays_throttled_after_it_reconnects) {
   advance_time(100ms);
   ASSERT_TRUE(push_record(1, make_record(1)));
   finish_check(CheckVerdict::Refuted);
@@ -215,7 +224,8 @@ TEST_F(NodeTest, refuted_peer_stays_muted_after_it_reconnects) {
   ASSERT_TRUE(push_record(2, make_record(3)));
   advance_time(1s);
   EXPECT_THAT(checked_variants_, ElementsAre(1, 3));
-  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
+  EXPECT_EQ(get_status().counters.penalty_count, 1);
+  EXPECT_THAT(get_status().muted_hosts, ElementsAre());
   EXPECT_TRUE(sent_batches_.empty());
 }
 
@@ -228,7 +238,9 @@ TEST_F(NodeTest, garbled_copy_and_false_claim_do_not_suppress_the_true_alert) {
   ASSERT_TRUE(push_record(2, make_record(1, Build::Vulnerable, 99)));
   finish_check(CheckVerdict::Verified);
   EXPECT_EQ(sent_batches_.at(0).records.at(0).claim, claim_);
-  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1, 2));
+  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
+  node_->handle_filter_enforced(claim_, time_);
+  expect_throttled_peer(2);
 }
 
 TEST_F(NodeTest, penalises_the_origin_of_a_relayed_forgery_and_the_relay_of_a_bad_signature) {
@@ -240,7 +252,8 @@ TEST_F(NodeTest, penalises_the_origin_of_a_relayed_forgery_and_the_relay_of_a_ba
   record.signature = "5";
   ASSERT_TRUE(push_record(2, record, LogKind::Relayed));
   finish_check(CheckVerdict::Refuted);
-  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1, 5));
+  EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
+  expect_throttled_peer(5);
 }
 
 TEST_F(NodeTest, unsigned_forgery_does_not_use_up_the_check_for_another_build) {

@@ -135,6 +135,32 @@ TEST_P(OpeningRule, brief_sandbox_failure_is_awaited_and_a_lasting_one_is_not) {
   }
 }
 
+TEST_P(OpeningRule, alerts_that_only_this_host_refutes_neither_mute_peers_nor_delay_opening) {
+  for (const auto& site_sizes : {std::vector<std::size_t>{3}, {1, 1, 1}}) {
+    start_fleet(make_sites(site_sizes));
+    get_host(0).kill_agent();
+    raise_alerts(1, 6);
+    get_host(0).set_replica_misconfiguration(true);
+    expect_safe_restart(0, 0, 3s);
+    EXPECT_EQ(fleet_->count_muted_honest_hosts(), 0);
+  }
+}
+
+TEST_P(OpeningRule, fleet_with_a_build_for_each_host_reopens_within_ten_seconds) {
+  constexpr std::uint32_t kBugCount = 16;
+  settings_.network.wan_round_trip = 2ms;
+  auto hosts = make_sites({12, 12, 12});
+  for (std::size_t index = 0; index < hosts.size(); ++index)
+    hosts[index].build = make_distinct_build(index);
+  create_fleet(hosts);
+  for (SimulatedHost& host : fleet_->get_hosts()) {
+    for (std::uint32_t bug = 0; bug < kBugCount; ++bug) host.store_proof({bug});
+  }
+  fleet_->start_agents(500ms);
+  fleet_->run_for(500ms);
+  EXPECT_TRUE(wait_until_serving(9500ms));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, OpeningRule, list_seeds(3));
 
 }  // namespace

@@ -49,16 +49,19 @@ struct Account {
   RecentCount short_link_count;
   TimePoint redial_time = kDistantPast;
 
-  RecentCount penalty_count;  // Proven lies: refuted claims and malformed messages.
+  RecentCount penalty_count;  // Malformed messages, which alone prove a lie.
   TimePoint mute_end_time = kDistantPast;
+  // Claims for the running build that did not reproduce. Its environment or data may differ here.
+  RecentCount false_claim_count;
+  TimePoint throttle_end_time = kDistantPast;
   RecentCount inconclusive_count;  // Not proof of a lie; it lowers priority and spaces out checks.
   TimePoint next_check_time = kDistantPast;
   RecentCount other_build_refutation_count;
   RecentCount relay_count;
 
-  void discard_penalties() {
-    penalty_count = inconclusive_count = other_build_refutation_count = {};
-    mute_end_time = next_check_time = kDistantPast;
+  void discard_check_failures() {
+    false_claim_count = inconclusive_count = other_build_refutation_count = {};
+    throttle_end_time = next_check_time = kDistantPast;
   }
 
   bool operator==(const Account&) const = default;

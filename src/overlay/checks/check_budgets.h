@@ -8,7 +8,7 @@ namespace tocsin::overlay {
 
 enum class CheckBudget : std::uint8_t {
   Unlimited,
-  PerPeer,      // Another build, from a chosen peer that runs it.
+  PerPeer,      // From a chosen peer: another build, or after a refutation while closed.
   OtherPeers,   // The running build, from a peer that this host did not choose.
   OtherBuilds,  // Another build, from any other source.
   Repeated,     // From an origin with an earlier check that proved nothing.

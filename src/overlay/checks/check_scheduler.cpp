@@ -172,7 +172,7 @@ void CheckScheduler::handle_replica_change() {
   reproduced_claim_keys_ = {};
   service_states_.clear();
   forgery_count_ = false_claim_count_ = hanging_alert_count_ = {};
-  for (auto& [host_id, account] : context_.accounts) account.discard_penalties();
+  for (auto& [host_id, account] : context_.accounts) account.discard_check_failures();
   for (QueuedAlert& entry : queue_) entry.retry_time = {};
   ++filter_generation_;
   review_deferred_alerts();
@@ -238,11 +238,13 @@ bool CheckScheduler::has_awaited_alert(std::string_view service, TimePoint max_a
            std::ranges::any_of(deferred_queue_, is_for_service);
   }
   return std::ranges::any_of(queue_, [&](const QueuedAlert& entry) {
-    if (!is_for_service(entry) || entry.arrival_time > max_arrival_time ||
-        select_budget(entry, context_.get_account(entry.record.origin_id)) !=
-            CheckBudget::Unlimited) {
-      return false;
-    }
+    if (!is_for_service(entry) || entry.arrival_time > max_arrival_time) return false;
+    const Account& account = context_.get_account(entry.record.origin_id);
+    const CheckBudget budget = select_budget(entry, account);
+    const bool has_allowance =
+        budget == CheckBudget::PerPeer &&
+        (entry.is_running || budgets_.get_available_time(budget, account) <= get_time());
+    if (budget != CheckBudget::Unlimited && !has_allowance) return false;
     const CheckAttempt attempt = get_next_attempt(entry);
     return attempt.index == 0 || attempt.has_many_senders;
   });
@@ -445,9 +447,11 @@ TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account
   time = std::max(time, entry.retry_time);
   if (entry.source != AlertSource::Relay && !entry.was_inconclusive && !has_several_senders(entry))
     time = std::max(time, single_sender_start_time_);
-  // A hostile host can sign a true alert, so a relayed alert is slowed by a mute but not held.
+  // A hostile host can sign a true alert, so a relayed alert is slowed by a penalty but not held.
   if (entry.source != AlertSource::Relay) {
     time = std::max({time, account.mute_end_time, account.next_check_time});
+    if (!select_second_chance_budget(entry, account))
+      time = std::max(time, account.throttle_end_time);
   }
   return std::max(time, budgets_.get_available_time(select_budget(entry, account), account));
 }
@@ -487,6 +491,7 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
 CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Account& account) const {
   if (is_expedited(entry.alert.service) || has_sandbox_failure(entry))
     return CheckBudget::Unlimited;
+  if (const auto budget = select_second_chance_budget(entry, account)) return *budget;
   // A closed host waits for its chosen peers' alerts, and an honest peer may have stored variants.
   const bool delays_opening = entry.source == AlertSource::ChosenPeer && blocks_opening(entry);
   if (count_wasted_checks(account) > 0 || (entry.repeats_claim && !delays_opening &&
@@ -519,6 +524,21 @@ CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Accoun
   return was_refuted ? CheckBudget::Repeated : CheckBudget::OtherBuilds;
 }
 
+// An honest peer's alerts are refuted if only this host's environment or data hides their bugs.
+std::optional<CheckBudget> CheckScheduler::select_second_chance_budget(
+    const QueuedAlert& entry, const Account& account) const {
+  const std::uint32_t false_claim_count = account.false_claim_count.get_count(get_time());
+  if (false_claim_count == 0 || false_claim_count != count_wasted_checks(account) ||
+      entry.source != AlertSource::ChosenPeer || entry.repeats_claim) {
+    return std::nullopt;
+  }
+  if (blocks_opening(entry)) return CheckBudget::PerPeer;
+  if (2 * queue_.count_origins(entry.record.alert_id) >
+      std::max<std::size_t>(count_chosen_peers(), 2))
+    return CheckBudget::OtherPeers;
+  return std::nullopt;
+}
+
 CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
                                               const Account& account) const {
   const bool is_same_build = context_.runs_claimed_build(entry.record.claim);
@@ -546,10 +566,12 @@ CheckAttempt CheckScheduler::get_next_attempt(const QueuedAlert& entry) const {
   for (const QueuedAlert& copy : queue_) {
     if (is_priority_copy(copy)) sender_ids.insert(copy.record.origin_id);
   }
-  const auto is_chosen = [](const Peer& peer) {
-    return peer.is_ready() && peer.interest >= Interest::Repair;
-  };
-  return {index, 4 * sender_ids.size() >= context_.peers.count_peers(is_chosen)};
+  return {index, 4 * sender_ids.size() >= count_chosen_peers()};
+}
+
+std::size_t CheckScheduler::count_chosen_peers() const {
+  return context_.peers.count_peers(
+      [](const Peer& peer) { return peer.is_ready() && peer.interest >= Interest::Repair; });
 }
 
 bool CheckScheduler::has_several_senders(const QueuedAlert& entry) const {
@@ -558,6 +580,7 @@ bool CheckScheduler::has_several_senders(const QueuedAlert& entry) const {
 
 std::uint32_t CheckScheduler::count_wasted_checks(const Account& account) const {
   return account.penalty_count.get_count(get_time()) +
+         account.false_claim_count.get_count(get_time()) +
          account.inconclusive_count.get_count(get_time());
 }
 
@@ -639,7 +662,10 @@ void CheckScheduler::record_inconclusive_check(QueuedAlert& entry, Duration dura
 }
 
 void CheckScheduler::record_false_claim(const QueuedAlert& entry) {
-  context_.penalise_host(entry.record.origin_id);
+  ++context_.counters.penalty_count;
+  Account& account = context_.get_account(entry.record.origin_id);
+  account.throttle_end_time =
+      get_time() + compute_penalty_duration(account.false_claim_count.add_event(get_time()));
   if (false_claim_count_.add_event(get_time()) == 0) budgets_.remove_bursts();
   forgery_count_.add_event(get_time());
 }

@@ -78,8 +78,7 @@ class CheckScheduler : public Component {
   // host.
   [[nodiscard]] bool suspects_liars() const;
   // True if an alert for the closed service has no verdict. Once suspects_liars(), only alerts
-  // count that arrived by `max_arrival_time` and have no rate limit, which excludes refuted
-  // senders.
+  // count that arrived by `max_arrival_time` and need not wait for a budget.
   [[nodiscard]] bool has_awaited_alert(std::string_view service, TimePoint max_arrival_time) const;
   // When a check last found a new bug, or ended for a closed service without suspects_liars().
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
@@ -139,6 +138,9 @@ class CheckScheduler : public Component {
   [[nodiscard]] TimePoint get_start_time(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] TimePoint get_slot_time(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] CheckBudget select_budget(const QueuedAlert& entry, const Account& account) const;
+  [[nodiscard]] std::optional<CheckBudget> select_second_chance_budget(
+      const QueuedAlert& entry, const Account& account) const;
+  [[nodiscard]] std::size_t count_chosen_peers() const;
   [[nodiscard]] Rank get_rank(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] CheckAttempt get_next_attempt(const QueuedAlert& entry) const;
   [[nodiscard]] bool has_several_senders(const QueuedAlert& entry) const;

@@ -122,6 +122,11 @@ bool AlertRouter::is_build_nearby(const Claim& claim) const {
 }
 
 bool AlertRouter::should_relay(const Record& record) const {
+  // After a restart, each build's claim for each stored alert would be relayed again.
+  if (!context_.is_service_open(record.claim.service) &&
+      checks_.get_verdicts().is_verified(compute_alert_key(record.alert_id))) {
+    return false;
+  }
   return !context_.can_prove_claim(record.claim) ||
          (context_.settings.forwards_before_verifying && checks_.needs_alert(record));
 }

@@ -22,6 +22,10 @@ class AlertRouter {
   [[nodiscard]] bool has_queued_record(const Record& record) const {
     return checks_.get_queue().has_copy(record.alert_id, record.origin_id);
   }
+  // True if a verified record of this origin would be refused, whichever kind of peer that is.
+  [[nodiscard]] bool is_suspended(const Record& record) const {
+    return checks_.is_suspended(record, AlertSource::ChosenPeer);
+  }
   // Relays an alert that a local filter covers, if it may matter to another build.
   void relay_covered_record(const Record& record);
 

@@ -116,7 +116,7 @@ void Topology::select_cohort_links(const LocalService& service) {
 }
 
 bool Topology::is_usable(const Peer& peer) const {
-  return !peer.is_unresponsive(get_time(), kNeighbourTimeout) && !context_.is_muted(peer);
+  return !peer.is_unresponsive(get_time(), kNeighbourTimeout) && !context_.is_throttled(peer);
 }
 
 }  // namespace tocsin::overlay

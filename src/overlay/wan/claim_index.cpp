@@ -1,5 +1,6 @@
 #include "overlay/wan/claim_index.h"
 
+#include <unordered_set>
 #include <utility>
 
 namespace tocsin::overlay::wan {
@@ -117,11 +118,9 @@ void ClaimIndex::update_nodes() {
   for (const LogKind log : {LogKind::Verified, LogKind::Relayed}) {
     for (IndexedRecord& record : records_[log]) {
       entries.push_back({{record.groups[log], record.claim_key}, record.key_suffix});
-      if (log == LogKind::Relayed)
-        entries.push_back(
-            {{compute_relayed_service_group(record.groups.verified), record.claim_key}});
     }
   }
+  append_relayed_service_entries(entries);
   std::ranges::sort(entries, {}, get_sort_key);
   const auto is_equal = [](const auto& first, const auto& second) {
     return get_sort_key(first) == get_sort_key(second);
@@ -131,6 +130,22 @@ void ClaimIndex::update_nodes() {
   digest_ = {hash_claim_set(entries), build_node(entries)};
   for (const auto& [hash, node] : previous_nodes) {
     if (!own_nodes_.contains(hash)) other_nodes_[hash] = node;
+  }
+}
+
+// A host of another build needs each alert once, whichever of its claims it is listed under.
+void ClaimIndex::append_relayed_service_entries(std::vector<IndexEntry>& entries) {
+  const auto& log_entries = context_.logs.relayed.get_entries();
+  std::unordered_set<AlertKey> alert_keys;
+  for (const IndexedRecord& record : records_.relayed) {
+    const AlertKey key = compute_alert_key(
+        std::ranges::lower_bound(log_entries, record.sequence, {}, &AlertLog::Entry::sequence)
+            ->alert_id);
+    const bool is_verified = std::ranges::count(find_records(LogKind::Verified, key.high), key.low,
+                                                &IndexedRecord::key_suffix) > 0;
+    if (!is_verified && alert_keys.insert(key).second)
+      entries.push_back(
+          {{compute_relayed_service_group(record.groups.verified), record.claim_key}});
   }
 }
 

@@ -17,7 +17,7 @@ inline constexpr std::uint32_t kRelayedGroupBit = 1U << 31;
 inline constexpr std::uint32_t kProofGroupBit = 1U << 30;
 
 [[nodiscard]] std::uint32_t compute_group(LogKind log, const ServiceKeys& keys);
-// Lists the relayed claims of every build of a service a second time.
+// Lists one claim, of any build, for each alert of a service that the host only relays.
 [[nodiscard]] std::uint32_t compute_relayed_service_group(std::uint32_t verified_group);
 [[nodiscard]] std::uint32_t compute_proof_group(std::uint64_t claim_key);
 
@@ -54,6 +54,7 @@ class ClaimIndex {
 
   void update_records(LogKind log);
   void update_nodes();
+  void append_relayed_service_entries(std::vector<IndexEntry>& entries);
   // Requires sorted, distinct entries. Returns the hash.
   IndexHash build_node(std::span<const IndexEntry> entries);
 

@@ -36,6 +36,7 @@ bool Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
     partner->received_alert_keys.add_key(std::hash<AlertId>{}(record.alert_id));
     if (!chunk.is_relayed) partner->received_claim_keys.add_key(compute_claim_key(record.claim));
   }
+  if (!chunk.is_relayed && router_.is_suspended(record)) return false;
   Bytes data = std::exchange(chunk.data, {});
   if (data.size() != record.alert_bytes) {
     Download* download =

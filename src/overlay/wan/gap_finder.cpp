@@ -41,8 +41,7 @@ void GapFinder::record_answer(HostIndex owner, std::uint64_t claim_key, const Al
   answer = {alert_id, context_.current_time, answer.time >= context_.lease_close_time};
   const AlertKey alert_key = compute_alert_key(alert_id);
   if (alert_key.high == claim_key || !verdicts_.is_resolved(alert_key)) return;
-  prefers_proofs_ |= !verdicts_.is_claim_checked(claim_key) &&
-                     index_.find_records(LogKind::Verified, claim_key).empty();
+  prefers_proofs_ |= index_.find_records(LogKind::Verified, claim_key).empty();
   verdicts_.mark_claim_as_checked(claim_key);
 }
 

@@ -141,7 +141,7 @@ void Reconciler::handle_answer(HostIndex sender, std::uint64_t claim_key, const 
     gap_finder_.record_answer(sender, claim_key, alert_id);
     found->second.next_request_time = get_time();
     found->second.unanswered_count = 0;
-    if (goals == &catch_ups_ && alert_id != AlertId()) progress_time_ = get_time();
+    if (goals == &catch_ups_) progress_time_ = get_time();
     schedule_run();
   }
 }
