@@ -273,6 +273,9 @@ ServiceConfig read_service_config(TableReader& reader) {
       std::ranges::any_of(list_service_ports(service), [](const ServicePort& port) {
         return port.endpoint.address.find(':') != std::string::npos;
       });
+  service.supervisor.translates_packet_info =
+      service.guard.client_address == ClientAddressMode::Transparent &&
+      std::ranges::count(list_service_ports(service), Protocol::Udp, &ServicePort::protocol) != 0;
   if (!reader.has_errors()) {
     validate_service(reader, service);
   }

@@ -130,3 +130,10 @@ def test_upgrade_restarts_only_a_guard_that_would_refuse_the_agent(host, old_ver
     host.run_shell(f"/var/lib/dpkg/info/tocsin.postinst configure {old_version}")
     assert (host.run_shell(query).stdout != invocation_id) == is_restarted
     assert host.get_status()
+
+
+def test_redis_example_keeps_its_port_number(host):
+    host.install_example("redis")
+    host.start_unit("redis-server")
+    host.wait_until_serving()
+    assert host.run_shell("redis-cli CONFIG GET port").stdout.split() == ["port", "6379"]

@@ -96,6 +96,16 @@ static DWORD WINAPI serve_socket(void* parameter) {
   return closesocket(socket);
 }
 
+static DWORD WINAPI echo_datagrams(void* parameter) {
+  char data[64];
+  struct sockaddr peer;
+  for (int peer_bytes = sizeof peer;;) {
+    const int length = recvfrom((SOCKET)parameter, data, sizeof data, 0, &peer, &peer_bytes);
+    if (length > 0) sendto((SOCKET)parameter, data, length, 0, &peer, peer_bytes);
+  }
+  return 0;
+}
+
 int main(int argument_count, char** arguments) {
   WSADATA winsock;
   if (argument_count != 3 || WSAStartup(MAKEWORD(2, 2), &winsock) != 0) return 2;
@@ -103,6 +113,12 @@ int main(int argument_count, char** arguments) {
   const SOCKET listener = socket(AF_INET, is_tcp ? SOCK_STREAM : SOCK_DGRAM, 0);
   const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(atoi(arguments[1]))};
   if (bind(listener, (const struct sockaddr*)&address, sizeof address) != 0) return 1;
+  // With this variable it also echoes datagrams on the same port number.
+  if (getenv("ECHO_DATAGRAMS")) {
+    const SOCKET echo = socket(AF_INET, SOCK_DGRAM, 0);
+    if (bind(echo, (const struct sockaddr*)&address, sizeof address) != 0) return 1;
+    CloseHandle(CreateThread(NULL, 0, echo_datagrams, (void*)echo, 0, NULL));
+  }
   if (!is_tcp) return (int)serve_socket((void*)listener);
   listen(listener, SOMAXCONN);
   for (;;)

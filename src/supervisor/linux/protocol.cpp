@@ -39,6 +39,7 @@ void encode_settings(const SupervisorSettings& settings, wire::Settings& message
   message.set_stop_timeout_ns(settings.stop_timeout.count());
   message.set_service_port(settings.service_port);
   message.set_accepts_ipv6_clients(settings.accepts_ipv6_clients);
+  message.set_translates_packet_info(settings.translates_packet_info);
   message.set_has_stopping_predecessor(settings.has_stopping_predecessor);
   *message.mutable_replica() = encode_replica_settings(settings.replica);
 }
@@ -55,6 +56,7 @@ SupervisorSettings decode_settings(const wire::Settings& message) {
       .stop_timeout = Duration(message.stop_timeout_ns()),
       .service_port = static_cast<std::uint16_t>(message.service_port()),
       .accepts_ipv6_clients = message.accepts_ipv6_clients(),
+      .translates_packet_info = message.translates_packet_info(),
       .has_stopping_predecessor = message.has_stopping_predecessor()};
   if (message.backend_port() != 0) {
     settings.backend = {message.backend_address(),

@@ -1,6 +1,7 @@
 #include "supervisor/linux/service_launcher.h"
 
 #include <linux/seccomp.h>
+#include <netinet/in.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -63,11 +64,19 @@ Result<> check_descriptor_access(int process_id, int descriptor) {
 
 }  // namespace
 
-Result<SeccompProgram> compile_live_policy(bool translates_port) {
+Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates_packet_info) {
   using Condition = ArgumentCondition::Kind;
   SeccompPolicy policy(kAllowSyscall);
   policy.add_rules(kTraceSyscall, {SYS_execve, SYS_execveat, SYS_bind, SYS_listen});
   if (translates_port) policy.add_rule(kTraceSyscall, SYS_getsockname);
+  if (translates_packet_info) {
+    policy.add_rules(kTraceSyscall, {SYS_recvmsg, SYS_recvmmsg, SYS_sendmsg, SYS_sendmmsg});
+    for (const auto& [level, option] : {std::pair<unsigned, unsigned>(IPPROTO_IP, IP_PKTOPTIONS),
+                                        {IPPROTO_IPV6, IPV6_2292PKTOPTIONS}}) {
+      policy.add_rule(kTraceSyscall, SYS_getsockopt,
+                      {{1, Condition::MaskedEqual, level}, {2, Condition::MaskedEqual, option}});
+    }
+  }
   // Reading without consuming.
   policy.add_rule(kTraceSyscall, SYS_recvfrom, {{3, Condition::AllBitsSet, MSG_PEEK}});
   policy.add_rule(kTraceSyscall, SYS_recvmsg, {{2, Condition::AllBitsSet, MSG_PEEK}});

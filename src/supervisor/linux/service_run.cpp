@@ -39,6 +39,16 @@ bool is_input_syscall(int task_id, const Registers& registers, PrivatePort& port
   return port.is_private_socket(socket.get());
 }
 
+bool is_message_syscall(const Registers& registers) {
+  constexpr std::array<std::uint64_t, 6> kNumbers = {SYS_recvfrom, SYS_recvmsg,  SYS_recvmmsg,
+                                                     SYS_sendmsg,  SYS_sendmmsg, SYS_getsockopt};
+  return std::ranges::count(kNumbers, registers.orig_rax) != 0;
+}
+
+bool is_peek(const Registers& registers) {
+  return ((registers.orig_rax == SYS_recvmsg ? registers.rdx : registers.r10) & MSG_PEEK) != 0;
+}
+
 bool is_fatal_signal(int task_id, int signal_number) {
   constexpr std::array kSignals = {SIGSEGV, SIGBUS,  SIGILL, SIGFPE,
                                    SIGABRT, SIGTRAP, SIGSYS, SIGTERM};
@@ -205,7 +215,8 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
   }
   const bool should_stop = is_tracing_syscalls() || crash_monitor_.is_following(event.task_id) ||
                            timeout_keeper_.is_following(event.task_id) ||
-                           transfer_keeper_.is_following(event.task_id);
+                           transfer_keeper_.is_following(event.task_id) ||
+                           (packet_info_ && packet_info_->is_following(event.task_id));
   resume_transparently(resumed_event,
                        should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
 }
@@ -234,6 +245,7 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
   const bool has_hit_filter = filters_.remove_process(event.task_id);
   const bool has_faulted = crash_monitor_.remove_process(event.task_id) || has_hit_filter;
   exec_calls_by_task_.erase(event.task_id);
+  if (packet_info_) packet_info_->remove_task(event.task_id);
   const bool is_main = event.task_id == processes_.get_main_id();
   const std::optional<ProcessEnd> end =
       is_init ? ProcessEnd{event} : processes_.observe_termination(event, has_faulted);
@@ -353,9 +365,11 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
     const bool has_changed =
         recorder_.record_library(task_id, static_cast<int>(registers.r8), !is_ready_);
     if (has_changed && is_ready_) schedule_build_report();
-  } else if (registers.orig_rax == SYS_recvfrom || registers.orig_rax == SYS_recvmsg ||
-             registers.orig_rax == SYS_recvmmsg) {
-    has_peeked_ = has_peeked_ || is_input_syscall(task_id, registers, port_);
+  } else if (is_message_syscall(registers)) {
+    has_peeked_ =
+        has_peeked_ || (is_peek(registers) && is_input_syscall(task_id, registers, port_));
+    if (packet_info_ && registers.orig_rax != SYS_recvfrom)
+      packet_info_->observe_call(task_id, registers);
   } else if (auto call = read_exec_call(task_id, registers)) {
     if (!is_ready_) return recorder_.record_exec_call(task_id, *call);
     exec_calls_by_task_[task_id] = {read_task_link(task_id, "exe"), call->path, call->arguments};
@@ -404,6 +418,7 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
 
 void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   crash_monitor_.observe_syscall_stop(task_id, registers);
+  if (packet_info_) packet_info_->observe_syscall_stop(task_id, registers);
   if (!is_tracing_syscalls()) return;
   ++syscall_stop_count_;
   if (!is_ready_ && recorder_.is_complete()) return report_build();  // listen has returned.

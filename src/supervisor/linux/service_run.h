@@ -12,6 +12,7 @@
 #include "supervisor/linux/build_recorder.h"
 #include "supervisor/linux/crash_monitor.h"
 #include "supervisor/linux/live_filters.h"
+#include "supervisor/linux/packet_info_translator.h"
 #include "supervisor/linux/protocol.h"
 #include "supervisor/linux/reload_signals.h"
 #include "supervisor/linux/service_launcher.h"
@@ -50,6 +51,8 @@ class ServiceRun {
   [[nodiscard]] Duration get_poll_timeout() const;
   void apply_settings(const ReplicaSettings& settings);
   void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
+  // For a service that was launched with translates_packet_info.
+  void translate_packet_info() { packet_info_.emplace(port_); }
   void forward_signal(const ReceivedSignal& signal);
   // See ServiceProcesses. The run then lasts until no process is left.
   void begin_termination(bool is_signalled);
@@ -109,6 +112,7 @@ class ServiceRun {
   CrashMonitor crash_monitor_;
   TimeoutKeeper timeout_keeper_;
   TransferKeeper transfer_keeper_;
+  std::optional<PacketInfoTranslator> packet_info_;
   LiveFilters filters_{task_ids_, report_event_};
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.

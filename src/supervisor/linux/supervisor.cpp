@@ -264,6 +264,7 @@ class Supervisor {
     ServiceLaunch launch{{spec.program, substitute_port(spec.arguments, service_port),
                           substitute_port(spec.environment, service_port)},
                          spec.working_directory};
+    launch.translates_packet_info = settings.translates_packet_info;
     launch.translates_port =
         service_port != endpoint.port ||
         std::ranges::any_of(settings.replica.extra_listeners, &PrivateListener::service_port);
@@ -280,7 +281,8 @@ class Supervisor {
     if (std::exchange(previous_launch_, launch) != launch || !recorder.is_complete())
       idle_init.reset();
     TOCSIN_ASSIGN_OR_RETURN(launched, idle_init ? idle_init->relaunch_service()
-                                                : compile_live_policy(launch.translates_port)
+                                                : compile_live_policy(launch.translates_port,
+                                                                      launch.translates_packet_info)
                                                       .and_then([&](const SeccompProgram& policy) {
                                                         return launch_service(launch, policy);
                                                       }));
@@ -288,6 +290,7 @@ class Supervisor {
     if (settings.accepts_ipv6_clients) port.accept_ipv6_clients();
     run_.emplace(std::move(launched), is_isolated_, std::move(port), std::move(recorder), hasher_,
                  build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
+    if (launch.translates_packet_info) run_->translate_packet_info();
     run_->set_filters(filter_update_);
     return {};
   }

@@ -53,10 +53,10 @@ ServiceRun::ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec,
                        std::function<void(ServiceEvent)> on_event)
     : spec_(std::move(spec)),
       on_event_(std::move(on_event)),
-      hooks_(
-          debugger_.get_process(), debugger_.get_breakpoints(),
-          {spec_.protocol, spec_.fixed_port != 0 ? spec_.fixed_port : private_port, private_port},
-          std::bind_front(&ServiceRun::handle_exec, this)),
+      hooks_(debugger_.get_process(), debugger_.get_breakpoints(),
+             {spec_.protocol, spec_.fixed_port != 0 ? spec_.fixed_port : private_port, private_port,
+              /*is_live=*/true},
+             std::bind_front(&ServiceRun::handle_exec, this)),
       enforcer_(debugger_, EnforcementMode::Live, read_configuration_texts(spec_),
                 [this](const ExecutionFilterHit& hit) {
                   is_ending_ |= hit.action == HitAction::EndedProcess;

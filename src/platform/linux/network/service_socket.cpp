@@ -67,14 +67,26 @@ Bytes read_socket_name(int socket) {
   return Bytes(view_address(address).substr(0, length));
 }
 
-Bytes find_public_socket_name(int socket) {
-  sockaddr_storage peer{};
-  auto* const address = reinterpret_cast<sockaddr*>(&peer);
-  socklen_t length = sizeof(peer);
-  if (getpeername(socket, address, &length) != 0) return read_socket_name(socket);
+Bytes read_peer_name(int socket) {
+  sockaddr_storage address{};
+  socklen_t length = sizeof(address);
+  if (getpeername(socket, reinterpret_cast<sockaddr*>(&address), &length) != 0) return {};
+  return Bytes(view_address(address).substr(0, length));
+}
+
+Bytes find_route_source(ByteView peer) {
+  if (peer.empty()) return {};
+  sockaddr_storage address{};
+  const std::size_t length = peer.copy(reinterpret_cast<char*>(&address), sizeof(address));
   // Connecting a UDP socket only looks up the route.
-  const FileDescriptor probe(::socket(peer.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return read_socket_name(connect(probe.get(), address, length) == 0 ? probe.get() : socket);
+  const FileDescriptor probe(socket(address.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (connect(probe.get(), reinterpret_cast<sockaddr*>(&address), length) != 0) return {};
+  return read_socket_name(probe.get());
+}
+
+Bytes find_public_socket_name(int socket) {
+  const Bytes source = find_route_source(read_peer_name(socket));
+  return source.empty() ? read_socket_name(socket) : source;
 }
 
 std::optional<Endpoint> get_bound_endpoint(int socket) {

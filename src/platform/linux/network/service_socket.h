@@ -18,6 +18,10 @@ namespace tocsin {
 [[nodiscard]] bool is_ipv6_only_socket(int socket);
 // Returns the result of getsockname, or nothing.
 [[nodiscard]] Bytes read_socket_name(int socket);
+// Returns the result of getpeername, or nothing.
+[[nodiscard]] Bytes read_peer_name(int socket);
+// Returns this host's socket address on the route to `peer`, or nothing. The port is unspecified.
+[[nodiscard]] Bytes find_route_source(ByteView peer);
 // Like read_socket_name, but with this host's address on the route to the socket's peer, if it has
 // one. The port is unspecified.
 [[nodiscard]] Bytes find_public_socket_name(int socket);

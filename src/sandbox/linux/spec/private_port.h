@@ -39,6 +39,11 @@ class PrivatePort {
   [[nodiscard]] bool is_private_socket(int socket) {
     return find_bound_listener(socket) != nullptr;
   }
+  // The port that the service has asked for, or 0 if the socket is not private.
+  [[nodiscard]] std::uint16_t find_service_port(int socket) {
+    const Listener* const listener = find_bound_listener(socket);
+    return listener != nullptr ? listener->service_port : 0;
+  }
   [[nodiscard]] bool is_first_listener_socket(int socket) {
     return find_bound_listener(socket) == &listeners_.front();
   }

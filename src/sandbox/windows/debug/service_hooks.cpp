@@ -32,22 +32,59 @@ Result<> ServiceHooks::add_hooks(const LoadedModule& module) {
   if (module.name == "kernelbase.dll")
     return add_hook("CreateProcessInternalW", &ServiceHooks::handle_process_creation);
   if (module.name != "ws2_32.dll") return {};
+  const std::optional<std::uint32_t> offset = module.image->find_export("getsockopt");
+  if (!offset) return make_error("{} does not export getsockopt", module.name);
+  getsockopt_address_ = module.base + *offset;
   TOCSIN_RETURN_IF_ERROR(add_hook("bind", &ServiceHooks::handle_bind));
   return add_hook("listen", &ServiceHooks::handle_listen);
 }
 
+// Only the service can ask for the type of its socket. The thread does so, and enters bind again
+// with the type, or 0, in R9.
+void ServiceHooks::query_socket_type(StoppedThread& thread) {
+  using namespace std::string_literals;
+  const auto load_rax = [](std::uint64_t value) {
+    return "\x48\xb8"s.append(reinterpret_cast<const char*>(&value), sizeof(value));
+  };
+  const Bytes code =
+      "\x51\x52\x41\x50"              // push rcx; push rdx; push r8
+      "\x48\x83\xec\x40"              // sub rsp, 0x40
+      "\xba\xff\xff\x00\x00"          // mov edx, SOL_SOCKET
+      "\x41\xb8\x08\x10\x00\x00"      // mov r8d, SO_TYPE
+      "\x4c\x8d\x4c\x24\x30"          // lea r9, [rsp + 0x30]
+      "\x41\xc7\x01\x00\x00\x00\x00"  // mov dword [r9], 0
+      "\x48\x8d\x44\x24\x38"          // lea rax, [rsp + 0x38]
+      "\xc7\x00\x04\x00\x00\x00"      // mov dword [rax], 4
+      "\x48\x89\x44\x24\x20"s +       // mov [rsp + 0x20], rax
+      load_rax(getsockopt_address_) +
+      "\xff\xd0"              // call rax
+      "\x44\x8b\x4c\x24\x30"  // mov r9d, [rsp + 0x30]
+      "\x48\x83\xc4\x40"      // add rsp, 0x40
+      "\x41\x58\x5a\x59" +    // pop r8; pop rdx; pop rcx
+      load_rax(thread.registers.Rip) +
+      "\xff\xe0";  // jmp rax
+  querying_thread_ids_.insert(thread.id);
+  thread.registers.Rip = process_.add_constant(code);
+}
+
 void ServiceHooks::handle_bind(StoppedThread& thread) {
+  const bool has_socket_type = querying_thread_ids_.erase(thread.id) != 0;
   SocketAddress address;
   process_.read_memory(thread.registers.Rdx, address.capacity())
       .copy(reinterpret_cast<char*>(address.data()), address.capacity());
   const int family = address.data()->sa_family;
   if ((family != AF_INET && family != AF_INET6) || address.port() != mapping_.requested_port)
     return;
+  if (!has_socket_type) return query_socket_type(thread);
+  const bool has_other_protocol =
+      thread.registers.R9 == DWORD64(mapping_.protocol == Protocol::Tcp ? SOCK_DGRAM : SOCK_STREAM);
+  if (has_other_protocol && mapping_.is_live) return;
   if (!address.address().is_loopback())
     address.address(asio::ip::make_address(family == AF_INET ? "127.0.0.1" : "::1"));
   address.port(mapping_.private_port);
   thread.registers.Rdx =
       process_.add_constant({reinterpret_cast<const char*>(address.data()), address.size()});
+  if (has_other_protocol) return;
   endpoints_by_socket_[thread.registers.Rcx] = to_endpoint(address);
   if (mapping_.protocol == Protocol::Udp) handle_listen(thread);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/endpoint.h"
 #include "common/session.h"
 #include "sandbox/replay_outcome.h"
@@ -11,6 +13,8 @@ struct PortMapping {
   Protocol protocol = Protocol::Tcp;
   std::uint16_t requested_port = 0;  // What the service binds.
   std::uint16_t private_port = 0;    // What it gets.
+  // A socket of the other protocol stays where it is. A replica's must not take that public port.
+  bool is_live = false;
 };
 
 // The breakpoints in system libraries that a live service and its replicas have in common. They
@@ -33,6 +37,7 @@ class ServiceHooks {
 
  private:
   void handle_bind(StoppedThread& thread);
+  void query_socket_type(StoppedThread& thread);
   void handle_listen(const StoppedThread& thread);
   void handle_process_creation(StoppedThread& thread);
 
@@ -42,6 +47,8 @@ class ServiceHooks {
   ExecHandler on_exec_;
   std::map<std::uint64_t, Endpoint> endpoints_by_socket_;
   std::optional<Endpoint> endpoint_;
+  std::uint64_t getsockopt_address_ = 0;
+  std::set<DWORD> querying_thread_ids_;
 };
 
 // Converts the arguments of CreateProcess. The script of `cmd /c` stays one argument.

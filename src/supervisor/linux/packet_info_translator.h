@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "common/time.h"
+#include "platform/linux/network/local_addresses.h"
+#include "sandbox/linux/spec/private_port.h"
+
+namespace tocsin {
+
+// Behind a transparent guard every packet arrives at a loopback address, so a service that selects
+// its clients by IP_PKTINFO or IPV6_PKTINFO would admit all of them or none. This class shows it
+// the address and interface of the route to the client instead, as getsockname does, and gives its
+// replies the private address again.
+class PacketInfoTranslator {
+ public:
+  // `port` must outlive this object.
+  explicit PacketInfoTranslator(PrivatePort& port) : port_(port) {}
+
+  // At a Seccomp stop of recvmsg, recvmmsg, sendmsg, sendmmsg or getsockopt.
+  void observe_call(int task_id, const Registers& registers);
+  void observe_syscall_stop(int task_id, const Registers& registers);
+  void remove_task(int task_id) { peers_by_task_.erase(task_id); }
+  // True while the task must stop at the exit of its call.
+  [[nodiscard]] bool is_following(int task_id) const { return peers_by_task_.contains(task_id); }
+
+ private:
+  void translate_input(int task_id, std::uint64_t control_address, std::size_t control_bytes,
+                       ByteView peer);
+
+  PrivatePort& port_;
+  std::map<int, Bytes> peers_by_task_;  // The socket's peer, if it is connected.
+  std::vector<LocalAddress> local_addresses_;
+  TimePoint refresh_time_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,20 @@
+"""Guarding a port moves only the service's socket of that protocol."""
+
+from harness.cluster import wait_until
+from tests.windows.test_main_job import SERVICE
+from tests.windows.wine import exchange
+
+
+def test_udp_socket_keeps_the_number_of_a_guarded_tcp_port(cluster):
+    host = cluster.hosts[0]
+    host.add_service(
+        name="fixture",
+        listen=host.listen,
+        command=[SERVICE, str(host.port), "tcp"],
+        service_port=host.port,
+        environment=["ECHO_DATAGRAMS=1"],
+    )
+    cluster.start()
+    assert exchange(host, b"P\n") == b"0\n"
+    assert exchange(host, b"parcel", "udp") == b"parcel"
+    wait_until(lambda: host.get_service_status()["can_verify"])
