@@ -21,6 +21,9 @@ inline constexpr std::size_t kMaxExecutionFilterTextBytes = 512;
 inline constexpr std::string_view kMissingCodeFailure = "the build does not have the code at ";
 inline constexpr std::string_view kFunctionLimitFailure = "max_function_count=";
 
+inline constexpr std::string_view kRefusedProbeLimitation =
+    "its checks refused the service's own start or its probe_request in a replica";
+
 // The values are stored. A kind applies to the whole function at the check's location, unless it
 // names one instruction.
 enum class CheckKind : std::uint8_t {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <cctype>
+#include <bit>
 #include <filesystem>
 #include <set>
 #include <span>
@@ -23,32 +23,40 @@ constexpr std::size_t kMaxProgramCount = 256;
 constexpr std::size_t kMaxFileNameBytes = 255;
 constexpr std::size_t kVectorBytes = 16;
 
-bool is_alphanumeric(char character) { return std::isalnum(static_cast<unsigned char>(character)); }
+constexpr std::array<string_view, 2> kTemporaryDirectories = {"/tmp/", "/var/tmp/"};
+// Their symbolic links lead to every other directory.
+constexpr std::array<string_view, 2> kPseudoDirectories = {"/proc/", "/dev/"};
 
-bool is_name_character(char character) {
-  return is_alphanumeric(character) || string_view("_-.+").find(character) != string_view::npos;
-}
-
-// Other bytes next to a match show that it is binary data.
-bool is_delimiter(char character) {
-  return character == '\0' || character == '\n' || character == '\t' || character == '\r' ||
-         (character >= ' ' && character <= '~' && !is_name_character(character));
-}
-
-// Whether the section holds `word`, and not as part of a longer name.
-bool contains_word(const ServiceConstants::Section& section, string_view word) {
-  const auto& [text, is_referenced] = section;
-  for (std::size_t index = text.find(word); index != string_view::npos && !word.empty();
-       index = text.find(word, index + 1)) {
-    const std::size_t end = index + word.size();
-    if (end < text.size() && !is_delimiter(text[end])) continue;
-    // The linker stores a string as the tail of a longer one if it can.
-    if (index == 0 || is_delimiter(text[index - 1]) || !is_name_character(word.front()) ||
-        (is_referenced && word.size() > 1 && is_referenced(index))) {
-      return true;
-    }
+bool contains_in_order(string_view script, const FunctionLiterals& literals) {
+  std::size_t index = 0;
+  for (const string_view literal : literals) {
+    if ((index = script.find(literal, index)) == string_view::npos) return false;
+    index += literal.size();
   }
-  return false;
+  return script.ends_with(literals.back());
+}
+
+// Appends the parts of `text` between its printf conversions.
+void append_format_literals(string_view text, FunctionLiterals& literals) {
+  for (std::size_t index = 0; (index = text.find('%')) != string_view::npos;) {
+    literals.push_back(text.substr(0, index));
+    const std::size_t last_index = text.find_first_of("diouxXeEfFgGaAcspnm%", index + 1);
+    text.remove_prefix(std::min(last_index, text.size() - 1) + 1);
+    if (text == ";") return;  // It ends a record, not a command that another one follows.
+  }
+  literals.push_back(text);
+}
+
+// Returns the number of bytes in the first character, or 0 if it is not text.
+std::size_t measure_character(ByteView bytes) {
+  const char first = bytes.front();
+  const std::size_t length = std::countl_one(static_cast<std::uint8_t>(first));
+  if (length == 0)
+    return (first >= ' ' && first <= '~') || first == '\n' || first == '\r' || first == '\t';
+  const auto is_continuation = [](char byte) { return (byte & 0xc0) == 0x80; };
+  const bool is_valid = length >= 2 && length <= std::min<std::size_t>(4, bytes.size()) &&
+                        std::ranges::all_of(bytes.substr(1, length - 1), is_continuation);
+  return is_valid ? length : 0;
 }
 
 // The text that the service could have used for one call.
@@ -59,15 +67,19 @@ class ServiceText {
 
   // Whether a constant or the configuration holds `word`.
   [[nodiscard]] bool has_word(string_view word) const {
-    return std::ranges::any_of(constants_.sections,
-                               [&](const auto& section) { return contains_word(section, word); });
+    return contains_word(constants_.sections, word);
   }
+  [[nodiscard]] bool has_prefix(string_view prefix) const {
+    return contains_prefix(constants_.sections, prefix);
+  }
+  [[nodiscard]] string_view get_working_directory() const { return constants_.working_directory; }
 
   bool has_data_word(string_view word) {
     if (!constants_.read_data_files || word.size() < 2) return false;
     if (!data_texts_) data_texts_ = constants_.read_data_files();
-    return std::ranges::any_of(*data_texts_,
-                               [&](const Bytes& text) { return contains_word({text}, word); });
+    return std::ranges::any_of(*data_texts_, [&](const Bytes& text) {
+      return contains_word(std::array{ConstantSection{text}}, word);
+    });
   }
 
   // Whether the byte of the call is part of a literal that the calling functions use.
@@ -81,26 +93,28 @@ class ServiceText {
   const std::vector<Origin>& get_origins() {
     if (!origins_.empty()) return origins_;
     origins_.resize(flat_call_.size());
-    const std::vector<FunctionLiterals> functions = constants_.list_literals();
-    // A client cannot change which function starts the script.
-    const auto starts_script = [this](const FunctionLiterals& literals) {
-      return std::ranges::any_of(literals, [this](string_view literal) {
-        return literal.size() > 1 && script_.starts_with(literal);
-      });
-    };
-    const bool is_start_known = std::ranges::any_of(functions, starts_script);
+    const std::vector<FunctionLiterals> functions = constants_.list_literals(script_);
+    const bool is_start_known = std::ranges::any_of(
+        functions, [this](const auto& literals) { return starts_script(literals, script_); });
     for (const FunctionLiterals& literals : functions) {
-      const bool builds_script = !is_start_known || starts_script(literals);
+      const bool builds_script = !is_start_known || starts_script(literals, script_);
       for (const string_view literal : literals) mark_literal(literal, builds_script);
+    }
+    // The function that formats a command may have returned long before, as with a job queue.
+    for (const string_view format : list_format_strings(constants_.sections)) {
+      FunctionLiterals literals;
+      append_format_literals(format, literals);
+      const bool is_candidate = literals.front().empty()
+                                    ? !is_start_known && has_spaced_operator(format)
+                                    : starts_script({literals.front()}, script_);
+      if (!is_candidate || !contains_in_order(script_, literals)) continue;
+      for (const string_view literal : literals) mark_literal(literal, /*builds_script=*/true);
     }
     return origins_;
   }
 
   void mark_literal(string_view literal, bool builds_script) {
-    const bool is_for_shell =
-        builds_script || std::ranges::any_of(kSpacedOperators, [&](string_view text) {
-          return literal.find(text) != string_view::npos;
-        });
+    const bool is_for_shell = builds_script || has_spaced_operator(literal);
     // Most messages end with a newline, and no command that is continued does.
     literal = literal.substr(0, literal.find_last_not_of("\r\n") + 1);
     for (std::size_t index = flat_call_.find(literal);
@@ -120,26 +134,87 @@ class ServiceText {
   std::optional<std::vector<Bytes>> data_texts_;
 };
 
+// Removes ".", ".." and repeated separators. Text after the last separator stays as it is.
+std::string normalize_prefix(string_view prefix, string_view working_directory) {
+  if (prefix.find_first_of(kSeparators) == string_view::npos) return std::string(prefix);
+  const std::string path = is_path_separator(prefix.front()) || working_directory.empty()
+                               ? std::string(prefix)
+                               : fmt::format("{}/{}", working_directory, prefix);
+  std::string normal = is_path_separator(path.front()) ? "/" : "./";
+  string_view rest = path;
+  for (std::size_t index = 0; (index = rest.find_first_of(kSeparators)) != string_view::npos;
+       rest.remove_prefix(index + 1)) {
+    const string_view component = rest.substr(0, index);
+    if (component == "..") {
+      if (normal.size() > 2) normal.resize(normal.rfind('/', normal.size() - 2) + 1);
+    } else if (!component.empty() && component != ".") {
+      normal.append(component).push_back('/');
+    }
+  }
+  return normal.append(rest);
+}
+
+// Whether the first `end` bytes of the path leave a client only programs that the service provides.
+bool is_confining_prefix(string_view path, std::size_t end, string_view working_directory,
+                         const CallPolicy& policy) {
+  const string_view prefix = path.substr(0, end);
+  const string_view rest = path.substr(end);
+  const std::string normal = normalize_prefix(prefix, working_directory);
+  const auto is_shared = [&](string_view directory) { return directory.starts_with(normal); };
+  const auto is_pseudo = [&](string_view directory) { return normal.starts_with(directory); };
+  if (std::ranges::any_of(kTemporaryDirectories, is_shared) ||
+      is_program_chosen_by_client(normal + std::string(rest), normal.size(), policy)) {
+    return false;
+  }
+  if (rest.find_first_of(kSeparators) == string_view::npos) return true;
+  // The prefix may end inside a "..".
+  const string_view components = path.substr(prefix.find_last_of(kSeparators) + 1);
+  return std::ranges::any_of(prefix, is_alphanumeric) &&
+         std::ranges::none_of(kPseudoDirectories, is_pseudo) &&
+         components.find("../") == string_view::npos &&
+         components.find("..\\") == string_view::npos;
+}
+
+bool is_literal_range(const SourceText& name, std::size_t begin, std::size_t end,
+                      ServiceText& text) {
+  return std::ranges::all_of(std::span(name.offsets).subspan(begin, end - begin),
+                             [&](std::size_t offset) { return text.is_literal(offset); });
+}
+
+// Whether the service supplies the first `end` bytes of the name.
+bool is_own_prefix(const SourceText& name, std::size_t end, ServiceText& text) {
+  const string_view prefix = string_view(name.text).substr(0, end);
+  const auto is_own_from = [&](std::size_t begin) {
+    return text.has_prefix(prefix.substr(begin)) ||
+           (!is_alphanumeric(prefix.back()) && is_literal_range(name, begin, end, text));
+  };
+  if (is_own_from(0)) return true;
+  // A directory that the service merely knows, such as HOME, needs a component of its own below it.
+  const std::size_t index = prefix.find_last_of(kSeparators, end - 2);
+  return index != string_view::npos && index > 1 &&
+         std::ranges::any_of(prefix.substr(index), is_alphanumeric) &&
+         (is_own_from(index) || is_own_from(index + 1)) && text.has_word(prefix.substr(0, index));
+}
+
 // A name is the service's own if its file name is, or a prefix that confines it, as "report-" does.
 bool is_named_by_service(const SourceText& name, ServiceText& text, const CallPolicy& policy) {
   const string_view path = name.text;
-  const auto is_own_range = [&](std::size_t begin, std::size_t end) {
-    return (end - begin > 1 && text.has_word(path.substr(begin, end - begin))) ||
-           std::ranges::all_of(std::span(name.offsets).subspan(begin, end - begin),
-                               [&](std::size_t offset) { return text.is_literal(offset); });
-  };
   const std::size_t file_name_index = path.find_last_of(kSeparators) + 1;
-  if (file_name_index < path.size() && is_own_range(file_name_index, path.size())) return true;
+  const string_view file_name = path.substr(file_name_index);
+  if ((file_name.size() > 1 && text.has_word(file_name)) ||
+      (!file_name.empty() && is_literal_range(name, file_name_index, path.size(), text))) {
+    return true;
+  }
   for (std::size_t end = 2; end < std::min<std::size_t>(path.size(), kMaxFileNameBytes); ++end) {
-    if (is_alphanumeric(path[end - 1]) || is_program_chosen_by_client(path, end, policy)) continue;
-    if (is_own_range(0, end) || (path[end - 1] == '/' && is_own_range(0, end - 1))) return true;
+    if (is_confining_prefix(path, end, text.get_working_directory(), policy) &&
+        is_own_prefix(name, end, text)) {
+      return true;
+    }
   }
   // A name that a format such as "stage%d" has computed.
   const std::size_t number_index = path.find_last_not_of("0123456789") + 1;
-  const auto is_literal = [&](std::size_t offset) { return text.is_literal(offset); };
   return (number_index > file_name_index + 1 &&
-          std::ranges::all_of(std::span(name.offsets).first(number_index).subspan(file_name_index),
-                              is_literal)) ||
+          is_literal_range(name, file_name_index, number_index, text)) ||
          text.has_data_word(path);
 }
 
@@ -194,25 +269,30 @@ bool has_foreign_program(const ObservedExec& call, const ServiceConstants& const
   });
 }
 
-string_view get_text_prefix(ByteView bytes) {
-  const auto* const end = std::ranges::find_if(bytes, [](char byte) {
-    return (byte < ' ' || byte > '~') && byte != '\n' && byte != '\r' && byte != '\t';
+bool starts_script(const FunctionLiterals& literals, string_view script) {
+  return std::ranges::any_of(literals, [&](string_view literal) {
+    return literal.size() > 1 && script.starts_with(literal);
   });
-  return {bytes.begin(), end};
+}
+
+bool has_spaced_operator(string_view literal) {
+  return std::ranges::any_of(
+      kSpacedOperators, [&](string_view text) { return literal.find(text) != string_view::npos; });
+}
+
+string_view get_text_prefix(ByteView bytes) {
+  std::size_t end = 0;
+  while (end < bytes.size() && measure_character(bytes.substr(end)) != 0)
+    end += measure_character(bytes.substr(end));
+  return bytes.substr(0, end);
 }
 
 void append_string_literals(ByteView bytes, FunctionLiterals& literals) {
-  string_view text = get_text_prefix(bytes);
+  const string_view text = get_text_prefix(bytes);
   // A vector constant has no terminator, and any other text without one is binary data.
   if (text.size() >= kVectorBytes) literals.push_back(text.substr(0, kVectorBytes));
   if (text.size() < bytes.size() && bytes[text.size()] != '\0') return;
-  for (std::size_t index = 0; (index = text.find('%')) != string_view::npos;) {
-    literals.push_back(text.substr(0, index));
-    const std::size_t last_index = text.find_first_of("diouxXeEfFgGaAcspnm%", index + 1);
-    text.remove_prefix(std::min(last_index, text.size() - 1) + 1);
-    if (text == ";") return;  // It ends a record, not a command that another one follows.
-  }
-  literals.push_back(text);
+  append_format_literals(text, literals);
 }
 
 }  // namespace tocsin

@@ -34,12 +34,11 @@ Bytes generate_matching_input(const SpecificFilter& filter) {
 Filter make_proof_filter(Replayer& replayer, const ReplayScript& script, Proof proof) {
   complete_violation(replayer, script, proof);
   Filter filter = make_script_filter(proof.bug, script);
-  filter.execution =
-      replayer.get_backend()
-          .derive_execution_filter(
-              proof.violation,
-              proof.is_traced && !proof.challenge.messages.empty() ? proof.challenge : script)
-          .value_or(ExecutionFilter());
+  // The sender chooses the values of `script`, and may choose ones that the checks must accept.
+  const ReplayScript& exploit = proof.challenge.messages.empty() ? script : proof.challenge;
+  filter.execution = replayer.get_backend()
+                         .derive_execution_filter(proof.violation, exploit)
+                         .value_or(ExecutionFilter());
   filter.can_block = !proof.depends_on_end_of_input;
   if (const auto& write = proof.violation.write) {
     const auto caller = std::ranges::find_if_not(write->call_stack, &CallFrame::is_runtime_library);

@@ -55,8 +55,8 @@ bool run_module(ByteView input) {
     std::ignore = image->is_address_taken(location.offset);
     std::ignore = list_local_callees(*image, location.offset);
     std::ignore = list_tail_calls(*image, location.offset);
-    std::ignore =
-        list_string_literals(*images, std::array{CodeAddress{kModule, location.offset + 1}});
+    std::ignore = list_string_literals(
+        *images, std::array{CodeAddress{kModule, location.offset + 1}}, "echo a");
     has_patch |= plan_all_checks(images, location);
   }
   return has_patch;

@@ -115,7 +115,7 @@ bool run_exec_call(ByteView input) {
   for (const Bytes& part : parts) append_string_literals(part, literals);
   std::ignore = has_foreign_program(
       {.path = parts[0], .arguments = arguments},
-      {{{parts[0]}}, [&] { return std::vector<FunctionLiterals>{literals}; }}, {});
+      {{{parts[0]}}, [&](ByteView) { return std::vector<FunctionLiterals>{literals}; }}, {});
   return !get_exec_signature(parts[0], arguments).empty();
 }
 

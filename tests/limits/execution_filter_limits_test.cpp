@@ -79,7 +79,7 @@ TEST(ExecutionFilterLimitTest, refuses_640_checks_and_5120_bytes_of_text) {
 // Every program is the service's own, so only their number can end the classification early.
 TEST(ExecutionFilterLimitTest, classifies_scripts_of_32_kib_with_250_and_2560_programs) {
   const ResourceCap cap(32);
-  const ServiceConstants constants{{{"lp"}}, [] {
+  const ServiceConstants constants{{{"lp"}}, [](ByteView) {
                                      return std::vector<FunctionLiterals>{{"lp ", ";"}};
                                    }};
   for (const std::size_t program_count : {250, 2560}) {

@@ -30,7 +30,8 @@ class Trial final : public StopHandler {
       }
       handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, images_, *tasks_);
     }
-    if (event.kind == TaskEventKind::Signal && event.value == SIGTRAP) record_target(event.task_id);
+    if (event.kind == TaskEventKind::Signal && event.value == SIGTRAP)
+      record_request(event.task_id);
     return handler_->handle_event(event);
   }
 
@@ -54,21 +55,30 @@ class Trial final : public StopHandler {
   }
 
   // Returns why the filter does not cover its bug, or an empty string.
-  [[nodiscard]] std::string find_limitation(ReplayEnd end) const {
+  [[nodiscard]] std::string find_limitation(const ReplayOutcome& outcome) const {
     if (!handler_) return "the trial did not run";
     const auto& failures = handler_->get_enforcer().get_failures();
     if (!failures.empty()) return failures.begin()->second;
-    if (handler_->get_hit() || end == ReplayEnd::HardeningAbort) return {};
+    if (has_hit() || outcome.end == ReplayEnd::HardeningAbort) return {};
+    // The check has judged the violation, and the sender has chosen a program or target of the
+    // service itself. Every other choice would have been refused, so the check fits the bug.
+    const bool has_accepted_target = violation_.type == ViolationType::ExecutionControl &&
+                                     !targets_.empty() && outcome.signal_number == 0;
+    if (handler_->has_accepted_call() || has_accepted_target) return {};
     return "its checks did not stop the exploit in a replica";
   }
 
+  [[nodiscard]] bool has_hit() const { return handler_ && handler_->get_hit(); }
+  // Whether a check has judged a frame from the service's start.
+  [[nodiscard]] bool has_adopted_frame() const { return has_adopted_frame_; }
+
  private:
-  void record_target(int task_id) {
+  void record_request(int task_id) {
     const Registers registers = read_registers(task_id).value_or(Registers{});
-    if (static_cast<runtime::Request>(registers.rdi) == runtime::Request::VerifyTarget &&
-        targets_.size() < kMaxExecutionCheckCount) {
+    const auto request = static_cast<runtime::Request>(registers.rdi);
+    has_adopted_frame_ |= request == runtime::Request::AdoptFrame;
+    if (request == runtime::Request::VerifyTarget && targets_.size() < kMaxExecutionCheckCount)
       targets_.push_back(ModuleMap(task_id).to_code_address(registers.rcx));
-    }
   }
 
   [[nodiscard]] bool is_code_present(int task_id) const {
@@ -86,6 +96,7 @@ class Trial final : public StopHandler {
   const TaskTable* tasks_ = nullptr;
   std::optional<ExecutionFilterHandler> handler_;
   std::vector<CodeAddress> targets_;
+  bool has_adopted_frame_ = false;
 };
 
 ExecutionFilter make_empty_filter(std::string_view limitation) {
@@ -100,24 +111,41 @@ bool has_unchecked_store(const ExecutionCheck& check, BuildImages& images) {
   return fragment && std::ranges::any_of(*fragment, &Instruction::has_unsupported_store);
 }
 
+// Whether the checks stop a run of probe_request, or of no input, that is harmless without them.
+Result<bool> refuses_probe(const Violation& violation, const std::shared_ptr<BuildImages>& images,
+                           ExecutionFilter filter, const TrialSetup& setup) {
+  const ReplayScript probe{{Bytes(setup.probe_request)}};
+  Trial trial(violation, images, filter);
+  TOCSIN_RETURN_IF_ERROR(setup.run_trial(probe, &trial));
+  if (!trial.has_hit()) return false;
+  TOCSIN_ASSIGN_OR_RETURN(outcome, setup.run_trial(probe, nullptr));
+  return outcome.signal_number == 0;
+}
+
 Result<ExecutionFilter> select_and_try_checks(const Violation& violation,
                                               const std::shared_ptr<BuildImages>& images,
-                                              const TrialRunner& run_trial) {
+                                              const TrialSetup& setup) {
   auto checks = select_checks(violation, *images);
   if (!checks) return make_empty_filter(checks.error().message);
   ExecutionFilter filter{std::move(*checks)};
+  bool needs_probe = !setup.probe_request.empty();
   for (int trial_count = 1;; ++trial_count) {
     Trial trial(violation, images, filter);
-    TOCSIN_ASSIGN_OR_RETURN(outcome, run_trial(trial));
+    TOCSIN_ASSIGN_OR_RETURN(outcome, setup.run_trial(setup.exploit, &trial));
     if (outcome.end == ReplayEnd::Timeout) {
       return make_error("the trial of the execution filter reached {}", outcome.detail);
     }
-    const std::string limitation = trial.find_limitation(outcome.end);
+    const std::string limitation = trial.find_limitation(outcome);
+    needs_probe |= trial.has_adopted_frame();
     if (limitation.empty()) break;
     if (trial_count == kMaxTrialCount || !trial.add_tail_call_checks())
       return make_empty_filter(limitation);
   }
   add_function_signatures(*images, filter);
+  if (needs_probe) {
+    TOCSIN_ASSIGN_OR_RETURN(is_refused, refuses_probe(violation, images, filter, setup));
+    if (is_refused) return make_empty_filter(kRefusedProbeLimitation);
+  }
   for (const ExecutionCheck& check : filter.checks) {
     if (!has_unchecked_store(check, *images)) continue;
     filter.limitation = "a checked function has a store that no template fits";
@@ -130,8 +158,8 @@ Result<ExecutionFilter> select_and_try_checks(const Violation& violation,
 
 Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
                                                 const std::shared_ptr<BuildImages>& images,
-                                                const TrialRunner& run_trial) {
-  TOCSIN_ASSIGN_OR_RETURN(filter, select_and_try_checks(violation, images, run_trial));
+                                                const TrialSetup& setup) {
+  TOCSIN_ASSIGN_OR_RETURN(filter, select_and_try_checks(violation, images, setup));
   if (!violation.write || violation.write->slot.kind == SlotKind::CodePointer ||
       violation.branch_kind == BranchKind::Return || !violation.branch.is_known()) {
     return filter;
@@ -139,7 +167,7 @@ Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
   // A shorter overflow replaces the same pointer without leaving the allocation or the locals, so
   // the check of the branch must stop the exploit alone.
   const Violation hijack{ViolationType::ExecutionControl, violation.branch_kind, violation.branch};
-  TOCSIN_ASSIGN_OR_RETURN(branch_filter, select_and_try_checks(hijack, images, run_trial));
+  TOCSIN_ASSIGN_OR_RETURN(branch_filter, select_and_try_checks(hijack, images, setup));
   filter.checks.insert(filter.checks.end(), branch_filter.checks.begin(),
                        branch_filter.checks.end());
   if (filter.checks.size() > kMaxExecutionCheckCount) return branch_filter;

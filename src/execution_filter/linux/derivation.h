@@ -8,14 +8,22 @@
 
 namespace tocsin {
 
-// Replays the proven input in an unused replica, with `handler` as ReplayOptions::stop_handler.
-using TrialRunner = std::function<Result<ReplayOutcome>(StopHandler& handler)>;
+// Replays a script in an unused replica, with `handler`, which may be null, as
+// ReplayOptions::stop_handler.
+using TrialRunner =
+    std::function<Result<ReplayOutcome>(const ReplayScript& script, StopHandler* handler)>;
 
-// Chooses the templates for a violation of the build and tries them in a replay, rarely in three.
-// If none fits, the result says why. An error means that the sandbox failed, and a retry may
-// succeed.
+struct TrialSetup {
+  const ReplayScript& exploit;
+  ByteView probe_request;  // From ReplicaSettings. No client can influence it.
+  TrialRunner run_trial;
+};
+
+// Chooses the templates for a violation of the build and tries them in a replay of the exploit,
+// rarely in three. They must also accept the service's start and its probe_request. If none fits,
+// the result says why. An error means that the sandbox failed, and a retry may succeed.
 [[nodiscard]] Result<ExecutionFilter> derive_execution_filter(
     const Violation& violation, const std::shared_ptr<BuildImages>& images,
-    const TrialRunner& run_trial);
+    const TrialSetup& setup);
 
 }  // namespace tocsin

@@ -247,11 +247,11 @@ class Enforcer final : public ExecutionFilterEnforcer {
     if (!registers) return {};
     if (registers->orig_rax == SYS_mmap && (registers->rdx & PROT_EXEC) != 0)
       observe_module(task_id, task, fmt::format("fd/{}", static_cast<int>(registers->r8)));
-    const std::optional<BugId> bug_id = classify_exec_call(
+    const std::optional<CallVerdict> verdict = classify_exec_call(
         get_plans(*task.space), task_id, *registers, task.vfork_registers.value_or(*registers));
-    if (!bug_id) return {};
+    if (!verdict || !verdict->is_refused) return {.has_accepted_call = verdict.has_value()};
     skip_syscall(task_id, *registers, -EPERM);
-    return {true, {{*bug_id, HitAction::FailedCall, task.process_id, task_id}}};
+    return {true, {{verdict->bug_id, HitAction::FailedCall, task.process_id, task_id}}};
   }
 
   EnforcerResponse handle_signal(const TaskEvent& event, Task& task) {

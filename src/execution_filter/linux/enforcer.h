@@ -19,6 +19,7 @@ struct EnforcerResponse {
   // nothing else with the event.
   bool is_consumed = false;
   std::optional<ExecutionFilterHit> hit;
+  bool has_accepted_call = false;  // A CriticalCall check has examined an execve and allows it.
 };
 
 // Keeps a set of execution filters applied to the traced processes of one service, live or replica,

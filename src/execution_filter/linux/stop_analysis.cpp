@@ -31,8 +31,40 @@ CodeAddress find_function_start(BuildImages& images, CodeAddress address) {
   return address;
 }
 
+// Returns the registers with which the service reached the hook that has trapped.
+std::optional<Registers> read_hook_registers(const PatchedProcess& process, int task_id,
+                                             Registers registers) {
+  const auto context = read_task_value<runtime::Context>(task_id, registers.r15);
+  if (!context) return std::nullopt;
+  const auto address = process.find_original_address(context->return_address + kSkipPathBytes);
+  if (!address) return std::nullopt;
+  const std::array fields = {&registers.rax, &registers.rcx, &registers.rdx, &registers.rbx,
+                             &registers.rsp, &registers.rbp, &registers.rsi, &registers.rdi,
+                             &registers.r8,  &registers.r9,  &registers.r10, &registers.r11,
+                             &registers.r12, &registers.r13, &registers.r14, &registers.r15};
+  for (std::size_t index = 0; index < fields.size(); ++index)
+    *fields[index] = context->registers[index];
+  registers.rip = *address;
+  return registers;
+}
+
+// Whether the stack still has a frame of the plan's function at the return slot in rcx.
+bool is_frame_active(BuildImages& images, const PatchedProcess& process, int task_id,
+                     const Registers& registers, const FunctionPlan& plan) {
+  const auto hook_registers = read_hook_registers(process, task_id, registers);
+  if (!hook_registers) return false;
+  const ModuleMap modules = images.read_modules(task_id);
+  const auto frames = list_live_frames(images, task_id, *hook_registers, modules);
+  const auto frame = std::ranges::find(frames, registers.rcx, &StackFrame::return_slot);
+  if (frame == frames.end() || frame == frames.begin()) return false;
+  const CodeAddress fragment =
+      find_function_start(images, modules.to_code_address(frame->address - 1));
+  return fragment.module == plan.get_module() &&
+         std::ranges::count(plan.fragments, fragment.offset, &FragmentPlan::begin) != 0;
+}
+
 bool is_frame_plausible(BuildImages& images, int task_id, const Registers& registers,
-                        const runtime::Hook& hook) {
+                        const FunctionPlan& plan, const runtime::Hook& hook) {
   const std::uint64_t return_slot = registers.rcx;
   const auto return_address = read_task_word(task_id, return_slot);
   if (hook.frame.frame_address.is_indirect) {
@@ -45,29 +77,34 @@ bool is_frame_plausible(BuildImages& images, int task_id, const Registers& regis
     }
   }
   return return_address &&
-         is_valid_return_address(task_id, images.read_modules(task_id), images, *return_address);
+         is_valid_return_address(task_id, images.read_modules(task_id), images,
+                                 {plan.get_module(), plan.entry_offset}, *return_address);
 }
 
 // Returns the step that has failed, or 0.
 std::uint64_t run_request(const FilterPlans& plans, const RuntimeState& state, int task_id,
-                          const Registers& registers, const std::string& module,
+                          const Registers& registers, const FunctionPlan& plan,
                           const runtime::Hook& hook) {
   const std::uint64_t value = registers.rcx;
   switch (static_cast<Request>(registers.rdi)) {
     case Request::ReportHit:
       return value;
     case Request::AdoptFrame:
-      return is_frame_plausible(*plans.images, task_id, registers, hook) ? 0
-                                                                         : +runtime::kVerifyFrame;
+      return is_frame_plausible(*plans.images, task_id, registers, plan, hook)
+                 ? 0
+                 : +runtime::kVerifyFrame;
     case Request::VerifyTarget:
       return is_valid_branch_target(task_id, plans.images->read_modules(task_id), *plans.images,
-                                    module, hook, value)
+                                    plan.get_module(), hook, value)
                  ? 0
                  : +runtime::kVerifyTarget;
     case Request::VerifyCode:
       return state.verify_generated_code(value) ? 0 : +runtime::kVerifyCode;
     case Request::DescribeRegion:
       state.add_region(value);
+      break;
+    case Request::ConfirmFrame:
+      break;
   }
   return 0;
 }
@@ -78,19 +115,25 @@ std::optional<RuntimeHit> answer_runtime_request(const FilterPlans& plans,
                                                  const PatchedProcess& process, int task_id,
                                                  const Registers& registers) {
   const FunctionPlan* const plan = plans.find_function(registers.rsi);
+  if (static_cast<Request>(registers.rdi) == Request::ConfirmFrame) {
+    Registers answer = registers;
+    answer.rax =
+        plan == nullptr || !is_frame_active(*plans.images, process, task_id, registers, *plan);
+    write_registers(task_id, answer);
+    return std::nullopt;
+  }
   if (plan == nullptr || !plan->hooks.contains(registers.rdx)) return std::nullopt;
   const auto& [hook, bugs_by_step] = plan->hooks.at(registers.rdx);
-  const auto failed_step =
-      static_cast<runtime::Step>(run_request(plans, {task_id, process.get_runtime_address()},
-                                             task_id, registers, plan->get_module(), hook));
+  const auto failed_step = static_cast<runtime::Step>(run_request(
+      plans, {task_id, process.get_runtime_address()}, task_id, registers, *plan, hook));
   const auto bug = bugs_by_step.find(failed_step);
   if (bug == bugs_by_step.end()) return std::nullopt;
   return RuntimeHit{bug->second, failed_step != runtime::kVerifyFrame};
 }
 
-std::optional<BugId> classify_exec_call(const FilterPlans& plans, int task_id,
-                                        const Registers& registers,
-                                        const Registers& caller_registers) {
+std::optional<CallVerdict> classify_exec_call(const FilterPlans& plans, int task_id,
+                                              const Registers& registers,
+                                              const Registers& caller_registers) {
   const auto call =
       plans.critical_calls.empty() ? std::nullopt : read_exec_call(task_id, registers);
   if (!call) return std::nullopt;
@@ -109,8 +152,7 @@ std::optional<BugId> classify_exec_call(const FilterPlans& plans, int task_id,
   };
   for (const auto& [bug_id, required_functions] : plans.critical_calls) {
     if (!std::ranges::all_of(required_functions, is_on_stack)) continue;
-    if (!has_client_chosen_program(task_id, *call, callers, plans)) break;
-    return bug_id;
+    return CallVerdict{bug_id, has_client_chosen_program(task_id, *call, callers, plans)};
   }
   return std::nullopt;
 }

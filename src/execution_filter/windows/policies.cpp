@@ -1,9 +1,11 @@
 #include "execution_filter/windows/policies.h"
 
+#include <algorithm>
 #include <deque>
 #include <set>
 
 #include "execution_filter/program_origin.h"
+#include "platform/windows/win32.h"
 #include "sandbox/windows/debug/function_code.h"
 
 namespace tocsin {
@@ -12,15 +14,29 @@ namespace {
 constexpr std::uint64_t kGeneratedEntryAlignment = 8;
 constexpr std::size_t kMaxLiteralBytes = 4096;
 
-// Reads UTF-16 text as ASCII. Any other character becomes a byte that is not text.
-Bytes narrow_text(ByteView bytes) {
-  Bytes text(bytes.size() / 2, '\0');
-  for (std::size_t index = 0; index < text.size(); ++index)
-    text[index] = bytes[2 * index + 1] == '\0' ? bytes[2 * index] : '\xff';
-  return text;
+// A call is in UTF-8, and a program's text in UTF-16 or the ANSI code page.
+Bytes convert_wide_text(ByteView bytes) {
+  std::wstring text(bytes.size() / sizeof(wchar_t), L'\0');
+  bytes.copy(reinterpret_cast<char*>(text.data()), text.size() * sizeof(wchar_t));
+  return to_utf8(text);
 }
 
-// `storage` owns the text of wide literals.
+Bytes convert_ansi_text(ByteView bytes) {
+  const auto length = static_cast<int>(bytes.size());
+  std::wstring text(bytes.size(), L'\0');
+  text.resize(MultiByteToWideChar(CP_ACP, 0, bytes.data(), length, text.data(), length));
+  return to_utf8(text);
+}
+
+// Returns `bytes`, and their UTF-8 form under each encoding that they may have.
+std::vector<ByteView> list_readings(ByteView bytes, std::deque<Bytes>& storage) {
+  std::vector<ByteView> readings = {bytes, storage.emplace_back(convert_wide_text(bytes))};
+  if (std::ranges::any_of(bytes, [](char byte) { return (byte & 0x80) != 0; }))
+    readings.push_back(storage.emplace_back(convert_ansi_text(bytes)));
+  return readings;
+}
+
+// `storage` owns the text of converted literals.
 FunctionLiterals list_function_literals(const PeImage& image, std::uint64_t function_offset,
                                         std::deque<Bytes>& storage) {
   FunctionLiterals literals;
@@ -31,8 +47,8 @@ FunctionLiterals list_function_literals(const PeImage& image, std::uint64_t func
     const std::uint64_t reference = offset + decoded.instruction.length + source.mem.disp.value;
     if (image.is_executable(reference)) continue;
     const ByteView bytes = image.get_bytes(reference).substr(0, kMaxLiteralBytes);
-    append_string_literals(bytes, literals);
-    append_string_literals(storage.emplace_back(narrow_text(bytes)), literals);
+    for (const ByteView text : list_readings(bytes, storage))
+      append_string_literals(text, literals);
   }
   return literals;
 }
@@ -75,14 +91,14 @@ bool has_client_chosen_program(const TargetProcess& process, const ObservedExec&
   }
   std::deque<Bytes> storage;
   ServiceConstants constants;
-  for (const Bytes& text : configuration_texts) constants.sections.push_back({text});
-  for (const auto& [image, offsets] : callers) {
-    for (const ByteView section : image->list_data_sections()) {
-      constants.sections.push_back({section});
-      constants.sections.push_back({storage.emplace_back(narrow_text(section))});
-    }
-  }
-  constants.list_literals = [&] {
+  const auto add_section = [&](ByteView section) {
+    for (const ByteView text : list_readings(section, storage))
+      constants.sections.push_back({text});
+  };
+  std::ranges::for_each(configuration_texts, add_section);
+  for (const auto& [image, offsets] : callers)
+    std::ranges::for_each(image->list_data_sections(), add_section);
+  constants.list_literals = [&](std::string_view /*script*/) {
     std::vector<FunctionLiterals> literals;
     for (const auto& [image, offsets] : callers) {
       for (const std::uint64_t offset : offsets)

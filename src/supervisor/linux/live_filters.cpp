@@ -68,7 +68,7 @@ Duration LiveFilters::get_poll_timeout() const {
 bool LiveFilters::handle_event(const TaskEvent& event) {
   std::erase_if(deferred_events_,
                 [&](const auto& deferred) { return deferred.first.task_id == event.task_id; });
-  const auto [is_consumed, hit] = enforcer_->handle_event(event);
+  const auto [is_consumed, hit, has_accepted_call] = enforcer_->handle_event(event);
   if (hit && hit->action == HitAction::EndedProcess) ended_process_ids_.insert(hit->process_id);
   if (hit) report_event_(*hit);
   if (is_consumed) resume_task(event.task_id);

@@ -49,11 +49,13 @@ Result<Trace> ReplicaBackend::trace_session(const Session& session, const TraceO
 
 Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation& violation,
                                                                 const ReplayScript& script) {
-  const auto run_trial = [&](StopHandler& handler) -> Result<ReplayOutcome> {
+  const auto run_trial = [&](const ReplayScript& input,
+                             StopHandler* handler) -> Result<ReplayOutcome> {
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
-    return replica.replay_script(script, {.stop_handler = &handler});
+    return replica.replay_script(input, {.stop_handler = handler});
   };
-  return tocsin::derive_execution_filter(violation, images_, run_trial);
+  return tocsin::derive_execution_filter(violation, images_,
+                                         {script, get_settings().probe_request, run_trial});
 }
 
 std::string ReplicaBackend::explain_replay(const ReplayScript& script) {

@@ -3,6 +3,8 @@
 #include <dwarf.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstring>
 #include <span>
 
@@ -61,6 +63,20 @@ ModuleImage::ModuleImage(ElfFile file) : frames_(std::move(file)) {
   GElf_Phdr segment{};
   for (int index = 0; gelf_getphdr(frames_.get_file().get_handle(), index, &segment); ++index) {
     if (segment.p_type == PT_LOAD) segments_.push_back(segment);
+  }
+  const ElfFile& elf = frames_.get_file();
+  for (Elf_Scn* handle = nullptr; (handle = elf_nextscn(elf.get_handle(), handle)) != nullptr;) {
+    GElf_Shdr section{};
+    gelf_getshdr(handle, &section);
+    if ((section.sh_flags & SHF_EXECINSTR) != 0) {
+      code_sections_[section.sh_addr - frames_.get_link_address()] =
+          elf.get_content(section.sh_offset, section.sh_size);
+    } else if (can_hold_pointers(elf, section)) {
+      const ByteView content = elf.get_content(section.sh_offset, section.sh_size);
+      const bool is_relocated = frames_.get_link_address() == 0;
+      pointer_sections_.push_back(
+          content.substr(is_relocated ? std::min(-section.sh_addr % 8, content.size()) : 0));
+    }
   }
 }
 
@@ -194,26 +210,34 @@ bool ModuleImage::is_immediate_at(std::uint64_t offset) const {
   return true;
 }
 
-bool ModuleImage::is_address_in_code(const GElf_Shdr& section, std::uint64_t address) const {
-  const ByteView code = frames_.get_file().get_content(section.sh_offset, section.sh_size);
-  const std::uint64_t link_address = frames_.get_link_address();
-  const ByteView immediate(reinterpret_cast<const char*>(&address), sizeof(std::uint32_t));
-  for (std::size_t index = 0;
-       link_address != 0 && (index = code.find(immediate, index + 1)) != ByteView::npos;) {
-    if (is_immediate_at(section.sh_addr + index - link_address)) return true;
-  }
-  // lea with a RIP-relative operand: the opcode, ModRM and a 32-bit displacement.
-  constexpr std::size_t kLeaBytes = 6;
-  for (std::size_t index = code.find('\x8d');
-       index != ByteView::npos && index + kLeaBytes <= code.size();
-       index = code.find('\x8d', index + 1)) {
-    if ((code[index + 1] & 0xc7) == 0x05 &&
-        section.sh_addr + index + kLeaBytes + load_value<std::int32_t>(code, index + 2) ==
-            address) {
-      return true;
+std::vector<std::uint64_t> ModuleImage::list_immediates(ByteView bytes) const {
+  std::vector<std::uint64_t> offsets;
+  for (const auto& [begin, code] : code_sections_) {
+    for (std::size_t index = 0; (index = code.find(bytes, index + 1)) != ByteView::npos;) {
+      if (is_immediate_at(begin + index)) offsets.push_back(begin + index);
     }
   }
-  return false;
+  return offsets;
+}
+
+std::vector<std::uint64_t> ModuleImage::list_code_references(std::uint64_t offset) const {
+  const std::uint64_t address = frames_.get_link_address() + offset;
+  std::vector<std::uint64_t> references;
+  if (address != offset)
+    references = list_immediates({reinterpret_cast<const char*>(&address), sizeof(std::uint32_t)});
+  // lea with a RIP-relative operand: the opcode, ModRM and a 32-bit displacement.
+  constexpr std::size_t kLeaBytes = 6;
+  for (const auto& [begin, code] : code_sections_) {
+    for (std::size_t index = code.find('\x8d');
+         index != ByteView::npos && index + kLeaBytes <= code.size();
+         index = code.find('\x8d', index + 1)) {
+      if ((code[index + 1] & 0xc7) == 0x05 &&
+          begin + index + kLeaBytes + load_value<std::int32_t>(code, index + 2) == offset) {
+        references.push_back(begin + index);
+      }
+    }
+  }
+  return references;
 }
 
 bool ModuleImage::is_address_taken(std::uint64_t offset) const {
@@ -221,21 +245,32 @@ bool ModuleImage::is_address_taken(std::uint64_t offset) const {
   const auto [entry, is_new] = taken_addresses_.try_emplace(offset);
   if (!is_new) return entry->second;
   const std::uint64_t address = frames_.get_link_address() + offset;
-  const ElfFile& file = frames_.get_file();
-  for (Elf_Scn* handle = nullptr;
-       !entry->second && (handle = elf_nextscn(file.get_handle(), handle)) != nullptr;) {
-    GElf_Shdr section{};
-    gelf_getshdr(handle, &section);
-    if ((section.sh_flags & SHF_EXECINSTR) != 0) {
-      entry->second = is_address_in_code(section, address);
-    } else if (can_hold_pointers(file, section)) {
-      const ByteView content = file.get_content(section.sh_offset, section.sh_size);
-      for (std::size_t index = -section.sh_addr % 8; index + 8 <= content.size(); index += 8) {
-        entry->second |= load_value<std::uint64_t>(content, index) == address;
-      }
+  // A packed structure has pointers at any offset. Position-independent code has a relocation for
+  // each, whose addend is aligned; there, small integers would match at other offsets by chance.
+  // They also match an address that has only one nonzero byte.
+  const bool is_distinctive =
+      address != offset && std::ranges::count(std::bit_cast<std::array<char, 8>>(address), 0) < 7;
+  const std::size_t stride = is_distinctive ? 1 : sizeof(address);
+  const auto has_pointer = [&](ByteView content) {
+    for (std::size_t index = 0; index + sizeof(address) <= content.size(); index += stride) {
+      if (load_value<std::uint64_t>(content, index) == address) return true;
     }
+    return false;
+  };
+  return entry->second = std::ranges::any_of(pointer_sections_, has_pointer) ||
+                         !list_code_references(offset).empty();
+}
+
+std::vector<std::uint64_t> ModuleImage::list_initializers() const {
+  const ElfFile& file = frames_.get_file();
+  std::vector<std::uint64_t> functions = read_table<std::uint64_t>(file, ".init_array");
+  const std::uint64_t begin = file.find_section(".init_array").value_or(GElf_Shdr{}).sh_addr;
+  for (const Elf64_Rela& relocation : read_table<Elf64_Rela>(file, ".rela.dyn")) {
+    const std::uint64_t index = (relocation.r_offset - begin) / sizeof(std::uint64_t);
+    if (index < functions.size()) functions[index] = relocation.r_addend;
   }
-  return entry->second;
+  for (std::uint64_t& function : functions) function -= frames_.get_link_address();
+  return functions;
 }
 
 BuildImages::BuildImages(const ReplicaSpec& build)

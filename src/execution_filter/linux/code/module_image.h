@@ -37,6 +37,12 @@ class ModuleImage {
   // Whether an instruction, a relocation or a data word has the address. Exports do not count. It
   // scans the whole file, and may err towards true.
   [[nodiscard]] bool is_address_taken(std::uint64_t offset) const;
+  // Returns offsets inside the instructions that compute the address. It scans all code.
+  [[nodiscard]] std::vector<std::uint64_t> list_code_references(std::uint64_t offset) const;
+  // Returns the offset of each immediate operand that starts with `bytes`. It scans all code.
+  [[nodiscard]] std::vector<std::uint64_t> list_immediates(ByteView bytes) const;
+  // Returns the functions that the loader calls to construct globals.
+  [[nodiscard]] std::vector<std::uint64_t> list_initializers() const;
 
   // The cache of check_relocation.cpp: for a length, the start of each such function by its hash.
   mutable std::map<std::uint64_t, std::multimap<std::uint64_t, std::uint64_t>> function_hashes;
@@ -50,10 +56,11 @@ class ModuleImage {
   [[nodiscard]] const GElf_Phdr* find_segment(std::uint64_t offset) const;
   [[nodiscard]] const Symbols& get_symbols() const;
   [[nodiscard]] bool is_immediate_at(std::uint64_t offset) const;
-  [[nodiscard]] bool is_address_in_code(const GElf_Shdr& section, std::uint64_t address) const;
 
   FrameTable frames_;
   std::vector<GElf_Phdr> segments_;
+  std::map<std::uint64_t, ByteView> code_sections_;  // By offset.
+  std::vector<ByteView> pointer_sections_;
   mutable std::optional<Symbols> symbols_;
   mutable std::map<std::uint64_t, bool> taken_addresses_;
 };

@@ -220,6 +220,7 @@ std::optional<PlanFailure> plan_function(const ModuleImage& image, const PlanOpt
   const auto function = decode_function(image, plan.checks.front().check.location.offset);
   if (!function) return describe_failure(plan.checks.front(), function.error());
   const std::vector<CodeFragment>& fragments = *function;
+  plan.entry_offset = fragments.front().front().offset;
   HookSelector selector(image, fragments, options, plan);
   for (const BugCheck& bug_check : plan.checks) {
     if (const Result<> added = selector.add_check(bug_check); !added) {

@@ -42,6 +42,7 @@ struct FunctionPlan {
   std::vector<BugCheck> checks;
   std::map<std::uint64_t, PlannedHook> hooks;  // By module offset.
   std::vector<FragmentPlan> fragments;
+  std::uint64_t entry_offset = 0;
 
   [[nodiscard]] const std::string& get_module() const {
     return checks.front().check.location.module;

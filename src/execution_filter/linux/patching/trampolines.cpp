@@ -15,6 +15,7 @@ constexpr char kCall = '\xe8';
 constexpr char kJump = '\xe9';
 constexpr ByteView kJumpOverJump = "\xeb\x05";
 constexpr ByteView kReturnInsteadOfJump = "\xc3\xcc\xcc\xcc\xcc";
+static_assert(kJumpOverJump.size() + kReturnInsteadOfJump.size() == kSkipPathBytes);
 constexpr ByteView kSkipRedZone = "\x48\x8d\x64\x24\x80";        // lea rsp, [rsp - 128]
 constexpr ByteView kDropReturnAddress = "\x48\x8d\x64\x24\x08";  // lea rsp, [rsp + 8]
 constexpr ByteView kPushImmediate = "\x68";

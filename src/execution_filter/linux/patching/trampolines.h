@@ -13,6 +13,9 @@
 // A moved call pushes its original return address, so exceptions and backtraces are unaffected.
 namespace tocsin {
 
+// From the return address of a hook's call of the runtime to the moved instruction.
+inline constexpr std::uint64_t kSkipPathBytes = 7;
+
 // int3, and opcodes that are invalid in 64-bit mode.
 inline constexpr ByteView kTrapOpcodes =
     "\xcc\xce\xea\x9a\x61\x60\x3f\x37\x2f\x27\x1f\x1e\x17\x16\x0e\x07\x06";

@@ -2,6 +2,7 @@
 
 #include <glob.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <array>
@@ -83,17 +84,22 @@ class DataFileReader {
     globfree(&matches);
   }
 
-  void read_text(const char* path) {
-    struct stat status {};
-    if (stat(path, &status) != 0 || !S_ISREG(status.st_mode)) return;
+  [[nodiscard]] bool may_hold_input(const char* path, const struct stat& status) const {
+    if (first_alert_unix_ms_ == 0) {
+      struct statvfs mount {};
+      if (statvfs(path, &mount) == 0 && (mount.f_flag & ST_RDONLY) != 0) return false;
+    }
     const bool is_writable =
         user_id_ == 0 || user_id_ == status.st_uid || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0;
     const std::int64_t change_unix_ms =
         status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
-    if ((is_writable && change_unix_ms >= first_alert_unix_ms_) ||
-        std::cmp_greater(status.st_size, remaining_bytes_)) {
-      return;
-    }
+    return is_writable && change_unix_ms >= first_alert_unix_ms_;
+  }
+
+  void read_text(const char* path) {
+    struct stat status {};
+    if (stat(path, &status) != 0 || !S_ISREG(status.st_mode)) return;
+    if (std::cmp_greater(status.st_size, remaining_bytes_) || may_hold_input(path, status)) return;
     Bytes text = read_file(path, remaining_bytes_).value_or("");
     if (text.starts_with("#!") || text.find('\0') != Bytes::npos) return;
     remaining_bytes_ -= text.size();

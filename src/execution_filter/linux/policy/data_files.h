@@ -13,7 +13,8 @@ namespace tocsin {
 //
 // A client can put text into a file that the service writes, such as a log. So a file that the task
 // could write counts only if it is unchanged since the first alert, before which that client could
-// run any program anyway. It makes at most 16,384 look-ups, and reads at most 16 MiB.
+// run any program anyway. For a replica first_alert_unix_ms is 0, and its read-only mounts count.
+// It makes at most 16,384 look-ups, and reads at most 16 MiB.
 [[nodiscard]] std::vector<Bytes> read_data_files(int task_id, std::span<const ByteView> constants,
                                                  std::span<const Bytes> configuration,
                                                  std::int64_t first_alert_unix_ms);

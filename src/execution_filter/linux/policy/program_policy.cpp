@@ -4,6 +4,7 @@
 
 #include "execution_filter/linux/code/string_literals.h"
 #include "execution_filter/linux/policy/data_files.h"
+#include "platform/linux/process/procfs.h"
 
 namespace tocsin {
 
@@ -11,7 +12,9 @@ bool has_client_chosen_program(int task_id, const ObservedExec& call,
                                std::span<const CodeAddress> callers, const FilterPlans& plans) {
   BuildImages& images = *plans.images;
   ServiceConstants constants{
-      .list_literals = [&] { return list_string_literals(images, callers); }};
+      .list_literals =
+          [&](std::string_view script) { return list_string_literals(images, callers, script); },
+      .working_directory = read_task_link(task_id, "cwd")};
   std::set<const ModuleImage*> modules;
   for (const CodeAddress& caller : callers) modules.insert(images.find_module(caller.module));
   modules.erase(nullptr);
@@ -25,10 +28,14 @@ bool has_client_chosen_program(int task_id, const ObservedExec& call,
     }
   }
   constants.read_data_files = [&] {
-    if (plans.first_alert_unix_ms == 0) return images.get_seed_texts();
     std::vector<Bytes> configuration = images.get_configuration_texts();
     std::ranges::copy(images.get_unlisted_paths(), std::back_inserter(configuration));
-    return read_data_files(task_id, sections, configuration, plans.first_alert_unix_ms);
+    std::vector<Bytes> texts =
+        read_data_files(task_id, sections, configuration, plans.first_alert_unix_ms);
+    // A replica can write its seed files, so it is their first content that counts.
+    if (plans.first_alert_unix_ms == 0)
+      std::ranges::copy(images.get_seed_texts(), std::back_inserter(texts));
+    return texts;
   };
   CallPolicy policy{plans.allowed_programs};
   for (const Bytes& text : images.get_configuration_texts()) {

@@ -61,6 +61,24 @@ bool follows_call(const ModuleImage& image, std::uint64_t offset) {
   return false;
 }
 
+// Whether the last instruction before `location` is a call that can lead to `function`.
+bool follows_call_of(BuildImages& images, const CodeAddress& location,
+                     const CodeAddress& function) {
+  const ModuleImage& image = *images.find_module(location.module);
+  const CodeFragment caller = decode_fragment(image, location.offset - 1).value_or(CodeFragment());
+  if (caller.empty() || caller.back().flow != ControlFlow::Call) return false;
+  const Instruction& call = caller.back();
+  if (const std::string_view name = find_imported_callee(image, call); !name.empty())
+    return images.find_module(function.module)->find_export(name) == function.offset;
+  if (!call.direct_target || CodeAddress{location.module, *call.direct_target} == function)
+    return true;
+  const auto is_tail_call = [&](const Instruction& jump) {
+    return jump.flow == ControlFlow::Jump && is_frameless(image.find_frame_rule(jump.offset));
+  };
+  return std::ranges::any_of(decode_fragment(image, *call.direct_target).value_or(CodeFragment()),
+                             is_tail_call);
+}
+
 bool is_in_function(const ModuleImage& image, std::uint64_t function_offset, std::uint64_t offset) {
   const auto fragments = decode_function(image, function_offset);
   return fragments && std::ranges::any_of(*fragments, [&](const CodeFragment& fragment) {
@@ -101,7 +119,8 @@ bool is_valid_branch_target(int task_id, const ModuleMap& modules, BuildImages& 
 }
 
 bool is_valid_return_address(int task_id, const ModuleMap& modules, BuildImages& images,
-                             std::uint64_t address) {
+                             const CodeAddress& function, std::uint64_t address) {
+  if (address == 0) return true;  // The outermost frame of a coroutine.
   const MemoryMapping* const mapping = modules.find_mapping(address);
   if (mapping == nullptr || !mapping->is_executable) return false;
   const CodeAddress location = modules.to_code_address(address);
@@ -110,9 +129,10 @@ bool is_valid_return_address(int task_id, const ModuleMap& modules, BuildImages&
   if (image == nullptr || !image->is_loaded_at(task_id, address - location.offset)) return true;
   const ByteView code = image->get_code(location.offset, kSignalReturnPrefix.size());
   if (code.starts_with(kSignalReturnPrefix) || code.starts_with(kContextReturnPrefix)) return true;
-  // A function may directly follow a call that never returns.
-  return follows_call(*image, location.offset) &&
-         image->get_frame_table().find_function(location.offset).first != location.offset;
+  // A function may directly follow any call that never returns, such as one of abort.
+  if (image->get_frame_table().find_function(location.offset).first == location.offset)
+    return follows_call_of(images, location, function);
+  return follows_call(*image, location.offset);
 }
 
 }  // namespace tocsin

@@ -15,9 +15,10 @@ namespace tocsin {
                                           BuildImages& images, const std::string& module,
                                           const runtime::Hook& branch, std::uint64_t target);
 
-// For a frame that is older than its check: the address follows a call, or is one at which the
-// kernel, makecontext or a code generator lets a function return.
+// For a frame of `function` that is older than its check: the address follows a call, or is one at
+// which the kernel, a coroutine library or a code generator lets a function return.
 [[nodiscard]] bool is_valid_return_address(int task_id, const ModuleMap& modules,
-                                           BuildImages& images, std::uint64_t address);
+                                           BuildImages& images, const CodeAddress& function,
+                                           std::uint64_t address);
 
 }  // namespace tocsin

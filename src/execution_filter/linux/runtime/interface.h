@@ -104,11 +104,22 @@ struct Hook {
   Operand target;
 };
 
+// The stack that a trampoline and enter_runtime build. At a trap, r15 points to it.
+struct Context {
+  std::array<std::uint64_t, 17> registers;  // The entry for kNoRegister is 0.
+  std::uint64_t flags;
+  std::uint64_t return_address;
+  std::int64_t hook_distance;  // From return_address to the Hook.
+};
+
 // A trap passes the request in rdi, a function_id in rsi, a hook's offset in rdx and a value in
 // rcx. The tracer returns 1 in rax to have the instruction skipped.
 enum class Request : std::uint8_t {
-  ReportHit,      // The value is the Step that failed; kRecordFrame for a write into the frame.
-  AdoptFrame,     // The return slot at the value has no record, so it is older than the hooks.
+  ReportHit,   // The value is the Step that failed; kRecordFrame for a write into the frame.
+  AdoptFrame,  // The return slot at the value has no record, so it is older than the hooks.
+  // A helper is about to limit a write by the frame whose return slot is the value. The tracer
+  // returns 1 if an exception, a longjmp or a tail call has left that frame.
+  ConfirmFrame,
   VerifyTarget,   // The value is not among the known targets.
   VerifyCode,     // The code at the value has changed. The tracer sets kExecuted.
   DescribeRegion  // The value is in no Region. The tracer adds one.

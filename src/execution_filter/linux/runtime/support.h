@@ -7,14 +7,6 @@ namespace tocsin::runtime {
 
 extern "C" [[gnu::visibility("hidden")]] State runtime_state;
 
-// The stack that a trampoline and enter_runtime build.
-struct Context {
-  std::array<std::uint64_t, 17> registers;  // The entry for kNoRegister is 0.
-  std::uint64_t flags;
-  std::uint64_t return_address;
-  std::int64_t hook_distance;  // From return_address to the Hook.
-};
-
 inline constexpr std::uint64_t kNoLimit = UINT64_MAX;
 
 // A fault makes the tracer abandon the check.

@@ -123,7 +123,11 @@ Overflow find_overflow(const Context& context, const Hook& hook, ThreadRecord& t
     const ActiveFrame frame = is_own_frame ? locate_frame(context, hook) : thread.frame;
     if (frame.return_slot >= context.registers[kRsp]) {
       const std::uint64_t limit = find_frame_limit(frame, begin, end);
-      if (limit != kNoLimit) return {limit, frame.hook, kRecordFrame};
+      if (limit != kNoLimit) {
+        if (is_own_frame || !call_tracer(Request::ConfirmFrame, *frame.hook, frame.return_slot))
+          return {limit, frame.hook, kRecordFrame};
+        thread.frame.return_slot = 0;
+      }
     }
   }
   if ((hook.steps & kLimitToAllocation) == 0) return {};
