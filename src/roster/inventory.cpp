@@ -72,6 +72,7 @@ Result<std::optional<RosterHost>> parse_host(const InventoryRow& row,
   if (key_text.empty() && !is_installed) return std::nullopt;
   const auto public_key = PublicKey::parse(key_text);
   if (!public_key) return make_error("public_key={}", public_key.error().message);
+  TOCSIN_RETURN_IF_ERROR(public_key->validate_order());
   TOCSIN_ASSIGN_OR_RETURN(address, parse_address(row));
   TOCSIN_ASSIGN_OR_RETURN(is_intermittent, parse_flag(row, Column::Intermittent, false));
   return RosterHost{row.get_cell(Column::Name),

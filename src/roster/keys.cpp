@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <new>
 
 #include "platform/private_files.h"
@@ -52,7 +53,28 @@ Result<PublicKey> PublicKey::from_openssl_key(const EVP_PKEY* key) {
       EVP_PKEY_get_raw_public_key(key, as_unsigned(public_key.bytes_.data()), &size) != 1) {
     return make_error("the key is not an Ed25519 key");
   }
+  TOCSIN_RETURN_IF_ERROR(public_key.validate_order());
   return public_key;
+}
+
+bool PublicKey::has_small_order() const {
+  // The little-endian y coordinates: 0, 1, the two of order 8, and p - 1, p and p + 1.
+  static constexpr auto kCoordinates = std::to_array<std::string_view>(
+      {"0000000000000000000000000000000000000000000000000000000000000000",
+       "0100000000000000000000000000000000000000000000000000000000000000",
+       "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+       "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+       "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+       "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+       "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"});
+  PublicKey coordinate = *this;
+  coordinate.bytes_.back() &= 0x7f;  // The sign of x.
+  return std::ranges::count(kCoordinates, coordinate.to_string()) > 0;
+}
+
+Result<> PublicKey::validate_order() const {
+  if (!has_small_order()) return {};
+  return make_error("public_key={} has small order, so anyone can sign for it", to_string());
 }
 
 std::string PublicKey::to_string() const { return encode_hex(get_bytes()); }

@@ -23,11 +23,16 @@ class PublicKey {
  public:
   [[nodiscard]] static Result<PublicKey> from_bytes(ByteView bytes);
   [[nodiscard]] static Result<PublicKey> parse(std::string_view text);
-  // Fails unless `key` is an Ed25519 key.
+  // Fails unless `key` is an Ed25519 key that passes validate_order.
   [[nodiscard]] static Result<PublicKey> from_openssl_key(const evp_pkey_st* key);
 
   [[nodiscard]] ByteView get_bytes() const { return {bytes_.data(), bytes_.size()}; }
   [[nodiscard]] std::string to_string() const;
+  // True for the 14 encodings of the points whose order divides 8, such as 32 zero bytes. Anyone
+  // can sign for such a key.
+  [[nodiscard]] bool has_small_order() const;
+  // Fails if has_small_order().
+  [[nodiscard]] Result<> validate_order() const;
   [[nodiscard]] bool verify_signature(ByteView message, ByteView signature) const;
 
   friend bool operator==(const PublicKey&, const PublicKey&) = default;

@@ -196,12 +196,15 @@ Result<> Roster::build_key_index() {
 RosterHost Roster::get_host(HostIndex index) const {
   ByteReader reader(ByteView(encoding_).substr(record_offsets_[index]));
   const HostRecord record = read_host_record(reader).value();
+  const PublicKey public_key = PublicKey::from_bytes(record.public_key).value();
+  // No handshake accepts a key of small order, so its host is absent. It keeps its index, on which
+  // all hosts must agree.
   return {.name = std::string(record.name),
           .site = site_names_[record.site_index],
           .address = {std::string(record.address), record.port},
-          .public_key = PublicKey::from_bytes(record.public_key).value(),
+          .public_key = public_key,
           .is_intermittent = (record.flags & kIntermittentFlag) != 0,
-          .is_installed = (record.flags & kInstalledFlag) != 0};
+          .is_installed = (record.flags & kInstalledFlag) != 0 && !public_key.has_small_order()};
 }
 
 std::vector<RosterHost> Roster::list_hosts() const {
@@ -273,6 +276,7 @@ Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("name", host.name));
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("site", host.site));
     TOCSIN_RETURN_IF_ERROR(parse_endpoint(to_string(host.address)));
+    TOCSIN_RETURN_IF_ERROR(host.public_key.validate_order());
     TOCSIN_RETURN_IF_ERROR(unique_fields.add_host(host));
   }
   TOCSIN_RETURN_IF_ERROR(check_count("byte_count", byte_count, kMaxRosterBytes));
