@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kMaxIndexBytes = std::size_t{8} << 20;
 constexpr std::size_t kMinEqualTokenBytes = 8;
+// A shorter value can be guessed.
+constexpr std::size_t kMinSecretBytes = 4;
 // Bounds the time spent on finding out whether the client sent a value before the server did.
 constexpr std::size_t kMaxSearchBytes = std::size_t{16} << 20;
 
@@ -23,6 +25,9 @@ void set_range(Binding& binding, ByteRange range) {
   binding.target.offset = static_cast<std::uint32_t>(range.begin);
   binding.target.length = static_cast<std::uint32_t>(range.size());
 }
+
+// Keeps a number a number, and a binary message binary.
+void overwrite_byte(char& byte) { byte = is_digit(byte) ? '9' : is_text_byte(byte) ? 'x' : '\xfe'; }
 
 std::size_t get_message_index(const Binding& binding) { return binding.target.message_index; }
 
@@ -85,6 +90,9 @@ Bytes ScriptBinder::prepare_message(std::size_t message_index, std::span<const B
     set_range(binding, range);
     if (binding.login_number != 0) {
       message.replace(range.begin, range.size(), range.size(), kCredentialFiller);
+    } else if (range.size() >= kMinSecretBytes) {
+      // A replica shares the live service's secrets, so its tokens can be valid there.
+      std::ranges::for_each(std::span(message).subspan(range.begin, range.size()), overwrite_byte);
     }
     position = bindings.insert(position, binding) + 1;
   }

@@ -22,7 +22,7 @@ class ScriptBinder {
 
   // Replacing a client's login can split messages, so this need not match the original script.
   [[nodiscard]] const ReplayScript& get_script() const { return script_; }
-  // See ReplayOutcome::sent_script.
+  // See ReplayOutcome::sent_script. Its bindings hold filler in place of possible secrets.
   [[nodiscard]] ReplayScript take_sent_script();
   // The most ambiguous matches in one message; see ReplayScript::ambiguous_match_mask.
   [[nodiscard]] std::size_t get_ambiguous_match_count() const { return ambiguous_match_count_; }

@@ -181,4 +181,17 @@ Bytes apply_substitutions(ByteView message, std::span<Substitution> substitution
   return output;
 }
 
+std::size_t FrameLayout::measure_frame(ByteView bytes) const {
+  if (bytes.size() < field.end) return 0;
+  const std::size_t size = load_integer(field.slice(bytes), is_big_endian) + uncounted_bytes;
+  return size >= field.end && size <= bytes.size() ? size : 0;
+}
+
+std::optional<FrameLayout> find_frame_layout(ByteView frame) {
+  if (!has_binary_header(frame)) return std::nullopt;
+  const std::vector<LengthField> fields = find_frame_fields(frame, true);
+  if (fields.size() != 1) return std::nullopt;
+  return {{fields[0].range, fields[0].format.is_big_endian, frame.size() - fields[0].length}};
+}
+
 }  // namespace tocsin::binding

@@ -104,6 +104,9 @@ struct ReplayScript {
   // A small number in a request may repeat one of a recorded reply by chance. Bit i says whether
   // match i of this kind in each message is a binding; the last bit also covers the later ones.
   std::uint8_t ambiguous_match_mask = UINT8_MAX;
+  // Bit i says whether unusual credential i (binding/replica_login.h) is sent with its letters and
+  // digits overwritten, instead of the replica login's. Only a replayer sets it; it is not encoded.
+  std::uint8_t blanked_credential_mask = 0;
 
   bool operator==(const ReplayScript&) const = default;
 };

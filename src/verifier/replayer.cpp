@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "binding/replica_login.h"
 #include "binding/reply_comparison.h"
 #include "verifier/divergence.h"
 #include "verifier/session_input.h"
@@ -42,6 +43,25 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const 
 }
 
 Result<Observation> Replayer::observe_script(const ReplayScript& script, bool inspects_heap) {
+  TOCSIN_ASSIGN_OR_RETURN(observation, observe_with_bindings(script, inspects_heap));
+  if (!observation.candidates.empty()) return observation;
+  // What the replica login replaced may have been the exploit. Try a few alone, and then all.
+  const std::size_t count =
+      binding::count_unusual_credentials(script, backend_.get_settings().login);
+  const std::size_t single_count = count > 1 ? std::min(count, kMaxAmbiguousMatchCount) : 0;
+  for (std::size_t index = 0; count > 0 && index <= single_count; ++index) {
+    ReplayScript alternative = script;
+    alternative.blanked_credential_mask = index < single_count ? 1U << index : UINT8_MAX;
+    TOCSIN_ASSIGN_OR_RETURN(other, observe_with_bindings(alternative, inspects_heap));
+    if (!other.candidates.empty() ||
+        (shows_nothing(observation.outcome) && !shows_nothing(other.outcome)))
+      return other;
+  }
+  return observation;
+}
+
+Result<Observation> Replayer::observe_with_bindings(const ReplayScript& script,
+                                                    bool inspects_heap) {
   TOCSIN_ASSIGN_OR_RETURN(outcome, replay_script(script, {.inspects_heap = inspects_heap}));
   // If the live service did not survive the last message, or answered any otherwise, a harmless run
   // may have bound a wrong number.

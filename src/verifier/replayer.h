@@ -28,7 +28,7 @@ struct ReplayStatistics {
 
 // What unmodified input does in a native run.
 struct Observation {
-  ReplayScript script;  // As sent, with the replica's own values in its bindings.
+  ReplayScript script;  // As sent, but with filler in its bindings.
   Bytes input;          // The concatenated messages.
   ReplayOutcome outcome;
   std::optional<Trace> trace;
@@ -56,6 +56,8 @@ class Replayer {
   [[nodiscard]] ReplayBackend& get_backend() const { return backend_; }
 
  private:
+  [[nodiscard]] Result<Observation> observe_with_bindings(const ReplayScript& script,
+                                                          bool inspects_heap);
   [[nodiscard]] Result<Trace> trace_input(const Observation& observation, bool tracks_input);
   [[nodiscard]] tl::unexpected<Error> report_exceeded_budget(const std::string& detail);
 
