@@ -33,6 +33,7 @@ void ControlServer::start_accept() {
 }
 
 void ControlServer::add_connection(FileDescriptor socket) {
+  if (peer_inspector_.is_isolated_service(socket.get())) return;
   if (connections_.size() == kMaxConnectionCount) connections_.erase(connections_.begin());
   const std::uint64_t id = next_connection_id_++;
   MessageChannel::Handlers handlers{

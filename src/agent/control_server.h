@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "platform/async_local_socket.h"
+#include "platform/local_peer.h"
 #include "platform/message_channel.h"
 
 namespace tocsin {
@@ -35,6 +36,7 @@ class ControlServer {
   AsyncLocalSocket listener_;
   asio::steady_timer accept_retry_timer_;
   RequestHandler handler_;
+  LocalPeerInspector peer_inspector_;
   std::uint64_t next_connection_id_ = 0;
   std::map<std::uint64_t, std::shared_ptr<MessageChannel>> connections_;
 };

@@ -9,11 +9,13 @@ namespace tocsin {
 
 std::vector<std::string> list_private_paths(const Config& config) {
   std::vector<Path> paths = list_fleet_private_paths(config.path.parent_path().parent_path());
-  paths.insert(paths.end(), {config.path, config.key_file, config.roster_file,
-                             config.data_directory, config.control_socket});
   std::error_code error;
   std::erase_if(paths, [&](const Path& path) { return !exists(path, error); });
-  // These sockets can be created after a service has started.
+  // These can be created after a service has started. The last one stands for the sockets of the
+  // services that a reload adds.
+  paths.insert(paths.end(), {config.path, config.key_file, config.roster_file,
+                             config.data_directory, config.control_socket,
+                             get_supervisor_socket_path(config.supervisor_socket_directory, "")});
   if (config.guard_socket) paths.push_back(*config.guard_socket);
   for (const ServiceConfig& service : config.services) {
     if (!service.supervisor.command.empty()) continue;

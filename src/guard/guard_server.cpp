@@ -96,7 +96,9 @@ Result<> GuardServer::run_as_child(FileDescriptor channel) {
   return agent_.open(std::move(channel)).map([this] { loop_.run(); });
 }
 
-Result<> GuardServer::run_detached(FileDescriptor agent_listener) {
+Result<> GuardServer::run_detached(FileDescriptor agent_listener,
+                                   LocalPeerInspector peer_inspector) {
+  peer_inspector_ = std::move(peer_inspector);
   return agent_listener_.open(std::move(agent_listener), EventLoop::Trigger::WhileReadable)
       .map([this] { loop_.run(); });
 }
@@ -105,6 +107,8 @@ Result<> GuardServer::run_detached(FileDescriptor agent_listener) {
 void GuardServer::accept_agent() {
   agent_listener_.set_enabled(false);
   SocketResult<FileDescriptor> channel = accept_client(agent_listener_.get_descriptor(), nullptr);
+  if (channel && peer_inspector_->is_isolated_service(channel->get()))
+    return agent_listener_.set_enabled(true);
   if (!channel || !agent_.open(std::move(*channel))) accept_retry_timer_.start(kAcceptRetryDelay);
   is_new_agent_ = true;
 }

@@ -5,6 +5,7 @@
 #include "guard/control/agent_channel.h"
 #include "guard/service_table.h"
 #include "platform/event_loop.h"
+#include "platform/local_peer.h"
 
 namespace tocsin {
 
@@ -18,7 +19,8 @@ class GuardServer {
 
   // Serves one agent after another, and keeps client connections between them. Without an agent
   // the last filters apply and the last lease runs out.
-  [[nodiscard]] Result<> run_detached(FileDescriptor agent_listener);
+  [[nodiscard]] Result<> run_detached(FileDescriptor agent_listener,
+                                      LocalPeerInspector peer_inspector);
 
  private:
   void accept_agent();
@@ -37,8 +39,9 @@ class GuardServer {
   TimePoint lease_deadline_;
   std::set<std::string> closed_services_;  // The lease does not apply to them.
   RateLimiter diagnostic_limiter_{1};
-  bool is_configured_ = false;  // By the present agent.
-  bool is_new_agent_ = false;   // It has sent no command yet.
+  bool is_configured_ = false;                        // By the present agent.
+  std::optional<LocalPeerInspector> peer_inspector_;  // If detached.
+  bool is_new_agent_ = false;                         // It has sent no command yet.
 };
 
 }  // namespace tocsin

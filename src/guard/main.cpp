@@ -23,8 +23,9 @@ Result<> run_guard(const Path& socket_path) {
     return GuardServer().run_as_child(FileDescriptor(channel));
   }
   TOCSIN_ASSIGN_OR_RETURN(listener, listen_local_socket(socket_path, kSocketMode));
+  LocalPeerInspector peer_inspector;
   TOCSIN_RETURN_IF_ERROR(confine_proxy_process());
-  return GuardServer().run_detached(std::move(listener));
+  return GuardServer().run_detached(std::move(listener), std::move(peer_inspector));
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ struct SupervisorSettings {
   // Without `command`: the name or ID of the user that may run `tocsin exec` for this service, in
   // addition to root and the agent's own user.
   std::string user;
-  // Existing files and directories that neither the service nor its replicas can reach: the agent's
+  // The files and directories that neither the service nor its replicas can reach: the agent's
   // key, configuration, roster, data directory and control socket. The agent fills this in.
   std::vector<std::string> private_paths;
   ReplicaSettings replica;
@@ -43,6 +43,8 @@ struct SupervisorSettings {
   std::string instance_directory;
   // Linux: a service does not start while this is set. The monitor fills this in.
   bool has_stopping_predecessor = false;
+  // Linux: the symlinks on the way to private_paths. The monitor fills this in.
+  std::vector<std::string> private_links;
 
   bool operator==(const SupervisorSettings&) const = default;
 };

@@ -6,6 +6,7 @@
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/local_peer.h"
 #include "platform/local_socket.h"
 
 namespace tocsin {
@@ -47,7 +48,9 @@ std::optional<AgentRequest> AgentLink::exchange_messages(bool is_readable) {
   if (!socket_.is_valid()) {
     if (socket_path_.empty() || get_current_time() < next_connect_time_) return std::nullopt;
     next_connect_time_ = get_current_time() + kReconnectInterval;
-    if (auto socket = connect_local_socket(socket_path_)) socket_ = std::move(*socket);
+    auto socket = connect_local_socket(socket_path_);
+    if (socket && !LocalPeerInspector().is_isolated_service(socket->get()))
+      socket_ = std::move(*socket);
     return std::nullopt;
   }
   send_queued_events();

@@ -3,6 +3,7 @@
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/procfs.h"
+#include "platform/local_peer.h"
 
 namespace tocsin {
 
@@ -24,6 +25,8 @@ Result<> authenticate_supervisor(int socket, std::optional<std::uint32_t> servic
       !read_status_field(peer.process_id, "Uid").starts_with(fmt::format("{}\t", peer.user_id))) {
     return make_error("pid={} is not a tocsin-supervisor of uid={}", peer.process_id, peer.user_id);
   }
+  if (!is_untraced_process(peer.process_id) || LocalPeerInspector().is_isolated_service(socket))
+    return make_error("pid={} has ended, or belongs to a supervised service", peer.process_id);
   return {};
 }
 

@@ -1,8 +1,13 @@
 #include "supervisor/linux/live_isolation.h"
 
+#include <fcntl.h>
 #include <linux/capability.h>
+#include <sys/inotify.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
 
@@ -12,9 +17,66 @@
 #include "platform/linux/process/process_control.h"
 
 namespace tocsin {
+namespace {
 
-LiveIsolation::LiveIsolation(std::vector<std::string> private_paths)
-    : private_paths_(std::move(private_paths)) {
+std::optional<struct stat> read_entry_status(int directory, const std::string& path) {
+  struct stat status {};
+  if (fstatat(directory, path.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) return std::nullopt;
+  return status;
+}
+
+// Like bind_mount, but it follows no symlink at the end of either path.
+Result<> bind_entry(int directory, const std::string& source, const std::string& target) {
+  const FileDescriptor tree(
+      open_tree(directory, source.c_str(),
+                OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE | AT_SYMLINK_NOFOLLOW));
+  if (move_mount(tree.get(), "", AT_FDCWD, target.c_str(), MOVE_MOUNT_F_EMPTY_PATH) != 0)
+    return make_system_error("cannot bind source={} to target={}", source, target);
+  return {};
+}
+
+// A symlink that is a mount point can be followed, but not removed or replaced.
+Result<> pin_symlink(const std::string& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) != 0 ||
+      !S_ISLNK(status.stx_mode) || (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+    return {};
+  }
+  return bind_entry(AT_FDCWD, path, path);
+}
+
+// Makes the substitute's entry the file that the original directory now has under that name.
+Result<> show_entry(int original, const Path& target) {
+  const auto expected = read_entry_status(original, target.filename());
+  const auto shown = read_entry_status(AT_FDCWD, target);
+  if (!expected || !shown || S_ISDIR(expected->st_mode) != S_ISDIR(shown->st_mode) ||
+      (expected->st_dev == shown->st_dev && expected->st_ino == shown->st_ino)) {
+    return {};
+  }
+  // The kernel mounts nothing on a file that has been deleted.
+  umount2(target.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+  return bind_entry(original, target.filename(), target);
+}
+
+void add_path(std::vector<std::string>& paths, std::string path) {
+  if (std::ranges::count(paths, path) == 0) paths.push_back(std::move(path));
+}
+
+std::vector<std::string> list_all_names(const std::vector<MountEntry>& mounts,
+                                        const std::string& path) {
+  std::vector<std::string> names{path};
+  const FileMetadata file = read_file_metadata(path);
+  for (const FileSystemPath& location : locate_path(mounts, path)) {
+    for (std::string& alias : list_aliases(mounts, location)) {
+      if (read_file_metadata(alias).is_same_file(file)) add_path(names, std::move(alias));
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+IsolationMounts::IsolationMounts(LiveIsolation isolation) : isolation_(std::move(isolation)) {
   for (const char* name : {"tocsin", "tocsin-guard", "tocsin-metrics", "tocsin-screener",
                            "tocsin-supervisor", "tocsin-worker"}) {
     std::error_code error;
@@ -23,13 +85,67 @@ LiveIsolation::LiveIsolation(std::vector<std::string> private_paths)
   }
 }
 
-Result<> LiveIsolation::cover_paths() const {
-  for (const std::string& path : private_paths_) {
+// Users have few inotify instances, and without one the polling finds a new entry.
+void IsolationMounts::watch_directory(const Path& path) {
+  if (!change_watch_.is_valid())
+    change_watch_ = FileDescriptor(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+  inotify_add_watch(change_watch_.get(), path.c_str(), IN_CREATE | IN_MOVED_TO);
+}
+
+Result<> IsolationMounts::mount_substitute(Substitute& substitute) {
+  const AgentDirectory& directory = substitute.directory;
+  const Path path = directory.path;
+  FileDescriptor& original = substitute.original;
+  original = FileDescriptor(open(path.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!original.is_valid()) return {};
+  const auto is_file = [&](const std::string& name) {
+    return !S_ISDIR(read_entry_status(original.get(), name).value_or((struct stat){}).st_mode);
+  };
+  if (std::ranges::any_of(directory.public_names, [&](const std::string& name) {
+        return name != "inventory.csv" && is_file(name);
+      })) {
+    watch_directory(path);
+  }
+  TOCSIN_RETURN_IF_ERROR(mount_tmpfs(path, "mode=755"));
+  for (const std::string& name : directory.public_names) {
+    const Path target = path / name;
+    if ((is_file(name) ? mknod(target.c_str(), S_IFREG, 0) : mkdir(target.c_str(), 0)) != 0)
+      return make_system_error("cannot create a mount point at path={}", target.native());
+    TOCSIN_RETURN_IF_ERROR(show_entry(original.get(), target));
+  }
+  return make_mount_read_only(path);
+}
+
+// After a failure cover_paths still hides the private paths one by one.
+void IsolationMounts::refresh_substitute(Substitute& substitute) {
+  const Path path = substitute.directory.path;
+  if (!is_mount_point(path)) {  // A process outside has removed or renamed the directory.
+    watch_directory(path.parent_path());
+    std::ignore = mount_substitute(substitute);
+    return;
+  }
+  for (const std::string& name : substitute.directory.public_names)
+    std::ignore = show_entry(substitute.original.get(), path / name);
+}
+
+Result<> IsolationMounts::cover_aliases() {
+  const std::vector<MountEntry> mounts = read_mount_table();
+  for (const FileSystemPath& location : private_locations_) {
+    for (std::string& alias : list_aliases(mounts, location))
+      add_path(isolation_.private_paths, std::move(alias));
+  }
+  return cover_paths();
+}
+
+Result<> IsolationMounts::cover_paths() const {
+  for (const std::string& path : isolation_.private_paths) {
     const unsigned mode = read_file_metadata(path).mode;
     const bool is_covered = mode == S_IFDIR || S_ISCHR(mode);
     if (mode == 0 || is_covered) continue;
     TOCSIN_RETURN_IF_ERROR(S_ISDIR(mode) ? hide_directory(path) : hide_file(path));
   }
+  for (const std::string& path : isolation_.private_links)
+    TOCSIN_RETURN_IF_ERROR(pin_symlink(path));
   for (const std::string& path : executable_paths_) {
     if (read_file_metadata(path).mode == 0 || is_mount_point(path)) continue;
     TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(path, path));
@@ -41,9 +157,10 @@ Result<> LiveIsolation::cover_paths() const {
 // refuses to rename a directory that is a mount point anywhere in the namespace. The mounts are
 // made in a copy of the tree, which the new /proc then covers, so that the service's own renames
 // and hard links cross no new mount.
-Result<> LiveIsolation::pin_parent_directories() const {
+Result<> IsolationMounts::pin_parent_directories() const {
   std::set<std::string, std::greater<>> deepest_first;
-  for (const auto* paths : {&private_paths_, &executable_paths_}) {
+  for (const auto* paths :
+       {&isolation_.private_paths, &isolation_.private_links, &executable_paths_}) {
     for (const Path path : *paths) {
       for (Path parent = path.parent_path(); parent != "/"; parent = parent.parent_path()) {
         if (S_ISDIR(read_file_metadata(parent).mode))
@@ -61,25 +178,37 @@ Result<> LiveIsolation::pin_parent_directories() const {
   return {};
 }
 
-Result<> LiveIsolation::apply_isolation() const {
+Result<> IsolationMounts::apply_isolation() {
+  const std::vector<MountEntry> mounts = read_mount_table();
+  for (const std::string& path : isolation_.private_paths)
+    std::ranges::move(locate_path(mounts, path), std::back_inserter(private_locations_));
+  for (const AgentDirectory& directory : isolation_.agent_directories) {
+    for (std::string& name : list_all_names(mounts, directory.path))
+      substitutes_.push_back({{std::move(name), directory.public_names}, {}});
+  }
   TOCSIN_RETURN_IF_ERROR(isolate_mount_propagation());
   TOCSIN_RETURN_IF_ERROR(pin_parent_directories());
   TOCSIN_RETURN_IF_ERROR(mount_proc("/proc", /*is_read_only=*/false));
-  TOCSIN_RETURN_IF_ERROR(cover_paths());
+  for (Substitute& substitute : substitutes_) TOCSIN_RETURN_IF_ERROR(mount_substitute(substitute));
+  TOCSIN_RETURN_IF_ERROR(cover_aliases());
   // A mount point can be renamed or removed from any namespace that lacks the mount.
   TOCSIN_RETURN_IF_ERROR(forbid_mount_namespaces());
   return drop_bounding_capabilities({CAP_SYS_ADMIN, CAP_SYS_PTRACE, CAP_SYS_RESOURCE});
 }
 
-Result<> LiveIsolation::maintain_isolation(int socket) const {
+Result<> IsolationMounts::maintain_isolation(int socket) {
   const FileDescriptor mount_table = open_mount_table();
-  std::array<pollfd, 2> entries{{{mount_table.get(), POLLPRI, 0}, {socket, POLLIN, 0}}};
+  std::array<pollfd, 3> entries{
+      {{mount_table.get(), POLLPRI, 0}, {socket, POLLIN, 0}, {change_watch_.get(), POLLIN, 0}}};
   constexpr Duration kMinInterval = std::chrono::milliseconds(8);
   constexpr Duration kMaxInterval = std::chrono::seconds(2);
   Duration interval = kMaxInterval;
-  while (true) {
+  for (bool has_new_mounts = true;; has_new_mounts = entries[0].revents != 0) {
+    std::array<char, 4096> events{};
+    while (read(change_watch_.get(), events.data(), events.size()) > 0) continue;
+    for (Substitute& substitute : substitutes_) refresh_substitute(substitute);
     // A path can disappear between the check and the mount; a second failure is real.
-    if (!cover_paths()) TOCSIN_RETURN_IF_ERROR(cover_paths());
+    if (!(has_new_mounts ? cover_aliases() : cover_paths())) TOCSIN_RETURN_IF_ERROR(cover_paths());
     if (entries[1].revents != 0) return {};
     // Creating a path that was missing does not change the mount table, but usually follows a
     // removal, which does.

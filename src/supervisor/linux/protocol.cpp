@@ -36,6 +36,8 @@ void encode_settings(const SupervisorSettings& settings, wire::Settings& message
   message.mutable_environment()->Assign(settings.environment.begin(), settings.environment.end());
   message.mutable_private_paths()->Assign(settings.private_paths.begin(),
                                           settings.private_paths.end());
+  message.mutable_private_links()->Assign(settings.private_links.begin(),
+                                          settings.private_links.end());
   message.set_stop_timeout_ns(settings.stop_timeout.count());
   message.set_service_port(settings.service_port);
   message.set_accepts_ipv6_clients(settings.accepts_ipv6_clients);
@@ -58,6 +60,7 @@ SupervisorSettings decode_settings(const wire::Settings& message) {
       .accepts_ipv6_clients = message.accepts_ipv6_clients(),
       .translates_packet_info = message.translates_packet_info(),
       .has_stopping_predecessor = message.has_stopping_predecessor()};
+  settings.private_links = {message.private_links().begin(), message.private_links().end()};
   if (message.backend_port() != 0) {
     settings.backend = {message.backend_address(),
                         static_cast<std::uint16_t>(message.backend_port())};

@@ -25,15 +25,16 @@ constexpr int kLaunchFailureStatus = 127;
 
 // Forks at once and for each byte on `socket`. Succeeds in each child, and never in the caller.
 Result<> run_init_process(const LiveIsolation& isolation, int socket) {
-  TOCSIN_RETURN_IF_ERROR(isolation.apply_isolation());
   reap_children_automatically();
   std::vector<int> kept_descriptors = list_inheritable_descriptors();
   kept_descriptors.push_back(socket);
   close_other_descriptors(std::move(kept_descriptors));
+  IsolationMounts mounts(isolation);
+  TOCSIN_RETURN_IF_ERROR(mounts.apply_isolation());
   while (true) {
     TOCSIN_ASSIGN_OR_RETURN(service_id, fork_into_namespaces(NamespaceSet::None));
     if (service_id == 0) return {};
-    TOCSIN_RETURN_IF_ERROR(isolation.maintain_isolation(socket));
+    TOCSIN_RETURN_IF_ERROR(mounts.maintain_isolation(socket));
     TOCSIN_RETURN_IF_ERROR(receive_exactly(socket, 1));
     kill_all_children();
   }

@@ -13,9 +13,11 @@
 #include "platform/linux/process/process_control.h"
 #include "platform/local_socket.h"
 #include "platform/random.h"
+#include "sandbox/linux/confinement/descriptor_message.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "supervisor/linux/authentication.h"
 #include "supervisor/linux/instance_lock.h"
+#include "supervisor/linux/path_aliases.h"
 #include "supervisor/linux/protocol.h"
 
 namespace tocsin {
@@ -29,6 +31,7 @@ constexpr Duration kMinWarningInterval = 10s;
 // The supervisor enforces stop_timeout itself. This margin ends only one that hangs.
 constexpr Duration kExitTimeout = 30s;
 constexpr Duration kPredecessorPollInterval = 10ms;
+constexpr Duration kMessagePollInterval = 2ms;
 
 // Workers mount these directories with the agent's permissions, which the supervisor's user may
 // lack.
@@ -74,6 +77,7 @@ class Client final : public ServiceMonitor {
         channel_(io_context),
         retry_timer_(io_context),
         update_timer_(io_context),
+        message_timer_(io_context),
         predecessor_timer_(io_context) {}
 
   ~Client() override { release_supervisor(); }
@@ -240,9 +244,17 @@ class Client final : public ServiceMonitor {
     }
   }
 
+  void resume_receiving() {
+    if (channel_.is_open()) receive_event();
+  }
+
   void receive_event() {
     if (!wait_until_readable(channel_.native_handle(), Duration::zero())) {
       return call_when_readable(channel_, &Client::receive_event);
+    }
+    if (!has_complete_message(channel_.native_handle())) {
+      message_timer_.expires_after(kMessagePollInterval);
+      return message_timer_.async_wait(bind_method(&Client::resume_receiving));
     }
     Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
     if (!event) return handle_loss(event.error());
@@ -299,6 +311,7 @@ class Client final : public ServiceMonitor {
   asio::posix::stream_descriptor channel_;
   asio::steady_timer retry_timer_;
   asio::steady_timer update_timer_;
+  asio::steady_timer message_timer_;
   asio::steady_timer predecessor_timer_;
   std::optional<FilterUpdate> filter_update_;
   std::optional<FilterReport> filter_report_;   // Of filter_update_, from the connected supervisor.
@@ -322,8 +335,13 @@ Result<std::unique_ptr<ServiceMonitor>> ServiceMonitor::create(asio::io_context&
     std::error_code error;
     const Path canonical_path = std::filesystem::weakly_canonical("." / Path(path), error);
     if (error) return make_error("cannot resolve private path={}: {}", path, error.message());
+    std::ranges::move(list_traversed_symlinks(path), std::back_inserter(settings.private_links));
     path = canonical_path;
   }
+  // A service could create a missing directory, and then the sockets that a reload adds. Only root
+  // can create the default one.
+  if (std::error_code error; !is_within_directory(socket_directory.native(), "/run/tocsin"))
+    std::filesystem::create_directories(socket_directory, error);
   const bool is_spawned = !settings.command.empty();
   auto client = std::make_unique<Client>(io_context, std::move(settings), std::move(handlers));
   TOCSIN_RETURN_IF_ERROR(is_spawned ? client->spawn_supervisor()

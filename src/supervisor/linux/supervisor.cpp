@@ -223,12 +223,22 @@ class Supervisor {
   }
 
   Result<Endpoint> choose_private_endpoint() {
-    if (settings_->backend) return *settings_->backend;
-    if (!port_reservations_[0].is_valid()) {
-      TOCSIN_ASSIGN_OR_RETURN(reservations, reserve_private_port());
-      port_reservations_ = std::move(reservations);
+    const auto has_same_ports = [&](const SupervisorSettings& previous) {
+      return previous.protocol == settings_->protocol && previous.backend == settings_->backend &&
+             previous.replica.extra_listeners == settings_->replica.extra_listeners;
+    };
+    if (recorded_settings_ && !has_same_ports(*recorded_settings_)) {
+      port_reservations_ = {};
+      chosen_endpoint_.reset();
     }
-    return get_bound_endpoint(port_reservations_[0].get()).value();
+    if (settings_->backend) return *settings_->backend;
+    if (!chosen_endpoint_) {
+      TOCSIN_ASSIGN_OR_RETURN(reservations, reserve_private_port());
+      chosen_endpoint_ = get_bound_endpoint(reservations[0].get());
+      port_reservations_.add_reservation(Protocol::Tcp, std::move(reservations[0]));
+      port_reservations_.add_reservation(Protocol::Udp, std::move(reservations[1]));
+    }
+    return chosen_endpoint_.value();
   }
 
   BuildRecorder make_recorder(ReplicaSpec spec) {
@@ -274,7 +284,11 @@ class Supervisor {
                         settings.name);
     }
     launch.invocation.environment = notifications_.adapt_environment(launch.invocation.environment);
-    if (is_isolated_) launch.isolation.emplace(settings.private_paths);
+    if (is_isolated_) {
+      launch.isolation = {settings.private_paths, settings.private_links,
+                          list_agent_directories(settings.private_paths, settings.private_links,
+                                                 launch.invocation, launch.working_directory)};
+    }
 
     BuildRecorder recorder = make_recorder(std::move(spec));
     if (!recorder.is_complete()) build_flag_.clear();
@@ -288,6 +302,7 @@ class Supervisor {
                                                       }));
     PrivatePort port(settings.protocol, endpoint, settings.replica.extra_listeners, service_port);
     if (settings.accepts_ipv6_clients) port.accept_ipv6_clients();
+    port.reserve_endpoints(port_reservations_);
     run_.emplace(std::move(launched), is_isolated_, std::move(port), std::move(recorder), hasher_,
                  build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
     if (launch.translates_packet_info) run_->translate_packet_info();
@@ -302,7 +317,8 @@ class Supervisor {
 
   std::optional<SupervisorSettings> settings_;
   bool is_isolated_ = true;  // A service with a user of its own is kept apart by file permissions.
-  std::array<FileDescriptor, 2> port_reservations_;  // TCP and UDP.
+  PortReservations port_reservations_;
+  std::optional<Endpoint> chosen_endpoint_;  // Without `backend`.
   FilterUpdate filter_update_;
   BuildHasher hasher_;
   BuildFlag build_flag_;

@@ -13,6 +13,7 @@
 #include <array>
 
 #include "platform/linux/confinement/seccomp.h"
+#include "platform/linux/network/service_socket.h"
 
 namespace tocsin {
 namespace {
@@ -31,6 +32,8 @@ constexpr std::array kAllowedCalls = {
     SCMP_SYS(rt_sigreturn), SCMP_SYS(sigaltstack), SCMP_SYS(restart_syscall), SCMP_SYS(exit_group),
     // Threads.
     SCMP_SYS(rseq), SCMP_SYS(set_robust_list), SCMP_SYS(sched_getaffinity), SCMP_SYS(exit),
+    // LocalPeerInspector.
+    SCMP_SYS(pidfd_open), SCMP_SYS(dup3), SCMP_SYS(pread64),
     // SplicePipe.
     SCMP_SYS(pipe2), SCMP_SYS(splice), SCMP_SYS(read), SCMP_SYS(rt_sigaction)};
 
@@ -63,7 +66,7 @@ Result<> confine_proxy_process() {
   policy.add_rule(kAllowSyscall, SCMP_SYS(clone), {{0, Condition::Equal, kThreadCloneFlags}});
   policy.add_rule(kAllowSyscall, SCMP_SYS(mprotect), {{2, Condition::MaskedEqual, 0, PROT_EXEC}});
   policy.add_rule(kAllowSyscall, SCMP_SYS(ioctl), {{1, Condition::Equal, SIOCOUTQ}});
-  for (const std::uint64_t option : {SO_INCOMING_CPU, SO_MEMINFO}) {
+  for (const std::uint64_t option : {SO_INCOMING_CPU, SO_MEMINFO, SO_PEERCRED, kPeerPidfdOption}) {
     policy.add_rule(kAllowSyscall, SCMP_SYS(getsockopt),
                     {{1, Condition::Equal, SOL_SOCKET}, {2, Condition::Equal, option}});
   }

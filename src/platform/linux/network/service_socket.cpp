@@ -23,6 +23,22 @@ ByteView view_address(const Address& address) {
   return {reinterpret_cast<const char*>(&address), sizeof(address)};
 }
 
+int bind_endpoint(int socket, const Endpoint& endpoint) {
+  if (!is_ipv6_socket(socket)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
+    if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) return EINVAL;
+    return bind_socket_address(socket, view_address(address));
+  }
+  set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  constexpr std::array<char, 3> kLoopbackName{"lo"};
+  if (endpoint.address == "::" && !set_option(socket, SOL_SOCKET, SO_BINDTODEVICE, kLoopbackName))
+    return errno;
+  const std::string text = (endpoint.address.starts_with("::") ? "" : "::ffff:") + endpoint.address;
+  sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
+  if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return EINVAL;
+  return bind_socket_address(socket, view_address(address));
+}
+
 }  // namespace
 
 std::optional<Endpoint> decode_socket_address(ByteView address) {
@@ -59,6 +75,8 @@ bool is_ipv6_socket(int socket) {
 bool is_ipv6_only_socket(int socket) {
   return get_integer_option(socket, IPPROTO_IPV6, IPV6_V6ONLY) == 1;
 }
+
+bool reuses_port(int socket) { return get_integer_option(socket, SOL_SOCKET, SO_REUSEPORT) == 1; }
 
 Bytes read_socket_name(int socket) {
   sockaddr_storage address{};
@@ -100,34 +118,29 @@ int bind_socket_address(int socket, ByteView address) {
 
 int bind_private_endpoint(int socket, const Endpoint& endpoint) {
   set_option(socket, SOL_SOCKET, SO_REUSEADDR);
-  if (!is_ipv6_socket(socket)) {
-    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
-    if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) return EINVAL;
-    return bind_socket_address(socket, view_address(address));
-  }
-  set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  constexpr std::array<char, 3> kLoopbackName{"lo"};
-  if (endpoint.address == "::" && !set_option(socket, SOL_SOCKET, SO_BINDTODEVICE, kLoopbackName))
-    return errno;
-  const std::string text = (endpoint.address.starts_with("::") ? "" : "::ffff:") + endpoint.address;
-  sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
-  if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return EINVAL;
-  return bind_socket_address(socket, view_address(address));
+  return bind_endpoint(socket, endpoint);
+}
+
+int open_reservation(Protocol protocol, const Endpoint& endpoint, bool reuses_address,
+                     FileDescriptor& reservation) {
+  const int family = endpoint.address.find(':') == std::string::npos ? AF_INET : AF_INET6;
+  const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
+  reservation = FileDescriptor(socket(family, type | SOCK_CLOEXEC, 0));
+  if (!reservation.is_valid()) return errno;
+  // Binding without SO_REUSEADDR fails if anything else has the port.
+  if (reuses_address) set_option(reservation.get(), SOL_SOCKET, SO_REUSEADDR);
+  const int error_number = bind_endpoint(reservation.get(), endpoint);
+  if (error_number != 0 || protocol == Protocol::Tcp) return error_number;
+  // A UDP socket that is connected to itself matches no client's datagram.
+  const Bytes name = read_socket_name(reservation.get());
+  const auto* address = reinterpret_cast<const sockaddr*>(name.data());
+  return connect(reservation.get(), address, name.size()) == 0 ? 0 : errno;
 }
 
 Result<FileDescriptor> reserve_port(Protocol protocol, std::uint16_t port) {
-  const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
-  FileDescriptor reservation(socket(AF_INET, type | SOCK_CLOEXEC, 0));
-  sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}};
-  auto* const socket_address = reinterpret_cast<sockaddr*>(&address);
-  socklen_t length = sizeof(address);
-  // Binding without SO_REUSEADDR fails if anything else has the port. A UDP socket that is
-  // connected to itself matches no client's datagram.
-  if (bind(reservation.get(), socket_address, length) != 0 ||
-      getsockname(reservation.get(), socket_address, &length) != 0 ||
-      (protocol == Protocol::Udp && connect(reservation.get(), socket_address, length) != 0)) {
-    return make_system_error("cannot reserve port={}", port);
-  }
+  FileDescriptor reservation;
+  errno = open_reservation(protocol, {"127.0.0.1", port}, /*reuses_address=*/false, reservation);
+  if (errno != 0) return make_system_error("cannot reserve port={}", port);
   set_option(reservation.get(), SOL_SOCKET, SO_REUSEADDR);
   return reservation;
 }

@@ -16,6 +16,7 @@ namespace tocsin {
 [[nodiscard]] std::optional<Protocol> get_socket_protocol(int socket);
 [[nodiscard]] bool is_ipv6_socket(int socket);
 [[nodiscard]] bool is_ipv6_only_socket(int socket);
+[[nodiscard]] bool reuses_port(int socket);
 // Returns the result of getsockname, or nothing.
 [[nodiscard]] Bytes read_socket_name(int socket);
 // Returns the result of getpeername, or nothing.
@@ -33,9 +34,14 @@ namespace tocsin {
 // "::" stands for both families of the loopback interface.
 [[nodiscard]] int bind_private_endpoint(int socket, const Endpoint& endpoint);
 
+// Binds a new socket that receives no traffic. Returns 0 or an errno value.
+[[nodiscard]] int open_reservation(Protocol protocol, const Endpoint& endpoint, bool reuses_address,
+                                   FileDescriptor& reservation);
 // Returns a socket that keeps a port of 127.0.0.1 (0: any) from other reservations, from ordinary
 // binds and from outgoing connections. It receives no traffic.
 [[nodiscard]] Result<FileDescriptor> reserve_port(Protocol protocol, std::uint16_t port);
+
+inline constexpr int kPeerPidfdOption = 77;  // SO_PEERPIDFD, which older headers lack.
 
 struct PeerCredentials {
   int process_id = 0;

@@ -231,6 +231,12 @@ std::string read_status_field(int task_id, std::string_view field_name) {
   return {};
 }
 
+bool is_untraced_process(int process_id) {
+  if (read_status_field(process_id, "TracerPid") != "0") return false;
+  const std::string state = read_status_field(process_id, "State");
+  return !state.empty() && !state.starts_with('Z') && !state.starts_with('X');
+}
+
 int read_status_number(int task_id, std::string_view field_name) {
   return static_cast<int>(parse_number(read_status_field(task_id, field_name), 10));
 }

@@ -72,6 +72,8 @@ enum class WaitKind : std::uint8_t {
 [[nodiscard]] FileDescriptor open_task_file(int task_id, std::string_view name);
 // Returns the value of a field of /proc/ID/status, such as "TracerPid".
 [[nodiscard]] std::string read_status_field(int task_id, std::string_view field_name);
+// False also for a zombie, which has lost its tracer, and if the status cannot be read.
+[[nodiscard]] bool is_untraced_process(int process_id);
 // Like read_status_field for a numeric field. Returns 0 if the task does not exist.
 [[nodiscard]] int read_status_number(int task_id, std::string_view field_name);
 // Returns the target of /proc/ID/LINK_NAME, such as "cwd" or "fd/3".

@@ -1,6 +1,11 @@
 #include "sandbox/linux/confinement/descriptor_message.h"
 
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
 #include <algorithm>
+#include <array>
 
 #include "platform/linux/process/process_control.h"
 #include "platform/local_socket.h"
@@ -47,6 +52,23 @@ Result<> send_descriptor_message(int socket, ByteView payload, std::vector<int> 
   return {};
 }
 
+bool has_complete_message(int socket) {
+  std::array<char, kHeaderBytes> header{};
+  pollfd hangup{socket, POLLRDHUP, 0};
+  int queued_bytes = 0;
+  // A header is sent at once, so a part of one is an error.
+  if (recv(socket, header.data(), header.size(), MSG_PEEK | MSG_DONTWAIT) != kHeaderBytes ||
+      poll(&hangup, 1, 0) != 0 || ioctl(socket, FIONREAD, &queued_bytes) != 0) {
+    return true;
+  }
+  const auto payload_bytes = load_big_endian<std::uint32_t>({header.data(), 4});
+  const auto count = load_big_endian<std::uint32_t>({header.data() + 4, 4});
+  if (count == 0 || !check_limits(payload_bytes, count)) return true;
+  return static_cast<std::size_t>(queued_bytes) >=
+         kHeaderBytes + (payload_bytes <= kMaxInlinePayloadBytes ? payload_bytes : 0) +
+             (count - 1) / kMaxDescriptorsPerMessage;
+}
+
 Result<DescriptorMessage> receive_descriptor_message(int socket) {
   TOCSIN_ASSIGN_OR_RETURN(message, receive_with_descriptors(socket, kHeaderBytes));
   ByteReader header(message.payload);
@@ -57,13 +79,17 @@ Result<DescriptorMessage> receive_descriptor_message(int socket) {
   Result<Bytes> payload = receive_exactly(socket, is_inline ? payload_bytes : 0);
   std::vector<FileDescriptor>& descriptors = message.descriptors;
   while (payload && descriptors.size() < count) {
+    if (descriptors.empty() || descriptors.size() % kMaxDescriptorsPerMessage != 0)
+      return make_error("descriptor_count={} is too large", count);
     std::ignore = wait_until_readable(socket, kBatchTimeout);  // The socket may be non-blocking.
     TOCSIN_ASSIGN_OR_RETURN(batch, receive_with_descriptors(socket, 1));
     if (batch.descriptors.empty()) return make_error("descriptor_count={} is too large", count);
     std::move(batch.descriptors.begin(), batch.descriptors.end(), std::back_inserter(descriptors));
   }
   if (!is_inline) {
-    if (descriptors.empty()) return make_error("payload_bytes={} lacks its file", payload_bytes);
+    // Only a memory file has seals. Reading another file could block.
+    if (descriptors.empty() || fcntl(descriptors.back().get(), F_GET_SEALS) < 0)
+      return make_error("payload_bytes={} lacks its file", payload_bytes);
     payload = read_open_file(descriptors.back().get(), 0, payload_bytes);
     descriptors.pop_back();
   }

@@ -15,6 +15,8 @@ inline constexpr std::size_t kMaxMessageDescriptorCount = 8192;
 // nothing has been sent then.
 [[nodiscard]] Result<> send_descriptor_message(int socket, ByteView payload,
                                                std::vector<int> descriptors = {});
+// For a readable socket: whether receive_descriptor_message would return without waiting.
+[[nodiscard]] bool has_complete_message(int socket);
 // Blocks, and reads nothing past the message.
 [[nodiscard]] Result<DescriptorMessage> receive_descriptor_message(int socket);
 

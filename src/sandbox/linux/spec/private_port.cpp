@@ -29,6 +29,16 @@ PrivatePort::PrivatePort(Protocol protocol, const Endpoint& endpoint,
   }
 }
 
+void PrivatePort::reserve_endpoints(PortReservations& reservations) {
+  reservations_ = &reservations;
+  for (const Listener& listener : listeners_) {
+    // A failure is repeated and reported at the service's bind.
+    reservations.reserve_endpoint(listener.protocol, listener.endpoint);
+    if (accepts_ipv6_clients_)
+      reservations.reserve_endpoint(listener.protocol, {"::1", listener.endpoint.port});
+  }
+}
+
 const std::string& PrivatePort::Listener::assign_address(const std::string& requested_address,
                                                          bool is_ipv6_socket) {
   constexpr std::size_t kMaxAddressCount = 4096;
@@ -120,6 +130,8 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
     return translate_socket_name(task_id, registers, socket.get());
   if (!is_bind) {
     if (Listener* const listener = find_bound_listener(socket.get())) listener->is_listening = true;
+    if (const auto bound = get_bound_endpoint(socket.get()); bound && reservations_ != nullptr)
+      reservations_->admit_service_socket(socket.get(), Protocol::Tcp, bound->port);
     return false;
   }
   const auto requested = decode_socket_address(read_bind_address(task_id, registers));
@@ -132,7 +144,10 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
   if (listener == listeners_.end()) return false;
   const Endpoint assigned{choose_address(*listener, requested->address, socket.get()),
                           listener->endpoint.port};
-  const int error_number = bind_private_endpoint(socket.get(), assigned);
+  const int error_number =
+      reservations_ != nullptr
+          ? reservations_->bind_service_socket(socket.get(), listener->protocol, assigned)
+          : bind_private_endpoint(socket.get(), assigned);
   listener->is_listening |=
       listener->protocol == Protocol::Udp && error_number == 0 && is_private_socket(socket.get());
   skip_syscall(task_id, registers, -error_number);

@@ -5,6 +5,7 @@
 
 #include "common/endpoint.h"
 #include "common/session.h"
+#include "platform/linux/network/port_reservations.h"
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/replica_settings.h"
 
@@ -25,6 +26,10 @@ class PrivatePort {
   // For a transparent guard, which cannot change a client's address family: each port is also
   // reachable at ::1 if the service binds it for IPv6. Call it before the first bind.
   void accept_ipv6_clients() { accepts_ipv6_clients_ = get_endpoint().address != "::1"; }
+
+  // For a live service: reserves its endpoints, and binds only reserved ones. Call it after
+  // accept_ipv6_clients. `reservations` must outlive this object.
+  void reserve_endpoints(PortReservations& reservations);
 
   // Handles a Seccomp stop. Returns true if it has performed the syscall for the task.
   bool handle_syscall(int task_id, int process_id, const Registers& registers);
@@ -71,6 +76,7 @@ class PrivatePort {
 
   std::vector<Listener> listeners_;
   bool accepts_ipv6_clients_ = false;
+  PortReservations* reservations_ = nullptr;
 };
 
 }  // namespace tocsin

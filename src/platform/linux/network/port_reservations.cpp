@@ -1,0 +1,72 @@
+#include "platform/linux/network/port_reservations.h"
+
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "platform/linux/network/service_socket.h"
+#include "platform/socket_option.h"
+#include "platform/socket_queues.h"
+
+namespace tocsin {
+
+void PortReservations::add_reservation(Protocol protocol, FileDescriptor reservation) {
+  const Endpoint endpoint = get_bound_endpoint(reservation.get()).value();
+  sockets_[{protocol, endpoint.port, endpoint.address}] = std::move(reservation);
+}
+
+bool PortReservations::reserve_endpoint(Protocol protocol, const Endpoint& endpoint) {
+  if (endpoint.address == "::") {
+    return reserve_endpoint(protocol, {"127.0.0.1", endpoint.port}) &&
+           reserve_endpoint(protocol, {"::1", endpoint.port});
+  }
+  const Key key{protocol, endpoint.port, endpoint.address};
+  if (!sockets_.contains(key)) {
+    FileDescriptor reservation;
+    int error_number = open_reservation(protocol, endpoint, /*reuses_address=*/false, reservation);
+    // The connections of an earlier supervisor's service may be in TIME_WAIT.
+    if (error_number == EADDRINUSE && protocol == Protocol::Tcp)
+      error_number = open_reservation(protocol, endpoint, /*reuses_address=*/true, reservation);
+    // After any other error, as for an address that the host lacks, the service's bind decides.
+    if (error_number != 0) return error_number != EADDRINUSE;
+    sockets_[key] = std::move(reservation);
+  }
+  set_option(sockets_[key].get(), SOL_SOCKET, SO_REUSEADDR, 0);
+  set_option(sockets_[key].get(), SOL_SOCKET, SO_REUSEPORT);
+  return true;
+}
+
+bool PortReservations::has_tcp_listener(const Endpoint& endpoint) const {
+  const auto entry = sockets_.find(
+      {Protocol::Tcp, endpoint.port, endpoint.address == "::" ? "::1" : endpoint.address});
+  if (entry == sockets_.end()) return false;
+  const Bytes name = read_socket_name(entry->second.get());
+  return !name.empty() &&
+         count_free_backlog_slots(open_diagnostics_socket().get(),
+                                  reinterpret_cast<const sockaddr*>(name.data()), 0);
+}
+
+int PortReservations::bind_service_socket(int socket, Protocol protocol, const Endpoint& endpoint) {
+  if (!reserve_endpoint(protocol, endpoint)) return EADDRINUSE;
+  // A service that does not ask for SO_REUSEPORT expects a second listener to be refused.
+  if (protocol == Protocol::Tcp && !reuses_port(socket) && has_tcp_listener(endpoint))
+    return EADDRINUSE;
+  admit_service_socket(socket, protocol, endpoint.port);
+  return bind_private_endpoint(socket, endpoint);
+}
+
+void PortReservations::admit_service_socket(int socket, Protocol protocol,
+                                            std::uint16_t port) const {
+  struct stat status {};
+  if (fstat(socket, &status) != 0) return;
+  for (const auto& [key, reservation] : sockets_) {
+    if (std::get<Protocol>(key) != protocol || std::get<std::uint16_t>(key) != port) continue;
+    // A supervisor that may not change the owner has a service that cannot change its user.
+    std::ignore = fchown(reservation.get(), status.st_uid, static_cast<gid_t>(-1));
+    set_option(socket, SOL_SOCKET, SO_REUSEPORT);
+  }
+}
+
+}  // namespace tocsin

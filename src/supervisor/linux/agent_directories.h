@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "platform/linux/process/process_control.h"
+
+// A mount that hides one file is lost when that file is replaced, and a missing file has none. So a
+// service gets a read-only substitute for each directory of private paths that it does not use.
+namespace tocsin {
+
+struct AgentDirectory {
+  std::string path;
+  std::set<std::string> public_names;  // The entries that the substitute shows.
+
+  bool operator==(const AgentDirectory&) const = default;
+};
+
+// Returns the parents of private_paths and private_links that the service has no use for,
+// subdirectories first:
+// - Its working directory, command and environment, and the small files that they name, mention no
+//   path in the directory.
+// - The directory holds only the agent's files and symlinks. If its name has "tocsin" and the
+// service cannot
+//   write to it, it may hold others.
+[[nodiscard]] std::vector<AgentDirectory> list_agent_directories(
+    const std::vector<std::string>& private_paths, const std::vector<std::string>& private_links,
+    const ProgramInvocation& invocation, const std::string& working_directory);
+
+}  // namespace tocsin
