@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "binding/replica_login.h"
+
 namespace tocsin::binding {
 namespace {
 
@@ -139,10 +141,40 @@ TEST(ReplicaLogin, replaces_basic_authentication_in_the_request_itself) {
   EXPECT_THAT(replay.sent_script.messages, ElementsAre(make_request("/box", "AAAAAAAAAAAA")));
 }
 
-TEST(ReplicaLogin, keeps_an_overlong_value_in_the_last_login) {
-  const Bytes message = "PASS " + Bytes(300, 'x') + "\r\n";
-  EXPECT_THAT(run_script({{message}, {}, {""}}, {}, {"PASS probe\r\n"}).sent_messages,
-              ElementsAre(message));
+TEST(ReplicaLogin, overlong_value_in_the_last_login_is_replaced_or_keeps_only_its_length) {
+  const Session login = {"PASS probe\r\n"};
+  ReplayScript script{{"PASS " + Bytes(300, 'x') + "\r\n"}, {}, {""}};
+  EXPECT_EQ(run_script(script, {}, login).sent_messages, login);
+  ASSERT_EQ(count_unusual_credentials(script, login), 1);
+  script.blanked_credential_mask = 1;
+  EXPECT_THAT(run_script(script, {}, login).sent_messages,
+              ElementsAre("PASS " + Bytes(300, 'v') + "\r\n"));
+}
+
+TEST(ReplicaLogin, replaces_a_whole_password_with_punctuation) {
+  const Bytes request = R"({"password":"Xk! du\"mmy#0","note":"text"})";
+  EXPECT_THAT(run_script({{request}, {}, {""}}, {}, {R"({"password":"probe"})"}).sent_messages,
+              ElementsAre(R"({"password":"probe","note":"text"})"));
+}
+
+TEST(ReplicaLogin, replaces_a_login_that_is_pipelined_with_the_last_request) {
+  const std::vector<std::array<Bytes, 3>> cases = {
+      {"p\0\0\0\x0chunter22"s, "p\0\0\0\x09probe"s, "N\0\0\0\x08text"s},
+      {"*2\r\n$4\r\nAUTH\r\n$8\r\nhunter22\r\n", "*2\r\n$4\r\nAUTH\r\n$5\r\nprobe\r\n",
+       "*1\r\n$4\r\nPING\r\n"},
+      {"POST /login HTTP/1.1\r\nContent-Length: 10\r\n\r\np=hunter22",
+       "POST /login HTTP/1.1\r\nContent-Length: 7\r\n\r\np=probe", "GET / HTTP/1.1\r\n\r\n"}};
+  for (const auto& [client_login, login, request] : cases) {
+    EXPECT_THAT(run_script({{client_login + request}, {}, {""}}, {}, {login}).sent_messages,
+                ElementsAre(login, request));
+  }
+}
+
+TEST(ReplicaLogin, replaces_the_login_after_a_failed_attempt_of_the_replica_logins_length) {
+  const Session frames = {"p\0\0\0\x09wrong"s, "p\0\0\0\x0chunter22"s, "N\0\0\0\x08text"s};
+  const Bytes login = "p\0\0\0\x09probe"s;
+  EXPECT_THAT(run_script({frames, {}, {"", "", ""}}, {}, {login}).sent_messages,
+              ElementsAre(login, login, frames[2]));
 }
 
 TEST(ReplicaLogin, message_that_the_host_lacks_is_empty) {

@@ -188,7 +188,15 @@ TEST_P(TokenFormats, bindings_found_in_one_replica_are_filled_by_another) {
           << "trial=" << trial << " live=" << escape_bytes(live.reply)
           << " replica=" << escape_bytes(replica.reply);
       script = decode_script(encode_script(binder.take_sent_script())).value();
-      ASSERT_EQ(script.messages[1], replica.request);
+      // The script is the request, except that it lacks each bound value that can be a secret.
+      Bytes restored = script.messages[1];
+      for (const Binding& binding : script.layout.bindings) {
+        const auto [message_index, offset, length] = binding.target;
+        const Bytes value = replica.request.substr(offset, length);
+        ASSERT_TRUE(length < 6 || restored.substr(offset, length) != value);
+        restored.replace(offset, length, value);
+      }
+      ASSERT_EQ(restored, replica.request);
       ASSERT_TRUE(script.recorded_replies.empty());
     }
   }

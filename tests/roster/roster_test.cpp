@@ -40,6 +40,24 @@ TEST(Roster, rejects_every_modified_byte_and_truncation) {
   }
 }
 
+TEST(Roster, refuses_a_key_of_small_order_and_opens_a_stored_roster_without_its_host) {
+  std::vector<RosterHost> hosts = make_sample_hosts(2);
+  const Bytes encoding = make_sample_roster(hosts)->get_encoding();
+  const std::size_t key_offset = encoding.find(hosts[0].public_key.get_bytes());
+  for (const Bytes& key : {Bytes(32, '\0'), '\1' + Bytes(31, '\0'), '\xec' + Bytes(31, '\xff')}) {
+    hosts[0].public_key = require_value(PublicKey::from_bytes(key));
+    EXPECT_TRUE(has_error(sign_roster(2, hosts, make_sample_operator_key()), "small order"));
+
+    Bytes content = encoding.substr(0, encoding.size() - kSignatureBytes);
+    content.replace(key_offset, key.size(), key);
+    content += make_sample_operator_key().sign_message("TOCSIN ROSTER\n" +
+                                                       Bytes(compute_sha256(content).as_bytes()));
+    const auto roster = require_value(decode_sample_roster(content));
+    EXPECT_FALSE(roster->get_host(0).is_installed);
+    EXPECT_EQ(roster->get_host(1), hosts[1]);
+  }
+}
+
 TEST(Roster, rejects_signature_of_another_key) {
   const Bytes encoding = require_value(sign_roster(2, make_sample_hosts(2), make_sample_key(0)));
   EXPECT_TRUE(has_error(decode_sample_roster(encoding), "expected operator_key="));

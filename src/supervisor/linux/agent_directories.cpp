@@ -81,7 +81,7 @@ class MentionedPaths {
 // Editors and package managers keep copies under names such as ".tocsin.toml.swp".
 bool is_private_entry(const Path& entry, const std::vector<std::string>& private_paths) {
   const std::string name = entry.filename();
-  return std::ranges::any_of(private_paths, [&](const Path path) {
+  return std::ranges::any_of(private_paths, [&](const Path& path) {
     if (path.parent_path() != entry.parent_path()) return false;
     const std::string private_name = path.filename();
     return name == private_name || (private_name.find('.') != std::string::npos &&
