@@ -192,8 +192,10 @@ void ProtectedService::handle_stopped(const std::string& reason) {
 void ProtectedService::handle_filter_hit(ExecutionFilterHit hit) {
   hit.bug_id = catalog_.find_bug_id(hit.bug_id);
   catalog_.get_live_enforcement().handle_hit(hit);
-  if (catalog_.get_records().contains(hit.bug_id))
+  if (catalog_.get_records().contains(hit.bug_id)) {
+    if (detector_) detector_->report_filter_hit();
     return report_bypass(hit.bug_id, "an execution filter stopped it in the live service", {});
+  }
   // An inherited check has acted, so this build has the bug and needs an alert that reaches it.
   if (hit.action == HitAction::EndedProcess) report_crash(std::nullopt);
 }

@@ -104,6 +104,11 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void report_crash(std::optional<std::uint64_t> target_address) {
     ++counters_.crash_count;
+    pending_events_.has_crashed = true;
+    search_for_violation(target_address);
+  }
+
+  void search_for_violation(std::optional<std::uint64_t> target_address) {
     if (pending_events_.count_events() == 0) pending_events_.hints.clear();
     ++pending_events_.crash_count;
     pending_events_.last_report_time = get_current_time();
@@ -343,6 +348,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void carry_over_search() {
     const EventBatch& events = search_->get_events();
     pending_events_.crash_count += std::min(events.crash_count, search_->get_unexplained_count());
+    pending_events_.has_crashed |= events.has_crashed && search_->get_unexplained_count() > 0;
     for (const Bytes& signature : events.exec_signatures) {
       if (pending_events_.exec_signatures.size() == EventBatch::kMaxExecSignatureCount) break;
       pending_events_.exec_signatures.push_back(signature);
@@ -395,7 +401,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     if (search.has_skipped_sessions()) carry_over_names(events);
     if (events.crash_count == 0 && search.get_unexplained_count() > 0)
       exec_resume_time_ = current_time + kDelayAfterUnexplainedExec;
-    if (events.crash_count > 0 && events.last_report_time > last_violation_time_ + kCrashAftermath)
+    if (events.has_crashed && events.last_report_time > last_violation_time_ + kCrashAftermath)
       trace_crash(search);
   }
 
@@ -468,6 +474,8 @@ Detector::~Detector() { implementation_->stop_handlers(); }
 void Detector::report_crash(std::optional<std::uint64_t> target_address) {
   implementation_->report_crash(target_address);
 }
+
+void Detector::report_filter_hit() { implementation_->search_for_violation(std::nullopt); }
 
 void Detector::report_exec(const std::string& path, const std::vector<std::string>& arguments) {
   implementation_->report_exec(path, arguments);

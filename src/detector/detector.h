@@ -76,6 +76,8 @@ class Detector {
 
   // target_address is that of the faulting control transfer, if the crash was one.
   void report_crash(std::optional<std::uint64_t> target_address);
+  // Searches for the session that an execution filter has stopped. Finding none is not reported.
+  void report_filter_hit();
   void report_exec(const std::string& path, const std::vector<std::string>& arguments);
   void submit_shadow_sample(ObservedSession session);
 

@@ -16,7 +16,8 @@ struct EventBatch {
   static constexpr std::size_t kMaxHintCount = 16;
   static constexpr std::size_t kMaxExecSignatureCount = 64;
 
-  std::size_t crash_count = 0;
+  std::size_t crash_count = 0;         // Includes the hits of execution filters.
+  bool has_crashed = false;            // False if all of those are hits.
   std::vector<Bytes> exec_signatures;  // Those that the service is not known to make by design.
   // The base names of all programs that were run. A client may have chosen one that the service
   // also runs by design, so every session that contains one is replayed.

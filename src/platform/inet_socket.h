@@ -46,10 +46,12 @@ using SocketResult = tl::expected<T, SocketError>;
 [[nodiscard]] SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer);
 
 // Starts to connect; a TCP socket becomes writable when that ends. With transparent_source the
-// socket takes that address even if it is not local, which needs CAP_NET_RAW.
+// socket takes that address even if it is not local, which needs CAP_NET_RAW. The supervisor then
+// shows the service public_address as the one that this source connected to.
 [[nodiscard]] Result<FileDescriptor> start_connect(
     Protocol protocol, const SocketAddress& destination,
-    const std::optional<asio::ip::address>& transparent_source = std::nullopt);
+    const std::optional<asio::ip::address>& transparent_source = std::nullopt,
+    const std::optional<asio::ip::address>& public_address = std::nullopt);
 
 // Opens an unconnected UDP socket, with a listener's receive buffer. Port 0 selects an ephemeral
 // one. is_transparent is as for start_connect.

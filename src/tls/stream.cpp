@@ -25,18 +25,6 @@ int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* 
   return -1;
 }
 
-// OpenSSL has checked that `offered` is a list of length-prefixed names, and is not empty.
-int select_protocol(SSL* /*connection*/, const unsigned char** selected, unsigned char* length,
-                    const unsigned char* offered, unsigned offered_bytes, void* /*argument*/) {
-  const unsigned char* choice = offered;
-  for (const unsigned char* entry = offered; entry < offered + offered_bytes; entry += *entry + 1) {
-    if (ByteView(reinterpret_cast<const char*>(entry + 1), *entry) == "http/1.1") choice = entry;
-  }
-  *selected = choice + 1;
-  *length = *choice;
-  return SSL_TLSEXT_ERR_OK;
-}
-
 // SSL_get_servername(3) reports the name of a resumed TLS 1.2 session only if it was accepted.
 int accept_server_name(SSL* /*connection*/, int* /*alert*/, void* /*argument*/) {
   return SSL_TLSEXT_ERR_OK;
@@ -124,7 +112,7 @@ Result<Context> create_server_context(const Identity& identity) {
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_num_tickets(context.get(), 0);  // See Stream::write_plaintext.
   SSL_CTX_set_tlsext_servername_callback(context.get(), accept_server_name);
-  SSL_CTX_set_alpn_select_cb(context.get(), select_protocol, nullptr);
+  enable_protocol_negotiation(context.get());
   TOCSIN_RETURN_IF_ERROR(use_certificate_chain(context.get(), identity.certificate));
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
       PEM_read_bio_PrivateKey(open_text(identity.key).get(), nullptr, refuse_passphrase, nullptr),
@@ -152,23 +140,53 @@ Stream::Stream(SSL_CTX* context) : connection_(SSL_new(context), SSL_free) {
   }
 }
 
-Stream Stream::accept(const Context& context) {
+Stream Stream::accept(const Context& context, bool defers_protocol) {
   Stream stream(context.get());
-  if (stream.connection_) SSL_set_accept_state(stream.connection_.get());
+  if (!stream.connection_) return stream;
+  stream.negotiation_ = std::make_unique<ProtocolNegotiation>();
+  stream.negotiation_->is_deferred = defers_protocol;
+  SSL_set_app_data(stream.connection_.get(), stream.negotiation_.get());
+  SSL_set_accept_state(stream.connection_.get());
   return stream;
 }
 
-Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
+Stream Stream::create_client(const ProtocolOffer& offer) {
   Stream stream(get_client_context());
   SSL* const connection = stream.connection_.get();
   if (connection == nullptr) return stream;
-  if (!request.server_name.empty())
-    SSL_set_tlsext_host_name(connection, request.server_name.c_str());
-  if (const Bytes& name = request.application_protocol; !name.empty()) {
-    const Bytes list = static_cast<char>(name.size()) + name;
-    SSL_set_alpn_protos(connection, reinterpret_cast<const unsigned char*>(list.data()),
-                        list.size());
+  if (!offer.server_name.empty()) SSL_set_tlsext_host_name(connection, offer.server_name.c_str());
+  Bytes list;
+  for (const Bytes& name : offer.protocols) {
+    if (!name.empty()) list += static_cast<char>(name.size()) + name;
   }
+  SSL_set_alpn_protos(connection, reinterpret_cast<const unsigned char*>(list.data()), list.size());
+  SSL_set_connect_state(connection);
+  return stream;
+}
+
+Stream Stream::connect_with_offer(const ProtocolOffer& offer) {
+  Stream stream = create_client(offer);
+  stream.advance_handshake();
+  return stream;
+}
+
+const ProtocolOffer* Stream::get_pending_offer() const {
+  const bool is_pending = negotiation_ && error_.empty() && !negotiation_->choice &&
+                          !negotiation_->offer.protocols.empty();
+  return is_pending ? &negotiation_->offer : nullptr;
+}
+
+Bytes Stream::get_application_protocol() const {
+  const unsigned char* protocol = nullptr;
+  unsigned length = 0;
+  SSL_get0_alpn_selected(connection_.get(), &protocol, &length);
+  return {protocol, protocol + length};
+}
+
+Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
+  Stream stream = create_client({request.server_name, {request.application_protocol}});
+  SSL* const connection = stream.connection_.get();
+  if (connection == nullptr) return stream;
   if (std::vector<int> groups = request.groups; !groups.empty())
     SSL_set1_groups(connection, groups.data(), static_cast<long>(groups.size()));
   if (tickets != nullptr) {
@@ -181,7 +199,6 @@ Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
     }
   }
   if (request.is_limited_to_tls12) SSL_set_max_proto_version(connection, TLS1_2_VERSION);
-  SSL_set_connect_state(connection);
   stream.advance_handshake();
   return stream;
 }
@@ -264,11 +281,8 @@ Bytes Stream::take_ciphertext() {
 
 ClientRequest Stream::get_client_request() const {
   const char* name = SSL_get_servername(connection_.get(), TLSEXT_NAMETYPE_host_name);
-  const unsigned char* protocol = nullptr;
-  unsigned length = 0;
-  SSL_get0_alpn_selected(connection_.get(), &protocol, &length);
   return {.server_name = name == nullptr ? "" : name,
-          .application_protocol = Bytes(protocol, protocol + length),
+          .application_protocol = get_application_protocol(),
           .groups = list_shared_groups(connection_.get())};
 }
 
@@ -298,7 +312,7 @@ void Stream::handle_failed_call(int result) {
   const int code = SSL_get_error(connection_.get(), result);
   if (code == SSL_ERROR_ZERO_RETURN) {
     has_received_close_notify_ = true;
-  } else if (code != SSL_ERROR_WANT_READ) {
+  } else if (code != SSL_ERROR_WANT_READ && code != SSL_ERROR_WANT_CLIENT_HELLO_CB) {
     error_ = take_openssl_error();
   }
 }

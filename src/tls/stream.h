@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tls/identity.h"
+#include "tls/protocol_offer.h"
 
 struct ssl_session_st;
 
@@ -14,8 +15,7 @@ namespace tocsin::tls {
 // Copies share the context. A stream keeps its context alive.
 using Context = std::shared_ptr<SSL_CTX>;
 
-// Accepts TLS 1.2 and later, and requests no client certificate. Of the application protocols that
-// a client offers it selects HTTP/1.1, whose text the guard can frame and bind, or else the first.
+// Accepts TLS 1.2 and later, and requests no client certificate.
 [[nodiscard]] Result<Context> create_server_context(const Identity& identity);
 
 // What a client asks for. Empty members are not sent.
@@ -42,10 +42,20 @@ using TicketCache = std::map<ClientRequest, std::shared_ptr<ssl_session_st>>;
 // One end of a connection. After each call, send what take_ciphertext returns. Not thread-safe.
 class Stream {
  public:
-  [[nodiscard]] static Stream accept(const Context& context);
+  // With defers_protocol, the handshake of a client that offers application protocols pauses until
+  // select_protocol. Otherwise the stream takes ProtocolOffer::get_preferred_protocol.
+  [[nodiscard]] static Stream accept(const Context& context, bool defers_protocol = false);
   // Does not authenticate the server, so it is only for private ports of this host.
   // `tickets` must outlive the stream.
   [[nodiscard]] static Stream connect(const ClientRequest& request, TicketCache* tickets = nullptr);
+  // Lets the server choose among several application protocols.
+  [[nodiscard]] static Stream connect_with_offer(const ProtocolOffer& offer);
+
+  // Null unless the handshake has paused.
+  [[nodiscard]] const ProtocolOffer* get_pending_offer() const;
+  // An empty name selects none. The next advance_handshake continues.
+  void select_protocol(Bytes name) { negotiation_->choice = std::move(name); }
+  [[nodiscard]] Bytes get_application_protocol() const;
 
   void add_ciphertext(ByteView ciphertext);
   void advance_handshake();
@@ -71,10 +81,12 @@ class Stream {
 
  private:
   explicit Stream(SSL_CTX* context);
+  [[nodiscard]] static Stream create_client(const ProtocolOffer& offer);
   void save_ticket();
   void handle_failed_call(int result);
 
   std::unique_ptr<SSL, void (*)(SSL*)> connection_;
+  std::unique_ptr<ProtocolNegotiation> negotiation_;  // Only for a stream from accept().
   TicketCache* tickets_ = nullptr;  // Null once no ticket of this stream can be saved.
   ClientRequest request_;
   Bytes unsent_plaintext_;

@@ -305,6 +305,19 @@ TEST_F(TcpProxyTest, keeps_a_connection_that_carried_no_data_across_many_restart
   connection.exchange_messages();
 }
 
+TEST_F(TcpProxyTest, does_not_repeat_an_empty_stream_after_a_restart) {
+  start_guard();
+  TestConnection connection = open_connection();
+  connection.client.end_output();
+  EXPECT_EQ(connection.service.receive_until_end(), "");
+  guard_->set_backend(settings_.name, std::nullopt);
+  guard_->set_backend(settings_.name, backend_);
+  get_status();
+  connection.service.close();
+  EXPECT_EQ(connection.client.receive_until_end(), "");
+  EXPECT_EQ(get_status().counters.connect_failure_count, 0U);
+}
+
 TEST_F(TcpProxyTest, connects_once_for_a_client_that_a_running_service_closes) {
   start_guard();
   TestSocket client = connect_client();

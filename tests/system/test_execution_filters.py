@@ -186,3 +186,20 @@ def test_shorter_alert_replaces_the_filter_of_a_padded_one(create_cluster, tmp_p
     host.start()
     assert wait_for_service(host)["covered_filter_count"] == 1
     assert is_variant_blocked()
+
+
+def test_hit_names_the_client_whose_input_skipped_screening(create_cluster):
+    (host,) = create_cluster(1, FREIGHT, skip_screening="clean-clients", shadow_share=0.0)
+    client.run_session(FREIGHT, host.port, FREIGHT.build_variant(Random(1), Variation.SHORTEST))
+    wait_for_coverage(host)
+    (benign_session,) = FREIGHT.generate_benign_sessions(seed=1, count=1)
+    for index, variant in enumerate(FREIGHT.generate_variants(seed=2, count=100)):
+        address = f"127.0.1.{index + 1}"
+        for _ in range(30):
+            client.run_session(FREIGHT, host.port, benign_session, 30, address)
+        client.run_session(FREIGHT, host.port, variant, 30, address)
+        if host.get_service_status()["execution_hit_count"]:
+            break
+    events = wait_until(lambda: host.read_events("known_bug_reached"))
+    assert events[0]["client"].startswith("127.0.1.")
+    assert not host.read_events("crash_unexplained")

@@ -1,4 +1,4 @@
-"""A service that selects clients by their packets' destination answers the same ones when guarded."""
+"""A service that selects by its clients' destination address answers alike when guarded."""
 
 import os
 
@@ -43,3 +43,20 @@ def test_dnsmasq_answers_only_its_own_network(package_path, tmp_path, setting):
             for lan, wan in [(SERVER_ADDRESS, "198.51.100.1"), ("2001:db8:1::1", "2001:db8:2::1")]:
                 wait_until(lambda: is_answered(host, lan, option, 5))
                 assert not is_answered(host, wan, option, 1)
+
+
+def test_apache_serves_the_site_of_each_address(package_path, tmp_path):
+    addresses = ["198.51.100.1", "198.51.100.3", "[2001:db8:2::1]", "[2001:db8:2::3]"]
+    with create_systemd_host(package_path, tmp_path) as host:
+        host.run_shell(WAN_SCRIPT)
+        host.run_shell("ip address add 198.51.100.3/24 dev wan0")
+        host.run_shell("ip address add 2001:db8:2::3/64 dev wan0 nodad")
+        for index, address in enumerate(addresses):
+            host.write_file(f"/var/www/{index}/index.html", address)
+            site = f"<VirtualHost {address}:80>\nDocumentRoot /var/www/{index}\n</VirtualHost>\n"
+            host.write_file(f"/etc/apache2/sites-enabled/{index}.conf", site)
+        host.install_example("apache")
+        host.start_unit("apache2")
+        host.wait_until_serving()
+        for address in addresses:
+            assert host.run_shell(f"{ON_CLIENT} curl -gs 'http://{address}'").stdout == address

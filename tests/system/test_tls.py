@@ -72,6 +72,15 @@ def test_service_receives_the_server_name_and_the_application_protocol(host):
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_service_chooses_the_application_protocol(host, version):
+    for offer, expected in 2 * [(["grpc-exp", "h2"], "h2"), (["grpc-exp"], None)]:
+        with connect(host, offer, version) as (connection, reader):
+            assert connection.selected_alpn_protocol() == expected
+            connection.sendall(b"request\n")
+            assert reader.readline().decode() == f"depot.test {expected}\n"
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
 def test_transfers_of_every_size_arrive_intact(host, version):
     with connect(host, version=version) as (connection, reader):
         for size in (1, 16383, 16384, 16385, 262144 - 12, 262144, 20_000_000, 5):

@@ -67,7 +67,8 @@ void AdmissionQueue::expire_clients(TimePoint current_time) {
   const Duration hold_timeout = service_.settings.hold_timeout;
   for (Queue* queue : {&queues_[Neighbours], &queues_[Attackers]}) {
     while (has_waited(*queue, std::min(kMaxWait, hold_timeout))) {
-      if (service_.screening.get_clients().is_hostile(queue->front().peer.address(), current_time)) {
+      if (service_.screening.get_clients().is_hostile(queue->front().peer.address(),
+                                                      current_time)) {
         shed_client(*queue, ShedCause::HostileClient);
       } else {
         queues_[Overdue].push_back(std::move(queue->front()));

@@ -81,12 +81,13 @@ SocketAddress ClientSession::get_backend_address() const {
           port != 0 ? port : service_.backend->port()};
 }
 
-Result<FileDescriptor> ClientSession::connect_to_backend() const {
+Result<FileDescriptor> ClientSession::connect_to_backend(
+    const std::optional<asio::ip::address>& public_address) const {
   std::optional<asio::ip::address> source;
   if (service_.settings.client_address == ClientAddressMode::Transparent) {
     source = inspector_.get_session().client.address();
   }
-  return start_connect(get_listener().protocol, get_backend_address(), source);
+  return start_connect(get_listener().protocol, get_backend_address(), source, public_address);
 }
 
 bool ClientSession::take_backend_change() {

@@ -42,7 +42,8 @@ class ClientSession : private SessionInspector::Delegate {
   [[nodiscard]] bool must_screen_input(TimePoint current_time);
   // These two require service_.backend.
   [[nodiscard]] SocketAddress get_backend_address() const;
-  [[nodiscard]] Result<FileDescriptor> connect_to_backend() const;
+  [[nodiscard]] Result<FileDescriptor> connect_to_backend(
+      const std::optional<asio::ip::address>& public_address) const;
   // Whether the service may have restarted since the previous call, or since the session began.
   [[nodiscard]] bool take_backend_change();
 

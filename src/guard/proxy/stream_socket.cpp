@@ -54,11 +54,16 @@ void StreamSocket::start_tls(tls::Stream stream, WorkerThreads& workers, ByteVie
 }
 
 void StreamSocket::continue_handshake(std::span<char> buffer) {
-  if (!is_readable() || tls_->is_established()) return;
+  if (!is_readable() || tls_->is_established() || get_pending_offer() != nullptr) return;
   const ByteView ciphertext = receive_from_socket(buffer);
   tls_->add_ciphertext(ciphertext);
   if (!ciphertext.empty()) return start_handshake_step();
   decrypt_input({});
+}
+
+void StreamSocket::select_protocol(Bytes name) {
+  tls_->select_protocol(std::move(name));
+  start_handshake_step();
 }
 
 // Only handshake_step_ and a running task own the stream, so the completion finds it expired if the

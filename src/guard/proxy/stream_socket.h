@@ -32,6 +32,11 @@ class StreamSocket {
   void start_tls(tls::Stream stream, WorkerThreads& workers, ByteView ciphertext = {});
   // Reads at most once, and leaves any plain text to receive.
   void continue_handshake(std::span<char> buffer);
+  // Not null while the handshake waits for select_protocol. Nothing is read meanwhile.
+  [[nodiscard]] const tls::ProtocolOffer* get_pending_offer() const {
+    return tls_ ? tls_->get_pending_offer() : nullptr;
+  }
+  void select_protocol(Bytes name);
 
   // Reads at most once. The result is empty if nothing is available or the input has ended.
   [[nodiscard]] ByteView receive(std::span<char> buffer);

@@ -16,6 +16,9 @@ constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(250);
 // The longest delay between a stopping service's first close and its listener's.
 constexpr Duration kRestartDetectionPeriod = milliseconds(100);
+// Limits the runs that one connection without data can end by merely being accepted.
+constexpr std::uint8_t kMaxReconnectCount = 8;
+constexpr Duration kMinIdleDuration = seconds(1);
 // Without a view of the accept queue. Windows refuses what exceeds it, and the guard retries.
 constexpr std::size_t kAssumedBacklogCount = 64;
 // Input that crashes a service that only peeks at it would otherwise be resent forever.
@@ -81,7 +84,8 @@ Result<> TcpConnection::start(FileDescriptor client, std::function<void()> on_fi
 void TcpConnection::start_client_stream(ByteView input) {
   if (get_listener().uses_tls) {
     phase_ = Phase::Handshake;
-    client_.start_tls(tls::Stream::accept(service_.tls_context), service_.resources.workers, input);
+    client_.start_tls(tls::Stream::accept(service_.tls_context, /*defers_protocol=*/true),
+                      service_.resources.workers, input);
     idle_timer_.start(kHandshakeTimeout);
   } else {
     phase_ = choose_first_phase();
@@ -96,13 +100,21 @@ bool TcpConnection::accept_client_stream() {
     return false;
   }
   if (phase_ != Phase::Handshake) return phase_ != Phase::ProxyHeader;
+  if (const tls::ProtocolOffer* offer = client_.get_pending_offer();
+      offer != nullptr && !client_.is_broken()) {
+    if (auto protocol = negotiate_protocol(*offer)) {
+      client_.select_protocol(std::move(*protocol));
+      resume_timer_.start();
+    }
+    return false;
+  }
   client_.flush();
   client_.continue_handshake(get_buffer());
   if (!client_.is_in_handshake() && client_.get_tls()->is_established()) {
     const TimePoint current_time = get_current_time();
     service_.screening.get_flood_control().handshake_delay.add_latency(
         current_time - inspector_.get_session().start_time, current_time);
-    phase_ = choose_first_phase();
+    phase_ = backend_.is_open() ? Phase::Relaying : choose_first_phase();
     return true;
   }
   if (!client_.is_in_handshake()) {
@@ -248,10 +260,14 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
     backend_address_ = get_backend_address();
     if (!reserve_backlog_slot()) return WaitReason::Backend;
     std::ignore = take_backend_change();
-    const Result<> result = connect_to_backend().and_then([this](FileDescriptor descriptor) {
-      enable_reset_on_close(descriptor.get());
-      return backend_.open(std::move(descriptor));
-    });
+    std::optional<asio::ip::address> public_address;
+    if (service_.settings.client_address == ClientAddressMode::Transparent && !proxied_server_)
+      public_address = get_local_address(client_.get_descriptor()).address();
+    const Result<> result =
+        connect_to_backend(public_address).and_then([this](FileDescriptor descriptor) {
+          enable_reset_on_close(descriptor.get());
+          return backend_.open(std::move(descriptor));
+        });
     if (!result) schedule_reconnect();
   } else if (backend_.is_writable()) {
     // Connecting to an unused port in the ephemeral range can connect a socket to itself.
@@ -260,6 +276,7 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
       return WaitReason::Backend;
     }
     phase_ = Phase::Relaying;
+    connect_time_ = get_current_time();
     set_dispatch_groups(0, 0);
     if (sends_proxy_header(service_.settings)) {
       const SocketAddress server =
@@ -267,10 +284,8 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
       backend_.send(encode_proxy_header(service_.settings.client_address,
                                         {inspector_.get_session().client, server}));
     }
-    if (const tls::Stream* stream = client_.get_tls()) {
-      backend_.start_tls(tls::Stream::connect(stream->get_client_request(), &group_.tls_tickets),
-                         service_.resources.workers);
-    }
+    if (client_.get_tls() != nullptr)
+      backend_.start_tls(start_backend_handshake(), service_.resources.workers);
     return WaitReason::None;
   }
   return WaitReason::Backend;
@@ -347,8 +362,14 @@ void TcpConnection::handle_unused_backend_end() {
   const bool has_lost_listener =
       service_.diagnostics_socket.is_valid() &&
       !count_free_backlog_slots(service_.diagnostics_socket.get(), backend_address_.data());
-  if (backend_.get_read_error() == SocketError::Failed || has_failed_to_resume ||
-      has_lost_listener || take_backend_change()) {
+  const bool is_unaccepted =
+      backend_.get_read_error() == SocketError::Failed || has_failed_to_resume;
+  // The end of the client's stream is input too, and the service may have acted on it.
+  const bool is_restart = !backend_.has_output_ended() && reconnect_count_ < kMaxReconnectCount &&
+                          (has_lost_listener || take_backend_change());
+  if (is_unaccepted || is_restart) {
+    // A connection that has been idle for a while cannot have caused the restart.
+    if (!is_unaccepted && get_current_time() < connect_time_ + kMinIdleDuration) ++reconnect_count_;
     has_inspected_end_ = false;
     return schedule_reconnect();
   }

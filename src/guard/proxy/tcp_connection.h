@@ -9,6 +9,13 @@
 
 namespace tocsin {
 
+// The service's answer to an offer of application protocols.
+struct ProtocolChoice {
+  Bytes protocol;
+  std::uint64_t backend_generation = 0;
+  TimePoint expiry_time;
+};
+
 // What the connections of one TCP listener share.
 struct TcpConnectionGroup {
   ReleaseQueue connect_queue;
@@ -17,6 +24,7 @@ struct TcpConnectionGroup {
   std::uint64_t backend_generation = 0;
   std::uint16_t backlog_query_count = 0;  // Wraps around.
   tls::TicketCache tls_tickets;
+  std::map<tls::ProtocolOffer, ProtocolChoice> protocol_choices;
   bool greets_clients = false;  // In the latest session, output came before input.
 };
 
@@ -62,6 +70,9 @@ class TcpConnection final : public ClientSession {
   void start_client_stream(ByteView input);
   // Returns false until the client's own bytes can be read. It may then have destroyed this object.
   [[nodiscard]] bool accept_client_stream();
+  // Returns nothing while the service is being asked.
+  [[nodiscard]] std::optional<Bytes> negotiate_protocol(const tls::ProtocolOffer& offer);
+  [[nodiscard]] tls::Stream start_backend_handshake();
   [[nodiscard]] Phase choose_first_phase() const;
   [[nodiscard]] WaitReason inspect_first_input();
   [[nodiscard]] WaitReason establish_backend();
@@ -105,6 +116,7 @@ class TcpConnection final : public ClientSession {
   std::optional<SocketAddress> proxied_server_;  // From a trusted proxy's header.
   IdleAction idle_action_ = IdleAction::None;
   Duration retry_delay_{};
+  TimePoint connect_time_;
   // Set while it is unknown whether a restart has closed a connection that carried no data.
   std::optional<TimePoint> restart_deadline_;
   std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_reset.
@@ -112,7 +124,9 @@ class TcpConnection final : public ClientSession {
   std::uint32_t read_poll_count_ = 0;
   Phase phase_;
   std::uint8_t resend_count_ = 0;
+  std::uint8_t reconnect_count_ = 0;
   std::uint8_t reply_count_ = 0;  // Wraps around.
+  bool is_http1_refused_ = false;
   bool has_exchanged_data_ = false;
   bool has_relayed_output_ = false;
   bool has_inspected_end_ = false;

@@ -86,7 +86,8 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
 void ScreeningPipeline::resolve_inexact_failures(const FailedRound& round,
                                                  std::vector<ScreeningJob*>& candidates) {
   std::vector<ScreeningJob*> suspects;
-  std::ranges::copy_if(candidates, std::back_inserter(suspects), &ScreeningJob::has_inexact_failure);
+  std::ranges::copy_if(candidates, std::back_inserter(suspects),
+                       &ScreeningJob::has_inexact_failure);
   std::erase_if(candidates, std::mem_fn(&ScreeningJob::has_inexact_failure));
   for (ScreeningJob* job : suspects) {
     SessionState& state = sessions_.at(job->session->session_id);

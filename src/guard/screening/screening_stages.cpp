@@ -249,7 +249,8 @@ void ScreeningPipeline::handle_proving_failure(ScreeningJob& job, const RunResul
   if (job.has_failed_alone && !is_timeout && job.stage != ScreeningStage::Confirmation) {
     const TimePoint current_time = get_current_time();
     record_exploit(job.entry.client);
-    if (!job.session->source_ids.empty()) clients_.record_login_abuse(job.entry.client, current_time);
+    if (!job.session->source_ids.empty())
+      clients_.record_login_abuse(job.entry.client, current_time);
     if (job.protocol == Protocol::Tcp &&
         confirmation_pool_.get_queued_count() >= kMaxQueuedConfirmationCount)
       flood_control_.record_flood(current_time);

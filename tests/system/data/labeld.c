@@ -9,11 +9,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#define DEFINE_COPY(name, buffer_bytes)                                 \
-  __attribute__((noipa)) void name(const char* data, size_t length) {   \
-    char buffer[buffer_bytes];                                          \
-    memcpy(buffer, data, length); /* Planted bug: no length check. */   \
-    __asm__ volatile("" : : "r"(buffer) : "memory");                    \
+#define DEFINE_COPY(name, buffer_bytes)                               \
+  __attribute__((noipa)) void name(const char* data, size_t length) { \
+    char buffer[buffer_bytes];                                        \
+    memcpy(buffer, data, length); /* Planted bug: no length check. */ \
+    __asm__ volatile("" : : "r"(buffer) : "memory");                  \
   }
 
 #ifdef PADDING_BYTES

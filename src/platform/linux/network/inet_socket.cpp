@@ -10,6 +10,7 @@
 
 #include <array>
 
+#include "platform/linux/network/public_address.h"
 #include "platform/socket_option.h"
 
 namespace tocsin {
@@ -107,8 +108,15 @@ SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer) {
 }
 
 Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& destination,
-                                     const std::optional<asio::ip::address>& transparent_source) {
+                                     const std::optional<asio::ip::address>& transparent_source,
+                                     const std::optional<asio::ip::address>& public_address) {
   FileDescriptor result = open_socket(protocol, destination);
+  if (result.is_valid() && transparent_source && public_address) {
+    const SocketAddress client(*transparent_source, destination.port());
+    record_public_address(result.get(),
+                          {reinterpret_cast<const char*>(client.data()), client.size()},
+                          public_address->to_string());
+  }
   if (!result.is_valid() ||
       (protocol == Protocol::Tcp && !set_option(result.get(), IPPROTO_TCP, TCP_NODELAY)) ||
       (transparent_source && !(set_option(result.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT) &&

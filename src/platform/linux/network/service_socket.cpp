@@ -102,11 +102,6 @@ Bytes find_route_source(ByteView peer) {
   return read_socket_name(probe.get());
 }
 
-Bytes find_public_socket_name(int socket) {
-  const Bytes source = find_route_source(read_peer_name(socket));
-  return source.empty() ? read_socket_name(socket) : source;
-}
-
 std::optional<Endpoint> get_bound_endpoint(int socket) {
   return decode_socket_address(read_socket_name(socket));
 }

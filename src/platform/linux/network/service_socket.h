@@ -23,9 +23,6 @@ namespace tocsin {
 [[nodiscard]] Bytes read_peer_name(int socket);
 // Returns this host's socket address on the route to `peer`, or nothing. The port is unspecified.
 [[nodiscard]] Bytes find_route_source(ByteView peer);
-// Like read_socket_name, but with this host's address on the route to the socket's peer, if it has
-// one. The port is unspecified.
-[[nodiscard]] Bytes find_public_socket_name(int socket);
 [[nodiscard]] std::optional<Endpoint> get_bound_endpoint(int socket);
 
 // Both return 0 or an errno value.

@@ -120,7 +120,8 @@ SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer) {
 }
 
 Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& destination,
-                                     const std::optional<asio::ip::address>& transparent_source) {
+                                     const std::optional<asio::ip::address>& transparent_source,
+                                     const std::optional<asio::ip::address>& /*public_address*/) {
   if (transparent_source) TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
   FileDescriptor result = open_socket(protocol, destination);
   if (result.is_valid() && protocol == Protocol::Tcp) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "platform/linux/network/public_address.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/replay/call_analysis.h"
