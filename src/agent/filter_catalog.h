@@ -133,6 +133,9 @@ class FilterCatalog {
   // Also disables each present or future bug that `rule` selects. It is not saved. Call it again
   // whenever the rule's results may have changed.
   void set_suspension_rule(std::function<bool(const BugId&)> rule);
+  [[nodiscard]] bool is_suspended(const BugId& bug_id) const {
+    return suspended_bugs_.contains(bug_id);
+  }
   [[nodiscard]] bool is_disabled(const BugId& bug_id) const {
     return disablements_.contains(bug_id) || suspended_bugs_.contains(bug_id);
   }

@@ -199,6 +199,9 @@ Result<> handle_filter_disable_request(Agent& agent, const Json& request,
 Result<> handle_filter_enable_request(Agent& agent, const Json& request,
                                       const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(filter, select_filter(agent, request));
+  if (filter.catalog->is_suspended(filter.key.bug_id))
+    return make_error(
+        "a directive disables this filter; end it with `tocsin fleet enable-filters`");
   return filter.catalog->enable_filter(filter.key.bug_id,
                                        make_change_handler(agent, filter, send_reply));
 }

@@ -17,10 +17,47 @@ struct DirectiveOptions : AgentCommandOptions {
   bool selects_all_filters = false;
 };
 
+bool has_filter(const nlohmann::json& filters, const std::string& service,
+                const std::string& prefix) {
+  return std::any_of(filters.begin(), filters.end(), [&](const nlohmann::json& filter) {
+    return filter.at("id").get<std::string>().starts_with(prefix) &&
+           (service.empty() || filter.at("service") == service);
+  });
+}
+
+// Asks the fleet only for a target that this host lacks. It follows the directive, which is urgent.
+Result<> check_targets(DirectiveOptions options, const nlohmann::json& directive) {
+  options.service = directive.at("service");
+  std::vector<std::string> prefixes = directive.at("filter_ids");
+  if (options.service.empty() && prefixes.empty()) return {};
+  TOCSIN_ASSIGN_OR_RETURN(status, query_agent(options, {{"command", "status"}}));
+  TOCSIN_ASSIGN_OR_RETURN(filters, query_agent(options, {{"command", "filter_list"}}));
+  std::erase_if(prefixes, std::bind_front(has_filter, std::cref(filters), options.service));
+  bool has_service = options.service.empty();
+  for (const auto& service : status.at("services"))
+    has_service |= service.at("name") == options.service;
+  if (has_service && prefixes.empty()) return {};
+  constexpr std::chrono::seconds kTimeout(120);
+  const nlohmann::json request{{"command", "fleet_status"},
+                               {"site", directive.at("site")},
+                               {"timeout", fmt::format("{}s", kTimeout.count())}};
+  TOCSIN_ASSIGN_OR_RETURN(fleet, query_agent(options, request, kTimeout + kQueryTimeout));
+  std::erase_if(prefixes,
+                std::bind_front(has_filter, std::cref(fleet.at("filters")), options.service));
+  if (prefixes.empty()) return {};
+  return make_error("no host that answered has filter={}", prefixes.front());
+}
+
 Result<> submit_directive(const DirectiveOptions& options, ByteView encoding) {
   const nlohmann::json request{{"command", "directive_apply"},
                                {"encoded_directive", encode_hex(encoding)}};
-  return print_report(options, query_agent(options, request), [](const nlohmann::json& directive) {
+  TOCSIN_ASSIGN_OR_RETURN(reply, query_agent(options, request));
+  if (reply.at("expiry_unix_ms") != reply.at("issued_unix_ms")) {
+    if (const Result<> result = check_targets(options, reply); !result)
+      return make_error("the directive was sent, but has no known effect: {}",
+                        result.error().message);
+  }
+  return print_report(options, reply, [](const nlohmann::json& directive) {
     print_fields(directive, {{"Action", "action"}, {"Site", "site"}, {"Service", "service"}});
     if (directive.at("expiry_unix_ms") != directive.at("issued_unix_ms"))
       print_fields(directive, {{"Until", "expiry_unix_ms"}});

@@ -49,10 +49,12 @@ Result<std::optional<std::string>> find_repeated_damage(const Path& path,
   return damage;
 }
 
-// Returns the new name of the database. Renaming inside one directory also works on a full disk.
-Result<Path> move_damaged_database(const Path& path) {
+// A damaged database has this name until its intact records are in the new one.
+Path get_salvage_path(const Path& path) { return path.parent_path() / "damaged-store-pending.db"; }
+
+// Renaming inside one directory also works on a full disk.
+Result<> move_damaged_database(const Path& path, const Path& destination) {
   std::error_code error;
-  Path destination = choose_damaged_path(path);
   // The database moves last, so an interruption cannot pair its log with a new database.
   for (const char* suffix : {"-wal", "-shm", "-journal", ""}) {
     if (std::filesystem::exists(path.string() + suffix, error))
@@ -61,8 +63,7 @@ Result<Path> move_damaged_database(const Path& path) {
       return make_error("cannot rename damaged {}{}: {}", path.string(), suffix, error.message());
     }
   }
-  TOCSIN_RETURN_IF_ERROR(sync_file(path.parent_path()));
-  return destination;
+  return sync_file(path.parent_path());
 }
 
 }  // namespace
@@ -81,10 +82,7 @@ Result<std::unique_ptr<Store>> Store::open(const Path& data_directory) {
     store->writer_.reset();
     TOCSIN_RETURN_IF_ERROR(store->open_connections(path, WalIndexLocation::ProcessMemory));
   }
-  if (!store->salvaged_records_.empty() &&
-      !store->commit_transaction(std::exchange(store->salvaged_records_, {}))) {
-    *store->damage_report_ += ", which could not be saved";
-  }
+  TOCSIN_RETURN_IF_ERROR(store->salvage_records(path));
   TOCSIN_ASSIGN_OR_RETURN(last_sequence,
                           store->writer_->query_integer("SELECT max(sequence) FROM alerts"));
   store->last_sequence_ = last_sequence;
@@ -109,13 +107,29 @@ Result<> Store::open_connections(const Path& path, WalIndexLocation wal_index_lo
 Result<> Store::open_verified_writer(const Path& path, WalIndexLocation wal_index_location) {
   TOCSIN_ASSIGN_OR_RETURN(damage, find_repeated_damage(path, wal_index_location, writer_));
   if (!damage) return {};
-  TOCSIN_ASSIGN_OR_RETURN(destination, move_damaged_database(path));
-  salvaged_records_ = read_intact_records(destination);
-  damage_report_ = fmt::format("the store is damaged ({}); moved it to {} and kept record_count={}",
-                               *damage, destination.string(), salvaged_records_.size());
+  std::error_code error;
+  const bool is_salvaging = exists(get_salvage_path(path), error);
+  TOCSIN_RETURN_IF_ERROR(move_damaged_database(
+      path, is_salvaging ? choose_damaged_path(path) : get_salvage_path(path)));
+  damage_report_ = fmt::format("the store is damaged ({})", *damage);
   TOCSIN_ASSIGN_OR_RETURN(empty_database, Database::open(path, wal_index_location));
   writer_ = std::move(empty_database);
   return {};
+}
+
+Result<> Store::salvage_records(const Path& path) {
+  const Path source = get_salvage_path(path);
+  if (std::error_code error; !exists(source, error)) return {};
+  const StoreTransaction records = read_intact_records(source);
+  Result<> result = records.empty() ? Result<>() : commit_transaction(records);
+  // The next start tries again, unless the records themselves are the cause.
+  const int code = writer_->get_last_error_code();
+  if (!result && (code == SQLITE_FULL || code == SQLITE_IOERR)) return result;
+  const Path destination = choose_damaged_path(path);
+  damage_report_ = fmt::format("{}; moved it to {} and kept record_count={}",
+                               damage_report_.value_or("the store is damaged"),
+                               destination.string(), result ? records.size() : 0);
+  return move_damaged_database(source, destination);
 }
 
 Result<> Store::inspect_log(const Path& path) {

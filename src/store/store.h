@@ -58,6 +58,7 @@ class Store {
   Result<> open_verified_writer(const std::filesystem::path& path,
                                 WalIndexLocation wal_index_location);
   Result<> inspect_log(const std::filesystem::path& path);
+  [[nodiscard]] Result<> salvage_records(const std::filesystem::path& path);
   Result<> sync_loaded_records();
 
   FileDescriptor directory_lock_;
@@ -66,7 +67,6 @@ class Store {
   std::uint64_t last_sequence_ = 0;
   std::atomic<bool> is_synced_ = false;
   std::optional<std::string> damage_report_;
-  StoreTransaction salvaged_records_;  // Until they have been committed.
 };
 
 }  // namespace tocsin

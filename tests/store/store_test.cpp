@@ -256,6 +256,15 @@ TEST_F(StoreTest, sets_aside_database_that_is_overwritten_from_any_header_byte_o
   }
 }
 
+TEST_F(StoreTest, completes_an_interrupted_salvage) {
+  commit_alerts(3);
+  const Bytes content = close_and_read_database();
+  ASSERT_TRUE(write_file(database_path.parent_path() / "damaged-store-pending.db", content, 0600));
+  reopen_with_database("");
+  EXPECT_EQ(count_filters(store->get_reader()), 3U);
+  EXPECT_TRUE(store->get_damage_report());
+}
+
 TEST_F(StoreTest, opens_with_intact_records_only_and_writable_after_any_changed_byte) {
   commit_alerts(3);
   const Bytes content = close_and_read_database();

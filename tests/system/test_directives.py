@@ -55,6 +55,18 @@ def test_filter_is_disabled_everywhere_and_the_directive_cannot_be_replayed(
     freight.assert_protected(absent)
 
 
+def test_command_without_an_effect_fails(create_cluster):
+    cluster = create_cluster(2, FREIGHT)
+    freight.protect_cluster(cluster)
+    for arguments in (["observe", "--service", "absent"], ["disable-filters", "00000000"]):
+        result = issue_directive(cluster, *arguments, "--for", "1h", check=False)
+        assert result.returncode != 0 and arguments[-1] in result.stderr
+    filter_id = cluster.hosts[0].query("filter", "list")[0]["id"]
+    issue_directive(cluster, "disable-filters", filter_id, "--for", "1h")
+    result = cluster.hosts[0].run("filter", "enable", filter_id, check=False)
+    assert result.returncode != 0 and "enable-filters" in result.stderr
+
+
 def test_querier_is_authorised_by_its_roster_name(create_cluster):
     querier, remote = cluster = create_cluster(2, FREIGHT, site_count=2)
     result = issue_directive(cluster, "allow-queries", "absent", "--for", "1h", check=False)
