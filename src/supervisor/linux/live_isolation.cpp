@@ -199,7 +199,7 @@ Result<> IsolationMounts::apply_isolation() {
 Result<> IsolationMounts::maintain_isolation(int socket) {
   const FileDescriptor mount_table = open_mount_table();
   std::array<pollfd, 3> entries{
-      {{mount_table.get(), POLLPRI, 0}, {socket, POLLIN, 0}, {change_watch_.get(), POLLIN, 0}}};
+      {{mount_table.get(), POLLPRI, 0}, {socket, POLLIN, 0}, {-1, POLLIN, 0}}};
   constexpr Duration kMinInterval = std::chrono::milliseconds(8);
   constexpr Duration kMaxInterval = std::chrono::seconds(2);
   Duration interval = kMaxInterval;
@@ -207,6 +207,7 @@ Result<> IsolationMounts::maintain_isolation(int socket) {
     std::array<char, 4096> events{};
     while (read(change_watch_.get(), events.data(), events.size()) > 0) continue;
     for (Substitute& substitute : substitutes_) refresh_substitute(substitute);
+    entries[2].fd = change_watch_.get();
     // A path can disappear between the check and the mount; a second failure is real.
     if (!(has_new_mounts ? cover_aliases() : cover_paths())) TOCSIN_RETURN_IF_ERROR(cover_paths());
     if (entries[1].revents != 0) return {};
