@@ -86,6 +86,23 @@ TEST_F(RuntimeDirectoryTest, private_and_written_files_are_hidden_even_after_rep
   }
 }
 
+TEST_F(RuntimeDirectoryTest, private_directory_among_public_packages_is_data) {
+  create_directory("../data", 0700);
+  create_file("../data/index", 0600);
+  ReplicaSpecBuilder builder = make_builder();
+  EXPECT_FALSE(builder.add_runtime_directory(library_ + "../data/index"));
+  FixturePool pool(builder.get_spec());
+  EXPECT_EQ(pool.run_command("read " + library_ + "../data/index"), "failed");
+}
+
+TEST_F(RuntimeDirectoryTest, file_that_the_service_adds_to_its_own_package_is_absent) {
+  if (geteuid() == 0) GTEST_SKIP() << "root owns every package";
+  FixturePool pool(make_builder().get_spec());
+  EXPECT_EQ(pool.run_command("read " + library_ + "module"), "module");
+  create_file("session", 0600);
+  EXPECT_EQ(pool.run_command("read " + library_ + "session"), "failed");
+}
+
 TEST_F(RuntimeDirectoryTest, writable_entries_of_a_read_only_package_are_hidden) {
   if (geteuid() == 0) GTEST_SKIP() << "root can write every package";
   create_file("table", 0644);

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import random
 import socket
 import ssl
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import run_tocsin, wait_until
 
 SERVICE_PATH = Path(__file__).with_name("tls_service.py")
 
@@ -196,3 +197,16 @@ def test_replica_lacks_a_copy_of_the_key_that_a_renewal_has_replaced(create_clus
     host.run("service", "restart", "tls")
     check_replica(3)
     assert len({event["build_id"] for event in host.read_events("service_started")}) == 1
+
+
+def test_candidate_replica_lacks_the_key_that_a_renewal_has_replaced(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    path = host.directory / "tls" / "copy.pem"
+    replica = {"files": [path.parent], "probe_request": f"digest {path}\n"}
+    key = add_tls_service(host, replica=replica)["key"].read_bytes()
+    path.write_bytes(key)
+    cluster.start()
+    create_identity(path.parent)
+    command = ["service", "test", "tls", "--json", "-c", host.config_path, "--", sys.executable]
+    replica_digest = json.loads(run_tocsin(*command).stdout)["reply"].split("\\x0a")[1]
+    assert len(replica_digest) == 64 and replica_digest != hashlib.sha256(key).hexdigest()

@@ -1,6 +1,7 @@
 #include "cli/candidate_build.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "agent/control_requests.h"
 #include "config/private_paths.h"
@@ -110,8 +111,12 @@ Result<OpaqueReplicaSpec> make_candidate_spec(const Config& config, const Servic
   ReplicaSpecBuilder builder(spec, private_paths);
   for (const std::string path : running_build.at("symlinks")) builder.add_symlinks(path);
   // An upgrade may have removed a file that only the running build needs.
-  for (const std::string path : running_build.at("files"))
-    std::ignore = builder.add_file(path, FileRole::Support);
+  const auto public_paths = running_build.value("public_files", std::set<std::string>());
+  for (const std::string path : running_build.at("files")) {
+    const bool has_become_private =
+        public_paths.contains(path) && (read_file_metadata(Path(path)).mode & S_IROTH) == 0;
+    if (!has_become_private) std::ignore = builder.add_file(path, FileRole::Support);
+  }
   TOCSIN_RETURN_IF_ERROR(builder.add_file_with_dependencies(spec.program));
   TOCSIN_RETURN_IF_ERROR(builder.add_configured_paths());
   if (replaced_path) {
@@ -120,7 +125,11 @@ Result<OpaqueReplicaSpec> make_candidate_spec(const Config& config, const Servic
     TOCSIN_RETURN_IF_ERROR(builder.add_file_with_dependencies(candidate_path));
     TOCSIN_RETURN_IF_ERROR(builder.replace_file(*replaced_path, std::move(file), FileRole::Code));
   }
-  return substitute_tls_files(builder.get_spec());
+  // After a renewal the running service still uses a key that the settings no longer name.
+  std::set<Bytes> known_keys;
+  for (const std::string& path : running_build.value("tls_key_files", Arguments()))
+    known_keys.insert(read_key_text(path));
+  return substitute_tls_files(builder.get_spec(), &known_keys);
 }
 
 }  // namespace tocsin

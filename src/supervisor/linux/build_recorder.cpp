@@ -20,6 +20,7 @@ struct OpenCall {
   Path path;
   bool is_write = false;
   int descriptor = -1;
+  bool truncates = false;
 };
 
 std::optional<OpenCall> read_successful_open(int task_id, const Registers& registers) {
@@ -30,7 +31,8 @@ std::optional<OpenCall> read_successful_open(int task_id, const Registers& regis
     return std::nullopt;
   const std::uint64_t flags = is_openat ? registers.rdx : registers.rsi;
   return OpenCall{read_path_argument(task_id, registers).value_or(Path()),
-                  is_creat || (flags & (O_ACCMODE | O_CREAT)) != 0, descriptor};
+                  is_creat || (flags & (O_ACCMODE | O_CREAT)) != 0, descriptor,
+                  is_creat || (flags & O_TRUNC) != 0};
 }
 
 Result<FileDescriptor> reopen_descriptor(int task_id, int descriptor) {
@@ -208,7 +210,7 @@ void BuildRecorder::record_startup_syscall(int task_id, const Registers& registe
   } else if (is_mkdir || number == SYS_chdir) {
     builder_.add_scratch_directory(*path);
   } else if (call && call->is_write) {
-    builder_.add_written_file(*path);
+    builder_.add_written_file(*path, /*keeps_content=*/!call->truncates);
   } else if (auto file = reopen_descriptor(task_id, call ? call->descriptor : -1)) {
     record_read_file(*path, std::move(*file));
   } else {

@@ -32,6 +32,20 @@ std::vector<std::string> list_package_directories(const ReplicaSpec& spec) {
   return directories;
 }
 
+bool is_public(const Path& path) { return (read_file_metadata(path).mode & S_IROTH) != 0; }
+
+bool is_owned_and_writable(const ReplicaSpec& spec, const Path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 && status.st_uid == spec.user_id &&
+         (status.st_mode & S_IWUSR) != 0;
+}
+
+bool mentions_configuration(const std::string& text) {
+  return std::ranges::any_of(
+      std::array{"conf", "cfg", "cnf", "settings", "defaults"},
+      [&](const char* word) { return text.find(word) != std::string::npos; });
+}
+
 }  // namespace
 
 std::vector<std::string> split_argument(std::string_view argument) {
@@ -88,6 +102,28 @@ bool is_script_or_configuration(const Path& path) {
   return std::find(extensions.begin(), extensions.end(), path.extension()) != extensions.end();
 }
 
+bool is_data_argument(const ReplicaSpec& spec, const Path& path) {
+  constexpr std::array kDataExtensions = {".ini", ".properties", ".toml", ".yaml", ".yml"};
+  const Path absolute_path = (spec.working_directory / path).lexically_normal();
+  if (std::ranges::count(kDataExtensions, path.extension().native()) == 0 ||
+      is_public(absolute_path) || !is_owned_and_writable(spec, absolute_path) ||
+      absolute_path.native().find("/etc/") != std::string::npos ||
+      mentions_configuration(absolute_path.parent_path().filename() / path.filename())) {
+    return false;
+  }
+  const auto is_configuration_option = [&](const std::string& previous,
+                                           const std::string& argument) {
+    const std::size_t offset = argument.find(path.native());
+    if (offset == std::string::npos) return false;
+    const auto words = split_argument(previous + " " + argument.substr(0, offset));
+    const std::string option = words.empty() ? "" : words.back();
+    return option == "-c" || option == "-C" || option == "-f" || option == "--ini" ||
+           (option.starts_with('-') && mentions_configuration(option));
+  };
+  return std::ranges::adjacent_find(spec.arguments, is_configuration_option) ==
+         spec.arguments.end();
+}
+
 bool is_listed_program(const ReplicaSpec& spec, const Path& path) {
   // Comparing file names lets a search of PATH proceed to the listed directory.
   const std::vector<std::string>& files = spec.settings.files;
@@ -108,9 +144,6 @@ std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& 
 }
 
 std::set<std::string> find_data_paths(const Path& directory) {
-  const auto is_public = [](const Path& path) {
-    return (read_file_metadata(path).mode & S_IROTH) != 0;
-  };
   const bool is_package_public = is_public(directory);
   const bool is_package_writable = can_write_file(directory);
   std::set<std::string> paths;
@@ -127,6 +160,34 @@ std::set<std::string> find_data_paths(const Path& directory) {
     }
   }
   return paths;
+}
+
+std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
+                                                     const Path& directory) {
+  constexpr std::size_t kMaxEntryCount = 256;
+  constexpr std::uint64_t kMaxTotalBytes = 1 << 20;
+  if (!is_owned_and_writable(spec, directory)) return std::nullopt;
+  std::vector<Path> entries;
+  if (!is_public(directory) && is_public(directory.parent_path())) return entries;
+  if (spec.user_id == 0) return std::nullopt;
+  const std::set<std::string> data_paths = find_data_paths(directory);
+  std::uint64_t total_bytes = 0;
+  std::error_code error;
+  for (filesystem::recursive_directory_iterator entry(directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (data_paths.contains(entry->path())) {
+      entry.disable_recursion_pending();
+      continue;
+    }
+    const auto file = open_regular_file(*entry);
+    total_bytes += file ? read_file_metadata(file->get()).size_bytes : 0;
+    if (entries.size() == kMaxEntryCount || total_bytes > kMaxTotalBytes ||
+        (file && is_elf_file(file->get()))) {
+      return std::nullopt;
+    }
+    entries.push_back(*entry);
+  }
+  return error ? std::nullopt : std::optional(entries);
 }
 
 }  // namespace tocsin

@@ -24,6 +24,10 @@ namespace tocsin {
 [[nodiscard]] bool is_world_readable(const Path& path, unsigned mode);
 // Decides by the extension.
 [[nodiscard]] bool is_script_or_configuration(const Path& path);
+// True for a file of the command that holds the service's data in a format such as YAML: the
+// service owns it and can write it, other users cannot read it, and neither its path nor its option
+// calls it configuration.
+[[nodiscard]] bool is_data_argument(const ReplicaSpec& spec, const Path& path);
 // True if spec.settings.files lets a replica execute `path`.
 [[nodiscard]] bool is_listed_program(const ReplicaSpec& spec, const Path& path);
 
@@ -32,5 +36,11 @@ namespace tocsin {
 // A package's files have the permissions of its directory. An entry is data if, unlike `directory`,
 // it is not world-readable or the caller, who has the service's user, can write it.
 [[nodiscard]] std::set<std::string> find_data_paths(const Path& directory);
+// A service can put data into a package directory of its own at any time, so replicas get copies of
+// its present entries. Returns those, except find_data_paths; a private directory among public
+// packages has none. Returns std::nullopt if the directory must be shared: it is another user's or
+// root's package, or it is large, or it has ELF files.
+[[nodiscard]] std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
+                                                                   const Path& directory);
 
 }  // namespace tocsin

@@ -76,6 +76,11 @@ nlohmann::json OpaqueReplicaSpec::describe_build() const {
              {"symlinks", Json::array()}};
   for (const auto& [path, file] : spec.files) {
     if (file.role != FileRole::Seed) build["files"].push_back(path);
+    if (file.role == FileRole::Support && !file.is_private) build["public_files"].push_back(path);
+    if (spec.settings.tls && !spec.settings.tls->replica_key.empty() &&
+        file.content.starts_with(spec.settings.tls->replica_key)) {
+      build["tls_key_files"].push_back(path);
+    }
   }
   for (const auto& [path, target] : spec.symlinks) build["symlinks"].push_back(path);
   return build;

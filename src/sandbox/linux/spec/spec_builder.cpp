@@ -192,8 +192,22 @@ bool ReplicaSpecBuilder::insert_runtime_directory(const Path& directory) {
   for (const std::string& private_path : private_paths_) {
     if (is_within_directory(private_path, directory.native())) return false;
   }
-  if (spec_.runtime_directories.insert(directory).second)
+  if (spec_.runtime_directories.contains(directory) || copied_directories_.contains(directory))
+    return true;
+  const auto entries = list_copied_entries(spec_, directory);
+  if (!entries || (!entries->empty() && spec_.files.size() > kMaxReplicaFileCount / 2)) {
+    spec_.runtime_directories.insert(directory);
     spec_.hidden_paths.merge(find_data_paths(directory));
+    return true;
+  }
+  copied_directories_.insert(directory);
+  for (const Path& entry : *entries) {
+    add_empty_directory(entry);
+    if (!is_hidden_path(spec_, entry) &&
+        is_within_directory(add_symlinks(entry).native(), directory.native())) {
+      std::ignore = add_file(entry, FileRole::Support);
+    }
+  }
   return true;
 }
 
@@ -203,15 +217,28 @@ bool ReplicaSpecBuilder::add_runtime_directory(const Path& path) {
   const std::optional<Path> directory = find_runtime_directory(spec_, canonical_path);
   if (!directory || !insert_runtime_directory(*directory)) return false;
   add_symlinks(path);
-  return !is_hidden_path(spec_, canonical_path) ||
-         (is_script_or_configuration(path) && add_file(path, FileRole::Support));
+  const bool is_visible = copied_directories_.contains(*directory)
+                              ? spec_.files.contains(canonical_path)
+                              : !is_hidden_path(spec_, canonical_path);
+  return is_visible || (is_script_or_configuration(path) && add_file(path, FileRole::Support));
 }
 
-void ReplicaSpecBuilder::add_written_file(const Path& path) {
+void ReplicaSpecBuilder::add_written_file(const Path& path, bool keeps_content) {
   add_scratch_directory(path.parent_path());
   std::error_code error;
   const Path canonical_path = filesystem::weakly_canonical(spec_.working_directory / path, error);
-  if (find_runtime_directory(spec_, canonical_path)) spec_.hidden_paths.insert(canonical_path);
+  const bool is_in_package = find_runtime_directory(spec_, canonical_path).has_value();
+  const auto file = spec_.files.find(canonical_path);
+  const bool is_removed = file != spec_.files.end() && !unlisted_roles_.contains(canonical_path) &&
+                          (file->second.role == FileRole::Configuration
+                               ? keeps_content
+                               : file->second.role == FileRole::Support && is_in_package);
+  if (is_removed) {
+    copied_bytes_ -= file->second.content.size();
+    spec_.files.erase(file);
+    source_metadata_.erase(canonical_path);
+  }
+  if (is_removed || is_in_package) spec_.hidden_paths.insert(canonical_path);
 }
 
 void ReplicaSpecBuilder::add_scratch_directory(const Path& path) {

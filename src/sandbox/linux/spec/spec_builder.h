@@ -28,7 +28,9 @@ class ReplicaSpecBuilder {
   // it. Returns false if there is no such directory, or if `path` is such data.
   bool add_runtime_directory(const Path& path);
   // Makes the file's directory scratch space, or hides the file if that directory is shared.
-  void add_written_file(const Path& path);
+  // A file of the command is data if the service updates it (keeps_content), and configuration if
+  // the start generates it anew.
+  void add_written_file(const Path& path, bool keeps_content = true);
   void add_scratch_directory(const Path& path);
   // Adds a directory of the host, without its content. A state directory in /var is writable.
   void add_empty_directory(const Path& path);
@@ -85,6 +87,7 @@ class ReplicaSpecBuilder {
   ReplicaSpec spec_;
   std::vector<std::string> private_paths_;  // Canonical.
   std::size_t copied_bytes_ = 0;
+  std::set<std::string> copied_directories_;  // See list_copied_entries.
   // For each file that settings.files has brought in: its role without that setting, if any.
   std::map<std::string, std::optional<FileRole>> unlisted_roles_;
   bool is_adding_listed_files_ = false;

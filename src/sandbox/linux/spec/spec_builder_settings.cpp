@@ -46,8 +46,12 @@ Result<> ReplicaSpecBuilder::add_argument_path(const Path& path) {
   if (is_kernel_path(absolute_path)) return {};
   if (const auto file = open_regular_file(absolute_path);
       file && !is_within_any_directory(read_descriptor_path(file->get()), private_paths_)) {
+    const Path canonical_path = read_descriptor_path(file->get());
+    const bool is_data =
+        is_data_argument(spec_, path) || (spec_.hidden_paths.contains(canonical_path) &&
+                                          !find_runtime_directory(spec_, canonical_path));
     if (is_elf_file(file->get()) || read_open_file(file->get(), 0, 2) == "#!" ||
-        is_script_or_configuration(path)) {
+        (is_script_or_configuration(path) && !is_data)) {
       return add_file_with_dependencies(absolute_path);
     }
   }

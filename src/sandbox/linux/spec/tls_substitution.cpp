@@ -6,8 +6,14 @@
 namespace tocsin {
 namespace {
 
-// Returns the first base64 line of the private key in a PEM file, or an empty string. It identifies
-// a copy whatever its line endings.
+void replace_content(ReplicaFile& file, const Bytes& content) {
+  if (file.role != FileRole::Seed) file.role = FileRole::Support;
+  file.descriptor = nullptr;
+  file.content = content;
+}
+
+}  // namespace
+
 Bytes read_key_text(const Path& path) {
   constexpr ByteView kEndOfHeader = "PRIVATE KEY-----";
   const Bytes content = read_file(path, kMaxTlsFileBytes).value_or("");
@@ -16,14 +22,6 @@ Bytes read_key_text(const Path& path) {
   const auto lines = split_words(content.substr(header_offset + kEndOfHeader.size()), " \r\n");
   return lines.empty() ? Bytes() : lines.front();
 }
-
-void replace_content(ReplicaFile& file, const Bytes& content) {
-  if (file.role != FileRole::Seed) file.role = FileRole::Support;
-  file.descriptor = nullptr;
-  file.content = content;
-}
-
-}  // namespace
 
 ReplicaSpec substitute_tls_files(ReplicaSpec spec, std::set<Bytes>* known_keys) {
   if (!spec.settings.tls) return spec;
