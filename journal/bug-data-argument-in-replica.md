@@ -1,0 +1,11 @@
+# Replicas got a data file that the command named
+
+- **Found by** independent model testers at a488f1a.
+- **Symptom.** A replica read the live `records.yaml`, and the records changed the build ID.
+- **Cause.** The extension alone made a file configuration.
+- **Fix.** A file that the start opens for update is data. So is a private file of the service's user in a data format,
+  unless its path or option calls it configuration.
+- **Cost.** Private configuration without any such sign must be listed in `files`.
+- **Open.** Data that the start only reads or truncates still enters if it is world-readable or named like
+  configuration.
+- **Test.** `tests/system/test_local_access.py`: `test_replica_gets_no_data_argument`.

@@ -1,0 +1,13 @@
+# Replicas read private data below `PREFIX/lib`
+
+- **Found by** independent model testers at a488f1a.
+- **Symptom.** A replica read a record in a 0700 data directory, and a 0600 file that the service had added to its
+  package.
+- **Cause.** The directory was shared live. Its private entries were listed once, and only if the directory itself was
+  public.
+- **Fix.** A private directory of the service among public packages is data. A small package that a non-root service
+  owns is copied instead of shared.
+- **Open.** A file added later is still visible in a package of a root service, or one with ELF files, over 256 entries
+  or over 1 MiB. An overlay cannot freeze its lower directory.
+- **Test.** `private_directory_among_public_packages_is_data` and
+  `file_that_the_service_adds_to_its_own_package_is_absent` in `tests/sandbox`.

@@ -1,0 +1,10 @@
+# Any local user could bind a service's private port
+
+- **Found by** independent model testers at a488f1a.
+- **Symptom.** Another user answered all clients of a UDP service on port 53, and kept a crashed TCP service from
+  restarting.
+- **Cause.** The reservation and the service's socket had `SO_REUSEADDR`, which admits every user.
+- **Fix.** `PortReservations` holds each private endpoint, also a fixed or extra one, with `SO_REUSEPORT` alone. That
+  requires equal owners (socket(7)); the reservation's owner follows the service's socket.
+- **Open.** Nothing holds a fixed `backend` port while no supervisor runs. The service's bind then fails.
+- **Test.** `tests/system/test_local_access.py`: `test_other_user_cannot_bind_the_private_port`.
