@@ -6,5 +6,7 @@
 - **Cause.** The reservation and the service's socket had `SO_REUSEADDR`, which admits every user.
 - **Fix.** `PortReservations` holds each private endpoint, also a fixed or extra one, with `SO_REUSEPORT` alone. That
   requires equal owners (socket(7)); the reservation's owner follows the service's socket.
+- **Regression.** memcached's unit lacks `CAP_CHOWN`, so its bind failed (`tests/system/test_daemons.py`). Such a
+  supervisor now makes the reservation again as the service's user, once.
 - **Open.** Nothing holds a fixed `backend` port while no supervisor runs. The service's bind then fails.
 - **Test.** `tests/system/test_local_access.py`: `test_other_user_cannot_bind_the_private_port`.

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include <ranges>
+#include <span>
 
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
@@ -134,7 +134,8 @@ bool BuildRecorder::is_server_start(const Path& executable, const ExecCall& call
   const bool has_same_name = executable.filename() == Path(server_executable_).filename();
   const bool is_called_by_server = call.calling_executable == server_executable_;
   if (call.is_by_server) return has_same_name || is_called_by_server;
-  const auto arguments = server_launch_.arguments | std::views::drop(1);
+  const auto arguments =
+      std::span(server_launch_.arguments).subspan(server_launch_.arguments.empty() ? 0 : 1);
   const bool repeats_arguments = std::ranges::all_of(arguments, [&](const std::string& argument) {
     return std::ranges::find(call.arguments, argument) != call.arguments.end();
   });

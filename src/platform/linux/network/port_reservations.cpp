@@ -1,5 +1,7 @@
 #include "platform/linux/network/port_reservations.h"
 
+#include <sys/fsuid.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -11,6 +13,35 @@
 #include "platform/socket_queues.h"
 
 namespace tocsin {
+namespace {
+
+bool change_owner(int socket, uid_t user_id) {
+  struct stat status {};
+  return (fstat(socket, &status) == 0 && status.st_uid == user_id) ||
+         fchown(socket, user_id, static_cast<gid_t>(-1)) == 0;
+}
+
+// Sets the owner of new sockets. Restores the two attributes that setfsuid resets (prctl(2)).
+class ScopedFileSystemUser {
+ public:
+  explicit ScopedFileSystemUser(uid_t user_id) {
+    prctl(PR_GET_PDEATHSIG, &parent_death_signal_);
+    setfsuid(user_id);
+  }
+  ScopedFileSystemUser(const ScopedFileSystemUser&) = delete;
+  ScopedFileSystemUser& operator=(const ScopedFileSystemUser&) = delete;
+  ~ScopedFileSystemUser() {
+    setfsuid(geteuid());
+    prctl(PR_SET_PDEATHSIG, parent_death_signal_);
+    prctl(PR_SET_DUMPABLE, dumpable_mode_);
+  }
+
+ private:
+  int dumpable_mode_ = prctl(PR_GET_DUMPABLE);
+  int parent_death_signal_ = 0;
+};
+
+}  // namespace
 
 void PortReservations::add_reservation(Protocol protocol, FileDescriptor reservation) {
   const Endpoint endpoint = get_bound_endpoint(reservation.get()).value();
@@ -54,18 +85,26 @@ int PortReservations::bind_service_socket(int socket, Protocol protocol, const E
   if (protocol == Protocol::Tcp && !reuses_port(socket) && has_tcp_listener(endpoint))
     return EADDRINUSE;
   admit_service_socket(socket, protocol, endpoint.port);
-  return bind_private_endpoint(socket, endpoint);
+  // Another socket may have taken the endpoint while its reservation was made again.
+  return reserve_endpoint(protocol, endpoint) ? bind_private_endpoint(socket, endpoint)
+                                              : EADDRINUSE;
 }
 
-void PortReservations::admit_service_socket(int socket, Protocol protocol,
-                                            std::uint16_t port) const {
+void PortReservations::admit_service_socket(int socket, Protocol protocol, std::uint16_t port) {
   struct stat status {};
   if (fstat(socket, &status) != 0) return;
+  std::vector<std::string> outdated_addresses;
   for (const auto& [key, reservation] : sockets_) {
     if (std::get<Protocol>(key) != protocol || std::get<std::uint16_t>(key) != port) continue;
-    // A supervisor that may not change the owner has a service that cannot change its user.
-    std::ignore = fchown(reservation.get(), status.st_uid, static_cast<gid_t>(-1));
     set_option(socket, SOL_SOCKET, SO_REUSEPORT);
+    if (!change_owner(reservation.get(), status.st_uid))
+      outdated_addresses.push_back(std::get<std::string>(key));
+  }
+  // A unit can grant CAP_SETUID without CAP_CHOWN. The reservation is then made again as that user.
+  for (const std::string& address : outdated_addresses) {
+    const ScopedFileSystemUser user(status.st_uid);
+    sockets_.erase({protocol, port, address});
+    reserve_endpoint(protocol, {address, port});
   }
 }
 

@@ -25,7 +25,7 @@ class PortReservations {
   // Like bind_private_endpoint. Fails with EADDRINUSE unless the endpoint can be reserved.
   [[nodiscard]] int bind_service_socket(int socket, Protocol protocol, const Endpoint& endpoint);
   // Call it before a bound socket listens, when the kernel compares the owners again.
-  void admit_service_socket(int socket, Protocol protocol, std::uint16_t port) const;
+  void admit_service_socket(int socket, Protocol protocol, std::uint16_t port);
 
  private:
   using Key = std::tuple<Protocol, std::uint16_t, std::string>;
