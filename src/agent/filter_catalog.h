@@ -119,6 +119,8 @@ class FilterCatalog {
   [[nodiscard]] BugProtection get_weakest_protection() const;
   // Returns why no execution filter stops the bug in the live service, or an empty string.
   [[nodiscard]] std::string_view find_coverage_gap(const BugId& bug_id) const;
+  // Names the first enabled filter whose checks have failed, with the reason. Empty if none has.
+  [[nodiscard]] std::string describe_lasting_gap() const;
   // Returns the bug for a key of get_execution_filters.
   [[nodiscard]] BugId find_bug_id(const BugId& filter_id) const;
   // Returns an inherited filter of the bug that fits the running build and is applied, or null.

@@ -153,6 +153,18 @@ std::string_view FilterCatalog::find_coverage_gap(const BugId& bug_id) const {
   return live_.is_current() ? "" : "the supervisor has not confirmed it yet";
 }
 
+std::string FilterCatalog::describe_lasting_gap() const {
+  for (const auto& [bug_id, record] : records_) {
+    if (!record.execution.is_derived() || is_disabled(bug_id) ||
+        (record.execution.covers_bug && live_.find_failure(bug_id) == nullptr)) {
+      continue;
+    }
+    if (const std::string_view gap = find_coverage_gap(bug_id); !gap.empty())
+      return fmt::format("filter={}: {}", bug_id.to_hex(), gap);
+  }
+  return {};
+}
+
 BugProtection FilterCatalog::get_weakest_protection() const {
   const auto is_enabled = [this](const BugId& bug_id) { return !is_disabled(bug_id); };
   if (std::ranges::any_of(unchecked_bugs_, is_enabled) ||

@@ -249,6 +249,8 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
   add_warning("CANNOT BE VERIFIED, so no alert protects it", pool.error);
   add_warning("screens all input because a variant passed its filter",
               service.get_screening().get_bypass_description());
+  add_warning("has a bug that no execution filter covers",
+              service.get_catalog().describe_lasting_gap());
   add_warning("keeps a demoted filter because its check is inconclusive",
               service.get_reverifier().describe_stalled_check());
   const DetectorHealth health = get_detector_health(service);

@@ -13,6 +13,7 @@ using Frames = std::span<const CallFrame>;
 
 constexpr std::size_t kMaxLibraryFrameCount = 3;
 constexpr std::size_t kMaxWriterCount = 24;
+constexpr std::size_t kMaxPointerCallerCount = 16;
 // A helper that runs commands, and its caller.
 constexpr std::size_t kCriticalCallerCount = 2;
 // A static executable does not show where libc ends. These frames precede the service's own.
@@ -37,6 +38,26 @@ bool is_allocator_function(const ModuleImage& image, std::uint64_t offset) {
   return false;
 }
 
+// Returns the global from which the pointer call at `index` takes its target.
+std::optional<std::uint64_t> find_called_global(const CodeFragment& code, std::size_t index) {
+  const runtime::Operand& target = *code[index].indirect_target;
+  if (target.is_indirect) return code[index].relative_reference;
+  const Instruction* const load = find_last_assignment(code, index, target.base);
+  return load != nullptr && load->load ? load->relative_reference : std::nullopt;
+}
+
+// Maps the offset of each call through a global to that global, for the fragment at `offset`.
+std::map<std::uint64_t, std::uint64_t> list_global_calls(const ModuleImage& image,
+                                                         std::uint64_t offset) {
+  std::map<std::uint64_t, std::uint64_t> calls;
+  const CodeFragment code = decode_fragment(image, offset).value_or(CodeFragment());
+  for (std::size_t index = 0; index < code.size(); ++index) {
+    if (!is_pointer_call(image, code[index])) continue;
+    if (const auto global = find_called_global(code, index)) calls[code[index].offset] = *global;
+  }
+  return calls;
+}
+
 class CheckSelector {
  public:
   CheckSelector(const Violation& violation, BuildImages& images)
@@ -57,10 +78,27 @@ class CheckSelector {
     if (violation_.type == ViolationType::BufferOverflow) return add_reported_overflow();
     if (violation_.branch_kind == BranchKind::Return) return add_frame(violation_.branch);
     TOCSIN_RETURN_IF_ERROR(add_check(CheckKind::Transfer, violation_.branch));
-    if (violation_.type != ViolationType::CodeExecution || !violation_.write) return {};
+    if (violation_.type != ViolationType::CodeExecution) return add_global_pointer_calls();
+    if (!violation_.write) return {};
     TOCSIN_RETURN_IF_ERROR(add_check(CheckKind::CodeEntry, violation_.branch));
     const Frames frames = violation_.write->call_stack;
     return add_check(CheckKind::CodeData, find_instruction(frames, find_service_frame(frames)));
+  }
+
+  // Other functions may call the global pointer that the violation has replaced.
+  Result<> add_global_pointer_calls() {
+    const auto& [module, branch_offset] = violation_.branch;
+    const ModuleImage& image = *images_.find_module(module);
+    const std::uint64_t pointer = list_global_calls(image, branch_offset)[branch_offset];
+    if (pointer == 0) return {};
+    for (const std::uint64_t field : image.list_displacements({pointer, pointer + 1})) {
+      for (const auto& [offset, global] : list_global_calls(image, field)) {
+        if (global == pointer && checks_.size() < kMaxPointerCallerCount &&
+            decode_function(image, offset))
+          TOCSIN_RETURN_IF_ERROR(add_check(CheckKind::Transfer, {module, offset}));
+      }
+    }
+    return {};
   }
 
   Result<> add_check(CheckKind kind, const CodeAddress& location) {

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "execution_filter/linux/module_versions.h"
+#include "execution_filter/linux/patching/runtime_state.h"
 #include "execution_filter/linux/stop_analysis.h"
 #include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
@@ -37,6 +38,7 @@ struct Task {
   bool is_group_stopped = false;
   std::optional<Registers> vfork_registers;
   std::optional<ModuleVersion> loading_version;  // If that module is not the build's file.
+  bool has_skipped_write = false;
 
   [[nodiscard]] bool needs_update() const { return space->is_outdated || is_loading_module; }
 };
@@ -111,6 +113,15 @@ class Enforcer final : public ExecutionFilterEnforcer {
     // Any stop cancels an interrupt. A group-stop ends with an Interrupted event by itself.
     if (task.needs_update() && !task.is_group_stopped) interrupt_task(event.task_id);
     return response;
+  }
+
+  void end_skipped_writes() override {
+    for (auto& [task_id, task] : tasks_) {
+      // A task that is not asleep may still be inside the overflowing loop.
+      if (!task.has_skipped_write || read_task_state(task_id) != 'S') continue;
+      task.has_skipped_write = false;
+      RuntimeState(task_id, task.space->patches.get_runtime_address()).end_skipped_writes();
+    }
   }
 
   [[nodiscard]] bool is_update_pending() const override {
@@ -291,13 +302,14 @@ class Enforcer final : public ExecutionFilterEnforcer {
     return bug_id ? end_process(*bug_id, event.task_id, task) : EnforcerResponse{};
   }
 
-  EnforcerResponse handle_request(int task_id, const Task& task, Registers registers) {
+  EnforcerResponse handle_request(int task_id, Task& task, Registers registers) {
     const auto hit =
         answer_runtime_request(get_plans(*task.space), task.space->patches, task_id, registers);
     if (!hit) return {true};
     if (options_.mode == EnforcementMode::Live || !hit->can_skip) {
       return end_process(hit->bug_id, task_id, task);
     }
+    task.has_skipped_write = true;
     registers.rax = 1;
     write_registers(task_id, registers);
     return {true, {{hit->bug_id, HitAction::Skipped, task.process_id, task_id}}};

@@ -50,6 +50,9 @@ class ExecutionFilterEnforcer {
   // parent's NewTask event.
   [[nodiscard]] virtual EnforcerResponse handle_event(const TaskEvent& event) = 0;
 
+  // For EnforcementMode::Screening, between requests: no later write continues a skipped overflow.
+  virtual void end_skipped_writes() = 0;
+
   // True until every process that can run has been changed.
   [[nodiscard]] virtual bool is_update_pending() const = 0;
   // The filters that do not fit the build or that some process lacks, with the reason.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "execution_filter/linux/code/check_relocation.h"
+#include "execution_filter/linux/code/function_code.h"
 
 namespace tocsin {
 namespace {
@@ -23,15 +24,15 @@ Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPl
     if (!relocated) return make_error("{}{}", kMissingCodeFailure, to_string(original.location));
     const ExecutionCheck& check = *relocated;
     const auto& [module, offset] = check.location;
-    const std::uint64_t begin =
-        plans.images->find_module(module)->get_frame_table().find_function(offset).first;
+    const ModuleImage& image = *plans.images->find_module(module);
     if (check.kind == CheckKind::CriticalCall) {
-      plans.critical_calls[bug_id].push_back({module, begin});
+      plans.critical_calls[bug_id].push_back(
+          {module, image.get_frame_table().find_function(offset).first});
       continue;
     }
     const bool is_writer =
         check.kind >= CheckKind::StackCopies && check.kind <= CheckKind::HeapStores;
-    checks_by_function[{module, begin}].push_back(
+    checks_by_function[{module, find_function_entry(image, offset)}].push_back(
         {bug_id, check, is_writer && !std::exchange(has_writer, true), has_persistent_code});
   }
   return {};

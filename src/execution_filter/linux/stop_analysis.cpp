@@ -48,6 +48,11 @@ std::optional<Registers> read_hook_registers(const PatchedProcess& process, int 
   return registers;
 }
 
+bool has_fragment(const FunctionPlan& plan, const CodeAddress& begin) {
+  return begin.module == plan.get_module() &&
+         std::ranges::count(plan.fragments, begin.offset, &FragmentPlan::begin) != 0;
+}
+
 // Whether the stack still has a frame of the plan's function at the return slot in rcx.
 bool is_frame_active(BuildImages& images, const PatchedProcess& process, int task_id,
                      const Registers& registers, const FunctionPlan& plan) {
@@ -59,8 +64,7 @@ bool is_frame_active(BuildImages& images, const PatchedProcess& process, int tas
   if (frame == frames.end() || frame == frames.begin()) return false;
   const CodeAddress fragment =
       find_function_start(images, modules.to_code_address(frame->address - 1));
-  return fragment.module == plan.get_module() &&
-         std::ranges::count(plan.fragments, fragment.offset, &FragmentPlan::begin) != 0;
+  return has_fragment(plan, fragment);
 }
 
 bool is_frame_plausible(BuildImages& images, int task_id, const Registers& registers,
@@ -165,8 +169,8 @@ std::optional<BugId> classify_fault(const FilterPlans& plans, const PatchedProce
     const CodeAddress function =
         find_function_start(*plans.images, modules.to_code_address(frame.address - 1));
     for (const auto& plan : plans.functions) {
-      const auto entry = plan->hooks.find(function.offset);
-      if (entry != plan->hooks.end() && plan->get_module() == function.module &&
+      const auto entry = plan->hooks.find(plan->entry_offset);
+      if (entry != plan->hooks.end() && has_fragment(*plan, function) &&
           (entry->second.hook.steps & runtime::kRecordFrame) != 0 &&
           state.is_return_address_changed(plan->function_id, frame.return_slot)) {
         return entry->second.bugs_by_step.at(runtime::kRecordFrame);

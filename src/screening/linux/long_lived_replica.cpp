@@ -75,6 +75,7 @@ bool LongLivedReplica::is_full() const {
 
 void LongLivedReplica::clear_round() {
   if (has_ended()) return;
+  enforcer_->end_skipped_writes();
   clear_result();
   monitor_.emplace(sandbox_, ViolationMonitor::Detail::OutcomeOnly);
 }

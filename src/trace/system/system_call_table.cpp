@@ -1,13 +1,17 @@
 #include "trace/system/system_call_table.h"
 
 #include <sys/epoll.h>
+#include <sys/msg.h>
 #include <sys/resource.h>
+#include <sys/sem.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/utsname.h>
 
 #include <array>
+#include <csignal>
 #include <ctime>
 #include <initializer_list>
 
@@ -23,6 +27,7 @@ class SignatureTable {
     add_argument_counts();
     add_transfers();
     add_inputs();
+    add_stored_inputs();
     add_outputs();
     for (const int number : {SYS_read,         SYS_readv,           SYS_write,     SYS_writev,
                              SYS_sendto,       SYS_sendmsg,         SYS_close,     SYS_dup2,
@@ -142,6 +147,27 @@ class SignatureTable {
     add_buffer({Role::Input, 0, sizeof(timespec)}, {SYS_nanosleep});
     add_buffer({Role::Input, 2, sizeof(timespec)}, {SYS_clock_nanosleep});
     add_buffer({Role::Input, 2, sizeof(itimerspec)}, {SYS_timerfd_settime});
+    add_buffer({Role::Input, 1, sizeof(itimerval)}, {SYS_setitimer});
+  }
+
+  // The kernel keeps these bytes, and another call returns them without their origin.
+  void add_stored_inputs() {
+    add_buffer({Role::Input, 1, 1, 2, sizeof(msgbuf::mtype)}, {SYS_msgsnd});
+    add_buffer({Role::Input, 1, 1, 2}, {SYS_mq_timedsend});
+    add_buffer({Role::Input, 1, sizeof(sembuf), 2}, {SYS_semop, SYS_semtimedop});
+    add_buffer({Role::Input, 3, sizeof(epoll_event)}, {SYS_epoll_ctl});
+    add_buffer({Role::Input, 2, sizeof(siginfo_t)}, {SYS_rt_sigqueueinfo, SYS_pidfd_send_signal});
+    add_buffer({Role::Input, 3, sizeof(siginfo_t)}, {SYS_rt_tgsigqueueinfo});
+    add_buffer({Role::Input, 1, sizeof(sigevent)}, {SYS_timer_create, SYS_mq_notify});
+    add_buffer({Role::Input, 2, 2 * sizeof(timespec)}, {SYS_utimensat, SYS_timer_settime});
+    add_buffer({Role::Input, 2, 1, 3}, {SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_add_key});
+    add_buffer({Role::Path, 0}, {SYS_setxattr, SYS_lsetxattr, SYS_getxattr, SYS_lgetxattr,
+                                 SYS_mq_open, SYS_mq_unlink, SYS_symlinkat, SYS_memfd_create});
+    add_buffer({Role::Path, 1}, {SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_getxattr,
+                                 SYS_lgetxattr, SYS_fgetxattr, SYS_add_key, SYS_linkat, SYS_mknodat,
+                                 SYS_fchownat, SYS_utimensat, SYS_inotify_add_watch});
+    add_buffer({Role::Path, 2}, {SYS_symlinkat});
+    add_buffer({Role::Path, 3}, {SYS_linkat});
   }
 
   void add_outputs() {

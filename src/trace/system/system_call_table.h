@@ -22,6 +22,7 @@ struct BufferArgument {
   std::uint16_t element_size = 0;
   // The element count is this argument, or 1 for kSingle, or the call's result for kResult.
   std::uint8_t count_index = kSingle;
+  std::uint8_t header_size = 0;  // The bytes before the counted elements.
 };
 
 // How a call that transfers data through the descriptor in argument 0 describes its buffers.

@@ -16,7 +16,8 @@ std::uint64_t get_buffer_size(const BufferArgument& buffer, const SystemCall& ca
                               std::uint64_t result) {
   if (buffer.count_index == BufferArgument::kSingle) return buffer.element_size;
   const bool is_result = buffer.count_index == BufferArgument::kResult;
-  return buffer.element_size * (is_result ? result : call.arguments[buffer.count_index]);
+  return buffer.header_size +
+         buffer.element_size * (is_result ? result : call.arguments[buffer.count_index]);
 }
 
 // glibc's malloc draws a key with which free detects double frees. Comparisons with it have the

@@ -37,7 +37,26 @@ Result<CodeFragment> decode_fragment(const ModuleImage& image, std::uint64_t off
   return fragment;
 }
 
+std::uint64_t find_function_entry(const ModuleImage& image, std::uint64_t offset) {
+  const FrameTable::FunctionRange range = image.get_frame_table().find_function(offset);
+  if (range.second == 0 || is_frameless(image.find_frame_rule(range.first))) return range.first;
+  const auto enters_fragment = [&](const Instruction& jump) {
+    return jump.flow != ControlFlow::Call && jump.direct_target >= range.first &&
+           jump.direct_target < range.second && !is_frameless(image.find_frame_rule(jump.offset));
+  };
+  for (const std::uint64_t field : image.list_displacements(range)) {
+    const std::uint64_t entry = image.get_frame_table().find_function(field).first;
+    if (is_frameless(image.find_frame_rule(entry)) &&
+        std::ranges::any_of(decode_fragment(image, field).value_or(CodeFragment()),
+                            enters_fragment)) {
+      return entry;
+    }
+  }
+  return range.first;
+}
+
 Result<std::vector<CodeFragment>> decode_function(const ModuleImage& image, std::uint64_t offset) {
+  if (const std::uint64_t entry = find_function_entry(image, offset)) offset = entry;
   std::vector<CodeFragment> fragments;
   std::vector<FrameTable::FunctionRange> ranges = {image.get_frame_table().find_function(offset)};
   while (fragments.size() < ranges.size()) {
@@ -84,6 +103,20 @@ std::string_view find_imported_callee(const ModuleImage& image, const Instructio
   const auto stub = decode_instruction(image.get_code(offset, kFunctionAlignment), offset);
   if (!stub || stub->flow != ControlFlow::Jump || !stub->relative_reference) return {};
   return image.find_import(*stub->relative_reference);
+}
+
+const Instruction* find_last_assignment(const CodeFragment& code, std::size_t index,
+                                        runtime::Register destination) {
+  while (destination != runtime::kNoRegister && index-- > 0) {
+    if (code[index].assigned_register == destination) return &code[index];
+  }
+  return nullptr;
+}
+
+bool is_pointer_call(const ModuleImage& image, const Instruction& instruction) {
+  return instruction.indirect_target && find_imported_callee(image, instruction).empty() &&
+         (instruction.flow == ControlFlow::Call ||
+          is_frameless(image.find_frame_rule(instruction.offset)));
 }
 
 std::vector<FrameTable::FunctionRange> list_local_callees(const ModuleImage& image,

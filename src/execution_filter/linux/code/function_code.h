@@ -33,4 +33,14 @@ using CodeFragment = std::vector<Instruction>;
 [[nodiscard]] std::vector<Instruction> list_tail_calls(const ModuleImage& image,
                                                        std::uint64_t offset);
 
+// Returns the entry of the function at `offset`, also from its .cold fragment, or 0.
+[[nodiscard]] std::uint64_t find_function_entry(const ModuleImage& image, std::uint64_t offset);
+
+// Whether it calls or tail-calls through a pointer other than an import's.
+[[nodiscard]] bool is_pointer_call(const ModuleImage& image, const Instruction& instruction);
+
+// Returns the nearest instruction before `index` that writes the general register, or null.
+[[nodiscard]] const Instruction* find_last_assignment(const CodeFragment& code, std::size_t index,
+                                                      runtime::Register destination);
+
 }  // namespace tocsin

@@ -67,6 +67,8 @@ void describe_store(const ZydisDecodedInstruction& decoded, const ZydisDecodedOp
 void describe_memory_operand(const ZydisDecodedInstruction& decoded,
                              const ZydisDecodedOperand& operand, Instruction& instruction) {
   const ZydisDecodedOperandMem& memory = operand.mem;
+  if ((operand.actions & ZYDIS_OPERAND_ACTION_MASK_READ) != 0)
+    instruction.load = convert_address(memory);
   if (memory.base == ZYDIS_REGISTER_RIP) {
     instruction.relative_reference = instruction.get_end() + memory.disp.value;
     instruction.relative_field_index = decoded.raw.disp.offset;
@@ -122,6 +124,9 @@ std::optional<Instruction> decode_instruction(ByteView code, std::uint64_t offse
       const bool is_written = (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
       (is_written ? instruction.written_register : instruction.stored_register) =
           ZydisRegisterGetLargestEnclosing(kMode, operand.reg.value);
+      if (is_written)
+        instruction.assigned_register =
+            convert_register(static_cast<ZydisRegister>(instruction.written_register));
     }
   }
   const auto& immediate = decoded.raw.imm[0];

@@ -36,6 +36,9 @@ struct Instruction {
   std::uint16_t stored_register = 0;
   std::uint16_t written_register = 0;
   bool reads_memory = false;
+  runtime::Register assigned_register =
+      runtime::kNoRegister;              // written_register, if it is general.
+  std::optional<runtime::Operand> load;  // The address that it reads.
 
   [[nodiscard]] std::uint64_t get_end() const { return offset + bytes.size(); }
   [[nodiscard]] bool falls_through() const {

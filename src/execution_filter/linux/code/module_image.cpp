@@ -240,6 +240,19 @@ std::vector<std::uint64_t> ModuleImage::list_code_references(std::uint64_t offse
   return references;
 }
 
+std::vector<std::uint64_t> ModuleImage::list_displacements(
+    FrameTable::FunctionRange targets) const {
+  std::vector<std::uint64_t> offsets;
+  for (const auto& [begin, code] : code_sections_) {
+    for (std::size_t index = 0; index + sizeof(std::int32_t) <= code.size(); ++index) {
+      const std::uint64_t target =
+          begin + index + sizeof(std::int32_t) + load_value<std::int32_t>(code, index);
+      if (target - targets.first < targets.second - targets.first) offsets.push_back(begin + index);
+    }
+  }
+  return offsets;
+}
+
 bool ModuleImage::is_address_taken(std::uint64_t offset) const {
   if (taken_addresses_.size() == kMaxCachedAddressCount) taken_addresses_.clear();
   const auto [entry, is_new] = taken_addresses_.try_emplace(offset);

@@ -39,6 +39,10 @@ class ModuleImage {
   [[nodiscard]] bool is_address_taken(std::uint64_t offset) const;
   // Returns offsets inside the instructions that compute the address. It scans all code.
   [[nodiscard]] std::vector<std::uint64_t> list_code_references(std::uint64_t offset) const;
+  // Returns the offset of each 32-bit field of code that, as the last of an instruction, would be a
+  // displacement into `targets`. It scans all code.
+  [[nodiscard]] std::vector<std::uint64_t> list_displacements(
+      FrameTable::FunctionRange targets) const;
   // Returns the offset of each immediate operand that starts with `bytes`. It scans all code.
   [[nodiscard]] std::vector<std::uint64_t> list_immediates(ByteView bytes) const;
   // Returns the functions that the loader calls to construct globals.

@@ -13,14 +13,32 @@ using Position = CodeFragment::const_iterator;
 
 constexpr int kMaxLoadDistance = 8;
 
+// Whether the load indexes a read-only table, such as a code generator's instruction templates.
+bool loads_constant(const ModuleImage& image, const CodeFragment& fragment, Position load) {
+  const std::uint64_t link_address = image.get_frame_table().get_link_address();
+  const GElf_Shdr constants =
+      image.get_frame_table().get_file().find_section(".rodata").value_or(GElf_Shdr{});
+  const auto is_constant = [&](std::uint64_t address) {
+    return address - constants.sh_addr < constants.sh_size;
+  };
+  const auto holds_table = [&](runtime::Register source) {
+    const Instruction* const assignment =
+        find_last_assignment(fragment, load - fragment.begin(), source);
+    return assignment != nullptr && !assignment->load && assignment->relative_reference &&
+           is_constant(link_address + *assignment->relative_reference);
+  };
+  return (link_address != 0 && is_constant(load->load->displacement)) ||
+         holds_table(load->load->base) || holds_table(load->load->index);
+}
+
 // Whether the store copies or converts a value from memory, as opposed to emitting a constant.
-bool is_data_store(const CodeFragment& fragment, Position store) {
-  if (store->reads_memory) return true;
+bool is_data_store(const ModuleImage& image, const CodeFragment& fragment, Position store) {
+  if (store->reads_memory) return !loads_constant(image, fragment, store);
   auto position = store;
   for (int distance = 0; distance < kMaxLoadDistance && position != fragment.begin(); ++distance) {
     if (!(--position)->falls_through() || store->stored_register == 0) break;
     if (position->written_register != store->stored_register) continue;
-    if (position->reads_memory) return true;
+    if (position->reads_memory) return !loads_constant(image, fragment, position);
     if (position->immediate.size() >= 4 || position->relative_reference) break;
   }
   return false;
@@ -140,12 +158,15 @@ class HookSelector {
   }
 
   Result<> add_branch(const Instruction& instruction) {
-    if (instruction.offset != current_->check.location.offset) return {};
+    // The function may call the same pointer elsewhere, as may the compiler's copies of the call.
+    const bool is_proven = instruction.offset == current_->check.location.offset;
+    if (!is_proven && !is_pointer_call(image_, instruction)) return {};
     if (!instruction.indirect_target) return make_error("it is not an indirect call or jump");
     const bool is_transfer = current_->check.kind == CheckKind::Transfer;
     runtime::Hook& hook =
         add_step(instruction, is_transfer ? runtime::kVerifyTarget : runtime::kVerifyCode);
     hook.target = *instruction.indirect_target;
+    hook.is_proven_branch |= is_proven;
     hook.may_enter_unmarked_code |= current_->has_persistent_code;
     return {};
   }
@@ -191,7 +212,7 @@ class HookSelector {
     const std::optional<runtime::WriteRule> write = find_write(*position);
     if (!write || write->length == runtime::WriteLength::Input) return;
     const bool is_data = position->offset == current_->check.location.offset ||
-                         (!write->is_call && is_data_store(fragment, position));
+                         (!write->is_call && is_data_store(image_, fragment, position));
     add_step(*position, is_data ? runtime::kMarkData : runtime::kMarkEmitted).write = *write;
     if (is_data && current_->check.kind == CheckKind::CodeOverwrite) {
       add_step(*position, runtime::kProtectCode);

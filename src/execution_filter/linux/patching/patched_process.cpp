@@ -289,6 +289,14 @@ Result<PatchedProcess::Patches> PatchedProcess::queue_plan(
   Patches patches;
   const std::uint64_t module_base = find_module_base(mapper.get_modules(), *plan).value();
   for (const FragmentPlan& fragment : plan->fragments) {
+    // A module that is loaded again at an earlier address finds its trampolines still mapped.
+    const auto previous = std::ranges::find_if(patches_, [&](const InstalledPatch& patch) {
+      return patch.fragment == &fragment && patch.module_base == module_base;
+    });
+    if (previous != patches_.end()) {
+      patches.push_back({plan, &fragment, module_base, previous->code});
+      continue;
+    }
     TOCSIN_ASSIGN_OR_RETURN(code, queue_patch(mapper, *plan, fragment, module_base));
     patches.push_back(
         {plan, &fragment, module_base, std::make_shared<const FragmentPatch>(std::move(code))});
@@ -323,6 +331,7 @@ Result<> PatchedProcess::write_windows(const Mapper& mapper, const Patches& patc
     }
   }
   for (const InstalledPatch& patch : patches) {
+    std::erase_if(patches_, [&](const InstalledPatch& other) { return other.code == patch.code; });
     patches_.push_back(patch);
     for (const auto& [address, replacement] : patch.code->windows) {
       TOCSIN_RETURN_IF_ERROR(mapper.write_memory(address, replacement));

@@ -53,6 +53,12 @@ std::optional<std::uint64_t> RuntimeState::find_value(std::size_t table_offset,
   return std::nullopt;
 }
 
+void RuntimeState::end_skipped_writes() const {
+  const std::uint64_t address = address_ + offsetof(State, skip_generation);
+  if (const auto generation = read_task_word(task_id_, address))
+    write_value(task_id_, address, *generation + 1);
+}
+
 void RuntimeState::add_region(std::uint64_t address) const {
   const runtime::Region region = describe_region(task_id_, address);
   const std::uint64_t table_address = address_ + offsetof(State, regions);

@@ -13,6 +13,7 @@ class RuntimeState {
   RuntimeState(int task_id, std::uint64_t runtime_address)
       : task_id_(task_id), address_(runtime_address + runtime::kStateOffset) {}
 
+  void end_skipped_writes() const;
   // Answers Request::DescribeRegion.
   void add_region(std::uint64_t address) const;
   // Answers Request::VerifyCode: follows the code at `entry` through its direct jumps, and returns

@@ -96,7 +96,8 @@ bool is_valid_branch_target(int task_id, const ModuleMap& modules, BuildImages& 
   const CodeAddress location = modules.to_code_address(target);
   const ModuleImage* const image = images.find_module(location.module);
   if (image == nullptr) {
-    const bool may_be_unaligned = (branch.steps & runtime::kVerifyCode) != 0 ||
+    const bool may_be_unaligned = !branch.is_proven_branch ||
+                                  (branch.steps & runtime::kVerifyCode) != 0 ||
                                   location.is_known() || has_unaligned_code_generator(modules);
     return is_generated_code(modules, *mapping) &&
            (may_be_unaligned || target % kEntryAlignment == 0);

@@ -1,6 +1,6 @@
 // A shadow copy of the return address and the callee-saved registers of one function. Records are
-// keyed by stack address, so threads, coroutines, exceptions and longjmp need no special handling:
-// a record that was never released is replaced when its address is used again.
+// keyed by stack address. A record that was never released is displaced when its address is used
+// again: an exception may have left its frame, or a coroutine on a shared stack may restore it.
 #include <algorithm>
 
 #include "execution_filter/linux/runtime/support.h"
@@ -20,16 +20,61 @@ std::uint64_t get_saved_register(const Context& context, const ActiveFrame& fram
   return access_memory(frame.return_slot + kWordBytes + offset);
 }
 
+void fill_record(const Context& context, const ActiveFrame& frame, FrameRecord& record) {
+  record.function_id = frame.hook->function_id;
+  record.return_address = access_memory(frame.return_slot);
+  for (std::size_t index = 0; index < kCalleeSavedRegisters.size(); ++index) {
+    record.saved_registers[index] = get_saved_register(context, frame, index);
+  }
+}
+
+std::uint64_t hash_record(std::uint64_t return_slot, const FrameRecord& record) {
+  // The seed is libc's random pointer guard, so that a client cannot compute a collision.
+  std::uint64_t hash = 0;
+  asm("mov %%fs:0x30, %0" : "=r"(hash));
+  const auto add_word = [&](std::uint64_t word) {
+    const auto product = static_cast<__uint128_t>(hash ^ word) * 0x9e3779b97f4a7c15;
+    hash = static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+  };
+  add_word(return_slot);
+  add_word(record.function_id);
+  add_word(record.return_address);
+  for (const std::uint64_t word : record.saved_registers) add_word(word);
+  return hash;
+}
+
+void displace_record(std::uint64_t return_slot, const FrameRecord& record) {
+  auto& table = runtime_state.displaced_frames;
+  const std::uint64_t hash = hash_record(return_slot, record);
+  if (std::uint32_t* const count = find_or_add_value(table, hash)) {
+    ++*count;
+    return;
+  }
+  const std::size_t index = table.get_first_index(hash) + hash % table.kWayCount;
+  table.keys[index] = hash;
+  table.values[index] = 1;
+}
+
+// Returns true after removing a displaced record that equals the frame.
+bool take_displaced_record(const Context& context, const ActiveFrame& frame) {
+  FrameRecord record;
+  fill_record(context, frame, record);
+  std::uint32_t* const count =
+      find_value(runtime_state.displaced_frames, hash_record(frame.return_slot, record));
+  if (count != nullptr && --*count == 0) remove_value(runtime_state.displaced_frames, *count);
+  return count != nullptr;
+}
+
 void add_record(const Context& context, const ActiveFrame& frame) {
   if (frame.hook->can_skip_writes)
     watch_range(frame.return_slot - kMaxLimitDistance, frame.return_slot);
-  FrameRecord* const record = find_or_add_value(runtime_state.frames, frame.return_slot);
-  if (record == nullptr) return;
-  record->function_id = frame.hook->function_id;
-  record->return_address = access_memory(frame.return_slot);
-  for (std::size_t index = 0; index < kCalleeSavedRegisters.size(); ++index) {
-    record->saved_registers[index] = get_saved_register(context, frame, index);
+  FrameRecord* record = find_value(runtime_state.frames, frame.return_slot);
+  if (record != nullptr) {
+    displace_record(frame.return_slot, *record);
+  } else {
+    record = find_or_add_value(runtime_state.frames, frame.return_slot);
   }
+  if (record != nullptr) fill_record(context, frame, *record);
 }
 
 }  // namespace
@@ -50,7 +95,8 @@ void verify_frame(const Context& context, const Hook& hook, ThreadRecord& thread
   const ActiveFrame frame = thread.frame = locate_frame(context, hook);
   const FrameRecord* const record = find_value(runtime_state.frames, frame.return_slot);
   if (record == nullptr || record->function_id != hook.function_id) {
-    call_tracer(Request::AdoptFrame, hook, frame.return_slot);
+    if (!take_displaced_record(context, frame))
+      call_tracer(Request::AdoptFrame, hook, frame.return_slot);
     return add_record(context, frame);
   }
   bool is_intact = access_memory(frame.return_slot) == record->return_address;
@@ -58,7 +104,9 @@ void verify_frame(const Context& context, const Hook& hook, ThreadRecord& thread
     is_intact &= hook.frame.saved_offsets[index] == 0 ||
                  get_saved_register(context, frame, index) == record->saved_registers[index];
   }
-  if (!is_intact) call_tracer(Request::ReportHit, hook, kVerifyFrame);
+  if (is_intact) return;
+  if (take_displaced_record(context, frame)) return add_record(context, frame);
+  call_tracer(Request::ReportHit, hook, kVerifyFrame);
 }
 
 void release_frame(const Context& context, ThreadRecord& thread) {

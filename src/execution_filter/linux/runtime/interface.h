@@ -96,6 +96,7 @@ struct Hook {
   std::uint32_t function_id = 0;  // Never reused in a process.
   std::uint64_t offset = 0;       // Of the instruction, in its module.
   bool is_jump = false;
+  bool is_proven_branch = false;  // A check names this instruction, not only its function.
   bool can_skip_writes = false;
   bool has_canary = false;
   bool may_enter_unmarked_code = false;  // kVerifyCode: the code is older than the hooks.
@@ -162,6 +163,7 @@ struct alignas(128) ThreadRecord {
   ActiveFrame frame;  // The last one that made a call.
   std::uint64_t allocation_begin, allocation_end, allocation_header;
   std::uint64_t skip_begin, skip_end;  // What has been skipped of an overflow.
+  std::uint64_t skip_generation;       // They are void unless this equals State::skip_generation.
   // A call with WriteLength::Input that may overflow.
   const Hook* input_hook;
   std::uint64_t input_stack_pointer, input_max_count, input_limit, input_saved_word, input_step;
@@ -191,7 +193,8 @@ inline constexpr unsigned kLineShift = 6;
 // Zero is the initial value. Pages that are never touched take no memory.
 struct State {
   std::uint64_t vsnprintf_address;
-  std::uint64_t code_version;  // Counts writes to executed bytes.
+  std::uint64_t code_version;     // Counts writes to executed bytes.
+  std::uint64_t skip_generation;  // The tracer increments it after a request with a skipped write.
   std::uint64_t region_count;
   std::array<Region, 512> regions;
   // By (address >> kLineShift) % 65536: a store that starts there may reach a checked frame's limit
@@ -200,6 +203,8 @@ struct State {
   Table<bool, 256> known_targets;
   Table<ThreadRecord, 1024> threads;
   Table<FrameRecord, 4096> frames;
+  // Counts the unreleased records that another frame has replaced, by a hash of key and content.
+  Table<std::uint32_t, 16384> displaced_frames;
   Table<StackBackup, 4> stack_backups;
   std::array<HeapAnchor, 16384> heap_anchors;
   Table<MarkedPage, 256> marked_pages;

@@ -177,8 +177,8 @@ void limit_scattered_input(const Context& context, const Hook& hook, ThreadRecor
 }
 
 bool continues_skipped_write(const ThreadRecord& thread, std::uint64_t begin) {
-  return thread.skip_end != 0 && begin > thread.skip_begin &&
-         begin + kMaxSkipGap - thread.skip_end <= 2 * kMaxSkipGap;
+  return thread.skip_end != 0 && thread.skip_generation == runtime_state.skip_generation &&
+         begin > thread.skip_begin && begin + kMaxSkipGap - thread.skip_end <= 2 * kMaxSkipGap;
 }
 
 // A correct snprintf need not be formatted twice.
@@ -229,6 +229,7 @@ bool check_write(Context& context, const Hook& hook, ThreadRecord& thread) {
     }
     if (!call_tracer(Request::ReportHit, *overflow.hook, overflow.step)) return false;
     thread.skip_begin = overflow.limit;
+    thread.skip_generation = runtime_state.skip_generation;
   }
   thread.skip_end = end;
   watch_range(end - kMaxSkipGap, end + kMaxSkipGap);

@@ -1,0 +1,24 @@
+#include "serial_main.h"
+
+struct Upload {
+  long id;
+  void (*report)(int);
+};
+static void report_progress(int connection) { dprintf(connection, "OK\n"); }
+static char *content, *scratch;
+static struct Upload* upload;
+__attribute__((constructor)) static void create_upload(void) {
+  content = malloc(40);
+  scratch = malloc(2000);
+  upload = malloc(sizeof *upload);
+  upload->report = report_progress;
+}
+/* A request is a four-digit offset, a space and a fragment. */
+NOINLINE static void handle_request(int connection, const char* line, int length) {
+  if (length < 5) return;
+  memcpy(content + atoi(line), line + 5, length - 5); /* Planted bug: no range check. */
+  free(scratch);
+  scratch = malloc(2000);
+  upload->report(connection);
+  ++upload->id;
+}

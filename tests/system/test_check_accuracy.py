@@ -1,0 +1,180 @@
+"""Checks accept every correct run of the toys in data/checks, and stop their bugs' variants."""
+
+import contextlib
+import shutil
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import TIMEOUT_SECONDS, wait_until
+from tests.system.execution_filters import wait_for_coverage, wait_for_service
+
+SOURCE_DIRECTORY = Path(__file__).parent / "data/checks"
+ATTACKER_ADDRESS = "127.9.9.9"
+
+
+def compile_toy(source_name, output_directory, flags):
+    output_path = output_directory / Path(source_name).stem
+    compiler = "g++" if source_name.endswith(".cpp") else "gcc"
+    command = [compiler, "-w", "-O2", "-fno-stack-protector", "-U_FORTIFY_SOURCE", *flags.split()]
+    subprocess.run([*command, SOURCE_DIRECTORY / source_name, "-o", output_path], check=True)
+    return output_path
+
+
+@pytest.fixture
+def start_toy(create_cluster, tmp_path):
+    def start(source_name, flags="", **settings):
+        cluster = create_cluster(1)
+        (host,) = cluster
+        command = [str(compile_toy(source_name, tmp_path, flags)), "{port}"]
+        settings.update(name="toy", listen=host.listen, framing="line", command=command)
+        host.add_service(**settings)
+        cluster.start()
+        wait_for_service(host, lambda status: status["can_verify"])
+        return host
+
+    return start
+
+
+def open_connection(port, source_address="127.0.0.1"):
+    return socket.create_connection(("127.0.0.1", port), TIMEOUT_SECONDS, (source_address, 0))
+
+
+def exchange_line(connection, request):
+    connection.sendall(request + b"\n")
+    return connection.recv(4096).strip()
+
+
+def run_session(port, *requests, source_address="127.0.0.1"):
+    """Return the replies, or None after a reset."""
+    with contextlib.suppress(ConnectionError), open_connection(port, source_address) as connection:
+        return [exchange_line(connection, request) for request in requests]
+    return None
+
+
+def send_trigger(host, request):
+    return run_session(host.port, request, source_address=ATTACKER_ADDRESS)
+
+
+def raise_alert(host, trigger):
+    send_trigger(host, trigger)
+    wait_for_coverage(host)
+    wait_for_service(host, lambda status: status["serving"])
+
+
+def get_backend_port(host):
+    return int(wait_for_service(host)["backend"].rpartition(":")[2])
+
+
+def assert_hits_live_check(host, request):
+    hit_count = wait_for_service(host)["execution_hit_count"]
+    run_session(get_backend_port(host), request)
+    wait_for_service(host, lambda status: status["execution_hit_count"] > hit_count)
+
+
+CORRECT_RUNS = {
+    "exception.cpp": ("", b"ORDER 1" + b"A" * 200, [b"ORDER twelve", b"NOTE " + b"n" * 900]),
+    "endless_loop.c": ("-Os -D_FORTIFY_SOURCE=2", b"A" * 100, [b"box", b"crate"]),
+    "pipeline.c": ("", b"PRINT box; inertmissingtool", [b"PRINT box", b"COUNT crate"]),
+    "packed_table.c": ("-no-pie", b"a" + b"A" * 39, [b"a 1", b"d 1", b"q 1"]),
+    "code_templates.c": ("", b'"' + b"\xcc" * 24, [b"+", b"++*", b"+**+"]),
+    "catch_handler.cpp": ("", b"A" * 120, [b"12", b"twelve"]),
+}
+
+
+@pytest.mark.parametrize("source_name", CORRECT_RUNS)
+def test_check_accepts_correct_run_and_stops_trigger(start_toy, source_name):
+    flags, trigger, requests = CORRECT_RUNS[source_name]
+    host = start_toy(source_name, flags)
+    expected = run_session(host.port, *requests)
+    assert all(expected)
+    raise_alert(host, trigger)
+    assert run_session(host.port, *requests) == expected
+    assert host.get_service_status()["guard"]["screened_frame_count"] > 0
+    assert host.get_status()["warnings"] == []
+    assert_hits_live_check(host, trigger)
+
+
+def test_program_from_a_file_in_etc_still_runs(start_toy):
+    """Debian's /etc/host.conf starts with "multi". The shell's status for that name is 127."""
+    host = start_toy("configured_program.c", '-DCONFIGURATION_PATH="/etc/host.conf"')
+    raise_alert(host, b"box; inertmissingtool")
+    assert run_session(host.port, b"box") == [b"OK 127"]
+
+
+def test_alert_that_names_a_program_of_the_service_gives_a_check(start_toy):
+    host = start_toy("client_program.c", environment=["HOOK=inertowntool"])
+    raise_alert(host, b"/usr/bin/inertowntool")
+    assert_hits_live_check(host, b"/usr/bin/inertmissingtool")
+
+
+def test_client_program_is_refused_in_any_spelling(start_toy, tmp_path):
+    tool_path = shutil.copy("/usr/bin/true", tmp_path / "inertmarkertool")
+    host = start_toy("client_program.c", environment=[f"TMPDIR={tmp_path}"])
+    raise_alert(host, b"/usr/bin/inertmissingtool")
+    for path in (b"//usr/bin/nproc", b"/./usr/bin/nproc", b"/usr//bin/nproc", bytes(tool_path)):
+        assert_hits_live_check(host, path)
+
+
+@pytest.mark.parametrize("verb", [b"PUT ", b"DEL "])
+def test_pointer_is_checked_at_its_other_call_sites(start_toy, verb):
+    host = start_toy("call_sites.c", "-no-pie")
+    raise_alert(host, b"GET " + b"A" * 40)
+    assert run_session(host.port, b"GET a", b"PUT a", b"DEL a") == [b"FOUND", b"STORED", b"DELETED"]
+    assert_hits_live_check(host, verb + b"B" * 40)
+
+
+def test_coroutines_may_share_a_stack(start_toy):
+    host = start_toy("shared_stack.c")
+    raise_alert(host, b"A" * 120)
+    port = get_backend_port(host)
+    with open_connection(port) as first, open_connection(port) as second:
+        for connection in (first, second) * 3:
+            assert exchange_line(connection, b"box") == b"OK 3"
+        assert_hits_live_check(host, b"B" * 130)
+
+
+def test_blocked_variant_does_not_hide_the_next_from_screening(start_toy):
+    host = start_toy("inlined_handler.c")
+    raise_alert(host, b"A" * 64)
+    for length in range(70, 80):
+        send_trigger(host, b"B" * length)
+    status = host.get_service_status()
+    assert (status["execution_hit_count"], status["guard"]["blocked_count"]) == (0, 10)
+
+
+def test_input_filter_pins_bytes_that_pass_through_a_message_queue(start_toy):
+    host = start_toy("message_queue.c")
+    raise_alert(host, b"L" + b"A" * 100)
+    wait_until(lambda: host.read_events("filter_replaced"))
+    assert run_session(host.port, b"N" + b"n" * 100) == [b"NOTE 100"]
+
+
+def test_reloading_a_plugin_maps_no_further_trampolines(start_toy, tmp_path):
+    plugin_path = compile_toy("plugin.c", tmp_path, "-shared -fPIC").rename(tmp_path / "label.so")
+    host = start_toy("plugin_host.c", f'-DPLUGIN_PATH="{plugin_path}"')
+    assert run_session(host.port, b"box") == [b"OK 3"]
+    raise_alert(host, b"A" * 96)
+
+    def measure_mapped_pages():
+        assert run_session(get_backend_port(host), *[b"box"] * 100) == [b"OK 3"] * 100
+        return int(Path(f"/proc/{wait_for_service(host)['pid']}/statm").read_text().split()[0])
+
+    page_count = measure_mapped_pages()
+    assert measure_mapped_pages() < page_count + 50
+    assert_hits_live_check(host, b"B" * 104)
+
+
+def test_bug_without_a_check_is_a_warning(start_toy):
+    host = start_toy("message_queue.c", "-fno-asynchronous-unwind-tables")
+    send_trigger(host, b"L" + b"A" * 100)
+    host.wait_for_status(lambda status: "no execution filter covers" in str(status["warnings"]))
+
+
+@pytest.mark.xfail(strict=True, reason="a write wholly inside another allocation passes")
+def test_heap_write_at_a_client_offset_stays_in_its_allocation(start_toy):
+    host = start_toy("heap_offset.c", "-no-pie")
+    raise_alert(host, b"0000 " + b"A" * 64)
+    assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
