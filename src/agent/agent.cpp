@@ -17,10 +17,12 @@ namespace {
 // How long a starting agent waits for its first service before it dials its peers.
 constexpr Duration kMaxDialDelay = std::chrono::seconds(1);
 
-overlay::CheckVerdict to_overlay_verdict(Verdict verdict) {
-  if (verdict == Verdict::Verified) return overlay::CheckVerdict::Verified;
-  return verdict == Verdict::Refuted ? overlay::CheckVerdict::Refuted
-                                     : overlay::CheckVerdict::Inconclusive;
+overlay::CheckVerdict to_overlay_verdict(const CheckResult& result) {
+  if (result.verdict == Verdict::Verified) return overlay::CheckVerdict::Verified;
+  // The overlay repeats an inconclusive check, which would only reach the same limit.
+  return result.verdict == Verdict::Refuted || result.has_reached_replica_limit
+             ? overlay::CheckVerdict::Refuted
+             : overlay::CheckVerdict::Inconclusive;
 }
 
 // Returns the newest roster.
@@ -347,7 +349,7 @@ Bytes Agent::get_self_report(std::size_t max_bytes) { return encode_self_report(
 void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
                         CheckAttempt attempt) {
   const auto report_result = [this, check_id](const CheckResult& result) {
-    node_.handle_check_result(check_id, to_overlay_verdict(result.verdict),
+    node_.handle_check_result(check_id, to_overlay_verdict(result),
                               compute_bug_id(result.bug.type, result.bug.code_location),
                               get_current_time());
   };

@@ -9,6 +9,7 @@
 #include "config/private_paths.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "platform/clock.h"
+#include "sandbox/replay_conditions.h"
 #include "verifier/session_input.h"
 
 namespace tocsin {
@@ -35,6 +36,12 @@ BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySetting
 
 WorkerPoolOptions make_pool_options(const ServiceConfig& config, OpaqueReplicaSpec replica_spec) {
   replica_spec.settings.connection_preamble = make_replay_preamble(config.guard);
+  if (config.guard.client_address != ClientAddressMode::None) {
+    const std::uint16_t port = config.guard.listen.port;
+    replica_spec.settings.remote_preamble = encode_proxy_header(
+        config.guard.client_address, {{asio::ip::make_address(kRemoteClientAddress), port},
+                                      {asio::ip::address_v4::loopback(), port}});
+  }
   return {.service = config.name,
           .replica_spec = std::move(replica_spec),
           .call_policy = config.call_policy,

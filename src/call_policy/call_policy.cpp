@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
+#include <optional>
 #include <span>
 #include <sstream>
 
@@ -15,7 +17,21 @@ using Words = std::span<const SourceText>;
 
 constexpr std::size_t kMaxScriptDepth = 8;
 
-constexpr std::array<string_view, 6> kShells = {"sh", "bash", "dash", "ash", "ksh", "zsh"};
+ShellDialect detect_system_shell() noexcept {
+  std::error_code error;
+  const bool is_bash = std::filesystem::equivalent("/bin/sh", "/bin/bash", error);
+  return is_bash ? ShellDialect::Bash : ShellDialect::Posix;
+}
+
+// Read before main, because a confined process no longer sees the host's /bin.
+const ShellDialect kSystemShellDialect = detect_system_shell();
+
+std::optional<ShellDialect> find_shell_dialect(string_view name) {
+  if (name == "sh") return kSystemShellDialect;
+  if (name == "dash" || name == "ash") return ShellDialect::Posix;
+  if (name == "bash" || name == "ksh" || name == "zsh") return ShellDialect::Bash;
+  return std::nullopt;
+}
 
 // Directories that hold general-purpose programs, so a prefix of one confines nothing.
 constexpr string_view kSystemPath = "/bin:/sbin:/usr/bin:/usr/sbin:/usr/local/bin:/usr/local/sbin";
@@ -24,23 +40,48 @@ constexpr string_view kSystemPath = "/bin:/sbin:/usr/bin:/usr/sbin:/usr/local/bi
 struct Wrapper {
   string_view name;
   string_view valued_options;     // Letters of the options that take the next word as their value.
+  string_view query_options{};    // Letters of the options with which it runs nothing.
   std::size_t operand_count = 0;  // Operands before the command.
+  bool is_builtin = false;
 };
 
-constexpr std::array<Wrapper, 11> kWrappers = {{{"busybox", ""},
-                                                {"command", "vV"},
+constexpr std::array<Wrapper, 12> kWrappers = {{{"builtin", "", "", 0, true},
+                                                {"busybox", ""},
+                                                {"command", "", "vV", 0, true},
                                                 {"env", "uC"},
-                                                {"exec", "a"},
+                                                {"exec", "a", "", 0, true},
                                                 {"nice", "n"},
                                                 {"nohup", ""},
                                                 {"setsid", ""},
-                                                {"sudo", "CDRTUghprtu"},
+                                                {"sudo", "CDRTUghprtu", "KVelv"},
                                                 {"time", "fo"},
-                                                {"timeout", "ks", 1},
+                                                {"timeout", "ks", "", 1},
                                                 {"xargs", "EILPadns"}}};
+
+// The long options of wrappers that have no value.
+constexpr auto kLongFlags = std::to_array<string_view>(
+    {"--", "--ctty", "--foreground", "--fork", "--ignore-environment", "--no-run-if-empty",
+     "--non-interactive", "--null", "--portability", "--preserve-env", "--preserve-status",
+     "--set-home", "--verbose", "--wait"});
 
 bool is_short_option(string_view word) {
   return word.size() >= 2 && word[0] == '-' && word[1] != '-';
+}
+
+// A program of the service's own may have a wrapper's name.
+const Wrapper* find_wrapper(string_view program, bool is_shell_word) {
+  const std::size_t name_index = program.rfind('/') + 1;
+  const auto* const wrapper =
+      std::ranges::find(kWrappers, program.substr(name_index), &Wrapper::name);
+  if (wrapper == kWrappers.end()) return nullptr;
+  if (name_index == 0) return is_shell_word || !wrapper->is_builtin ? wrapper : nullptr;
+  const std::string directory = std::filesystem::path(program.substr(0, name_index))
+                                    .lexically_normal()
+                                    .parent_path()
+                                    .generic_string();
+  const bool is_system_program =
+      fmt::format(":{}:", kSystemPath).find(fmt::format(":{}:", directory)) != std::string::npos;
+  return is_system_program && !wrapper->is_builtin ? wrapper : nullptr;
 }
 
 Words skip_wrapper_arguments(const Wrapper& wrapper, Words arguments) {
@@ -49,8 +90,12 @@ Words skip_wrapper_arguments(const Wrapper& wrapper, Words arguments) {
     const std::string& word = arguments[index].text;
     const bool has_equals_sign = word.find('=') != std::string::npos;
     // The next word may be the value of this long option, so the command cannot be identified.
-    if (word.starts_with("--") && word != "--" && !has_equals_sign) return {};
+    if (word.starts_with("--") && !has_equals_sign && std::ranges::count(kLongFlags, word) == 0)
+      return {};
     if (!word.starts_with('-') && !has_equals_sign) break;
+    if (is_short_option(word) &&
+        word.find_first_of(wrapper.query_options) < word.find_first_of(wrapper.valued_options))
+      return {};
     if (is_short_option(word) && word.find_first_of(wrapper.valued_options) == word.size() - 1) {
       ++index;
     }
@@ -63,10 +108,13 @@ const SourceText* find_shell_script(Words arguments) {
   bool has_command_option = false;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     const std::string& word = arguments[index].text;
-    if (!word.starts_with('-')) return has_command_option ? &arguments[index] : nullptr;
-    if (!is_short_option(word)) continue;
+    if (word == "--" && index + 1 < arguments.size())
+      return has_command_option ? &arguments[index + 1] : nullptr;
+    if (!word.starts_with('-') && !word.starts_with('+'))
+      return has_command_option ? &arguments[index] : nullptr;
+    if (word.starts_with("--")) continue;
     has_command_option = has_command_option || word.find('c') != std::string::npos;
-    if (word.ends_with('o')) ++index;
+    if (word.ends_with('o') || word.ends_with('O')) ++index;
   }
   return nullptr;
 }
@@ -82,34 +130,55 @@ SourceText join_words(Words words) {
   return joined;
 }
 
-void collect_command_names(Words words, std::size_t depth, std::vector<SourceText>& names);
+// Returns the words that follow the /c or /k option of cmd.
+Words find_cmd_script(Words arguments) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const std::string& word = arguments[index].text;
+    if (word.size() < 2 || word[0] != '/') break;
+    if (word.size() == 2 && string_view("cCkK").find(word[1]) != string_view::npos)
+      return arguments.subspan(index + 1);
+  }
+  return {};
+}
 
-void collect_script_names(const SourceText& script, std::size_t depth,
+// `shell` is the dialect of the shell that runs the command, if one does.
+void collect_command_names(Words words, std::optional<ShellDialect> shell, std::size_t depth,
+                           std::vector<SourceText>& names);
+
+void collect_script_names(const SourceText& script, ShellDialect dialect, std::size_t depth,
                           std::vector<SourceText>& names) {
   if (depth == kMaxScriptDepth) return;
-  for (const ShellCommand& command : split_shell_commands(script)) {
-    collect_command_names(command, depth + 1, names);
+  for (const ShellCommand& command : split_shell_commands(script, dialect)) {
+    collect_command_names(command, dialect, depth + 1, names);
   }
 }
 
-void collect_command_names(Words words, std::size_t depth, std::vector<SourceText>& names) {
+void collect_interpreted_names(string_view program, Words arguments,
+                               std::optional<ShellDialect> shell, std::size_t depth,
+                               std::vector<SourceText>& names) {
+  if (shell && program == "eval") collect_script_names(join_words(arguments), *shell, depth, names);
+  if (shell && program == "trap" && arguments.size() > 1 && !arguments[0].text.starts_with('-'))
+    collect_script_names(arguments[0], *shell, depth, names);
+  if (const auto dialect = find_shell_dialect(program.substr(program.rfind('/') + 1))) {
+    if (const SourceText* script = find_shell_script(arguments))
+      collect_script_names(*script, *dialect, depth, names);
+  }
+  if (is_cmd_interpreter(program) && depth < kMaxScriptDepth) {
+    for (const ShellCommand& command : split_cmd_commands(join_words(find_cmd_script(arguments))))
+      collect_command_names(command, std::nullopt, depth + 1, names);
+  }
+}
+
+void collect_command_names(Words words, std::optional<ShellDialect> shell, std::size_t depth,
+                           std::vector<SourceText>& names) {
   while (!words.empty()) {
     const std::string& program = words.front().text;
     if (!program.empty()) names.push_back(words.front());
     words = words.subspan(1);
-    const string_view base_name = string_view(program).substr(program.rfind('/') + 1);
-    if (base_name == "eval") collect_script_names(join_words(words), depth, names);
-    if (std::ranges::find(kShells, base_name) != kShells.end()) {
-      if (const SourceText* script = find_shell_script(words)) {
-        collect_script_names(*script, depth, names);
-      }
-    }
-    if (is_cmd_interpreter(program) && depth < kMaxScriptDepth && !words.empty()) {
-      for (const ShellCommand& command : split_cmd_commands(join_words(words.subspan(1))))
-        collect_command_names(command, depth + 1, names);
-    }
-    const auto* const wrapper = std::ranges::find(kWrappers, base_name, &Wrapper::name);
-    if (wrapper == kWrappers.end()) return;
+    collect_interpreted_names(program, words, shell, depth, names);
+    const Wrapper* const wrapper = find_wrapper(program, shell.has_value());
+    if (wrapper == nullptr) return;
+    if (!wrapper->is_builtin) shell.reset();
     words = skip_wrapper_arguments(*wrapper, words);
   }
 }
@@ -135,7 +204,7 @@ std::vector<SourceText> find_program_names(const std::string& path,
   std::ranges::for_each(arguments, add_word);
   if (!arguments.empty()) words.erase(words.begin() + 1);  // argv[0] selects nothing.
   std::vector<SourceText> names;
-  collect_command_names(words, 0, names);
+  collect_command_names(words, std::nullopt, 0, names);
   return names;
 }
 

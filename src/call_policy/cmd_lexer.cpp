@@ -23,6 +23,7 @@ class CmdLexer {
       word_.append(character, offset);
       previous_character_ = '\0';
     } else if (character == '"') {
+      starts_with_quote_ |= word_.text.empty();
       is_quoted_ = !is_quoted_;
     } else if (character == '^') {
       is_escaped_ = true;
@@ -46,15 +47,25 @@ class CmdLexer {
  private:
   void end_word() {
     SourceText word = std::exchange(word_, {});
-    if (word.text.empty() || std::exchange(is_redirection_, false)) return;
-    const bool precedes_command = is_keyword(word.text, "call") || is_keyword(word.text, "start") ||
-                                  word.text.starts_with('/');
-    if (!command_.empty() || !precedes_command) command_.push_back(std::move(word));
+    const bool starts_with_quote = std::exchange(starts_with_quote_, false);
+    if ((word.text.empty() && !starts_with_quote) || std::exchange(is_redirection_, false)) return;
+    if (command_.empty() && precedes_command(word.text, starts_with_quote)) return;
+    if (!word.text.empty()) command_.push_back(std::move(word));
+  }
+
+  // The first quoted argument of `start` is the window's title, and three options have a value.
+  bool precedes_command(std::string_view word, bool starts_with_quote) {
+    if (std::exchange(expects_value_, false)) return true;
+    if (starts_with_quote && std::exchange(expects_title_, false)) return true;
+    expects_value_ =
+        is_keyword(word, "/d") || is_keyword(word, "/node") || is_keyword(word, "/affinity");
+    expects_title_ |= is_keyword(word, "start");
+    return is_keyword(word, "call") || is_keyword(word, "start") || word.starts_with('/');
   }
 
   void end_command() {
     end_word();
-    is_redirection_ = false;
+    is_redirection_ = expects_title_ = expects_value_ = false;
     if (!command_.empty()) commands_.push_back(std::exchange(command_, {}));
   }
 
@@ -64,6 +75,9 @@ class CmdLexer {
   char previous_character_ = '\0';
   bool is_quoted_ = false;
   bool is_escaped_ = false;
+  bool starts_with_quote_ = false;  // Of word_.
+  bool expects_title_ = false;
+  bool expects_value_ = false;
   bool is_redirection_ = false;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -24,8 +25,11 @@ using ShellCommand = std::vector<SourceText>;
 // Deeper substitutions are read as if they were at this depth.
 inline constexpr std::size_t kMaxShellNestingDepth = 32;
 
-// Returns the simple commands of a POSIX shell script, including those inside substitutions.
+enum class ShellDialect : std::uint8_t { Posix, Bash };
+
+// Returns the simple commands of a shell script, including those inside substitutions.
 // Parameters are not expanded. Accepts any bytes, in time linear in their number.
-[[nodiscard]] std::vector<ShellCommand> split_shell_commands(const SourceText& script);
+[[nodiscard]] std::vector<ShellCommand> split_shell_commands(const SourceText& script,
+                                                             ShellDialect dialect);
 
 }  // namespace tocsin

@@ -12,6 +12,7 @@
 #include "call_policy/call_policy.h"
 #include "detector/candidates.h"
 #include "detector/designed_calls.h"
+#include "detector/executed_programs.h"
 #include "detector/session_search.h"
 #include "detector/shadow_budget.h"
 #include "platform/clock.h"
@@ -122,6 +123,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     const bool was_pending = !pending_events_.program_names.empty();
     if (!was_pending) pending_events_.first_exec_time = current_time;
     const std::vector<SourceText> names = find_program_names(path, arguments);
+    for (const SourceText& name : names)
+      executed_programs_.add_name(name.text.substr(name.text.rfind('/') + 1), current_time);
     // The first of several names is a shell or a wrapper, whose short name most input contains.
     const auto commands = std::span(names).subspan(names.size() > 1 ? 1 : 0);
     for (const SourceText& name : commands) {
@@ -219,6 +222,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     AnalysisRequest request{.event_count = analysis.event_count,
                             .exec_signatures = analysis.exec_signatures,
                             .traces_harmless_runs = analysis.traces_harmless_runs};
+    if (analysis.source != DetectionSource::Screening)
+      request.executed_programs = executed_programs_.get_names(get_current_time());
     for (const Candidate& candidate : analysis.candidates) {
       request.candidates.push_back(candidate.script);
       if (candidate.names_program) ++request.event_count;
@@ -455,6 +460,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   TimePoint last_violation_time_ = TimePoint::min();
   std::optional<TracedCrash> traced_crash_;
   DesignedCalls designed_calls_;
+  ExecutedPrograms executed_programs_;
   std::vector<Bug> bugs_in_analysis_;
   std::list<asio::steady_timer> retry_timers_;
   std::size_t pending_retry_count_ = 0;  // Waiting or running.

@@ -30,6 +30,10 @@ struct ObservedExec {
   std::vector<std::string> arguments;
   std::string code_location;  // The return address in the first caller outside libc.
   CallFrames call_stack;
+  // These are set by replays on Linux.
+  std::string base_directory{};    // What a relative `path` starts from.
+  bool is_skipped = false;         // See ReplayConditions::helper_failure_mask.
+  bool has_emulated_user = false;  // The caller believes that it has changed from root.
 };
 
 enum class ReplayEnd : std::uint8_t {
@@ -59,8 +63,9 @@ struct ReplayOutcome {
   std::size_t ambiguous_match_count = 0;  // See ReplayScript::ambiguous_match_mask.
   std::size_t sent_message_count = 0;     // Includes a message that was written in part.
   // In order, at most 4096. An exec does not end the replay. Unless the operator listed the
-  // program, it does not run and the calling process exits with status 0.
+  // program, it does not run and the calling process exits; see ReplayConditions.
   std::vector<ObservedExec> exec_calls;
+  Bytes stub_requests;                 // The first 64 KiB that the back-end stubs received.
   bool has_sent_end_of_input = false;  // The replay got as far as the half-close.
 
   // Memory whose corruption would explain the outcome, most likely first.

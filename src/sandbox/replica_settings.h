@@ -86,6 +86,9 @@ struct ReplicaSettings {
   bool skips_wrappers = false;
   // A replica runs for at least this long after it listens, for a service that is not ready then.
   Duration startup_delay{};
+  // Set if the live service sees its clients' addresses: the connection_preamble of a client at
+  // kRemoteClientAddress.
+  std::optional<Bytes> remote_preamble{};
   // From the agent: absolute paths that a replay has tried to load. Those that are shared libraries
   // become part of the build, as if the live service had loaded them.
   std::vector<std::string> requested_libraries;

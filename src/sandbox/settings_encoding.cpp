@@ -18,6 +18,8 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
   }
   message.set_probe_request(settings.probe_request);
   message.set_authentication_prefix(settings.authentication_prefix);
+  message.set_sees_client_address(settings.remote_preamble.has_value());
+  message.set_remote_preamble(settings.remote_preamble.value_or(""));
   message.set_skips_wrappers(settings.skips_wrappers);
   message.set_startup_delay_ns(settings.startup_delay.count());
   message.set_probe_reply(settings.probe_reply);
@@ -55,6 +57,7 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
                  Duration(message.replay_cpu_limit_ns()), message.max_memory_bytes(),
                  message.max_scratch_bytes(), message.max_task_count()}};
   settings.authentication_prefix = message.authentication_prefix();
+  if (message.sees_client_address()) settings.remote_preamble = message.remote_preamble();
   settings.skips_wrappers = message.skips_wrappers();
   settings.startup_delay = Duration(message.startup_delay_ns());
   decode_strings(message.files(), settings.files);

@@ -84,6 +84,7 @@ struct TracedExec {
   std::vector<TracedBytes> arguments;
   std::string code_location;
   std::size_t condition_count = 0;
+  std::string base_directory{};  // As in ObservedExec.
 };
 
 // Tracing stops at the violation, so all of Trace::conditions precede it.

@@ -1,5 +1,7 @@
 #include "verifier/bug_identity.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "verifier/candidate_violation.h"
@@ -31,6 +33,19 @@ std::string describe_overflow(const SlotWrite& write) {
       .append(kHeapOverflowSuffix);
 }
 
+// The check of a critical call also requires the function that called the helper. The code location
+// of a static executable has that caller already.
+std::string describe_critical_call(const std::string& code_location, const CallFrames& frames) {
+  const auto helper = std::ranges::find(frames, false, &CallFrame::is_runtime_library);
+  if (helper == frames.begin() || frames.end() - helper < 2 || helper[1].is_runtime_library ||
+      helper[1].function_begin == 0)
+    return code_location;
+  const CodeAddress caller{helper[1].address.module, helper[1].function_begin};
+  return caller.module == helper->address.module
+             ? fmt::format("{},{:#x}", code_location, caller.offset)
+             : fmt::format("{},{}", code_location, to_string(caller));
+}
+
 }  // namespace
 
 Bug identify_bug(const Bug& use, const Violation& violation,
@@ -39,6 +54,8 @@ Bug identify_bug(const Bug& use, const Violation& violation,
   const bool is_own_branch =
       violation.branch_kind != BranchKind::Return && violation.branch.is_known();
   if (is_own_branch) names.push_back(to_string(violation.branch));
+  if (use.type == ViolationType::FunctionArgument)
+    names.push_back(describe_critical_call(use.code_location, violation.call_stack));
   if (write) {
     names.push_back(describe_overflow(write->write));
     for (const CodeAddress& address : write->owner_returns) names.push_back(to_string(address));

@@ -8,11 +8,11 @@
 
 // Names the bug behind a violation, so that its variants share one alert and one filter.
 //
-//   violation                           identity
-//   overflow of a stack frame           the frame's call that wrote, or its function if it wrote
-//   itself overflow of a heap allocation       the same, for the innermost frame outside system
-//   libraries hijacked call, jump or code         the branch function argument, hardening check the
-//   call
+// - Overflow of a stack frame: the frame's call that wrote, or its function if it wrote itself.
+// - Overflow of a heap allocation: the same, for the innermost frame outside system libraries.
+// - Hijacked call, jump or code: the branch.
+// - Hardening check: the call.
+// - Function argument: the call, and the function that called its function.
 //
 // Two violations share an identity only if one execution filter covers both. So the return that a
 // stack overflow hijacks, the store instruction and the violation's type, which all depend on the
@@ -22,7 +22,8 @@ namespace tocsin {
 using KnownBugs = std::set<Bug>;
 
 // `use` has the proven type and the instruction that used the input. A violation that a known bug
-// covers gets that bug's identity, which version 0.3.0 took from the hijacked return.
+// covers gets that bug's identity, which version 0.3.0 took from the hijacked return, and
+// version 0.4.0 from a critical call alone.
 [[nodiscard]] Bug identify_bug(const Bug& use, const Violation& violation,
                                const std::optional<ObservedWrite>& write,
                                const KnownBugs& known_bugs);

@@ -84,22 +84,61 @@ DistanceRange measure_target_distances(const Trace& trace, std::size_t condition
   return range;
 }
 
-CandidateViolation make_exec_candidate(const std::string& code_location, TracedBytes flat_call,
-                                       const SourceText& name, std::size_t first_client_index) {
+bool is_injected_name(const Bytes& flat_call, const std::vector<SourceText>& names,
+                      const SourceText& name, const Bytes& input) {
+  constexpr ByteView kOperators(";&|\n(`\0", 7);
+  const std::size_t offset = flat_call.find_last_of(kOperators, name.offsets.front());
+  return offset != Bytes::npos && flat_call[offset] != '\0' &&
+         std::any_of(names.begin() + 1, names.end(),
+                     [&](const SourceText& other) { return other.offsets.front() < offset; }) &&
+         !find_encoded_bytes(input, flat_call, offset, name.offsets.back() + 1 - offset).empty();
+}
+
+// Returns the directory that precedes the name, with a final slash, if execve supplies one.
+std::string get_implied_prefix(const ObservedExec& call, const SourceText& name) {
+  if (name.offsets.front() != 0 || call.base_directory.empty() || name.text.starts_with('/'))
+    return {};
+  return call.base_directory + (call.base_directory.ends_with('/') ? "" : "/");
+}
+
+// A client that supplies the start of a relative path may also be able to make it absolute.
+bool may_choose_program(const ObservedExec& call, const SourceText& name,
+                        std::size_t first_client_index, const CallPolicy& policy) {
+  if (std::ranges::count(policy.allowed_programs, name.text) > 0) return false;
+  const std::string prefix = first_client_index == 0 ? "" : get_implied_prefix(call, name);
+  const std::size_t dot_bytes =
+      !prefix.empty() && first_client_index >= 2 && name.text.starts_with("./") ? 2 : 0;
+  return is_program_chosen_by_client(prefix + name.text.substr(dot_bytes),
+                                     prefix.size() + first_client_index - dot_bytes, policy);
+}
+
+CandidateViolation make_exec_candidate(const ObservedExec& call, TracedBytes flat_call,
+                                       const std::vector<SourceText>& names, const SourceText& name,
+                                       std::size_t first_client_index, const Bytes& input,
+                                       const CallPolicy& policy) {
   const std::span<const std::size_t> offsets = std::span(name.offsets).subspan(first_client_index);
   const auto challenged = offsets.first(std::min(offsets.size(), kMaxChallengedNameBytes));
-  return {.bug = {ViolationType::FunctionArgument, code_location},
+  const std::string prefix = get_implied_prefix(call, name);
+  const bool is_injected = is_injected_name(get_values(flat_call), names, name, input);
+  return {.bug = {ViolationType::FunctionArgument, call.code_location},
           .sink = std::move(flat_call),
-          .challenged_indices = {challenged.begin(), challenged.end()}};
+          .challenged_indices = {challenged.begin(), challenged.end()},
+          .is_injected = is_injected,
+          .needs_absolute_path = first_client_index == 0 && !prefix.empty() &&
+                                 (prefix == "/" || !is_program_chosen_by_client(
+                                                       prefix + name.text, prefix.size(), policy)),
+          .original_file_name = name.text.substr(name.text.rfind('/') + 1)};
 }
 
 // Without expressions, the client's part of a name is taken to be the whole name, the part from a
 // "../" on, or the base name, provided that the input contains that part.
-std::optional<std::size_t> guess_first_client_index(const std::string& name, bool is_interpreter,
+std::optional<std::size_t> guess_first_client_index(const ObservedExec& call,
+                                                    const SourceText& source, bool is_interpreter,
                                                     const Bytes& input, const CallPolicy& policy) {
+  const std::string& name = source.text;
   const std::size_t base_name_index = is_interpreter ? 0 : name.rfind('/') + 1;
   for (const std::size_t index : std::set{std::size_t{0}, name.find("../"), base_name_index}) {
-    if (is_program_chosen_by_client(name, index, policy) &&
+    if (index < name.size() && may_choose_program(call, source, index, policy) &&
         !find_encoded_bytes(input, name, index, name.size() - index).empty()) {
       return index;
     }
@@ -118,10 +157,10 @@ std::vector<CandidateViolation> guess_exec_candidates(const std::vector<Observed
       if (searched_names.size() == kMaxSearchedNameCount) return candidates;
       if (!searched_names.emplace(call.code_location, name.text).second) continue;
       const bool is_interpreter = names.size() > 1 && &name == &names.front();
-      if (const auto index = guess_first_client_index(name.text, is_interpreter, input, policy)) {
+      if (const auto index = guess_first_client_index(call, name, is_interpreter, input, policy)) {
         candidates.push_back(make_exec_candidate(
-            call.code_location, make_constant_bytes(flatten_exec_call(call.path, call.arguments)),
-            name, *index));
+            call, make_constant_bytes(flatten_exec_call(call.path, call.arguments)), names, name,
+            *index, input, policy));
       }
     }
   }
@@ -167,7 +206,9 @@ Bytes get_values(const TracedBytes& bytes) {
 }
 
 ObservedExec to_observed_exec(const TracedExec& call) {
-  ObservedExec observed{.path = get_values(call.path), .code_location = call.code_location};
+  ObservedExec observed{.path = get_values(call.path),
+                        .code_location = call.code_location,
+                        .base_directory = call.base_directory};
   for (const TracedBytes& argument : call.arguments) {
     observed.arguments.push_back(get_values(argument));
   }
@@ -188,12 +229,13 @@ std::optional<CandidateViolation> find_chosen_program(const Trace& trace, const 
     }
     return is_sink_byte_free(*model, sink_index);
   };
-  for (const SourceText& name : find_program_names(observed.path, observed.arguments)) {
+  const std::vector<SourceText> names = find_program_names(observed.path, observed.arguments);
+  for (const SourceText& name : names) {
     const std::size_t first_client_index =
         std::ranges::find_if(name.offsets, is_free) - name.offsets.begin();
-    if (!is_program_chosen_by_client(name.text, first_client_index, policy)) continue;
+    if (!may_choose_program(observed, name, first_client_index, policy)) continue;
     CandidateViolation candidate =
-        make_exec_candidate(call.code_location, flat_call, name, first_client_index);
+        make_exec_candidate(observed, flat_call, names, name, first_client_index, input, policy);
     candidate.condition_count = call.condition_count;
     return candidate;
   }

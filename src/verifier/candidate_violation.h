@@ -28,6 +28,11 @@ struct CandidateViolation {
   // Identifies the event where a native run has no code location: the stack pointer after a control
   // transfer, or the address of injected code.
   std::uint64_t context_address = 0;
+  // The client also supplies the shell operator that ends a command of the service's.
+  bool is_injected = false;
+  // The path is relative to a directory that confines it, so a challenge must make it absolute.
+  bool needs_absolute_path = false;
+  std::string original_file_name{};  // Of the program that the unmodified input names.
 };
 
 [[nodiscard]] Bytes get_values(const TracedBytes& bytes);

@@ -67,6 +67,7 @@ std::vector<SinkAlphabet> make_sink_alphabets(const CandidateViolation& candidat
   }
   if (candidate.bug.type == ViolationType::CodeExecution)
     alphabets[0].reset().set(static_cast<std::uint8_t>(kTrapOpcode));
+  if (candidate.needs_absolute_path) alphabets[0].reset().set('/');
   if (candidate.bug.type == ViolationType::FunctionArgument)
     share_alphabets_with_copies(candidate, alphabets);
   return alphabets;

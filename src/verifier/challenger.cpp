@@ -142,6 +142,7 @@ class Challenger {
     if (outcome.transfer && !outcome.transfer->code_location.empty())
       proof_.bug.code_location = outcome.transfer->code_location;
     if (!proof_.outcome) {
+      proof_.program = find_challenged_program(outcome, challenge);
       proof_.script = std::move(script);
       proof_.outcome = std::move(outcome);
     }
@@ -156,27 +157,43 @@ class Challenger {
              (candidate_.condition_count ||
               has_same_page_offset(outcome.trap_address, candidate_.context_address));
     }
-    if (candidate_.bug.type == ViolationType::FunctionArgument) {
-      return std::ranges::any_of(outcome.exec_calls, [&](const ObservedExec& call) {
-        return call.code_location == candidate_.bug.code_location &&
-               has_expected_name(call, challenge);
-      });
-    }
+    if (candidate_.bug.type == ViolationType::FunctionArgument)
+      return find_challenged_program(outcome, challenge).has_value();
     return outcome.transfer && is_same_transfer(*outcome.transfer) &&
            has_expected_sink(encode_address(outcome.transfer->target), challenge);
   }
 
+  [[nodiscard]] std::optional<ChosenProgram> find_challenged_program(
+      const ReplayOutcome& outcome, const Challenge& challenge) const {
+    if (candidate_.bug.type != ViolationType::FunctionArgument) return std::nullopt;
+    for (std::size_t index = 0; index < outcome.exec_calls.size(); ++index) {
+      const ObservedExec& call = outcome.exec_calls[index];
+      if (call.code_location != candidate_.bug.code_location) continue;
+      for (const SourceText& name : list_expected_names(call, challenge)) {
+        if (std::ranges::count(name.offsets, candidate_.challenged_indices.back()) > 0)
+          return ChosenProgram{call, index, name.text, candidate_.is_injected,
+                               candidate_.original_file_name};
+      }
+    }
+    return std::nullopt;
+  }
+
+  // Returns the call's names, at the offsets of the challenge, if they are the expected ones.
   // Earlier arguments may differ in length between runs, if they hold a time or a process ID.
-  [[nodiscard]] bool has_expected_name(const ObservedExec& call, const Challenge& challenge) const {
-    if (has_expected_sink(flatten_exec_call(call.path, call.arguments), challenge)) return true;
+  [[nodiscard]] std::vector<SourceText> list_expected_names(const ObservedExec& call,
+                                                            const Challenge& challenge) const {
+    if (has_expected_sink(flatten_exec_call(call.path, call.arguments), challenge))
+      return find_program_names(call.path, call.arguments);
     std::istringstream expected_call(challenge.expected_sink);
     ObservedExec expected;
     std::getline(expected_call, expected.path, '\0');
     for (std::string argument; std::getline(expected_call, argument, '\0');) {
       expected.arguments.push_back(argument);
     }
-    return get_exec_signature(call.path, call.arguments) ==
-           get_exec_signature(expected.path, expected.arguments);
+    if (get_exec_signature(call.path, call.arguments) !=
+        get_exec_signature(expected.path, expected.arguments))
+      return {};
+    return find_program_names(expected.path, expected.arguments);
   }
 
   // Another thread of a pool may serve the next replay, and thread stacks are page-aligned.

@@ -12,12 +12,22 @@ inline constexpr double kRequiredRandomBitCount = 40;
 // The limit on the challenges for one observation: enough for an input that controls 3 bits.
 inline constexpr std::size_t kMaxChallengeRunCount = 24;
 
+// The call in which a challenge has named a program.
+struct ChosenProgram {
+  ObservedExec call;
+  std::size_t call_index = 0;  // In ReplayOutcome::exec_calls.
+  std::string challenged_name;
+  bool is_injected = false;  // These two are as in CandidateViolation.
+  std::string original_file_name;
+};
+
 struct ChallengeProof {
   Bug bug;           // The type, and the instruction that used the value.
   InputRange range;  // Holds the controlling bytes.
   // The first challenge that ran natively, and its outcome. Absent if all needed the tracer.
   ReplayScript script;
   std::optional<ReplayOutcome> outcome;
+  std::optional<ChosenProgram> program{};  // Set for a function argument.
 };
 
 // Challenges each candidate of the observation until one is proven: a random value that replaces

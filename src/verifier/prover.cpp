@@ -5,6 +5,7 @@
 
 #include "verifier/challenger.h"
 #include "verifier/encoding_models.h"
+#include "verifier/proof_assumptions.h"
 
 namespace tocsin {
 namespace {
@@ -28,6 +29,12 @@ void make_thorough(SlotWatch& watch) {
 
 bool is_hijack(const ReplayOutcome& outcome) {
   return outcome.end == ReplayEnd::BadControlTransfer || outcome.end == ReplayEnd::Trap;
+}
+
+// The first of several names is a shell or a wrapper.
+std::string describe_program(const ObservedExec& call) {
+  const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
+  return names.size() > 1 ? names[1].text : call.path;
 }
 
 class Prover {
@@ -57,12 +64,11 @@ class Prover {
   }
 
  private:
-  [[nodiscard]] Proof make_proof(const Bug& use, const ReplayOutcome& outcome) const {
+  [[nodiscard]] Proof make_proof(const Bug& use, const ReplayOutcome& outcome,
+                                 const std::optional<ChosenProgram>& program = {}) const {
     Violation violation{.type = use.type};
-    if (use.type == ViolationType::FunctionArgument) {
-      const auto call =
-          std::ranges::find(outcome.exec_calls, use.code_location, &ObservedExec::code_location);
-      if (call != outcome.exec_calls.end()) violation.call_stack = call->call_stack;
+    if (program) {
+      violation.call_stack = program->call.call_stack;
     } else if (outcome.end == ReplayEnd::HardeningAbort || is_hijack(outcome)) {
       violation.branch = outcome.branch;
       violation.call_stack = outcome.call_stack;
@@ -82,10 +88,18 @@ class Prover {
     Bug bug = identify_bug(use, violation, outcome.write, known_bugs_);
     const bool has_ended_at_violation =
         outcome.signal_number != 0 && use.type != ViolationType::FunctionArgument;
+    std::vector<std::string> skipped_programs;
+    for (const ObservedExec& call :
+         std::span(outcome.exec_calls)
+             .first(program ? program->call_index : outcome.exec_calls.size())) {
+      if (call.is_skipped) skipped_programs.push_back(describe_program(call));
+    }
     return {.bug = std::move(bug),
             .violation = std::move(violation),
             .depends_on_end_of_input = has_ended_at_violation && outcome.has_sent_end_of_input,
-            .filter_slot = outcome.filter_slot};
+            .filter_slot = outcome.filter_slot,
+            .program = program,
+            .skipped_programs = std::move(skipped_programs)};
   }
 
   // Returns the outcome of the first watch that finds a write.
@@ -102,8 +116,10 @@ class Prover {
         if (watch.is_guess && !is_thorough) continue;
         if (is_thorough) make_thorough(watch);
         TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(script, {.watch = watch}));
-        if (outcome.write && (outcome.write->is_contiguous || !requires_contiguous_write))
+        if (outcome.write && (outcome.write->is_contiguous || !requires_contiguous_write)) {
+          successful_watch_ = watch;
           return outcome;
+        }
       }
     }
     return std::nullopt;
@@ -115,7 +131,9 @@ class Prover {
     TOCSIN_ASSIGN_OR_RETURN(
         outcome, watch_slots(observation_.script, watches, type == ViolationType::BufferOverflow));
     if (!outcome) return std::nullopt;
-    return make_proof({type, std::string(kUnknownCodeLocation)}, *outcome);
+    Proof proof = make_proof({type, std::string(kUnknownCodeLocation)}, *outcome);
+    proof.watch = successful_watch_;
+    return proof;
   }
 
   OptionalProof prove_damage_by_watch() {
@@ -145,7 +163,7 @@ class Prover {
       if (is_traced && observation_.trace->violation)
         challenge->bug.code_location = observation_.trace->violation->code_location;
     }
-    Proof proof = make_proof(challenge->bug, outcome);
+    Proof proof = make_proof(challenge->bug, outcome, challenge->program);
     proof.range = challenge->range;
     proof.challenge = std::move(challenge->script);
     return proof;
@@ -246,6 +264,7 @@ class Prover {
   TracingPolicy tracing_;
   const KnownBugs& known_bugs_;
   bool has_hijacked_perturbation_ = false;
+  std::optional<SlotWatch> successful_watch_;  // The last one of watch_slots.
 };
 
 }  // namespace
@@ -253,7 +272,13 @@ class Prover {
 Result<std::optional<Proof>> prove_violation(Replayer& replayer, Observation& observation,
                                              const ProofRequest& request,
                                              const KnownBugs& known_bugs) {
-  return Prover(replayer, observation, request, known_bugs).find_proof();
+  TOCSIN_ASSIGN_OR_RETURN(proof, Prover(replayer, observation, request, known_bugs).find_proof());
+  // A client could otherwise take a variant of a proven bug past screening with any helper call.
+  if (!proof || (!request.claim.type && known_bugs.contains(proof->bug))) return proof;
+  TOCSIN_ASSIGN_OR_RETURN(assumption, find_proof_assumption(replayer, observation, *proof));
+  observation.assumption = std::move(assumption);
+  if (observation.assumption) return std::nullopt;
+  return proof;
 }
 
 void complete_violation(Replayer& replayer, const ReplayScript& script, Proof& proof) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "verifier/bug_identity.h"
+#include "verifier/challenger.h"
 #include "verifier/claim.h"
 #include "verifier/replayer.h"
 
@@ -29,6 +30,10 @@ struct Proof {
   bool is_traced = false;
   ReplayScript challenge;
   std::optional<SlotWatch> filter_slot;  // For complete_violation.
+  // These tell find_proof_assumption how to repeat the violation.
+  std::optional<SlotWatch> watch{};  // Set if only a watch shows it.
+  std::optional<ChosenProgram> program{};
+  std::vector<std::string> skipped_programs{};  // Those that precede it.
 };
 
 struct ProofRequest {

@@ -4,6 +4,7 @@
 
 #include "common/replay_script.h"
 #include "execution_filter/execution_filter.h"
+#include "sandbox/replay_conditions.h"
 #include "sandbox/replay_outcome.h"
 #include "sandbox/replica_settings.h"
 #include "trace/trace_options.h"
@@ -14,6 +15,7 @@ namespace tocsin {
 struct RunProbes {
   bool inspects_heap = false;      // Looks for heap damage even if the service does not crash.
   std::optional<SlotWatch> watch;  // Sets ReplayOutcome::write.
+  ReplayConditions conditions{};
 };
 
 struct RunLimits {

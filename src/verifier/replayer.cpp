@@ -39,6 +39,7 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const 
       (outcome.end == ReplayEnd::LimitExceeded && limits.cpu_limit < max_cpu_limit)) {
     return report_exceeded_budget(outcome.detail);
   }
+  statistics_.has_reached_replica_limit |= outcome.end == ReplayEnd::LimitExceeded;
   return outcome;
 }
 

@@ -23,7 +23,8 @@ struct ReplayStatistics {
   std::uint32_t native_run_count = 0;
   std::uint32_t traced_run_count = 0;
   bool has_exceeded_budget = false;  // A run needs a higher budget_level.
-  std::string tracing_error;         // Why the service cannot be traced.
+  bool has_reached_replica_limit = false;
+  std::string tracing_error;  // Why the service cannot be traced.
 };
 
 // What unmodified input does in a native run.
@@ -34,6 +35,7 @@ struct Observation {
   std::optional<Trace> trace;
   std::vector<CandidateViolation> candidates;  // Those of `trace` if it is set, else of `outcome`.
   std::optional<std::string> divergence;       // See describe_divergence.
+  std::optional<std::string> assumption;  // What has invalidated a proof; see proof_assumptions.h.
 };
 
 // Runs the replays of one job within its budget. An error means that a run was inconclusive.
@@ -43,6 +45,7 @@ class Replayer {
       : backend_(backend), call_policy_(std::move(call_policy)) {}
 
   void begin_job(const ReplaySettings& settings) { settings_ = settings; }
+  [[nodiscard]] const ReplayStatistics& get_statistics() const { return statistics_; }
   [[nodiscard]] ReplayStatistics take_statistics() { return std::exchange(statistics_, {}); }
 
   [[nodiscard]] Result<ReplayOutcome> replay_script(const ReplayScript& script,
@@ -54,6 +57,7 @@ class Replayer {
   [[nodiscard]] Result<bool> add_trace(Observation& observation);
 
   [[nodiscard]] ReplayBackend& get_backend() const { return backend_; }
+  [[nodiscard]] const CallPolicy& get_call_policy() const { return call_policy_; }
 
  private:
   [[nodiscard]] Result<Observation> observe_with_bindings(const ReplayScript& script,

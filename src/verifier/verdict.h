@@ -10,8 +10,8 @@ namespace tocsin {
 
 enum class Verdict : std::uint8_t {
   Verified,
-  Refuted,       // The input ran to completion, or to its CPU limit, without proof.
-  Inconclusive,  // A replica failed or the host is overloaded. Says nothing about the input.
+  Refuted,       // The input ran to completion without proof.
+  Inconclusive,  // A replica failed or reached a limit, or the host is overloaded.
 };
 
 // The arguments of compute_bug_id. See bug_identity.h.
@@ -27,6 +27,9 @@ struct CheckResult {
   Verdict verdict = Verdict::Inconclusive;
   Bug bug;                  // Valid if verdict is Verified.
   std::string description;  // Printable ASCII: what was proven, or why nothing was.
+  // The input has used up a ReplicaLimits value. The verdict is Inconclusive, and a retry is
+  // futile.
+  bool has_reached_replica_limit = false;
 };
 
 // How far a check trusts an alert's type and location.

@@ -4,6 +4,7 @@ namespace tocsin {
 namespace {
 
 std::string describe_refutation(const Observation& observation) {
+  if (observation.assumption) return "the violation depends on " + *observation.assumption;
   if (!observation.candidates.empty()) {
     const Bug& bug = observation.candidates.front().bug;
     return fmt::format("no challenge for the given type and location proves the candidate {} at {}",
@@ -31,10 +32,18 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
 
 Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimMatching matching,
                                   TracingPolicy tracing, const KnownBugs& known_bugs) {
-  return verify_script(
+  Result<Verification> verification = verify_script(
       replayer, to_script(alert),
       {{alert.type, to_input_range(alert.messages, alert.location), matching}, tracing},
       known_bugs);
+  // The violation may lie just beyond the limit.
+  if (verification && !verification->proof && replayer.get_statistics().has_reached_replica_limit) {
+    verification->result = {
+        .description = "a replay reached a limit of the replica before any violation: " +
+                       verification->observation.outcome.detail,
+        .has_reached_replica_limit = true};
+  }
+  return verification;
 }
 
 Result<Verification> classify_script(Replayer& replayer, const ReplayScript& script,

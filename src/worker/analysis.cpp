@@ -4,6 +4,7 @@
 #include <set>
 
 #include "platform/clock.h"
+#include "verifier/divergence.h"
 #include "verifier/minimiser.h"
 
 namespace tocsin {
@@ -29,6 +30,17 @@ class CandidateAnalysis {
                                             {.tracing = needs_trace ? TracingPolicy::WhenUnproven
                                                                     : TracingPolicy::WhenUndecided},
                                             known_bugs_));
+    if (proof && was_refused_live(request_.candidates[index], observation, *proof)) return {};
+    // Only an earlier request of the session may have needed the helper or the stub.
+    if (observation.assumption && observation.script.messages.size() > 1) {
+      Observation shortened = drop_unneeded_messages(replayer_, observation,
+                                                     get_current_time() + minimisation_timeout_);
+      TOCSIN_ASSIGN_OR_RETURN(other_proof, prove_violation(replayer_, shortened, {}, known_bugs_));
+      if (other_proof && !was_refused_live(request_.candidates[index], observation, *other_proof)) {
+        proof = std::move(other_proof);
+        observation = std::move(shortened);
+      }
+    }
     if (!proof) {
       result.permitted_exec_signatures.insert(result.permitted_exec_signatures.end(),
                                               signatures.begin(), signatures.end());
@@ -49,6 +61,26 @@ class CandidateAnalysis {
   [[nodiscard]] std::optional<Proof> take_proof() { return std::move(proof_); }
 
  private:
+  // Whether the live service has stopped the session before the violation.
+  bool was_refused_live(const ReplayScript& recorded, const Observation& observation,
+                        const Proof& proof) {
+    if (!request_.executed_programs || recorded.recorded_replies.empty()) return false;
+    const ScriptLayout& layout = observation.script.layout;
+    const auto is_login = [](const auto& entry) { return entry.login_number != 0; };
+    const bool has_replaced_login = std::ranges::any_of(layout.routes, is_login) ||
+                                    std::ranges::any_of(layout.bindings, is_login);
+    if (proof.program) {
+      return (observation.divergence || has_replaced_login) &&
+             !request_.executed_programs->contains(proof.program->original_file_name);
+    }
+    if (!has_replaced_login || !observation.divergence || recorded.recorded_replies.back().empty())
+      return false;
+    // A replica refuses the client's own login. The live service has too, if it answered alike.
+    const auto outcome =
+        replayer_.replay_script({recorded.messages, recorded.layout}, {.inspects_heap = true});
+    return outcome && outcome->damaged_slots.empty() && !describe_divergence(recorded, *outcome);
+  }
+
   [[nodiscard]] std::set<Bytes> list_unexplained_signatures(const Observation& observation,
                                                             const AnalysisResult& result) const {
     std::set<Bytes> signatures;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "common/replay_script.h"
@@ -15,6 +17,9 @@ struct AnalysisRequest {
   std::vector<Bytes> exec_signatures;
   // Also traces the candidates that show nothing natively, to find a hijack that does not crash.
   bool traces_harmless_runs = false;
+  // Set if the candidates have reached the live service: the file names of all programs that it has
+  // tried to run meanwhile.
+  std::optional<std::set<Bytes>> executed_programs{};
 };
 
 }  // namespace tocsin

@@ -15,6 +15,7 @@ constexpr std::size_t kMaxObservedCandidateCount = 2;
 void set_verdict(worker_protocol::Report& report, const CheckResult& result) {
   if (result.verdict == Verdict::Verified) *report.mutable_bug() = encode_bug(result.bug);
   report.set_description(result.description);
+  report.set_has_reached_replica_limit(result.has_reached_replica_limit);
 }
 
 TracingPolicy get_tracing_policy(const worker_protocol::Job& job) {
@@ -103,12 +104,17 @@ Result<> JobRunner::add_absent_paths(const ReplayScript& script, Report& report,
 Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& job) {
   const worker_protocol::AnalysisRequest& request = job.analysis();
   TOCSIN_ASSIGN_OR_RETURN(candidates, decode_scripts(request.candidates()));
+  std::optional<std::set<Bytes>> executed_programs;
+  if (request.knows_executed_programs())
+    executed_programs.emplace(request.executed_programs().begin(),
+                              request.executed_programs().end());
   auto [result, proof] =
       analyse_candidates(replayer_,
                          {std::move(candidates),
                           request.event_count(),
                           {request.exec_signatures().begin(), request.exec_signatures().end()},
-                          job.traces_harmless_runs()},
+                          job.traces_harmless_runs(),
+                          std::move(executed_programs)},
                          known_bugs_, Duration(setup_.minimisation_nanoseconds()));
   Report report;
   report.set_error(result.error);

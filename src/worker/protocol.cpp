@@ -79,6 +79,9 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     result.check.verdict = Verdict::Verified;
     result.check.bug = std::move(bug);
     result.depends_on_end_of_input = message.depends_on_end_of_input();
+  } else if (message.has_reached_replica_limit()) {
+    result.check.verdict = Verdict::Inconclusive;
+    result.check.has_reached_replica_limit = true;
   } else {
     result.has_ended_early = message.has_ended_early();
     result.is_faithful = message.is_faithful();

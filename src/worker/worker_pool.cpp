@@ -84,6 +84,10 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
   job.request.set_traces_harmless_runs(request.traces_harmless_runs);
   encode_scripts(request.candidates, *analysis.mutable_candidates());
   analysis.set_event_count(request.event_count);
+  if (const auto& names = request.executed_programs) {
+    analysis.set_knows_executed_programs(true);
+    analysis.mutable_executed_programs()->Assign(names->begin(), names->end());
+  }
   analysis.mutable_exec_signatures()->Assign(request.exec_signatures.begin(),
                                              request.exec_signatures.end());
   job.on_report = [handler = std::move(handler), on_filter = std::move(on_filter),

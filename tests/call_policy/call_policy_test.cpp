@@ -38,7 +38,7 @@ TEST(CallPolicy, ignores_words_that_are_data) {
        {"one data", "one 'a; data $(data)'", "one \"a; data\"", "one a\\; data", "one # ; data",
         "one > data", "A=data one", "for a in data; do one; done", "one $((data))",
         "one ${A:-;data}", "case data in data|data) one;; (data) ;; esac", "one <<END\ndata\nEND\n",
-        "one <<'END'\n$(data)\nEND\n", "[[ data && data ]] && one", "one \\\n data"}) {
+        "one <<'END'\n$(data)\nEND\n", "one \\\n data"}) {
     EXPECT_EQ(list_command_words(script), Names{"one"}) << script;
   }
 }

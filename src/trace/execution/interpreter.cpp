@@ -2,11 +2,25 @@
 
 #include <algorithm>
 
+#include "sandbox/instruction_decoding.h"
 #include "trace/symbolic/search_functions.h"
 #include "trace/system/clock_functions.h"
 
 namespace tocsin {
 namespace {
+
+// A continuation or a coroutine that restores a copy of its stack returns to such an address.
+bool is_return_site(AddressSpace& memory, std::uint64_t address) {
+  constexpr std::size_t kMaxCallBytes = 8;
+  if (!memory.get_page_status(address).is_executable) return false;
+  for (std::size_t length = 2; length <= kMaxCallBytes; ++length) {
+    const auto decoded = decode_instruction_bytes(memory.load_bytes(address - length, length));
+    if (decoded && decoded->instruction.mnemonic == ZYDIS_MNEMONIC_CALL &&
+        decoded->instruction.length == length)
+      return true;
+  }
+  return false;
+}
 
 // Between time slices, other threads run and the replay checks its timeout.
 constexpr std::size_t kMaxDivertedReturnCount = 4;
@@ -121,7 +135,8 @@ void Interpreter::complete_transfer(Task& task, BlockExit exit, ShadowedPointer 
                         get_register(kRspOffset)};
   std::vector<SlotWatch>& diverted_returns = state_.trace.diverted_returns;
   if (exit == BlockExit::Return && diverted_returns.size() < kMaxDivertedReturnCount &&
-      (!target.is_concrete() || !task.call_stack.is_expected_return(target.bits))) {
+      (!target.is_concrete() || (!task.call_stack.is_expected_return(target.bits) &&
+                                 !is_return_site(task.get_memory(), target.bits)))) {
     diverted_returns.push_back(
         make_return_slot_watch(get_register(kRspOffset) - kSlotBytes, get_register(kFsBaseOffset)));
   }

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "sandbox/linux/replay/call_analysis.h"
+
 namespace tocsin {
 namespace {
 
@@ -112,7 +114,7 @@ SystemCall SystemCalls::prepare_call(Task& task) {
       state_.pin_input_values(state_.load_bytes(memory, address, size));
     }
   }
-  if (call.number == SYS_execve || call.number == SYS_execveat) record_exec(memory, call);
+  if (call.number == SYS_execve || call.number == SYS_execveat) record_exec(task, call);
   descriptors_.remove_closed_entries(call);
   return call;
 }
@@ -199,11 +201,14 @@ std::vector<TracedBytes> SystemCalls::read_exec_strings(AddressSpace& memory,
   return strings;
 }
 
-void SystemCalls::record_exec(AddressSpace& memory, const SystemCall& call) {
+void SystemCalls::record_exec(Task& task, const SystemCall& call) {
+  AddressSpace& memory = task.get_memory();
   const auto addresses = std::span(call.arguments).subspan(call.number == SYS_execve ? 0 : 1);
   TracedExec exec{read_exec_string(memory, addresses[0], PATH_MAX),
                   read_exec_strings(memory, addresses[1])};
   read_exec_strings(memory, addresses[2]);  // The environment is exported, but not recorded.
+  exec.base_directory =
+      read_base_directory(task.id, {.rdi = call.arguments[0]}, call.number == SYS_execveat);
   Trace& trace = state_.trace;
   exec.code_location = describe_location(trace, state_.point.get_context().caller);
   exec.condition_count = trace.conditions.size();

@@ -32,7 +32,7 @@ class SystemCalls {
   [[nodiscard]] bool has_unread_input() const { return transfers_.has_unread_input(); }
 
  private:
-  void record_exec(AddressSpace& memory, const SystemCall& call);
+  void record_exec(Task& task, const SystemCall& call);
   std::vector<TracedBytes> read_exec_strings(AddressSpace& memory, std::uint64_t array_address);
   TracedBytes read_exec_string(AddressSpace& memory, std::uint64_t address, std::size_t max_size);
   void reject_unobservable_input(const Task& task, const SystemCall& call);

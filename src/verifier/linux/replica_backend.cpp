@@ -29,6 +29,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.stall_limit = limits.stall_limit;
   options.watch = probes.watch;
   options.inspects_heap = probes.inspects_heap;
+  options.conditions = probes.conditions;
   // This takes a restore out of most proofs. Only a run that finds the write counts, because the
   // watched addresses come from the other replica.
   if (probes.watch && probes.watch->region == SlotWatch::Region::Stack && !probes.watch->is_guess) {

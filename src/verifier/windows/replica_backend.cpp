@@ -13,7 +13,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
                                                     const RunLimits& limits) {
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
   if (probes.watch) replica->watch_slots(*probes.watch);
-  return run_replay(*replica, script, limits.cpu_limit);
+  return run_replay(*replica, script, limits.cpu_limit, probes.conditions.is_client_remote);
 }
 
 Result<Trace> ReplicaBackend::trace_session(const Session& /*session*/,

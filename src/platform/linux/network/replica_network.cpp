@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <linux/inet_diag.h>
+#include <linux/rtnetlink.h>
 #include <linux/tcp.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -84,6 +85,48 @@ Result<> add_loopback_address(const std::string& address, std::size_t alias_inde
   ifreq request{};
   std::memcpy(&request.ifr_addr, &socket_address, sizeof(socket_address));
   return configure_interface(fmt::format("lo:{}", alias_index), SIOCSIFADDR, request);
+}
+
+Result<> add_local_route(const std::string& address) {
+  TOCSIN_ASSIGN_OR_RETURN(destination, make_address({address, 0}));
+  const struct {
+    nlmsghdr message;
+    rtmsg route;
+    rtattr destination_header;
+    in_addr destination;
+    rtattr interface_header;
+    std::uint32_t interface_index;
+  } request = {{.nlmsg_len = sizeof(request),
+                .nlmsg_type = RTM_NEWROUTE,
+                .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE},
+               {.rtm_family = AF_INET,
+                .rtm_dst_len = 32,
+                .rtm_table = RT_TABLE_LOCAL,
+                .rtm_protocol = RTPROT_STATIC,
+                .rtm_scope = RT_SCOPE_HOST,
+                .rtm_type = RTN_LOCAL},
+               {RTA_LENGTH(sizeof(in_addr)), RTA_DST},
+               destination.sin_addr,
+               {RTA_LENGTH(sizeof(std::uint32_t)), RTA_OIF},
+               if_nametoindex("lo")};
+  struct {
+    nlmsghdr message;
+    nlmsgerr status;
+  } reply{};
+  const FileDescriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | kSocketFlags, NETLINK_ROUTE));
+  if (send(kernel.get(), &request, sizeof(request), 0) >= 0 &&
+      recv(kernel.get(), &reply, sizeof(reply), 0) == sizeof(reply)) {
+    if (reply.status.error == 0) return {};
+    errno = -reply.status.error;
+  }
+  return make_system_error("cannot add a local route for address={}", address);
+}
+
+Result<> bind_to_ipv4(int socket, const Endpoint& endpoint) {
+  TOCSIN_ASSIGN_OR_RETURN(address, make_address(endpoint));
+  if (bind(socket, reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0)
+    return make_system_error("cannot bind to endpoint={}", to_string(endpoint));
+  return {};
 }
 
 Result<FileDescriptor> listen_on_ipv4(const Endpoint& endpoint) {

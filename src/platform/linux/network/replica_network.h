@@ -14,7 +14,10 @@ namespace tocsin {
 [[nodiscard]] Result<> enable_loopback_interface();
 // Makes any IPv4 address local. alias_index must differ between addresses.
 [[nodiscard]] Result<> add_loopback_address(const std::string& address, std::size_t alias_index);
+// Lets sockets bind to an IPv4 address that no interface has, so that it does not look local.
+[[nodiscard]] Result<> add_local_route(const std::string& address);
 
+[[nodiscard]] Result<> bind_to_ipv4(int socket, const Endpoint& endpoint);
 [[nodiscard]] Result<FileDescriptor> listen_on_ipv4(const Endpoint& endpoint);
 // Returns an invalid descriptor if no connection is pending.
 [[nodiscard]] FileDescriptor accept_pending_connection(int listener);

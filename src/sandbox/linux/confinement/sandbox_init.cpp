@@ -15,6 +15,7 @@
 #include "platform/local_socket.h"
 #include "sandbox/linux/confinement/scratch_space.h"
 #include "sandbox/linux/confinement/stub_server.h"
+#include "sandbox/replay_conditions.h"
 
 namespace tocsin {
 namespace {
@@ -23,6 +24,7 @@ constexpr std::size_t kMaxErrorBytes = 4096;
 constexpr std::size_t kDescriptorCount = 4;
 constexpr ByteView kTcpSocketRequest = "t";
 constexpr ByteView kUdpSocketRequest = "u";
+constexpr ByteView kStubRecordingRequest = "r";
 
 // All replicas get these variables, so that traced and native replays run the same instructions.
 // The tunables select glibc's SSE2 routines, which the tracer can decode.
@@ -58,6 +60,7 @@ Result<> confine_init(const ReplicaSpec& spec, int channel) {
   TOCSIN_RETURN_IF_ERROR(enter_directory(spec.working_directory));
   set_kernel_limits(spec);
   TOCSIN_RETURN_IF_ERROR(enable_loopback_interface());
+  if (spec.settings.remote_preamble) TOCSIN_RETURN_IF_ERROR(add_local_route(kRemoteClientAddress));
   // execve gives root the bounding set. With chroot it can get no further than the replica's root,
   // which covers the root of the mount namespace.
   TOCSIN_RETURN_IF_ERROR(limit_bounding_capabilities({CAP_NET_BIND_SERVICE, CAP_SYS_CHROOT}));
@@ -96,6 +99,36 @@ Result<> send_client_sockets(int channel, Protocol protocol,
   return send_descriptor_numbers(channel, numbers);
 }
 
+Bytes encode_text(ByteView text) {
+  Bytes message;
+  append_big_endian<std::uint32_t>(message, text.size());
+  return message.append(text);
+}
+
+Result<Bytes> receive_text(int channel) {
+  TOCSIN_ASSIGN_OR_RETURN(header, receive_exactly(channel, sizeof(std::uint32_t)));
+  const std::size_t length = load_big_endian<std::uint32_t>(header);
+  if (length > StubServer::kMaxRecordedBytes)
+    return make_error("text length={} is invalid", length);
+  return length == 0 ? Bytes() : receive_exactly(channel, length);
+}
+
+// An empty text ends the list of refused words.
+Result<> send_stub_recording(int channel, StubServer& stubs) {
+  std::vector<Bytes> words;
+  while (true) {
+    TOCSIN_ASSIGN_OR_RETURN(word, receive_text(channel));
+    if (word.empty()) break;
+    words.push_back(std::move(word));
+  }
+  return send_all(channel, "+" + encode_text(stubs.restart_recording(std::move(words))));
+}
+
+// The init process is traced, so the exit of an orphan can stop it before it answers.
+void wait_for_init(int channel, int init_process_id) {
+  while (!wait_until_readable(channel, std::chrono::milliseconds(1))) resume_task(init_process_id);
+}
+
 Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, int channel) {
   TOCSIN_ASSIGN_OR_RETURN(diagnostics, open_socket_diagnostics(spec.protocol));
   TOCSIN_ASSIGN_OR_RETURN(stubs, StubServer::create(spec.settings.backend_stubs));
@@ -106,6 +139,11 @@ Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, i
   std::array<FileDescriptor, kDescriptorCount> client_sockets;
   while (true) {
     TOCSIN_ASSIGN_OR_RETURN(request, receive_exactly(channel, 1));
+    if (request == kStubRecordingRequest) {
+      TOCSIN_RETURN_IF_ERROR(send_stub_recording(channel, stubs));
+      stubs.serve_until_readable(channel);
+      continue;
+    }
     if (request == kTcpSocketRequest || request == kUdpSocketRequest) {
       const Protocol protocol = request == kTcpSocketRequest ? Protocol::Tcp : Protocol::Udp;
       TOCSIN_RETURN_IF_ERROR(send_client_sockets(channel, protocol, client_sockets));
@@ -176,14 +214,24 @@ Result<std::vector<FileDescriptor>> request_client_sockets(int channel, int init
                                                            Protocol protocol) {
   TOCSIN_RETURN_IF_ERROR(
       send_all(channel, protocol == Protocol::Tcp ? kTcpSocketRequest : kUdpSocketRequest));
-  // The init process is traced, so the exit of an orphan can stop it before it answers.
-  while (!wait_until_readable(channel, std::chrono::milliseconds(1))) resume_task(init_process_id);
+  wait_for_init(channel, init_process_id);
   TOCSIN_ASSIGN_OR_RETURN(copies, receive_replay_descriptors(channel, init_process_id));
   std::vector<FileDescriptor> sockets;
   for (FileDescriptor* socket :
        {&copies.client, &copies.diagnostics, &copies.delivery_probe, &copies.output})
     sockets.push_back(std::move(*socket));
   return sockets;
+}
+
+Result<Bytes> exchange_stub_recording(const ReplayDescriptors& descriptors,
+                                      const std::vector<Bytes>& refused_words) {
+  const int channel = descriptors.init_channel;
+  Bytes request(kStubRecordingRequest);
+  for (const Bytes& word : refused_words) request += encode_text(word);
+  TOCSIN_RETURN_IF_ERROR(send_all(channel, request + encode_text("")));
+  wait_for_init(channel, descriptors.init_process_id);
+  TOCSIN_RETURN_IF_ERROR(receive_init_status(channel));
+  return receive_text(channel);
 }
 
 }  // namespace tocsin

@@ -37,5 +37,8 @@ struct ReplayDescriptors {
 [[nodiscard]] Result<std::vector<FileDescriptor>> request_client_sockets(int channel,
                                                                          int init_process_id,
                                                                          Protocol protocol);
+// Blocks for the result of StubServer::restart_recording, while a replica runs.
+[[nodiscard]] Result<Bytes> exchange_stub_recording(const ReplayDescriptors& descriptors,
+                                                    const std::vector<Bytes>& refused_words);
 
 }  // namespace tocsin

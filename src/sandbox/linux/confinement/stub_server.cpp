@@ -1,9 +1,12 @@
 #include "sandbox/linux/confinement/stub_server.h"
 
+#include <functional>
 #include <set>
+#include <utility>
 
 #include "platform/linux/network/replica_network.h"
 #include "platform/linux/process/process_control.h"
+#include "sandbox/replay_conditions.h"
 
 namespace tocsin {
 
@@ -24,6 +27,10 @@ void StubServer::serve_connection(StubSocket& connection) {
   if (connection.unsent.empty()) {
     const AvailableData request = receive_available(connection.socket.get(), Protocol::Tcp);
     if (request.data.empty() && request.is_end_of_stream) return connection.socket.reset();
+    recorded_requests_.append(request.data, 0, kMaxRecordedBytes - recorded_requests_.size());
+    if (std::ranges::any_of(refused_words_,
+                            std::bind_front(contains_ignoring_case, ByteView(request.data))))
+      return connection.socket.reset();
     if (!request.data.empty()) connection.unsent = connection.stub->reply;
   }
   const auto sent_bytes = send_available(connection.socket.get(), connection.unsent);
@@ -52,7 +59,13 @@ void StubServer::serve_until_readable(int descriptor) {
   }
 }
 
+Bytes StubServer::restart_recording(std::vector<Bytes> refused_words) {
+  refused_words_ = std::move(refused_words);
+  return std::exchange(recorded_requests_, {});
+}
+
 void StubServer::close_connections() {
+  refused_words_.clear();
   connections_.clear();
   for (const StubSocket& listener : listeners_) {
     while (accept_pending_connection(listener.socket.get()).is_valid()) {

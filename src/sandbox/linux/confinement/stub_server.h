@@ -17,6 +17,11 @@ class StubServer {
   void serve_until_readable(int descriptor);
   // Also closes connections that have not been accepted yet.
   void close_connections();
+  // Returns what the stubs have received since the last call. Until the next one, a request that
+  // contains one of refused_words closes its connection.
+  [[nodiscard]] Bytes restart_recording(std::vector<Bytes> refused_words);
+
+  static constexpr std::size_t kMaxRecordedBytes = std::size_t{64} << 10;
 
  private:
   struct StubSocket {
@@ -25,10 +30,12 @@ class StubServer {
     ByteView unsent;
   };
 
-  static void serve_connection(StubSocket& connection);
+  void serve_connection(StubSocket& connection);
 
   std::vector<StubSocket> listeners_;
   std::vector<StubSocket> connections_;
+  Bytes recorded_requests_;
+  std::vector<Bytes> refused_words_;
 };
 
 }  // namespace tocsin

@@ -60,6 +60,11 @@ ChainPosition follow_chunks(int task_id, const HeapRegion& region, std::uint64_t
 
 }  // namespace
 
+bool can_be_size_field(std::uint64_t word) {
+  const std::uint64_t size = word & ~kFlagBits;
+  return size >= kFencepostBytes && size % kChunkAlignment == 0 && size < kMappableEnd;
+}
+
 std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules) {
   for (const HeapRegion& region : list_heap_regions(task_id, modules)) {
     const auto [previous_chunk, chunk, is_broken] = follow_chunks(task_id, region, region.end);

@@ -16,6 +16,8 @@ namespace tocsin {
 // size fields around the first break in a chain.
 [[nodiscard]] std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules);
 
+[[nodiscard]] bool can_be_size_field(std::uint64_t word);
+
 // Returns the allocation whose usable size ends at size_field_address, if there is one.
 [[nodiscard]] std::optional<std::uint64_t> find_allocation_before(int task_id,
                                                                   const ModuleMap& modules,

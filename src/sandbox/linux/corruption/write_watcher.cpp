@@ -185,7 +185,10 @@ void WriteWatcher::observe_heap_store(WatchedTask& task, std::size_t index,
   word.last_store = registers;
   if (index % 2 == 0) return;
   const std::uint64_t value = read_task_word(task.id, word.address).value_or(0);
-  if ((value ^ std::exchange(word.value, value)) <= kPreviousInUseFlag || continues_write) return;
+  word.has_held_size |= can_be_size_field(word.value);
+  if ((value ^ std::exchange(word.value, value)) <= kPreviousInUseFlag || continues_write ||
+      !word.has_held_size)
+    return;
   // The mappings of an arena grow, so they are read again.
   const ModuleMap modules(task.id);
   const std::optional<SlotWatch> damage = find_heap_damage(task.id, modules);

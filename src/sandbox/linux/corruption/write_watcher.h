@@ -38,6 +38,7 @@ class WriteWatcher {
     Registers last_store{};
     std::optional<ObservedWrite> write;
     std::uint64_t write_hit = 0;
+    bool has_held_size = false;  // Heap: the word has been intact, so a store can corrupt it.
   };
 
   struct WatchedTask {

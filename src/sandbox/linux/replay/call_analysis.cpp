@@ -71,6 +71,12 @@ std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registe
   return call;
 }
 
+std::string read_base_directory(int task_id, const Registers& registers, bool has_descriptor) {
+  const auto descriptor = static_cast<int>(registers.rdi);
+  return read_task_link(
+      task_id, has_descriptor && descriptor >= 0 ? fmt::format("fd/{}", descriptor) : "cwd");
+}
+
 Bytes read_bind_address(int task_id, const Registers& registers) {
   const auto length = static_cast<socklen_t>(registers.rdx);
   return read_task_memory(task_id, registers.rsi,

@@ -13,6 +13,11 @@ namespace tocsin {
 // Returns std::nullopt unless the syscall is execve or execveat. `code_location` is left empty.
 [[nodiscard]] std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registers);
 
+// Returns the directory from which the syscall resolves a relative path. With has_descriptor, its
+// first argument can name one.
+[[nodiscard]] std::string read_base_directory(int task_id, const Registers& registers,
+                                              bool has_descriptor);
+
 // Returns the address argument of bind.
 [[nodiscard]] Bytes read_bind_address(int task_id, const Registers& registers);
 

@@ -1,16 +1,18 @@
 #include "sandbox/linux/replay/input_feeder.h"
 
 #include "platform/linux/network/replica_network.h"
+#include "sandbox/replay_conditions.h"
 
 namespace tocsin {
 
 InputFeeder::InputFeeder(const ReplayDescriptors& sockets, const ReplicaSpec& spec, Endpoint server,
-                         const ReplayScript& script, bool half_close)
+                         const ReplayScript& script, bool half_close, bool is_client_remote)
     : sockets_(sockets),
       spec_(spec),
       server_(std::move(server)),
       binder_(script, spec.settings.login, spec.settings.authentication_prefix),
       ends_with_half_close_(half_close),
+      is_client_remote_(is_client_remote),
       replies_(std::max<std::size_t>(get_script().messages.size(), 1)) {}
 
 // The init process may still hold a socket, so closing it would not end its connection.
@@ -38,8 +40,10 @@ Result<> InputFeeder::open_connection(std::size_t listener_index) {
   const PrivateListener listener = list_replica_listeners(spec_).at(listener_index);
   const Endpoint server{server_.address, listener.port};
   const bool is_tcp = listener.protocol == Protocol::Tcp;
+  const Bytes preamble = is_client_remote_ ? spec_.settings.remote_preamble.value_or("")
+                                           : spec_.settings.connection_preamble;
   int socket = sockets_.client.get();
-  if (!connections_.empty() || listener_index != 0) {
+  if (!connections_.empty() || listener_index != 0 || is_client_remote_) {
     // An unused connection would occupy a service that serves one client at a time.
     if (connections_.empty() && spec_.protocol == Protocol::Tcp)
       std::ignore = disconnect_socket(socket);
@@ -47,11 +51,13 @@ Result<> InputFeeder::open_connection(std::size_t listener_index) {
         sockets,
         request_client_sockets(sockets_.init_channel, sockets_.init_process_id, listener.protocol));
     socket = extra_sockets_.emplace_back(std::move(sockets.front())).get();
+    // A PROXY header names the client, and then the peer is the guard.
+    if (is_client_remote_ && preamble.empty())
+      TOCSIN_RETURN_IF_ERROR(bind_to_ipv4(socket, {kRemoteClientAddress, 0}));
     TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket, server));
   }
-  connections_.emplace_back(
-      sockets_, socket, server, listener,
-      is_tcp || listener_index == 0 ? spec_.settings.connection_preamble : "");
+  connections_.emplace_back(sockets_, socket, server, listener,
+                            is_tcp || listener_index == 0 ? preamble : "");
   last_message_indices_.push_back(0);
   return {};
 }

@@ -15,7 +15,7 @@ class InputFeeder {
  public:
   // `sockets` and `spec` must outlive the feeder. `server` is the first listener.
   InputFeeder(const ReplayDescriptors& sockets, const ReplicaSpec& spec, Endpoint server,
-              const ReplayScript& script, bool half_close);
+              const ReplayScript& script, bool half_close, bool is_client_remote = false);
   InputFeeder(const InputFeeder&) = delete;
   InputFeeder& operator=(const InputFeeder&) = delete;
   ~InputFeeder();
@@ -61,6 +61,7 @@ class InputFeeder {
   Endpoint server_;
   binding::ScriptBinder binder_;
   bool ends_with_half_close_;
+  bool is_client_remote_;
 
   std::vector<ReplayConnection> connections_;
   std::vector<std::size_t> last_message_indices_;  // For each connection.

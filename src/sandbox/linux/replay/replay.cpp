@@ -26,9 +26,10 @@ class Replay final : public InputSource {
         limits_(sandbox.get_context().spec.settings.limits),
         options_(options),
         feeder_(sandbox.get_descriptors(), sandbox.get_context().spec,
-                sandbox.get_server_endpoint(), script, options.half_close),
+                sandbox.get_server_endpoint(), script, options.half_close,
+                options.conditions.is_client_remote),
         idle_policy_(sandbox.get_initial_waits()),
-        monitor_(sandbox) {}
+        monitor_(sandbox, ViolationMonitor::Detail::Full, options.conditions) {}
 
   Result<ReplayOutcome> run_to_end() {
     const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
@@ -45,12 +46,30 @@ class Replay final : public InputSource {
       // An unprivileged process cannot raise its priority again.
       if (options_.use_low_priority) checkpoint_->invalidate();
     }
+    const ReplayConditions& conditions = options_.conditions;
+    if (conditions.records_stub_requests) {
+      TOCSIN_RETURN_IF_ERROR(
+          exchange_stub_recording(sandbox_.get_descriptors(), conditions.refused_stub_words));
+    }
+    // A checkpoint restores neither a closed connection to a stub nor unread helper output.
+    if (checkpoint_ != nullptr &&
+        (!conditions.refused_stub_words.empty() || !conditions.helper_output.empty() ||
+         conditions.is_client_remote))
+      checkpoint_->invalidate();
     TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
       if (options_.use_low_priority) lower_task_priority(task_id);
       if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});
     }
     while (!outcome_) run_iteration();
+    return complete_outcome();
+  }
+
+  Result<ReplayOutcome> complete_outcome() {
+    if (options_.conditions.records_stub_requests) {
+      TOCSIN_ASSIGN_OR_RETURN(requests, exchange_stub_recording(sandbox_.get_descriptors(), {}));
+      outcome_->stub_requests = std::move(requests);
+    }
     // The out-of-memory killer may have ended the process that would have shown a violation.
     if (outcome_->end == ReplayEnd::Completed &&
         (monitor_.was_killed_from_outside() || !tasks_.is_init_alive())) {
@@ -150,8 +169,8 @@ class Replay final : public InputSource {
   }
 
   void handle_event(const TaskEvent& event) {
-    const bool stops_at_calls =
-        handler_ != nullptr || (watcher_ && watcher_->needs_system_call_stops());
+    const bool stops_at_calls = handler_ != nullptr || options_.conditions.enforces_private_files ||
+                                (watcher_ && watcher_->needs_system_call_stops());
     const ResumeMode mode = stops_at_calls ? ResumeMode::StopAtSyscall : ResumeMode::Continue;
     if (checkpoint_ != nullptr) checkpoint_->observe_event(event);
     if (watcher_ && watcher_->observe_event(event)) return resume_task(event.task_id, mode);

@@ -8,6 +8,7 @@
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
 #include "sandbox/linux/spec/replica_spec.h"
+#include "sandbox/replay_conditions.h"
 #include "sandbox/replay_outcome.h"
 
 namespace tocsin {
@@ -78,6 +79,7 @@ struct ReplayOptions {
   std::optional<Duration> stall_limit;
   std::optional<SlotWatch> watch;  // Sets ReplayOutcome::write.
   bool inspects_heap = false;      // Looks for heap damage even if the service does not crash.
+  ReplayConditions conditions{};
 };
 
 // One confined copy of the service that has started, listens and has seen no input. Every task is

@@ -2,8 +2,10 @@
 
 #include <sys/syscall.h>
 
+#include <climits>
 #include <csignal>
 
+#include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/confinement/syscall_policy.h"
 #include "sandbox/linux/corruption/crash_stack.h"
@@ -17,20 +19,35 @@ namespace {
 
 constexpr std::size_t kTrapCodeBytes = 16;
 
-// A server in the style of inetd or sshd executes itself for each connection.
+// A server in the style of inetd or sshd executes itself for each connection, and a JVM starts
+// every program through a launcher that reads the command from a pipe.
 bool is_own_executable(int task_id, const Path& path) {
   const Path directory = fmt::format("/proc/{}", task_id);
   std::error_code error;
-  return path == "/proc/self/exe" ||
+  return path == "/proc/self/exe" || path.filename() == "jspawnhelper" ||
          path.filename() == Path(read_task_link(task_id, "exe")).filename() ||
          equivalent(directory / (path.is_absolute() ? "root" : "cwd") / path.relative_path(),
                     directory / "exe", error);
+}
+
+bool has_damage(const ReplayOutcome& outcome) {
+  return !outcome.damaged_slots.empty() && !outcome.damaged_slots.front().is_guess;
+}
+
+// Never blocks: a short write to a descriptor that is ready needs no reader.
+void write_standard_output(int task_id, int process_id, ByteView text) {
+  const FileDescriptor output = duplicate_task_descriptor(task_id, process_id, 1);
+  std::array<pollfd, 1> entry = {{{output.get(), POLLOUT, 0}}};
+  poll_descriptors(entry, {});
+  if (entry[0].revents == POLLOUT) std::ignore = write_all(output.get(), text);
 }
 
 }  // namespace
 
 std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& event) {
   if (event.kind == TaskEventKind::Seccomp) return observe_syscall(event.task_id);
+  if (event.kind == TaskEventKind::Syscall && conditions_.enforces_private_files)
+    deny_private_file(event.task_id);
   if (const auto fault = analyze_fault(event, std::bind_front(&Sandbox::read_modules, &sandbox_)))
     return observe_fault(event.task_id, *fault);
   if (!event.is_termination()) return std::nullopt;
@@ -71,14 +88,46 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   const TracedTask& task = sandbox_.get_tasks().get_tasks().at(task_id);
   if (detail_ == Detail::Full)
     locate_call(unwinder, task_id, task.vfork_registers.value_or(*registers), *call);
-  if (!is_listed_program(sandbox_.get_context().spec, call->path) &&
-      !is_own_executable(task_id, call->path)) {
-    registers->orig_rax = SYS_exit_group;
-    registers->rdi = 0;
-    write_registers(task_id, *registers);
-  }
+  if (!call->path.starts_with('/'))
+    call->base_directory =
+        read_base_directory(task_id, *registers, registers->orig_rax == SYS_execveat);
+  call->has_emulated_user = has_emulated_user(task_id);
+  call->is_skipped = !is_listed_program(sandbox_.get_context().spec, call->path) &&
+                     !is_own_executable(task_id, call->path);
+  if (call->is_skipped) skip_program(task_id, *registers);
   exec_calls_.push_back(std::move(*call));
   return std::nullopt;
+}
+
+bool ViolationMonitor::has_emulated_user(int task_id) const {
+  return sandbox_.get_tasks().get_credentials(task_id).user_ids[1] != 0;
+}
+
+void ViolationMonitor::skip_program(int task_id, Registers registers) {
+  const std::size_t bit_index = std::min<std::size_t>(skipped_program_count_++, CHAR_BIT - 1);
+  registers.orig_rax = SYS_exit_group;
+  registers.rdi = conditions_.helper_failure_mask >> bit_index & 1U;
+  write_registers(task_id, registers);
+  if (registers.rdi == 0 && !conditions_.helper_output.empty()) {
+    write_standard_output(task_id, sandbox_.get_tasks().get_tasks().at(task_id).process_id,
+                          conditions_.helper_output);
+  }
+}
+
+void ViolationMonitor::deny_private_file(int task_id) const {
+  const auto registers = read_registers(task_id);
+  if (!registers || !is_syscall_entry(*registers) || !has_emulated_user(task_id)) return;
+  const std::uint64_t number = registers->orig_rax;
+  const bool has_directory =
+      number == SYS_openat || number == SYS_faccessat || number == SYS_faccessat2;
+  if (!has_directory && number != SYS_open && number != SYS_access) return;
+  const Path path =
+      (read_base_directory(task_id, *registers, has_directory) /
+       Path(read_task_string(task_id, has_directory ? registers->rsi : registers->rdi, PATH_MAX)))
+          .lexically_normal();
+  const auto& files = sandbox_.get_context().spec.files;
+  const auto file = files.find(path);
+  if (file != files.end() && file->second.is_private) skip_syscall(task_id, *registers, -EACCES);
 }
 
 std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const Fault& fault) {
@@ -102,15 +151,21 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const 
     const auto earlier = handled_faults_by_process_.find(process_id);
     const std::string generated_code = to_string(CodeAddress());
     if (earlier != handled_faults_by_process_.end() &&
-        earlier->second.code_location != generated_code)
+        earlier->second.code_location != generated_code &&
+        (has_damage(earlier->second) || earlier->second.code_location == fault.code_location))
       return std::nullopt;
     if (fault.code_location != generated_code) inspect_memory(task_id, fault, outcome);
-    handled_faults_by_process_[process_id] = std::move(outcome);
+    if (earlier == handled_faults_by_process_.end() || has_damage(outcome) ||
+        earlier->second.code_location == generated_code)
+      handled_faults_by_process_[process_id] = std::move(outcome);
     return std::nullopt;
-  } else if (auto entry = handled_faults_by_process_.extract(process_id)) {
-    return entry.mapped();  // The handler raised the signal again.
   }
   inspect_memory(task_id, fault, outcome);
+  // A handler may have raised the signal again, or have returned from a harmless fault.
+  auto entry = handled_faults_by_process_.extract(process_id);
+  if (entry && outcome.end == ReplayEnd::Crash &&
+      (has_damage(entry.mapped()) || !has_damage(outcome)))
+    return entry.mapped();
   return outcome;
 }
 

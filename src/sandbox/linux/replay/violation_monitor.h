@@ -20,8 +20,9 @@ class ViolationMonitor {
   // OutcomeOnly omits the call stacks of exec calls and the memory inspection of crashes.
   enum class Detail : std::uint8_t { Full, OutcomeOnly };
 
-  explicit ViolationMonitor(Sandbox& sandbox, Detail detail = Detail::Full)
-      : sandbox_(sandbox), detail_(detail) {}
+  explicit ViolationMonitor(Sandbox& sandbox, Detail detail = Detail::Full,
+                            ReplayConditions conditions = {})
+      : sandbox_(sandbox), detail_(detail), conditions_(std::move(conditions)) {}
 
   // Returns the outcome if the event ends the replay. The caller resumes the task otherwise.
   [[nodiscard]] std::optional<ReplayOutcome> observe_event(const TaskEvent& event);
@@ -36,10 +37,15 @@ class ViolationMonitor {
  private:
   [[nodiscard]] std::optional<ReplayOutcome> observe_syscall(int task_id);
   [[nodiscard]] std::optional<ReplayOutcome> observe_fault(int task_id, const Fault& fault);
+  [[nodiscard]] bool has_emulated_user(int task_id) const;
+  void skip_program(int task_id, Registers registers);
+  void deny_private_file(int task_id) const;
   void inspect_memory(int task_id, const Fault& fault, ReplayOutcome& outcome) const;
 
   Sandbox& sandbox_;
   Detail detail_;
+  ReplayConditions conditions_;
+  std::size_t skipped_program_count_ = 0;
   std::vector<ObservedExec> exec_calls_;
   std::size_t total_exec_bytes_ = 0;
   std::uint64_t shared_bytes_ = 0;

@@ -2,10 +2,11 @@
 
 namespace tocsin {
 
-ClientConnection::ClientConnection(Replica& replica, std::size_t max_reply_bytes)
+ClientConnection::ClientConnection(Replica& replica, std::size_t max_reply_bytes, bool is_remote)
     : protocol_(replica.get_spec().protocol),
       max_reply_bytes_(max_reply_bytes),
-      preamble_(replica.get_spec().settings.connection_preamble) {
+      preamble_(is_remote ? replica.get_spec().settings.remote_preamble.value_or("")
+                          : replica.get_spec().settings.connection_preamble) {
   if (Result<FileDescriptor> socket = replica.connect_socket()) socket_ = std::move(*socket);
   is_closed_ = is_reset_ = !has_socket();
 }

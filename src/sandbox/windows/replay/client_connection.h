@@ -13,7 +13,7 @@ class ClientConnection {
   static constexpr Duration kSilencePeriod = std::chrono::milliseconds(50);
 
   // A connection that cannot be opened is closed from the start.
-  ClientConnection(Replica& replica, std::size_t max_reply_bytes);
+  ClientConnection(Replica& replica, std::size_t max_reply_bytes, bool is_remote = false);
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection() { close(); }

@@ -16,11 +16,12 @@ constexpr Duration kMaxSleepLoopTime = std::chrono::seconds(1);
 
 class Replay {
  public:
-  Replay(Replica& replica, const ReplayScript& script, Duration cpu_limit)
+  Replay(Replica& replica, const ReplayScript& script, Duration cpu_limit, bool is_client_remote)
       : replica_(replica),
         settings_(replica.get_spec().settings),
         binder_(script, settings_.login, settings_.authentication_prefix),
         cpu_limit_(std::max(cpu_limit, kMinCpuLimit)),
+        is_client_remote_(is_client_remote),
         replies_(std::max<std::size_t>(binder_.get_script().messages.size(), 1)) {}
 
   Result<ReplayOutcome> run_to_end() {
@@ -45,7 +46,7 @@ class Replay {
 
  private:
   struct Connection {
-    explicit Connection(Replica& replica) : socket(replica, kMaxSessionBytes) {}
+    Connection(Replica& replica, bool is_remote) : socket(replica, kMaxSessionBytes, is_remote) {}
 
     ClientConnection socket;
     std::size_t message_index = 0;
@@ -57,7 +58,7 @@ class Replay {
       return make_error("the alert needs listener_index={}, and the service has one listener",
                         route.listener_index);
     if (route.connection_index == connections_.size() &&
-        !connections_.emplace_back(replica_).socket.has_socket())
+        !connections_.emplace_back(replica_, is_client_remote_).socket.has_socket())
       return make_error("the replica refused a connection");
     return &connections_.at(route.connection_index);
   }
@@ -130,6 +131,7 @@ class Replay {
   const ReplicaSettings& settings_;
   binding::ScriptBinder binder_;
   Duration cpu_limit_;
+  bool is_client_remote_;
   TimePoint start_time_ = get_current_time();
   Duration initial_cpu_time_ = replica_.read_cpu_time();
 
@@ -144,8 +146,9 @@ class Replay {
 
 }  // namespace
 
-Result<ReplayOutcome> run_replay(Replica& replica, const ReplayScript& script, Duration cpu_limit) {
-  return Replay(replica, script, cpu_limit).run_to_end();
+Result<ReplayOutcome> run_replay(Replica& replica, const ReplayScript& script, Duration cpu_limit,
+                                 bool is_client_remote) {
+  return Replay(replica, script, cpu_limit, is_client_remote).run_to_end();
 }
 
 }  // namespace tocsin

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <cctype>
+#include <cstdint>
+#include <vector>
+
+#include "common/bytes.h"
+
+namespace tocsin {
+
+// What a sandbox substitutes for the surroundings of the live service in one replay. The defaults
+// take input as far as possible, so the verifier repeats a proof under the other values.
+struct ReplayConditions {
+  // Bit i makes the i-th program that the replica skips exit with status 1 instead of 0. The last
+  // bit also covers the later programs.
+  std::uint8_t helper_failure_mask = 0;
+  Bytes helper_output;  // What each skipped program that succeeds writes to its standard output.
+  // The client's address is kRemoteClientAddress instead of 127.0.0.1.
+  bool is_client_remote = false;
+  // A task that has changed from root to another user cannot open files that only their owner can.
+  bool enforces_private_files = false;
+  bool records_stub_requests = false;  // Sets ReplayOutcome::stub_requests.
+  // While stubs record, they close a connection whose request contains one of these, in any case.
+  std::vector<Bytes> refused_stub_words;
+};
+
+// From a block that is reserved for documentation, so no access rule trusts it.
+inline constexpr const char* kRemoteClientAddress = "203.0.113.231";
+
+[[nodiscard]] inline bool contains_ignoring_case(ByteView text, ByteView word) {
+  const auto fold_case = [](unsigned char character) { return std::tolower(character); };
+  return !std::ranges::search(text, word, {}, fold_case, fold_case).empty();
+}
+
+}  // namespace tocsin

@@ -1,0 +1,174 @@
+#include "verifier/proof_assumptions.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "verifier/challenger.h"
+
+namespace tocsin {
+namespace {
+
+using Assumption = Result<std::optional<std::string>>;
+
+// Up to this many helpers fail in every combination, and more only together or as the last.
+constexpr std::size_t kMaxCombinedHelperCount = 3;
+constexpr std::array<ByteView, 2> kHelperOutputs = {"1\n", "helper: 1.0\n"};
+constexpr std::size_t kMinStubWordBytes = 3;
+// A shorter word is a key or a login, and not the value that overflows.
+constexpr std::size_t kMinOverflowingWordBytes = 32;
+constexpr std::size_t kMaxStubWordBytes = 64;
+constexpr std::size_t kMaxStubWordCount = 16;
+
+Bytes get_file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+class AssumptionSearch {
+ public:
+  AssumptionSearch(Replayer& replayer, const Observation& observation, const Proof& proof)
+      : replayer_(replayer),
+        settings_(replayer.get_backend().get_settings()),
+        observation_(observation),
+        proof_(proof),
+        script_(proof.challenge.messages.empty() ? observation.script : proof.challenge) {}
+
+  Assumption find_assumption() {
+    // A hijack that only the tracer sees has no native run to repeat.
+    if (proof_.challenge.messages.empty() && !proof_.watch &&
+        observation_.outcome.end != ReplayEnd::HardeningAbort) {
+      return std::nullopt;
+    }
+    for (const auto step : {&AssumptionSearch::test_privileges, &AssumptionSearch::test_helpers,
+                            &AssumptionSearch::test_stubs}) {
+      if (Assumption assumption = (this->*step)(); !assumption || *assumption) return assumption;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  Result<bool> repeat_violation(ReplayConditions conditions) {
+    TOCSIN_ASSIGN_OR_RETURN(
+        outcome, replayer_.replay_script(
+                     script_, {.watch = proof_.watch, .conditions = std::move(conditions)}));
+    if (proof_.program) {
+      return std::ranges::any_of(outcome.exec_calls, [&](const ObservedExec& call) {
+        const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
+        return call.code_location == proof_.program->call.code_location &&
+               std::ranges::count(names, proof_.program->challenged_name, &SourceText::text) > 0;
+      });
+    }
+    if (proof_.watch) return outcome.write.has_value();
+    if (proof_.challenge.messages.empty()) return outcome.end == ReplayEnd::HardeningAbort;
+    return outcome.end == ReplayEnd::BadControlTransfer || outcome.end == ReplayEnd::Trap;
+  }
+
+  // Whether the call hands the client a command word without any shell operator of the client's.
+  // That can be a feature for trusted clients, whereas an injection is a bug whoever reaches it.
+  Result<bool> is_command_interface() {
+    if (!proof_.program || !proof_.program->is_injected) return proof_.program.has_value();
+    Observation direct{observation_.script, observation_.input};
+    direct.candidates = find_native_candidates(observation_.outcome, observation_.input,
+                                               replayer_.get_call_policy());
+    std::erase_if(direct.candidates, [&](const CandidateViolation& candidate) {
+      return candidate.is_injected ||
+             candidate.bug.code_location != proof_.program->call.code_location;
+    });
+    TOCSIN_ASSIGN_OR_RETURN(challenge,
+                            challenge_candidates(replayer_, direct, {}, kMaxChallengeRunCount));
+    return challenge.has_value();
+  }
+
+  Assumption test_privileges() {
+    const bool skips_logins = !settings_.authentication_prefix.empty();
+    const bool has_changed_user = proof_.program && proof_.program->call.has_emulated_user;
+    if (!skips_logins && !settings_.remote_preamble && !has_changed_user) return std::nullopt;
+    TOCSIN_ASSIGN_OR_RETURN(is_interface, is_command_interface());
+    if (!is_interface) return std::nullopt;
+    if (skips_logins) return "an account that replicas open without authentication";
+    TOCSIN_ASSIGN_OR_RETURN(
+        is_repeated, repeat_violation({.is_client_remote = settings_.remote_preamble.has_value(),
+                                       .enforces_private_files = has_changed_user}));
+    if (is_repeated) return std::nullopt;
+    return "the loopback address or the file access that only replicas grant";
+  }
+
+  Assumption test_helpers() {
+    const std::size_t count = proof_.skipped_programs.size();
+    if (count == 0) return std::nullopt;
+    std::vector<ReplayConditions> alternatives = {{.helper_failure_mask = UINT8_MAX}};
+    for (const ByteView output : kHelperOutputs)
+      alternatives.push_back({.helper_output = Bytes(output)});
+    for (unsigned mask = 1; count <= kMaxCombinedHelperCount && mask + 1 < 1U << count; ++mask)
+      alternatives.push_back({.helper_failure_mask = static_cast<std::uint8_t>(mask)});
+    for (ReplayConditions& conditions : alternatives) {
+      TOCSIN_ASSIGN_OR_RETURN(is_repeated, repeat_violation(std::move(conditions)));
+      if (!is_repeated) {
+        return fmt::format("the result of program=\"{}\", which replica.files does not list",
+                           escape_bytes(proof_.skipped_programs.back(), 80));
+      }
+    }
+    return std::nullopt;
+  }
+
+  Result<Bytes> record_stub_requests(const ReplayScript& script) {
+    TOCSIN_ASSIGN_OR_RETURN(
+        outcome, replayer_.replay_script(script, {.conditions = {.records_stub_requests = true}}));
+    return std::move(outcome.stub_requests);
+  }
+
+  // Returns the input's words that the service passes on to a stub. A word that merely equals a
+  // part of the service's own query is not among them: the query stays when the word changes.
+  Result<std::vector<Bytes>> list_forwarded_words(ByteView requests, std::size_t min_word_bytes) {
+    const Bytes input = concatenate_messages(script_.messages);
+    std::vector<Bytes> words;
+    std::size_t trial_count = 0;
+    for (std::size_t begin = 0, end = 0; begin < input.size(); begin = end + 1) {
+      for (end = begin; end < input.size() && std::isalnum(std::uint8_t(input[end])) != 0;) ++end;
+      const std::size_t length = std::min(end - begin, kMaxStubWordBytes);
+      const Bytes word = input.substr(begin, length);
+      if (length < min_word_bytes || !contains_ignoring_case(requests, word)) continue;
+      if (++trial_count > kMaxStubWordCount) break;
+      Bytes changed = input;
+      std::ranges::transform(word, changed.data() + begin, generate_similar_character);
+      TOCSIN_ASSIGN_OR_RETURN(others, record_stub_requests(replace_input(script_, changed)));
+      if (contains_ignoring_case(others, ByteView(changed).substr(begin, length)))
+        words.push_back(word);
+    }
+    return words;
+  }
+
+  Assumption test_stubs() {
+    if (settings_.backend_stubs.empty()) return std::nullopt;
+    TOCSIN_ASSIGN_OR_RETURN(requests, record_stub_requests(script_));
+    if (requests.empty()) return std::nullopt;
+    TOCSIN_ASSIGN_OR_RETURN(is_interface, is_command_interface());
+    TOCSIN_ASSIGN_OR_RETURN(
+        words, list_forwarded_words(requests,
+                                    is_interface ? kMinStubWordBytes : kMinOverflowingWordBytes));
+    if (const Bytes name = proof_.program ? get_file_name(proof_.program->challenged_name) : "";
+        !name.empty() && contains_ignoring_case(requests, name)) {
+      TOCSIN_ASSIGN_OR_RETURN(original_requests, record_stub_requests(observation_.script));
+      if (!contains_ignoring_case(original_requests, name)) words.push_back(name);
+    }
+    if (words.empty()) return std::nullopt;
+    TOCSIN_ASSIGN_OR_RETURN(
+        is_repeated,
+        repeat_violation({.records_stub_requests = true, .refused_stub_words = std::move(words)}));
+    if (is_repeated) return std::nullopt;
+    return "the answer of a back-end stub to client bytes";
+  }
+
+  Replayer& replayer_;
+  const ReplicaSettings& settings_;
+  const Observation& observation_;
+  const Proof& proof_;
+  const ReplayScript& script_;  // It shows the violation natively.
+};
+
+}  // namespace
+
+Result<std::optional<std::string>> find_proof_assumption(Replayer& replayer,
+                                                         const Observation& observation,
+                                                         const Proof& proof) {
+  return AssumptionSearch(replayer, observation, proof).find_assumption();
+}
+
+}  // namespace tocsin
