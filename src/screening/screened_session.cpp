@@ -158,7 +158,7 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
   Connection& connection =
       connections_
           .try_emplace(operation.connection_index(), context_, requests_.front().client_key(),
-                       operation.listener_index())
+                       operation)
           .first->second;
   connection.is_reopened = is_reopened;
   return &connection;

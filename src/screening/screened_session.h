@@ -75,8 +75,8 @@ class ScreenedSession {
 
  private:
   struct Connection {
-    Connection(ScreenerContext& context, std::uint64_t client_key, std::size_t listener_index)
-        : socket(*context.replica, listener_index),
+    Connection(ScreenerContext& context, std::uint64_t client_key, const screening_wire::Operation& operation)
+        : socket(*context.replica, operation.listener_index(), {operation.server_name(), operation.application_protocol()}),
           scope{client_key, ++context.last_connection_id} {}
 
     ReplicaConnection socket;
