@@ -42,8 +42,8 @@ struct Alert {
 
 // The encoding is "TSCA", u8 version, u8 type, u8 length and the service name, the location's three
 // big-endian u32, and the messages (common/replay_script.h). Version 2 appends the layout, and is
-// used only if that is not empty. Version 3 also appends the TLS parameters, and is used only if the
-// layout has extensions. So decode_alert accepts exactly one byte string for each alert.
+// used only if that is not empty. Version 3 also appends the TLS parameters, and is used only if
+// the layout has extensions. So decode_alert accepts exactly one byte string for each alert.
 [[nodiscard]] Bytes encode_alert(const Alert& alert);
 [[nodiscard]] Result<Alert> decode_alert(ByteView encoded_alert);
 

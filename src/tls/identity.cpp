@@ -74,8 +74,7 @@ Certificate create_self_signed_certificate(EVP_PKEY* key) {
 }
 
 Result<Identity> generate_identity(const KeyType& type) {
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      generate_key(type), EVP_PKEY_free);
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(generate_key(type), EVP_PKEY_free);
   if (!key) return make_error("cannot generate a TLS key: {}", take_openssl_error());
   const Certificate certificate = create_self_signed_certificate(key.get());
   if (!certificate) return make_error("cannot create a certificate: {}", take_openssl_error());

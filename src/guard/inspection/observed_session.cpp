@@ -13,7 +13,8 @@ void append_connection(ReplayScript& script, const ObservedSession& session, boo
   const auto start_message = [&](const Bytes& reply) {
     script.messages.emplace_back();
     script.recorded_replies.push_back(reply);
-    script.layout.routes.push_back({connection_index, session.listener_index, session.is_closed, 0, session.tls});
+    script.layout.routes.push_back(
+        {connection_index, session.listener_index, session.is_closed, 0, session.tls});
   };
   for (std::size_t index = 0; index < session.messages.size(); ++index) {
     if (index == 0) start_message(session.greeting);

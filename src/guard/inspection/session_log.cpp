@@ -100,7 +100,8 @@ void SessionLog::add_output(Handle session, ByteView output) {
   output =
       session->replies.add_output(output, ReplyRecord::kDefaultMaxBytes / (is_over_budget ? 4 : 1));
   if (output.empty()) return;
-  for (const std::uint64_t key : binding::list_issued_keys(output, session->record.get_view().bytes))
+  for (const std::uint64_t key :
+       binding::list_issued_keys(output, session->record.get_view().bytes))
     add_token_key(session, key ^ hash_client(*session));
 }
 

@@ -15,7 +15,8 @@ constexpr int kMaxReadCount = 16;
 
 }  // namespace
 
-ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index, TlsParameters tls_parameters)
+ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index,
+                                     TlsParameters tls_parameters)
     : replica_(replica),
       listener_(replica.get_listener(listener_index)),
       protocol_(listener_.protocol),

@@ -15,7 +15,8 @@ class ReplicaConnection {
   static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
 
   // A connection that cannot be opened is closed from the start.
-  ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index, TlsParameters tls_parameters);
+  ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index,
+                    TlsParameters tls_parameters);
   ReplicaConnection(const ReplicaConnection&) = delete;
   ReplicaConnection& operator=(const ReplicaConnection&) = delete;
   ~ReplicaConnection() { close(); }

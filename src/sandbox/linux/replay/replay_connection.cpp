@@ -6,12 +6,14 @@
 namespace tocsin {
 
 ReplayConnection::ReplayConnection(const ReplayDescriptors& sockets, int socket, Endpoint server,
-                                   const PrivateListener& listener, Bytes preamble, TlsParameters tls_parameters)
+                                   const PrivateListener& listener, Bytes preamble,
+                                   TlsParameters tls_parameters)
     : sockets_(sockets),
       socket_(socket),
       server_(std::move(server)),
       listener_(listener),
-      preamble_(std::move(preamble)), tls_parameters_(std::move(tls_parameters)) {}
+      preamble_(std::move(preamble)),
+      tls_parameters_(std::move(tls_parameters)) {}
 
 void ReplayConnection::send_message(ByteView message) {
   if (listener_.protocol == Protocol::Udp) {
