@@ -83,9 +83,6 @@ void FilterCatalog::load_first_seen_times(const std::vector<AlertLogEntry>& entr
 
 Result<> FilterCatalog::load_stored_filters(const std::vector<AlertLogEntry>& entries) {
   const std::set<std::string> former_names = list_former_names(entries);
-  const auto is_own = [&](const AlertLogEntry& entry) { return entry.key.service == service_; };
-  if (std::ranges::none_of(entries, is_own))
-    TOCSIN_RETURN_IF_ERROR(adopt_disablements(former_names));
   const auto visitor = std::bind_front(&FilterCatalog::load_filter, this);
   for (const std::string& name : former_names)
     TOCSIN_RETURN_IF_ERROR(context_.archive.visit_filters(name, visitor));

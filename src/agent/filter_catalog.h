@@ -218,7 +218,6 @@ class FilterCatalog {
   void withdraw_guard_filters(const BugId& bug_id, const std::string& reason);
   void restore_guard_filters(const BugId& bug_id);
   [[nodiscard]] Result<BugLineage> load_lineage() const;
-  Result<> adopt_disablements(const std::set<std::string>& former_names);
   // Applies what a proof of a stored alert means for its new bug, and returns the writes for that.
   StoreTransaction inherit_disablement(const AlertId& alert_id, const BugId& bug_id,
                                        const Filter& filter);

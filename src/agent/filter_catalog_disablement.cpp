@@ -108,7 +108,13 @@ bool FilterCatalog::is_moved_bug(const AlertId& alert_id, const Filter& filter) 
   const auto has_same_checks = [&](const ExecutionFilter& version) {
     return hash_relocatable_checks(version) == hash_relocatable_checks(filter.execution);
   };
-  return exact_alert_ids_.contains(alert_id) ||
+  // A stack protector changes only how an overwritten frame shows.
+  const auto has_frame_check = [](const ExecutionFilter& version) {
+    return std::ranges::count(version.checks, CheckKind::Frame, &ExecutionCheck::kind) > 0;
+  };
+  const bool is_hardened = source.bug.type != filter.type && has_frame_check(filter.execution) &&
+                           std::ranges::any_of(source.versions, has_frame_check);
+  return exact_alert_ids_.contains(alert_id) || is_hardened ||
          std::ranges::any_of(source.versions, has_same_checks);
 }
 
@@ -138,21 +144,6 @@ StoreTransaction FilterCatalog::inherit_disablement(const AlertId& alert_id, con
   }
   if (!writes.empty()) apply_decisions(writes);
   return writes;
-}
-
-Result<> FilterCatalog::adopt_disablements(const std::set<std::string>& former_names) {
-  if (former_names.empty()) return {};
-  TOCSIN_ASSIGN_OR_RETURN(disablements, context_.store.get_reader().list_disabled_filters());
-  StoreTransaction writes;
-  for (DisabledFilter& disablement : disablements) {
-    if (!former_names.contains(disablement.service) || has_ended(disablement)) continue;
-    writes.emplace_back(FilterEnablement{disablement.service, disablement.bug_id});
-    disablement.service = service_;
-    writes.emplace_back(disablements_[disablement.bug_id] = disablement);
-  }
-  submit_writes(std::move(writes));
-  schedule_expiry();
-  return {};
 }
 
 void FilterCatalog::set_suspension_rule(std::function<bool(const BugId&)> rule) {

@@ -29,7 +29,8 @@ void FilterCatalog::send_demoted_filter(const BugId& bug_id) {
     send_guard_filter(get_demoted_filter_id(bug_id), encode_demoted_filter(entry->second.bug));
 }
 
-// A service that is no longer configured and has proofs on the loaded build was renamed.
+// A service that is no longer configured and has proofs on the loaded build may have been
+// renamed. It may also have been removed, so its disablements are not inherited.
 std::set<std::string> FilterCatalog::list_former_names(
     const std::vector<AlertLogEntry>& entries) const {
   std::set<std::string> names;

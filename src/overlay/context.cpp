@@ -80,7 +80,7 @@ HostIndex Context::draw_site_host(std::size_t site_index) {
 HostIndex Context::draw_remote_host() {
   const std::size_t own_site = membership->get_member(self).site_index;
   const std::size_t site_count = membership->get_site_count();
-  if (site_count == 1) return self;
+  if (site_count <= 1) return self;
   std::vector<std::size_t> sites;
   for (std::size_t site = 0; site < site_count; ++site) {
     if (site != own_site && !membership->get_counted_site_hosts(site).empty())

@@ -72,6 +72,7 @@ class HostEnvironment {
   virtual void set_lease_deadline(TimePoint deadline) = 0;
   // The services that the next deadlines do not apply to, because they are still catching up. It is
   // followed by set_lease_deadline, and is empty unless another service is open.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the names.
   virtual void set_closed_services(std::vector<std::string> /*names*/) {}
 
   // The signed encoding of the current roster; valid until the Node's current call returns.

@@ -214,8 +214,11 @@ TEST_F(ScreeningProofTest, keeps_a_backlog_of_half_closed_clients_and_warns_of_i
     client.end_output();
   }
   run_until([&] {
-    return testing::Matches(Contains(testing::ContainsRegex("backlog of [4-9]")))(
-        get_status().screening_warnings);
+    return std::ranges::any_of(get_status().screening_warnings, [](const std::string& warning) {
+      return std::ranges::any_of(ByteView("456789"), [&](char digit) {
+        return warning.find(std::string("backlog of ") + digit) != std::string::npos;
+      });
+    });
   });
   is_screening_automatic_ = true;
   for (const ReplicaRun& run : shared_runs_) run.send_result(run_marker_replica(run));

@@ -317,6 +317,13 @@ def test_renamed_service_keeps_its_filter(host):
     assert [entry["service"] for entry in host.query("filter", "list")] == ["labeld"]
 
 
+def test_disablement_does_not_move_to_another_service_name(host):
+    host.run("filter", "disable", get_filter_id(host))
+    edit_config(host, '"label"', '"labeld"')
+    label.wait_for_coverage(host)
+    assert label.send_variant(host) == "CLOSED"
+
+
 @pytest.fixture
 def disk_fault_path(tmp_path, monkeypatch):
     """While the file exists, the agents that start from now on cannot write."""

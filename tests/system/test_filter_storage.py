@@ -72,7 +72,8 @@ def test_store_of_version_0_3_0_opens_whole_and_gains_execution_filters(
 
     def is_upgraded(status):
         covered_count = sum(service["covered_filter_count"] for service in status["services"])
-        return status["filter_count"] == 5 and covered_count == 4
+        disabled_count = sum(service["disabled_filter_count"] for service in status["services"])
+        return (status["filter_count"], disabled_count, covered_count) == (4, 1, 4)
 
     host.start()
     host.wait_for_status(is_upgraded)

@@ -82,48 +82,47 @@ void Spreader::run() {
   });
 }
 
+void Spreader::assign_relay_weights(Spread& spread) {
+  const auto runs_build = [&](const auto& host) { return host.runs_build(spread.build_key); };
+  // It may be forged. An origin's share falls with the square of their number, and N forgeries
+  // for a true build cost as much as ln(N). The Reconciler delivers what these weights leave out.
+  const Record& record = spread.offer.record;
+  const bool is_copy = std::exchange(relayed_alerts_[record.alert_id], true);
+  if (!is_copy && relay_origins_[record.origin_id].add_event(get_time()) == 0)
+    origin_count_.add_event(get_time());
+  const double rank = std::max((is_copy ? relay_count_ : origin_count_).get_count(get_time()), 1U);
+  spread.matching_weight = spread.other_weight = kBlindRelayWeight / (rank * rank);
+  spread.reaches_neighbours = relay_count_.add_event(get_time()) < kMaxNeighbourRelayCount;
+  if (std::ranges::any_of(partners_.get_partners(), runs_build)) {
+    spread.matching_weight =
+        1.0 / (1 + matching_relay_counts_[spread.build_key].add_event(get_time()));
+    // Forgers that have sent many cannot use up the first budget.
+    const bool is_new_origin =
+        context_.get_account(spread.offer.record.origin_id).relay_count.get_count(get_time()) <=
+        kMaxNewOriginRelayCount;
+    const double min_weight = is_new_origin ? 1 : kMinRelayWeight;
+    if (spread.matching_weight < min_weight &&
+        min_weight_budgets_[is_new_origin ? 0 : 1].try_take_tokens(get_time())) {
+      spread.matching_weight = min_weight;
+    }
+    if (!partners_.is_small_fleet()) return;
+    // A site's only relay may be a partner's only honest path, and that path may lose packets.
+    if (spread.matching_weight >= 1 && !context_.runs_claimed_build(spread.offer.record.claim)) {
+      const auto is_relay = [&](const Peer& peer) { return peer.is_ready() && !runs_build(peer); };
+      spread.matching_weight = compute_rarity_weight(context_.peers, is_relay);
+      if (context_.peers.count_peers(is_relay) == 0 &&
+          spread.offer.record.alert_bytes <= kSmallAlertBytes) {
+        spread.repetition_time = get_time() + kFirstRepetitionDelay;
+      }
+    }
+    // A partner's newest build may be unknown, and in a small fleet copies for all cost little.
+    spread.other_weight = spread.matching_weight;
+  }
+}
+
 void Spreader::assign_weights(Spread& spread) {
   const auto runs_build = [&](const auto& host) { return host.runs_build(spread.build_key); };
-  if (spread.offer.is_relayed) {
-    // It may be forged. An origin's share falls with the square of their number, and N forgeries
-    // for a true build cost as much as ln(N). The Reconciler delivers what these weights leave out.
-    const Record& record = spread.offer.record;
-    const bool is_copy = std::exchange(relayed_alerts_[record.alert_id], true);
-    if (!is_copy && relay_origins_[record.origin_id].add_event(get_time()) == 0)
-      origin_count_.add_event(get_time());
-    const double rank =
-        std::max((is_copy ? relay_count_ : origin_count_).get_count(get_time()), 1U);
-    spread.matching_weight = spread.other_weight = kBlindRelayWeight / (rank * rank);
-    spread.reaches_neighbours = relay_count_.add_event(get_time()) < kMaxNeighbourRelayCount;
-    if (std::ranges::any_of(partners_.get_partners(), runs_build)) {
-      spread.matching_weight =
-          1.0 / (1 + matching_relay_counts_[spread.build_key].add_event(get_time()));
-      // Forgers that have sent many cannot use up the first budget.
-      const bool is_new_origin =
-          context_.get_account(spread.offer.record.origin_id).relay_count.get_count(get_time()) <=
-          kMaxNewOriginRelayCount;
-      const double min_weight = is_new_origin ? 1 : kMinRelayWeight;
-      if (spread.matching_weight < min_weight &&
-          min_weight_budgets_[is_new_origin ? 0 : 1].try_take_tokens(get_time())) {
-        spread.matching_weight = min_weight;
-      }
-      if (!partners_.is_small_fleet()) return;
-      // A site's only relay may be a partner's only honest path, and that path may lose packets.
-      if (spread.matching_weight >= 1 && !context_.runs_claimed_build(spread.offer.record.claim)) {
-        const auto is_relay = [&](const Peer& peer) {
-          return peer.is_ready() && !runs_build(peer);
-        };
-        spread.matching_weight = compute_rarity_weight(context_.peers, is_relay);
-        if (context_.peers.count_peers(is_relay) == 0 &&
-            spread.offer.record.alert_bytes <= kSmallAlertBytes) {
-          spread.repetition_time = get_time() + kFirstRepetitionDelay;
-        }
-      }
-      // A partner's newest build may be unknown, and in a small fleet copies for all cost little.
-      spread.other_weight = spread.matching_weight;
-    }
-    return;
-  }
+  if (spread.offer.is_relayed) return assign_relay_weights(spread);
   double weight = compute_rarity_weight(context_.peers, runs_build);
   const bool is_variant = std::exchange(verified_claims_[spread.claim_key], true);
   if (is_variant || !verified_budget_.try_take_tokens(get_time())) weight *= kCatchUpWeight;

@@ -47,6 +47,7 @@ class Spreader : public Component {
 
   void run() override;
   void assign_weights(Spread& spread);
+  void assign_relay_weights(Spread& spread);
   void draw_targets(Spread& spread);
   void run_round(Spread& spread);
   void send_repetition(Spread& spread);
