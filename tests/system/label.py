@@ -108,8 +108,8 @@ class LabelService:
     def install_plugin(self, **macros):
         compile_build(self.plugin_path.resolve(), "-shared", "-fPIC", IS_PLUGIN=1, **macros)
 
-    def install_program_with_plugin(self):
-        self.install_program(PLUGIN_PATH=f'"{self.plugin_path}"')
+    def install_program_with_plugin(self, **macros):
+        self.install_program(PLUGIN_PATH=f'"{self.plugin_path}"', **macros)
         self.install_plugin()
 
     def start_cluster(self, cluster, *arguments, **settings):

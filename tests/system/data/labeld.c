@@ -2,6 +2,7 @@
  * only the library that holds copy_label. */
 #include <arpa/inet.h>
 #include <dlfcn.h>
+#include <glob.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -42,6 +43,10 @@ static void (*copy_label)(const char*, size_t);
 static void load_plugin(int signal_number) {
   static void* plugin;
   struct stat status;
+#ifdef PLUGIN_CONDITION
+  glob_t matches;
+  if (!(PLUGIN_CONDITION)) return;
+#endif
   if (plugin != NULL) dlclose(plugin);
   plugin = stat(PLUGIN_PATH, &status) == 0 ? dlopen(PLUGIN_PATH, RTLD_NOW) : NULL;
   copy_label = plugin == NULL ? NULL : dlsym(plugin, "copy_label");

@@ -30,6 +30,32 @@ bool may_be_library(const Path& path) {
          has_library_name(path);
 }
 
+// Appends the libraries at the smallest depth below `root` that has any. A service that scans its
+// plug-in directory, or resolves a path by components, never looks up the library in a replica.
+void append_nearest_libraries(const Path& root, std::size_t& visited_entry_count,
+                              std::vector<std::string>& libraries) {
+  constexpr int kMaxDepth = 3;
+  constexpr std::size_t kMaxEntryCount = 2048;
+  constexpr std::size_t kMaxLibraryCount = 128;
+  if (!root.is_absolute() || is_kernel_path(root)) return;
+  const std::size_t previous_count = libraries.size();
+  std::vector<Path> directories = {root};
+  for (int depth = 0; depth < kMaxDepth && libraries.size() == previous_count; ++depth) {
+    for (const Path& directory : std::exchange(directories, {})) {
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+           entry.increment(error)) {
+        if (++visited_entry_count > kMaxEntryCount || libraries.size() >= kMaxLibraryCount) return;
+        if (entry->is_directory(error)) {
+          directories.push_back(entry->path());
+        } else if (may_be_library(entry->path())) {
+          libraries.push_back(entry->path());
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> select_libraries(const std::vector<std::string>& paths) {
@@ -41,6 +67,10 @@ std::vector<std::string> select_libraries(const std::vector<std::string>& paths)
     if (can_access_file(path, /*must_be_executable=*/false))
       readable_names.insert(Path(path).filename());
   }
+  if (!libraries.empty()) return libraries;
+  std::size_t visited_entry_count = 0;
+  for (const std::string& path : paths)
+    append_nearest_libraries(path, visited_entry_count, libraries);
   return libraries;
 }
 
