@@ -73,6 +73,21 @@ def test_hosts_that_have_not_loaded_a_plugin_get_its_filter_and_keep_it(create_c
     assert receiver.read_events("filter_retired") == []
 
 
+@pytest.mark.parametrize(
+    "condition",
+    ['glob(PLUGIN_PATH "*", 0, NULL, &matches) == 0', "realpath(PLUGIN_PATH, NULL)"],
+    ids=["glob", "realpath"],
+)
+def test_plugin_that_is_found_through_its_directory_gets_checks(create_cluster, service, condition):
+    service.plugin_path = service.plugin_path.parent / "enabled/label.so"
+    service.plugin_path.parent.mkdir()
+    service.install_program_with_plugin(PLUGIN_CONDITION=condition)
+    (host,) = service.start_cluster(create_cluster(1))
+    service.submit_alert(host)
+    label.wait_for_coverage(host)
+    assert label.send_variant(host) == "CLOSED"
+
+
 def test_bug_in_a_plugin_behind_symlinks_is_proved(create_cluster, service):
     (service.directory / "releases").mkdir()
     service.plugin_path.parent.rmdir()
@@ -317,11 +332,26 @@ def test_renamed_service_keeps_its_filter(host):
     assert [entry["service"] for entry in host.query("filter", "list")] == ["labeld"]
 
 
-def test_disablement_does_not_move_to_another_service_name(host):
-    host.run("filter", "disable", get_filter_id(host))
-    edit_config(host, '"label"', '"labeld"')
-    label.wait_for_coverage(host)
-    assert label.send_variant(host) == "CLOSED"
+def test_disablement_of_a_removed_service_disables_no_other(create_cluster, service):
+    service.install_program()
+    cluster = create_cluster(1)
+    (host,) = cluster
+    port = cluster.ports.reserve_ports()
+    host.add_service(
+        name="sibling",
+        listen=f"127.0.0.1:{port}",
+        command=[str(service.program_path), "{port}", str(service.password_path)],
+        framing="length-prefixed",
+    )
+    sibling_config = host.config_path.read_text()
+    service.start_cluster(cluster)
+    host.run("filter", "disable", service.submit_alert(host), "--service", "label")
+    host.config_path.write_text(sibling_config)
+    restart_agent(host)
+    host.wait_for_status(lambda status: status["services"][0]["demoted_filter_count"] == 0)
+    with label.open_connection(port) as connection:
+        variant = label.build_trigger(label.MARKER_ADDRESS)
+        assert label.exchange_request(connection, variant) == "CLOSED"
 
 
 @pytest.fixture
