@@ -6,10 +6,9 @@
 - **Cause:** A disablement was copied to whatever bug the old alert proved next, in a transaction of its own. An
   enablement changed one ID.
 - **Fix:** `BugLineage` derives the IDs of one bug from the alert log, and a decision is written for all of them. A
-  copy is saved with its filter, and needs evidence that the bug has only moved. The first version of that rule missed
-  a hardened rebuild, which changes both the function and the violation;
-  `test_report_follows_a_rollback_and_a_disablement` showed that.
-- **Limit:** If an update patches a disabled stack overflow and its alert runs on into an unknown one that the build
-  aborts, that one counts as the same bug.
+  copy is saved with its filter, and needs evidence that the bug has only moved.
+- **Open:** A rebuild with a stack protector changes both the function and the violation, so its filter is enforced
+  again. Treating that change as a move was tried and undone: it also disabled an unknown bug behind a patched one.
+  `test_disablement_follows_a_hardened_rebuild` is expected to fail.
 - **Test:** `test_last_decision_holds_across_updates_and_rollbacks`, `test_patch_of_a_disabled_bug_disables_no_other`,
   `test_patch_of_a_disabled_bug_does_not_disable_an_unknown_one`.

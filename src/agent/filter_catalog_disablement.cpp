@@ -108,13 +108,7 @@ bool FilterCatalog::is_moved_bug(const AlertId& alert_id, const Filter& filter) 
   const auto has_same_checks = [&](const ExecutionFilter& version) {
     return hash_relocatable_checks(version) == hash_relocatable_checks(filter.execution);
   };
-  // A stack protector changes only how an overwritten frame shows.
-  const auto has_frame_check = [](const ExecutionFilter& version) {
-    return std::ranges::count(version.checks, CheckKind::Frame, &ExecutionCheck::kind) > 0;
-  };
-  const bool is_hardened = source.bug.type != filter.type && has_frame_check(filter.execution) &&
-                           std::ranges::any_of(source.versions, has_frame_check);
-  return exact_alert_ids_.contains(alert_id) || is_hardened ||
+  return exact_alert_ids_.contains(alert_id) ||
          std::ranges::any_of(source.versions, has_same_checks);
 }
 
