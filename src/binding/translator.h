@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "binding/guesses.h"
 #include "binding/value_index.h"
 
 namespace tocsin::binding {
@@ -23,8 +22,7 @@ class Translator {
   // The replies to the connection's latest request, or its greetings.
   void add_replies(const Scope& scope, ByteView live_reply, ByteView replica_reply);
   // Returns std::nullopt if the request needs no change.
-  [[nodiscard]] std::optional<Bytes> translate_request(const Scope& scope, ByteView request,
-                                                       Guesses* guesses = nullptr);
+  [[nodiscard]] std::optional<Bytes> translate_request(const Scope& scope, ByteView request);
   // True, once, if the request repeats a token whose translation has been evicted. The session that
   // issued it must then run again.
   [[nodiscard]] bool take_evicted_tokens(ByteView request) {
@@ -54,8 +52,7 @@ class FragmentTranslator {
   // Returns the bytes to send for `fragment`, or std::nullopt if it shows that earlier bytes were
   // wrong. The stream must then start again, with the fragment as their `lookahead`.
   [[nodiscard]] std::optional<Bytes> translate_fragment(Translator& translator, const Scope& scope,
-                                                        ByteView fragment, ByteView lookahead = {},
-                                                        Guesses* guesses = nullptr);
+                                                        ByteView fragment, ByteView lookahead = {});
   // Call it when the live service replies. The next fragment then starts a request, unless it
   // completes a value: the reply may answer an earlier, pipelined request.
   void mark_reply() { has_reply_ = true; }

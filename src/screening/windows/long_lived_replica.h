@@ -48,8 +48,7 @@ class ReplicaConnection : public ClientConnection {
  public:
   static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
 
-  ReplicaConnection(LongLivedReplica& replica, std::size_t /*listener_index*/,
-                    const TlsParameters& /*tls*/)
+  ReplicaConnection(LongLivedReplica& replica, std::size_t /*listener_index*/)
       : ClientConnection(*replica.replica_, kMaxRetainedReplyBytes),
         token_(replica.connection_token_) {}
 

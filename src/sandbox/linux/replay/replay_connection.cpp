@@ -6,14 +6,12 @@
 namespace tocsin {
 
 ReplayConnection::ReplayConnection(const ReplayDescriptors& sockets, int socket, Endpoint server,
-                                   const PrivateListener& listener, Bytes preamble,
-                                   TlsParameters tls_parameters)
+                                   const PrivateListener& listener, Bytes preamble)
     : sockets_(sockets),
       socket_(socket),
       server_(std::move(server)),
       listener_(listener),
-      preamble_(std::move(preamble)),
-      tls_parameters_(std::move(tls_parameters)) {}
+      preamble_(std::move(preamble)) {}
 
 void ReplayConnection::send_message(ByteView message) {
   if (listener_.protocol == Protocol::Udp) {
@@ -26,7 +24,7 @@ void ReplayConnection::send_message(ByteView message) {
   }
   unsent_data_ += std::exchange(preamble_, {});
   if (listener_.uses_tls) {
-    if (!tls_) tls_ = tls::Stream::connect(tls::make_client_request(tls_parameters_, message));
+    if (!tls_) tls_ = tls::Stream::connect(tls::infer_client_request(message));
     tls_->write_plaintext(message);
   } else {
     unsent_data_ += message;
