@@ -9,7 +9,6 @@
 #include "config/private_paths.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "platform/clock.h"
-#include "sandbox/replay_conditions.h"
 #include "verifier/session_input.h"
 
 namespace tocsin {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "sandbox/replica_settings.h"
 
 namespace tocsin {
 
@@ -25,12 +26,12 @@ struct ReplayConditions {
   std::vector<Bytes> refused_stub_words;
 };
 
-// From a block that is reserved for documentation, so no access rule trusts it.
-inline constexpr const char* kRemoteClientAddress = "203.0.113.231";
-
 [[nodiscard]] inline bool contains_ignoring_case(ByteView text, ByteView word) {
-  const auto fold_case = [](unsigned char character) { return std::tolower(character); };
-  return !std::ranges::search(text, word, {}, fold_case, fold_case).empty();
+  const auto is_equal = [](unsigned char first, unsigned char second) {
+    return std::tolower(first) == std::tolower(second);
+  };
+  return !word.empty() &&
+         std::search(text.begin(), text.end(), word.begin(), word.end(), is_equal) != text.end();
 }
 
 }  // namespace tocsin

@@ -12,6 +12,9 @@
 
 namespace tocsin {
 
+// From a block that is reserved for documentation, so no access rule trusts it.
+inline constexpr const char* kRemoteClientAddress = "203.0.113.231";
+
 // A file or directory of which every replica gets a fresh, writable copy.
 struct SeedData {
   std::string source;       // Absolute path on the host.

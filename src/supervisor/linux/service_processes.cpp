@@ -117,7 +117,8 @@ bool ServiceProcesses::can_succeed_server(int process_id) const {
 int ServiceProcesses::find_successor() const {
   if (!watch_.is_listening()) return 0;
   std::vector<int> candidates = list_root_processes();
-  std::ranges::stable_partition(candidates, [this](int id) { return executed_ids_.contains(id); });
+  std::stable_partition(candidates.begin(), candidates.end(),
+                        [this](int id) { return executed_ids_.contains(id); });
   const auto successor = std::ranges::find_if(
       candidates, std::bind_front(&ServiceProcesses::can_succeed_server, this));
   return successor == candidates.end() ? 0 : *successor;
