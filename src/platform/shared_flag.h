@@ -9,7 +9,7 @@
 namespace tocsin {
 
 // A flag in shared memory, which other processes read without a system call. It starts set, and
-// only the object that created it can clear it.
+// only the object that created it can change it.
 class SharedFlag {
  public:
   [[nodiscard]] static Result<std::shared_ptr<SharedFlag>> create();
@@ -25,6 +25,7 @@ class SharedFlag {
   ~SharedFlag();
 
   [[nodiscard]] bool is_set() const { return value_->load() != 0; }
+  void set() { value_->store(1); }
   void clear() { value_->store(0); }
   [[nodiscard]] const std::shared_ptr<const FileDescriptor>& get_descriptor() const {
     return descriptor_;

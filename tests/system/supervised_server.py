@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 
@@ -28,12 +29,18 @@ def write_log(line):
 
 def save_and_exit():
     SYSTEMD.sd_notify(0, b"STOPPING=1")
+    if "close" in MODES:
+        listener.shutdown(socket.SHUT_RDWR)
     if "signal-group" in MODES:
         os.kill(0, signal.SIGHUP)
     time.sleep(0.3)
     while os.path.exists(f"{DIRECTORY}/hold"):
         time.sleep(0.01)
+    if "use-tmp" in MODES:
+        tempfile.NamedTemporaryFile(dir="/tmp").close()
     write_log("saved")
+    if "abort" in MODES:
+        os.abort()
     os._exit(0)
 
 
@@ -70,7 +77,10 @@ if "sigwait" in MODES:
 for number in SIGNALS:
     signal.signal(number, handle_signal)
 write_log("started")
-listener = socket.create_server(("127.0.0.1", int(PORT)))
+if "inherit" in MODES:
+    listener = socket.socket(fileno=0)
+else:
+    listener = socket.create_server(("127.0.0.1", int(PORT)))
 if "daemon" in MODES:
     ready_read, ready_write = os.pipe()
     if os.fork():

@@ -1,6 +1,7 @@
 """A unit behaves the same under systemd before and after `tocsin service adopt`."""
 
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,8 @@ from tests.system.systemd_host import create_systemd_host
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
 SERVER_COMMAND = "/usr/bin/python3 /opt/server.py 7000 /var/lib/store"
+EXEC_PREFIX = "/usr/bin/tocsin exec --service store --"
+EXEC_COMMAND = f"{EXEC_PREFIX} {SERVER_COMMAND}"
 UNIT_TEXT = """[Unit]
 StartLimitIntervalSec=0
 [Service]
@@ -108,6 +111,90 @@ def test_command_service_saves_after_a_crash_of_the_packaged_agent(host):
     host.run_shell("systemctl kill --kill-whom=main --signal=KILL tocsin")
     wait_until(lambda: read_log(host, "tocsin/store").count("started") == 2)
     assert read_log(host, "tocsin/store") == CLEAN_RESTART
+
+
+def test_command_service_keeps_tmp_after_a_crash_of_the_packaged_agent(host):
+    host.run_shell("install -d -o tocsin /var/lib/tocsin/store")
+    command = ["/usr/bin/python3", "/opt/server.py", "{port}", "/var/lib/tocsin/store", "use-tmp"]
+    host.add_service(name="store", listen="127.0.0.1:7000", command=command)
+    host.start_unit("tocsin")
+    host.wait_until_serving()
+    host.run_shell("systemctl kill --kill-whom=main --signal=KILL tocsin")
+    wait_until(lambda: read_log(host, "tocsin/store").count("started") == 2)
+    assert read_log(host, "tocsin/store") == CLEAN_RESTART
+
+
+def write_exec_unit(host, unit_settings, **settings):
+    host.add_service(
+        name="store", listen="127.0.0.1:7000", service_port=7000, user="www-data", **settings
+    )
+    host.write_file("/etc/systemd/system/store.service", f"{UNIT_TEXT}{unit_settings}\n")
+
+
+@pytest.mark.parametrize("kill_mode", ["control-group", "mixed"])
+@pytest.mark.parametrize("mode", ["abort", "close"])
+def test_unit_stop_by_sigint_is_final(host, mode, kill_mode):
+    settings = f"KillSignal=SIGINT\nKillMode={kill_mode}\nTimeoutStopSec=10\n"
+    write_exec_unit(host, f"{settings}ExecStart={EXEC_COMMAND} {mode}", stop_timeout="1ms")
+    host.start_unit("tocsin store")
+    wait_until(lambda: run_command(host, "ping"))
+    # The save lasts far longer than stop_timeout.
+    host.run_shell("cd /var/lib/store; touch hold; (sleep 1.5; rm hold) & systemctl stop store")
+    assert read_log(host) == ["started", "2", "saved"]
+
+
+def test_start_does_not_time_out_without_the_agent(host):
+    write_exec_unit(host, f"Type=notify\nTimeoutStartSec=3\nExecStart={EXEC_COMMAND}")
+    host.run_shell("systemctl daemon-reload; systemctl stop tocsin")
+    assert host.run_shell("timeout 4 systemctl start store", check=False).returncode == 124
+    host.start_unit("tocsin")
+    wait_until(lambda: "ActiveState=active" in read_state(host))
+
+
+def test_exec_in_a_start_script_does_not_repeat_a_broadcast(host):
+    number = int(signal.SIGRTMIN + 1)  # Unlike SIGTERM, two of these are never merged.
+    host.write_file("/opt/start.sh", f"trap : TERM {number}\n{EXEC_COMMAND} sigwait\n")
+    write_exec_unit(host, "ExecStart=/bin/sh /opt/start.sh")
+    host.start_unit("tocsin store")
+    wait_until(lambda: run_command(host, "ping"))
+    host.run_shell(f"systemctl kill --signal={number} store")
+    wait_until(lambda: len(read_log(host)) > 1)
+    host.run_shell("systemctl stop store")
+    assert read_log(host) == ["started", str(number), "15", "saved"]
+
+
+def test_job_of_another_user_does_not_delay_a_stop(host):
+    job = "setsid setpriv --reuid=nobody env --ignore-signal=TERM sleep 600"
+    host.write_file("/opt/start.sh", f"{job} &\nexec {SERVER_COMMAND}\n")
+    settings = "User=root\nKillMode=process\nTimeoutStopSec=20\n"
+    write_exec_unit(host, f"{settings}ExecStart={EXEC_PREFIX} /bin/sh /opt/start.sh")
+    host.start_unit("tocsin store")
+    wait_until(lambda: run_command(host, "ping"))
+    host.run_shell("systemctl stop store")
+    assert "Result=success" in read_state(host)
+    assert read_log(host) == CLEAN_RESTART[:3]
+
+
+def signal_store_without_agent(host):
+    host.write_file("/opt/store.conf", "old")
+    settings = f"ExecStart={EXEC_COMMAND} /opt/store.conf"
+    write_exec_unit(host, settings, exempt_networks=["127.0.0.0/8"])
+    host.start_unit("tocsin store")
+    wait_until(lambda: run_command(host, "ping"))
+    host.run_shell("systemctl stop tocsin; touch /opt/store.conf; systemctl reload store")
+    wait_until(lambda: len(read_log(host)) == 2)
+
+
+def test_signal_that_reloads_nothing_needs_no_agent(host):
+    signal_store_without_agent(host)
+    script = "timeout 1 bash -c 'exec 3<>/dev/tcp/127.0.0.1/7000; printf ping >&3; cat <&3'"
+    wait_until(lambda: host.run_shell(script, check=False).stdout)
+
+
+@pytest.mark.xfail(strict=False, reason="only the agent wakes a client that the guard has held")
+def test_client_that_arrives_with_such_a_signal_needs_no_agent(host):
+    signal_store_without_agent(host)
+    assert run_command(host, "ping")
 
 
 def test_adoption_starts_the_units_that_its_stop_has_ended(host):

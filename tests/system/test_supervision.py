@@ -2,6 +2,7 @@
 
 import os
 import resource
+import shutil
 import signal
 import socket
 import subprocess
@@ -134,6 +135,35 @@ def test_server_saves_after_its_wrapper_is_killed(service):
     os.kill(service.host.get_service_status()["pid"], signal.SIGKILL)
     service.wait_for_start(2)
     assert service.read_log() == CLEAN_RESTART
+
+
+@pytest.mark.parametrize("shell", ["dash", "bash"])
+@pytest.mark.parametrize("pipeline", ["", "| cat"])
+def test_server_saves_although_its_wrapper_defers_a_trap(service, shell, pipeline):
+    script = f"""exec {shell} -c 'trap : TERM; "$@" {pipeline}; exit' wrapper "$@" """
+    service.start_with_agent(script=script, stop_timeout="5s")
+    service.host.run("service", "restart", "store")
+    service.wait_for_start(2)
+    assert service.read_log() == CLEAN_RESTART
+
+
+def test_port_probe_does_not_limit_the_start_time(service):
+    probe = "import socket, sys; socket.create_server(('127.0.0.1', int(sys.argv[1]))).close()"
+    service.start_with_agent(script=f'"$1" -c "{probe}" "$3"; sleep 7; exec "$@"')
+    service.wait_for_start(1)
+    assert wait_until(lambda: service.run_command("ping"))
+
+
+def test_server_inherits_the_listener_from_a_launcher_with_another_name(service):
+    launcher_path = shutil.copy("/usr/bin/python3", service.directory / "launcher")
+    source = (
+        "import socket, subprocess, sys; subprocess.Popen(sys.argv[1:], start_new_session=True, "
+        "stdin=socket.create_server(('127.0.0.1', int(sys.argv[3]))))"
+    )
+    service.start_with_agent("inherit", script=f'exec {launcher_path} -c "{source}" "$@"')
+    wait_until(lambda: read_process_name(service.host.get_service_status()["pid"]) == "python3")
+    assert service.run_command("ping")
+    assert service.read_log() == ["started"]
 
 
 def test_daemon_outlives_a_launcher_that_gives_up(service):

@@ -20,7 +20,12 @@ class BuildFlag {
     if (flag_) std::exchange(flag_, nullptr)->clear();
   }
 
-  [[nodiscard]] bool is_set() const { return flag_ != nullptr; }
+  // Like clear, but set_build sets the same flag again for an unchanged build, without the agent.
+  void suspend() {
+    if (flag_) flag_->clear();
+  }
+
+  [[nodiscard]] bool has_flag() const { return flag_ != nullptr; }
   void clear_if_changed(const BuildId& build_id) {
     if (build_id != build_id_) clear();
   }
@@ -28,6 +33,7 @@ class BuildFlag {
   // Keeps the flag if build_id is unchanged. Returns null if no flag can be created.
   [[nodiscard]] std::shared_ptr<const SharedFlag> set_build(const BuildId& build_id) {
     if (std::exchange(build_id_, build_id) != build_id) clear();
+    if (flag_) flag_->set();
     if (!flag_) flag_ = SharedFlag::create().value_or(nullptr);
     return flag_;
   }

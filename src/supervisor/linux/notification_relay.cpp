@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "common/text.h"
+#include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace.h"
@@ -23,6 +24,7 @@ namespace {
 constexpr std::size_t kMaxMessageBytes = 4096;  // As in systemd.
 constexpr int kMaxBatchCount = 64;
 constexpr Duration kSendTimeout = std::chrono::seconds(30);
+constexpr Duration kExtensionInterval = std::chrono::seconds(1);
 
 struct Notification {
   std::string text;
@@ -111,6 +113,16 @@ void NotificationRelay::relay_messages(bool is_restarting) {
 }
 
 void NotificationRelay::notify_readiness() const { send_message("READY=1", {}); }
+
+void NotificationRelay::extend_start_timeout() {
+  if (get_extension_timeout() > Duration::zero()) return;
+  next_extension_time_ = get_current_time() + kExtensionInterval;
+  send_message("EXTEND_TIMEOUT_USEC=90000000", {});  // The default of TimeoutStartSec=.
+}
+
+Duration NotificationRelay::get_extension_timeout() const {
+  return manager_path_.empty() ? Duration::max() : next_extension_time_ - get_current_time();
+}
 
 void NotificationRelay::send_message(const std::string& text,
                                      const std::vector<FileDescriptor>& descriptors) const {

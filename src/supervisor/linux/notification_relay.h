@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "common/time.h"
 #include "platform/file_descriptor.h"
 
 namespace tocsin {
@@ -22,6 +23,9 @@ class NotificationRelay {
   // Call it before reaping tasks, while each sender can still be identified.
   void relay_messages(bool is_restarting);
   void notify_readiness() const;
+  // While this is called repeatedly, the unit's start does not time out.
+  void extend_start_timeout();
+  [[nodiscard]] Duration get_extension_timeout() const;
 
   // True once the manager has been told STOPPING=1, after which it expects the unit to end.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
@@ -34,6 +38,7 @@ class NotificationRelay {
   std::string path_;  // Empty if the service uses manager_path_.
   FileDescriptor socket_;
   bool has_announced_stop_ = false;
+  TimePoint next_extension_time_;
 };
 
 }  // namespace tocsin

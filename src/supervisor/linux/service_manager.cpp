@@ -7,9 +7,21 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "platform/linux/process/procfs.h"
+
 namespace tocsin {
 
 bool is_started_by_service_manager() { return std::getenv("INVOCATION_ID") != nullptr; }
+
+int find_service_manager_id() {
+  const char* const started_id = std::getenv("SYSTEMD_EXEC_PID");
+  for (int process_id = getppid(); started_id != nullptr && process_id > 1;) {
+    const int parent_id = read_status_number(process_id, "PPid");
+    if (std::to_string(process_id) == started_id && parent_id > 0) return parent_id;
+    process_id = parent_id;
+  }
+  return getppid();
+}
 
 std::vector<std::string> readdress_variables(std::vector<std::string> environment,
                                              int supervisor_id) {

@@ -7,6 +7,8 @@
 namespace tocsin {
 
 [[nodiscard]] bool is_started_by_service_manager();
+// The parent of the process that the manager started, which may be a start script.
+[[nodiscard]] int find_service_manager_id();
 
 // The manager addresses the watchdog and passed sockets to one process. Readdresses those that name
 // supervisor_id to the caller.

@@ -1,5 +1,7 @@
 #include "supervisor/linux/service_processes.h"
 
+#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,6 +21,12 @@ using namespace std::chrono_literals;
 constexpr Duration kCheckInterval = 200ms;
 // After a clean exit of the main process, the time in which another one may begin to listen.
 constexpr Duration kSuccessorTimeout = 2s;
+// A process that exits with 0 before its listener has passed this many checks only tested the port.
+constexpr int kMinServerCheckCount = 2;
+
+std::string read_command_name(int process_id) {
+  return read_file(fmt::format("/proc/{}/comm", process_id)).value_or("");
+}
 
 bool is_process(int task_id) { return read_status_number(task_id, "Tgid") == task_id; }
 
@@ -39,11 +47,12 @@ void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen
   // Workers may open further sockets on the port.
   if (server_id_ == 0 || !watch_.is_listening()) {
     server_id_ = process_id;
-    server_executable_ = read_task_link(process_id, "exe");
+    record_server_identity();
     has_server_crashed_ = false;
   }
   watch_.add_socket(socket);
   const bool is_first = !std::exchange(has_listened_, true);
+  if (is_first) outage_time_.reset();
   if (has_daemonised_ && !is_terminating_ && (is_first || main_id_ == 0)) {
     main_id_ = find_root_ancestor(server_id_);
     main_end_.reset();
@@ -64,6 +73,11 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
   if (is_server) {
     has_server_crashed_ = end.has_crashed;
     server_id_ = get_exit_status(event) == 0 && !is_terminating_ ? find_successor() : 0;
+    if (server_id_ == 0 && !is_main && get_exit_status(event) == 0 &&
+        passed_check_count_ < kMinServerCheckCount && !watch_.is_listening()) {
+      has_listened_ = false;
+      outage_time_ = get_current_time();
+    }
   }
   if (is_terminating_) {
     if (terminated_ids_.erase(event.task_id) != 0 || is_main) terminate_root_processes();
@@ -71,7 +85,15 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
     if (has_server_crashed_ && (is_server || !watch_.is_listening())) return end;
     handle_main_end(end, is_server || main_executable_ == server_executable_);
   }
+  if (is_server && server_id_ != 0 && !read_task_link(server_id_, "exe").empty())
+    record_server_identity();
   return std::nullopt;
+}
+
+void ServiceProcesses::record_server_identity() {
+  server_executable_ = read_task_link(server_id_, "exe");
+  server_name_ = read_command_name(server_id_);
+  server_session_id_ = getsid(server_id_);
 }
 
 void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
@@ -93,12 +115,20 @@ void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
   main_end_.reset();
 }
 
+bool ServiceProcesses::has_server_name(int process_id) const {
+  return Path(read_task_link(process_id, "exe")).filename() ==
+             Path(server_executable_).filename() ||
+         read_command_name(process_id) == server_name_;
+}
+
 // A background job or a session's process can inherit the listener without ever accepting on it.
 bool ServiceProcesses::can_succeed_server(int process_id) const {
   if (!is_process(process_id) || read_task_state(process_id) == 'Z') return false;
   const Path executable = read_task_link(process_id, "exe");
   if (executable.empty()) return true;  // It is not dumpable, so its descriptors are hidden too.
-  if (executable.filename() != Path(server_executable_).filename()) return false;
+  const bool is_other_program = !has_server_name(process_id);
+  // A launcher starts the server as a daemon.
+  if (is_other_program && getsid(process_id) == server_session_id_) return false;
   bool has_listener = false;
   bool has_connection = false;
   for (const int descriptor : list_task_descriptors(process_id)) {
@@ -108,6 +138,7 @@ bool ServiceProcesses::can_succeed_server(int process_id) const {
         is_listening_socket(socket.get()) || get_socket_protocol(socket.get()) == Protocol::Udp;
     (is_listener ? has_listener : has_connection) = true;
   }
+  if (is_other_program && has_connection) return false;
   return has_listener && (!has_connection || executed_ids_.contains(process_id) ||
                           getsid(process_id) != launch_session_id_);
 }
@@ -119,6 +150,8 @@ int ServiceProcesses::find_successor() const {
   std::vector<int> candidates = list_root_processes();
   std::stable_partition(candidates.begin(), candidates.end(),
                         [this](int id) { return executed_ids_.contains(id); });
+  std::stable_partition(candidates.begin(), candidates.end(),
+                        [this](int id) { return has_server_name(id); });
   const auto successor = std::ranges::find_if(
       candidates, std::bind_front(&ServiceProcesses::can_succeed_server, this));
   return successor == candidates.end() ? 0 : *successor;
@@ -152,6 +185,7 @@ void ServiceProcesses::forward_signal(const ReceivedSignal& signal) const {
 void ServiceProcesses::begin_termination(bool is_signalled) {
   is_signalled_ |= is_signalled;
   is_terminating_ = true;
+  if (server_id_ != 0) server_user_id_ = read_status_number(server_id_, "Uid");
   if (main_id_ == 0) terminate_root_processes();
 }
 
@@ -161,11 +195,56 @@ void ServiceProcesses::request_termination() {
 
 void ServiceProcesses::terminate_root_processes() {
   if (is_signalled_) return;
-  for (const int process_id : list_root_processes()) {
-    if (!terminated_ids_.insert(process_id).second) continue;
-    signal_process(process_id, SIGTERM);
-    signal_process(process_id, SIGCONT);
+  for (const int process_id : list_root_processes()) terminate_process(process_id);
+}
+
+void ServiceProcesses::terminate_process(int process_id) {
+  if (!terminated_ids_.insert(process_id).second) return;
+  signal_process(process_id, SIGTERM);
+  signal_process(process_id, SIGCONT);
+}
+
+int ServiceProcesses::find_server_branch(int process_id) const {
+  for (int child_id = server_id_; task_ids_.contains(child_id);) {
+    const int parent_id = read_status_number(child_id, "PPid");
+    if (parent_id == process_id) return child_id;
+    child_id = parent_id;
   }
+  return 0;
+}
+
+void ServiceProcesses::follow_wrapper(int task_id) {
+  if (!is_terminating_ || is_signalled_ || find_server_branch(task_id) == 0) return;
+  followed_wrapper_id_ = task_id;
+}
+
+void ServiceProcesses::observe_syscall_stop(int task_id, const Registers& registers) {
+  const std::uint64_t number = registers.orig_rax;
+  if (!is_following(task_id) || !is_syscall_entry(registers) || number == SYS_rt_sigreturn ||
+      number == SYS_rt_sigprocmask || number == SYS_rt_sigaction) {
+    return;
+  }
+  followed_wrapper_id_ = 0;
+  const int child_id = find_server_branch(task_id);
+  if (number != SYS_wait4 || (registers.rdx & WNOHANG) != 0 || child_id == 0 ||
+      read_status_number(task_id, "Threads") != 1) {
+    return;
+  }
+  // A later command is the foreground one, unless it continues a pipeline.
+  const auto is_later_command = [&](int id) {
+    return id > child_id && read_status_number(id, "PPid") == task_id && is_process(id) &&
+           !read_task_link(id, "fd/0").starts_with("pipe:");
+  };
+  if (std::ranges::none_of(task_ids_, is_later_command)) terminate_process(child_id);
+}
+
+bool ServiceProcesses::has_only_user_jobs() const {
+  return is_terminating_ && main_id_ == 0 && server_id_ == 0 && server_user_id_ &&
+         std::ranges::all_of(task_ids_, [this](int id) {
+           const int session_id = getsid(id);
+           return session_id != server_session_id_ && session_id != launch_session_id_ &&
+                  read_status_number(id, "Uid") != server_user_id_;
+         });
 }
 
 bool ServiceProcesses::is_repeated_termination(int process_id, bool is_from_supervisor) {
@@ -182,7 +261,11 @@ void ServiceProcesses::check_listener() {
   if (!has_listened_ || get_current_time() < next_check_time_) return;
   next_check_time_ = get_current_time() + kCheckInterval;
   failed_check_count_ = watch_.is_listening() ? 0 : std::min(failed_check_count_ + 1, 2);
-  if (failed_check_count_ == 0) outage_time_.reset();
+  if (failed_check_count_ == 0) {
+    outage_time_.reset();
+    passed_check_count_ = std::min(passed_check_count_ + 1, kMinServerCheckCount);
+    if (server_id_ != 0) server_session_id_ = getsid(server_id_);  // A daemon may call setsid late.
+  }
   if (failed_check_count_ == 2 && !outage_time_) outage_time_ = get_current_time();
 }
 

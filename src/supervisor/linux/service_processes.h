@@ -47,6 +47,13 @@ class ServiceProcesses {
   // Call when SIGTERM is about to be delivered. Returns true if it is the supervisor's, and the
   // process has had one from its parent.
   [[nodiscard]] bool is_repeated_termination(int process_id, bool is_from_supervisor);
+  // A shell defers its trap until its foreground command ends. So the syscalls of a server's
+  // wrapper are followed after SIGTERM: if it only resumes its wait, that command gets SIGTERM.
+  void follow_wrapper(int task_id);
+  [[nodiscard]] bool is_following(int task_id) const { return task_id == followed_wrapper_id_; }
+  void observe_syscall_stop(int task_id, const Registers& registers);
+  // True if a termination has left only processes of other users in other sessions.
+  [[nodiscard]] bool has_only_user_jobs() const;
 
   [[nodiscard]] int get_main_id() const { return main_id_; }
   [[nodiscard]] int get_server_id() const { return server_id_; }
@@ -55,6 +62,8 @@ class ServiceProcesses {
   }
   [[nodiscard]] bool is_root_process(int task_id) const;
   [[nodiscard]] bool is_terminating() const { return is_terminating_; }
+  // A start script's test of the port does not count once it has exited.
+  [[nodiscard]] bool has_listened() const { return has_listened_; }
   [[nodiscard]] bool has_daemonised() const { return has_daemonised_; }
   [[nodiscard]] const std::optional<ProcessEnd>& get_main_end() const { return main_end_; }
   // True if the main process has ended without a successor, and the others must be stopped.
@@ -64,12 +73,17 @@ class ServiceProcesses {
   [[nodiscard]] Duration get_poll_timeout() const;
 
  private:
+  void record_server_identity();
   void handle_main_end(const ProcessEnd& end, bool was_server);
   [[nodiscard]] int find_successor() const;
+  [[nodiscard]] bool has_server_name(int process_id) const;
+  // The child of process_id that is the server or its ancestor, or 0.
+  [[nodiscard]] int find_server_branch(int process_id) const;
   [[nodiscard]] bool can_succeed_server(int process_id) const;
   [[nodiscard]] int find_root_ancestor(int process_id) const;
   [[nodiscard]] std::vector<int> list_root_processes() const;
   void terminate_root_processes();
+  void terminate_process(int process_id);
 
   const std::set<int>& task_ids_;
   PrivatePort& port_;
@@ -80,6 +94,8 @@ class ServiceProcesses {
   int server_id_ = 0;  // Likewise.
   std::string main_executable_;
   std::string server_executable_;  // Empty until the service listens.
+  std::string server_name_;        // From /proc/PID/comm, which does not resolve symlinks.
+  int server_session_id_ = 0;
   int launch_session_id_ = 0;
   std::set<int> executed_ids_;  // The processes that have called execve since their fork.
   bool has_listened_ = false;
@@ -90,11 +106,14 @@ class ServiceProcesses {
   TimePoint termination_time_;          // With main_end_.
   bool is_terminating_ = false;
   bool is_signalled_ = false;
-  std::set<int> terminated_ids_;  // The supervisor has sent them SIGTERM.
-  std::set<int> receiver_ids_;    // They have received SIGTERM from anyone.
+  int followed_wrapper_id_ = 0;
+  std::optional<int> server_user_id_;  // At begin_termination.
+  std::set<int> terminated_ids_;       // The supervisor has sent them SIGTERM.
+  std::set<int> receiver_ids_;         // They have received SIGTERM from anyone.
 
   TimePoint next_check_time_;
   int failed_check_count_ = 0;
+  int passed_check_count_ = 0;  // At most kMinServerCheckCount.
   std::optional<TimePoint> outage_time_;
 };
 

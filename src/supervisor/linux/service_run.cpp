@@ -216,6 +216,7 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
   const bool should_stop = is_tracing_syscalls() || crash_monitor_.is_following(event.task_id) ||
                            timeout_keeper_.is_following(event.task_id) ||
                            transfer_keeper_.is_following(event.task_id) ||
+                           processes_.is_following(event.task_id) ||
                            (packet_info_ && packet_info_->is_following(event.task_id));
   resume_transparently(resumed_event,
                        should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
@@ -282,6 +283,7 @@ bool ServiceRun::handle_signal(const TaskEvent& event) {
           read_signal_sender(event.task_id) == (is_isolated_ ? 0 : getpid()))) {
     return false;
   }
+  if (event.value == SIGTERM) processes_.follow_wrapper(event.task_id);
   if (is_fatal_signal(event.task_id, event.value)) handle_fatal_stop(event.task_id);
   return !is_ready_ || !can_request_reload(event.value) || handle_reload_signal(event);
 }
@@ -296,7 +298,7 @@ bool ServiceRun::handle_reload_signal(const TaskEvent& event) {
   const bool is_request =
       processes_.is_main_or_server(process_id) && has_signal_handler(event.task_id, event.value);
   if (is_request && !processes_.is_terminating() && recorder_.has_outdated_build_file()) {
-    build_flag_.clear();
+    build_flag_.suspend();
     build_report_time_ = get_current_time() + 2 * ReloadDelay::kDrainTime;
     if (reload_delay_.defer_signal(process_id, event.value)) return false;
   }
@@ -418,6 +420,7 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
 
 void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   crash_monitor_.observe_syscall_stop(task_id, registers);
+  processes_.observe_syscall_stop(task_id, registers);
   if (packet_info_) packet_info_->observe_syscall_stop(task_id, registers);
   if (!is_tracing_syscalls()) return;
   ++syscall_stop_count_;
@@ -436,7 +439,7 @@ void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
 }
 
 void ServiceRun::schedule_build_report() {
-  if (build_flag_.is_set())
+  if (build_flag_.has_flag())
     build_flag_.clear_if_changed(hasher_.compute_build_id(recorder_.get_spec()));
   build_report_time_ = get_current_time() + kBuildReportDelay;
 }

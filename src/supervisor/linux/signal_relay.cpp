@@ -9,6 +9,7 @@
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/local_socket.h"
+#include "supervisor/linux/service_manager.h"
 
 namespace tocsin {
 namespace {
@@ -54,6 +55,11 @@ bool has_finished_broadcast(int manager_id, Duration elapsed_time) {
   return state == 'S' || elapsed_time >= (state == 'X' ? kAssumedBroadcastTime : kMaxBroadcastTime);
 }
 
+// Pending signals are read in the order of their numbers.
+bool is_stop_sequence(int first_signal, int second_signal) {
+  return first_signal == SIGCONT ? second_signal > SIGCONT : second_signal == SIGCONT;
+}
+
 // The supervisor causes these itself, by its writes and its children.
 bool is_own_signal(const signalfd_siginfo& info) {
   return static_cast<int>(info.ssi_pid) == getpid() ||
@@ -82,7 +88,7 @@ SignalRelay::~SignalRelay() {
 void SignalRelay::start_witness() {
   auto sockets = create_socket_pair();
   if (!sockets || !set_socket_timeout(sockets->first.get(), kWitnessTimeout)) return;
-  manager_id_ = getppid();
+  manager_id_ = find_service_manager_id();
   set_dumpable(false);  // The service must not be able to use the witness, which is not traced.
   if (fork() == 0) {
     if (fork() == 0) run_witness(sockets->second.get(), manager_id_);
@@ -122,6 +128,9 @@ std::optional<ReceivedSignal> SignalRelay::take_signal() {
     const bool has_finished = has_finished_broadcast(manager_id_, get_current_time() - time);
     signal.is_broadcast = take_witnessed_signal(signal.number);
     if (!signal.is_broadcast && !has_finished) return std::nullopt;
+    const auto previous = std::exchange(previous_manager_signal_, waiting_signals_.front());
+    signal.is_unit_stop = previous && time - previous->time < kMaxBroadcastTime &&
+                          is_stop_sequence(previous->signal.number, signal.number);
   }
   waiting_signals_.pop_front();
   return signal;

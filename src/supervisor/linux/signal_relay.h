@@ -14,6 +14,9 @@ struct ReceivedSignal {
   std::optional<sigval> value;  // From sigqueue.
   // The service manager sent it to the whole control group, so the service has it already.
   bool is_broadcast = false;
+  // It completes the pair of KillSignal= and SIGCONT with which the manager stops a unit; see
+  // systemd.kill(5). `systemctl kill` sends no SIGCONT.
+  bool is_unit_stop = false;
 };
 
 // Receives every catchable signal that is meant for the service. Create at most one, before the
@@ -53,6 +56,7 @@ class SignalRelay {
   FileDescriptor witness_socket_;
   int manager_id_ = 0;
   std::deque<WaitingSignal> waiting_signals_;
+  std::optional<WaitingSignal> previous_manager_signal_;
 };
 
 // For a child that is about to call execve: undoes what SignalRelay did to the signal mask and the

@@ -21,6 +21,8 @@ constexpr Duration kMinLaunchInterval = 10ms;
 constexpr Duration kMaxLaunchInterval = 2s;
 // The time in which a wrapper may start its server again, before the supervisor does.
 constexpr Duration kMaxServerAbsence = 5s;
+// From the end of a stopped server to SIGKILL for its users' jobs, if the manager would not wait.
+constexpr Duration kUserJobTimeout = 3s;
 const ServiceEnd kRequestedRestart{"the agent restarted the service", 0, true, true};
 
 // Linux takes ephemeral ports from 32768..60999 by default, and operators rarely configure ports
@@ -51,12 +53,14 @@ class Supervisor {
                        link_.get_socket_path().native());
     }
     while (!result_) {
+      if (!settings_) notifications_.extend_start_timeout();
       std::array<pollfd, 3> entries = {link_.get_poll_entry(),
                                        {signals_.get_descriptor(), POLLIN, 0},
                                        {notifications_.get_descriptor(), POLLIN, 0}};
-      poll_descriptors(entries,
-                       std::min({link_.get_poll_timeout(), get_service_timeout(),
-                                 orphans_.get_poll_timeout(), signals_.get_poll_timeout()}));
+      poll_descriptors(entries, std::min({link_.get_poll_timeout(), get_service_timeout(),
+                                          orphans_.get_poll_timeout(), signals_.get_poll_timeout(),
+                                          settings_ ? Duration::max()
+                                                    : notifications_.get_extension_timeout()}));
       orphans_.close_expired_connections();
       if (entries[1].revents != 0) signals_.receive_signals();
       while (const auto signal = signals_.take_signal()) handle_signal(*signal);
@@ -79,6 +83,9 @@ class Supervisor {
 
  private:
   [[nodiscard]] bool is_spawned() const { return exec_command_.empty(); }
+  [[nodiscard]] bool has_service_manager() const {
+    return !is_spawned() && is_started_by_service_manager();
+  }
 
   [[nodiscard]] bool is_waiting_for_predecessor() const {
     return settings_->has_stopping_predecessor && launch_time_ == TimePoint();
@@ -112,6 +119,9 @@ class Supervisor {
       print_diagnostic(fmt::format("tocsin-supervisor: killing service={} after stop_timeout={}ms",
                                    settings_->name, to_milliseconds(settings_->stop_timeout)));
       handle_end(is_restarting_ ? kRequestedRestart : run_->get_main_end());
+    } else if (is_main_only_stop_ && run_->get_processes().has_only_user_jobs()) {
+      if (!user_job_deadline_) user_job_deadline_ = get_current_time() + kUserJobTimeout;
+      if (get_current_time() >= *user_job_deadline_) handle_end(run_->get_main_end());
     }
   }
 
@@ -126,21 +136,25 @@ class Supervisor {
       return stop_service();
     }
     const std::optional<TimePoint> outage_time = processes.get_outage_time();
-    if (!outage_time || processes.is_terminating()) return;
+    if (!outage_time || processes.is_terminating() || !processes.has_listened()) return;
     // A server that has closed its listener may be in a stop procedure of its own.
     const bool has_server = processes.get_server_id() != 0;
+    // ExecStop= is invisible here, and the unit may allow it far more than stop_timeout.
+    if (notifications_.has_announced_stop() || (has_server && has_service_manager())) return;
     if (get_current_time() - *outage_time <
         (has_server ? settings_->stop_timeout : kMaxServerAbsence))
       return;
     is_restarting_ = true;
     if (is_spawned() || !has_server) return stop_service();
-    run_->request_termination();  // Its unit may allow it far more than stop_timeout.
+    run_->request_termination();  // Its caller may allow it far more than stop_timeout.
   }
 
   void handle_signal(const ReceivedSignal& signal) {
     const bool is_interrupt = signal.number == SIGINT || signal.number == SIGQUIT;
-    // A service may survive those two, so only SIGTERM is final for `tocsin exec`.
-    if (signal.number == SIGTERM || (is_interrupt && (is_spawned() || !run_))) {
+    // A service may survive those two, so alone they are not final for `tocsin exec`.
+    const bool is_final = signal.number == SIGTERM || signal.is_unit_stop;
+    if (signal.is_unit_stop) is_main_only_stop_ = !signal.is_broadcast;
+    if (is_final || (is_interrupt && (is_spawned() || !run_))) {
       is_stopping_ = true;
       if (!run_) result_ = 0;
     }
@@ -149,10 +163,11 @@ class Supervisor {
     if (is_interrupt && signal.is_broadcast) broadcast_stop_time_ = get_current_time();
     forwarded_signals_.insert(signal.number);
     // After a requested restart the service has had its SIGTERM.
-    if (signal.number != SIGTERM || !std::exchange(is_restarting_, false))
-      run_->forward_signal(signal);
+    if (signal.number != SIGTERM || !is_restarting_) run_->forward_signal(signal);
+    if (!is_final) return;
+    is_restarting_ = false;
     // The service manager has its own timeout.
-    if (signal.number == SIGTERM) run_->begin_termination(signal.is_broadcast);
+    run_->begin_termination(signal.is_broadcast);
   }
 
   void stop_service() {
@@ -312,7 +327,7 @@ class Supervisor {
 
   AgentLink link_;
   const std::vector<std::string> exec_command_;
-  SignalRelay signals_{!is_spawned() && is_started_by_service_manager()};
+  SignalRelay signals_{has_service_manager()};
   NotificationRelay notifications_{!is_spawned()};
 
   std::optional<SupervisorSettings> settings_;
@@ -333,6 +348,8 @@ class Supervisor {
   Duration launch_interval_{};
   std::optional<TimePoint> kill_time_;  // Set once the service has been asked to stop.
   std::optional<TimePoint> broadcast_stop_time_;
+  std::optional<TimePoint> user_job_deadline_;
+  bool is_main_only_stop_ = false;   // KillMode=process or mixed.
   std::set<int> forwarded_signals_;  // During this run.
   bool has_notified_readiness_ = false;
   bool is_restarting_ = false;

@@ -1,0 +1,17 @@
+# User job delays ssh restart
+
+Found by an independent model tester at fde8cb0.
+
+With the openssh example, one user's background script with a clean-up trap makes `systemctl restart
+ssh` a 94 s outage (under 2 s without Tocsin).
+
+Cause: src/supervisor/linux/supervisor.cpp:154: after SIGTERM the supervisor waits for every process
+without a limit, also when the main process has ended and KillMode=process would not wait.
+service_processes.cpp:161 does not signal the script's child.
+
+In 0.4.0: Yes.
+
+Fix: If systemd signalled only the main process, other users' processes in other sessions get
+SIGKILL 3 s after the rest has ended.
+
+Test: `test_job_of_another_user_does_not_delay_a_stop`.
