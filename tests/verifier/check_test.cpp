@@ -74,9 +74,10 @@ TEST_P(FreightCheck, refutes_plain_crash_under_every_type) {
   EXPECT_TRUE(has_verdict(fixture.classify_session(alert.messages).check, Verdict::Refuted));
 }
 
-TEST_P(FreightCheck, refutes_input_that_hangs) {
-  EXPECT_TRUE(has_verdict(fixture.check_alert(make_forged_alert(freight::build_hang_request())),
-                          Verdict::Refuted));
+TEST_P(FreightCheck, reports_the_replica_limit_for_input_that_hangs) {
+  const CheckResult result = fixture.check_alert(make_forged_alert(freight::build_hang_request()));
+  EXPECT_TRUE(has_verdict(result, Verdict::Inconclusive));
+  EXPECT_TRUE(result.has_reached_replica_limit);
 }
 
 TEST_P(FreightCheck, accepts_wrong_location_or_type_only_from_another_build) {
