@@ -71,13 +71,14 @@ class Challenger {
   Result<bool> run_plan(ChallengePlan plan) {
     // Code must first be shown to run natively, whether or not the marker has room for random bits.
     bool needs_marker = candidate_.bug.type == ViolationType::CodeExecution;
+    // So must a one-byte name be shown to accept a slash, before that byte becomes random.
+    bool needs_slash = candidate_.needs_absolute_path && candidate_.challenged_indices.size() == 1;
     std::size_t remaining_miss_count = plan.is_traced ? kMaxTracedMissCount : 0;
     for (double bit_count = 0; bit_count < kRequiredRandomBitCount;) {
       const std::optional<Challenge> challenge = make_challenge(plan);
       if (!challenge) return false;
-      if (challenge->random_bit_count < kMinRandomBitCount && !(needs_marker && plan.is_traced)) {
-        return false;
-      }
+      const bool may_be_constant = needs_slash || (needs_marker && plan.is_traced);
+      if (challenge->random_bit_count < kMinRandomBitCount && !may_be_constant) return false;
       --remaining_run_count_;
       const bool use_tracer = plan.is_traced && !needs_marker && requires_tracer(*challenge);
       TOCSIN_ASSIGN_OR_RETURN(
@@ -89,8 +90,18 @@ class Challenger {
       bit_count += challenge->random_bit_count;
       remaining_miss_count = kMaxTracedMissCount;
       if (plan.is_traced && std::exchange(needs_marker, false)) plan.alphabets[0].set();
+      if (std::exchange(needs_slash, false)) randomize_inserted_slashes(plan);
     }
     return true;
+  }
+
+  void randomize_inserted_slashes(ChallengePlan& plan) const {
+    for (std::size_t index = 0; index < plan.alphabets.size(); ++index) {
+      SinkAlphabet& alphabet = plan.alphabets[index];
+      if (!alphabet.test('/') || candidate_.sink[index].value == '/') continue;
+      alphabet.reset();
+      for (std::size_t letter = 'a'; letter <= 'z'; ++letter) alphabet.set(letter);
+    }
   }
 
   std::optional<Challenge> make_challenge(const ChallengePlan& plan) {

@@ -1,0 +1,7 @@
+# Replicas granted more than the live service
+
+- **Found by** independent model testers at a488f1a.
+- **Symptom.** A session that was refused for its password, address or file permissions gave every host a filter, with stock PostgreSQL too.
+- **Cause.** Replicas skip or replace logins, see 127.0.0.1 and only emulate `setuid`.
+- **Fix.** `proof_assumptions.cpp` repeats or rejects the proof of a client-named program, and an origin drops a session that the live service refused. The PostgreSQL seed has no privileged login role.
+- **Test.** The original reproductions pass; the project has no regression test yet.

@@ -1,0 +1,7 @@
+# Two injections behind one helper were one bug
+
+- **Found by** independent model testers at a488f1a.
+- **Symptom.** The second bug was never flooded.
+- **Cause.** The identity was only the call site in the helper.
+- **Fix.** It includes the calling function.
+- **Test.** The original reproductions pass; the project has no regression test yet.
