@@ -324,6 +324,8 @@ def check_status(history: History) -> Iterator[Check]:
                 yield Check(rule, service["filter_count"] == bug_count, entry, (key, bug_count))
     for entry in history["healthy"]:
         yield Check("a healthy host has no warning", not entry["warnings"], entry, entry)
+        rule = "status warns exactly while a bug has no execution filter"
+        yield Check(rule, entry["has_coverage_warning"] != entry["is_covered"], entry, entry)
     for entry in history["unprotected"]:
         is_shown = entry["has_restarted"] and any("service=" in text for text in entry["warnings"])
         yield Check(f"status warns after {entry['case']}", is_shown, entry, entry)

@@ -15,20 +15,36 @@ from tests.promises.checker import CRASH_SECONDS
 from tests.promises.clients import run_session
 from tests.promises.fleet import RecordedHost
 from tests.promises.plan import Plan
-from tests.promises.record import Recorder
+from tests.promises.record import Entry, Recorder
 from tests.promises.replica_state import SERVICE, start_witness_host
 from toys.traffic import Session
 
 WARNING_TIMEOUT_SECONDS = 20.0
+# The witness toy has no call frame information, so status must say this once it has a filter.
+COVERAGE_WARNING = "has a bug that no execution filter covers"
+
+
+def list_other_warnings(status: Entry) -> list[str]:
+    return [text for text in status["warnings"] if COVERAGE_WARNING not in text]
+
+
+def record_health(host: RecordedHost, recorder: Recorder) -> None:
+    status = host.get_status()
+    recorder.write_entry(
+        "healthy",
+        warnings=list_other_warnings(status),
+        has_coverage_warning=any(COVERAGE_WARNING in text for text in status["warnings"]),
+        is_covered=status["filter_count"] == status["services"][0]["covered_filter_count"],
+    )
 
 
 def record_warnings(host: RecordedHost, recorder: Recorder, case: str, old_pid: int) -> None:
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: host.get_service_status()["pid"] != old_pid, WARNING_TIMEOUT_SECONDS)
         host.wait_until_serving()  # A stopped service has a warning of its own.
-        wait_until(lambda: host.get_status()["warnings"], WARNING_TIMEOUT_SECONDS)
+        wait_until(lambda: list_other_warnings(host.get_status()), WARNING_TIMEOUT_SECONDS)
     has_restarted = host.get_service_status()["pid"] != old_pid
-    warnings = host.get_status()["warnings"]
+    warnings = list_other_warnings(host.get_status())
     recorder.write_entry("unprotected", case=case, has_restarted=has_restarted, warnings=warnings)
 
 
@@ -38,7 +54,7 @@ async def record_cases(host: RecordedHost, recorder: Recorder) -> None:
     def build_trigger(prefix: bytes) -> Session:
         return witness.build_session([prefix + witness.build_trigger_payload(generator, 0)], "")
 
-    recorder.write_entry("healthy", warnings=host.get_status()["warnings"])
+    record_health(host, recorder)
     pid = host.get_service_status()["pid"]
     with create_resources(host, SERVICE) as prefixes:
         await run_session(host.port, build_trigger(prefixes["service_data"]))
@@ -49,7 +65,7 @@ async def record_cases(host: RecordedHost, recorder: Recorder) -> None:
     await run_session(host.port, build_trigger(b""))
     host.wait_for_filter_count()
     host.wait_for_status(lambda status: status["serving"] and status["services"][0]["pid"] != pid)
-    recorder.write_entry("healthy", warnings=host.get_status()["warnings"])
+    record_health(host, recorder)
     pid = host.get_service_status()["pid"]
     with create_resources(host, SERVICE) as prefixes:
         # The control marks the client as an attacker, whose input never skips screening.

@@ -55,8 +55,10 @@ def test_configuration_key_nesting(tmp_path, dot_count, expected_error):
     ],
 )
 def test_roster_size(tmp_path, host_count, site_count, name_bytes, expected_error):
+    # No key of small order starts with the byte 2.
     rows = (
-        f"{index:0{name_bytes}},site-{index % site_count},{LOOPBACK_ADDRESS + index},{index:064x}\n"
+        f"{index:0{name_bytes}},site-{index % site_count},{LOOPBACK_ADDRESS + index},"
+        f"02{index:062x}\n"
         for index in range(1, host_count + 1)
     )
     inventory_path, roster_path, key_path = (tmp_path / name for name in ("csv", "json", "key"))
