@@ -8,6 +8,7 @@
 #include "sandbox/linux/corruption/write_watcher.h"
 #include "sandbox/linux/replay/input_feeder.h"
 #include "sandbox/linux/replay/violation_monitor.h"
+#include "sandbox/stall_meter.h"
 
 namespace tocsin {
 namespace {
@@ -249,14 +250,11 @@ class Replay final : public InputSource {
   }
 
   bool is_stalled() {
-    if (!options_.stall_limit || used_cpu_time_ < cpu_time_at_progress_ + limit_check_interval_)
-      return false;
+    if (!options_.stall_limit || !stall_meter_.needs_sample(used_cpu_time_)) return false;
     std::uint64_t progress = feeder_.get_sent_message_count();
     for (const int process_id : tasks_.get_process_ids())
       progress += read_page_fault_count(process_id);
-    if (std::exchange(progress_count_, progress) != progress)
-      cpu_time_at_progress_ = used_cpu_time_;
-    return used_cpu_time_ - cpu_time_at_progress_ > *options_.stall_limit;
+    return stall_meter_.add_sample(used_cpu_time_, progress);
   }
 
   [[nodiscard]] std::optional<ReplayOutcome> check_time_limits(TimePoint current_time) const {
@@ -313,11 +311,10 @@ class Replay final : public InputSource {
 
   const TimePoint start_time_ = get_current_time();
   TimePoint last_activity_time_ = start_time_;
+  StallMeter stall_meter_{options_.stall_limit.value_or(Duration::max())};
   const Duration limit_check_interval_ =
-      std::min(kLimitCheckInterval, options_.stall_limit.value_or(Duration::max()) / 3);
+      std::min(kLimitCheckInterval, stall_meter_.get_sample_interval());
   TimePoint next_limit_check_time_ = start_time_ + limit_check_interval_;
-  std::uint64_t progress_count_ = 0;
-  Duration cpu_time_at_progress_{};
   std::map<int, Duration> cpu_time_by_process_ = sample_cpu_times();
   Duration next_memory_check_cpu_time_ = kMemoryCheckCpuInterval;
   std::uint64_t resident_bytes_ = 0;
