@@ -10,9 +10,10 @@ namespace {
 
 using std::string_view;
 
-// Any program can put files into these directories or below them.
-constexpr std::array<string_view, 8> kSessionVariables = {
-    "HOME", "OLDPWD", "PWD", "TEMP", "TMP", "TMPDIR", "USERPROFILE", "XDG_RUNTIME_DIR"};
+// Every process has these. Any program can put files into the first kind, or below the second.
+constexpr std::array<string_view, 4> kTemporaryVariables = {"TEMP", "TMP", "TMPDIR",
+                                                            "XDG_RUNTIME_DIR"};
+constexpr std::array<string_view, 4> kUserVariables = {"HOME", "OLDPWD", "PWD", "USERPROFILE"};
 
 bool is_name_character(char character) {
   return is_alphanumeric(character) || string_view("_-.+").find(character) != string_view::npos;
@@ -52,16 +53,41 @@ string_view get_variable_name(string_view text) {
   return is_variable ? name : string_view();
 }
 
-bool can_configure_directory(ConstantSections sections, const ConstantSection& section) {
-  const string_view name = get_variable_name(section.text);
-  if (name.empty()) return true;
-  if (std::ranges::count(kSessionVariables, name) != 0) return false;
+bool is_session_variable(string_view name) {
+  return std::ranges::count(kTemporaryVariables, name) != 0 ||
+         std::ranges::count(kUserVariables, name) != 0;
+}
+
+bool is_variable_named(ConstantSections sections, string_view variable) {
+  const string_view name = get_variable_name(variable);
   // Some programs compose the names of their variables, as from "APP_" and a key.
   const string_view family = name.substr(0, name.find('_') + 1);
   return std::ranges::any_of(sections, [&](const ConstantSection& other) {
-    return &other != &section &&
+    return other.text != variable &&
            (contains_word({&other, 1}, name) || contains_word({&other, 1}, family));
   });
+}
+
+bool can_configure_directory(ConstantSections sections, const ConstantSection& section) {
+  return !is_session_variable(get_variable_name(section.text)) &&
+         !is_unused_variable(sections, section.text);
+}
+
+// Returns the variable among `names` whose value is `directory`, or null.
+const ConstantSection* find_directory_variable(ConstantSections sections,
+                                               std::span<const string_view> names,
+                                               string_view directory) {
+  const auto trim_separators = [](string_view path) {
+    while (!path.empty() && is_path_separator(path.back())) path.remove_suffix(1);
+    return path;
+  };
+  for (const ConstantSection& section : sections) {
+    const string_view name = get_variable_name(section.text);
+    if (std::ranges::count(names, name) != 0 &&
+        trim_separators(section.text.substr(name.size() + 1)) == trim_separators(directory))
+      return &section;
+  }
+  return nullptr;
 }
 
 // Whether a path or name starts with `start`, and accepts_rest holds for the text that follows.
@@ -84,7 +110,13 @@ bool contains_path_start(ConstantSections sections, string_view start, Predicate
 bool is_alphanumeric(char character) { return std::isalnum(static_cast<unsigned char>(character)); }
 
 bool is_path_separator(char character) {
-  return character == '/' || character == std::filesystem::path::preferred_separator;
+  constexpr std::array<char, 2> kSeparators = {'/', std::filesystem::path::preferred_separator};
+  return std::ranges::count(kSeparators, character) != 0;
+}
+
+bool is_unused_variable(ConstantSections sections, string_view text) {
+  const string_view name = get_variable_name(text);
+  return !name.empty() && !is_session_variable(name) && !is_variable_named(sections, text);
 }
 
 bool contains_word(ConstantSections sections, string_view word) {
@@ -115,6 +147,19 @@ bool contains_prefix(ConstantSections sections, string_view prefix) {
          (is_path_separator(prefix.back()) && directory.size() > 1 &&
           std::ranges::any_of(directory, is_alphanumeric) &&
           contains_path_start(sections, directory, is_path_end));
+}
+
+bool contains_directory(ConstantSections sections, string_view directory) {
+  if (find_directory_variable(sections, kTemporaryVariables, directory) != nullptr) return false;
+  for (const string_view& name : kUserVariables) {
+    const ConstantSection* const variable =
+        find_directory_variable(sections, {&name, 1}, directory);
+    if (variable != nullptr && is_variable_named(sections, variable->text)) return true;
+  }
+  return contains_path_start(sections, directory, [](string_view rest) {
+    const auto end = std::ranges::find_if_not(rest, is_name_character) - rest.begin();
+    return end != 0 && (rest.substr(end).empty() || is_path_delimiter(rest[end]));
+  });
 }
 
 std::vector<string_view> list_format_strings(ConstantSections sections) {

@@ -28,6 +28,15 @@ using ConstantSections = std::span<const ConstantSection>;
 // every process has, such as HOME.
 [[nodiscard]] bool contains_prefix(ConstantSections sections, std::string_view prefix);
 
+// Whether the service can compute `directory`, which ends with a separator: it holds a file whose
+// path is a constant, or a variable such as HOME has it and the service names that variable. A
+// directory for temporary files is none.
+[[nodiscard]] bool contains_directory(ConstantSections sections, std::string_view directory);
+
+// Whether `text` is an environment variable that the service does not name, and that not every
+// process has.
+[[nodiscard]] bool is_unused_variable(ConstantSections sections, std::string_view text);
+
 // Returns the NUL-terminated strings that contain '%'.
 [[nodiscard]] std::vector<std::string_view> list_format_strings(ConstantSections sections);
 

@@ -72,6 +72,9 @@ class ServiceText {
   [[nodiscard]] bool has_prefix(string_view prefix) const {
     return contains_prefix(constants_.sections, prefix);
   }
+  [[nodiscard]] bool has_directory(string_view directory) const {
+    return contains_directory(constants_.sections, directory);
+  }
   [[nodiscard]] string_view get_working_directory() const { return constants_.working_directory; }
 
   bool has_data_word(string_view word) {
@@ -190,10 +193,23 @@ bool is_own_prefix(const SourceText& name, std::size_t end, ServiceText& text) {
   };
   if (is_own_from(0)) return true;
   // A directory that the service merely knows, such as HOME, needs a component of its own below it.
-  const std::size_t index = prefix.find_last_of(kSeparators, end - 2);
-  return index != string_view::npos && index > 1 &&
-         std::ranges::any_of(prefix.substr(index), is_alphanumeric) &&
-         (is_own_from(index) || is_own_from(index + 1)) && text.has_word(prefix.substr(0, index));
+  for (std::size_t index = 2; (index = prefix.find_first_of(kSeparators, index)) < end - 1;
+       ++index) {
+    if (!text.has_word(prefix.substr(0, index))) break;
+    if (std::ranges::any_of(prefix.substr(index), is_alphanumeric) &&
+        (is_own_from(index) || is_own_from(index + 1)))
+      return true;
+  }
+  return false;
+}
+
+// Whether the program lies next to the executable or the configuration, or in HOME.
+bool is_in_own_directory(string_view path, ServiceText& text, const CallPolicy& policy) {
+  const std::size_t end = path.find_last_of(kSeparators) + 1;
+  const string_view directory = path.substr(0, end);
+  return end > 1 && is_confining_prefix(path, end, text.get_working_directory(), policy) &&
+         (text.has_directory(directory) ||
+          text.has_directory(normalize_prefix(directory, text.get_working_directory())));
 }
 
 // A name is the service's own if its file name is, or a prefix that confines it, as "report-" does.
@@ -215,7 +231,7 @@ bool is_named_by_service(const SourceText& name, ServiceText& text, const CallPo
   const std::size_t number_index = path.find_last_not_of("0123456789") + 1;
   return (number_index > file_name_index + 1 &&
           is_literal_range(name, file_name_index, number_index, text)) ||
-         text.has_data_word(path);
+         is_in_own_directory(path, text, policy) || text.has_data_word(path);
 }
 
 // Returns the first offset of each program name that remains if the bytes at `offsets` are letters.

@@ -104,6 +104,26 @@ def test_program_from_a_file_in_etc_still_runs(start_toy):
     assert run_session(host.port, b"box") == [b"OK 127"]
 
 
+@pytest.mark.parametrize("letter, name", [(b"E", "."), (b"C", "settings"), (b"H", "home")])
+def test_program_in_a_directory_of_the_service_still_runs(start_toy, tmp_path, letter, name):
+    for directory_name in ("settings", "home", "other"):
+        (tmp_path / directory_name).mkdir()
+    (tmp_path / "settings/toy.conf").touch()
+    shutil.copy("/usr/bin/true", tmp_path / name / "inertsibling")
+    environment = [f"HOME={tmp_path}/home", f"TOY_CONFIGURATION={tmp_path}/settings/toy.conf"]
+    host = start_toy("sibling_program.c", environment=environment)
+    raise_alert(host, letter + b"inertsibling; inertmissingtool")
+    assert run_session(host.port, letter + b"inertsibling") == [b"OK 0"]
+    assert_hits_live_check(host, b"Eother/inertmissingtool")
+
+
+def test_file_that_an_unused_variable_names_allows_no_program(start_toy, tmp_path):
+    (tmp_path / "notes.txt").write_text("/usr/bin/nproc\n")
+    host = start_toy("client_program.c", environment=[f"OTHER_NOTES={tmp_path}/notes.txt"])
+    raise_alert(host, b"/usr/bin/inertmissingtool")
+    assert_hits_live_check(host, b"/usr/bin/nproc")
+
+
 def test_alert_that_names_a_program_of_the_service_gives_a_check(start_toy):
     host = start_toy("client_program.c", environment=["HOOK=inertowntool"])
     raise_alert(host, b"/usr/bin/inertowntool")

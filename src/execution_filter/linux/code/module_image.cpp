@@ -289,6 +289,7 @@ std::vector<std::uint64_t> ModuleImage::list_initializers() const {
 BuildImages::BuildImages(const ReplicaSpec& build)
     : texts_(build.arguments),
       unlisted_paths_(build.unlisted_files.begin(), build.unlisted_files.end()) {
+  texts_.push_back(build.program);
   for (const std::string& variable : build.environment) {
     // Whatever starts the service sets these two.
     if (!variable.starts_with("SHELL=") && !variable.starts_with("_=")) texts_.push_back(variable);

@@ -1,5 +1,6 @@
 #include "execution_filter/linux/policy/program_policy.h"
 
+#include <array>
 #include <set>
 
 #include "execution_filter/linux/code/string_literals.h"
@@ -7,6 +8,17 @@
 #include "platform/linux/process/procfs.h"
 
 namespace tocsin {
+namespace {
+
+// They return the home directory without the variable. Each also has a form that ends with "_r".
+constexpr std::array<std::string_view, 2> kUserDatabaseFunctions = {"getpwuid", "getpwnam"};
+
+bool imports_symbol(const ModuleImage& image, std::string_view prefix) {
+  const ByteView names = image.get_frame_table().get_file().get_section_content(".dynstr");
+  return names.find(prefix) != ByteView::npos;
+}
+
+}  // namespace
 
 bool has_client_chosen_program(int task_id, const ObservedExec& call,
                                std::span<const CodeAddress> callers, const FilterPlans& plans) {
@@ -20,6 +32,9 @@ bool has_client_chosen_program(int task_id, const ObservedExec& call,
   modules.erase(nullptr);
   std::vector<ByteView> sections;
   for (const ModuleImage* const image : modules) {
+    if (std::ranges::any_of(kUserDatabaseFunctions,
+                            [&](std::string_view name) { return imports_symbol(*image, name); }))
+      constants.sections.push_back({"HOME"});
     for (const auto& [offset, content] : image->list_constant_sections()) {
       sections.push_back(content);
       constants.sections.push_back({content, [image, offset = offset](std::size_t index) {
@@ -29,6 +44,8 @@ bool has_client_chosen_program(int task_id, const ObservedExec& call,
   }
   constants.read_data_files = [&] {
     std::vector<Bytes> configuration = images.get_configuration_texts();
+    std::erase_if(configuration,
+                  [&](const Bytes& text) { return is_unused_variable(constants.sections, text); });
     std::ranges::copy(images.get_unlisted_paths(), std::back_inserter(configuration));
     std::vector<Bytes> texts =
         read_data_files(task_id, sections, configuration, plans.first_alert_unix_ms);

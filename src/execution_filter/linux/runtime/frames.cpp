@@ -95,7 +95,11 @@ void verify_frame(const Context& context, const Hook& hook, ThreadRecord& thread
   const ActiveFrame frame = thread.frame = locate_frame(context, hook);
   const FrameRecord* const record = find_value(runtime_state.frames, frame.return_slot);
   if (record == nullptr || record->function_id != hook.function_id) {
-    if (!take_displaced_record(context, frame))
+    // An overflow can replace a frame pointer. Reading an unmapped slot would abandon the check.
+    const Operand& address = hook.frame.frame_address;
+    const bool is_mapped = record != nullptr || (address.base == kRsp && !address.is_indirect);
+    if (!is_mapped) call_tracer(Request::AdoptFrame, hook, frame.return_slot);
+    if (!take_displaced_record(context, frame) && is_mapped)
       call_tracer(Request::AdoptFrame, hook, frame.return_slot);
     return add_record(context, frame);
   }

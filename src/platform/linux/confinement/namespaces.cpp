@@ -6,6 +6,7 @@
 #include <pwd.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/msg.h>
 #include <sys/prctl.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
@@ -303,9 +304,11 @@ Result<> drop_all_capabilities() {
 bool has_system_v_objects() {
   shm_info segments{};
   seminfo semaphores{};
+  msginfo queues{};
+  msgctl(0, MSG_INFO, reinterpret_cast<msqid_ds*>(&queues));
   shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&segments));
   semctl(0, 0, SEM_INFO, &semaphores);
-  return segments.used_ids != 0 || semaphores.semusz != 0;
+  return segments.used_ids != 0 || semaphores.semusz != 0 || queues.msgpool != 0;
 }
 
 }  // namespace tocsin

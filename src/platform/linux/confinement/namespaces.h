@@ -90,7 +90,7 @@ inline constexpr UserIdentity kNobodyIdentity{65534, 65534};
 // Irreversible: also sets no_new_privs.
 [[nodiscard]] Result<> drop_all_capabilities();
 
-// True if the caller's IPC namespace holds a System V segment or semaphore set.
+// True if the caller's IPC namespace holds a System V segment, semaphore set or message queue.
 [[nodiscard]] bool has_system_v_objects();
 
 }  // namespace tocsin

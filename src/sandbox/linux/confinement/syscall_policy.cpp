@@ -86,8 +86,9 @@ void allow_memory(SeccompPolicy& policy) {
   policy.add_rules(kAllowSyscall, {SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect,
                                    SYS_madvise, SYS_msync, SYS_mincore, SYS_mlock, SYS_munlock,
                                    SYS_mlockall, SYS_munlockall, SYS_membarrier});
-  policy.add_rules(kAllowSyscall, {SYS_shmat, SYS_shmdt, SYS_shmctl, SYS_semget, SYS_semop,
-                                   SYS_semtimedop, SYS_semctl});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_shmat, SYS_shmdt, SYS_shmctl, SYS_semget, SYS_semop, SYS_semtimedop,
+                    SYS_semctl, SYS_msgget, SYS_msgsnd, SYS_msgrcv, SYS_msgctl});
 }
 
 void allow_waiting(SeccompPolicy& policy) {

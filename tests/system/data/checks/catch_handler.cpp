@@ -11,6 +11,6 @@ NOINLINE static void handle_request(int connection, const char* line, int) {
     dprintf(connection, "OK %d\n", parse_number(line));
   } catch (const std::exception& error) {
     sprintf(message, "ERROR %s\n", error.what());  // Planted bug: no length check.
-    write(connection, message, strlen(message));
+    send(connection, message, strlen(message), 0);
   }
 }

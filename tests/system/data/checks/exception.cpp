@@ -16,7 +16,7 @@ NOINLINE int store_note(const char* text) {
   size_t length = strlen(text);
   if (length >= sizeof note) return -1;
   copy_field(note, text, length);
-  return strlen(note);
+  return static_cast<int>(strlen(note));
 }
 NOINLINE int handle_order(const char* text) {
   char log_entry[256];
@@ -36,11 +36,11 @@ NOINLINE void handle_request(int connection, const char* line) {
     dprintf(connection, "ERROR number\n");
   }
 }
-int main(int argc, char** argv) {
+int main(int /*argc*/, char** argv) {
   static char line[4096];
   int listener = open_listener(argv[1]);
   for (;;) {
-    int connection = accept(listener, 0, 0);
+    int connection = accept(listener, nullptr, nullptr);
     while (read_line(connection, line, sizeof line) >= 0) handle_request(connection, line);
     close(connection);
   }

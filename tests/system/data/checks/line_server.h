@@ -33,7 +33,7 @@ __attribute__((unused)) NOINLINE static int read_line(int connection, char* line
   while (length < capacity - 1) {
     ssize_t count = read(connection, line + length, capacity - 1 - length);
     if (count <= 0) return -1;
-    length += count;
+    length += (int)count;
     if (line[length - 1] == '\n') break;
   }
   line[--length] = 0;
