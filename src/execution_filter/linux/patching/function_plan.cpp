@@ -91,12 +91,11 @@ class HookSelector {
     const auto [entry, is_new] = plan_.hooks.try_emplace(instruction.offset);
     auto& [hook, bugs_by_step] = entry->second;
     if (is_new) {
-      hook = {0,
-              plan_.function_id,
-              instruction.offset,
-              instruction.flow == ControlFlow::Jump,
-              options_.mode == EnforcementMode::Screening,
-              has_canary_};
+      hook = {.function_id = plan_.function_id,
+              .offset = instruction.offset,
+              .is_jump = instruction.flow == ControlFlow::Jump,
+              .can_skip_writes = options_.mode == EnforcementMode::Screening,
+              .has_canary = has_canary_};
       if (frame_check_ != plan_.checks.end()) {
         hook.frame = image_.find_frame_rule(instruction.offset);
         bugs_by_step[runtime::kRecordFrame] = bugs_by_step[runtime::kVerifyFrame] =
