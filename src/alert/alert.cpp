@@ -6,7 +6,8 @@ namespace {
 constexpr ByteView kMagic = "TSCA";
 
 std::uint8_t choose_version(const Alert& alert) {
-  return alert.layout.empty() ? 1 : kMaxAlertVersion;
+  if (alert.layout.has_extensions()) return 3;
+  return alert.layout.empty() ? 1 : 2;
 }
 
 Result<> validate_message_count(std::size_t message_count) {
@@ -84,6 +85,7 @@ Bytes encode_alert(const Alert& alert) {
   append_big_endian(output, alert.location.length);
   append_messages(output, alert.messages);
   if (!alert.layout.empty()) append_layout(output, alert.layout);
+  if (alert.layout.has_extensions()) append_tls_parameters(output, alert.layout);
   return output;
 }
 
@@ -110,13 +112,16 @@ Result<Alert> decode_alert(ByteView encoded_alert) {
   TOCSIN_ASSIGN_OR_RETURN(location, read_location(reader));
   TOCSIN_ASSIGN_OR_RETURN(messages, read_messages(reader));
   TOCSIN_ASSIGN_OR_RETURN(layout, version == 1 ? ScriptLayout() : read_layout(reader));
+  if (version >= 3) TOCSIN_RETURN_IF_ERROR(read_tls_parameters(reader, layout));
   if (!reader.get_remaining().empty()) {
     return make_error("alert has trailing_bytes={}", reader.get_remaining().size());
   }
   Alert alert{std::string(service), static_cast<ViolationType>(type), std::move(messages), location,
               std::move(layout)};
   if (version != choose_version(alert)) {
-    return make_error("alert version={} has an empty layout", version);
+    return make_error("alert version={} has {} layout, expected version={}", version,
+                      alert.layout.empty() ? "an empty" : "another version's",
+                      choose_version(alert));
   }
   TOCSIN_RETURN_IF_ERROR(validate_alert(alert));
   return alert;

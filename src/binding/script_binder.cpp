@@ -111,10 +111,11 @@ std::vector<ScriptBinder::BoundValue> ScriptBinder::fill_bindings(
     const ByteView source = binding.login_number != 0 ? get_login_message(binding.login_number)
                                                       : replies[binding.source_message_index];
     const auto located = locate_value(source, binding.source);
+    const ByteView target = get_range(binding).slice(script_.messages[message_index]);
     std::optional<Bytes> value =
-        located ? transform_value(*located, binding.transform) : std::nullopt;
+        located ? transform_value(*located, binding.transform, target) : std::nullopt;
     if (!value || value->empty() || value->size() > kMaxBoundValueBytes) {
-      value = get_range(binding).slice(script_.messages[message_index]);
+      value = target;
     }
     values.push_back({binding, std::move(*value)});
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <map>
 
 #include "binding/value_transform.h"
@@ -15,8 +16,9 @@ constexpr std::size_t kMaxLengthFieldDistance = 4096;
 constexpr std::size_t kMaxNestedFieldDistance = 256;
 
 struct IntegerFormat {
-  std::size_t width = 0;  // 0 for decimal text.
+  std::size_t width = 0;  // 0 for text.
   bool is_big_endian = true;
+  bool is_hexadecimal = false;
 };
 // A narrow field is also a part of a wide one, so the wide ones come first.
 constexpr auto kBinaryFormats =
@@ -122,12 +124,52 @@ void find_decimal_fields(ByteView message, ByteRange value, std::vector<LengthFi
   }
 }
 
+// Follows HTTP chunks from `offset` on, and returns the size of the one whose data holds the value.
+std::optional<LengthField> follow_chunks(ByteView message, std::size_t offset, ByteRange value,
+                                         bool allows_incomplete_chunk) {
+  constexpr ByteView kEndOfLine = "\r\n";
+  for (std::size_t count = 0; offset < value.begin && count < kMaxBindingCount; ++count) {
+    std::uint32_t length = 0;
+    const auto [end, error] =
+        std::from_chars(message.data() + offset, message.data() + value.begin, length, 16);
+    if (error != std::errc() || length == 0 || (*end != '\r' && *end != ';')) break;
+    const ByteRange digits{offset, static_cast<std::size_t>(end - message.data())};
+    const std::size_t line_end = message.substr(0, value.begin).find(kEndOfLine, digits.end);
+    if (line_end == ByteView::npos) break;
+    const std::size_t data_end = line_end + kEndOfLine.size() + length;
+    offset = data_end + kEndOfLine.size();
+    if (offset > message.size() ? !allows_incomplete_chunk
+                                : !message.substr(data_end).starts_with(kEndOfLine))
+      break;
+    if (value.end <= data_end) return {{digits, {.is_hexadecimal = true}, length}};
+  }
+  return std::nullopt;
+}
+
+// Chunks follow the headers of one of the message's requests, or continue an earlier message.
+std::optional<LengthField> find_chunk_field(ByteView message, ByteRange value) {
+  constexpr ByteView kEndOfHeaders = "\r\n\r\n";
+  constexpr std::size_t kMaxRequestCount = 64;
+  auto field = follow_chunks(message, message.starts_with("\r\n") ? 2 : 0, value, false);
+  const ByteView preceding = message.substr(0, value.begin);
+  for (std::size_t begin = 0, count = 0; !field && count < kMaxRequestCount; ++count) {
+    const std::size_t end = preceding.find(kEndOfHeaders, begin);
+    if (end == ByteView::npos) break;
+    const ByteView headers = preceding.substr(begin, end - begin);
+    begin = end + kEndOfHeaders.size();
+    field = follow_chunks(message, begin, value, headers.find("chunked") != ByteView::npos);
+  }
+  return field;
+}
+
 Bytes encode_field(ByteView message, const LengthField& field) {
   if (field.format.width > 0) {
     return encode_integer(field.length, field.format.width, field.format.is_big_endian);
   }
   const bool is_padded = message[field.range.begin] == '0';
-  return fmt::format("{:0{}}", field.length, is_padded ? field.range.size() : 1);
+  const std::size_t width = is_padded ? field.range.size() : 1;
+  return field.format.is_hexadecimal ? fmt::format("{:0{}x}", field.length, width)
+                                     : fmt::format("{:0{}}", field.length, width);
 }
 
 // Returns the fields that the substitutions change, with their new lengths, by offset.
@@ -143,6 +185,8 @@ std::map<std::size_t, LengthField> update_length_fields(
       if (field.range.end <= range.begin) fields = {field};
     }
     if (has_binary_header(message)) find_binary_fields(message, range, fields);
+    const std::optional<LengthField> chunk_field = find_chunk_field(message, range);
+    if (chunk_field) fields.push_back(*chunk_field);
     find_decimal_fields(message, range, fields);
     std::vector<ByteRange> used_ranges;
     for (const LengthField& field : fields) {

@@ -15,7 +15,7 @@ struct Substitution {
 // They must be sorted and must not overlap.
 // Where a length changes, so do the numbers in the message that are the length of
 // - the value, which follows them directly;
-// - the frame or the HTTP body around it;
+// - the frame, the HTTP body or the HTTP chunk around it;
 // - the rest of the message.
 [[nodiscard]] Bytes apply_substitutions(ByteView message, std::span<Substitution> substitutions);
 

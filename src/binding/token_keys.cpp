@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "binding/text_fields.h"
+#include "binding/escaped_text.h"
+#include "binding/value_transform.h"
 
 namespace tocsin::binding {
 namespace {
@@ -15,6 +16,14 @@ constexpr std::size_t kBinaryKeyBytes = 4;
 constexpr std::size_t kMaxBinaryReplyBytes = 48;
 constexpr std::size_t kMaxBinaryRequestBytes = 96;
 
+// Returns the text without escapes, followed by its Basic credentials.
+Bytes decode_text(ByteView text) {
+  Bytes decoded = may_have_escapes(text) ? unescape_text(text).text : Bytes(text);
+  for (const ByteRange& range : find_basic_credentials(text))
+    decoded += ' ' + transform_value(range.slice(text), ValueTransform::DecodeBase64).value_or("");
+  return decoded;
+}
+
 std::vector<std::uint64_t> list_keys(ByteView message, std::size_t max_binary_bytes,
                                      ByteView excluded_text) {
   std::vector<std::uint64_t> keys;
@@ -23,8 +32,9 @@ std::vector<std::uint64_t> list_keys(ByteView message, std::size_t max_binary_by
       keys.push_back(std::hash<ByteView>()(bytes));
     }
   };
-  for (const ByteRange& range : split_fields(message.substr(0, kMaxKeyedBytes))) {
-    const ByteView field = range.slice(message);
+  const Bytes text = decode_text(message.substr(0, kMaxKeyedBytes));
+  for (const ByteRange& range : split_fields(text)) {
+    const ByteView field = range.slice(text);
     if (field.size() < kMinWordBytes || !resembles_token(field)) continue;
     for (std::size_t offset = 0; offset < field.size(); ++offset) {
       const ByteView word = widen_range(field, {offset, offset}, is_word_byte).slice(field);

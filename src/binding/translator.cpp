@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "binding/substitution.h"
+#include "binding/value_transform.h"
 
 namespace tocsin::binding {
 namespace {
@@ -11,6 +12,8 @@ constexpr int kMaxScore = 4;
 // Each fragment translates these again.
 constexpr std::size_t kMaxEarlierBytes = 2048;
 constexpr std::size_t kMaxDividedValueBytes = 64;
+// A longer number is an ID or a time, and exceeds any length that a session can have.
+constexpr std::size_t kMaxQuantityDigitCount = 7;
 
 // The offset in binary data, and the preceding bytes in text.
 std::size_t hash_position(ByteView request, std::size_t offset) {
@@ -23,6 +26,34 @@ bool is_common_number(ByteView value) {
   return std::ranges::all_of(value, is_word_byte)
              ? value.size() <= 2
              : std::ssize(value) - std::ranges::count(value, '\0') <= 1;
+}
+
+// Returns 0 for a value that is certainly a token.
+GuessSet get_guess(ByteView request, const ValueMatch& match) {
+  const ByteView value = match.range.slice(request);
+  const bool is_short_number = is_decimal(value) && is_decimal(match.replica_value) &&
+                               value.size() <= kMaxQuantityDigitCount;
+  return match.is_ambiguous || is_short_number
+             ? GuessSet{1} << hash_position(request, match.range.begin) % 63
+             : 0;
+}
+
+// As a quantity the result should act like the replica's value, and as a handle be invalid. A large
+// quantity is the likelier cause of a failure, so it changes least. Handles just above a small one
+// are often valid too.
+Bytes shift_value(ByteView live_value, Bytes value) {
+  const auto shift_number = [](std::uint64_t number, std::uint64_t live_number) {
+    return number > live_number ? number - 1 : number + (live_number - number + 1) / 2;
+  };
+  if (const auto number = parse_decimal(value), live_number = parse_decimal(live_value);
+      number && live_number)
+    return std::to_string(shift_number(*number, *live_number));
+  const auto [byte, live_byte] = std::ranges::mismatch(value, live_value);
+  if (byte != value.end() && live_byte != live_value.end()) {
+    *byte = static_cast<char>(
+        shift_number(static_cast<std::uint8_t>(*byte), static_cast<std::uint8_t>(*live_byte)));
+  }
+  return value;
 }
 
 }  // namespace
@@ -43,20 +74,29 @@ void Translator::add_replies(const Scope& scope, ByteView live_reply, ByteView r
   ++reply_count_;
 }
 
-std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView request) {
+std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView request,
+                                                   Guesses* guesses) {
+  Guesses default_guesses;
+  if (guesses == nullptr) guesses = &default_guesses;
   std::vector<Substitution> substitutions;
   std::vector<Trial> trials;
   for (ValueMatch& match : index_.find_matches(scope, request)) {
+    const GuessSet guess = get_guess(request, match);
+    if ((guess & guesses->literal) != 0) continue;
     if (match.is_ambiguous) {
       const std::size_t hash = hash_position(request, match.range.begin) % scores_.size();
       trials.push_back({scope.connection_id, hash,
                         scores_[hash] > (is_common_number(match.range.slice(request)) ? 0 : -1)});
       if (!trials.back().was_replaced) continue;
     }
+    guesses->applied |= guess;
+    if ((guess & guesses->shifted) != 0)
+      match.replica_value = shift_value(match.range.slice(request), match.replica_value);
     substitutions.push_back({match.range, std::move(match.replica_value)});
   }
   // Positions that always occur together can get different scores only if they take turns.
-  if (!trials.empty()) {
+  // A run with other guesses shows nothing about the default ones.
+  if (!trials.empty() && (guesses->literal | guesses->shifted) == 0) {
     trials_[scope.connection_id % trials_.size()] = trials[trial_count_++ % trials.size()];
   }
   if (substitutions.empty()) return std::nullopt;
@@ -80,12 +120,12 @@ void FragmentTranslator::end_request() {
 
 std::optional<Bytes> FragmentTranslator::translate_fragment(Translator& translator,
                                                             const Scope& scope, ByteView fragment,
-                                                            ByteView lookahead) {
+                                                            ByteView lookahead, Guesses* guesses) {
   if (std::exchange(has_reply_, false) &&
       !translator.is_value_divided(scope, earlier_input_, fragment))
     end_request();
   const Bytes input = Bytes(earlier_input_).append(fragment).append(lookahead);
-  Bytes output = translator.translate_request(scope, input).value_or(input);
+  Bytes output = translator.translate_request(scope, input, guesses).value_or(input);
   if (!output.starts_with(earlier_output_)) {
     end_request();
     return std::nullopt;

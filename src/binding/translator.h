@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "binding/guesses.h"
 #include "binding/value_index.h"
 
 namespace tocsin::binding {
@@ -22,7 +23,8 @@ class Translator {
   // The replies to the connection's latest request, or its greetings.
   void add_replies(const Scope& scope, ByteView live_reply, ByteView replica_reply);
   // Returns std::nullopt if the request needs no change.
-  [[nodiscard]] std::optional<Bytes> translate_request(const Scope& scope, ByteView request);
+  [[nodiscard]] std::optional<Bytes> translate_request(const Scope& scope, ByteView request,
+                                                       Guesses* guesses = nullptr);
   // True, once, if the request repeats a token whose translation has been evicted. The session that
   // issued it must then run again.
   [[nodiscard]] bool take_evicted_tokens(ByteView request) {
@@ -52,7 +54,8 @@ class FragmentTranslator {
   // Returns the bytes to send for `fragment`, or std::nullopt if it shows that earlier bytes were
   // wrong. The stream must then start again, with the fragment as their `lookahead`.
   [[nodiscard]] std::optional<Bytes> translate_fragment(Translator& translator, const Scope& scope,
-                                                        ByteView fragment, ByteView lookahead = {});
+                                                        ByteView fragment, ByteView lookahead = {},
+                                                        Guesses* guesses = nullptr);
   // Call it when the live service replies. The next fragment then starts a request, unless it
   // completes a value: the reply may answer an earlier, pipelined request.
   void mark_reply() { has_reply_ = true; }

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <map>
 
+#include "binding/escaped_text.h"
 #include "binding/token_keys.h"
 #include "binding/value_transform.h"
 
@@ -23,6 +24,7 @@ constexpr std::size_t kMaxTextContextBytes = 256;
 // Bulk data contains every short value, so those are sought only near the start of a request.
 constexpr std::size_t kMaxShortValueOffset = 4096;
 constexpr std::size_t kMaxAmbiguousBinaryOffset = 128;
+constexpr std::size_t kMaxDecodedBytes = std::size_t{64} << 10;
 
 std::uint64_t mix_bits(std::uint64_t value) {
   value *= 0x9e3779b97f4a7c15;
@@ -51,7 +53,15 @@ std::vector<ValueTransform> list_transforms(ByteView value, bool is_text) {
     return {EncodeHex, EncodeUpperHex, EncodeBase64, BigEndianToDecimal, LittleEndianToDecimal};
   }
   if (value.find_first_not_of("0123456789abcdefABCDEF") == ByteView::npos) return {DecodeHex};
-  return {DecodeBase64, EncodePercent};
+  return {DecodeBase64, EncodePercent, Unescape};
+}
+
+// Whether the match is a text token as the client has read it, and the replica's is another.
+bool is_plain_token(const ValueMatch& match, ByteView text) {
+  return !match.is_ambiguous && match.range.size() >= kMinUnambiguousTextBytes &&
+         match.replica_value != match.range.slice(text) &&
+         (match.transform == ValueTransform::Identity ||
+          match.transform == ValueTransform::Unescape);
 }
 
 // A replica that runs a session again chooses another value for the same live one. The two matches
@@ -206,7 +216,16 @@ void ValueIndex::add_value(const Scope& scope, ByteView live_reply, ByteView rep
     for (const ValueTransform transform : list_transforms(live_value, value.is_text)) {
       const auto live_form = transform_value(live_value, transform);
       const auto replica_form = transform_value(replica_range.slice(replica_reply), transform);
-      if (!live_form || !replica_form || *live_form == live_value) continue;
+      if (!live_form || !replica_form) continue;
+      const ByteView replica_value = replica_range.slice(replica_reply);
+      source.has_only_json_escapes = transform == ValueTransform::Unescape &&
+                                     live_value.find('%') == ByteView::npos &&
+                                     replica_value.find('%') == ByteView::npos;
+      // A JSON parser also removes the escapes that only the replica's token needs.
+      const bool is_new_form = *live_form != live_value ||
+                               (source.has_only_json_escapes && *replica_form != replica_value);
+      if (!is_new_form || (transform == ValueTransform::Unescape && live_form == replica_form))
+        continue;
       source.source_range = replica_range;
       source.transform = transform;
       add_pattern(
@@ -364,6 +383,69 @@ std::optional<ValueMatch> ValueIndex::match_entry(ByteView request, ByteRange ke
 }
 
 std::vector<ValueMatch> ValueIndex::find_matches(const Scope& scope, ByteView request) {
+  std::vector<ValueMatch> matches = list_matches(scope, request);
+  // A JSON string may keep such escapes, and then the alert needs no newer format.
+  for (ValueMatch& match : matches) {
+    if (match.has_only_json_escapes && request.substr(0, match.range.begin).ends_with('"'))
+      match.transform = ValueTransform::Identity;
+  }
+  if (has_long_keys_ || has_short_text_keys_) {
+    add_escaped_matches(scope, request.substr(0, kMaxDecodedBytes), matches);
+    add_basic_matches(scope, request.substr(0, kMaxDecodedBytes), matches);
+  }
+  if (matches.size() > kMaxBindingCount) matches.resize(kMaxBindingCount);
+  return remove_overlaps(std::move(matches), request);
+}
+
+void ValueIndex::add_escaped_matches(const Scope& scope, ByteView request,
+                                     std::vector<ValueMatch>& matches) {
+  using enum ValueTransform;
+  if (!may_have_escapes(request)) return;
+  const UnescapedText decoded = unescape_text(request);
+  if (decoded.text.size() == request.size()) return;
+  const std::size_t literal_count = matches.size();
+  for (ValueMatch& match : list_matches(scope, decoded.text)) {
+    const ByteRange range{decoded.offsets[match.range.begin], decoded.offsets[match.range.end]};
+    const auto covers_range = [&](const ValueMatch& other) {
+      return other.range.begin <= range.begin && range.end <= other.range.end;
+    };
+    if (!is_plain_token(match, decoded.text) || range.size() == match.range.size() ||
+        range.size() > kMaxBoundValueBytes ||
+        std::ranges::any_of(std::span(matches).first(literal_count), covers_range))
+      continue;
+    // JSON also accepts the token without escapes.
+    if (range.slice(request).find('%') != ByteView::npos) {
+      match.replica_value = transform_value(match.replica_value, EncodePercent).value();
+      match.transform = match.transform == Identity ? EncodePercent : UnescapeAndEncodePercent;
+    }
+    ++match.rank;  // Above a literal match of the token without its escaped context.
+    match.range = range;
+    matches.push_back(std::move(match));
+  }
+}
+
+void ValueIndex::add_basic_matches(const Scope& scope, ByteView request,
+                                   std::vector<ValueMatch>& matches) {
+  using enum ValueTransform;
+  for (const ByteRange& range : find_basic_credentials(request)) {
+    const Bytes text = transform_value(range.slice(request), DecodeBase64).value_or("");
+    const std::size_t colon = text.find(':');
+    if (colon == Bytes::npos) continue;
+    for (ValueMatch& match : list_matches(scope, text)) {
+      const bool is_user = match.range == ByteRange{0, colon};
+      if (!is_plain_token(match, text) ||
+          (!is_user && match.range != ByteRange{colon + 1, text.size()}))
+        continue;
+      match.transform = is_user ? ReplaceBasicUser : ReplaceBasicPassword;
+      match.replica_value =
+          transform_value(match.replica_value, match.transform, range.slice(request)).value();
+      match.range = range;
+      matches.push_back(std::move(match));
+    }
+  }
+}
+
+std::vector<ValueMatch> ValueIndex::list_matches(const Scope& scope, ByteView request) {
   std::vector<ValueMatch> matches;
   // Bounds the work for a request that repeats the key of a value, and not all of the value.
   std::size_t remaining_attempt_count = 4 * kMaxBindingCount;
@@ -413,7 +495,7 @@ std::vector<ValueMatch> ValueIndex::find_matches(const Scope& scope, ByteView re
     try_windows.operator()<kBinaryKeyBytes>(kMaxAmbiguousBinaryOffset, connection_seed);
     try_windows.operator()<kHandleBytes>(kMaxAmbiguousBinaryOffset, connection_seed);
   }
-  return remove_overlaps(std::move(matches), request);
+  return matches;
 }
 
 }  // namespace tocsin::binding

@@ -29,6 +29,7 @@ struct ValueMatch {
   ByteRange source_range;
   ValueShape shape;
   ValueTransform transform = ValueTransform::Identity;
+  bool has_only_json_escapes = false;  // For ValueTransform::Unescape.
 };
 
 // The values that the live service has chosen, each with the one that a replica chose instead, in
@@ -77,6 +78,10 @@ class ValueIndex {
   void add_binary_keys(const Scope& scope, Pattern& pattern);
   void add_key(Pattern& pattern, ByteRange range, std::uint64_t seed, bool is_ambiguous);
   void evict_pattern();
+  // These three leave overlaps. The last two append the values that need decoding.
+  [[nodiscard]] std::vector<ValueMatch> list_matches(const Scope& scope, ByteView request);
+  void add_escaped_matches(const Scope& scope, ByteView request, std::vector<ValueMatch>& matches);
+  void add_basic_matches(const Scope& scope, ByteView request, std::vector<ValueMatch>& matches);
   [[nodiscard]] bool may_have_key(std::uint64_t key) const {
     return key_counts_[key >> (64 - kKeyCountBits)] != 0;
   }

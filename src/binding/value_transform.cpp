@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "binding/text_fields.h"
+#include "binding/escaped_text.h"
 
 namespace tocsin::binding {
 namespace {
@@ -42,9 +42,18 @@ Bytes encode_percent(ByteView bytes) {
   return text;
 }
 
+std::optional<Bytes> replace_basic_part(ByteView credentials, ByteView value, bool is_user) {
+  const Bytes text = decode_base64(credentials).value_or("");
+  const std::size_t colon = text.find(':');
+  if (colon == Bytes::npos) return std::nullopt;
+  return convert_base64(
+      is_user ? Bytes(value) + text.substr(colon) : text.substr(0, colon + 1).append(value),
+      EVP_EncodeBlock);
+}
+
 }  // namespace
 
-std::optional<Bytes> transform_value(ByteView value, ValueTransform transform) {
+std::optional<Bytes> transform_value(ByteView value, ValueTransform transform, ByteView target) {
   using enum ValueTransform;
   switch (transform) {
     case Identity:
@@ -62,6 +71,13 @@ std::optional<Bytes> transform_value(ByteView value, ValueTransform transform) {
       return decode_base64(value);
     case EncodePercent:
       return encode_percent(value);
+    case Unescape:
+      return unescape_text(value).text;
+    case UnescapeAndEncodePercent:
+      return encode_percent(unescape_text(value).text);
+    case ReplaceBasicUser:
+    case ReplaceBasicPassword:
+      return replace_basic_part(target, unescape_text(value).text, transform == ReplaceBasicUser);
     case DecimalToBigEndian32:
     case DecimalToLittleEndian32:
       if (const auto number = parse_decimal(value); number && *number <= UINT32_MAX) {

@@ -6,8 +6,10 @@
 
 namespace tocsin::binding {
 
-// Returns std::nullopt if the value is not in the transform's input encoding.
-[[nodiscard]] std::optional<Bytes> transform_value(ByteView value, ValueTransform transform);
+// Returns std::nullopt if the value is not in the transform's input encoding. `target` holds the
+// bytes that the result replaces.
+[[nodiscard]] std::optional<Bytes> transform_value(ByteView value, ValueTransform transform,
+                                                   ByteView target = {});
 
 [[nodiscard]] std::optional<std::uint64_t> parse_decimal(ByteView text);
 // Both take widths of up to 8 bytes.

@@ -29,6 +29,11 @@ Result<> validate_routes(const std::vector<MessageRoute>& routes, const Session&
           "login_number={}",
           index, route.connection_index, route.listener_index, route.login_number);
     }
+    if (route.tls.server_name.size() > kMaxTlsParameterBytes ||
+        route.tls.application_protocol.size() > kMaxTlsParameterBytes) {
+      return make_error("message_index={} has a TLS parameter over max_bytes={}", index,
+                        kMaxTlsParameterBytes);
+    }
   }
   std::vector<MessageRoute> normalised = routes;
   normalise_routes(normalised);
@@ -82,6 +87,13 @@ std::size_t ScriptLayout::count_connections() const {
   return count;
 }
 
+bool ScriptLayout::has_extensions() const {
+  return !std::ranges::all_of(routes, &TlsParameters::empty, &MessageRoute::tls) ||
+         std::ranges::any_of(bindings, [](const Binding& binding) {
+           return binding.transform >= ValueTransform::Unescape;
+         });
+}
+
 Result<> validate_layout(const ScriptLayout& layout, const Session& messages) {
   TOCSIN_RETURN_IF_ERROR(validate_routes(layout.routes, messages));
   return validate_bindings(layout.bindings, messages);
@@ -98,10 +110,17 @@ void normalise_routes(std::vector<MessageRoute>& routes) {
     }
     route.connection_index = previous->connection_index;
     route.listener_index = previous->listener_index;
+    route.tls = previous->tls;
     route.closes_connection |= std::exchange(previous->closes_connection, false);
   }
   if (!routes.empty()) routes.back().closes_connection = false;
   if (std::ranges::count(routes, MessageRoute()) == std::ssize(routes)) routes.clear();
+}
+
+ReplayScript remove_tls_parameters(ReplayScript script) {
+  for (MessageRoute& route : script.layout.routes) route.tls = {};
+  normalise_routes(script.layout.routes);
+  return script;
 }
 
 ReplayScript select_messages(const ReplayScript& script, const std::vector<bool>& is_kept) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/session.h"
+#include "common/tls_parameters.h"
 
 // What a replay sends: client messages on a few connections, and the parts of them that must repeat
 // a value which the replica chooses.
@@ -15,7 +16,8 @@ inline constexpr std::size_t kMaxLoginMessageCount = 8;
 inline constexpr std::size_t kMaxBindingCount = 1024;
 inline constexpr std::size_t kMaxBoundValueBytes = 4096;
 inline constexpr std::size_t kMaxEncodedLayoutBytes =
-    4 * kMaxSessionMessageCount + 24 * kMaxBindingCount + 4;
+    4 * kMaxSessionMessageCount + 24 * kMaxBindingCount + 4 +
+    kMaxScriptConnectionCount * 2 * (kMaxTlsParameterBytes + 1);
 
 // Where one message goes. A connection opens with its first message, which is empty if the client
 // waits for a greeting.
@@ -27,6 +29,7 @@ struct MessageRoute {
   // If not 0, the message is empty and stands for message login_number - 1 of the replaying host's
   // own replica login.
   std::uint8_t login_number = 0;
+  TlsParameters tls;  // The same for all messages of a connection.
 
   bool operator==(const MessageRoute&) const = default;
 };
@@ -52,8 +55,14 @@ enum class ValueTransform : std::uint8_t {
   DecimalToLittleEndian32,
   BigEndianToDecimal,
   LittleEndianToDecimal,
+  // From here on they need ScriptLayout::has_extensions, and first decode percent and JSON escapes.
+  Unescape,
+  UnescapeAndEncodePercent,
+  // The value replaces one part of the HTTP Basic credentials at the target.
+  ReplaceBasicUser,
+  ReplaceBasicPassword,
 };
-inline constexpr std::size_t kValueTransformCount = 11;
+inline constexpr std::size_t kValueTransformCount = 15;
 
 // The position of a value in a reply. It holds none of the reply's bytes.
 struct ValueLocator {
@@ -92,6 +101,8 @@ struct ScriptLayout {
     return routes.empty() ? MessageRoute() : routes.at(message_index);
   }
   [[nodiscard]] std::size_t count_connections() const;
+  // Whether it has TLS parameters or a transform that version 2 of the alert format lacks.
+  [[nodiscard]] bool has_extensions() const;
   bool operator==(const ScriptLayout&) const = default;
 };
 
@@ -116,6 +127,7 @@ struct ReplayScript {
 // Brings routes into the form that validate_layout requires.
 void normalise_routes(std::vector<MessageRoute>& routes);
 
+[[nodiscard]] ReplayScript remove_tls_parameters(ReplayScript script);
 // Returns the messages whose entry in is_kept is true, without the bindings to the others' replies.
 [[nodiscard]] ReplayScript select_messages(const ReplayScript& script,
                                            const std::vector<bool>& is_kept);
@@ -136,11 +148,14 @@ void replace_bytes(ReplayScript& script, std::size_t message_index, std::size_t 
 //             u16 count, then for each binding u16 message_index, u32 offset, u16 length,
 //             u16 source_message_index, the members of the locator, u8 transform,
 //             u8 login_number
+//   TLS parameters: for each connection, u8 length and the bytes of each of the two
 void append_messages(Bytes& output, const Session& messages);
 void append_layout(Bytes& output, const ScriptLayout& layout);
+void append_tls_parameters(Bytes& output, const ScriptLayout& layout);
 [[nodiscard]] Result<Session> read_messages(ByteReader& reader);
 // The result still needs validate_layout.
 [[nodiscard]] Result<ScriptLayout> read_layout(ByteReader& reader);
+[[nodiscard]] Result<> read_tls_parameters(ByteReader& reader, ScriptLayout& layout);
 
 // For the processes of one host: the encoding includes recorded_replies.
 [[nodiscard]] Bytes encode_script(const ReplayScript& script);

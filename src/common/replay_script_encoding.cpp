@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "common/replay_script.h"
 
 namespace tocsin {
@@ -45,6 +47,32 @@ Result<MessageRoute> parse_route(ByteView bytes) {
 }
 
 }  // namespace
+
+void append_tls_parameters(Bytes& output, const ScriptLayout& layout) {
+  for (std::size_t index = 0; index < layout.count_connections(); ++index) {
+    const auto route = std::ranges::find(layout.routes, index, &MessageRoute::connection_index);
+    const TlsParameters tls = route == layout.routes.end() ? TlsParameters() : route->tls;
+    for (const Bytes& parameter : {tls.server_name, tls.application_protocol}) {
+      append_big_endian(output, static_cast<std::uint8_t>(parameter.size()));
+      output += parameter;
+    }
+  }
+}
+
+Result<> read_tls_parameters(ByteReader& reader, ScriptLayout& layout) {
+  std::vector<TlsParameters> connections(layout.count_connections());
+  for (TlsParameters& tls : connections) {
+    for (Bytes* parameter : {&tls.server_name, &tls.application_protocol}) {
+      TOCSIN_ASSIGN_OR_RETURN(length, reader.read_big_endian<std::uint8_t>("tls_parameter_length"));
+      TOCSIN_ASSIGN_OR_RETURN(bytes, reader.read_bytes(length, "tls_parameter"));
+      *parameter = bytes;
+    }
+  }
+  if (layout.routes.empty() && !connections.front().empty())
+    return make_error("the layout has TLS parameters and route_count=0");
+  for (MessageRoute& route : layout.routes) route.tls = connections[route.connection_index];
+  return {};
+}
 
 void append_messages(Bytes& output, const Session& messages) {
   append_big_endian(output, static_cast<std::uint32_t>(messages.size()));
@@ -102,6 +130,7 @@ Bytes encode_script(const ReplayScript& script) {
   append_layout(output, script.layout);
   append_messages(output, script.recorded_replies);
   append_big_endian(output, script.ambiguous_match_mask);
+  if (script.layout.has_extensions()) append_tls_parameters(output, script.layout);
   return output;
 }
 
@@ -111,6 +140,7 @@ Result<ReplayScript> decode_script(ByteView encoding) {
   TOCSIN_ASSIGN_OR_RETURN(layout, read_layout(reader));
   TOCSIN_ASSIGN_OR_RETURN(replies, read_messages(reader));
   TOCSIN_ASSIGN_OR_RETURN(mask, reader.read_big_endian<std::uint8_t>("ambiguous_match_mask"));
+  if (!reader.get_remaining().empty()) TOCSIN_RETURN_IF_ERROR(read_tls_parameters(reader, layout));
   TOCSIN_RETURN_IF_ERROR(validate_layout(layout, messages));
   if (!reader.get_remaining().empty() || (!replies.empty() && replies.size() != messages.size())) {
     return make_error("script has trailing_bytes={}, or reply_count={} for message_count={}",

@@ -1,5 +1,8 @@
 #include "config/tls_identities.h"
 
+#include <map>
+#include <mutex>
+
 #include "tls/stream.h"
 
 namespace tocsin {
@@ -30,10 +33,18 @@ Result<> load_tls_identities(Config& config) {
 
 Result<> add_replica_identity(ReplicaSettings& settings) {
   if (!settings.tls) return {};
-  static const Result<tls::Identity> identity = tls::generate_identity();
-  TOCSIN_RETURN_IF_ERROR(identity);
-  settings.tls->replica_certificate = identity->certificate;
-  settings.tls->replica_key = identity->key;
+  // The service may permit only the cipher suites of its own type of key.
+  const tls::KeyType type =
+      tls::read_key_type(read_file(settings.tls->certificate, kMaxTlsFileBytes).value_or(""));
+  static std::mutex mutex;
+  static std::map<tls::KeyType, tls::Identity> identities;
+  const std::scoped_lock lock(mutex);
+  if (!identities.contains(type)) {
+    TOCSIN_ASSIGN_OR_RETURN(identity, tls::generate_identity(type));
+    identities.emplace(type, std::move(identity));
+  }
+  settings.tls->replica_certificate = identities.at(type).certificate;
+  settings.tls->replica_key = identities.at(type).key;
   return {};
 }
 

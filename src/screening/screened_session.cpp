@@ -68,6 +68,7 @@ void ScreenedSession::prepare_step() {
     ++operation_index_;
     if (Connection* connection = find_connection(operation.connection_index())) {
       connection->fragment_translator.mark_reply();
+      connection->guesses.applied &= binding::kNumberGuesses;
       Bytes& reply = connection->live_reply;
       reply.append(operation.live_reply(), 0,
                    ReplicaConnection::kMaxRetainedReplyBytes - reply.size());
@@ -155,11 +156,10 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
   // the rest is sent on a new one: the live service has read it, or may do so.
   if (!requests_.front().starts_session()) return nullptr;
   const bool is_reopened = connections_.erase(operation.connection_index()) > 0;
-  Connection& connection =
-      connections_
-          .try_emplace(operation.connection_index(), context_, requests_.front().client_key(),
-                       operation.listener_index())
-          .first->second;
+  Connection& connection = connections_
+                               .try_emplace(operation.connection_index(), context_,
+                                            requests_.front().client_key(), operation)
+                               .first->second;
   connection.is_reopened = is_reopened;
   return &connection;
 }
@@ -167,11 +167,16 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
 // Consecutive datagrams that the live service has not seen share a step.
 bool ScreenedSession::send_inputs(Connection& connection) {
   const screening_wire::Request& request = requests_.front();
+  if (request.operations(operation_index_).connection_index() == 0) {
+    connection.guesses.literal = request.literal_guesses();
+    connection.guesses.shifted = request.shifted_guesses();
+  }
   do {
     const ByteView input = connection.authentication_skipper.filter_message(
         request.operations(operation_index_++).input(),
         context_.replica->get_spec().settings.authentication_prefix);
-    const std::optional<Bytes> translated = translate_input(connection, input);
+    const std::optional<Bytes> translated =
+        translate_input(connection, translate_login(connection, input));
     if (!translated) return false;
     connection.socket.send_input(*translated);
     if (!connection.socket.is_datagram()) return true;
@@ -181,6 +186,15 @@ bool ScreenedSession::send_inputs(Connection& connection) {
            operation_index_ < request.operations_size() &&
            request.operations(operation_index_).has_input());
   return true;
+}
+
+Bytes ScreenedSession::translate_login(Connection& connection, ByteView input) {
+  if ((connection.guesses.literal & binding::kLoginGuess) != 0) return Bytes(input);
+  std::optional<Bytes> translated = connection.login_translator.translate_message(
+      input, context_.replica->get_spec().settings.login);
+  if (!translated) return Bytes(input);
+  connection.guesses.applied |= binding::kLoginGuess;
+  return std::move(*translated);
 }
 
 std::optional<Bytes> ScreenedSession::translate_input(Connection& connection, ByteView input) {
@@ -205,7 +219,7 @@ std::optional<Bytes> ScreenedSession::translate_input(Connection& connection, By
   }
   const auto translate = [&] {
     return connection.fragment_translator.translate_fragment(context_.translator, connection.scope,
-                                                             input, lookahead);
+                                                             input, lookahead, &connection.guesses);
   };
   std::optional<Bytes> translated = translate();
   // A request that has its history would only fail again. The second call ignores earlier bytes.
@@ -284,6 +298,8 @@ void ScreenedSession::finish_request() {
   const screening_wire::Request& request = requests_.front();
   if (request.request_id() != 0) {
     result_.set_request_id(request.request_id());
+    if (const Connection* connection = find_connection(0))
+      result_.set_applied_guesses(connection->guesses.applied);
     result_.set_is_first_run(request_step_count_ == context_.replica_step_count);
     *context_.results.add_results() = result_;
   }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "binding/authentication_skipper.h"
+#include "binding/login_translator.h"
 #include "binding/translator.h"
 #include "screening/system_replica.h"
 
@@ -75,14 +76,18 @@ class ScreenedSession {
 
  private:
   struct Connection {
-    Connection(ScreenerContext& context, std::uint64_t client_key, std::size_t listener_index)
-        : socket(*context.replica, listener_index),
+    Connection(ScreenerContext& context, std::uint64_t client_key,
+               const screening_wire::Operation& operation)
+        : socket(*context.replica, operation.listener_index(),
+                 {operation.server_name(), operation.application_protocol()}),
           scope{client_key, ++context.last_connection_id} {}
 
     ReplicaConnection socket;
     binding::Scope scope;
     binding::AuthenticationSkipper authentication_skipper;
     binding::FragmentTranslator fragment_translator;
+    binding::LoginTranslator login_translator;
+    binding::Guesses guesses;
     Bytes live_reply;
     bool is_reopened = false;  // Its first input is from the middle of a session.
   };
@@ -106,6 +111,7 @@ class ScreenedSession {
   // Returns false if the session is lost.
   [[nodiscard]] bool send_inputs(Connection& connection);
   [[nodiscard]] std::optional<Bytes> translate_input(Connection& connection, ByteView input);
+  [[nodiscard]] Bytes translate_login(Connection& connection, ByteView input);
   void report_lost_session();
   void compare_replies(Connection& connection);
   void finish_request();

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/rsa.h>
 #include <openssl/x509.h>
 
 #include <array>
@@ -20,7 +21,41 @@ Result<Bytes> write_pem(Writer write_object) {
   return Bytes(data, length);
 }
 
+EVP_PKEY* generate_key(const KeyType& type) {
+  const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> context(
+      EVP_PKEY_CTX_new_from_name(nullptr, type.algorithm.c_str(), nullptr), EVP_PKEY_CTX_free);
+  EVP_PKEY* key = nullptr;
+  if (context && EVP_PKEY_keygen_init(context.get()) > 0 &&
+      (type.group.empty() || EVP_PKEY_CTX_set_group_name(context.get(), type.group.c_str()) > 0) &&
+      (type.bit_count == 0 || EVP_PKEY_CTX_set_rsa_keygen_bits(context.get(), type.bit_count) > 0))
+    EVP_PKEY_generate(context.get(), &key);
+  return key;
+}
+
 }  // namespace
+
+KeyType read_key_type(ByteView certificate) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> bio(
+      BIO_new_mem_buf(certificate.data(), static_cast<int>(certificate.size())), BIO_free);
+  std::array<char, 1> empty_passphrase{};  // OpenSSL would otherwise prompt on the terminal.
+  const Certificate parsed(
+      bio ? PEM_read_bio_X509(bio.get(), nullptr, nullptr, empty_passphrase.data()) : nullptr,
+      X509_free);
+  const EVP_PKEY* key = parsed ? X509_get0_pubkey(parsed.get()) : nullptr;
+  KeyType type;
+  const int algorithm = key == nullptr ? EVP_PKEY_NONE : EVP_PKEY_get_base_id(key);
+  if (algorithm == EVP_PKEY_RSA || algorithm == EVP_PKEY_RSA_PSS) {
+    type = {EVP_PKEY_get0_type_name(key), "", EVP_PKEY_get_bits(key) < 3072 ? 2048 : 3072};
+  } else if (algorithm == EVP_PKEY_ED25519 || algorithm == EVP_PKEY_ED448) {
+    type = {EVP_PKEY_get0_type_name(key), ""};
+  } else if (std::array<char, 64> name{};
+             algorithm == EVP_PKEY_EC &&
+             EVP_PKEY_get_group_name(key, name.data(), name.size(), nullptr) == 1) {
+    type.group = name.data();
+  }
+  ERR_clear_error();
+  return type;
+}
 
 Certificate create_self_signed_certificate(EVP_PKEY* key) {
   constexpr std::array<unsigned char, 6> kName{'t', 'o', 'c', 's', 'i', 'n'};
@@ -38,9 +73,8 @@ Certificate create_self_signed_certificate(EVP_PKEY* key) {
   return certificate;
 }
 
-Result<Identity> generate_identity() {
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+Result<Identity> generate_identity(const KeyType& type) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(generate_key(type), EVP_PKEY_free);
   if (!key) return make_error("cannot generate a TLS key: {}", take_openssl_error());
   const Certificate certificate = create_self_signed_certificate(key.get());
   if (!certificate) return make_error("cannot create a certificate: {}", take_openssl_error());

@@ -16,8 +16,20 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
-// A new P-256 key with a self-signed certificate.
-[[nodiscard]] Result<Identity> generate_identity();
+// What decides the cipher suites and signature algorithms that a key can serve.
+struct KeyType {
+  std::string algorithm = "EC";  // OpenSSL's name.
+  std::string group = "P-256";   // Only for EC.
+  int bit_count = 0;             // Only for RSA and RSA-PSS.
+
+  auto operator<=>(const KeyType&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+// The type of the key of the first certificate in PEM text, or the default if that is unusable.
+// RSA keys count as 2048 or 3072 bits, because a longer one takes many seconds to generate.
+[[nodiscard]] KeyType read_key_type(ByteView certificate);
+// A new key with a self-signed certificate.
+[[nodiscard]] Result<Identity> generate_identity(const KeyType& type = {});
 
 using Certificate = std::unique_ptr<X509, void (*)(X509*)>;
 // The name and the validity period are constants. Returns null on failure.

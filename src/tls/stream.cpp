@@ -125,8 +125,10 @@ Result<Context> create_server_context(const Identity& identity) {
   return context;
 }
 
-ClientRequest infer_client_request(ByteView first_message) {
-  return {.application_protocol = first_message.starts_with("PRI * HTTP/2.0") ? "h2" : ""};
+ClientRequest make_client_request(const TlsParameters& parameters, ByteView first_message) {
+  const bool implies_http2 =
+      parameters.application_protocol.empty() && first_message.starts_with("PRI * HTTP/2.0");
+  return {parameters.server_name, implies_http2 ? "h2" : parameters.application_protocol};
 }
 
 Stream::Stream(SSL_CTX* context) : connection_(SSL_new(context), SSL_free) {
@@ -279,10 +281,15 @@ Bytes Stream::take_ciphertext() {
   return ciphertext;
 }
 
-ClientRequest Stream::get_client_request() const {
+TlsParameters Stream::get_parameters() const {
   const char* name = SSL_get_servername(connection_.get(), TLSEXT_NAMETYPE_host_name);
-  return {.server_name = name == nullptr ? "" : name,
-          .application_protocol = get_application_protocol(),
+  return {name == nullptr ? "" : name, get_application_protocol()};
+}
+
+ClientRequest Stream::get_client_request() const {
+  TlsParameters parameters = get_parameters();
+  return {.server_name = std::move(parameters.server_name),
+          .application_protocol = std::move(parameters.application_protocol),
           .groups = list_shared_groups(connection_.get())};
 }
 

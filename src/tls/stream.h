@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "common/tls_parameters.h"
 #include "tls/identity.h"
 #include "tls/protocol_offer.h"
 
@@ -36,8 +37,9 @@ struct ClientRequest {
 // their session ID. A null entry turns resumption off.
 using TicketCache = std::map<ClientRequest, std::shared_ptr<ssl_session_st>>;
 
-// The request of a client whose first plain text is first_message.
-[[nodiscard]] ClientRequest infer_client_request(ByteView first_message);
+// Without an application protocol in `parameters`, an HTTP/2 preface in first_message selects h2.
+[[nodiscard]] ClientRequest make_client_request(const TlsParameters& parameters,
+                                                ByteView first_message);
 
 // One end of a connection. After each call, send what take_ciphertext returns. Not thread-safe.
 class Stream {
@@ -76,7 +78,8 @@ class Stream {
   [[nodiscard]] bool has_received_close_notify() const { return has_received_close_notify_; }
   // Not empty once the stream has failed. It then transfers no more plain text.
   [[nodiscard]] const std::string& get_error() const { return error_; }
-  // For an established stream from accept().
+  // These two are for an established stream from accept().
+  [[nodiscard]] TlsParameters get_parameters() const;
   [[nodiscard]] ClientRequest get_client_request() const;
 
  private:

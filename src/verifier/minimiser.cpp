@@ -115,6 +115,12 @@ std::vector<std::size_t> list_blankable_offsets(const Observation& observation,
 
 Observation drop_unneeded_messages(Replayer& replayer, Observation observation, TimePoint deadline,
                                    const std::function<bool(Observation)>& proves_same_bug) {
+  // Without them the alert is also valid on hosts that have other names, or read only version 2.
+  if (const ReplayScript plain = remove_tls_parameters(observation.script);
+      plain != observation.script) {
+    if (auto trial = run_connection_trial(replayer, plain, observation, proves_same_bug))
+      observation = std::move(*trial);
+  }
   const ReplayScript script = observation.script;
   std::vector<bool> is_kept(
       std::min(observation.outcome.sent_message_count, script.messages.size()), true);

@@ -40,6 +40,24 @@ TEST(Alert, encodes_a_layout_as_format_version_2) {
   EXPECT_EQ(decode_alert(encoded), make_bound_alert());
 }
 
+TEST(Alert, uses_format_version_3_only_for_extensions) {
+  Alert alert = make_bound_alert();
+  Bytes encoded = encode_alert(alert) + Bytes(4, '\0');
+  encoded[4] = 3;
+  EXPECT_TRUE(has_error(decode_alert(encoded), "expected version=2"));
+  alert.layout.routes[1].tls = {"a.test", "h2"};
+  encoded.replace(encoded.size() - 2, 2, "\6a.test\2h2");
+  EXPECT_EQ(encode_alert(alert), encoded);
+  EXPECT_EQ(decode_alert(encoded), alert);
+  for (std::size_t size = 0; size < encoded.size(); ++size)
+    EXPECT_FALSE(decode_alert(encoded.substr(0, size)));
+
+  alert = make_bound_alert();
+  alert.layout.bindings[0].transform = ValueTransform::Unescape;
+  EXPECT_EQ(encode_alert(alert)[4], 3);
+  EXPECT_EQ(decode_alert(encode_alert(alert)), alert);
+}
+
 TEST(Alert, rejects_version_2_without_a_layout) {
   Bytes encoded = encode_alert(make_alert()) + Bytes(4, '\0');
   encoded[4] = 2;

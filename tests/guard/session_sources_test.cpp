@@ -53,6 +53,17 @@ TEST_F(SessionSources, script_has_the_chain_of_connections_that_issued_its_token
   EXPECT_EQ(script.recorded_replies.front(), "sid=4f1c9a77e2");
 }
 
+TEST_F(SessionSources, finds_the_first_and_the_latest_tokens_of_a_long_session) {
+  const auto session = open_session();
+  for (int index = 0; index < 1000; ++index)
+    add_exchange(session, "GET", "etag=" + compute_sha256(std::to_string(index)).to_hex());
+  const auto other = open_session();
+  for (const char* number : {"0", "20", "950", "999"}) {
+    EXPECT_THAT(log_.find_sources(*other, compute_sha256(number).to_hex()),
+                ElementsAre(session->session_id));
+  }
+}
+
 TEST_F(SessionSources, chance_matches_of_binary_keys_do_not_displace_the_login) {
   const Bytes terminator(1, '\0');
   for (const char* reply : {"door", "left", "open"}) run_session("GET", reply + terminator);

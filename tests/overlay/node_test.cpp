@@ -117,7 +117,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
     checked_variants_.push_back(sim::parse_exploit(alert).value().variant_index);
   }
   Coverage get_coverage(const Alert& /*alert*/) override { return coverage_; }
-  std::optional<Bytes> load_alert(const AlertId& /*alert_id*/) override { return std::nullopt; }
+  std::optional<Bytes> load_alert(const AlertId& /*alert_id*/) override { return stored_alert_; }
   void set_lease_deadline(TimePoint deadline) override { lease_deadline_ = deadline; }
   void set_closed_services(std::vector<std::string> names) override {
     closed_services_ = std::move(names);
@@ -129,6 +129,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
 
   const Claim claim_ = sim::make_claim(Build::Vulnerable, 0);
   std::unique_ptr<Node> node_;
+  std::optional<Bytes> stored_alert_;
   TimePoint time_{1s};
   TimePoint timer_deadline_;
   TimePoint lease_deadline_;
@@ -454,6 +455,29 @@ TEST_F(NodeTest, fetch_waits_for_a_full_link_and_reports_an_unreadable_alert) {
   queued_bytes_ = 0;
   advance_time(100ms);
   EXPECT_THAT(sent_batches_.at(0).missing_sequences, ElementsAre(1, 7));
+}
+
+TEST_F(NodeTest, peer_gets_no_alert_that_it_cannot_decode) {
+  ASSERT_TRUE(
+      deliver_message(1, Hello{.roster_version = 1,
+                               .services = {compute_service_keys(claim_.service, claim_.build_id)},
+                               .link_state = {Interest::Flood},
+                               .max_alert_version = 0}));
+  Alert alert = sim::make_exploit_alert({0, 1});
+  alert.layout.routes.resize(alert.messages.size(), {.tls = {.server_name = "depot.test"}});
+  stored_alert_ = encode_alert(alert);
+  sent_batches_.clear();
+  node_->publish_alert(claim_, *stored_alert_, time_);
+  EXPECT_EQ(std::ranges::count_if(sent_batches_,
+                                  [](const RecordBatch& batch) {
+                                    return !batch.records.at(0).encoded_alert.empty();
+                                  }),
+            kHostCount - 2);
+  sent_batches_.clear();
+  for (const HostIndex peer : {1, 2})
+    ASSERT_TRUE(deliver_message(peer, FetchRequest{LogKind::Verified, {1}}));
+  EXPECT_THAT(sent_batches_.at(0).missing_sequences, ElementsAre(1));
+  EXPECT_EQ(sent_batches_.at(1).records.at(0).encoded_alert, stored_alert_);
 }
 
 TEST_F(NodeTest, flooding_peer_has_a_bounded_queue_and_is_disconnected) {

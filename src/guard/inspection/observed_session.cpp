@@ -13,11 +13,14 @@ void append_connection(ReplayScript& script, const ObservedSession& session, boo
   const auto start_message = [&](const Bytes& reply) {
     script.messages.emplace_back();
     script.recorded_replies.push_back(reply);
-    script.layout.routes.push_back({connection_index, session.listener_index, session.is_closed});
+    script.layout.routes.push_back(
+        {connection_index, session.listener_index, session.is_closed, 0, session.tls});
   };
   for (std::size_t index = 0; index < session.messages.size(); ++index) {
     if (index == 0) start_message(session.greeting);
-    if (index == 0 ? binding::may_repeat_value(session.messages[0], session.greeting)
+    // An HTTP/2 client does not wait for the greeting, and its preface implies the protocol.
+    if (index == 0 ? session.tls.application_protocol != "h2" &&
+                         binding::may_repeat_value(session.messages[0], session.greeting)
                    : !is_merged || session.follows_reply.at(index)) {
       start_message({});
     }

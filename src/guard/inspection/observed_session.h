@@ -22,6 +22,7 @@ struct ObservedSession {
   // Other sessions from the client's address that this one seems to depend on, oldest first.
   std::vector<ObservedSession> sources;
   std::uint8_t listener_index = 0;
+  TlsParameters tls;
   bool is_closed = false;
   Endpoint client;
   TimePoint start_time;

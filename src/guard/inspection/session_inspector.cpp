@@ -360,9 +360,10 @@ void SessionInspector::reject_stream() {
 void SessionInspector::restart_history(TimePoint current_time) {
   delegate_.end_history();
   has_discarded_input_ |= !session_->record.empty();
-  context_.log.close_session(std::exchange(
-      session_, context_.log.open_session(context_.next_session_id++, session_->client,
-                                          current_time, session_->listener_index)));
+  const SessionLog::Handle next = context_.log.open_session(
+      context_.next_session_id++, session_->client, current_time, session_->listener_index);
+  next->tls = session_->tls;
+  context_.log.close_session(std::exchange(session_, next));
   approved_frame_count_ = 0;
   if (state_ == State::AwaitsVerdict) state_ = State::Idle;
 }

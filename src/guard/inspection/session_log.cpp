@@ -12,9 +12,9 @@ namespace {
 // Older unanswered input more probably needs no answer.
 constexpr Duration kMaxUnansweredAge = std::chrono::seconds(5);
 
-// Other connections can use the tokens of this many reads from the service.
-constexpr std::uint8_t kMaxIndexedOutputCount = 16;
-constexpr std::size_t kMaxTokenKeyCount = 96;
+// Other connections can use a session's first and latest tokens, whose replies ReplyRecord keeps.
+constexpr std::size_t kHeadTokenKeyCount = 96;
+constexpr std::size_t kMaxTokenKeyCount = 256;
 constexpr std::size_t kBytesPerTokenKey = 48;
 // Sources are sought for this many messages at each end of a session.
 constexpr std::size_t kSearchedMessageCount = 4;
@@ -68,6 +68,7 @@ ObservedSession to_observed_session(const LoggedSession& session, bool uses_arch
   const SessionRecord& record = uses_archive ? session.archive.value() : session.record;
   ObservedSession result{.session_id = session.session_id,
                          .listener_index = session.listener_index,
+                         .tls = session.tls,
                          .is_closed = session.retention != Retention::Open,
                          .client = to_endpoint(session.client),
                          .start_time = session.start_time,
@@ -98,16 +99,28 @@ void SessionLog::add_output(Handle session, ByteView output) {
   const bool is_over_budget = get_tier(Retention::Open).used_bytes > kOpenBudgetBytes;
   output =
       session->replies.add_output(output, ReplyRecord::kDefaultMaxBytes / (is_over_budget ? 4 : 1));
-  if (output.empty() || session->indexed_output_count == kMaxIndexedOutputCount) return;
-  ++session->indexed_output_count;
-  for (std::uint64_t key : binding::list_issued_keys(output, session->record.get_view().bytes)) {
-    key ^= hash_client(*session);
-    std::vector<std::uint64_t>& keys = session->token_keys;
-    if (keys.size() == kMaxTokenKeyCount || std::ranges::count(keys, key) > 0) continue;
-    if (keys.empty()) issuing_sessions_by_id_[session->session_id] = session;
-    keys.push_back(key);
-    sessions_by_token_key_[key] = session;
+  if (output.empty()) return;
+  for (const std::uint64_t key :
+       binding::list_issued_keys(output, session->record.get_view().bytes))
+    add_token_key(session, key ^ hash_client(*session));
+}
+
+void SessionLog::add_token_key(Handle session, std::uint64_t key) {
+  std::vector<std::uint64_t>& keys = session->token_keys;
+  if (std::ranges::count(keys, key) > 0) return;
+  if (keys.empty()) issuing_sessions_by_id_[session->session_id] = session;
+  if (keys.size() == kMaxTokenKeyCount) {
+    release_token_key(*session, keys[kHeadTokenKeyCount]);
+    keys.erase(keys.begin() + kHeadTokenKeyCount);
   }
+  keys.push_back(key);
+  sessions_by_token_key_[key] = session;
+}
+
+void SessionLog::release_token_key(const LoggedSession& session, std::uint64_t key) {
+  const auto entry = sessions_by_token_key_.find(key);
+  if (entry != sessions_by_token_key_.end() && &*entry->second == &session)
+    sessions_by_token_key_.erase(entry);
 }
 
 void SessionLog::enforce_limits(Handle session, RetentionLimits limits) {
@@ -223,11 +236,7 @@ void SessionLog::evict_sessions() {
 }
 
 void SessionLog::erase_session(Handle session) {
-  for (const std::uint64_t key : session->token_keys) {
-    const auto entry = sessions_by_token_key_.find(key);
-    if (entry != sessions_by_token_key_.end() && &*entry->second == &*session)
-      sessions_by_token_key_.erase(entry);
-  }
+  for (const std::uint64_t key : session->token_keys) release_token_key(*session, key);
   if (!session->token_keys.empty()) issuing_sessions_by_id_.erase(session->session_id);
   Tier& tier = get_tier(session->retention);
   tier.used_bytes -= session->accounted_bytes;

@@ -39,7 +39,7 @@ struct LoggedSession {
   std::vector<std::uint64_t> source_ids;  // Each has this session in its reference_count.
   std::uint32_t reference_count = 0;
   std::uint8_t listener_index = 0;
-  std::uint8_t indexed_output_count = 0;
+  TlsParameters tls;
   Retention retention = Retention::Open;
   bool is_token_repeated = false;
   // As in ScreeningInput, of the last frame.
@@ -129,6 +129,8 @@ class SessionLog {
   // Appends the sources of `session` that `members` lacks, up to kMaxScriptConnectionCount in all.
   void append_sources(const LoggedSession& session, const Session& messages,
                       bool includes_binary_keys, std::vector<const LoggedSession*>& members) const;
+  void add_token_key(Handle session, std::uint64_t key);
+  void release_token_key(const LoggedSession& session, std::uint64_t key);
   void update_used_bytes(LoggedSession& session);
   // Also makes the session the last to be reduced.
   void set_excess_bytes(LoggedSession& session, std::size_t byte_count);

@@ -10,6 +10,13 @@ namespace {
 constexpr std::size_t kMaxShortHistoryRequestCount = 16;
 constexpr std::size_t kMaxShortHistoryBytes = std::size_t{32} << 10;
 
+template <typename AnySession>
+void describe_connection(screening_wire::Operation& operation, const AnySession& session) {
+  operation.set_listener_index(session.listener_index);
+  operation.set_server_name(session.tls.server_name);
+  operation.set_application_protocol(session.tls.application_protocol);
+}
+
 }  // namespace
 
 bool ScreeningJob::has_short_history() const {
@@ -63,7 +70,7 @@ void add_history_operations(screening_wire::Request& request, const ObservedSess
   const auto add_operation = [&]() -> screening_wire::Operation& {
     screening_wire::Operation& operation = *request.add_operations();
     operation.set_connection_index(connection_index);
-    operation.set_listener_index(session.listener_index);
+    describe_connection(operation, session);
     operation.set_is_history(true);
     return operation;
   };
@@ -85,7 +92,7 @@ void add_input_operations(screening_wire::Request& request, const ScreeningJob& 
   for (const Bytes& message : job.input.messages) request.add_operations()->set_input(message);
   if (job.scope.has_end_of_input || job.input.messages.empty())
     request.add_operations()->set_end_input(true);
-  request.mutable_operations(first_index)->set_listener_index(job.session->listener_index);
+  describe_connection(*request.mutable_operations(first_index), *job.session);
 }
 
 }  // namespace tocsin

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "guard/inspection/session_log.h"
+#include "guard/screening/guess_trials.h"
 #include "guard/screening/input_features.h"
 #include "guard/screening/screening_queue.h"
 #include "guard/screening/screening_verdict.h"
@@ -20,6 +21,7 @@ enum class ScreeningStage : std::uint8_t {
   Attribution,            // Isolated, after a failed round.
   NoHistory,              // Isolated, because the shared replica's history has a gap.
   EndProbe,               // Isolated, and followed by the end of the stream.
+  Literal,                // Isolated, without some of the replica's guesses.
   Confirmation,           // In a fresh replica, after an isolated hit.
   Unproven,               // No run: it can neither pass nor be blocked, and waits for coverage.
   Classification,         // By the agent, after an isolated crash or a new program.
@@ -31,6 +33,7 @@ struct IsolationScope {
   bool has_history = true;
   bool has_recent_sessions = false;  // The client's latest other sessions.
   bool has_end_of_input = false;
+  binding::GuessSet literal_guesses = 0;
 };
 
 // One input on its way through screening.
@@ -69,6 +72,7 @@ struct ScreeningJob {
   bool has_reply = false;
   bool ends_request = false;  // The end of the stream cannot turn the input into an exploit.
   bool discards_history = false;
+  GuessTrials guess_trials;
   BugId bug_id;
   std::vector<Bytes> exec_signatures;     // Those that await classification.
   std::vector<std::uint64_t> source_ids;  // Of its latest request, from connection_index 1 on.

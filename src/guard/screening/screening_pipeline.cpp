@@ -309,6 +309,8 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
   request.set_replaces_replica(job.stage == ScreeningStage::Confirmation);
   request.set_awaits_timers(has_missed_exploit_ &&
                             (!is_shared || jobs_.size() <= kMaxTimerBacklogCount));
+  request.set_literal_guesses(job.scope.literal_guesses | job.guess_trials.get_quantities());
+  if (!is_shared) request.set_shifted_guesses(job.guess_trials.get_shifted_guess());
   request.set_session_id(is_shared ? job.session->session_id : 0);
   request.set_starts_session(!is_shared || follow_session(job));
   job.is_run_inexact =

@@ -175,6 +175,9 @@ class ScreeningPipeline {
   void await_continuation(ScreeningJob& job);
   [[nodiscard]] bool needs_run_without_history(const ScreeningJob& job) const;
   [[nodiscard]] bool needs_end_probe(const ScreeningJob& job) const;
+  // These two return whether the job runs again, with other guesses.
+  bool probe_guesses(ScreeningJob& job, const RunResult& result);
+  bool start_literal_run(ScreeningJob& job);
   void continue_after_clean_run(ScreeningJob& job);
   void handle_discarded_input(ScreeningJob& job);
   void record_exploit(const asio::ip::address& client);

@@ -45,10 +45,41 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
       job.stage == ScreeningStage::Shared && (result.is_refused() || result.has_pending_sleep());
   if ((is_stale || is_unfinished) && result.outcome() == screening_wire::CLEAN)
     return enter_stage(job, ScreeningStage::Attribution);
-  is_lost ? handle_lost_run(job, result) : handle_finished_run(job, result);
+  if (is_lost) return handle_lost_run(job, result);
+  if (!probe_guesses(job, result)) handle_finished_run(job, result);
+}
+
+bool ScreeningPipeline::probe_guesses(ScreeningJob& job, const RunResult& result) {
+  const bool is_failure =
+      result.outcome() == screening_wire::HIT || result.outcome() == screening_wire::CRASH;
+  if (job.stage == ScreeningStage::Shared) return false;
+  if (job.guess_trials.get_shifted_guess() != 0) {
+    job.guess_trials.finish_probe(is_failure);
+  } else if (job.stage == ScreeningStage::Literal && !job.scope.has_history && is_failure) {
+    job.scope.has_history = true;
+  } else if (!is_failure || !job.guess_trials.start_probes(result.applied_guesses())) {
+    return false;
+  } else if (is_failure_exact(job)) {
+    // It explains the failure of the shared replica, whatever the probes show.
+    leave_failed_round(job, std::max(result.hit_count(), 1U));
+  }
+  enter_stage(job, job.stage, job.scope);
+  return true;
+}
+
+// A long history costs too much for each request of a client that has given no cause.
+bool ScreeningPipeline::start_literal_run(ScreeningJob& job) {
+  const binding::GuessSet guesses = job.guess_trials.take_literal_guesses();
+  if (guesses == 0) return false;
+  const bool has_history = job.has_short_history() || job.is_probable_exploit() ||
+                           has_missed_exploit_ || classify_client(job) != ClientClass::Clean;
+  enter_stage(job, ScreeningStage::Literal,
+              {.has_history = has_history, .literal_guesses = guesses});
+  return true;
 }
 
 void ScreeningPipeline::record_run(ScreeningJob& job, const RunResult& result) {
+  job.guess_trials.record_guesses(result.applied_guesses());
   job.discards_history |= result.has_skipped_history();
   job.is_run_inexact |= result.has_skipped_history() || result.is_reopened();
   if (job.stage == ScreeningStage::Shared)
@@ -82,6 +113,7 @@ void ScreeningPipeline::handle_finished_run(ScreeningJob& job, const RunResult& 
   const bool is_failure = has_failed(job, result);
   if (is_failure && job.stage != ScreeningStage::Shared)
     return handle_isolated_failure(job, result);
+  if (job.stage == ScreeningStage::Literal) return continue_after_clean_run(job);
   // A shared run follows Precheck, and the input of NoHistory may start inside a request.
   if (!is_failure && result.has_discarded_input() && job.stage != ScreeningStage::Precheck &&
       job.stage != ScreeningStage::NoHistory)
@@ -148,6 +180,7 @@ void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
     return enter_stage(job, ScreeningStage::NoHistory, {.has_history = false});
   if (job.stage < ScreeningStage::EndProbe && is_stream && needs_end_probe(job))
     return enter_stage(job, ScreeningStage::EndProbe, {.has_end_of_input = true});
+  if (start_literal_run(job)) return;
   // Without a check, a native run shows only the hijacks that crash or run a program. The agent
   // finds the others, at hundreds of times the cost. For unknown bugs it gets a bounded share of
   // the input.

@@ -24,6 +24,15 @@ bool has_equivalent_record(const Peer& peer, const Record& record, std::uint64_t
           sync.received_alert_key == std::hash<AlertId>{}(record.alert_id));
 }
 
+// A peer closes the link over an alert that it cannot decode, and mutes the sender.
+bool can_decode_alert(const Peer& peer, ByteView encoded_alert) {
+  constexpr std::size_t kVersionOffset = 4;
+  constexpr std::uint8_t kUniversalAlertVersion = 2;
+  return encoded_alert.size() <= kVersionOffset ||
+         static_cast<std::uint8_t>(encoded_alert[kVersionOffset]) <=
+             std::max(peer.link.max_alert_version, kUniversalAlertVersion);
+}
+
 }  // namespace
 
 void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
@@ -51,7 +60,8 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
     SyncState& sync = peer->link.sync[log];
     const bool has_alert = sync.received_alert_key == alert_key;
     if (log == LogKind::Verified && has_equivalent_record(*peer, record, claim_key)) continue;
-    if (has_alert || context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
+    if (has_alert || !can_decode_alert(*peer, encoded_alert) ||
+        context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
       send_offers(*peer, log);
     } else {
       sync.announced_head = head;
@@ -189,7 +199,7 @@ RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
          batch.records.size() + batch.missing_sequences.size() < kMaxBatchRecordCount;
        ++sequence) {
     std::optional<Record> record = context_.load_record(log, *sequence);
-    if (!record) {
+    if (!record || !can_decode_alert(peer, record->encoded_alert)) {
       batch.missing_sequences.push_back(*sequence);
       continue;
     }

@@ -39,6 +39,7 @@ struct MessageWriter {
     }
     write_link_state(hello.link_state, *output.mutable_link_state());
     output.set_nonce(hello.nonce);
+    output.set_max_alert_version(hello.max_alert_version);
   }
 
   void operator()(const LinkState& state) const {

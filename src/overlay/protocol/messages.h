@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "alert/alert.h"
 #include "common/bytes.h"
 #include "common/result.h"
 #include "overlay/flood/record.h"
@@ -41,6 +42,7 @@ struct Hello {
   std::vector<ServiceKeys> services;
   LinkState link_state;
   std::uint32_t nonce = 0;  // Unless it is zero, the message is also a Ping.
+  std::uint8_t max_alert_version = kMaxAlertVersion;  // 0 from 0.4.0 and earlier.
 
   bool operator==(const Hello&) const = default;
 };

@@ -38,6 +38,7 @@ struct SyncState {
 struct Link {
   LinkState remote_state;
   LinkState sent_state;
+  std::uint8_t max_alert_version = 0;
   std::uint32_t nonce = 0;
   TimePoint ping_time = kNever;                 // When the unanswered ping, if any, was sent.
   TimePoint answered_ping_time = kDistantPast;  // When the newest answered ping was sent.

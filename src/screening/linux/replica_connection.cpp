@@ -15,10 +15,12 @@ constexpr int kMaxReadCount = 16;
 
 }  // namespace
 
-ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index)
+ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index,
+                                     TlsParameters tls_parameters)
     : replica_(replica),
       listener_(replica.get_listener(listener_index)),
       protocol_(listener_.protocol),
+      tls_parameters_(std::move(tls_parameters)),
       is_connected_(is_datagram()) {
   if (Result<FileDescriptor> socket = replica.open_socket(listener_)) socket_ = std::move(*socket);
   is_closed_ = !has_socket();
@@ -73,7 +75,7 @@ void ReplicaConnection::reconnect_socket() {
 
 void ReplicaConnection::start_tls(ByteView input) {
   LongLivedReplica::TlsState& state = replica_.get_tls_state(listener_);
-  tls::ClientRequest request = tls::infer_client_request(input);
+  tls::ClientRequest request = tls::make_client_request(tls_parameters_, input);
   request.is_limited_to_tls12 = !state.has_handshake_failed;
   if (!state.has_handshake_failed) repeatable_input_ = input;
   tls_ = tls::Stream::connect(request, state.has_handshake_failed ? nullptr : &state.tickets);

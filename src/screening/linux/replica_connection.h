@@ -15,7 +15,8 @@ class ReplicaConnection {
   static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
 
   // A connection that cannot be opened is closed from the start.
-  ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index);
+  ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index,
+                    TlsParameters tls_parameters);
   ReplicaConnection(const ReplicaConnection&) = delete;
   ReplicaConnection& operator=(const ReplicaConnection&) = delete;
   ~ReplicaConnection() { close(); }
@@ -62,6 +63,7 @@ class ReplicaConnection {
   LongLivedReplica& replica_;
   const PrivateListener& listener_;
   Protocol protocol_;
+  TlsParameters tls_parameters_;
   std::optional<tls::Stream> tls_;
   std::optional<Bytes> repeatable_input_;  // During a TLS 1.2 handshake.
   FileDescriptor socket_;

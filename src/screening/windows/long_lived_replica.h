@@ -48,7 +48,8 @@ class ReplicaConnection : public ClientConnection {
  public:
   static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
 
-  ReplicaConnection(LongLivedReplica& replica, std::size_t /*listener_index*/)
+  ReplicaConnection(LongLivedReplica& replica, std::size_t /*listener_index*/,
+                    const TlsParameters& /*tls*/)
       : ClientConnection(*replica.replica_, kMaxRetainedReplyBytes),
         token_(replica.connection_token_) {}
 

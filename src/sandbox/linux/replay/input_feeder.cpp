@@ -22,7 +22,7 @@ InputFeeder::~InputFeeder() {
 
 Result<> InputFeeder::start_first_step() {
   if (get_script().messages.empty()) {
-    TOCSIN_RETURN_IF_ERROR(open_connection(0));
+    TOCSIN_RETURN_IF_ERROR(open_connection({}));
     if (spec_.protocol == Protocol::Tcp) connections_.front().send_message({});
     is_half_close_due_ = ends_with_half_close_ && spec_.protocol == Protocol::Tcp;
   }
@@ -34,7 +34,8 @@ Result<> InputFeeder::start_first_step() {
   return {};
 }
 
-Result<> InputFeeder::open_connection(std::size_t listener_index) {
+Result<> InputFeeder::open_connection(const MessageRoute& route) {
+  std::size_t listener_index = route.listener_index;
   // An error would make the check inconclusive, and so spare the sender of a forgery.
   if (listener_index > spec_.settings.extra_listeners.size()) listener_index = 0;
   const PrivateListener listener = list_replica_listeners(spec_).at(listener_index);
@@ -57,7 +58,7 @@ Result<> InputFeeder::open_connection(std::size_t listener_index) {
     TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket, server));
   }
   connections_.emplace_back(sockets_, socket, server, listener,
-                            is_tcp || listener_index == 0 ? preamble : "");
+                            is_tcp || listener_index == 0 ? preamble : "", route.tls);
   last_message_indices_.push_back(0);
   return {};
 }
@@ -80,7 +81,7 @@ bool InputFeeder::start_next_step() {
   const std::size_t message_index = sent_message_count_++;
   const MessageRoute route = get_script().layout.get_route(message_index);
   current_index_ = route.connection_index;
-  if (current_index_ == connections_.size()) status_ = open_connection(route.listener_index);
+  if (current_index_ == connections_.size()) status_ = open_connection(route);
   if (!status_) return false;
   ReplayConnection& connection = connections_.at(current_index_);
   last_message_indices_[current_index_] = message_index;

@@ -54,7 +54,7 @@ class InputFeeder {
  private:
   [[nodiscard]] const ReplayScript& get_script() const { return binder_.get_script(); }
   [[nodiscard]] bool has_next_step() const;
-  [[nodiscard]] Result<> open_connection(std::size_t listener_index);
+  [[nodiscard]] Result<> open_connection(const MessageRoute& route);
 
   const ReplayDescriptors& sockets_;
   const ReplicaSpec& spec_;

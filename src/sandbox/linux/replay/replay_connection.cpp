@@ -6,12 +6,14 @@
 namespace tocsin {
 
 ReplayConnection::ReplayConnection(const ReplayDescriptors& sockets, int socket, Endpoint server,
-                                   const PrivateListener& listener, Bytes preamble)
+                                   const PrivateListener& listener, Bytes preamble,
+                                   TlsParameters tls_parameters)
     : sockets_(sockets),
       socket_(socket),
       server_(std::move(server)),
       listener_(listener),
-      preamble_(std::move(preamble)) {}
+      preamble_(std::move(preamble)),
+      tls_parameters_(std::move(tls_parameters)) {}
 
 void ReplayConnection::send_message(ByteView message) {
   if (listener_.protocol == Protocol::Udp) {
@@ -24,7 +26,7 @@ void ReplayConnection::send_message(ByteView message) {
   }
   unsent_data_ += std::exchange(preamble_, {});
   if (listener_.uses_tls) {
-    if (!tls_) tls_ = tls::Stream::connect(tls::infer_client_request(message));
+    if (!tls_) tls_ = tls::Stream::connect(tls::make_client_request(tls_parameters_, message));
     tls_->write_plaintext(message);
   } else {
     unsent_data_ += message;

@@ -15,7 +15,7 @@ class ReplayConnection {
   // `socket` is connected or connecting to `server`. It and `sockets` must outlive
   // this object. The preamble precedes a stream, or each datagram.
   ReplayConnection(const ReplayDescriptors& sockets, int socket, Endpoint server,
-                   const PrivateListener& listener, Bytes preamble);
+                   const PrivateListener& listener, Bytes preamble, TlsParameters tls_parameters);
 
   void send_message(ByteView message);
   // TCP only: sends FIN after the messages.
@@ -37,6 +37,7 @@ class ReplayConnection {
   Endpoint server_;
   PrivateListener listener_;
   Bytes preamble_;
+  TlsParameters tls_parameters_;
   std::optional<tls::Stream> tls_;
 
   Bytes unsent_data_;

@@ -1,0 +1,15 @@
+# A late login was not found as the source of a token
+
+Found by independent model testers at a488f1a: `late_login_passes_screening`.
+
+**Symptom.** A variant passed if its login followed 16 other replies on its connection.
+
+**Cause.** The log indexed the tokens of only the first 16 reads.
+
+**Fix.** It indexes every reply, and keeps a session's first 96 and latest 160 keys.
+
+**Cost.** The guard scans up to 2 KiB of every reply.
+
+**Open.** A login in the middle of a session whose replies the log has dropped, and an ID of up to four digits that is used on another connection.
+
+**Tests.** `SessionSources.finds_the_first_and_the_latest_tokens_of_a_long_session`.

@@ -1,0 +1,13 @@
+# Tokens were compared without decoding
+
+Found by independent model testers at a488f1a: `token_encodings_not_bound`.
+
+**Symptom.** An exploit raised no alert if its token had lower-case percent escapes or JSON escapes, or was sent as Basic credentials.
+
+**Cause.** The index held one exact percent encoding of each token.
+
+**Fix.** Replies and the first 64 KiB of a request are also compared after decoding. Any escaping in a request is bound with the existing transform. Decoding a reply, and Basic credentials, need new ones and so format version 3.
+
+**Open.** If the live token has no character that needs an escape, nothing shows that the client would percent-encode another.
+
+**Tests.** `TokenEncodings`, `EscapedText`.

@@ -1,0 +1,39 @@
+#include "guard/screening/guess_trials.h"
+
+#include <algorithm>
+
+namespace tocsin {
+namespace {
+
+using binding::GuessSet;
+
+constexpr std::size_t kMaxLiteralRunCount = 8;
+
+}  // namespace
+
+// The login comes first, then all the numbers, and then each alone: one may be a handle that the
+// exploit in another needs.
+GuessSet GuessTrials::take_literal_guesses() {
+  const GuessSet numbers = applied_ & ~quantities_ & binding::kNumberGuesses;
+  if (applied_ == 0 || tried_literal_sets_.size() == kMaxLiteralRunCount) return 0;
+  std::vector<GuessSet> sets = {applied_ & binding::kLoginGuess, numbers};
+  for (GuessSet rest = numbers; rest != 0; rest &= rest - 1) sets.push_back(rest & -rest);
+  for (const GuessSet set : sets) {
+    if (set != 0 && std::ranges::count(tried_literal_sets_, set) == 0)
+      return tried_literal_sets_.emplace_back(set);
+  }
+  return 0;
+}
+
+bool GuessTrials::start_probes(GuessSet applied) {
+  unprobed_ = applied & binding::kNumberGuesses & ~probed_;
+  probed_ |= unprobed_;
+  return unprobed_ != 0;
+}
+
+void GuessTrials::finish_probe(bool has_failed) {
+  if (has_failed) quantities_ |= get_shifted_guess();
+  unprobed_ &= unprobed_ - 1;
+}
+
+}  // namespace tocsin
