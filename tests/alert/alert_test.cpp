@@ -79,7 +79,7 @@ TEST(Alert, rejects_invalid_layouts) {
       {[](auto& layout) { layout.bindings.resize(1025); }, "binding_count=1025"},
       {[](auto& layout) { layout.bindings[0].source_message_index = 1; }, "invalid source"},
       {[](auto& layout) { layout.bindings[0].source = {.length = 4097}; }, "invalid source"},
-      {[](auto& layout) { layout.bindings[0].transform = ValueTransform{11}; }, "invalid source"}};
+      {[](auto& layout) { layout.bindings[0].transform = ValueTransform{15}; }, "invalid source"}};
   for (const auto& [change_layout, expected_error] : cases) {
     Alert alert = make_bound_alert();
     change_layout(alert.layout);

@@ -76,6 +76,9 @@ def send_request(connection, path, **body):
     try:
         connection.request("POST", path, json.dumps(body))
         response = connection.getresponse()
+        # Node.js sends this if it has received the headers of a request whose body is blocked.
+        if response.status == 400:
+            return None
         assert response.status == 200
         return response.read().decode()
     except (ConnectionError, ssl.SSLError):
