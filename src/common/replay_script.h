@@ -12,12 +12,19 @@ namespace tocsin {
 
 inline constexpr std::size_t kMaxScriptConnectionCount = 4;
 inline constexpr std::size_t kMaxListenerCount = 8;
+// For a service with fewer than kMaxListenerCount listeners, this listener_index stands for the
+// port from which it last answered the previous connection, a UDP flow, as in TFTP.
+inline constexpr std::uint8_t kReplyPortListenerIndex = kMaxListenerCount - 1;
 inline constexpr std::size_t kMaxLoginMessageCount = 8;
 inline constexpr std::size_t kMaxBindingCount = 1024;
 inline constexpr std::size_t kMaxBoundValueBytes = 4096;
 inline constexpr std::size_t kMaxEncodedLayoutBytes =
     4 * kMaxSessionMessageCount + 24 * kMaxBindingCount + 4 +
     kMaxScriptConnectionCount * 2 * (kMaxTlsParameterBytes + 1);
+
+[[nodiscard]] constexpr bool is_reply_port(std::size_t listener_index, std::size_t listener_count) {
+  return listener_index == kReplyPortListenerIndex && listener_count < kMaxListenerCount;
+}
 
 // Where one message goes. A connection opens with its first message, which is empty if the client
 // waits for a greeting.

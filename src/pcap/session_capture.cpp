@@ -154,8 +154,13 @@ Result<Bytes> encode_session_capture(const ReplayScript& script,
   constexpr std::uint16_t kFirstClientPort = 65000;
   CaptureWriter writer(unix_time_ns);
   std::vector<CapturedConnection> connections;
+  std::uint8_t previous_listener_index = 0;
   for (std::size_t index = 0; index < script.messages.size(); ++index) {
-    const MessageRoute route = script.layout.get_route(index);
+    MessageRoute route = script.layout.get_route(index);
+    // Each replay has another reply port, so the capture shows the previous listener.
+    if (is_reply_port(route.listener_index, listeners.size()))
+      route.listener_index = previous_listener_index;
+    previous_listener_index = route.listener_index;
     if (route.listener_index >= listeners.size()) {
       return make_error("the alert uses listener_index={}, and the service has listener_count={}",
                         route.listener_index, listeners.size());

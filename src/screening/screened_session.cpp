@@ -161,6 +161,11 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
                                             requests_.front().client_key(), operation)
                                .first->second;
   connection.is_reopened = is_reopened;
+  if (operation.opens_reply_port()) connection.socket.track_reply_port();
+  if (operation.follows_reply_port()) {
+    Connection* const opening_flow = find_connection(1);
+    connection.socket.follow_reply_port(opening_flow != nullptr ? &opening_flow->socket : nullptr);
+  }
   return &connection;
 }
 

@@ -65,6 +65,10 @@ Result<std::optional<Filter>> derive_input_filter(Replayer& replayer, Observatio
                                 observation.trace->violation->type, proof.bug.code_location);
   filter.type = proof.bug.type;
   if (!filter.specific) return std::nullopt;
+  // The guard would match the filter on the listening port, where the input means something else.
+  if (std::ranges::count(observation.script.layout.routes, kReplyPortListenerIndex,
+                         &MessageRoute::listener_index) > 0)
+    filter.can_block = false;
   for (std::size_t count = 0; count < kSampleCount && filter.can_block; ++count) {
     const ReplayScript sample =
         replace_input(observation.script, generate_matching_input(*filter.specific));

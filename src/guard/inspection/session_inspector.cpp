@@ -200,7 +200,10 @@ void SessionInspector::append_to_log(ByteView bytes, FrameKind kind) {
 
 FilterVerdict SessionInspector::classify_last_frame(Admission admission) const {
   const FilterVerdict verdict = context_.filters.classify_last_frame(session_->record.get_view());
-  const bool must_screen = verdict.action == FilterAction::Pass && admission == Admission::Screen;
+  // An input filter describes input for a listening port.
+  const bool must_screen =
+      (verdict.action == FilterAction::Pass && admission == Admission::Screen) ||
+      (verdict.action == FilterAction::Block && session_->opening_flow);
   return must_screen ? FilterVerdict{FilterAction::Screen} : verdict;
 }
 
@@ -363,6 +366,7 @@ void SessionInspector::restart_history(TimePoint current_time) {
   const SessionLog::Handle next = context_.log.open_session(
       context_.next_session_id++, session_->client, current_time, session_->listener_index);
   next->tls = session_->tls;
+  next->opening_flow = session_->opening_flow;
   context_.log.close_session(std::exchange(session_, next));
   approved_frame_count_ = 0;
   if (state_ == State::AwaitsVerdict) state_ = State::Idle;

@@ -66,15 +66,16 @@ std::size_t count_reported_bytes(const ObservedSession& session) {
 
 ObservedSession to_observed_session(const LoggedSession& session, bool uses_archive) {
   const SessionRecord& record = uses_archive ? session.archive.value() : session.record;
-  ObservedSession result{.session_id = session.session_id,
-                         .listener_index = session.listener_index,
-                         .tls = session.tls,
-                         .is_closed = session.retention != Retention::Open,
-                         .client = to_endpoint(session.client),
-                         .start_time = session.start_time,
-                         .last_input_time = session.last_input_time,
-                         .is_answered = session.is_answered,
-                         .is_truncated = !uses_archive && !session.has_whole_stream()};
+  ObservedSession result{
+      .session_id = session.session_id,
+      .listener_index = session.opening_flow ? kReplyPortListenerIndex : session.listener_index,
+      .tls = session.tls,
+      .is_closed = session.retention != Retention::Open,
+      .client = to_endpoint(session.client),
+      .start_time = session.start_time,
+      .last_input_time = session.last_input_time,
+      .is_answered = session.is_answered,
+      .is_truncated = !uses_archive && !session.has_whole_stream()};
   const SessionView view = record.get_view();
   std::size_t offset = 0;
   for (const FrameBoundary& frame : view.frames) {
@@ -84,6 +85,21 @@ ObservedSession to_observed_session(const LoggedSession& session, bool uses_arch
   }
   attach_replies(session.replies, record, result);
   return result;
+}
+
+std::shared_ptr<const ObservedSession> copy_opening_flow(const LoggedSession& flow) {
+  // A replica opens a port for each earlier transfer among them.
+  constexpr std::size_t kMaxDatagramCount = 4;
+  const SessionView view = flow.record.get_view();
+  if (view.frames.empty()) return nullptr;
+  ObservedSession result{.listener_index = flow.listener_index, .client = to_endpoint(flow.client)};
+  for (std::size_t index = view.frames.size() - std::min(view.frames.size(), kMaxDatagramCount);
+       index < view.frames.size(); ++index) {
+    const std::size_t offset = index == 0 ? 0 : view.frames[index - 1].end_offset;
+    result.messages.emplace_back(view.bytes.substr(offset, view.frames[index].end_offset - offset));
+    result.follows_reply.push_back(true);
+  }
+  return std::make_shared<ObservedSession>(std::move(result));
 }
 
 SessionLog::Handle SessionLog::open_session(std::uint64_t session_id, const SocketAddress& client,
@@ -194,10 +210,11 @@ void SessionLog::close_session(Handle session) {
 }
 
 void SessionLog::update_used_bytes(LoggedSession& session) {
-  const std::size_t byte_count = session.record.get_allocated_bytes() +
-                                 session.replies.get_allocated_bytes() +
-                                 session.token_keys.size() * kBytesPerTokenKey +
-                                 (session.token_keys.empty() ? 0 : sizeof(LoggedSession));
+  const std::size_t byte_count =
+      session.record.get_allocated_bytes() + session.replies.get_allocated_bytes() +
+      (session.opening_flow ? count_reported_bytes(*session.opening_flow) : 0) +
+      session.token_keys.size() * kBytesPerTokenKey +
+      (session.token_keys.empty() ? 0 : sizeof(LoggedSession));
   get_tier(session.retention).used_bytes +=
       byte_count - std::exchange(session.accounted_bytes, byte_count);
 }
@@ -321,6 +338,7 @@ void SessionLog::append_sources(const LoggedSession& session, const Session& mes
 
 void SessionLog::attach_sources(const LoggedSession& session, ObservedSession& observed) const {
   std::vector<ObservedSession>& sources = observed.sources;
+  if (session.opening_flow) return sources.push_back(*session.opening_flow);
   if (sessions_by_token_key_.empty()) return;
   std::vector<const LoggedSession*> members = {&session};
   for (std::size_t member_index = 0; member_index < members.size(); ++member_index) {
@@ -347,7 +365,8 @@ std::vector<const LoggedSession*> SessionLog::list_client_sessions(const LoggedS
   for (const Tier& tier : std::span(tiers_).first(2)) {
     for (const LoggedSession& other : tier.sessions) {
       if (other.session_id != session.session_id && !other.record.empty() &&
-          other.has_whole_stream() && other.client.address() == session.client.address()) {
+          other.has_whole_stream() && !other.opening_flow &&
+          other.client.address() == session.client.address()) {
         result.push_back(&other);
       }
     }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <list>
+#include <memory>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -33,6 +34,8 @@ struct LoggedSession {
   // Every frame of an open session that has outgrown `record`, while the log has room for them. It
   // is slow to replay, and serves only to prove or refute a failure of the head and tail.
   std::optional<SessionRecord> archive;
+  // For a session on a UDP reply port: the latest datagrams before the service's first reply there.
+  std::shared_ptr<const ObservedSession> opening_flow;
   std::size_t accounted_bytes = 0;
   ReplyRecord replies;
   std::vector<std::uint64_t> token_keys;
@@ -64,6 +67,9 @@ struct LoggedSession {
 // uses_archive requires session.archive.
 [[nodiscard]] ObservedSession to_observed_session(const LoggedSession& session,
                                                   bool uses_archive = false);
+
+// Returns a value for LoggedSession::opening_flow.
+[[nodiscard]] std::shared_ptr<const ObservedSession> copy_opening_flow(const LoggedSession& flow);
 
 // The open and the recently closed sessions of one service. No I/O.
 // Bounds: closed sessions use at most kMaxClosedBytes; those with the oldest input go first. Each

@@ -198,8 +198,7 @@ void UdpFlow::relay_side_reply(ByteView reply, const SocketAddress& source) {
                                  },
                                  [this, source] { side_ports_.erase(SocketAddress(source)); }};
   side_ports_
-      .try_emplace(source, service_, inspector_.get_session().listener_index, addresses_,
-                   std::move(handlers))
+      .try_emplace(source, service_, inspector_.get_session(), addresses_, std::move(handlers))
       .first->second.send_reply(reply);
 }
 

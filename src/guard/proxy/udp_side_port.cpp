@@ -4,12 +4,14 @@
 
 namespace tocsin {
 
-UdpSidePort::UdpSidePort(ServiceContext& service, std::size_t listener_index,
+UdpSidePort::UdpSidePort(ServiceContext& service, const LoggedSession& flow,
                          const DatagramAddresses& addresses, Handlers handlers)
-    : ClientSession(service, listener_index, unmap_address(addresses.peer)),
+    : ClientSession(service, flow.listener_index, unmap_address(addresses.peer)),
       client_(unmap_address(addresses.peer)),
       handlers_(std::move(handlers)),
       public_socket_(service.resources.loop, [this](EventLoop::Readiness) { receive_input(); }) {
+  if (service.settings.count_listeners() < kMaxListenerCount)
+    inspector_.get_session().opening_flow = copy_opening_flow(flow);
   std::ignore =
       to_socket_address(get_listener().listen)
           .and_then([&](const SocketAddress& listen) {

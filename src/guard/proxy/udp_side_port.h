@@ -9,6 +9,7 @@ namespace tocsin {
 
 // Mirrors a port, other than the private one, from which the service has answered a UDP client, as
 // in TFTP. The client sees a new public port, and what it sends there is a session of its own.
+// A replay sends the latest datagrams of the flow first, to find the port.
 class UdpSidePort final : public ClientSession {
  public:
   struct Handlers {
@@ -16,7 +17,7 @@ class UdpSidePort final : public ClientSession {
     std::function<void()> destroy_port;
   };
 
-  UdpSidePort(ServiceContext& service, std::size_t listener_index,
+  UdpSidePort(ServiceContext& service, const LoggedSession& flow,
               const DatagramAddresses& addresses, Handlers handlers);
 
   // A reply that cannot be sent counts as dropped.

@@ -285,7 +285,7 @@ bool ScreeningPipeline::follow_session(const ScreeningJob& job) {
   bool needs_history =
       state.replica_number != replica_number_ || state.followed_frame_count != job.frame_index;
   if (!needs_history && job.frame_index < kMaxSourceSearchFrameCount &&
-      !job.input.messages.empty()) {
+      !job.session->opening_flow && !job.input.messages.empty()) {
     needs_history =
         std::ranges::any_of(context_.log.find_sources(*job.session, job.input.messages.front()),
                             [this](std::uint64_t session_id) {
@@ -317,6 +317,12 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
       is_shared ? sessions_.at(job.session->session_id).has_gap : !has_exact_history(job);
   if (request.starts_session()) add_history(job, request);
   add_input_operations(request, job);
+  if (!job.session->opening_flow) return;
+  for (screening_wire::Operation& operation : *request.mutable_operations()) {
+    operation.set_listener_index(job.session->listener_index);
+    operation.set_opens_reply_port(operation.connection_index() == 1);
+    operation.set_follows_reply_port(operation.connection_index() == 0);
+  }
 }
 
 bool ScreeningPipeline::uses_archive(const ScreeningJob& job) const {
@@ -337,12 +343,12 @@ void ScreeningPipeline::add_history(ScreeningJob& job, screening_wire::Request& 
   };
   for (const ObservedSession& source : history.sources) {
     const LoggedSession* logged = context_.log.find_session(source.session_id);
-    if (job.stage != ScreeningStage::Shared || logged == nullptr ||
+    if (job.stage != ScreeningStage::Shared || logged == nullptr || job.session->opening_flow ||
         std::exchange(logged->replica_number, replica_number_) != replica_number_ ||
         job.retry_count > 0)
       add_source(source);
   }
-  if (job.scope.has_recent_sessions) {
+  if (job.scope.has_recent_sessions && !job.session->opening_flow) {
     for (const LoggedSession* other :
          context_.log.list_client_sessions(*job.session, kMaxRecentSessionCount)) {
       if (std::ranges::count(job.source_ids, other->session_id) == 0)

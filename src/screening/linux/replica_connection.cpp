@@ -32,9 +32,29 @@ void ReplicaConnection::close() {
   is_closed_ = true;
 }
 
+void ReplicaConnection::track_reply_port() {
+  if (is_datagram() && has_socket() && disconnect_socket(socket_.get()))
+    reply_port_tracker_.emplace(replica_.get_endpoint(listener_));
+}
+
+void ReplicaConnection::follow_reply_port(ReplicaConnection* opening_flow) {
+  close();
+  if (opening_flow == nullptr || !opening_flow->reply_port_tracker_) return;
+  opening_flow->complete_reply();
+  reply_endpoint_ = opening_flow->reply_port_tracker_->get_reply_endpoint();
+  if (!reply_endpoint_ || !connect_to_ipv4(opening_flow->socket_.get(), *reply_endpoint_)) return;
+  socket_ = std::exchange(opening_flow->socket_, {});
+  opening_flow->is_closed_ = true;
+  protocol_ = Protocol::Udp;
+  unsent_.clear();
+  is_connected_ = true;
+  is_closed_ = false;
+}
+
 void ReplicaConnection::send_input(ByteView input) {
   reply_.clear();
   ++input_count_;
+  if (reply_port_tracker_) return reply_port_tracker_->send_message(socket_.get(), input);
   if (protocol_ == Protocol::Udp) {
     send_available(socket_.get(), input);
     return;
@@ -117,7 +137,8 @@ bool ReplicaConnection::send_data() {
 
 bool ReplicaConnection::receive_data() {
   // Nagle's algorithm holds the first reply back until the session tickets are acknowledged.
-  if (tls_ && !has_earlier_input()) return complete_reply() >= kMinBlockingReplyBytes;
+  if ((tls_ && !has_earlier_input()) || reply_port_tracker_)
+    return complete_reply() >= kMinBlockingReplyBytes;
   std::array<char, 65536> buffer;
   std::size_t total_bytes = 0;
   for (int count = 0; count < kMaxReadCount; ++count) {
@@ -134,7 +155,9 @@ bool ReplicaConnection::receive_data() {
 
 std::size_t ReplicaConnection::complete_reply() {
   if (is_closed_) return 0;
-  const AvailableData rest = receive_available(socket_.get(), protocol_);
+  const AvailableData rest = reply_port_tracker_
+                                 ? reply_port_tracker_->receive_replies(socket_.get())
+                                 : receive_available(socket_.get(), protocol_);
   retain_reply(rest.data);
   is_closed_ = rest.is_end_of_stream && protocol_ == Protocol::Tcp;
   return rest.data.size();
@@ -150,8 +173,9 @@ std::optional<InputProgress> ReplicaConnection::read_progress() const {
   const bool is_reply_conclusive = input_count_ > 1 || protocol_ == Protocol::Udp;
   if (is_closed_ || (is_settled() && is_reply_conclusive)) return InputProgress::Answered;
   const Sandbox& sandbox = replica_.get_sandbox();
-  const auto server = query_server_socket(sandbox.get_descriptors().diagnostics.get(),
-                                          socket_.get(), sandbox.get_server_endpoint(), protocol_);
+  const auto server =
+      query_server_socket(sandbox.get_descriptors().diagnostics.get(), socket_.get(),
+                          reply_endpoint_.value_or(sandbox.get_server_endpoint()), protocol_);
   if (server && server->unread_bytes > 0) return InputProgress::Unread;
   // The greeting of a connection that has no worker yet is still to come.
   if (server && !server->has_descriptor && sent_sequence_bytes_ == 0 && !has_reply())

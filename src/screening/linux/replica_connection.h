@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "platform/linux/network/reply_port_tracker.h"
 #include "sandbox/linux/replay/idle_policy.h"
 #include "screening/linux/long_lived_replica.h"
 #include "tls/stream.h"
@@ -20,6 +21,12 @@ class ReplicaConnection {
   ReplicaConnection(const ReplicaConnection&) = delete;
   ReplicaConnection& operator=(const ReplicaConnection&) = delete;
   ~ReplicaConnection() { close(); }
+
+  // For a new UDP flow that another will follow.
+  void track_reply_port();
+  // Takes over the socket of opening_flow, and directs it to the port of that flow's last reply.
+  // The connection is closed if there is none.
+  void follow_reply_port(ReplicaConnection* opening_flow);
 
   // These two start a new reply.
   void send_input(ByteView input);
@@ -65,7 +72,9 @@ class ReplicaConnection {
   Protocol protocol_;
   TlsParameters tls_parameters_;
   std::optional<tls::Stream> tls_;
-  std::optional<Bytes> repeatable_input_;  // During a TLS 1.2 handshake.
+  std::optional<ReplyPortTracker> reply_port_tracker_;
+  std::optional<Endpoint> reply_endpoint_;  // After follow_reply_port.
+  std::optional<Bytes> repeatable_input_;   // During a TLS 1.2 handshake.
   FileDescriptor socket_;
   Bytes unsent_;
   Bytes reply_;

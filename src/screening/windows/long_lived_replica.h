@@ -54,6 +54,9 @@ class ReplicaConnection : public ClientConnection {
         token_(replica.connection_token_) {}
 
   void complete_reply() { transfer_data(); }
+  // A replica on Windows is reached only on its listening port, so such input stays unscreened.
+  void track_reply_port() {}
+  void follow_reply_port(ReplicaConnection* /*opening_flow*/) { close(); }
 
  private:
   std::shared_ptr<bool> token_;

@@ -1,5 +1,7 @@
 #include "sandbox/linux/replay/input_feeder.h"
 
+#include <algorithm>
+
 #include "platform/linux/network/replica_network.h"
 #include "sandbox/replay_conditions.h"
 
@@ -36,6 +38,14 @@ Result<> InputFeeder::start_first_step() {
 
 Result<> InputFeeder::open_connection(const MessageRoute& route) {
   std::size_t listener_index = route.listener_index;
+  const std::size_t listener_count = spec_.settings.extra_listeners.size() + 1;
+  if (is_reply_port(listener_index, listener_count) && !connections_.empty()) {
+    if (std::optional<ReplayConnection> connection = connections_.back().follow_reply_port()) {
+      connections_.push_back(std::move(*connection));
+      last_message_indices_.push_back(0);
+      return {};
+    }
+  }
   // An error would make the check inconclusive, and so spare the sender of a forgery.
   if (listener_index > spec_.settings.extra_listeners.size()) listener_index = 0;
   const PrivateListener listener = list_replica_listeners(spec_).at(listener_index);
@@ -44,7 +54,12 @@ Result<> InputFeeder::open_connection(const MessageRoute& route) {
   const Bytes preamble = is_client_remote_ ? spec_.settings.remote_preamble.value_or("")
                                            : spec_.settings.connection_preamble;
   int socket = sockets_.client.get();
-  if (!connections_.empty() || listener_index != 0 || is_client_remote_) {
+  const bool tracks_reply_port =
+      !is_tcp && std::ranges::any_of(get_script().layout.routes, [&](const MessageRoute& route) {
+        return route.connection_index == connections_.size() + 1 &&
+               is_reply_port(route.listener_index, listener_count);
+      });
+  if (!connections_.empty() || listener_index != 0 || is_client_remote_ || tracks_reply_port) {
     // An unused connection would occupy a service that serves one client at a time.
     if (connections_.empty() && spec_.protocol == Protocol::Tcp)
       std::ignore = disconnect_socket(socket);
@@ -55,10 +70,11 @@ Result<> InputFeeder::open_connection(const MessageRoute& route) {
     // A PROXY header names the client, and then the peer is the guard.
     if (is_client_remote_ && preamble.empty())
       TOCSIN_RETURN_IF_ERROR(bind_to_ipv4(socket, {kRemoteClientAddress, 0}));
-    TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket, server));
+    if (!tracks_reply_port) TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket, server));
   }
   connections_.emplace_back(sockets_, socket, server, listener,
                             is_tcp || listener_index == 0 ? preamble : "", route.tls);
+  if (tracks_reply_port) connections_.back().track_reply_port();
   last_message_indices_.push_back(0);
   return {};
 }

@@ -15,12 +15,24 @@ ReplayConnection::ReplayConnection(const ReplayDescriptors& sockets, int socket,
       preamble_(std::move(preamble)),
       tls_parameters_(std::move(tls_parameters)) {}
 
+std::optional<ReplayConnection> ReplayConnection::follow_reply_port() {
+  const std::optional<Endpoint> endpoint =
+      reply_port_tracker_ ? reply_port_tracker_->get_reply_endpoint() : std::nullopt;
+  if (!endpoint || !connect_to_ipv4(socket_, *endpoint)) return std::nullopt;
+  has_reply_stream_ended_ = true;
+  return ReplayConnection(sockets_, socket_, *endpoint, listener_, "", {});
+}
+
 void ReplayConnection::send_message(ByteView message) {
   if (listener_.protocol == Protocol::Udp) {
     // A datagram that cannot be sent, for example an oversized one, could not reach the live
     // service either. The kernel may defer loopback delivery, but keeps the order of one CPU.
     const CpuPinning pinning({});
-    send_available(socket_, Bytes(preamble_).append(message));
+    if (reply_port_tracker_) {
+      reply_port_tracker_->send_message(socket_, Bytes(preamble_).append(message));
+    } else {
+      send_available(socket_, Bytes(preamble_).append(message));
+    }
     is_probe_in_flight_ = send_available(sockets_.delivery_probe.get(), "+") == 1;
     return;
   }
@@ -58,7 +70,10 @@ bool ReplayConnection::send_stream_data() {
 
 bool ReplayConnection::transfer_data(Bytes& reply) {
   AvailableData received;
-  if (!has_reply_stream_ended_) received = receive_available(socket_, listener_.protocol);
+  if (!has_reply_stream_ended_) {
+    received = reply_port_tracker_ ? reply_port_tracker_->receive_replies(socket_)
+                                   : receive_available(socket_, listener_.protocol);
+  }
   has_reply_stream_ended_ |= received.is_end_of_stream;
   received_bytes_ += received.data.size();
   if (!received.data.empty()) reply += tls_ ? tls_->decrypt(received.data) : received.data;

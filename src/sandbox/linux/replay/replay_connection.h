@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "platform/linux/network/reply_port_tracker.h"
 #include "sandbox/linux/confinement/sandbox_init.h"
 #include "tls/stream.h"
 
@@ -16,6 +17,11 @@ class ReplayConnection {
   // this object. The preamble precedes a stream, or each datagram.
   ReplayConnection(const ReplayDescriptors& sockets, int socket, Endpoint server,
                    const PrivateListener& listener, Bytes preamble, TlsParameters tls_parameters);
+
+  // UDP only, for a socket that is not connected.
+  void track_reply_port() { reply_port_tracker_.emplace(server_); }
+  // Returns the flow to the port of the tracked reply, which takes over the socket.
+  [[nodiscard]] std::optional<ReplayConnection> follow_reply_port();
 
   void send_message(ByteView message);
   // TCP only: sends FIN after the messages.
@@ -39,6 +45,7 @@ class ReplayConnection {
   Bytes preamble_;
   TlsParameters tls_parameters_;
   std::optional<tls::Stream> tls_;
+  std::optional<ReplyPortTracker> reply_port_tracker_;
 
   Bytes unsent_data_;
   std::uint64_t sent_sequence_bytes_ = 0;  // FIN counts as one byte.

@@ -54,7 +54,7 @@ class Replay {
   };
 
   Result<Connection*> find_connection(const MessageRoute& route) {
-    if (route.listener_index != 0)
+    if (route.listener_index != 0 && route.listener_index != kReplyPortListenerIndex)
       return make_error("the alert needs listener_index={}, and the service has one listener",
                         route.listener_index);
     if (route.connection_index == connections_.size() &&
