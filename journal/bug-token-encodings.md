@@ -8,6 +8,8 @@ Found by independent model testers at a488f1a: `token_encodings_not_bound`.
 
 **Fix.** Replies and the first 64 KiB of a request are also compared after decoding. Any escaping in a request is bound with the existing transform. Decoding a reply, and Basic credentials, need new ones and so format version 3.
 
+**Regressions.** A token that starts with `\/` was matched without its backslash. Overwriting a bound value made Basic credentials undecodable, so now only the token inside them is overwritten.
+
 **Open.** If the live token has no character that needs an escape, nothing shows that the client would percent-encode another.
 
 **Tests.** `TokenEncodings`, `EscapedText`.

@@ -29,6 +29,23 @@ void set_range(Binding& binding, ByteRange range) {
 // Keeps a number a number, and a binary message binary.
 void overwrite_byte(char& byte) { byte = is_digit(byte) ? '9' : is_text_byte(byte) ? 'x' : '\xfe'; }
 
+// Basic credentials stay decodable, because each replay keeps their other part.
+Bytes overwrite_value(ByteView text, ValueTransform transform) {
+  const bool is_user = transform == ValueTransform::ReplaceBasicUser;
+  Bytes value(text);
+  if (is_user || transform == ValueTransform::ReplaceBasicPassword) {
+    const Bytes credentials = transform_value(text, ValueTransform::DecodeBase64).value_or("");
+    const std::size_t colon = credentials.find(':');
+    if (colon != Bytes::npos) {
+      const Bytes filler(is_user ? colon : credentials.size() - colon - 1, 'x');
+      Bytes overwritten = transform_value(filler, transform, text).value_or("");
+      if (overwritten.size() == text.size()) return overwritten;
+    }
+  }
+  std::ranges::for_each(value, overwrite_byte);
+  return value;
+}
+
 std::size_t get_message_index(const Binding& binding) { return binding.target.message_index; }
 
 }  // namespace
@@ -92,7 +109,8 @@ Bytes ScriptBinder::prepare_message(std::size_t message_index, std::span<const B
       message.replace(range.begin, range.size(), range.size(), kCredentialFiller);
     } else if (range.size() >= kMinSecretBytes) {
       // A replica shares the live service's secrets, so its tokens can be valid there.
-      std::ranges::for_each(std::span(message).subspan(range.begin, range.size()), overwrite_byte);
+      message.replace(range.begin, range.size(),
+                      overwrite_value(range.slice(message), binding.transform));
     }
     position = bindings.insert(position, binding) + 1;
   }

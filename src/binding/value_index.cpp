@@ -56,6 +56,31 @@ std::vector<ValueTransform> list_transforms(ByteView value, bool is_text) {
   return {DecodeBase64, EncodePercent, Unescape};
 }
 
+// A number has no context, so that it is located as a run of digits.
+std::size_t get_max_context_bytes(ByteView live, ByteView replica, const ValuePair& value) {
+  if (!value.is_text) return kBinaryContextBytes;
+  const bool is_number =
+      is_decimal(value.live.slice(live)) && is_decimal(value.replica.slice(replica));
+  return is_number ? 0 : kMaxTextContextBytes;
+}
+
+bool has_only_json_escapes(ValueTransform transform, ByteView live, ByteView replica) {
+  return transform == ValueTransform::Unescape && live.find('%') == ByteView::npos &&
+         replica.find('%') == ByteView::npos;
+}
+
+struct TransformedValue {
+  ByteView value;
+  ByteView form;
+};
+
+// A JSON parser also removes the escapes that only the replica's token needs.
+bool is_new_form(ValueTransform transform, TransformedValue live, TransformedValue replica) {
+  if (transform == ValueTransform::Unescape && live.form == replica.form) return false;
+  return live.form != live.value || (has_only_json_escapes(transform, live.value, replica.value) &&
+                                     replica.form != replica.value);
+}
+
 // Whether the match is a text token as the client has read it, and the replica's is another.
 bool is_plain_token(const ValueMatch& match, ByteView text) {
   return !match.is_ambiguous && match.range.size() >= kMinUnambiguousTextBytes &&
@@ -179,12 +204,7 @@ void ValueIndex::add_value(const Scope& scope, ByteView live_reply, ByteView rep
            (!value.is_text || is_field_byte(byte) ||
             (byte == '=' && live_offset >= value.live.end));
   };
-  // A number has no context, so that it is located as a run of digits.
-  const std::size_t max_context_bytes =
-      !value.is_text ? kBinaryContextBytes
-      : is_decimal(value.live.slice(live_reply)) && is_decimal(value.replica.slice(replica_reply))
-          ? 0
-          : kMaxTextContextBytes;
+  const std::size_t max_context_bytes = get_max_context_bytes(live_reply, replica_reply, value);
   ByteRange live = value.live;
   ByteRange replica = value.replica;
   while (value.live.begin - live.begin < max_context_bytes &&
@@ -218,13 +238,8 @@ void ValueIndex::add_value(const Scope& scope, ByteView live_reply, ByteView rep
       const auto replica_form = transform_value(replica_range.slice(replica_reply), transform);
       if (!live_form || !replica_form) continue;
       const ByteView replica_value = replica_range.slice(replica_reply);
-      source.has_only_json_escapes = transform == ValueTransform::Unescape &&
-                                     live_value.find('%') == ByteView::npos &&
-                                     replica_value.find('%') == ByteView::npos;
-      // A JSON parser also removes the escapes that only the replica's token needs.
-      const bool is_new_form = *live_form != live_value ||
-                               (source.has_only_json_escapes && *replica_form != replica_value);
-      if (!is_new_form || (transform == ValueTransform::Unescape && live_form == replica_form))
+      source.has_only_json_escapes = has_only_json_escapes(transform, live_value, replica_value);
+      if (!is_new_form(transform, {live_value, *live_form}, {replica_value, *replica_form}))
         continue;
       source.source_range = replica_range;
       source.transform = transform;
@@ -384,6 +399,10 @@ std::optional<ValueMatch> ValueIndex::match_entry(ByteView request, ByteRange ke
 
 std::vector<ValueMatch> ValueIndex::find_matches(const Scope& scope, ByteView request) {
   std::vector<ValueMatch> matches = list_matches(scope, request);
+  // Such a match is the rest of a token whose first escape the client has kept.
+  std::erase_if(matches, [&](const ValueMatch& match) {
+    return match.has_only_json_escapes && request.substr(0, match.range.begin).ends_with('\\');
+  });
   // A JSON string may keep such escapes, and then the alert needs no newer format.
   for (ValueMatch& match : matches) {
     if (match.has_only_json_escapes && request.substr(0, match.range.begin).ends_with('"'))

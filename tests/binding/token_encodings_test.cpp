@@ -32,12 +32,13 @@ Bytes draw_token(std::mt19937_64& generator) {
   return token;
 }
 
-Encoder make_escaper(const Bytes& characters, const char* format) {
+Encoder make_escaper(const char* characters, const char* format) {
   return [=](const Bytes& token) {
     Bytes text;
     for (const char byte : token) {
-      text += characters.find(byte) == Bytes::npos ? Bytes(1, byte)
-                                                   : fmt::format(fmt::runtime(format), int{byte});
+      text += ByteView(characters).find(byte) == Bytes::npos
+                  ? Bytes(1, byte)
+                  : fmt::format(fmt::runtime(format), int{byte});
     }
     return text;
   };
@@ -148,7 +149,8 @@ TEST(LoginTranslator, replaces_a_login_that_is_divided_or_pipelined) {
   const Bytes head = "POST /login HTTP/1.1\r\nContent-Length: ";
   const Bytes next = "GET /next HTTP/1.1\r\n\r\n";
   for (const auto& [own, replica] :
-       {std::pair(head + "6\r\n\r\npw=own" + next, head + "10\r\n\r\npw=replica" + next),
+       {std::pair(fmt::format("{}6\r\n\r\npw=own{}", head, next),
+                  fmt::format("{}10\r\n\r\npw=replica{}", head, next)),
         {"LOGIN clerk secret\nLIST\n", "LOGIN replica word\nLIST\n"}}) {
     const Session login = {replica.substr(0, replica.size() - (own[0] == 'P' ? next.size() : 5))};
     const std::size_t end = own[0] == 'P' ? own.size() - next.size() : own.find('\n');

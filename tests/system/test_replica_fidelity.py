@@ -64,7 +64,9 @@ def start_hosts(create_cluster, mode="plain", host_count=1):
 
 def read_alert_version(host):
     (event,) = host.read_events("alert_raised")
-    return bytes.fromhex(host.query("alert", "show", event["alert_id"])["encoded_alert"])[4]
+    path = host.directory / "exported.alert"
+    host.run("alert", "export", event["alert_id"], "--output", path)
+    return path.read_bytes()[4]
 
 
 def connect(host, source="127.0.0.1"):
