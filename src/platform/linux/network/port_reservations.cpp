@@ -69,25 +69,39 @@ bool PortReservations::reserve_endpoint(Protocol protocol, const Endpoint& endpo
   return true;
 }
 
-bool PortReservations::has_tcp_listener(const Endpoint& endpoint) const {
-  const auto entry = sockets_.find(
-      {Protocol::Tcp, endpoint.port, endpoint.address == "::" ? "::1" : endpoint.address});
-  if (entry == sockets_.end()) return false;
-  const Bytes name = read_socket_name(entry->second.get());
-  return !name.empty() &&
-         count_free_backlog_slots(open_diagnostics_socket().get(),
-                                  reinterpret_cast<const sockaddr*>(name.data()), 0);
+bool PortReservations::has_listener(Protocol protocol, const Endpoint& endpoint) const {
+  const auto entry =
+      sockets_.find({protocol, endpoint.port, endpoint.address == "::" ? "::1" : endpoint.address});
+  const Bytes name = entry == sockets_.end() ? Bytes() : read_socket_name(entry->second.get());
+  if (name.empty()) return false;
+  const auto* address = reinterpret_cast<const sockaddr*>(name.data());
+  const FileDescriptor diagnostics = open_diagnostics_socket();
+  if (protocol == Protocol::Tcp)
+    return count_free_backlog_slots(diagnostics.get(), address).has_value();
+  // No connected socket matches an unspecified source.
+  const sockaddr_storage source{.ss_family = address->sa_family};
+  return query_udp_receive_buffer(diagnostics.get(), reinterpret_cast<const sockaddr*>(&source),
+                                  address)
+      .has_value();
 }
 
 int PortReservations::bind_service_socket(int socket, Protocol protocol, const Endpoint& endpoint) {
   if (!reserve_endpoint(protocol, endpoint)) return EADDRINUSE;
-  // A service that does not ask for SO_REUSEPORT expects a second listener to be refused.
-  if (protocol == Protocol::Tcp && !reuses_port(socket) && has_tcp_listener(endpoint))
-    return EADDRINUSE;
+  // The SO_REUSEPORT that the reservation requires must not change what a second socket does.
+  const bool is_port_shared = reuses_port(socket);
+  if (!is_port_shared && has_listener(protocol, endpoint)) {
+    if (protocol == Protocol::Tcp || !reuses_address(socket)) return EADDRINUSE;
+    // The latest socket receives. With SO_REUSEPORT the kernel lists an IPv6 socket last instead of
+    // first, but it prefers one that has an interface.
+    if (is_ipv6_socket(socket)) bind_to_loopback_interface(socket);
+  }
   admit_service_socket(socket, protocol, endpoint.port);
   // Another socket may have taken the endpoint while its reservation was made again.
-  return reserve_endpoint(protocol, endpoint) ? bind_private_endpoint(socket, endpoint)
-                                              : EADDRINUSE;
+  const int error_number =
+      reserve_endpoint(protocol, endpoint) ? bind_private_endpoint(socket, endpoint) : EADDRINUSE;
+  // Otherwise the kernel would divide the clients among the service's sockets.
+  if (protocol == Protocol::Udp && !is_port_shared) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 0);
+  return error_number;
 }
 
 void PortReservations::admit_service_socket(int socket, Protocol protocol, std::uint16_t port) {

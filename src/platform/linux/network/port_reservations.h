@@ -30,7 +30,7 @@ class PortReservations {
  private:
   using Key = std::tuple<Protocol, std::uint16_t, std::string>;
 
-  [[nodiscard]] bool has_tcp_listener(const Endpoint& endpoint) const;
+  [[nodiscard]] bool has_listener(Protocol protocol, const Endpoint& endpoint) const;
 
   std::map<Key, FileDescriptor> sockets_;
 };

@@ -30,9 +30,7 @@ int bind_endpoint(int socket, const Endpoint& endpoint) {
     return bind_socket_address(socket, view_address(address));
   }
   set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  constexpr std::array<char, 3> kLoopbackName{"lo"};
-  if (endpoint.address == "::" && !set_option(socket, SOL_SOCKET, SO_BINDTODEVICE, kLoopbackName))
-    return errno;
+  if (endpoint.address == "::" && !bind_to_loopback_interface(socket)) return errno;
   const std::string text = (endpoint.address.starts_with("::") ? "" : "::ffff:") + endpoint.address;
   sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
   if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return EINVAL;
@@ -77,6 +75,17 @@ bool is_ipv6_only_socket(int socket) {
 }
 
 bool reuses_port(int socket) { return get_integer_option(socket, SOL_SOCKET, SO_REUSEPORT) == 1; }
+
+bool reuses_address(int socket) {
+  return get_integer_option(socket, SOL_SOCKET, SO_REUSEADDR) == 1;
+}
+
+bool bind_to_loopback_interface(int socket) {
+  constexpr std::array<char, 3> kLoopbackName{"lo"};
+  // Changing a socket's interface needs CAP_NET_RAW, even to the same one.
+  return get_integer_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX) == 1 ||
+         set_option(socket, SOL_SOCKET, SO_BINDTODEVICE, kLoopbackName);
+}
 
 Bytes read_socket_name(int socket) {
   sockaddr_storage address{};

@@ -17,6 +17,9 @@ namespace tocsin {
 [[nodiscard]] bool is_ipv6_socket(int socket);
 [[nodiscard]] bool is_ipv6_only_socket(int socket);
 [[nodiscard]] bool reuses_port(int socket);
+[[nodiscard]] bool reuses_address(int socket);
+// Sets errno on failure.
+bool bind_to_loopback_interface(int socket);
 // Returns the result of getsockname, or nothing.
 [[nodiscard]] Bytes read_socket_name(int socket);
 // Returns the result of getpeername, or nothing.
