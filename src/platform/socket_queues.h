@@ -36,6 +36,11 @@ struct ReceiveBufferUsage {
                                                                   const sockaddr* server,
                                                                   std::uint16_t sample_number = 0);
 
+// Whether the TCP socket at `local` whose peer is `remote` is in its handshake. With
+// TCP_DEFER_ACCEPT, the server's socket stays so until data arrives.
+[[nodiscard]] bool is_tcp_handshake_pending(int diagnostics_socket, const sockaddr* local,
+                                            const sockaddr* remote);
+
 // The length of the receive queue of the TCP socket at `server` whose peer is `client`, or 0.
 [[nodiscard]] std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,
                                                  const sockaddr* client);

@@ -27,6 +27,11 @@ class ReleaseQueueEntry {
     if (!has_predecessor()) timer_.start(poll_delay);
   }
 
+  // For a session that has already had its turn.
+  void join_at_front() {
+    if (!position_) position_ = queue_.insert(queue_.begin(), &timer_);
+  }
+
   void leave_queue() {
     if (!position_) return;
     queue_.erase(*std::exchange(position_, std::nullopt));

@@ -21,6 +21,10 @@ constexpr std::uint8_t kMaxReconnectCount = 8;
 constexpr Duration kMinIdleDuration = seconds(1);
 // Without a view of the accept queue. Windows refuses what exceeds it, and the guard retries.
 constexpr std::size_t kAssumedBacklogCount = 64;
+// On the loopback interface, a handshake that takes this long has lost its SYN to a full queue.
+constexpr Duration kConnectTimeout = milliseconds(10);
+// With SO_REUSEPORT, a query describes one listener, and an existing connection may have another.
+constexpr std::size_t kDeferredBacklogSampleCount = 16;
 // Input that crashes a service that only peeks at it would otherwise be resent forever.
 constexpr std::uint8_t kMaxResendCount = 4;
 
@@ -154,6 +158,8 @@ TcpConnection::WaitReason TcpConnection::inspect_first_input() {
 
 void TcpConnection::resume_transfer() {
   if (!accept_client_stream()) return;
+  // establish_backend starts it again if the connection is still pending.
+  if (phase_ == Phase::Connecting && backend_.is_open()) resume_timer_.cancel();
 
   relay_output();
   WaitReason reason = phase_ == Phase::FirstInput ? inspect_first_input() : WaitReason::None;
@@ -269,13 +275,18 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
           enable_reset_on_close(descriptor.get());
           return backend_.open(std::move(descriptor));
         });
-    if (!result) schedule_reconnect();
-  } else if (backend_.is_writable()) {
+    connect_time_ = get_current_time();
+    result ? resume_timer_.start(kConnectTimeout) : schedule_reconnect();
+  } else if (!backend_.is_writable()) {
+    check_connect_progress();
+  } else {
     // Connecting to an unused port in the ephemeral range can connect a socket to itself.
     if (get_local_address(backend_.get_descriptor()) == backend_address_) {
       schedule_reconnect();
       return WaitReason::Backend;
     }
+    const bool has_preamble = sends_proxy_header(service_.settings) || client_.get_tls() != nullptr;
+    if (has_preamble && !reserve_deferred_backlog_slot()) return WaitReason::Backend;
     phase_ = Phase::Relaying;
     connect_time_ = get_current_time();
     set_dispatch_groups(0, 0);
@@ -314,7 +325,49 @@ bool TcpConnection::reserve_backlog_slot() {
   return true;
 }
 
+// With TCP_DEFER_ACCEPT a connection enters the accept queue with its first data. Input that the
+// guard has delayed would arrive there at once.
+bool TcpConnection::reserve_deferred_backlog_slot() {
+  const int diagnostics = service_.diagnostics_socket.get();
+  if (backend_.get_output_bytes() > 0 ||
+      get_current_time() < inspector_.get_session().start_time + kReleasePollInterval ||
+      !is_tcp_handshake_pending(diagnostics, backend_address_.data(),
+                                get_local_address(backend_.get_descriptor()).data())) {
+    connect_entry_.leave_queue();
+    return true;
+  }
+  connect_entry_.join_at_front();
+  // A stalled listener delays the connections of the others only for kMaxRetryDelay.
+  const bool is_overdue = get_current_time() > connect_time_ + kMaxRetryDelay;
+  bool has_room = !connect_entry_.has_predecessor();
+  for (std::size_t count = is_overdue ? 1 : kDeferredBacklogSampleCount; has_room && count > 0;
+       --count) {
+    has_room = count_free_backlog_slots(diagnostics, backend_address_.data(),
+                                        ++group_.backlog_query_count) != 0;
+  }
+  group_.free_backlog_count = 0;
+  has_room ? connect_entry_.leave_queue() : connect_entry_.wait_in_queue();
+  return has_room;
+}
+
+// With SO_REUSEPORT the source port selects the listener, whose queue may be full. The kernel would
+// repeat the SYN to the same one, after an exponential back-off.
+void TcpConnection::check_connect_progress() {
+  if (const Duration delay = connect_time_ + kConnectTimeout - get_current_time();
+      delay > Duration())
+    return resume_timer_.start(delay);
+  if (!is_tcp_handshake_pending(service_.diagnostics_socket.get(),
+                                get_local_address(backend_.get_descriptor()).data(),
+                                backend_address_.data()))
+    return;
+  backend_.abort();
+  group_.free_backlog_count = 0;
+  connect_entry_.join_at_front();
+  connect_entry_.wait_in_queue();
+}
+
 void TcpConnection::schedule_reconnect() {
+  connect_entry_.leave_queue();
   backend_.abort();
   restart_deadline_.reset();
   has_handled_backend_end_ = has_delayed_input_ = false;
@@ -434,6 +487,11 @@ TcpConnection::WaitReason TcpConnection::relay_input() {
     resume_timer_.start(kReadPollInterval);
     return WaitReason::Backend;
   }
+  if (has_exchanged_data_ || !may_send_input()) {
+    connect_entry_.leave_queue();
+  } else if (!reserve_deferred_backlog_slot()) {
+    return WaitReason::Backend;
+  }
   if (inspector_.get_held_frame_count() > 0) inspector_.release_frames(get_current_time());
 
   const auto can_read = [this] {
@@ -455,6 +513,14 @@ TcpConnection::WaitReason TcpConnection::relay_input() {
     inspector_.release_frames(get_current_time());
   }
   return get_inspector_wait_reason();
+}
+
+bool TcpConnection::may_send_input() {
+  const TimePoint current_time = get_current_time();
+  return !inspector_.is_gate_closed(current_time) &&
+         (inspector_.has_approved_frame() ||
+          ((client_.is_readable() || inspector_.get_held_frame_count() > 0) &&
+           !must_screen_input(current_time)));
 }
 
 // The replica has read each batch by itself. Two harmless ones can be an exploit if the service
@@ -494,6 +560,7 @@ void TcpConnection::send_to_backend(ByteView input) {
 }
 
 void TcpConnection::discard_input() {
+  connect_entry_.leave_queue();
   backend_.flush();
   std::ignore = client_.receive(get_buffer());
   if (client_.is_readable()) resume_timer_.start();

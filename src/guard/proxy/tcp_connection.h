@@ -35,7 +35,7 @@ struct TcpConnectionGroup {
 //   socket resets it, also if the guard is killed, so no truncated stream looks complete.
 // - A reset is passed on once the other side has acknowledged the data before it. Input that the
 //   guard sheds, or that the service refuses after the guard has delayed it, resets the client.
-// - The guard connects only while the service's accept queue has room.
+// - A connection enters the service's accept queue only while that has room.
 // - With TLS, each side has its own handshake and the inspector sees plain text. The server name,
 //   the application protocol and the presence of close_notify are passed on.
 // - During an attack the service gets a connection only once the first input has passed, unless the
@@ -78,6 +78,8 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] WaitReason establish_backend();
   void schedule_reconnect();
   [[nodiscard]] bool reserve_backlog_slot();
+  [[nodiscard]] bool reserve_deferred_backlog_slot();
+  void check_connect_progress();
   void handle_backend_end();
   void handle_unused_backend_end();
   void relay_output();
@@ -85,6 +87,7 @@ class TcpConnection final : public ClientSession {
   // Returns the number of bytes read from the service.
   [[nodiscard]] std::size_t transfer_output();
   [[nodiscard]] WaitReason relay_input();
+  [[nodiscard]] bool may_send_input();
   [[nodiscard]] bool must_await_service_read();
   [[nodiscard]] WaitReason relay_end_of_input();
   void discard_input();

@@ -20,6 +20,9 @@ namespace {
 // (doubled, as socket(7) describes). The kernel's own sizes are multiples of 4.
 constexpr int kOrphanSendBufferBytes = 100'003;
 constexpr std::uint32_t kLoopbackInterfaceIndex = 1;
+// netinet/tcp.h has these, and conflicts with linux/tcp.h.
+constexpr std::uint8_t kTcpSynSentState = 2;
+constexpr std::uint8_t kTcpSynReceivedState = 3;
 
 // Older kernels send a shorter structure. The fields that are missing are 0.
 template <typename Value>
@@ -110,6 +113,14 @@ std::optional<std::size_t> count_free_backlog_slots(int diagnostics_socket, cons
   // The queue is full only when its length exceeds the backlog.
   const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
   return std::max<std::int64_t>(0, std::int64_t{1} + summary->idiag_wqueue - summary->idiag_rqueue);
+}
+
+bool is_tcp_handshake_pending(int diagnostics_socket, const sockaddr* local,
+                              const sockaddr* remote) {
+  DiagnosticsBuffer reply{};
+  if (!request_diagnostics(diagnostics_socket, Protocol::Tcp, local, remote, reply)) return false;
+  const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
+  return summary->idiag_state == kTcpSynSentState || summary->idiag_state == kTcpSynReceivedState;
 }
 
 std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,

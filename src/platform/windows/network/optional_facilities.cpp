@@ -26,6 +26,11 @@ std::optional<std::size_t> count_free_backlog_slots(int /*diagnostics_socket*/,
   return std::nullopt;
 }
 
+bool is_tcp_handshake_pending(int /*diagnostics_socket*/, const sockaddr* /*local*/,
+                              const sockaddr* /*remote*/) {
+  return false;
+}
+
 std::size_t count_unread_tcp_bytes(int /*diagnostics_socket*/, const sockaddr* /*server*/,
                                    const sockaddr* /*client*/) {
   return 0;
