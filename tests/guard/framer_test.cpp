@@ -71,7 +71,8 @@ Bytes draw_http_request() {
     default:
       return fmt::format(
           "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
-          "1;name=value\r\nx\r\n{:x}\r\n{}\r\n0\r\nTrailer-Name: value\r\n\r\n",
+          "1;name=value\r\nx\r\n1\t ; a = \"b c\"\r\n \r\n"
+          "{:x}\r\n{}\r\n0 ;d\r\nTrailer-Name: value\r\n\r\n",
           body.size(), body);
   }
 }

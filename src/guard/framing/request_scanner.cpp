@@ -67,24 +67,19 @@ class HttpScanner final : public RequestScanner {
         .on_header_field = handle_header_name,
         .on_headers_complete = handle_headers_end,
         .on_message_complete = [](llhttp_t* /*parser*/) -> int { return HPE_PAUSED; },
-        .on_header_field_complete = handle_header_name_end};
+        .on_header_field_complete = handle_header_name_end,
+        .on_chunk_header = handle_chunk_header,
+        .on_chunk_complete = handle_chunk_end};
     llhttp_init(&parser_, HTTP_REQUEST, &kCallbacks);
     // The service decides whether a connection persists.
     llhttp_set_lenient_keep_alive(&parser_, 1);
     parser_.data = this;
   }
 
-  // RFC 9110 allows a tab wherever a header has optional white space. llhttp 8 accepts only a space
-  // after a length or a transfer coding, so it receives spaces instead.
   ScanResult scan_input(ByteView input) override {
     if (is_upgraded_) return {0, ScanOutcome::Unframed};
     for (std::size_t offset = 0;;) {
-      ByteView part = input.substr(offset);
-      if (!request_.has_all_headers) {
-        part = part.substr(0, kMaxTabSearchBytes);
-        part = part.front() == '\t' ? " " : part.substr(0, part.find('\t'));
-      }
-      const auto [length, outcome] = parse_input(part);
+      const auto [length, outcome] = scan_part(input.substr(offset));
       offset += length;
       // A service may read empty lines together with the preceding request (RFC 9112, 2.2). If they
       // arrived later, its close would find them unread, and discard the end of its reply.
@@ -98,6 +93,38 @@ class HttpScanner final : public RequestScanner {
   }
 
  private:
+  // llhttp 8 rejects white space that RFC 9110 and RFC 9112 allow: a tab after a length or a
+  // transfer coding, and any in a chunk extension. So it receives spaces for the tabs of headers,
+  // and no extensions. A part never extends into the next header or chunk size.
+  ScanResult scan_part(ByteView input) {
+    if (request_.has_all_headers && !request_.is_in_chunk_header) {
+      const bool is_chunked = (parser_.flags & F_CHUNKED) != 0;
+      return parse_input(is_chunked ? slice_line(input, parser_.content_length) : input);
+    }
+    const ByteView line = slice_line(input, 0);
+    if (!request_.has_all_headers)
+      return parse_input(line.front() == '\t' ? " " : line.substr(0, line.find('\t')));
+    const std::size_t size_bytes = request_.is_in_chunk_extension ? 0 : line.find_first_of(" \t;");
+    if (size_bytes > 0) return parse_input(line.substr(0, size_bytes));
+    const std::size_t extension_bytes = std::min(line.find_first_of("\r\n"), line.size());
+    request_.is_in_chunk_extension = extension_bytes > 0;
+    return extension_bytes > 0 ? ScanResult{extension_bytes, get_incomplete_outcome()}
+                               : parse_input(line);
+  }
+
+  // Returns `input` up to the first LF from min_offset on, or a part of that.
+  static ByteView slice_line(ByteView input, std::uint64_t min_offset) {
+    if (min_offset >= input.size()) return input;
+    input = input.substr(0, min_offset + kMaxLineSearchBytes);
+    return input.substr(0, std::min(input.find('\n', min_offset), input.size()) + 1);
+  }
+
+  // After "Expect: 100-continue" the client sends no body until the service has answered.
+  [[nodiscard]] ScanOutcome get_incomplete_outcome() const {
+    return request_.has_expect_header && request_.has_all_headers ? ScanOutcome::MustForward
+                                                                  : ScanOutcome::Incomplete;
+  }
+
   ScanResult parse_input(ByteView input) {
     const llhttp_errno_t error = llhttp_execute(&parser_, input.data(), input.size());
     if (error == HPE_PAUSED) {
@@ -108,19 +135,19 @@ class HttpScanner final : public RequestScanner {
       return {length, ScanOutcome::Complete};
     }
     if (error != HPE_OK) return {0, ScanOutcome::Unframed};
-    // After "Expect: 100-continue" the client sends no body until the service has answered.
-    const bool awaits_service = request_.has_expect_header && request_.has_all_headers;
-    return {input.size(), awaits_service ? ScanOutcome::MustForward : ScanOutcome::Incomplete};
+    return {input.size(), get_incomplete_outcome()};
   }
 
   static constexpr std::string_view kExpectHeader = "expect";
-  // Keeps the search linear when one read holds many requests.
-  static constexpr std::size_t kMaxTabSearchBytes = 512;
+  // Keeps the search linear when a line has many tabs.
+  static constexpr std::size_t kMaxLineSearchBytes = 512;
 
   struct RequestState {
     std::string header_name;  // Lower case; at most one character longer than kExpectHeader.
     bool has_expect_header = false;
     bool has_all_headers = false;
+    bool is_in_chunk_header = false;
+    bool is_in_chunk_extension = false;
   };
 
   static RequestState& get_request(llhttp_t* parser) {
@@ -145,6 +172,17 @@ class HttpScanner final : public RequestScanner {
 
   static int handle_headers_end(llhttp_t* parser) {
     get_request(parser).has_all_headers = true;
+    get_request(parser).is_in_chunk_header = (parser->flags & F_CHUNKED) != 0;
+    return 0;
+  }
+
+  static int handle_chunk_header(llhttp_t* parser) {
+    get_request(parser).is_in_chunk_header = false;
+    return 0;
+  }
+
+  static int handle_chunk_end(llhttp_t* parser) {
+    get_request(parser).is_in_chunk_header = true;
     return 0;
   }
 
