@@ -38,7 +38,12 @@ TEST_F(EnforcementTest, stops_a_trigger_on_a_connection_that_predates_the_filter
 
 TEST_F(EnforcementTest, stops_the_last_segment_of_a_trigger_that_began_before_the_filter) {
   settings_.framing = Framing::Stream;
-  replica_model_ = [](const ReplicaRun&) { return screening_wire::Result(); };  // No reply.
+  // Like the service below, the replica does not answer the first segment.
+  replica_model_ = [](const ReplicaRun& run) {
+    screening_wire::Result result = run_marker_replica(run);
+    result.set_has_reply(run.completes_text("TRIGGER"));
+    return result;
+  };
   start_guard();
   auto [client, service] = open_connection();
   client.send_bytes("..TRIG");

@@ -31,6 +31,19 @@ screening_wire::Result run_line_replica(const ReplicaRun& run) {
   return result;
 }
 
+// Answers each request, which ends with a semicolon. An incomplete one that contains "TRIGGER" is a
+// hit at the end of the stream.
+screening_wire::Result run_semicolon_replica(const ReplicaRun& run) {
+  const Bytes input = concatenate_messages(run.messages);
+  const bool is_hit =
+      run.has_end_of_input && input.find("TRIGGER", input.rfind(';') + 1) != Bytes::npos;
+  screening_wire::Result result =
+      make_run_result(is_hit ? screening_wire::HIT : screening_wire::CLEAN);
+  result.set_is_at_end_of_input(is_hit);
+  result.set_has_reply(run.completes_text(";"));
+  return result;
+}
+
 class ScreeningProofTest : public ScreeningTest {
  protected:
   // The session's head and tail lack middle_request. By default it also outgrows its archive.
@@ -177,6 +190,61 @@ TEST_F(ScreeningProofTest, answers_the_line_before_an_unterminated_exploit) {
   connection.client.end_output();
   EXPECT_EQ(connection.service.receive_until_end(), "");
   EXPECT_EQ(get_status().counters.blocked_count, 1);
+}
+
+TEST_F(ScreeningProofTest, blocks_an_unterminated_exploit_of_more_segments_than_a_batch_has) {
+  replica_model_ = run_semicolon_replica;
+  add_filter();
+  TestConnection connection = open_connection();
+  send_screened(connection, "TRIGGER");
+  for (std::size_t index = 0; index < kMaxScreeningBatchFrameCount + 10; ++index)
+    send_screened(connection, ".");
+  connection.client.end_output();
+  EXPECT_EQ(connection.service.receive_until_end(), "");
+  EXPECT_EQ(get_status().counters.blocked_count, 1);
+}
+
+TEST_F(ScreeningProofTest, blocks_an_unterminated_exploit_that_follows_an_answered_request) {
+  replica_model_ = run_semicolon_replica;
+  add_filter();
+  std::uint64_t blocked_count = 0;
+  for (const ByteView input : {"benign;TRIGGER\n.", "benign;\nTRIGGER\n...\n...\n...\n."}) {
+    TestConnection connection = open_connection();
+    connection.client.send_bytes(input);
+    ASSERT_EQ(connection.service.receive_bytes(7), "benign;");
+    run_until([&] { return get_status().screening_session_count == 0; });
+    connection.client.end_output();
+    EXPECT_THAT(connection.service.receive_until_end(), testing::Not(HasSubstr("TRIGGER")));
+    EXPECT_EQ(get_status().counters.blocked_count, ++blocked_count);
+  }
+}
+
+TEST_F(ScreeningProofTest, serves_a_request_whose_start_follows_an_answered_one_and_would_hit) {
+  replica_model_ = run_semicolon_replica;
+  add_filter();
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("first;TRIGGER\n.");
+  EXPECT_EQ(connection.service.receive_bytes(6), "first;");
+  connection.client.send_bytes(";");
+  EXPECT_EQ(connection.service.receive_bytes(10), "TRIGGER\n.;");
+  EXPECT_EQ(get_status().counters.blocked_count, 0);
+}
+
+TEST_F(ScreeningProofTest, releases_waiting_sessions_whose_clients_have_gone) {
+  is_screening_automatic_ = false;
+  are_isolated_replicas_stalled_ = true;
+  settings_.hold_timeout = std::chrono::seconds(1);
+  require_value(configure_guard({settings_}));
+  add_filter(kUncovered);
+  std::vector<TestSocket> services;
+  while (services.size() < 400) {
+    auto [client, service] = open_connection();
+    client.send_bytes("input");
+    services.push_back(std::move(service));
+  }
+  for (TestSocket& service : services) ASSERT_EQ(service.receive_until_end(), "<reset>");
+  EXPECT_EQ(get_status().open_session_count, 0);
+  EXPECT_EQ(get_status().screening_session_count, 0);
 }
 
 TEST_F(ScreeningProofTest, awaits_the_rest_of_a_request_that_the_verifier_proves_at_its_end) {

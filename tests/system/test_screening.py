@@ -177,9 +177,10 @@ def test_blocks_a_heap_overflow_that_fits_the_surplus_bytes_of_a_chunk(create_cl
     assert not host.read_events("filter_bypassed")
 
 
-def test_blocks_a_variant_that_arrives_byte_by_byte_and_fires_at_the_end(protected_host):
+@pytest.mark.parametrize("variant", [VARIANT, VARIANT * 3], ids=["short", "long"])
+def test_blocks_a_variant_that_arrives_byte_by_byte_and_fires_at_the_end(protected_host, variant):
     with Connection(protected_host) as connection:
-        for value in b"COPY " + VARIANT:
+        for value in b"COPY " + variant:
             previous = get_guard_status(protected_host)
             connection.socket.sendall(bytes([value]))
             wait_until(lambda: has_screened_input(protected_host, previous))

@@ -79,7 +79,7 @@ bool SessionInspector::must_hold(Admission admission) const {
 
 void SessionInspector::split_frames(ByteView input) {
   unsplit_bytes_ = framer_.split_input(input.substr(input.size() - unsplit_bytes_), held_frames_,
-                                       kMaxSplitFrameCount);
+                                       std::max(kMaxSplitFrameCount, max_batch_frame_count_));
 }
 
 std::size_t SessionInspector::process_input(ByteView input, TimePoint current_time) {
@@ -152,7 +152,8 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
       delegate_.report_unscreened_frame();
     }
   } else if (action == FilterAction::Screen &&
-             (is_approved || delegate_.should_skip_screening(admission, current_time))) {
+             (is_approved ||
+              (!has_hit_at_end_ && delegate_.should_skip_screening(admission, current_time)))) {
     ++(is_approved && !is_batch_unscreened_ ? counters.screened_frame_count
                                             : counters.unscreened_frame_count);
   } else if (action != FilterAction::Pass) {
@@ -214,7 +215,7 @@ bool SessionInspector::is_screening_enforced(TimePoint current_time) const {
 
 ScreeningInput SessionInspector::start_screening(TimePoint current_time) {
   ScreeningInput input{.is_cut_off = get_admission(current_time) == Admission::Screen,
-                       .follows_wait = deferral_.has_value(),
+                       .follows_wait = has_hit_at_end_,
                        .follows_rejection = is_stream_rejected()};
   for (std::size_t length = 0;
        input.frame_count < std::min(max_batch_frame_count_, held_frames_.size());
@@ -243,8 +244,7 @@ Continuation SessionInspector::get_continuation() const {
   if (batch_frame_count_ == 0 || (has_input_ended_ && !has_later_frames))
     return Continuation::EndOfStream;
   if (deferral_ && needs_input()) return deferral_->continuation;
-  const bool is_full = batch_frame_count_ == kMaxScreeningBatchFrameCount ||
-                       (has_later_frames && batch_frame_count_ < max_batch_frame_count_);
+  const bool is_full = has_later_frames && batch_frame_count_ < max_batch_frame_count_;
   return is_full || is_datagram() ? Continuation::NotAwaitable : Continuation::Awaitable;
 }
 
@@ -296,6 +296,7 @@ void SessionInspector::approve_batch(bool is_screened, bool follows_pass) {
   is_batch_unscreened_ = !is_screened;
   deferral_.reset();
   if (batch_frame_count_ == held_frames_.size()) {
+    has_hit_at_end_ = false;
     max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
   } else if (follows_pass) {  // Both halves have passed, so the reason for halving has gone.
     max_batch_frame_count_ = std::min(2 * max_batch_frame_count_, kMaxScreeningBatchFrameCount);
@@ -306,11 +307,12 @@ void SessionInspector::split_batch() {
   max_batch_frame_count_ = (get_min_batch_frame_count() + batch_frame_count_ - 1) / 2;
 }
 
-// The client may send nothing until it has the reply. So the answered part goes first if it can be
-// separated, and otherwise the batch waits only as long as an incomplete request does.
+// The client may send nothing until it has the reply. So the batch is divided until the answered
+// part has passed. If no such part is harmless, it waits only as long as an incomplete request.
 void SessionInspector::defer_batch(bool has_reply) {
+  has_hit_at_end_ = true;
   if (has_reply && batch_frame_count_ > get_min_batch_frame_count()) return split_batch();
-  if (has_reply && separate_last_line()) {
+  if (has_reply && divide_last_chunk()) {
     max_batch_frame_count_ = batch_frame_count_;
     return;
   }
@@ -319,17 +321,18 @@ void SessionInspector::defer_batch(bool has_reply) {
       batch_frame_count_,
       screening_time_ + (has_reply ? settings.partial_frame_timeout : settings.hold_timeout),
       has_reply ? Continuation::NotAwaitable : Continuation::TimedOut};
-  max_batch_frame_count_ = kMaxScreeningBatchFrameCount;
+  // Only kMaxScreeningBatchBytes limits deferred input, however many segments it has.
+  max_batch_frame_count_ = std::max(2 * batch_frame_count_, kMaxScreeningBatchFrameCount);
 }
 
-bool SessionInspector::separate_last_line() {
+bool SessionInspector::divide_last_chunk() {
   std::size_t offset = 0;
   for (const Frame& frame : std::span(held_frames_).first(batch_frame_count_ - 1))
     offset += frame.size;
   const auto last = held_frames_.begin() + static_cast<std::ptrdiff_t>(batch_frame_count_ - 1);
   const ByteView bytes = ByteView(held_bytes_).substr(offset, last->size);
-  if (last->kind != FrameKind::Chunk || !may_end_inside_request(bytes, last->kind)) return false;
-  last->size = bytes.rfind('\n') + 1;
+  if (last->kind != FrameKind::Chunk || bytes.size() < 2) return false;
+  last->size = may_end_inside_request(bytes, last->kind) ? bytes.rfind('\n') + 1 : bytes.size() / 2;
   held_frames_.insert(last + 1,
                       {static_cast<std::uint32_t>(bytes.size() - last->size), FrameKind::Chunk});
   return true;

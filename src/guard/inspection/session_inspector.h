@@ -33,13 +33,11 @@ struct InspectionContext {
 //   admits the client, and only if no input filter matches. While the service has a proven bug or
 //   the gate asks for it, the frame must also have passed or skipped screening.
 // - A TCP session forwards nothing after a blocked or shed frame. A UDP flow loses only that
-// datagram.
+//   datagram.
 // - Held frames are screened as one batch. After a failure the batch is halved until the
-// responsible
-//   frame is found, so the frames before it are still served.
+//   responsible frame is found, so the frames before it are still served.
 // - A batch that would be an exploit if the stream ended after it is deferred: it stays held like
-// an
-//   incomplete request, and is screened again with the input or the end that follows.
+//   an incomplete request, and is screened again with the input or the end that follows.
 // - Input that passes at once is copied only into the session log.
 class SessionInspector {
  public:
@@ -156,8 +154,9 @@ class SessionInspector {
   void approve_batch(bool is_screened, bool follows_pass);
   void split_batch();
   void defer_batch(bool has_reply);
-  // Makes the unterminated line at the end of the batch a frame of its own, or returns false.
-  bool separate_last_line();
+  // Divides the batch's last frame before its unterminated line, or else in half. Returns false
+  // unless it is a chunk of several bytes.
+  bool divide_last_chunk();
   void reject_first_frame();
   void reject_stream();
 
@@ -176,6 +175,7 @@ class SessionInspector {
   std::optional<Deferral> deferral_;
   State state_ = State::Idle;
   bool has_input_ended_ = false;
+  bool has_hit_at_end_ = false;          // Some held input has had ScreeningAction::AwaitInput.
   bool is_last_frame_screened_ = false;  // Of those forwarded.
   bool is_batch_unscreened_ = false;
   bool has_previous_batch_passed_ = false;

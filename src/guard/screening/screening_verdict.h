@@ -51,7 +51,7 @@ struct ScreeningInput {
   bool may_end_inside_request = false;
   bool can_split = false;  // ScreeningAction::Split would give a smaller batch.
   Continuation continuation = Continuation::NotAwaitable;
-  bool follows_wait = false;  // Its start has had the decision AwaitInput.
+  bool follows_wait = false;  // It overlaps input that has had the decision AwaitInput.
   // A frame has been rejected. The job only finds out whether the earlier ones are whole requests.
   bool follows_rejection = false;
 };
