@@ -22,8 +22,10 @@ bool Agent::is_authorised_querier(HostIndex host) {
 
 Config Agent::impose_modes(Config config) const {
   for (ServiceConfig& service : config.services) {
-    if (find_directive(DirectiveKind::Observe, service.name) != nullptr)
-      service.guard.mode = GuardMode::Observe;
+    const Directive* directive = find_directive(DirectiveKind::Observe, service.name);
+    if (directive == nullptr || service.guard.mode == GuardMode::Observe) continue;
+    service.guard.mode = GuardMode::Observe;
+    service.guard.observe_expiry_unix_ms = directive->get_expiry_unix_ms();
   }
   return config;
 }
@@ -49,7 +51,9 @@ void Agent::apply_directives() {
                  directive != nullptr ? directives_.get_deadline(*directive) : TimePoint());
     if (deadline != service->get_gate_override()) service->set_gate_override(deadline);
   }
-  const auto get_mode = [](const ServiceConfig& service) { return service.guard.mode; };
+  const auto get_mode = [](const ServiceConfig& service) {
+    return std::pair(service.guard.mode, service.guard.observe_expiry_unix_ms);
+  };
   if (pending_configuration_count_ > 0 ||
       std::ranges::equal(config_.services, impose_modes(file_config_).services, {}, get_mode,
                          get_mode))

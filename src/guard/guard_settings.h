@@ -17,7 +17,8 @@
 
 namespace tocsin {
 
-// Limits on the held frames that one screening request adds to the retained session.
+// Limits on the held frames that one screening request adds to the retained session. Input that
+// awaits its continuation is one message, and can have more frames.
 inline constexpr std::size_t kMaxScreeningBatchBytes = kMaxSessionBytes / 4;
 inline constexpr std::size_t kMaxScreeningBatchFrameCount = 256;
 
@@ -74,6 +75,8 @@ struct GuardServiceSettings {
   LengthPrefix length_prefix;
 
   GuardMode mode = GuardMode::Enforce;
+  // If not 0, Observe comes from a directive, and becomes Enforce at this time without the agent.
+  std::int64_t observe_expiry_unix_ms = 0;
   GatePolicy gate_policy = GatePolicy::Hold;
   ScreeningSkip skip_screening = ScreeningSkip::Overload;
   ClientAddressMode client_address = ClientAddressMode::None;

@@ -11,6 +11,8 @@ constexpr std::size_t kMaxShadowBytesPerSecond = std::size_t{4} << 20;
 // The charge per sample, beyond its bytes, limits samples to about 1,000 per second.
 constexpr std::size_t kShadowSampleOverheadBytes = 4096;
 constexpr Duration kSuppressedEventDelay = std::chrono::milliseconds(250);
+// Directives follow the wall clock, which can be stepped.
+constexpr std::int64_t kExpiryPollIntervalMs = 1000;
 
 }  // namespace
 
@@ -29,6 +31,17 @@ ServiceContext::ServiceContext(const GuardResources& shared_resources,
 void ServiceContext::wake_waiting_sessions() {
   if (!waiting_sessions.empty()) screening.handle_backlog_release();
   for (const auto& [session_id, timer] : waiting_sessions) timer->start();
+}
+
+void ServiceContext::check_observe_expiry() {
+  if (settings.mode != GuardMode::Observe || settings.observe_expiry_unix_ms == 0) return;
+  const std::int64_t unix_time_ms = get_unix_time_ms();
+  if (settings.observe_expiry_unix_ms <= unix_time_ms) {
+    settings.mode = GuardMode::Enforce;
+    return;
+  }
+  observe_timer_.start(std::chrono::milliseconds(
+      std::min(settings.observe_expiry_unix_ms - unix_time_ms, kExpiryPollIntervalMs)));
 }
 
 void ServiceContext::report_block(const BugId& bug_id, const SocketAddress& client, ByteView frame,

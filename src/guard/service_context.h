@@ -42,6 +42,9 @@ class ServiceContext : public InspectionContext {
   // Starts the timer of each session that waits for the gate or the back end, oldest first.
   void wake_waiting_sessions();
 
+  // Call it after each change of `settings`.
+  void check_observe_expiry();
+
   void report_block(const BugId& bug_id, const SocketAddress& client, ByteView frame,
                     bool is_screened);
 
@@ -72,6 +75,7 @@ class ServiceContext : public InspectionContext {
   void send_suppressed_events();
 
   EventLoop::Timer block_timer_{resources.loop, [this] { send_suppressed_events(); }};
+  EventLoop::Timer observe_timer_{resources.loop, [this] { check_observe_expiry(); }};
   std::minstd_rand shadow_generator_;
   RateLimiter shadow_limiter_;
 };

@@ -94,6 +94,7 @@ void ServiceTable::Service::apply_settings(const GuardServiceSettings& settings)
   }
   ports = std::move(kept_ports);
   context.settings = settings;
+  context.check_observe_expiry();
   for (std::size_t index = 0; index < ports.size(); ++index) {
     if (!ports[index])
       ports[index] = std::make_unique<Port>(context, index, [this] { update_listen_error(); });

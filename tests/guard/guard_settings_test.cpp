@@ -74,6 +74,7 @@ TEST(GuardSettingsTest, survives_the_wire_format) {
                                       Framing::LengthPrefixed,
                                       {1, 2, false, -3},
                                       GuardMode::Observe,
+                                      1700000000000,
                                       GatePolicy::Screen,
                                       ScreeningSkip::Never,
                                       ClientAddressMode::ProxyV1,

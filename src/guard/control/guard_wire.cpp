@@ -73,6 +73,7 @@ guard_wire::ServiceSettings encode_message(const GuardServiceSettings& settings)
     message.set_tls_key(settings.tls->key);
   }
   message.set_mode(std::string(to_string(settings.mode)));
+  message.set_observe_expiry_unix_ms(settings.observe_expiry_unix_ms);
   message.set_gate_policy(std::string(to_string(settings.gate_policy)));
   message.set_skip_screening(std::string(to_string(settings.skip_screening)));
   message.set_client_address(std::string(to_string(settings.client_address)));
@@ -106,6 +107,7 @@ Result<GuardServiceSettings> decode_message(const guard_wire::ServiceSettings& m
                                 .framing = first_listener.framing,
                                 .length_prefix = first_listener.length_prefix,
                                 .mode = mode,
+                                .observe_expiry_unix_ms = message.observe_expiry_unix_ms(),
                                 .gate_policy = gate_policy,
                                 .skip_screening = skip_screening,
                                 .client_address = client_address,

@@ -89,6 +89,24 @@ TEST_F(LifecycleTest, keeps_the_connections_of_a_detached_guard_across_an_agent_
   expect_trigger_is_stopped(std::move(connection));
 }
 
+TEST_F(LifecycleTest, ends_an_observe_directive_while_no_agent_runs) {
+  const ChildProcess process = spawn_detached_guard();
+  settings_.mode = GuardMode::Observe;
+  settings_.hold_timeout = 100ms;
+  start_guard();
+  close_gate();
+  TestConnection connection = open_connection();
+  connection.exchange_messages();
+  settings_.observe_expiry_unix_ms = get_unix_time_ms() + 500;
+  require_value(configure_guard({settings_}));
+  guard_.reset();
+  run_until([&] {
+    connection.client.send_bytes("x");
+    return connection.service.receive_bytes(1).empty();
+  });
+  EXPECT_GE(get_unix_time_ms(), settings_.observe_expiry_unix_ms);
+}
+
 TEST_F(LifecycleTest, repeats_a_screening_request_for_the_next_agent) {
   const ChildProcess process = spawn_detached_guard();
   is_screening_automatic_ = false;
