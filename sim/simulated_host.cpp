@@ -209,7 +209,7 @@ void SimulatedHost::offer_roster(Bytes encoding) {
 }
 
 bool SimulatedHost::offer_directive(ByteView encoding) {
-  if (!directives_.emplace(encoding).second) return false;
+  if (!directives_.emplace(encoding).second) return true;
   schedule_task({}, {}, [this] {
     node_->set_directives({directives_.begin(), directives_.end()}, network_.get_time());
   });

@@ -32,7 +32,10 @@ class SimulatedHost : private overlay::HostEnvironment {
   void cut_power() { stop_agent(false); }
   void pause_host(Duration duration) { resume_time_ = world_.get_time() + duration; }
   // These two require a stopped agent.
-  void erase_disk() { proofs_.clear(); }
+  void erase_disk() {
+    proofs_.clear();
+    saved_committee_.clear();
+  }
   void store_proof(const Exploit& exploit);
 
   // Makes every check inconclusive for `duration`.
@@ -109,6 +112,8 @@ class SimulatedHost : private overlay::HostEnvironment {
   void set_lease_deadline(TimePoint deadline) override;
   ByteView get_roster_encoding() override { return roster_->first; }
   void offer_roster(Bytes encoding) override;
+  void save_committee(ByteView encoding) override { saved_committee_ = encoding; }
+  Bytes load_committee() override { return saved_committee_; }
   // The host's index, padded with 16 spaces for each unit of it, up to `max_bytes`.
   Bytes get_self_report(std::size_t max_bytes) override {
     return (std::to_string(index_) + Bytes(std::size_t{16} * index_, ' ')).substr(0, max_bytes);
@@ -153,6 +158,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   bool is_analysing_ = false;
   std::set<Bytes, std::greater<>> directives_;
   std::multimap<AlertId, Proof> proofs_;
+  Bytes saved_committee_;
   std::map<std::uint64_t, std::function<void()>> tasks_;
   std::uint64_t last_task_id_ = 0;
   std::vector<Event> pending_events_;

@@ -16,6 +16,7 @@ namespace {
 
 // How long a starting agent waits for its first service before it dials its peers.
 constexpr Duration kMaxDialDelay = std::chrono::seconds(1);
+constexpr std::string_view kCommitteeFileName = "witnesses";
 
 overlay::CheckVerdict to_overlay_verdict(const CheckResult& result) {
   if (result.verdict == Verdict::Verified) return overlay::CheckVerdict::Verified;
@@ -72,6 +73,7 @@ Result<> Agent::start(CompletionHandler handler) {
       make_transport_handlers(), [this] { node_.handle_timer(get_current_time()); }, config_.dscp));
   TOCSIN_RETURN_IF_ERROR(incidents_.load_history());
   TOCSIN_RETURN_IF_ERROR(directives_.load_directives(config_.operator_key));
+  TOCSIN_RETURN_IF_ERROR(renames_.load_services());
   configure_services(config_, std::move(handler));
 
   TOCSIN_ASSIGN_OR_RETURN(entries, archive_.list_entries());
@@ -247,6 +249,7 @@ Result<> Agent::replace_services() {
   for (auto& [name, catalog] : catalogs_) {
     if (!get_service_config(config_, name)) catalog.unload_build();
   }
+  follow_service_renames();
   // The sockets for `tocsin exec` must exist before they can be hidden from a spawned service.
   std::vector<ServiceConfig> configs = config_.services;
   std::partition(configs.begin(), configs.end(),
@@ -264,6 +267,21 @@ Result<> Agent::replace_services() {
   }
   announce_builds();
   return result;
+}
+
+void Agent::follow_service_renames() {
+  const auto former_names = renames_.replace_services(config_.services);
+  if (former_names.empty()) renames_.save_services();
+  const auto pending_count = std::make_shared<std::size_t>(former_names.size());
+  const auto handle_commit = [this, pending_count](const Result<>& commit) {
+    if (commit && --*pending_count == 0) renames_.save_services();
+  };
+  for (const auto& [name, former_name] : former_names) {
+    const Result<> result =
+        get_catalog(name).adopt_disablements(get_catalog(former_name), handle_commit);
+    if (!result)
+      spdlog::error("service={} lacks its disablements: {}", name, result.error().message);
+  }
 }
 
 // A rollback brings back a retired filter without saving it again.
@@ -342,6 +360,17 @@ void Agent::offer_roster(Bytes encoding) {
   });
 }
 
+void Agent::save_committee(ByteView encoding) {
+  writer_.submit_write("the witnesses", [path = config_.data_directory / kCommitteeFileName,
+                                         content = Bytes(encoding)] {
+    return write_file_atomically(path, content);
+  });
+}
+
+Bytes Agent::load_committee() {
+  return read_file(config_.data_directory / kCommitteeFileName).value_or("");
+}
+
 ByteView Agent::get_roster_encoding() { return network_.get_identity().roster->get_encoding(); }
 
 Bytes Agent::get_self_report(std::size_t max_bytes) { return encode_self_report(*this, max_bytes); }
@@ -366,9 +395,10 @@ bool Agent::has_sandbox_failure(std::string_view name) {
 }
 
 overlay::Coverage Agent::get_coverage(const Alert& alert) {
-  const ProtectedService* service = find_service(alert.service);
-  const FilterAction action =
-      service == nullptr ? FilterAction::Pass : service->get_catalog().estimate_coverage(alert);
+  ProtectedService* service = find_service(alert.service);
+  if (service == nullptr) return overlay::Coverage::None;
+  service->restore_lost_alert(alert);  // Every new alert of a peer passes here, checked or not.
+  const FilterAction action = service->get_catalog().estimate_coverage(alert);
   if (action == FilterAction::Pass) return overlay::Coverage::None;
   return action == FilterAction::Block ? overlay::Coverage::Blocked : overlay::Coverage::Screened;
 }

@@ -8,6 +8,7 @@
 #include "agent/incident_history.h"
 #include "agent/overlay_network.h"
 #include "agent/protected_service.h"
+#include "agent/service_renames.h"
 #include "config/config.h"
 
 namespace tocsin {
@@ -70,8 +71,10 @@ class Agent final : private overlay::HostEnvironment {
   }
   ByteView get_roster_encoding() override;
   void offer_roster(Bytes encoding) override;
+  void save_committee(ByteView encoding) override;
+  Bytes load_committee() override;
   bool offer_directive(ByteView encoding) override {
-    return add_directive(encoding).value_or(false);
+    return add_directive(encoding) && directives_.get_set().has_encoding(encoding);
   }
   Bytes get_self_report(std::size_t max_bytes) override;
   bool is_authorised_querier(HostIndex host) override;
@@ -81,6 +84,7 @@ class Agent final : private overlay::HostEnvironment {
   FilterCatalog& get_catalog(const std::string& service);
   void configure_services(Config config, CompletionHandler handler);
   Result<> replace_services();
+  void follow_service_renames();
   void record_restored_filters();
   void announce_builds();
   void schedule_guard_poll();
@@ -100,6 +104,7 @@ class Agent final : private overlay::HostEnvironment {
   std::size_t pending_configuration_count_ = 0;
   BackgroundWriter writer_;
   IncidentHistory incidents_;
+  ServiceRenames renames_{config_.data_directory / "service-names", writer_};
   AsyncStore store_;
   AlertArchive archive_;
   EventLog events_;

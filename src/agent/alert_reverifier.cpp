@@ -57,7 +57,10 @@ void AlertReverifier::check_next_alert() {
     queued_alert_ids_.pop_front();
     if (!catalog_.needs_check(alert_id)) continue;
     Result<Alert> alert = archive_.load_alert(alert_id);
-    if (!alert) continue;
+    if (!alert) {
+      stalled_check_ = {alert_id, "it is not readable, and no peer has supplied it yet"};
+      continue;
+    }
     const bool is_renamed = std::exchange(alert->service, service_) != service_;
     is_checking_ = true;
     return submit_alert_(*alert, [this, alert_id, is_renamed,

@@ -4,12 +4,13 @@
 #include <string>
 #include <string_view>
 
+#include "agent/output_queue.h"
 #include "platform/files.h"
 
 namespace tocsin {
 
-// Appends one JSON object per line (docs/monitoring.md). Events are not synced, and a failed write
-// loses the event and nothing else. Not thread-safe.
+// Appends one JSON object per line (docs/monitoring.md), on its own thread. Events are not synced,
+// and a failed write loses the event and nothing else. Not thread-safe.
 class EventLog {
  public:
   // At this size the file is renamed to PATH.1, which replaces the previous one.
@@ -17,24 +18,23 @@ class EventLog {
 
   using Observer = std::function<void(const nlohmann::json& event)>;
 
-  EventLog(Path path, std::string host_name, Observer observer)
-      : path_(std::move(path)), host_name_(std::move(host_name)), observer_(std::move(observer)) {}
+  EventLog(Path path, std::string host_name, Observer observer);
 
   // Adds the keys "event", "host" and, unless present, "time_unix_ns" to `fields`.
   void write_event(std::string_view name, nlohmann::json fields = {});
   void set_host_name(std::string host_name) { host_name_ = std::move(host_name); }
+  // Returns when the events are in the file, unless the disk is slow.
+  void flush_events() const { queue_.flush_writes(); }
   // Empty if the latest event was written.
-  [[nodiscard]] const std::string& get_write_error() const { return write_error_; }
+  [[nodiscard]] std::string get_write_error() const { return queue_.get_error(); }
 
  private:
-  Result<> append_line(const std::string& line);
+  struct File;
 
-  Path path_;
   std::string host_name_;
   Observer observer_;
-  FileDescriptor file_;
-  FileMetadata opened_metadata_;
-  std::string write_error_;
+  std::shared_ptr<File> file_;
+  OutputQueue queue_;
 };
 
 }  // namespace tocsin

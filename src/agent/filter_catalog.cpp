@@ -66,7 +66,8 @@ void FilterCatalog::unload_build() {
   unproven_alerts_.clear();
   refuted_alert_ids_.clear();
   retired_alert_ids_.clear();
-  exact_alert_ids_.clear();
+  same_bug_alert_ids_.clear();
+  lost_alerts_.clear();
   own_check_hashes_.clear();
   inherited_check_hashes_.clear();
   uncovered_bugs_.clear();
@@ -83,7 +84,14 @@ void FilterCatalog::load_first_seen_times(const std::vector<AlertLogEntry>& entr
 
 Result<> FilterCatalog::load_stored_filters(const std::vector<AlertLogEntry>& entries) {
   const std::set<std::string> former_names = list_former_names(entries);
-  const auto visitor = std::bind_front(&FilterCatalog::load_filter, this);
+  std::vector<AlertId> alert_ids(entries.size());
+  std::ranges::transform(entries, alert_ids.begin(), &AlertLogEntry::alert_id);
+  std::sort(alert_ids.begin(), alert_ids.end());
+  const auto visitor = [&](const StoredFilter& stored, bool is_saved) {
+    if (!std::binary_search(alert_ids.begin(), alert_ids.end(), stored.alert_id))
+      lost_alerts_[stored.alert_id] = stored.key;
+    load_filter(stored, is_saved);
+  };
   for (const std::string& name : former_names)
     TOCSIN_RETURN_IF_ERROR(context_.archive.visit_filters(name, visitor));
   TOCSIN_RETURN_IF_ERROR(context_.archive.visit_filters(service_, visitor));

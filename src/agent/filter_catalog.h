@@ -92,12 +92,16 @@ class FilterCatalog {
   [[nodiscard]] bool needs_check(const AlertId& alert_id) const;
   [[nodiscard]] bool is_demoted_alert(const AlertId& alert_id) const;
   void record_refutation(const AlertId& alert_id);
+  // Saves the alert again if damage has removed it and a filter needs it. Returns whether it did.
+  bool restore_lost_alert(const Alert& alert);
   // The alert has the service's former name, and its copy with the present name was proved.
   void record_renamed_proof(const AlertId& former_alert_id);
   // True for a stored alert that must first be checked with ClaimMatching::Exact: its bug is
   // disabled, and the result tells whether a proof shows the same bug.
   [[nodiscard]] bool needs_exact_check(const Alert& alert) const;
-  void record_exact_proof(const AlertId& alert_id) { exact_alert_ids_.insert(alert_id); }
+  void record_exact_proof(const AlertId& alert_id) { same_bug_alert_ids_.insert(alert_id); }
+  // A stack protector or fortify check has stopped the alert's input.
+  void record_hardening_proof(const AlertId& alert_id);
   // Call it whenever the replicas of the running build have changed.
   void discard_refutations();
   void set_replica_failure(bool has_failure);
@@ -131,6 +135,10 @@ class FilterCatalog {
   [[nodiscard]] Result<> disable_filter(const BugId& bug_id, std::optional<Duration> duration,
                                         std::string reason, AsyncStore::CommitHandler handler);
   [[nodiscard]] Result<> enable_filter(const BugId& bug_id, AsyncStore::CommitHandler handler);
+
+  // Moves the disablements of a renamed service here. `handler` reports whether that is durable.
+  [[nodiscard]] Result<> adopt_disablements(FilterCatalog& former,
+                                            AsyncStore::CommitHandler handler);
 
   // Also disables each present or future bug that `rule` selects. It is not saved. Call it again
   // whenever the rule's results may have changed.
@@ -243,7 +251,8 @@ class FilterCatalog {
   // Results of hash_relocatable_checks. A record's checks stand for the equal inherited ones.
   std::set<std::uint64_t> own_check_hashes_;
   std::set<std::uint64_t> inherited_check_hashes_;
-  std::set<AlertId> exact_alert_ids_;
+  std::set<AlertId> same_bug_alert_ids_;      // Their proof shows the bug that they showed before.
+  std::map<AlertId, FilterKey> lost_alerts_;  // A stored filter names them, and the log does not.
   std::vector<BugId> resolved_bugs_;  // The guard has their demoted filters until the next update.
   bool has_deferred_update_ = false;
   asio::steady_timer update_timer_{context_.io_context};

@@ -101,6 +101,15 @@ bool FilterCatalog::needs_exact_check(const Alert& alert) const {
   return source != unproven_alerts_.end() && disablements_.contains(source->second);
 }
 
+// A hardened rebuild changes both the function and the violation of an unchecked stack overflow.
+// If it has also patched that bug, the one mistaken for it is still stopped by the hardening check.
+void FilterCatalog::record_hardening_proof(const AlertId& alert_id) {
+  const auto source = unproven_alerts_.find(alert_id);
+  if (source != unproven_alerts_.end() &&
+      inherited_filters_.at(source->second).bug.code_location.ends_with(kStackOverflowSuffix))
+    same_bug_alert_ids_.insert(alert_id);
+}
+
 // After a patch, an alert can run on into a bug that nobody has seen. That is another function, in
 // which other bytes of the input commit the violation.
 bool FilterCatalog::is_moved_bug(const AlertId& alert_id, const Filter& filter) const {
@@ -108,7 +117,7 @@ bool FilterCatalog::is_moved_bug(const AlertId& alert_id, const Filter& filter) 
   const auto has_same_checks = [&](const ExecutionFilter& version) {
     return hash_relocatable_checks(version) == hash_relocatable_checks(filter.execution);
   };
-  return exact_alert_ids_.contains(alert_id) ||
+  return same_bug_alert_ids_.contains(alert_id) ||
          std::ranges::any_of(source.versions, has_same_checks);
 }
 
@@ -138,6 +147,24 @@ StoreTransaction FilterCatalog::inherit_disablement(const AlertId& alert_id, con
   }
   if (!writes.empty()) apply_decisions(writes);
   return writes;
+}
+
+Result<> FilterCatalog::adopt_disablements(FilterCatalog& former,
+                                           AsyncStore::CommitHandler handler) {
+  TOCSIN_RETURN_IF_ERROR(load_disablements());
+  TOCSIN_RETURN_IF_ERROR(former.load_disablements());
+  StoreTransaction additions;
+  StoreTransaction writes;
+  for (const auto& [bug_id, disablement] : former.disablements_) {
+    std::get<DisabledFilter>(additions.emplace_back(disablement)).service = service_;
+    writes.push_back(additions.back());
+    writes.emplace_back(FilterEnablement{former.service_, bug_id});
+  }
+  TOCSIN_RETURN_IF_ERROR(context_.store.submit_transaction(std::move(writes), std::move(handler)));
+  former.disablements_.clear();
+  expiry_deadlines_.merge(former.expiry_deadlines_);
+  apply_decisions(additions);
+  return {};
 }
 
 void FilterCatalog::set_suspension_rule(std::function<bool(const BugId&)> rule) {

@@ -30,7 +30,7 @@ void FilterCatalog::send_demoted_filter(const BugId& bug_id) {
 }
 
 // A service that is no longer configured and has proofs on the loaded build may have been
-// renamed. It may also have been removed, so its disablements are not inherited.
+// renamed. It may also have been removed, so ServiceRenames decides about its disablements.
 std::set<std::string> FilterCatalog::list_former_names(
     const std::vector<AlertLogEntry>& entries) const {
   std::set<std::string> names;
@@ -69,14 +69,20 @@ Result<> FilterCatalog::load_unproven_alerts(const std::vector<AlertLogEntry>& e
     return entry.key.service == service_ && entry.key.build_id == build_id_ &&
            records_.contains(entry.key.bug_id);
   };
-  for (const auto& [bug_id, inherited] : inherited_filters_)
-    unproven_alerts_[inherited.alert_id] = bug_id;
+  std::set<BugId> bugs_with_alert;
   for (const AlertLogEntry& entry : entries) {
     if (entry.key.service != service_ && !former_names.contains(entry.key.service)) continue;
     if (std::binary_search(retired_ids.begin(), retired_ids.end(), entry.alert_id))
       retired_alert_ids_.insert(entry.alert_id);
-    if (inherited_filters_.contains(entry.key.bug_id))
-      unproven_alerts_[entry.alert_id] = entry.key.bug_id;
+    if (!inherited_filters_.contains(entry.key.bug_id)) continue;
+    unproven_alerts_[entry.alert_id] = entry.key.bug_id;
+    bugs_with_alert.insert(entry.key.bug_id);
+  }
+  // A lost alert is awaited from a peer only if no other one can show whether the bug remains.
+  for (const auto& [bug_id, inherited] : inherited_filters_) {
+    if (!lost_alerts_.contains(inherited.alert_id) ||
+        (!bugs_with_alert.contains(bug_id) && !records_.contains(bug_id)))
+      unproven_alerts_.try_emplace(inherited.alert_id, bug_id);
   }
   for (const AlertLogEntry& entry : entries) {
     if (!is_own_proof(entry)) continue;
@@ -136,6 +142,16 @@ void FilterCatalog::record_refutation(const AlertId& alert_id) {
   if (retired_alert_ids_.insert(alert_id).second)
     submit_writes({NonReproductionMark{alert_id, kLatestBuildId}});
   finish_recheck(alert_id);
+}
+
+bool FilterCatalog::restore_lost_alert(const Alert& alert) {
+  if (lost_alerts_.empty()) return false;
+  EncodedAlert encoded_alert(alert);
+  const auto entry = lost_alerts_.extract(encoded_alert.id);
+  if (!entry) return false;
+  context_.archive.save_proof(entry.mapped(), std::move(encoded_alert), std::nullopt,
+                              [](const Result<>& /*commit*/) {});
+  return true;
 }
 
 void FilterCatalog::record_renamed_proof(const AlertId& former_alert_id) {

@@ -25,6 +25,7 @@ class IncidentHistory {
   void acknowledge_attacks();
 
   [[nodiscard]] const auto& get_bugs() const { return history_.bugs(); }
+  [[nodiscard]] const auto& get_unexplained_crashes() const { return history_.crashes(); }
   // Empty unless the service has crashed without an alert.
   [[nodiscard]] std::string get_unexplained_crash(std::string_view service) const;
 

@@ -58,6 +58,11 @@ std::vector<std::string> list_lease_warnings(const overlay::NodeStatus& node,
         "this host is cut off from the fleet: {} of {} witnesses are heard by UDP, and {} must be",
         node.heard_witnesses.size(), node.heard_witnesses.size() + node.unheard_witnesses.size(),
         node.witness_quorum));
+  } else if (node.is_handover_overdue) {
+    warnings.push_back(fmt::format(
+        "the previous witnesses still count, because {} of the roster's are heard and {} must be; "
+        "mark absent hosts with installed=no",
+        node.heard_witnesses.size(), node.witness_quorum));
   }
   if (!node.overdue_services.empty()) {
     warnings.push_back(fmt::format(

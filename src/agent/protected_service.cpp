@@ -292,6 +292,10 @@ void ProtectedService::check_alert(const Alert& alert, ClaimMatching matching,
   start_check({alert, std::move(handler), matching, attempt});
 }
 
+void ProtectedService::restore_lost_alert(const Alert& alert) {
+  if (catalog_.restore_lost_alert(alert) && pool_) reverifier_.reset_backoff();
+}
+
 void ProtectedService::submit_alert(const Alert& alert, ClaimMatching matching,
                                     VerdictHandler handler) {
   start_check({alert, std::move(handler), matching, std::nullopt, /*should_publish=*/true});
@@ -336,6 +340,7 @@ void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
   if (result.verdict == Verdict::Verified) {
     const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug));
     if (check->is_exact_trial) catalog_.record_exact_proof(proof.alert.id);
+    if (result.is_hardening_abort) catalog_.record_hardening_proof(proof.alert.id);
     write_proof_event(
         "alert_verified", proof,
         {{"check_ms", to_milliseconds(get_current_time() - check->start_time)},

@@ -46,6 +46,8 @@ class ProtectedService {
                    std::optional<CheckAttempt> attempt = std::nullopt);
   // Like check_alert, for an alert that did not come from a peer: a proof also floods it.
   void submit_alert(const Alert& alert, ClaimMatching matching, VerdictHandler handler);
+  // Takes a peer's alert. If the store has lost it, it is saved and checked like a stored one.
+  void restore_lost_alert(const Alert& alert);
 
   [[nodiscard]] Result<FileDescriptor> start_screener();
   void screen_session(ObservedSession session, GuardClient::VerdictSender send_verdict);

@@ -38,6 +38,7 @@ Result<> run_agent(const Config& config) {
   raise_descriptor_limit();
   configure_compact_heap();
   ignore_write_signals();
+  const NonblockingLogger logger;
   asio::io_context io_context(1);
   asio::signal_set signals(io_context, SIGINT, SIGTERM, kReloadSignal);
 
@@ -51,14 +52,15 @@ Result<> run_agent(const Config& config) {
   Agent agent(io_context, std::move(loaded_config), std::move(identity), std::move(store));
   asio::steady_timer heap_timer(io_context);
   schedule_heap_release(heap_timer);
-  ControlServer control_server(io_context, std::move(control_listener),
-                               [&](const nlohmann::json& request, const ReplySender& send_reply) {
-                                 handle_control_request(
-                                     agent, request, [&heap_timer, send_reply](Result<Json> reply) {
-                                       send_reply(std::move(reply));
-                                       schedule_heap_release(heap_timer);
-                                     });
-                               });
+  ControlServer control_server(
+      io_context, std::move(control_listener),
+      [&](const nlohmann::json& request, const ReplySender& send_reply) {
+        handle_control_request(agent, request, [&, send_reply](Result<Json> reply) {
+          agent.get_context().events.flush_events();  // The log shows what the reply reports.
+          send_reply(std::move(reply));
+          schedule_heap_release(heap_timer);
+        });
+      });
   Result<> startup_result;
   TOCSIN_RETURN_IF_ERROR(agent.start([&](const Result<>& result) {
     startup_result = result;

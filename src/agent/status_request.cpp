@@ -230,6 +230,11 @@ std::vector<std::string> list_host_warnings(const Agent& agent) {
   if (!agent.get_network().has_counted_host())
     warnings.emplace_back(
         "the roster counts no host, so the gate stays open when this one is cut off");
+  for (const auto& crash : agent.get_incidents().get_unexplained_crashes()) {
+    if (agent.find_service(crash.service()) == nullptr)
+      add_warning("the former service=" + crash.service() + " crashed without an alert",
+                  crash.reason());
+  }
   add_warning("the roster has a new peer port", agent.get_listen_error());
   add_warning("the last reload was refused", agent.get_reload_error());
   add_warning("a peer offers a newer roster", agent.get_roster_error());

@@ -32,7 +32,7 @@ DirectiveState get_directive_state(const Directive& directive, std::int64_t unix
 }
 
 Result<bool> DirectiveSet::add_directive(ByteView encoding, const PublicKey& operator_key) {
-  if (std::ranges::find(entries_, encoding, &Entry::encoding) != entries_.end()) return false;
+  if (has_encoding(encoding)) return false;
   TOCSIN_ASSIGN_OR_RETURN(directive, decode_directive(encoding, operator_key));
   const auto position = std::ranges::find_if(entries_, [&](const Entry& entry) {
     return std::pair(entry.directive.issue_unix_ms, ByteView(entry.encoding)) <
@@ -42,6 +42,10 @@ Result<bool> DirectiveSet::add_directive(ByteView encoding, const PublicKey& ope
   entries_.insert(position, {std::move(directive), Bytes(encoding)});
   if (entries_.size() > kMaxDirectiveCount) entries_.pop_back();
   return true;
+}
+
+bool DirectiveSet::has_encoding(ByteView encoding) const {
+  return std::ranges::find(entries_, encoding, &Entry::encoding) != entries_.end();
 }
 
 const Directive* DirectiveSet::find_current_directive(const DirectiveTarget& target,

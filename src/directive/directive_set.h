@@ -38,6 +38,7 @@ class DirectiveSet {
   // Returns whether the set changed.
   [[nodiscard]] Result<bool> add_directive(ByteView encoding, const PublicKey& operator_key);
 
+  [[nodiscard]] bool has_encoding(ByteView encoding) const;
   // Returns null unless the newest directive for `target` is current.
   [[nodiscard]] const Directive* find_current_directive(const DirectiveTarget& target,
                                                         std::int64_t unix_time_ms) const;

@@ -49,18 +49,10 @@ void DirectiveExchange::handle_datagram(HostIndex sender, ByteView payload) {
     return handle_key_list(sender, content, type == DatagramType::KeyListReply);
   if (get_time() >= ignore_end_time_) {
     ignored_senders_.clear();
-    accepted_encodings_.clear();
     ignore_end_time_ = get_time() + kIgnorePeriod;
   }
-  if (ignored_senders_.contains(sender) || std::ranges::count(encodings_, content) > 0 ||
-      std::ranges::count(accepted_encodings_, content) > 0) {
-    return;
-  }
-  if (context_.host.offer_directive(content)) {
-    accepted_encodings_.emplace_back(content);
-  } else {
+  if (!ignored_senders_.contains(sender) && !context_.host.offer_directive(content))
     ignored_senders_.insert(sender);
-  }
 }
 
 void DirectiveExchange::handle_key_list(HostIndex sender, ByteView key_list, bool is_reply) {

@@ -43,7 +43,6 @@ class DirectiveExchange : public Component {
   Bytes key_list_;  // 8 bytes for each directive.
   // Sent a directive that cost a signature check and changed nothing.
   std::unordered_set<HostIndex> ignored_senders_;
-  std::vector<Bytes> accepted_encodings_;  // In this period. Copies precede set_directives().
   TimePoint ignore_end_time_;
   TimePoint change_time_;
   TimePoint repair_time_;

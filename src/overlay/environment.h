@@ -81,8 +81,12 @@ class HostEnvironment {
   // host installs them and then calls Node::set_membership.
   virtual void offer_roster(Bytes encoding) = 0;
 
-  // Offers untrusted bytes. Returns whether they are a new directive; the host then calls
-  // Node::set_directives.
+  // Keeps the witnesses that last gave a quorum across a restart. The encoding checks itself.
+  virtual void save_committee(ByteView /*encoding*/) {}
+  [[nodiscard]] virtual Bytes load_committee() { return {}; }
+
+  // Offers untrusted bytes. Returns whether the host now has them as a directive. If that is new,
+  // it then calls Node::set_directives.
   virtual bool offer_directive(ByteView /*encoding*/) { return false; }
 
   // This host's answer to a fleet query. It omits details to stay within `max_bytes`. Bytes past

@@ -44,6 +44,7 @@ struct NodeStatus {
   TimePoint lease_deadline;
   std::vector<std::string> overdue_services;  // Still closed long after contact with the fleet.
   std::uint8_t epoch = 0;                     // How often the committee of witnesses was replaced.
+  bool is_handover_overdue = false;           // Only the previous committee has given a quorum.
   std::size_t witness_quorum = 0;
   std::vector<HostIndex> heard_witnesses;  // Their evidence is younger than a lease.
   std::vector<HostIndex> unheard_witnesses;

@@ -57,9 +57,11 @@ StoreTransaction read_intact_records(const std::filesystem::path& path) {
       const AlertLogEntry entry{static_cast<std::uint64_t>(row.get_integer(4)),
                                 read_identifier<AlertId>(row, 3), read_filter_key(row),
                                 row.get_integer(5)};
-      if (filter_keys.contains({entry.key.service, entry.key.build_id, entry.key.bug_id}) &&
-          sequences.insert(entry.sequence).second)
-        records.emplace_back(StoredAlert{entry, Bytes(row.get_bytes(6))});
+      if (!sequences.insert(entry.sequence).second) return;
+      records.emplace_back(StoredAlert{entry, Bytes(row.get_bytes(6))});
+      // A filter that does not decode is derived again from its alerts.
+      if (filter_keys.emplace(entry.key.service, entry.key.build_id, entry.key.bug_id).second)
+        records.emplace_back(StoredFilter{entry.key, entry.alert_id, Bytes()});
     });
   }
   visit_rows(kDisablementQuery, [&](const SqlRow& row) {

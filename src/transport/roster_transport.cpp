@@ -1,5 +1,6 @@
 #include "transport/roster_transport.h"
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <utility>
 
@@ -9,6 +10,10 @@
 
 namespace tocsin {
 namespace {
+
+constexpr std::string_view kClonedKeyWarning =
+    "cloned key: most peers report that another live agent uses this host's key. On the clone, "
+    "delete the key file, run `tocsin key generate` and enrol the new key";
 
 void discard_link(LinkPointer& link) {
   if (link) {
@@ -160,8 +165,10 @@ TransportStatus RosterTransport::get_status() const {
   TransportStatus status = context_->counters;
   status.link_count = list_connected_peers().size();
   status.datagrams = datagram_port_->get_counters();
-  status.is_key_cloned = current_time < cloned_key_deadline_;
+  status.is_key_cloned = count_clone_reports() > status.link_count;
   status.recent_warnings = warning_log_.list_recent_warnings(current_time);
+  if (status.is_key_cloned && std::ranges::count(status.recent_warnings, kClonedKeyWarning) == 0)
+    status.recent_warnings.emplace_back(kClonedKeyWarning);
   return status;
 }
 
@@ -205,7 +212,7 @@ Result<> RosterTransport::handle_frame(const LinkPointer& link, LinkFrameType ty
     link->clear_deadline();
     resolve_cloned_key(*peer);
   } else if (type == LinkFrameType::KeyInUse && (is_established || is_dial)) {
-    return handle_key_in_use(*peer);
+    handle_key_in_use(*peer, *link);
   } else {
     return make_error("frame_type={} is not expected in the link's state", static_cast<int>(type));
   }
@@ -320,13 +327,24 @@ void RosterTransport::resolve_cloned_key(Peer& peer) {
                   to_string(get_peer_address(refused_link))));
 }
 
-// A hostile peer can send this too, so it only stops dials to that peer.
-Result<> RosterTransport::handle_key_in_use(Peer& peer) {
-  cloned_key_deadline_ = get_current_time() + context_->limits.clone_backoff;
-  peer.dial_backoff_deadline = cloned_key_deadline_;
-  return make_error(
-      "cloned key: the peer reports that another live agent uses this host's key. On the clone, "
-      "delete the key file, run `tocsin key generate` and enrol the new key");
+// A hostile peer can send this too. So it only stops dials to that peer, and a warning needs most
+// peers. Only those count that this host has dialled, because any host can dial this one.
+void RosterTransport::handle_key_in_use(Peer& peer, Link& link) {
+  peer.dial_backoff_deadline = get_current_time() + context_->limits.clone_backoff;
+  peer.has_reported_clone = !link.is_inbound();
+  link.fail_link(LinkFailureType::Network, "the peer reports another agent with this host's key");
+  const auto may_accept_key = [&](const auto& entry) {
+    return &entry.second != &peer && (entry.second.established || entry.second.dial);
+  };
+  if (std::cmp_greater(count_clone_reports(), std::ranges::count_if(peers_, may_accept_key)))
+    report_warning(std::string(kClonedKeyWarning));
+}
+
+std::size_t RosterTransport::count_clone_reports() const {
+  const TimePoint current_time = get_current_time();
+  return std::ranges::count_if(peers_, [&](const auto& entry) {
+    return entry.second.has_reported_clone && current_time < entry.second.dial_backoff_deadline;
+  });
 }
 
 void RosterTransport::handle_failure(const LinkPointer& link, LinkFailureType type,

@@ -47,6 +47,7 @@ class RosterTransport final : public Transport, private LinkOwner {
     bool is_observed_address_preferred = false;
     std::optional<std::uint64_t> replaced_incarnation;
     TimePoint dial_backoff_deadline;
+    bool has_reported_clone = false;  // Valid until dial_backoff_deadline.
   };
 
   Result<> verify_peer_key(const Link& link, const PublicKey& key) override;
@@ -61,7 +62,8 @@ class RosterTransport final : public Transport, private LinkOwner {
   bool replace_established_link(Peer& peer, const LinkPointer& link);
   void establish_link(Peer& peer, const LinkPointer& link);
   void resolve_cloned_key(Peer& peer);
-  Result<> handle_key_in_use(Peer& peer);
+  void handle_key_in_use(Peer& peer, Link& link);
+  [[nodiscard]] std::size_t count_clone_reports() const;
   void send_hello(Link& link);
 
   [[nodiscard]] PublicKey get_key(HostIndex index) const;
@@ -80,7 +82,6 @@ class RosterTransport final : public Transport, private LinkOwner {
   LinkHello own_hello_;
   std::map<PublicKey, Peer> peers_;
   WarningLog warning_log_;
-  TimePoint cloned_key_deadline_;
   LinkPool link_pool_;
   std::shared_ptr<DatagramPort> datagram_port_;
 };

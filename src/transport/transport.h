@@ -77,7 +77,7 @@ struct TransportStatus {
   std::uint64_t sent_bytes = 0;  // TCP payload, including TLS overhead.
   std::uint64_t received_bytes = 0;
   DatagramCounters datagrams;
-  bool is_key_cloned = false;  // Within clone_backoff, a peer saw another agent with our key.
+  bool is_key_cloned = false;  // Within clone_backoff, most peers saw another agent with our key.
   std::vector<std::string> recent_warnings;  // At most 16, from the last ten minutes.
 };
 

@@ -30,6 +30,7 @@ struct CheckResult {
   // The input has used up a ReplicaLimits value. The verdict is Inconclusive, and a retry is
   // futile.
   bool has_reached_replica_limit = false;
+  bool is_hardening_abort = false;  // A stack protector or fortify check gave the proof.
 };
 
 // How far a check trusts an alert's type and location.

@@ -25,6 +25,7 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
   if (proof)
     result = {Verdict::Verified, proof->bug,
               fmt::format("{} at {}", to_string(proof->bug.type), proof->bug.code_location)};
+  result.is_hardening_abort = proof && observation.outcome.end == ReplayEnd::HardeningAbort;
   return Verification{std::move(result), std::move(proof), std::move(observation)};
 }
 

@@ -16,6 +16,7 @@ void set_verdict(worker_protocol::Report& report, const CheckResult& result) {
   if (result.verdict == Verdict::Verified) *report.mutable_bug() = encode_bug(result.bug);
   report.set_description(result.description);
   report.set_has_reached_replica_limit(result.has_reached_replica_limit);
+  report.set_is_hardening_abort(result.is_hardening_abort);
 }
 
 TracingPolicy get_tracing_policy(const worker_protocol::Job& job) {

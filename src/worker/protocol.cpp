@@ -86,6 +86,7 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     result.has_ended_early = message.has_ended_early();
     result.is_faithful = message.is_faithful();
   }
+  result.check.is_hardening_abort = message.is_hardening_abort();
   return result;
 }
 

@@ -123,7 +123,10 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
     closed_services_ = std::move(names);
   }
   bool has_sandbox_failure(std::string_view service) override { return service == broken_service_; }
-  bool offer_directive(ByteView encoding) override { return directives_.emplace(encoding).second; }
+  bool offer_directive(ByteView encoding) override {
+    if (encoding != "forged") directives_.emplace(encoding);
+    return directives_.contains(Bytes(encoding));
+  }
   ByteView get_roster_encoding() override { return "roster"; }
   void offer_roster(Bytes encoding) override { offered_rosters_.push_back(encoding); }
 
@@ -500,6 +503,33 @@ TEST_F(NodeTest, roster_download_moves_past_peers_that_stall_or_lie) {
   EXPECT_THAT(offered_rosters_, ElementsAre("bad"));
 }
 
+TEST_F(NodeTest, neighbour_that_trickles_a_roster_delays_no_other) {
+  for (HostIndex peer = 1; peer <= 2; ++peer) {
+    node_->handle_disconnected(peer, time_);
+    open_link(peer, 2);
+  }
+  for (std::size_t index = 0; index < 2; ++index) {
+    ASSERT_TRUE(
+        deliver_message(1, RosterChunk{2, index * kRosterChunkBytes, kMaxRosterTransferBytes,
+                                       Bytes(kRosterChunkBytes, 'x')}));
+    advance_time(1s);
+  }
+  ASSERT_TRUE(deliver_message(2, RosterChunk{2, 0, 5, "newer"}));
+  EXPECT_THAT(offered_rosters_, ElementsAre("newer"));
+}
+
+TEST_F(NodeTest, remote_host_that_trickles_a_roster_delays_no_other) {
+  create_node(1);
+  node_->start({}, {}, time_);
+  open_link(1, 2);
+  ASSERT_TRUE(deliver_message(
+      1, RosterChunk{2, 0, kMaxRosterTransferBytes, Bytes(kRosterChunkBytes, 'x')}));
+  open_link(2, 2);
+  EXPECT_THAT(asked_peers_, ElementsAre(1, 1, 2));
+  ASSERT_TRUE(deliver_message(2, RosterChunk{2, 0, 5, "newer"}));
+  EXPECT_THAT(offered_rosters_, ElementsAre("newer"));
+}
+
 TEST_F(NodeTest, late_service_catches_up_while_the_other_serves) {
   const ServiceBuild other{"other", {}};
   advance_time(100ms);
@@ -550,6 +580,8 @@ TEST_F(NodeTest, sandbox_failure_of_one_service_does_not_delay_the_senders_other
 TEST_F(NodeTest, copies_of_a_directive_do_not_make_the_host_ignore_its_sender) {
   for (const char* payload : {"\x70one", "\x70one", "\x70two"})
     node_->handle_datagram(1, payload, time_);
+  for (const char* content : {"forged", "three"})
+    node_->handle_datagram(2, Bytes(1, '\x70') + content, time_);
   EXPECT_THAT(directives_, ElementsAre("one", "two"));
 }
 

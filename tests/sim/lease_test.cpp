@@ -234,6 +234,38 @@ TEST_P(Lease, roster_that_replaces_every_witness_closes_no_gate) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
 }
 
+TEST_P(Lease, hosts_that_a_roster_adds_count_once_they_have_given_a_quorum) {
+  auto hosts = make_sites({50, 30, 20});
+  const auto is_added = [](HostIndex host) { return host % 5 != 0; };
+  for (HostIndex host = 0; host < hosts.size(); ++host) hosts[host].is_counted = !is_added(host);
+  create_fleet(hosts);
+  for (HostIndex host = 0; host < hosts.size(); host += 5) get_host(host).start_agent();
+  fleet_->run_for(10s);
+  ASSERT_TRUE(wait_until_serving(1s));
+  std::vector<overlay::Member> members;
+  for (HostIndex host = 0; host < hosts.size(); ++host) {
+    members.push_back(fleet_->get_world().get_membership()->get_member(host));
+    members.back().is_counted = true;
+  }
+  const Bytes roster = fleet_->sign_roster(members);
+  for (HostIndex host = 0; host < hosts.size(); ++host) get_host(host).install_roster(roster);
+  fleet_->run_for(150s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+  get_host(5).kill_agent();
+  get_host(5).start_agent();
+  fleet_->run_for(100ms);
+  EXPECT_TRUE(wait_until_serving(10s));
+
+  for (HostIndex host = 0; host < hosts.size(); ++host) {
+    if (is_added(host)) get_host(host).start_agent();
+  }
+  fleet_->run_for(30s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+  isolate_hosts(is_added, 10s);
+  fleet_->run_for(3s);
+  EXPECT_EQ(count_serving(std::not_fn(is_added)), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Lease, list_seeds());
 
 }  // namespace

@@ -192,7 +192,14 @@ TEST_F(StoreTest, sets_damaged_database_aside) {
     EXPECT_EQ(count_filters(store->get_reader()), kept_counts.back() + 1);
     EXPECT_LE(list_sequences(store->get_reader()).size(), kept_counts.back());
   }
-  EXPECT_THAT(kept_counts, ElementsAre(0, testing::Lt(20), 19));
+  EXPECT_THAT(kept_counts, ElementsAre(0, testing::Lt(20), 20));
+  // The damaged filter is empty, so that it is derived again from its alert.
+  std::size_t empty_count = 0;
+  require_value(store->get_reader().visit_filters("manifest", [&](const StoredFilter& filter) {
+    empty_count += filter.encoded_filter.empty() ? 1 : 0;
+  }));
+  EXPECT_EQ(empty_count, 1U);
+  EXPECT_EQ(list_sequences(store->get_reader()).size(), 20U);
 }
 
 TEST_F(StoreTest, keeps_filters_and_disablements_when_an_alert_or_the_version_is_damaged) {
@@ -278,10 +285,14 @@ TEST_F(StoreTest, opens_with_intact_records_only_and_writable_after_any_changed_
     reopen_with_database(damaged_content);
     commit_writes(make_alert_transaction(100));
     std::size_t intact_count = 0;
+    std::size_t rederivable_count = 0;
     require_value(store->get_reader().visit_filters("manifest", [&](const StoredFilter& filter) {
       intact_count += filter.encoded_filter == Bytes(3000, 'f') ? 1 : 0;
+      if (filter.encoded_filter.empty() &&
+          require_value(store->get_reader().find_alert(filter.alert_id)))
+        ++rederivable_count;
     }));
-    ASSERT_EQ(intact_count, count_filters(store->get_reader()));
+    ASSERT_EQ(intact_count + rederivable_count, count_filters(store->get_reader()));
     ASSERT_GE(intact_count, store->get_damage_report() ? 1 : 4);
   }
 }

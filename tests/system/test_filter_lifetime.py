@@ -332,6 +332,59 @@ def test_renamed_service_keeps_its_filter(host):
     assert [entry["service"] for entry in host.query("filter", "list")] == ["labeld"]
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_renamed_service_keeps_the_last_decision(host, is_restarted):
+    def rename_service(former_name, name):
+        if is_restarted:
+            host.stop(signal.SIGTERM)
+        host.config_path.write_text(host.config_path.read_text().replace(former_name, name))
+        host.start() if is_restarted else host.run("config", "reload")
+        label.wait_for_service(host, lambda status: f'"{status["name"]}"' == name)
+        label.wait_for_recheck(host)
+
+    host.run("filter", "disable", get_filter_id(host))
+    rename_service('"label"', '"labeld"')
+    assert label.list_filter_states(host) == ["disabled"]
+    assert label.send_variant(host) == "MARKER"
+    host.run("filter", "enable", get_filter_id(host))
+    rename_service('"labeld"', '"label"')
+    assert label.list_filter_states(host) == ["enforced"]
+
+
+def damage_store(host, table, column):
+    host.stop(signal.SIGTERM)
+    with closing(sqlite3.connect(host.data_directory / "store.db")) as store, store:
+        store.execute(f"UPDATE {table} SET {column} = zeroblob(length({column}))")
+
+
+def test_damaged_filter_is_derived_again_from_its_alert(host):
+    damage_store(host, "filters", "encoded_filter")
+    host.start()
+    host.wait_until_serving()
+    assert label.send_variant(host) == "CLOSED"
+    label.wait_for_coverage(host)
+
+
+@pytest.mark.parametrize("is_patched_first", [False, True])
+def test_filter_with_a_damaged_alert_retires_by_a_peers_copy(
+    create_cluster, service, is_patched_first
+):
+    service.install_program()
+    peer, host = service.start_cluster(create_cluster(2))
+    service.submit_alert(peer)
+    label.wait_for_coverage(host)
+    damage_store(host, "alerts", "encoded_alert")
+    if is_patched_first:
+        service.install_program(LABEL_BYTES=PATCHED_LABEL_BYTES)
+    host.start()
+    host.wait_until_serving()
+    if not is_patched_first:
+        update_program(host, service, LABEL_BYTES=PATCHED_LABEL_BYTES)
+    label.wait_for_recheck(host)
+    assert len(host.query("alert", "list")) == 1
+    assert host.read_events("filter_retired")
+
+
 def test_disablement_of_a_removed_service_disables_no_other(create_cluster, service):
     service.install_program()
     cluster = create_cluster(1)

@@ -4,8 +4,6 @@ import json
 import shutil
 import signal
 
-import pytest
-
 from harness.cluster import TOY_DIRECTORY, run_tocsin, wait_until
 from tests.system import freight
 from tests.system.freight import FREIGHT
@@ -58,7 +56,6 @@ def test_report_follows_a_rollback_and_a_disablement(create_cluster):
     disable_filter_after_rollback(create_cluster)("freightd", "service_started", "unprotected")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_disablement_follows_a_hardened_rebuild(create_cluster):
     change_build = disable_filter_after_rollback(create_cluster)
     change_build("freightd-hardened", "filter_saved", "unprotected")

@@ -1,5 +1,6 @@
 """A command has the effect that it reports, and each decision of the operator keeps its own."""
 
+import contextlib
 import csv
 import io
 import os
@@ -99,6 +100,21 @@ def test_roster_without_a_counted_host_is_refused(create_cluster):
         sign_roster(cluster, [{**row, "installed": "no"} for row in read_inventory(cluster)])
 
 
+def test_roster_that_adds_many_absent_hosts_closes_no_host(create_cluster, tmp_path):
+    first, *_, last = cluster = create_cluster(3, FREIGHT)
+    rows = read_inventory(cluster)
+    for index in range(9):
+        key = run_tocsin("key", "generate", tmp_path / f"{index}.key").stdout.strip()
+        address = f"127.0.0.1:{cluster.ports.reserve_ports()}"
+        rows.append({**rows[0], "name": f"new-{index}", "address": address, "public_key": key})
+    first.run("roster", "apply", sign_roster(cluster, rows))
+    wait_for_warning(last, "installed=no")
+    last.stop(signal.SIGTERM)
+    cluster.start([last])
+    assert last.get_status()["roster_version"] == 2
+    freight.protect_cluster(cluster)
+
+
 def test_host_that_moves_to_another_site_leaves_the_directives_of_the_old_one(create_cluster):
     first, second = cluster = create_cluster(2, FREIGHT)
     rows = read_inventory(cluster)
@@ -175,6 +191,9 @@ def test_crash_warning_lasts_until_it_is_acknowledged(create_cluster):
     host.stop(signal.SIGTERM)
     cluster.start()
     assert has_warning()
+    replace_config_text(host, f'"{FREIGHT.name}"', '"renamed"')
+    host.run("config", "reload")
+    assert has_warning()
     host.run("alert", "acknowledge")
     assert not has_warning()
 
@@ -217,6 +236,24 @@ def test_status_warns_of_damaged_data_and_of_lost_events(create_cluster):
     cluster.start()
     wait_for_warning(host, "events are being lost")
     wait_for_warning(host, "damaged-store-1.db")
+
+
+def test_agent_protects_its_service_while_writes_to_its_logs_stall(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    host.stop(signal.SIGTERM)
+    paths = [host.data_directory / "events.jsonl", host.log_path]
+    with contextlib.ExitStack() as stack:
+        for path in paths:
+            path.unlink()
+            os.mkfifo(path)
+            stack.callback(path.unlink)
+            descriptor = os.open(path, os.O_RDWR | os.O_NONBLOCK)
+            stack.callback(os.close, descriptor)
+            os.write(descriptor, bytes(1 << 20))  # Fills the pipe, so that each write blocks.
+        cluster.start()
+        wait_for_warning(host, "a write has stalled")
+        freight.send_trigger(host)
+        host.wait_for_filter_count()
 
 
 def test_agent_enforces_its_filter_on_a_read_only_disk(create_cluster):

@@ -112,6 +112,21 @@ TEST_F(TransportTest, refuses_cloned_key_without_reconnection_loop) {
   EXPECT_TRUE(deliver_message(node, 1, original));
 }
 
+TEST_F(TransportTest, minority_of_peers_causes_no_warning_of_a_cloned_key) {
+  TestNode& node = start_node(1);
+  start_node(2);
+  ASSERT_TRUE(dial_peer(node, 2));
+  for (const std::size_t index : {3, 4}) {
+    RawPeer peer = connect_raw_peer(node, index);
+    const std::size_t event_count = node.events.size();
+    peer.send_frame(LinkFrameType::KeyInUse, {});
+    ASSERT_TRUE(wait_for_events(node, event_count + 1));
+  }
+  const TransportStatus status = node.transport->get_status();
+  EXPECT_FALSE(status.is_key_cloned);
+  EXPECT_THAT(status.recent_warnings, ElementsAre());
+}
+
 TEST_F(TransportTest, prefers_roster_address_when_clone_connected_first) {
   TestNode& clone = start_moved_node(1);
   TestNode& node = start_node(0);

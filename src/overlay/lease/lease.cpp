@@ -32,6 +32,7 @@ void Lease::start(Duration delay) {
   state_.secret = compute_sha256(context_.network.sign_statement(seed)).as_bytes();
   state_.clock_origin = get_time() - context_.random.draw_duration(kTick);
   tick_time_ = state_.get_next_tick_time();
+  state_.table.restore_committee();
   handle_membership_change();
   close_lease();
   context_.lease_close_time += delay;
@@ -121,6 +122,7 @@ void Lease::fill_status(NodeStatus& status, TimePoint current_time) const {
       status.overdue_services.push_back(service.build.service);
   }
   status.epoch = state_.epoch;
+  status.is_handover_overdue = table.is_handover_overdue();
   const WitnessTable::CommitteeView& committee = table.get_committees().front();
   status.witness_quorum = committee.quorum;
   for (const WitnessEntry& entry : table.get_entries()) {

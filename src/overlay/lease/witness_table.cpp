@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <map>
 
+#include "overlay/hashing.h"
+
 namespace tocsin::overlay::lease {
 namespace {
 
 constexpr std::uint8_t kCurrentMask = 1;
 constexpr std::uint8_t kPreviousMask = 2;
-// The previous witnesses serve for this long, because a roster takes time to cross thin links.
+// The previous witnesses serve for this long after the new ones have first given a quorum, because
+// a roster takes time to cross thin links. Before that, the hosts that it adds may all be absent.
 constexpr Duration kHandoverDuration = 2min;
 // They stop counting on a host where the new ones have given a quorum for this long.
 constexpr Duration kHandoverConfirmation = 10s;
@@ -41,14 +44,49 @@ Duration compute_opening_check_interval(const WitnessEntry& entry) {
 
 }  // namespace
 
+// The encoding has 8-byte fields: a checksum of the others, the roster's version, quorum,
+// max_hostile_count, min_informed_count, and each witness's ID.
+void WitnessTable::save_committee() {
+  const std::uint64_t version = context_.membership->get_version();
+  if (std::exchange(saved_roster_version_, version) == version) return;
+  const CommitteeView& view = committees_.front();
+  Bytes fields;
+  for (const std::uint64_t field : std::to_array<std::uint64_t>(
+           {version, view.quorum, view.max_hostile_count, view.min_informed_count}))
+    append_big_endian(fields, field);
+  for (const WitnessEntry& entry : entries_) {
+    if ((entry.committee_mask & kCurrentMask) != 0) append_big_endian(fields, entry.host_id);
+  }
+  Bytes encoding;
+  append_big_endian(encoding, compute_key(fields));
+  context_.host.save_committee(encoding + fields);
+}
+
+void WitnessTable::restore_committee() {
+  constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
+  constexpr std::size_t kHeaderFieldCount = 5;
+  const Bytes encoding = context_.host.load_committee();
+  std::vector<std::uint64_t> fields;
+  for (ByteView rest = encoding; rest.size() >= kFieldBytes; rest.remove_prefix(kFieldBytes))
+    fields.push_back(load_big_endian<std::uint64_t>(rest));
+  if (fields.size() <= kHeaderFieldCount || fields.size() > kHeaderFieldCount + kMaxWitnessCount ||
+      fields[0] != compute_key(ByteView(encoding).substr(kFieldBytes)))
+    return;
+  saved_roster_version_ = fields[1];
+  if (saved_roster_version_ >= context_.membership->get_version()) return;
+  for (const HostId host_id : std::span(fields).subspan(kHeaderFieldCount))
+    entries_.push_back({.host_id = host_id, .committee_mask = kCurrentMask});
+  committees_ = {{kCurrentMask, entries_.size(), fields[2], fields[3], fields[4]}};
+}
+
 void WitnessTable::set_committee(const Committee& committee) {
   const Membership& membership = *context_.membership;
   // Of two earlier committees, the one that supports the lease is kept.
   CommitteeView kept;
-  if (!committees_.empty()) {
-    kept = std::ranges::max(committees_, {},
-                            [&](const CommitteeView& view) { return compute_deadline(view); });
-  }
+  if (!committees_.empty()) kept = committees_.back();
+  if (std::exchange(has_had_quorum_, false) &&
+      compute_deadline(committees_.front()) >= compute_deadline(kept))
+    kept = committees_.front();
   for (WitnessEntry& entry : entries_) {
     const auto host = membership.find_host(entry.host_id);
     entry.committee_mask = host && (entry.committee_mask & kept.mask) != 0 ? kPreviousMask : 0;
@@ -62,19 +100,22 @@ void WitnessTable::set_committee(const Committee& committee) {
   }
   committees_ = {{kCurrentMask, committee.witnesses.size(), committee.quorum,
                   committee.max_hostile_count, committee.min_informed_count}};
+  handover_end_time_ = kNever;
   if (kept.mask != 0) {
     committees_.emplace_back(kept).mask = kPreviousMask;
-    handover_end_time_ = context_.current_time + kHandoverDuration;
-    no_quorum_time_ = context_.current_time;
+    handover_start_time_ = no_quorum_time_ = context_.current_time;
   }
   index_entries();
 }
 
 bool WitnessTable::advance_handover() {
-  if (handover_end_time_ == kNever) return false;
+  if (has_had_quorum_ && handover_end_time_ == kNever) return false;
   const TimePoint current_time = context_.current_time;
   if (compute_deadline(committees_.front()) < current_time + kUrgentRemainder) {
     no_quorum_time_ = current_time;
+  } else if (!std::exchange(has_had_quorum_, true)) {
+    save_committee();
+    if (committees_.size() > 1) handover_end_time_ = current_time + kHandoverDuration;
   }
   if (current_time >= std::min(no_quorum_time_ + kHandoverConfirmation, handover_end_time_)) {
     committees_.resize(1);
@@ -84,6 +125,11 @@ bool WitnessTable::advance_handover() {
   for (WitnessEntry& entry : entries_) entry.committee_mask &= kCurrentMask;
   index_entries();
   return true;
+}
+
+bool WitnessTable::is_handover_overdue() const {
+  return !has_had_quorum_ && committees_.size() > 1 &&
+         context_.current_time >= handover_start_time_ + kHandoverConfirmation;
 }
 
 void WitnessTable::index_entries() {

@@ -60,10 +60,15 @@ class WitnessTable {
 
   explicit WitnessTable(const Context& context) : context_(context) {}
 
+  // Optional, before the first set_committee: that then starts a handover from the saved committee
+  // of an older roster.
+  void restore_committee();
   // Starts a handover. Required at start, and after Context::membership changes.
   void set_committee(const Committee& committee);
   // Ends the handover when it is due. Returns whether entries were removed.
   bool advance_handover();
+  // True while only the previous committee has ever given a quorum, from 10 s after the change.
+  [[nodiscard]] bool is_handover_overdue() const;
   // Until the entries change, each witness of `cell` counts whether or not half of them do.
   void count_individually(CellIndex cell) { std::erase(large_cells_, cell); }
 
@@ -101,6 +106,7 @@ class WitnessTable {
  private:
   [[nodiscard]] bool awaits_opening(const WitnessEntry& entry) const;
   [[nodiscard]] bool needs_attestation(const WitnessEntry& entry) const;
+  void save_committee();
   // Removes entries without a committee, and restores the order by tag.
   void index_entries();
 
@@ -112,7 +118,10 @@ class WitnessTable {
   WitnessEntry* own_entry_ = nullptr;
   std::vector<CommitteeView> committees_;
   RateLimiter wasted_hash_limiter_;  // For all but Source::Polled.
-  TimePoint handover_end_time_ = kNever;
+  bool has_had_quorum_ = false;      // Of the current committee.
+  std::uint64_t saved_roster_version_ = 0;
+  TimePoint handover_start_time_ = kNever;
+  TimePoint handover_end_time_ = kNever;  // Set by the current committee's first quorum.
   TimePoint no_quorum_time_;  // When the current committee last lacked a quorum in the handover.
 };
 

@@ -11,55 +11,57 @@ using namespace std::chrono_literals;
 constexpr Duration kLocalChunkTimeout = 1500ms;
 constexpr Duration kRemoteChunkTimeout = 30s;
 constexpr Duration kInstallTimeout = 500ms;
+constexpr Duration kMaxLocalDownloadInterval = 12s;
+constexpr std::size_t kMaxDownloadedBytes = 2 * kMaxRosterTransferBytes;
 
 }  // namespace
 
 void RosterDownloader::handle_hello(const Peer& peer) {
   if (peer.link.roster_version <= context_.membership->get_version()) return;
-  if (peer.is_remote) {
-    if (!download_) context_.send_message(peer, RosterRequest{0});
-    return;
-  }
-  // A slow source in another site must not delay a roster that has reached this one.
-  if (download_ && !context_.membership->is_same_site(context_.self, download_->peer) &&
-      !histories_.contains(peer.index)) {
-    download_.reset();
-  }
-  schedule_run();
+  if (!peer.is_remote) return schedule_run();
+  downloads_.erase(peer.index);
+  context_.send_message(peer, RosterRequest{0});
 }
 
 void RosterDownloader::handle_chunk(Peer& peer, const RosterChunk& chunk) {
   // Any host of the fleet can offer a roster, so only data starts such a download.
-  if (!download_ && peer.is_remote && chunk.offset == 0 &&
+  if (peer.is_remote && chunk.offset == 0 &&
       peer.link.roster_version > context_.membership->get_version()) {
-    download_ = Download{peer.index, std::exchange(peer.link.roster_version, 0)};
+    downloads_[peer.index] = {std::exchange(peer.link.roster_version, 0), get_time()};
   }
-  if (!download_ || download_->peer != peer.index || chunk.offset != download_->encoding.size() ||
-      chunk.roster_version != download_->roster_version) {
+  const auto entry = downloads_.find(peer.index);
+  if (entry == downloads_.end()) return;
+  Download& download = entry->second;
+  if (chunk.offset != download.encoding.size() || chunk.roster_version != download.roster_version)
     return;
-  }
-  download_->encoding += chunk.data;
-  if (download_->encoding.size() < chunk.total_bytes) {
+  download.encoding += chunk.data;
+  if (download.encoding.size() < chunk.total_bytes) {
     request_chunk(peer);
-    return;
+    return enforce_memory_limit();
   }
-  context_.host.offer_roster(std::move(download_->encoding));
-  download_.reset();
+  context_.host.offer_roster(std::move(download.encoding));
+  downloads_.erase(entry);
+  if (peer.is_remote) return;
   next_download_time_ = get_time() + kInstallTimeout;
   schedule_run(next_download_time_);
 }
 
 void RosterDownloader::handle_membership_change() {
-  download_.reset();
+  downloads_.clear();
   histories_.clear();
+  next_download_time_ = kDistantPast;
   schedule_run();
 }
 
 void RosterDownloader::run() {
-  if (!await_time(download_ ? download_->deadline : next_download_time_)) return;
-  download_.reset();
+  std::erase_if(downloads_, [&](const auto& entry) { return await_time(entry.second.deadline); });
+  if (await_time(next_download_time_)) start_local_download();
+}
+
+void RosterDownloader::start_local_download() {
   auto sources = context_.peers.select_peers([&](const Peer& peer) {
-    return !peer.is_remote && peer.link.roster_version > context_.membership->get_version();
+    return !peer.is_remote && peer.link.roster_version > context_.membership->get_version() &&
+           !downloads_.contains(peer.index);
   });
   std::erase_if(sources,
                 [&](const Peer* peer) { return !await_time(histories_[peer->index].retry_time); });
@@ -72,14 +74,38 @@ void RosterDownloader::run() {
       [&](const Peer* first, const Peer* second) { return get_rank(first) < get_rank(second); });
   AttemptHistory& history = histories_[source.index];
   history.retry_time = get_time() + compute_backoff(5s, history.attempt_count++, 10min);
-  download_ = Download{source.index, source.link.roster_version};
+  // On a slow network each further download slows the others down.
+  const auto is_local = [this](const auto& entry) {
+    return context_.membership->is_same_site(context_.self, entry.first);
+  };
+  next_download_time_ =
+      get_time() + compute_backoff(kLocalChunkTimeout, std::ranges::count_if(downloads_, is_local),
+                                   kMaxLocalDownloadInterval);
+  schedule_run(next_download_time_);
+  downloads_[source.index] = {source.link.roster_version, get_time()};
   request_chunk(source);
 }
 
 void RosterDownloader::request_chunk(const Peer& peer) {
-  download_->deadline = get_time() + (peer.is_remote ? kRemoteChunkTimeout : kLocalChunkTimeout);
-  schedule_run(download_->deadline);
-  context_.send_message(peer, RosterRequest{download_->encoding.size()});
+  Download& download = downloads_.at(peer.index);
+  download.deadline = get_time() + (peer.is_remote ? kRemoteChunkTimeout : kLocalChunkTimeout);
+  schedule_run(download.deadline);
+  context_.send_message(peer, RosterRequest{download.encoding.size()});
+}
+
+// The download that has held the most memory for the longest time goes first.
+void RosterDownloader::enforce_memory_limit() {
+  std::size_t byte_count = 0;
+  for (const auto& [peer, download] : downloads_) byte_count += download.encoding.size();
+  const auto compute_cost = [this](const auto& entry) {
+    return to_milliseconds(get_time() - entry.second.start_time + 1ms) *
+           static_cast<double>(entry.second.encoding.size());
+  };
+  while (byte_count > kMaxDownloadedBytes) {
+    const auto entry = std::ranges::max_element(downloads_, {}, compute_cost);
+    byte_count -= entry->second.encoding.size();
+    downloads_.erase(entry);
+  }
 }
 
 }  // namespace tocsin::overlay

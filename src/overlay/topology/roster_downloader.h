@@ -1,15 +1,14 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "overlay/context.h"
 
 namespace tocsin::overlay {
 
-// Downloads the roster from a peer whose Hello reports a newer version, in chunks and from one peer
-// at a time. Peers in the same site come first. A peer that stalls or supplies an
-// unacceptable roster goes to the back, with exponential backoff.
+// Downloads the roster in chunks from peers whose Hello reports a newer version. Each peer has its
+// own download, so one that trickles delays no other. Peers in the same site are asked in turn, and
+// one that stalls or supplies an unacceptable roster goes to the back, with exponential backoff.
 class RosterDownloader : public Component {
  public:
   using Component::Component;
@@ -20,8 +19,8 @@ class RosterDownloader : public Component {
 
  private:
   struct Download {
-    HostIndex peer = 0;
     std::uint64_t roster_version = 0;
+    TimePoint start_time;
     TimePoint deadline;
     Bytes encoding;
   };
@@ -31,11 +30,13 @@ class RosterDownloader : public Component {
   };
 
   void run() override;
+  void start_local_download();
   void request_chunk(const Peer& peer);
+  void enforce_memory_limit();
 
-  std::optional<Download> download_;
+  std::map<HostIndex, Download> downloads_;
   std::map<HostIndex, AttemptHistory> histories_;
-  TimePoint next_download_time_ = kDistantPast;
+  TimePoint next_download_time_ = kDistantPast;  // From a peer in the same site.
 };
 
 }  // namespace tocsin::overlay
