@@ -71,7 +71,8 @@ Agent::Agent(asio::io_context& io_context, Config config, HostIdentity identity,
 Result<> Agent::start(CompletionHandler handler) {
   TOCSIN_RETURN_IF_ERROR(network_.start(
       make_transport_handlers(), [this] { node_.handle_timer(get_current_time()); }, config_.dscp));
-  TOCSIN_RETURN_IF_ERROR(incidents_.load_history());
+  const RosterHost host = network_.get_identity().roster->get_host(network_.get_identity().index);
+  TOCSIN_RETURN_IF_ERROR(incidents_.load_history(host.name, host.public_key.get_bytes()));
   TOCSIN_RETURN_IF_ERROR(directives_.load_directives(config_.operator_key));
   TOCSIN_RETURN_IF_ERROR(renames_.load_services());
   configure_services(config_, std::move(handler));
@@ -319,7 +320,9 @@ Result<> Agent::adopt_roster(std::shared_ptr<const Roster> roster) {
   roster_error_.clear();
   node_.set_membership(make_membership(*identity.roster), identity.index,
                        network_.get_transport().list_connected_peers(), get_current_time());
-  events_.set_host_name(identity.roster->get_host(identity.index).name);
+  const RosterHost host = identity.roster->get_host(identity.index);
+  events_.set_host_name(host.name);
+  incidents_.set_host(host.name, host.public_key.get_bytes());
   events_.write_event("roster_adopted", {{"roster_version", identity.roster->get_version()}});
   apply_directives();  // The host may be in another site now.
   return {};

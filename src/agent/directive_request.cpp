@@ -12,6 +12,17 @@ bool has_host_name(const Roster& roster, std::string_view name) {
   return false;
 }
 
+// Its target may be one that no host has, so the client must not look for it.
+bool ends_directive(const Directive& cancellation, const DirectiveSet& set) {
+  return cancellation.duration_ms == 0 &&
+         std::ranges::any_of(set.get_entries(), [&](const DirectiveSet::Entry& entry) {
+           const Directive& other = entry.directive;
+           return other.duration_ms > 0 && other.kind == cancellation.kind &&
+                  other.service == cancellation.service &&
+                  other.filter_id_prefixes == cancellation.filter_id_prefixes;
+         });
+}
+
 }  // namespace
 
 Result<> check_site_name(const Roster& roster, const std::string& site) {
@@ -43,12 +54,13 @@ Result<> handle_directive_request(Agent& agent, const Json& request,
   const DirectiveSet& set = agent.get_directives().get_set();
   for (const DirectiveSet::Entry& entry : set.get_entries()) {
     if (entry.encoding != encoding || set.is_superseded(entry.directive, unix_time_ms)) continue;
-    agent.get_directives().save_directives(
-        [send_reply, description = describe_directive(directive)](const Result<>& result) {
-          if (result) return send_reply(description);
-          send_reply(make_error("the directive is in effect, but a restart can lose it: {}",
-                                result.error().message));
-        });
+    Json description = describe_directive(directive);
+    description["ends_directive"] = ends_directive(directive, set);
+    agent.get_directives().save_directives([send_reply, description](const Result<>& result) {
+      if (result) return send_reply(description);
+      send_reply(make_error("the directive is in effect, but a restart can lose it: {}",
+                            result.error().message));
+    });
     return {};
   }
   return make_error("a newer directive supersedes this one");

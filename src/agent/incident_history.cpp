@@ -32,7 +32,21 @@ void add_source(fleet_wire::BugReport& bug, const std::string& address, std::uin
 IncidentHistory::IncidentHistory(asio::io_context& io_context, Path path, BackgroundWriter& writer)
     : path_(std::move(path)), writer_(writer), save_timer_(io_context) {}
 
-Result<> IncidentHistory::load_history() { return load_saved_message(path_, history_); }
+Result<> IncidentHistory::load_history(const std::string& host_name, ByteView host_key) {
+  TOCSIN_RETURN_IF_ERROR(load_saved_message(path_, history_));
+  if (!history_.host_key().empty() && history_.host_key() != host_key &&
+      history_.host_name() != host_name)
+    history_.Clear();
+  set_host(host_name, host_key);
+  return {};
+}
+
+void IncidentHistory::set_host(const std::string& host_name, ByteView host_key) {
+  if (history_.host_name() == host_name && history_.host_key() == host_key) return;
+  history_.set_host_name(host_name);
+  history_.set_host_key(Bytes(host_key));
+  if (!history_.bugs().empty() || !history_.crashes().empty()) save_history();
+}
 
 IncidentHistory::~IncidentHistory() {
   if (is_save_pending_) save_history();

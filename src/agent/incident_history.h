@@ -19,7 +19,10 @@ class IncidentHistory {
   IncidentHistory& operator=(const IncidentHistory&) = delete;
   ~IncidentHistory();
 
-  [[nodiscard]] Result<> load_history();
+  // Discards the history of another host, whose backup was restored here. A host keeps its own if
+  // only its name or only its key has changed.
+  [[nodiscard]] Result<> load_history(const std::string& host_name, ByteView host_key);
+  void set_host(const std::string& host_name, ByteView host_key);
   void add_event(const nlohmann::json& event);
   // Forgets that exploits reached the host, their sources, and crashes without an alert.
   void acknowledge_attacks();

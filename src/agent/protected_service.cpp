@@ -213,6 +213,12 @@ void ProtectedService::report_crash(std::optional<std::uint64_t> target_address)
   detector_->report_crash(target_address);
 }
 
+void ProtectedService::record_unexplained_crash(const std::string& reason) {
+  context_.events.write_event("crash_unexplained", {{"service", config_.name}, {"reason", reason}});
+  unexplained_crashes_.clear();
+  deferred_crash_reason_.reset();
+}
+
 void ProtectedService::handle_crash(const ServiceCrash& crash) {
   report_crash(crash.transfer ? std::optional(crash.transfer->target) : std::nullopt);
   context_.events.write_event("service_crashed",
@@ -236,6 +242,7 @@ void ProtectedService::start_pool() {
       .on_known_bug_reached = std::bind_front(&ProtectedService::handle_known_bug_reached, this),
       .on_analysis_finished =
           [this] {
+            if (deferred_crash_reason_) record_unexplained_crash(*deferred_crash_reason_);
             unexplained_crashes_.clear();
             serve_deferred_build();
             replace_outdated_pool();
@@ -246,9 +253,10 @@ void ProtectedService::start_pool() {
           },
       .on_unexplained_crash =
           [this](const std::string& reason) {
-            unexplained_crashes_.clear();
-            context_.events.write_event("crash_unexplained",
-                                        {{"service", config_.name}, {"reason", reason}});
+            // The next pool has the libraries that the analysis lacked, and repeats it.
+            if (pool_spec_.settings.requested_libraries == requested_libraries_)
+              return record_unexplained_crash(reason);
+            deferred_crash_reason_ = reason;
           },
       .on_filter = std::bind_front(&ProtectedService::handle_detection_filter, this)};
   detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.detector,
@@ -256,6 +264,7 @@ void ProtectedService::start_pool() {
   last_filter_time_ = get_current_time();
   input_filters_ = std::make_unique<InputFilterUpdater>(
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
+  deferred_crash_reason_.reset();
   for (const auto& target_address : unexplained_crashes_) detector_->report_crash(target_address);
   reverifier_.start_passes();
   context_.node.handle_replica_change(get_current_time());

@@ -130,6 +130,7 @@ class ProtectedService {
   void handle_filter_hit(ExecutionFilterHit hit);
   void report_crash(std::optional<std::uint64_t> target_address);
   void handle_stopped(const std::string& reason);
+  void record_unexplained_crash(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_detection(Detection detection);
   void handle_detection_filter(Filter filter);
@@ -159,7 +160,8 @@ class ProtectedService {
   OpaqueReplicaSpec pool_spec_;
   // The target addresses of the crashes under analysis. The next detector takes them over.
   std::vector<std::optional<std::uint64_t>> unexplained_crashes_;
-  Timer replacement_timer_;  // Set while the pool is outdated.
+  std::optional<std::string> deferred_crash_reason_;  // While requested libraries are awaited.
+  Timer replacement_timer_;                           // Set while the pool is outdated.
   Timer library_timer_;
   Timer repair_timer_;  // Set while the pool has failed.
   TimePoint gate_override_;

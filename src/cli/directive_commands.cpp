@@ -52,7 +52,7 @@ Result<> submit_directive(const DirectiveOptions& options, ByteView encoding) {
   const nlohmann::json request{{"command", "directive_apply"},
                                {"encoded_directive", encode_hex(encoding)}};
   TOCSIN_ASSIGN_OR_RETURN(reply, query_agent(options, request));
-  if (reply.at("expiry_unix_ms") != reply.at("issued_unix_ms")) {
+  if (!reply.value("ends_directive", false)) {
     if (const Result<> result = check_targets(options, reply); !result)
       return make_error("the directive was sent, but has no known effect: {}",
                         result.error().message);

@@ -67,6 +67,10 @@ bool DirectiveSet::is_superseded(const Directive& directive, std::int64_t unix_t
     if (is_premature(newer.directive, unix_time_ms) && !is_premature(directive, unix_time_ms))
       continue;
     const auto is_covered = [&](std::string_view prefix) {
+      // A prefix is long enough to select one filter, which a longer one names too.
+      for (const std::string& longer : newer.directive.filter_id_prefixes) {
+        if (!prefix.empty() && longer.starts_with(prefix)) prefix = longer;
+      }
       return matches_target(newer.directive, {directive.kind, site, service, prefix});
     };
     const auto& prefixes = directive.filter_id_prefixes;

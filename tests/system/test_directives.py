@@ -61,7 +61,15 @@ def test_command_without_an_effect_fails(create_cluster):
     for arguments in (["observe", "--service", "absent"], ["disable-filters", "00000000"]):
         result = issue_directive(cluster, *arguments, "--for", "1h", check=False)
         assert result.returncode != 0 and arguments[-1] in result.stderr
+    for arguments in (["reset-mode", "--service", "frieght"], ["enable-filters", "11111111"]):
+        result = issue_directive(cluster, *arguments, check=False)
+        assert result.returncode != 0 and arguments[-1] in result.stderr
+    issue_directive(cluster, "reset-mode", "--service", "absent")
+    issue_directive(cluster, "enable-filters", "00000000")
     filter_id = cluster.hosts[0].query("filter", "list")[0]["id"]
+    issue_directive(cluster, "disable-filters", filter_id[:8], "--for", "1h")
+    issue_directive(cluster, "enable-filters", filter_id)
+    assert cluster.hosts[0].get_status()["directives"] == []
     issue_directive(cluster, "disable-filters", filter_id, "--for", "1h")
     result = cluster.hosts[0].run("filter", "enable", filter_id, check=False)
     assert result.returncode != 0 and "enable-filters" in result.stderr

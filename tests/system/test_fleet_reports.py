@@ -70,6 +70,17 @@ def test_fleet_report_has_a_filter_that_the_incident_history_lacks(create_cluste
     assert origin.query("report", "--fleet")["hosts"][1]["state"] == "protected"
 
 
+def test_backup_of_a_reached_host_does_not_mark_another_as_reached(create_cluster):
+    origin, host = cluster = create_cluster(2, FREIGHT)
+    freight.protect_cluster(cluster)
+    for member in cluster:
+        member.stop(signal.SIGTERM)
+    shutil.copy(origin.data_directory / "incidents", host.data_directory)
+    cluster.start()
+    entries = host.query("fleet", "status")["hosts"]
+    assert [entry["host"] for entry in entries if "reached" in entry["states"]] == ["host-0"]
+
+
 def test_fleet_status_counts_an_observed_exploit_once(create_cluster):
     (host,) = cluster = create_cluster(1, FREIGHT, mode="observe")
     freight.protect_cluster(cluster)
