@@ -1,6 +1,7 @@
 #include "platform/linux/network/port_reservations.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -68,6 +69,17 @@ TEST_P(SecondUdpSocketTest, receives_a_share_with_so_reuseport) {
   ASSERT_EQ(bind_socket(first), 0);
   ASSERT_EQ(bind_socket(second), 0);
   EXPECT_NE(count_second_receipts(first, second, 64) % 64, 0);
+}
+
+TEST_P(SecondUdpSocketTest, has_index_1_for_a_steering_program) {
+  const FileDescriptor first = open_service_socket(SO_REUSEPORT);
+  const FileDescriptor second = open_service_socket(SO_REUSEPORT);
+  ASSERT_EQ(bind_socket(first), 0);
+  ASSERT_EQ(bind_socket(second), 0);
+  sock_filter instruction{BPF_RET | BPF_K, 0, 0, 1};
+  ASSERT_TRUE(
+      set_option(first.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{1, &instruction}));
+  EXPECT_EQ(count_second_receipts(first, second, 16), 16);
 }
 
 TEST_P(SecondUdpSocketTest, is_refused_without_either_until_the_first_has_closed) {

@@ -95,6 +95,9 @@ int PortReservations::bind_service_socket(int socket, Protocol protocol, const E
     // first, but it prefers one that has an interface.
     if (is_ipv6_socket(socket)) bind_to_loopback_interface(socket);
   }
+  // The kernel groups sockets of one interface. In the service's group, the reservation would take
+  // an index of its steering program (SO_ATTACH_REUSEPORT_CBPF).
+  if (protocol == Protocol::Udp && is_port_shared) bind_to_loopback_interface(socket);
   admit_service_socket(socket, protocol, endpoint.port);
   // Another socket may have taken the endpoint while its reservation was made again.
   const int error_number =
