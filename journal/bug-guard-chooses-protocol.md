@@ -5,6 +5,6 @@
 - **Cause.** The guard finished the client's handshake before it had asked the service.
 - **Fix.** The client's handshake pauses at its ClientHello, and the session's own connection to the service negotiates first. The answer is
   reused for 1 s, so most sessions keep resumption and the client's key exchange group. The guard still guesses if it has no earlier
-  answer and may not connect: pausing there would lose the input of clients that send and close during a hold. A service that supports only
-  HTTP/2 must refuse HTTP/1.1 with an alert (RFC 7301, 3.2) to be offered the rest.
+  answer and may not connect: pausing there would lose the input of clients that send and close during a hold. See also
+  [the later gaps](bug-protocol-negotiation-gaps.md).
 - **Test.** `tests/system/test_tls.py`: `test_service_chooses_the_application_protocol`.

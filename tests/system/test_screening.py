@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import socket
+import ssl
 from pathlib import Path
 
 import pytest
@@ -165,6 +166,13 @@ def test_screens_a_tls_service_whether_or_not_it_accepts_tls_1_2(create_cluster,
         client.run_session(toy, host.port, variant)
     assert evidence is not None and client.read_bug_evidence(toy, host.port) == evidence
     assert get_guard_status(host)["inconclusive_count"] == 0
+    # During the attack too, the service chooses the application protocol. This one has none.
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols(["grpc-exp", "h2"])
+    plain_socket = socket.create_connection(("127.0.0.1", host.port), TIMEOUT_SECONDS)
+    with context.wrap_socket(plain_socket) as connection:
+        assert connection.selected_alpn_protocol() is None
 
 
 def test_blocks_a_heap_overflow_that_fits_the_surplus_bytes_of_a_chunk(create_cluster):

@@ -3,7 +3,9 @@
 import contextlib
 import hashlib
 import json
+import os
 import random
+import signal
 import socket
 import ssl
 import struct
@@ -79,6 +81,24 @@ def test_service_chooses_the_application_protocol(host, version):
             assert connection.selected_alpn_protocol() == expected
             connection.sendall(b"request\n")
             assert reader.readline().decode() == f"depot.test {expected}\n"
+
+
+def test_service_that_ignores_http1_is_offered_the_other_protocols(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host, "h2")
+    cluster.start()
+    assert send_command(host, b"request", protocols=["h2", "http/1.1"]) == b"depot.test h2"
+
+
+def test_handshake_waits_for_a_late_service_like_other_input(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host, "late")
+    cluster.start()
+    with ThreadPoolExecutor(1) as executor:
+        reply = executor.submit(send_command, host, b"request", protocols=["h2"])
+        wait_until(lambda: host.get_service_status()["guard"]["waiting_session_count"] == 1)
+        os.kill(host.get_service_status()["pid"], signal.SIGUSR1)
+        assert reply.result() == b"depot.test h2"
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])

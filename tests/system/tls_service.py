@@ -1,7 +1,11 @@
-"""A TLS service that reports what it observes. Arguments: PORT CERTIFICATE KEY [proxy]"""
+"""A TLS service that reports what it observes. Arguments: PORT CERTIFICATE KEY [OPTION...]
+
+proxy expects a PROXY header, h2 supports only that protocol, and late accepts only after SIGUSR1.
+"""
 
 import contextlib
 import hashlib
+import signal
 import socket
 import ssl
 import sys
@@ -11,7 +15,7 @@ from pathlib import Path
 port, certificate_path, key_path, *options = sys.argv[1:]
 context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
 context.load_cert_chain(certificate_path, key_path)
-context.set_alpn_protocols(["http/1.1", "h2"])
+context.set_alpn_protocols(["h2"] if "h2" in options else ["http/1.1", "h2"])
 context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
 context.sni_callback = lambda connection, name, _: setattr(connection, "requested_name", name)
 endings = []
@@ -34,7 +38,7 @@ def answer_command(connection, reader, command, *arguments):
 
 def serve_client(plain_connection):
     header = b""
-    while options and not header.endswith(b"\n"):
+    while "proxy" in options and not header.endswith(b"\n"):
         header += plain_connection.recv(1) or b"\n"
     with (
         contextlib.suppress(OSError),
@@ -51,6 +55,9 @@ def serve_client(plain_connection):
         connection.unwrap()
 
 
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 listener = socket.create_server(("127.0.0.1", int(port)))
+if "late" in options:
+    signal.sigwait([signal.SIGUSR1])
 while True:
     threading.Thread(target=serve_client, args=[listener.accept()[0]]).start()

@@ -11,7 +11,6 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kProxyHeaderTimeout = seconds(5);
-constexpr Duration kHandshakeTimeout = seconds(60);
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(250);
 // The longest delay between a stopping service's first close and its listener's.
@@ -106,10 +105,7 @@ bool TcpConnection::accept_client_stream() {
   if (phase_ != Phase::Handshake) return phase_ != Phase::ProxyHeader;
   if (const tls::ProtocolOffer* offer = client_.get_pending_offer();
       offer != nullptr && !client_.is_broken()) {
-    if (auto protocol = negotiate_protocol(*offer)) {
-      client_.select_protocol(std::move(*protocol));
-      resume_timer_.start();
-    }
+    continue_negotiation(*offer);
     return false;
   }
   client_.flush();

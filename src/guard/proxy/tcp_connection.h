@@ -51,6 +51,8 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] Result<> start(FileDescriptor client, std::function<void()> on_finish);
 
  private:
+  static constexpr Duration kHandshakeTimeout = std::chrono::seconds(60);
+
   enum class Phase : std::uint8_t { ProxyHeader, Handshake, FirstInput, Connecting, Relaying };
   enum class IdleAction : std::uint8_t {
     None,
@@ -70,8 +72,10 @@ class TcpConnection final : public ClientSession {
   void start_client_stream(ByteView input);
   // Returns false until the client's own bytes can be read. It may then have destroyed this object.
   [[nodiscard]] bool accept_client_stream();
-  // Returns nothing while the service is being asked.
-  [[nodiscard]] std::optional<Bytes> negotiate_protocol(const tls::ProtocolOffer& offer);
+  void continue_negotiation(const tls::ProtocolOffer& offer);
+  [[nodiscard]] tl::expected<Bytes, WaitReason> negotiate_protocol(const tls::ProtocolOffer& offer);
+  [[nodiscard]] bool must_ask_service(const ProtocolChoice* choice) const;
+  Bytes record_protocol_choice(const tls::ProtocolOffer& offer, Bytes protocol);
   [[nodiscard]] tls::Stream start_backend_handshake();
   [[nodiscard]] Phase choose_first_phase() const;
   [[nodiscard]] WaitReason inspect_first_input();
@@ -130,6 +134,7 @@ class TcpConnection final : public ClientSession {
   std::uint8_t reconnect_count_ = 0;
   std::uint8_t reply_count_ = 0;  // Wraps around.
   bool is_http1_refused_ = false;
+  bool is_offer_reduced_ = false;  // The service has been offered HTTP/1.1 alone.
   bool has_exchanged_data_ = false;
   bool has_relayed_output_ = false;
   bool has_inspected_end_ = false;

@@ -11,50 +11,80 @@ constexpr std::size_t kMaxChoiceCount = 256;
 
 }  // namespace
 
-// The session's own connection to the service asks, so the service sees no additional one. While
-// no connection is permitted, the last answer or a guess applies.
-std::optional<Bytes> TcpConnection::negotiate_protocol(const tls::ProtocolOffer& offer) {
-  const TimePoint current_time = get_current_time();
-  auto& choices = group_.protocol_choices;
-  const auto choice = choices.find(offer);
-  const bool is_current = choice != choices.end() && current_time < choice->second.expiry_time &&
-                          choice->second.backend_generation == service_.backend_generation;
+void TcpConnection::continue_negotiation(const tls::ProtocolOffer& offer) {
+  tl::expected<Bytes, WaitReason> protocol = negotiate_protocol(offer);
+  set_wait_reason(protocol ? WaitReason::None : protocol.error());
+  // hold_timeout limits the wait for the service.
+  if (!protocol) return idle_timer_.cancel();
+  connect_entry_.leave_queue();
+  client_.select_protocol(std::move(*protocol));
+  idle_timer_.start(kHandshakeTimeout);
+  resume_timer_.start();
+}
+
+// The session's own connection to the service asks. While no connection is permitted, the last
+// answer applies, or else a guess that is unlikely to be wrong.
+tl::expected<Bytes, TcpConnection::WaitReason> TcpConnection::negotiate_protocol(
+    const tls::ProtocolOffer& offer) {
+  const auto entry = group_.protocol_choices.find(offer);
+  const ProtocolChoice* choice = entry == group_.protocol_choices.end() ? nullptr : &entry->second;
   if (backend_.is_in_handshake() || backend_.get_tls() != nullptr) {
     backend_.flush();
     backend_.continue_handshake(get_buffer());
-  } else if (backend_.is_open() || (!is_current && choose_first_phase() == Phase::Connecting)) {
-    std::ignore = establish_backend();
+  } else if (backend_.is_open() || must_ask_service(choice)) {
+    const WaitReason reason = establish_backend();
     phase_ = Phase::Handshake;
-    connect_entry_.leave_queue();
-    if (backend_.is_open() && backend_.get_tls() == nullptr) return std::nullopt;
+    const bool can_guess =
+        choice != nullptr || offer.protocols.size() == 1 ||
+        (offer.get_preferred_protocol() == tls::kHttp1Protocol && !is_http1_refused_);
+    if (reason != WaitReason::None && (backend_.is_open() || !can_guess))
+      return tl::unexpected(reason);
   }
   if (backend_.is_in_handshake()) {
     if (backend_.is_readable()) resume_timer_.start();
-    return std::nullopt;
+    return tl::unexpected(WaitReason::Backend);
   }
   if (const tls::Stream* stream = backend_.get_tls()) {
-    if (stream->is_established()) {
-      if (choices.size() == kMaxChoiceCount) choices.clear();
-      choices[offer] = {stream->get_application_protocol(), service_.backend_generation,
-                        current_time + kChoiceLifetime};
-      return stream->get_application_protocol();
-    }
+    // A service without HTTP/1.1 refuses the handshake, or completes it without a protocol.
+    const bool must_offer_rest = is_offer_reduced_ && stream->get_application_protocol().empty();
+    if (stream->is_established() && !must_offer_rest)
+      return record_protocol_choice(offer, stream->get_application_protocol());
     backend_.abort();
-    if (offer.protocols.size() > 1 && offer.get_preferred_protocol() == tls::kHttp1Protocol &&
-        !std::exchange(is_http1_refused_, true)) {
+    if (is_offer_reduced_) {
+      is_http1_refused_ = true;
       resume_timer_.start();
-      return std::nullopt;
+      return tl::unexpected(WaitReason::Backend);
     }
   }
-  return choice != choices.end() ? choice->second.protocol : offer.get_preferred_protocol();
+  return choice != nullptr ? choice->protocol : offer.get_preferred_protocol();
+}
+
+// During an attack an old answer spares the service the connections of blocked sessions.
+bool TcpConnection::must_ask_service(const ProtocolChoice* choice) const {
+  return is_http1_refused_ || choice == nullptr ||
+         choice->backend_generation != service_.backend_generation ||
+         (get_current_time() >= choice->expiry_time && choose_first_phase() == Phase::Connecting);
+}
+
+Bytes TcpConnection::record_protocol_choice(const tls::ProtocolOffer& offer, Bytes protocol) {
+  if (group_.protocol_choices.size() == kMaxChoiceCount) group_.protocol_choices.clear();
+  group_.protocol_choices[offer] = {protocol, service_.backend_generation,
+                                    get_current_time() + kChoiceLifetime};
+  return protocol;
 }
 
 tls::Stream TcpConnection::start_backend_handshake() {
   const tls::ProtocolOffer* offer = client_.get_pending_offer();
   if (offer == nullptr)
     return tls::Stream::connect(client_.get_tls()->get_client_request(), &group_.tls_tickets);
-  if (is_http1_refused_ || offer->get_preferred_protocol() != tls::kHttp1Protocol)
-    return tls::Stream::connect_with_offer(*offer);
+  // A service that chooses no protocol at all would otherwise get two connections each time.
+  const auto entry = group_.protocol_choices.find(*offer);
+  is_http1_refused_ |= entry != group_.protocol_choices.end() &&
+                       entry->second.backend_generation == service_.backend_generation &&
+                       entry->second.protocol.empty();
+  is_offer_reduced_ = !is_http1_refused_ && offer->protocols.size() > 1 &&
+                      offer->get_preferred_protocol() == tls::kHttp1Protocol;
+  if (!is_offer_reduced_) return tls::Stream::connect_with_offer(*offer);
   return tls::Stream::connect_with_offer({offer->server_name, {Bytes(tls::kHttp1Protocol)}});
 }
 

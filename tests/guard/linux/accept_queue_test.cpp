@@ -13,6 +13,12 @@ struct ListenerOptions {
   bool is_screened = false;
 };
 
+std::ostream& operator<<(std::ostream& stream, const ListenerOptions& options) {
+  return stream << "defers_accept=" << options.defers_accept
+                << ",listener_count=" << options.listener_count
+                << ",is_screened=" << options.is_screened;
+}
+
 class AcceptQueueTest : public ScreeningTest {
  protected:
   FileDescriptor open_service_listener(bool defers_accept) {
