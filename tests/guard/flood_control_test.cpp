@@ -66,6 +66,23 @@ TEST_F(FloodControlTest, sheds_nothing_that_ranks_like_benign_input_for_a_short_
   EXPECT_GT(control_.get_max_waiting_risk(current_time_), 8);
 }
 
+TEST(ClientHistoryTest, finds_no_hostile_address_in_subnets_that_attackers_share_with_clients) {
+  const auto make_address = [](int subnet, int host) {
+    return asio::ip::make_address(fmt::format("10.0.{}.{}", subnet, host));
+  };
+  const TimePoint current_time = TimePoint() + std::chrono::hours(1);
+  ClientHistory clients;
+  clients.record_benign_session(make_address(1, 1), current_time);
+  clients.mark_attacker(make_address(1, 2), current_time);
+  clients.mark_attacker(make_address(2, 1), current_time);
+  EXPECT_TRUE(clients.is_hostile(make_address(1, 2), current_time));
+  clients.mark_attacker(make_address(1, 1), current_time);
+  EXPECT_FALSE(clients.is_hostile(make_address(1, 2), current_time));
+  EXPECT_TRUE(clients.is_hostile(make_address(2, 1), current_time));
+  for (int host = 3; host < 100; ++host) clients.mark_attacker(make_address(1, host), current_time);
+  EXPECT_TRUE(clients.is_hostile(make_address(1, 2), current_time));
+}
+
 TEST(ClientHistoryTest, classifies_an_attacker_and_its_subnet_until_the_mark_expires) {
   ClientHistory clients;
   TimePoint current_time{1h};

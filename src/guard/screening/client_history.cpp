@@ -1,9 +1,13 @@
 #include "guard/screening/client_history.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tocsin {
 namespace {
+
+// Among more attackers, an address with a benign session may be one whose variant was incomplete.
+constexpr std::size_t kMaxAttackersPerSharedAddress = 32;
 
 asio::ip::address get_subnet(const asio::ip::address& address) {
   if (address.is_v4()) return asio::ip::address_v4(address.to_v4().to_uint() & 0xffffff00);
@@ -29,6 +33,12 @@ bool ClientHistory::AddressSet::contains(const asio::ip::address& address,
 }
 
 void ClientHistory::mark_attacker(const asio::ip::address& client, TimePoint current_time) {
+  if (std::exchange(attack_end_time_, current_time + kAttackerExpiry) < current_time)
+    attacker_count_ = shared_address_count_ = 0;
+  if (!attackers_.contains(client, current_time - kAttackerExpiry)) {
+    ++attacker_count_;
+    if (has_benign_session(client, current_time)) ++shared_address_count_;
+  }
   attackers_.insert(client, current_time);
   mark_attacking_subnet(client, current_time);
   forget_passes(client);
@@ -37,6 +47,22 @@ void ClientHistory::mark_attacker(const asio::ip::address& client, TimePoint cur
 void ClientHistory::mark_attacking_subnet(const asio::ip::address& client, TimePoint current_time) {
   if (!is_in_benign_subnet(client, current_time)) subnet_pass_times_.erase(get_subnet(client));
   attacking_subnets_.insert(get_subnet(client), current_time);
+}
+
+void ClientHistory::record_session(AddressSet& clients, const asio::ip::address& client,
+                                   TimePoint current_time) {
+  const bool was_benign = has_benign_session(client, current_time);
+  clients.insert(client, current_time);
+  if (was_benign || !has_benign_session(client, current_time)) return;
+  if (attackers_.contains(client, current_time - kAttackerExpiry)) ++shared_address_count_;
+  benign_session_subnets_.insert(get_subnet(client), current_time);
+}
+
+bool ClientHistory::has_benign_session(const asio::ip::address& client,
+                                       TimePoint current_time) const {
+  return benign_clients_.contains(client, TimePoint::min()) ||
+         (login_clients_.contains(client, TimePoint::min()) &&
+          !login_abusers_.contains(client, current_time - kAttackerExpiry));
 }
 
 void ClientHistory::record_pass(const asio::ip::address& client, TimePoint current_time) {
@@ -60,11 +86,11 @@ ClientClass ClientHistory::classify_client(const asio::ip::address& client,
 }
 
 bool ClientHistory::is_hostile(const asio::ip::address& client, TimePoint current_time) const {
-  const TimePoint min_time = current_time - kAttackerExpiry;
-  return attackers_.contains(client, min_time) &&
-         !benign_clients_.contains(client, TimePoint::min()) &&
-         (!login_clients_.contains(client, TimePoint::min()) ||
-          login_abusers_.contains(client, min_time));
+  if (kMaxAttackersPerSharedAddress * shared_address_count_ >= attacker_count_ &&
+      benign_session_subnets_.contains(get_subnet(client), TimePoint::min()))
+    return false;
+  return attackers_.contains(client, current_time - kAttackerExpiry) &&
+         !has_benign_session(client, current_time);
 }
 
 bool ClientHistory::is_in_attacking_subnet(const asio::ip::address& client,

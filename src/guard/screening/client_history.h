@@ -36,12 +36,12 @@ class ClientHistory {
   void record_pass(const asio::ip::address& client, TimePoint current_time);
   // For a session that has ended without a rejection, or is longer than a worm's.
   void record_benign_session(const asio::ip::address& client, TimePoint current_time) {
-    benign_clients_.insert(client, current_time);
+    record_session(benign_clients_, client, current_time);
   }
   // The same, for a session that has obtained a token and used none. It counts as benign until
   // record_login_abuse shows that the client's exploits begin with one.
   void record_login(const asio::ip::address& client, TimePoint current_time) {
-    login_clients_.insert(client, current_time);
+    record_session(login_clients_, client, current_time);
   }
   void record_login_abuse(const asio::ip::address& client, TimePoint current_time) {
     login_abusers_.insert(client, current_time);
@@ -52,6 +52,8 @@ class ClientHistory {
                                             TimePoint current_time) const;
 
   // Whether it is an attacker without a benign session. Only such a client's input is shed untried.
+  // Where attackers share addresses with benign clients, none in those clients' subnets is: its
+  // next session may be its first benign one.
   [[nodiscard]] bool is_hostile(const asio::ip::address& client, TimePoint current_time) const;
 
   // Whether its subnet is sending exploits now, and its own latest inputs have not all passed.
@@ -83,11 +85,19 @@ class ClientHistory {
     std::deque<asio::ip::address> insertion_order_;
   };
 
+  void record_session(AddressSet& clients, const asio::ip::address& client, TimePoint current_time);
+  [[nodiscard]] bool has_benign_session(const asio::ip::address& client,
+                                        TimePoint current_time) const;
   [[nodiscard]] bool has_enough_passes(const asio::ip::address& client) const;
 
   AddressSet attackers_;
   AddressSet attacking_subnets_;
   AddressSet benign_clients_;
+  AddressSet benign_session_subnets_;
+  // Of the current attack, which ends after kAttackerExpiry without a new exploit.
+  std::size_t attacker_count_ = 0;
+  std::size_t shared_address_count_ = 0;  // Attackers that have also had a benign session.
+  TimePoint attack_end_time_;
   AddressSet login_clients_;
   AddressSet login_abusers_;
   // The time of each subnet's first pass, unless an exploit followed too soon.
