@@ -103,6 +103,19 @@ TEST_F(ScreeningProofTest, refutes_and_proves_hits_after_a_gap_with_the_archive)
   EXPECT_EQ(get_status().counters.blocked_count, 1);
 }
 
+TEST_F(ScreeningProofTest, blocks_with_the_archive_a_hit_that_the_head_and_tail_hide) {
+  replica_model_ = [](const ReplicaRun& run) {
+    return contains_text(run, "ARM") ? run_marker_replica(run)
+                                     : make_run_result(screening_wire::CLEAN);
+  };
+  add_filter();
+  for (std::uint64_t count = 1; count <= 3; ++count) {
+    TestConnection connection = open_long_session("ARM", 20);
+    EXPECT_TRUE(is_stopped(connection, "TRIGGER"));
+    EXPECT_EQ(get_status().counters.blocked_count, count);
+  }
+}
+
 TEST_F(ScreeningProofTest, holds_a_hit_after_a_gap_until_the_bug_is_covered) {
   replica_model_ = run_reservation_replica;
   TestConnection connection = open_long_session("RESERVE");

@@ -58,6 +58,7 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
                                : Phase::LongSessions;
   while (round.unexplained_count > 0) {
     if (std::ranges::any_of(candidates, is_in_isolation)) return false;
+    if (round.phase == Phase::LongSessions && start_archive_runs(round, candidates)) return false;
     if (round.phase >= last_phase ||
         (round.phase == Phase::LongSessions &&
          std::ranges::any_of(candidates, &ScreeningJob::has_inexact_failure)))
@@ -79,6 +80,19 @@ bool ScreeningPipeline::advance_failed_round(FailedRound& round) {
   }
   release_candidates(candidates);
   return true;
+}
+
+// A clean run of the head and tail refutes nothing: a cut request can swallow the exploit.
+bool ScreeningPipeline::start_archive_runs(const FailedRound& round,
+                                           const std::vector<ScreeningJob*>& candidates) {
+  if (round.has_lost_candidate ||
+      (round.outcome != screening_wire::HIT && round.outcome != screening_wire::CRASH))
+    return false;
+  bool has_started = false;
+  for (ScreeningJob* job : candidates) {
+    if (job->is_run_inexact) has_started |= retry_with_archive(*job, ScreeningStage::Attribution);
+  }
+  return has_started;
 }
 
 // A run on a stream with a gap proves nothing, but it can tell which of the exact streams in the

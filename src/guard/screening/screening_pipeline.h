@@ -169,7 +169,7 @@ class ScreeningPipeline {
   // Whether the failure of the job's latest run counts against the client.
   [[nodiscard]] bool is_failure_exact(const ScreeningJob& job) const;
   // Returns whether the job runs again, with the session's archive.
-  bool retry_with_archive(ScreeningJob& job);
+  bool retry_with_archive(ScreeningJob& job, ScreeningStage stage);
   void handle_unproven_hit(ScreeningJob& job);
   void hold_unproven_input(ScreeningJob& job);
   void await_continuation(ScreeningJob& job);
@@ -192,6 +192,8 @@ class ScreeningPipeline {
   void advance_failed_rounds();
   // Returns true once the round needs no further run.
   bool advance_failed_round(FailedRound& round);
+  // Returns whether any candidate runs again.
+  bool start_archive_runs(const FailedRound& round, const std::vector<ScreeningJob*>& candidates);
   void resolve_unexplained_round(const FailedRound& round, std::vector<ScreeningJob*>& candidates);
   void resolve_inexact_failures(const FailedRound& round, std::vector<ScreeningJob*>& candidates);
   void release_candidates(const std::vector<ScreeningJob*>& candidates);

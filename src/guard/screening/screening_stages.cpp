@@ -222,7 +222,7 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
   if (outcome == screening_wire::TIMEOUT ||
       (is_failure_exact(job) && !job.has_failed_at_invented_end))
     return handle_proving_failure(job, result);
-  if (!job.has_failed_at_invented_end && retry_with_archive(job)) return;
+  if (!job.has_failed_at_invented_end && retry_with_archive(job, job.stage)) return;
   job.has_inexact_failure = true;
   if (job.round_id != 0 && outcome != screening_wire::CLEAN) {
     enter_stage(job, ScreeningStage::Candidate);
@@ -236,14 +236,14 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
   handle_unproven_hit(job);
 }
 
-bool ScreeningPipeline::retry_with_archive(ScreeningJob& job) {
+bool ScreeningPipeline::retry_with_archive(ScreeningJob& job, ScreeningStage stage) {
   SessionState& state = sessions_.at(job.session->session_id);
   if (!job.session->archive || job.has_tried_archive) return false;
   job.has_tried_archive = state.needs_archive = true;
   // Otherwise the gap would fail the shared replica again.
   if (state.has_gap) state.followed_frame_count.reset();
   job.scope.has_history = true;
-  enter_stage(job, job.stage, job.scope);
+  enter_stage(job, stage, job.scope);
   return true;
 }
 
