@@ -1,7 +1,9 @@
-# A program that is checked first gives no alert
+# A program that is checked first gave no alert
 
 - **Found by** independent model testers at a488f1a.
-- **Symptom.** Client-chosen programs run without an alert after `access` or `stat`.
+- **Symptom.** Client-chosen programs ran without an alert after `access` or `stat`.
 - **Cause.** Neither the program nor a random token exists in a replica.
-- **Fix.** Open; none was attempted.
-- **Test.** None.
+- **Fix.** A second attempt lets one absent path that the input names look like a program. Only the next exec call
+  counts, and only if it runs that path.
+- **Open.** A lookup by `open` or `realpath`, or an encoded file name, still gives no alert.
+- **Test.** `test_program_that_the_service_looks_up_first_is_proved` in `tests/system/test_proofs.py`.

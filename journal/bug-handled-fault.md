@@ -4,4 +4,4 @@
 - **Symptom.** Crashes gave no filter.
 - **Cause.** The replay reported the earlier, harmless fault.
 - **Fix.** It prefers the fault that shows damage.
-- **Test.** The original reproductions pass; the project has no regression test yet.
+- **Test.** `test_handled_fault_hides_no_overflow` in `tests/system/test_proofs.py`.

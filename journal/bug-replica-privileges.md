@@ -4,4 +4,4 @@
 - **Symptom.** A session that was refused for its password, address or file permissions gave every host a filter, with stock PostgreSQL too.
 - **Cause.** Replicas skip or replace logins, see 127.0.0.1 and only emulate `setuid`.
 - **Fix.** `proof_assumptions.cpp` repeats or rejects the proof of a client-named program, and an origin drops a session that the live service refused. The PostgreSQL seed has no privileged login role.
-- **Test.** The original reproductions pass; the project has no regression test yet.
+- **Test.** `test_alert_that_needs_a_privilege_of_replicas_is_refuted` and `test_file_permissions_count_after_a_change_of_user` and `test_failed_login_raises_no_alert_through_the_replica_login` in `tests/system/test_proofs.py`.

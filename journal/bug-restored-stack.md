@@ -4,4 +4,4 @@
 - **Symptom.** Benign requests to a service with continuations caused a filter.
 - **Cause.** The tracer took every unexpected return as diverted.
 - **Fix.** A constant return address that follows a call instruction is not diverted.
-- **Test.** The original reproductions pass; the project has no regression test yet.
+- **Test.** `test_correct_write_is_no_overflow` in `tests/system/test_proofs.py`.

@@ -4,4 +4,4 @@
 - **Symptom.** The second bug was never flooded.
 - **Cause.** The identity was only the call site in the helper.
 - **Fix.** It includes the calling function.
-- **Test.** The original reproductions pass; the project has no regression test yet.
+- **Test.** `test_two_injections_behind_one_helper_are_both_flooded` in `tests/system/test_proofs.py`.

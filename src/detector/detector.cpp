@@ -221,7 +221,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void run_analysis(Analysis analysis, AnalysisHandler handler) {
     AnalysisRequest request{.event_count = analysis.event_count,
                             .exec_signatures = analysis.exec_signatures,
-                            .traces_harmless_runs = analysis.traces_harmless_runs};
+                            .traces_harmless_runs = analysis.traces_harmless_runs,
+                            .follows_crash = analysis.source == DetectionSource::CrashMonitor};
     if (analysis.source != DetectionSource::Screening)
       request.executed_programs = executed_programs_.get_names(get_current_time());
     for (const Candidate& candidate : analysis.candidates) {

@@ -19,7 +19,7 @@ struct ReplayConditions {
   Bytes helper_output;  // What each skipped program that succeeds writes to its standard output.
   // The client's address is kRemoteClientAddress instead of 127.0.0.1.
   bool is_client_remote = false;
-  // A task that has changed from root to another user cannot open files that only their owner can.
+  // A task that has changed from root to another user cannot open files that this user cannot.
   bool enforces_private_files = false;
   bool records_stub_requests = false;  // Sets ReplayOutcome::stub_requests.
   // While stubs record, they close a connection whose request contains one of these, in any case.

@@ -34,6 +34,10 @@ struct ObservedExec {
   std::string base_directory{};    // What a relative `path` starts from.
   bool is_skipped = false;         // See ReplayConditions::helper_failure_mask.
   bool has_emulated_user = false;  // The caller believes that it has changed from root.
+  // For a skipped call: a hash of its environment, and whether it could read data that the replica
+  // has written, from its standard input or from a file that an argument names.
+  std::size_t environment_hash = 0;
+  bool has_input_stream = false;
 };
 
 enum class ReplayEnd : std::uint8_t {

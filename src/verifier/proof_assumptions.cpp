@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <span>
 
 #include "verifier/challenger.h"
 
@@ -21,10 +22,24 @@ constexpr std::size_t kMaxStubWordCount = 16;
 
 Bytes get_file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
+// The first half of the word stays, because it may hold a header.
+Bytes change_longest_word(Bytes input) {
+  std::span<char> longest;
+  for (std::size_t begin = 0, end = 0; begin < input.size(); begin = end + 1) {
+    for (end = begin; end < input.size() && generate_similar_character(input[end]) != input[end];)
+      ++end;
+    if (end - begin > longest.size()) longest = std::span(input).subspan(begin, end - begin);
+  }
+  for (char& byte : longest.last(longest.size() / 2)) byte = generate_similar_character(byte);
+  return input;
+}
+
 class AssumptionSearch {
  public:
-  AssumptionSearch(Replayer& replayer, const Observation& observation, const Proof& proof)
+  AssumptionSearch(Replayer& replayer, const Observation& observation, const Proof& proof,
+                   bool accepts_stub_answers)
       : replayer_(replayer),
+        accepts_stub_answers_(accepts_stub_answers),
         settings_(replayer.get_backend().get_settings()),
         observation_(observation),
         proof_(proof),
@@ -90,13 +105,45 @@ class AssumptionSearch {
     return "the loopback address or the file access that only replicas grant";
   }
 
+  // Whether a skipped helper gets the bytes that cause the violation, and so may be what validates
+  // them.
+  Result<bool> reaches_helper() {
+    const auto list_helper_inputs = [&](const ReplayOutcome& outcome) {
+      std::vector<std::pair<Bytes, std::size_t>> inputs;
+      for (const ObservedExec& call : outcome.exec_calls) {
+        if (call.is_skipped && inputs.size() < proof_.skipped_programs.size())
+          inputs.emplace_back(flatten_exec_call(call.path, call.arguments), call.environment_hash);
+      }
+      return inputs;
+    };
+    std::size_t count = 0;
+    for (const ObservedExec& call : observation_.outcome.exec_calls) {
+      if (call.is_skipped && count++ < proof_.skipped_programs.size() && call.has_input_stream)
+        return true;
+    }
+    const ReplayScript changed =
+        proof_.challenge.messages.empty()
+            ? replace_input(script_, change_longest_word(observation_.input))
+            : script_;
+    TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(changed));
+    return list_helper_inputs(outcome) != list_helper_inputs(observation_.outcome);
+  }
+
   Assumption test_helpers() {
     const std::size_t count = proof_.skipped_programs.size();
     if (count == 0) return std::nullopt;
-    std::vector<ReplayConditions> alternatives = {{.helper_failure_mask = UINT8_MAX}};
-    for (const ByteView output : kHelperOutputs)
-      alternatives.push_back({.helper_output = Bytes(output)});
-    for (unsigned mask = 1; count <= kMaxCombinedHelperCount && mask + 1 < 1U << count; ++mask)
+    TOCSIN_ASSIGN_OR_RETURN(is_interface, is_command_interface());
+    // Any other helper succeeds for the exploit if it does for a benign request.
+    TOCSIN_ASSIGN_OR_RETURN(may_refuse, is_interface ? Result<bool>(true) : reaches_helper());
+    std::vector<ReplayConditions> alternatives;
+    if (may_refuse) alternatives.push_back({.helper_failure_mask = UINT8_MAX});
+    // Without a challenge, the empty output and not the input may have caused the overflow.
+    for (const ByteView output : kHelperOutputs) {
+      if (may_refuse || proof_.challenge.messages.empty())
+        alternatives.push_back({.helper_output = Bytes(output)});
+    }
+    for (unsigned mask = 1;
+         may_refuse && count <= kMaxCombinedHelperCount && mask + 1 < 1U << count; ++mask)
       alternatives.push_back({.helper_failure_mask = static_cast<std::uint8_t>(mask)});
     for (ReplayConditions& conditions : alternatives) {
       TOCSIN_ASSIGN_OR_RETURN(is_repeated, repeat_violation(std::move(conditions)));
@@ -137,9 +184,10 @@ class AssumptionSearch {
 
   Assumption test_stubs() {
     if (settings_.backend_stubs.empty()) return std::nullopt;
+    TOCSIN_ASSIGN_OR_RETURN(is_interface, is_command_interface());
+    if (accepts_stub_answers_ && !is_interface) return std::nullopt;
     TOCSIN_ASSIGN_OR_RETURN(requests, record_stub_requests(script_));
     if (requests.empty()) return std::nullopt;
-    TOCSIN_ASSIGN_OR_RETURN(is_interface, is_command_interface());
     TOCSIN_ASSIGN_OR_RETURN(
         words, list_forwarded_words(requests,
                                     is_interface ? kMinStubWordBytes : kMinOverflowingWordBytes));
@@ -157,6 +205,7 @@ class AssumptionSearch {
   }
 
   Replayer& replayer_;
+  bool accepts_stub_answers_;
   const ReplicaSettings& settings_;
   const Observation& observation_;
   const Proof& proof_;
@@ -167,8 +216,9 @@ class AssumptionSearch {
 
 Result<std::optional<std::string>> find_proof_assumption(Replayer& replayer,
                                                          const Observation& observation,
-                                                         const Proof& proof) {
-  return AssumptionSearch(replayer, observation, proof).find_assumption();
+                                                         const Proof& proof,
+                                                         bool accepts_stub_answers) {
+  return AssumptionSearch(replayer, observation, proof, accepts_stub_answers).find_assumption();
 }
 
 }  // namespace tocsin

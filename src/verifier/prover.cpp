@@ -275,9 +275,31 @@ Result<std::optional<Proof>> prove_violation(Replayer& replayer, Observation& ob
   TOCSIN_ASSIGN_OR_RETURN(proof, Prover(replayer, observation, request, known_bugs).find_proof());
   // A client could otherwise take a variant of a proven bug past screening with any helper call.
   if (!proof || (!request.claim.type && known_bugs.contains(proof->bug))) return proof;
-  TOCSIN_ASSIGN_OR_RETURN(assumption, find_proof_assumption(replayer, observation, *proof));
+  // A receiver cannot ask the origin's back end. Its checks stop only a real overflow or injection.
+  const bool accepts_stub_answers = request.is_confirmed_live || request.claim.type;
+  TOCSIN_ASSIGN_OR_RETURN(
+      assumption, find_proof_assumption(replayer, observation, *proof, accepts_stub_answers));
   observation.assumption = std::move(assumption);
   if (observation.assumption) return std::nullopt;
+  return proof;
+}
+
+Result<std::optional<Proof>> prove_checked_program(Replayer& replayer, const ReplayScript& script,
+                                                   Observation& observation, const Claim& claim,
+                                                   const KnownBugs& known_bugs) {
+  if (!replayer.get_backend().set_program_assumption(true)) return std::nullopt;
+  const auto find_proof = [&]() -> OptionalProof {
+    TOCSIN_ASSIGN_OR_RETURN(other, replayer.observe_script(script, /*inspects_heap=*/false));
+    if (other.candidates.empty()) return std::nullopt;
+    TOCSIN_ASSIGN_OR_RETURN(
+        proof, prove_violation(replayer, other, {claim, TracingPolicy::Never}, known_bugs));
+    // Any other violation may need a file that no host has.
+    if (!proof || !proof->program) return std::nullopt;
+    observation = std::move(other);
+    return proof;
+  };
+  OptionalProof proof = find_proof();
+  replayer.get_backend().set_program_assumption(proof && *proof);
   return proof;
 }
 

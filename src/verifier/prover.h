@@ -39,6 +39,8 @@ struct Proof {
 struct ProofRequest {
   Claim claim;
   TracingPolicy tracing = TracingPolicy::WhenUndecided;
+  // The live service has committed a violation on this input, so its back ends have accepted it.
+  bool is_confirmed_live = false;
 };
 
 // Proves that the observed input commits a violation. A trace only proposes what to challenge or
@@ -48,6 +50,15 @@ struct ProofRequest {
                                                            Observation& observation,
                                                            const ProofRequest& request,
                                                            const KnownBugs& known_bugs);
+
+// For input that has run no program in a replica: proves that it chooses one which the service
+// looks up first. After a proof, `observation` is replaced and
+// ReplayBackend::set_program_assumption stays set for the rest of the job.
+[[nodiscard]] Result<std::optional<Proof>> prove_checked_program(Replayer& replayer,
+                                                                 const ReplayScript& script,
+                                                                 Observation& observation,
+                                                                 const Claim& claim,
+                                                                 const KnownBugs& known_bugs);
 
 // Adds the write that an execution filter needs, where the proof itself did without it.
 void complete_violation(Replayer& replayer, const ReplayScript& script, Proof& proof);

@@ -23,6 +23,7 @@ struct RunLimits {
   Duration work_limit{};  // On CPU time plus sleep. Exceeding it ends the run with Timeout.
   bool use_low_priority = false;
   std::optional<Duration> stall_limit;  // Like work_limit, on CPU time without a sign of progress.
+  bool limits_sleep = false;  // A sleep beyond replay_timeout ends the run with LimitExceeded.
 };
 
 // What a replay of the simplest request has shown. Empty if there has been none.
@@ -55,6 +56,9 @@ class ReplayBackend {
       const ReplayScript& /*script*/, bool /*includes_mapped_files*/) {
     return std::vector<std::string>();
   }
+  // While it is set, an absent program that the input names passes access and stat in native runs
+  // and trials. Returns false if the back end cannot do that.
+  virtual bool set_program_assumption(bool /*is_enabled*/) { return false; }
   [[nodiscard]] virtual const ServiceProfile& get_profile() const = 0;
   [[nodiscard]] virtual const ReplicaSettings& get_settings() const = 0;
 };

@@ -29,6 +29,7 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const 
   };
   RunLimits limits{std::min(extend_limit(budget.native_cpu_limit), max_cpu_limit),
                    extend_limit(budget.work_limit), settings_.use_low_priority};
+  limits.limits_sleep = settings_.is_check;
   if (settings_.is_check && settings_.budget_level == 0 && !probes.watch) {
     limits.stall_limit = get_stall_limit(backend_.get_profile().probe_cpu_time,
                                          count_session_bytes(script.messages));

@@ -44,7 +44,10 @@ class Replayer {
   Replayer(ReplayBackend& backend, CallPolicy call_policy)
       : backend_(backend), call_policy_(std::move(call_policy)) {}
 
-  void begin_job(const ReplaySettings& settings) { settings_ = settings; }
+  void begin_job(const ReplaySettings& settings) {
+    settings_ = settings;
+    backend_.set_program_assumption(false);
+  }
   [[nodiscard]] const ReplayStatistics& get_statistics() const { return statistics_; }
   [[nodiscard]] ReplayStatistics take_statistics() { return std::exchange(statistics_, {}); }
 

@@ -21,6 +21,12 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
       request.claim.type.value_or(ViolationType::BufferOverflow) == ViolationType::BufferOverflow;
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, inspects_heap));
   TOCSIN_ASSIGN_OR_RETURN(proof, prove_violation(replayer, observation, request, known_bugs));
+  if (!proof && request.claim.type == ViolationType::FunctionArgument &&
+      observation.candidates.empty() && observation.outcome.end == ReplayEnd::Completed) {
+    TOCSIN_ASSIGN_OR_RETURN(other_proof, prove_checked_program(replayer, script, observation,
+                                                               request.claim, known_bugs));
+    proof = std::move(other_proof);
+  }
   CheckResult result{.verdict = Verdict::Refuted, .description = describe_refutation(observation)};
   if (proof)
     result = {Verdict::Verified, proof->bug,

@@ -20,16 +20,25 @@ class CandidateAnalysis {
         minimisation_timeout_(minimisation_timeout) {}
 
   Result<> analyse_candidate(std::size_t index, AnalysisResult& result) {
+    replayer_.get_backend().set_program_assumption(false);
     TOCSIN_ASSIGN_OR_RETURN(
         observation, replayer_.observe_script(request_.candidates[index], /*inspects_heap=*/true));
     const std::set<Bytes> signatures = list_unexplained_signatures(observation, result);
     // Only a trace shows that client bytes in an unknown encoding have named a program.
     const bool needs_trace = request_.traces_harmless_runs || !signatures.empty();
-    TOCSIN_ASSIGN_OR_RETURN(proof,
-                            prove_violation(replayer_, observation,
-                                            {.tracing = needs_trace ? TracingPolicy::WhenUnproven
-                                                                    : TracingPolicy::WhenUndecided},
-                                            known_bugs_));
+    TOCSIN_ASSIGN_OR_RETURN(
+        proof,
+        prove_violation(
+            replayer_, observation,
+            {.tracing = needs_trace ? TracingPolicy::WhenUnproven : TracingPolicy::WhenUndecided,
+             .is_confirmed_live = is_confirmed_live(request_.candidates[index], observation)},
+            known_bugs_));
+    if (!proof && lacks_named_program(observation)) {
+      TOCSIN_ASSIGN_OR_RETURN(
+          other_proof, prove_checked_program(replayer_, request_.candidates[index], observation, {},
+                                             known_bugs_));
+      proof = std::move(other_proof);
+    }
     if (proof && was_refused_live(request_.candidates[index], observation, *proof)) return {};
     // Only an earlier request of the session may have needed the helper or the stub.
     if (observation.assumption && observation.script.messages.size() > 1) {
@@ -61,6 +70,34 @@ class CandidateAnalysis {
   [[nodiscard]] std::optional<Proof> take_proof() { return std::move(proof_); }
 
  private:
+  // Whether the live service has crashed without answering, or has run the candidate's program.
+  [[nodiscard]] bool is_confirmed_live(const ReplayScript& recorded,
+                                       const Observation& observation) const {
+    if (observation.outcome.signal_number != 0 || !observation.outcome.damaged_slots.empty()) {
+      return request_.follows_crash &&
+             (recorded.recorded_replies.empty() || recorded.recorded_replies.back().empty());
+    }
+    return request_.executed_programs &&
+           std::ranges::any_of(observation.candidates, [&](const CandidateViolation& candidate) {
+             return candidate.is_injected &&
+                    request_.executed_programs->contains(candidate.original_file_name);
+           });
+  }
+
+  // Whether the input names a program that the live service has run, and the replica has not.
+  [[nodiscard]] bool lacks_named_program(const Observation& observation) const {
+    if (!request_.executed_programs || observation.outcome.end != ReplayEnd::Completed)
+      return false;
+    std::set<Bytes> names = *request_.executed_programs;
+    for (const ObservedExec& call : observation.outcome.exec_calls) {
+      for (const SourceText& name : find_program_names(call.path, call.arguments))
+        names.erase(name.text.substr(name.text.rfind('/') + 1));
+    }
+    return std::ranges::any_of(names, [&](const Bytes& name) {
+      return !name.empty() && observation.input.find(name) != Bytes::npos;
+    });
+  }
+
   // Whether the live service has stopped the session before the violation.
   bool was_refused_live(const ReplayScript& recorded, const Observation& observation,
                         const Proof& proof) {

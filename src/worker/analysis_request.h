@@ -20,6 +20,7 @@ struct AnalysisRequest {
   // Set if the candidates have reached the live service: the file names of all programs that it has
   // tried to run meanwhile.
   std::optional<std::set<Bytes>> executed_programs{};
+  bool follows_crash = false;  // Of the live service.
 };
 
 }  // namespace tocsin

@@ -84,6 +84,7 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
   job.request.set_traces_harmless_runs(request.traces_harmless_runs);
   encode_scripts(request.candidates, *analysis.mutable_candidates());
   analysis.set_event_count(request.event_count);
+  analysis.set_follows_crash(request.follows_crash);
   if (const auto& names = request.executed_programs) {
     analysis.set_knows_executed_programs(true);
     analysis.mutable_executed_programs()->Assign(names->begin(), names->end());

@@ -20,7 +20,7 @@ class Trial final : public StopHandler {
         ExecutionFilter& filter)
       : violation_(violation), images_(images), filter_(filter) {}
 
-  void attach_tasks(InputSource& input) override { tasks_ = &input.get_tasks(); }
+  void attach_tasks(InputSource& input) override { input_ = &input; }
 
   StopAction handle_event(const TaskEvent& event) override {
     if (!handler_) {
@@ -28,7 +28,8 @@ class Trial final : public StopHandler {
       if (last_check.kind == CheckKind::CodeData && is_code_present(event.task_id)) {
         last_check.kind = CheckKind::CodeOverwrite;
       }
-      handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, images_, *tasks_);
+      handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, images_, input_->get_tasks(),
+                       input_->get_resume_mode());
     }
     if (event.kind == TaskEventKind::Signal && event.value == SIGTRAP)
       record_request(event.task_id);
@@ -93,7 +94,7 @@ class Trial final : public StopHandler {
   const Violation& violation_;
   const std::shared_ptr<BuildImages>& images_;
   ExecutionFilter& filter_;
-  const TaskTable* tasks_ = nullptr;
+  const InputSource* input_ = nullptr;
   std::optional<ExecutionFilterHandler> handler_;
   std::vector<CodeAddress> targets_;
   bool has_adopted_frame_ = false;

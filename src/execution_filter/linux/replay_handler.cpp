@@ -34,7 +34,7 @@ StopAction ExecutionFilterHandler::handle_event(const TaskEvent& event) {
       event.kind != TaskEventKind::Syscall) {
     return StopAction::Default;
   }
-  resume_task(event.task_id);
+  resume_task(event.task_id, resume_mode_);
   return StopAction::Handled;
 }
 

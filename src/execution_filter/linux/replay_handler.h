@@ -11,8 +11,9 @@ namespace tocsin {
 class ExecutionFilterHandler : public StopHandler {
  public:
   ExecutionFilterHandler(const ExecutionFilterSet& filters,
-                         const std::shared_ptr<BuildImages>& images, const TaskTable& tasks)
-      : tasks_(tasks) {
+                         const std::shared_ptr<BuildImages>& images, const TaskTable& tasks,
+                         ResumeMode resume_mode = ResumeMode::Continue)
+      : tasks_(tasks), resume_mode_(resume_mode) {
     enforcer_->leaves_hit_process_stopped = true;
     enforcer_->set_filters(filters, images, {});
   }
@@ -27,6 +28,7 @@ class ExecutionFilterHandler : public StopHandler {
   [[nodiscard]] bool can_defer_update(int task_id) const;
 
   const TaskTable& tasks_;
+  ResumeMode resume_mode_;
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
       ExecutionFilterEnforcer::create(EnforcementMode::Live);
   std::optional<ExecutionFilterHit> hit_;

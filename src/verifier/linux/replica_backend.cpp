@@ -30,6 +30,8 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.watch = probes.watch;
   options.inspects_heap = probes.inspects_heap;
   options.conditions = probes.conditions;
+  options.limits_sleep = limits.limits_sleep;
+  options.assumes_named_program = assumes_named_program_;
   // This takes a restore out of most proofs. Only a run that finds the write counts, because the
   // watched addresses come from the other replica.
   if (probes.watch && probes.watch->region == SlotWatch::Region::Stack && !probes.watch->is_guess) {
@@ -53,7 +55,8 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
   const auto run_trial = [&](const ReplayScript& input,
                              StopHandler* handler) -> Result<ReplayOutcome> {
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
-    return replica.replay_script(input, {.stop_handler = handler});
+    return replica.replay_script(
+        input, {.stop_handler = handler, .assumes_named_program = assumes_named_program_});
   };
   return tocsin::derive_execution_filter(violation, images_,
                                          {script, get_settings().probe_request, run_trial});

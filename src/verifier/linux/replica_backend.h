@@ -22,6 +22,10 @@ class ReplicaBackend final : public ReplayBackend {
   [[nodiscard]] std::string explain_replay(const ReplayScript& script) override;
   Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script,
                                                      bool includes_mapped_files) override;
+  bool set_program_assumption(bool is_enabled) override {
+    assumes_named_program_ = is_enabled;
+    return true;
+  }
   [[nodiscard]] const ServiceProfile& get_profile() const override { return profile_; }
   [[nodiscard]] const ReplicaSettings& get_settings() const override {
     return replicas_.get_spec().settings;
@@ -43,6 +47,7 @@ class ReplicaBackend final : public ReplayBackend {
   ReplicaPool& replicas_;
   const std::shared_ptr<BuildImages> images_ = std::make_shared<BuildImages>(replicas_.get_spec());
   std::optional<bool> can_load_libraries_;
+  bool assumes_named_program_ = false;
   std::string replica_error_;
   ServiceProfile profile_;
   std::optional<Tracer> tracer_;

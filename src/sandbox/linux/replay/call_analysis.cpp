@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "common/text.h"
 #include "platform/linux/io/open_file.h"
 
 namespace tocsin {
@@ -69,6 +70,27 @@ std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registe
     call.path = read_task_link(task_id, fmt::format("fd/{}", static_cast<int>(arguments[0])));
   }
   return call;
+}
+
+void read_helper_input(int task_id, const Registers& registers, ObservedExec& call) {
+  constexpr std::size_t kMaxWordCount = 32;
+  const std::uint64_t address = registers.orig_rax == SYS_execveat ? registers.r10 : registers.rdx;
+  std::string environment;
+  for (const std::string& entry : read_string_array(task_id, address)) environment += entry;
+  call.environment_hash = std::hash<std::string>()(environment);
+  const Path directory = fmt::format("/proc/{}", task_id);
+  const unsigned mode = read_file_metadata(directory / "fd/0").mode;
+  call.has_input_stream = mode != 0 && !S_ISCHR(mode);
+  std::size_t word_count = 0;
+  for (const std::string& argument : call.arguments) {
+    for (const Path word : split_words(argument, " <='\"")) {
+      if (++word_count > kMaxWordCount) return;
+      const Path path = directory / (word.is_absolute() ? "root" : "cwd") / word.relative_path();
+      const FileMetadata metadata = read_file_metadata(path);
+      call.has_input_stream |=
+          S_ISREG(metadata.mode) && metadata.size_bytes > 0 && is_on_writable_mount(path);
+    }
+  }
 }
 
 std::string read_base_directory(int task_id, const Registers& registers, bool has_descriptor) {

@@ -34,6 +34,7 @@ std::optional<Duration> IdlePolicy::get_required_wait(const TimedWait& wait,
 bool IdlePolicy::is_idle(const std::vector<TimedWait>& waits, InputProgress progress,
                          TimePoint scan_time) {
   bool have_all_expired = true;
+  next_deadline_ = TimePoint::max();
   for (const TimedWait& wait : waits) {
     const auto required_wait = get_required_wait(wait, progress);
     if (!required_wait) continue;
@@ -45,6 +46,7 @@ bool IdlePolicy::is_idle(const std::vector<TimedWait>& waits, InputProgress prog
         !wait.context_switch_count || wait.context_switch_count != expiry.initial_switch_count;
     if (scan_time < expiry.deadline || !has_run) {
       have_all_expired = false;
+      next_deadline_ = std::min(next_deadline_, expiry.deadline);
     } else {
       periodic_keys_.insert(wait.key);
     }

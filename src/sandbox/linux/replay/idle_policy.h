@@ -38,6 +38,8 @@ class IdlePolicy {
   void restart_waits() { expiries_.clear(); }
   [[nodiscard]] bool is_idle(const std::vector<TimedWait>& waits, InputProgress progress,
                              TimePoint scan_time);
+  // If is_idle has returned false: the first deadline among the waits that it awaits.
+  [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:
   struct Expiry {
@@ -50,6 +52,7 @@ class IdlePolicy {
 
   std::set<TimedWait::Key> periodic_keys_;
   std::map<TimedWait::Key, Expiry> expiries_;
+  TimePoint next_deadline_;
 };
 
 }  // namespace tocsin

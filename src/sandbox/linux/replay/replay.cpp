@@ -6,6 +6,7 @@
 #include "platform/linux/process/cpu_affinity.h"
 #include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/corruption/write_watcher.h"
+#include "sandbox/linux/replay/assumed_program.h"
 #include "sandbox/linux/replay/input_feeder.h"
 #include "sandbox/linux/replay/violation_monitor.h"
 #include "sandbox/stall_meter.h"
@@ -30,7 +31,9 @@ class Replay final : public InputSource {
                 sandbox.get_server_endpoint(), script, options.half_close,
                 options.conditions.is_client_remote),
         idle_policy_(sandbox.get_initial_waits()),
-        monitor_(sandbox, ViolationMonitor::Detail::Full, options.conditions) {}
+        monitor_(sandbox, ViolationMonitor::Detail::Full, options.conditions) {
+    if (options.assumes_named_program) assumed_program_.emplace(script.messages);
+  }
 
   Result<ReplayOutcome> run_to_end() {
     const std::set<int> frozen_ids = sandbox_.take_frozen_tasks();
@@ -43,7 +46,7 @@ class Replay final : public InputSource {
     if (handler_ != nullptr) handler_->attach_tasks(*this);
     if (checkpoint_ != nullptr) {
       if (watcher_) checkpoint_->note_watchpoints();
-      if (handler_ != nullptr) checkpoint_->note_external_writes();
+      if (handler_ != nullptr || assumed_program_) checkpoint_->note_external_writes();
       // An unprivileged process cannot raise its priority again.
       if (options_.use_low_priority) checkpoint_->invalidate();
     }
@@ -92,6 +95,7 @@ class Replay final : public InputSource {
     outcome_->replies = feeder_.take_replies();
     outcome_->sent_message_count = feeder_.get_sent_message_count();
     outcome_->exec_calls = monitor_.take_exec_calls();
+    if (assumed_program_) assumed_program_->remove_dependent_calls(outcome_->exec_calls);
     outcome_->has_sent_end_of_input = has_sent_end_of_input_;
     if (outcome_->damaged_slots.empty()) outcome_->damaged_slots = std::move(heap_damage_);
     if (watcher_) {
@@ -112,6 +116,12 @@ class Replay final : public InputSource {
   }
 
   [[nodiscard]] const TaskTable& get_tasks() const override { return tasks_; }
+
+  [[nodiscard]] ResumeMode get_resume_mode() const override {
+    const bool stops_at_calls = assumed_program_ || options_.conditions.enforces_private_files ||
+                                (watcher_ && watcher_->needs_system_call_stops());
+    return stops_at_calls ? ResumeMode::StopAtSyscall : ResumeMode::Continue;
+  }
 
  private:
   void run_iteration() {
@@ -170,9 +180,9 @@ class Replay final : public InputSource {
   }
 
   void handle_event(const TaskEvent& event) {
-    const bool stops_at_calls = handler_ != nullptr || options_.conditions.enforces_private_files ||
-                                (watcher_ && watcher_->needs_system_call_stops());
-    const ResumeMode mode = stops_at_calls ? ResumeMode::StopAtSyscall : ResumeMode::Continue;
+    const ResumeMode mode = handler_ != nullptr ? ResumeMode::StopAtSyscall : get_resume_mode();
+    if (assumed_program_ && event.kind == TaskEventKind::Syscall)
+      assumed_program_->observe_syscall_stop(event.task_id, monitor_.count_exec_calls());
     if (checkpoint_ != nullptr) checkpoint_->observe_event(event);
     if (watcher_ && watcher_->observe_event(event)) return resume_task(event.task_id, mode);
     const StopAction action = handler_ ? handler_->handle_event(event) : StopAction::Default;
@@ -264,6 +274,12 @@ class Replay final : public InputSource {
       return {
           {ReplayEnd::LimitExceeded, fmt::format("cpu_limit={}ms", to_milliseconds(cpu_limit))}};
     }
+    if (options_.limits_sleep && is_sleeping_ &&
+        idle_policy_.get_next_deadline() - current_time >
+            timeout - used_cpu_time_ - used_sleep_time_) {
+      return {{ReplayEnd::LimitExceeded,
+               fmt::format("a sleep beyond timeout={}ms", to_milliseconds(timeout))}};
+    }
     if (used_cpu_time_ + used_sleep_time_ > options_.work_limit.value_or(Duration::max())) {
       return {{ReplayEnd::Timeout,
                fmt::format("work_limit={}ms", to_milliseconds(*options_.work_limit))}};
@@ -299,6 +315,7 @@ class Replay final : public InputSource {
   bool has_sent_end_of_input_ = false;
   bool has_resumed_task_ = true;  // In the last iteration.
   std::optional<WriteWatcher> watcher_;
+  std::optional<AssumedProgram> assumed_program_;
   std::vector<SlotWatch> heap_damage_;
   bool has_exceeded_time_ = false;
   StopHandler* const handler_ = options_.stop_handler;

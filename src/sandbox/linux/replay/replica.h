@@ -43,6 +43,8 @@ class InputSource {
   // input, or ends the replay if none is left.
   [[nodiscard]] virtual InputStep advance_input(const BlockingCall& call) = 0;
   [[nodiscard]] virtual const TaskTable& get_tasks() const = 0;
+  // How a handler that needs no Syscall stops must resume tasks.
+  [[nodiscard]] virtual ResumeMode get_resume_mode() const { return ResumeMode::Continue; }
 };
 
 // Lets a tracer take part in a replay. The replay still feeds the input, waits for events, keeps
@@ -80,6 +82,10 @@ struct ReplayOptions {
   std::optional<SlotWatch> watch;  // Sets ReplayOutcome::write.
   bool inspects_heap = false;      // Looks for heap damage even if the service does not crash.
   ReplayConditions conditions{};
+  // Ends the replay with LimitExceeded as soon as a sleep of the service is certain to outlast the
+  // timeout, however idle the host is.
+  bool limits_sleep = false;
+  bool assumes_named_program = false;  // See AssumedProgram.
 };
 
 // One confined copy of the service that has started, listens and has seen no input. Every task is

@@ -34,6 +34,16 @@ bool has_damage(const ReplayOutcome& outcome) {
   return !outcome.damaged_slots.empty() && !outcome.damaged_slots.front().is_guess;
 }
 
+bool can_read_file(const EmulatedCredentials& credentials, const ReplicaFile& file) {
+  if (!file.is_private || file.owner_id == credentials.user_ids[1]) return true;
+  std::vector<std::uint32_t> groups(credentials.supplementary_groups.size() /
+                                    sizeof(std::uint32_t));
+  credentials.supplementary_groups.copy(reinterpret_cast<char*>(groups.data()),
+                                        groups.size() * sizeof(std::uint32_t));
+  groups.push_back(credentials.group_ids[1]);
+  return file.reader_group_id != 0 && std::ranges::count(groups, file.reader_group_id) > 0;
+}
+
 // Never blocks: a short write to a descriptor that is ready needs no reader.
 void write_standard_output(int task_id, int process_id, ByteView text) {
   const FileDescriptor output = duplicate_task_descriptor(task_id, process_id, 1);
@@ -94,6 +104,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   call->has_emulated_user = has_emulated_user(task_id);
   call->is_skipped = !is_listed_program(sandbox_.get_context().spec, call->path) &&
                      !is_own_executable(task_id, call->path);
+  if (call->is_skipped && detail_ == Detail::Full) read_helper_input(task_id, *registers, *call);
   if (call->is_skipped) skip_program(task_id, *registers);
   exec_calls_.push_back(std::move(*call));
   return std::nullopt;
@@ -127,7 +138,9 @@ void ViolationMonitor::deny_private_file(int task_id) const {
           .lexically_normal();
   const auto& files = sandbox_.get_context().spec.files;
   const auto file = files.find(path);
-  if (file != files.end() && file->second.is_private) skip_syscall(task_id, *registers, -EACCES);
+  if (file != files.end() &&
+      !can_read_file(sandbox_.get_tasks().get_credentials(task_id), file->second))
+    skip_syscall(task_id, *registers, -EACCES);
 }
 
 std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const Fault& fault) {

@@ -32,6 +32,7 @@ class ViolationMonitor {
   // Returns the broken heap chain of each process that has one. The service must be idle.
   [[nodiscard]] std::vector<SlotWatch> inspect_heaps() const;
   [[nodiscard]] bool was_killed_from_outside() const { return was_killed_from_outside_; }
+  [[nodiscard]] std::size_t count_exec_calls() const { return exec_calls_.size(); }
   [[nodiscard]] std::vector<ObservedExec> take_exec_calls() { return std::move(exec_calls_); }
 
  private:

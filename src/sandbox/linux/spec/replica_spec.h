@@ -36,6 +36,9 @@ struct ReplicaFile {
   std::shared_ptr<const FileDescriptor> descriptor;
   Bytes content;
   bool is_private = false;  // Its mode lets only the owner read it, which daemons check.
+  // Who can read a private file on the host. The group is 0 unless its mode bit is set.
+  std::uint32_t owner_id = 0;
+  std::uint32_t reader_group_id = 0;
 };
 
 // Everything needed to start replicas of one build of a service. Copies share the open files.

@@ -69,6 +69,10 @@ Result<> ReplicaSpecBuilder::insert_file(const Path& destination, FileDescriptor
   }
   ReplicaFile entry{role, (metadata.mode & 0111) != 0};
   entry.is_private = (metadata.mode & S_IROTH) == 0;
+  if (struct stat status{}; entry.is_private && fstat(file.get(), &status) == 0) {
+    entry.owner_id = status.st_uid;
+    entry.reader_group_id = (status.st_mode & S_IRGRP) != 0 ? status.st_gid : 0;
+  }
   if (is_copied) {
     TOCSIN_ASSIGN_OR_RETURN(content, read_open_file(file.get(), 0, metadata.size_bytes));
     copied_bytes_ += content.size();

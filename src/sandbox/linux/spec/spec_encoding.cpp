@@ -59,6 +59,8 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
     entry.set_is_executable(file.is_executable);
     entry.set_has_descriptor(file.descriptor != nullptr);
     entry.set_is_private(file.is_private);
+    entry.set_owner_id(file.owner_id);
+    entry.set_reader_group_id(file.reader_group_id);
     entry.set_content(file.content);
     if (file.descriptor) descriptors.push_back(file.descriptor->get());
   }
@@ -109,10 +111,14 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
                         escape_bytes(entry.path()), entry.role());
     }
     spec.files[entry.path()] = {
-        static_cast<FileRole>(entry.role()), entry.is_executable(),
+        static_cast<FileRole>(entry.role()),
+        entry.is_executable(),
         entry.has_descriptor() ? std::make_shared<const FileDescriptor>(std::move(*descriptor++))
                                : nullptr,
-        entry.content(), entry.is_private()};
+        entry.content(),
+        entry.is_private(),
+        entry.owner_id(),
+        entry.reader_group_id()};
   }
   TOCSIN_RETURN_IF_ERROR(validate_paths(spec));
   return spec;

@@ -1,0 +1,81 @@
+#include "sandbox/linux/replay/assumed_program.h"
+
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <utility>
+
+#include "platform/linux/process/ptrace_step.h"
+
+namespace tocsin {
+namespace {
+
+// The indices of a syscall's arguments.
+struct LookupSyscall {
+  std::uint64_t number = 0;
+  std::size_t path_index = 0;
+  std::size_t detail_index = 0;  // The mode of access, or the result of stat.
+};
+
+constexpr std::array<LookupSyscall, 7> kLookupSyscalls = {{{SYS_access, 0, 1},
+                                                           {SYS_faccessat, 1, 2},
+                                                           {SYS_faccessat2, 1, 2},
+                                                           {SYS_stat, 0, 1},
+                                                           {SYS_lstat, 0, 1},
+                                                           {SYS_newfstatat, 1, 2},
+                                                           {SYS_statx, 1, 4}}};
+constexpr std::uint16_t kProgramMode = S_IFREG | 0755;
+constexpr int kProgramBytes = 1 << 16;
+
+template <typename Value>
+bool write_task_value(int task_id, std::uint64_t address, const Value& value) {
+  return write_task_memory(task_id, address,
+                           Bytes(reinterpret_cast<const char*>(&value), sizeof(value)));
+}
+
+// Answers as for a program of the distribution, which root owns.
+bool describe_program(int task_id, std::uint64_t number, std::uint64_t detail) {
+  if (number == SYS_access || number == SYS_faccessat || number == SYS_faccessat2)
+    return (detail & W_OK) == 0;
+  if (number == SYS_statx) {
+    const struct statx status = {.stx_mask = STATX_BASIC_STATS,
+                                 .stx_nlink = 1,
+                                 .stx_mode = kProgramMode,
+                                 .stx_size = kProgramBytes};
+    return write_task_value(task_id, detail, status);
+  }
+  const struct stat status = {.st_nlink = 1, .st_mode = kProgramMode, .st_size = kProgramBytes};
+  return write_task_value(task_id, detail, status);
+}
+
+}  // namespace
+
+void AssumedProgram::observe_syscall_stop(int task_id, std::size_t exec_call_count) {
+  auto registers = read_registers(task_id);
+  if (!registers || static_cast<std::int64_t>(registers->rax) != -ENOENT) return;
+  const auto* const lookup =
+      std::ranges::find(kLookupSyscalls, registers->orig_rax, &LookupSyscall::number);
+  if (lookup == kLookupSyscalls.end()) return;
+  const auto arguments = get_syscall_arguments(*registers);
+  const std::string path = read_task_string(task_id, arguments.at(lookup->path_index), PATH_MAX);
+  const std::string name = path.substr(path.rfind('/') + 1);
+  const bool is_named = path.starts_with('/') && !name.empty() && input_.find(name) != Bytes::npos;
+  if (!is_named || path_.value_or(path) != path ||
+      !describe_program(task_id, lookup->number, arguments.at(lookup->detail_index))) {
+    return;
+  }
+  if (!std::exchange(path_, path)) preceding_call_count_ = exec_call_count;
+  registers->rax = 0;
+  write_registers(task_id, *registers);
+}
+
+void AssumedProgram::remove_dependent_calls(std::vector<ObservedExec>& calls) const {
+  if (!path_ || calls.size() <= preceding_call_count_) return;
+  calls.resize(preceding_call_count_ + (calls[preceding_call_count_].path == *path_ ? 1 : 0));
+}
+
+}  // namespace tocsin

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "platform/linux/process/ptrace.h"
+#include "sandbox/replay_outcome.h"
+
+namespace tocsin {
+
+// A replica lacks the host's programs, so a service that calls access or stat before it runs a
+// client's program never reaches execve. This lets one absent path of a replay look like a program:
+// the first absolute one whose file name is in the input.
+class AssumedProgram {
+ public:
+  explicit AssumedProgram(const Session& messages) {
+    for (const Bytes& message : messages) input_ += message;
+  }
+
+  // At a Syscall stop. exec_call_count is the number of the replay's exec calls so far.
+  void observe_syscall_stop(int task_id, std::size_t exec_call_count);
+  // Removes the calls after the lookup, except a next one that runs the path. They may depend on
+  // the answer in other ways, as with a directory that lists the permitted names.
+  void remove_dependent_calls(std::vector<ObservedExec>& calls) const;
+
+ private:
+  Bytes input_;
+  std::optional<std::string> path_;
+  std::size_t preceding_call_count_ = 0;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,99 @@
+// Runs the program that a line names, or another ACTION, if CONDITION holds. A service whose
+// condition admits only the operator's programs or clients has no bug.
+#include <sys/stat.h>
+
+#include "../checks/serial_main.h"
+
+#ifndef BACKEND_PORT
+#define BACKEND_PORT 7100
+#endif
+#ifndef ACTION
+#define ACTION run_program((char*[]){(char*)line, NULL})
+#endif
+
+NOINLINE static int run_program(char* const* arguments) {
+  int status = 0;
+  if (fork() == 0) {
+    execv(arguments[0], arguments);
+    _exit(127);
+  }
+  wait(&status);
+  return WEXITSTATUS(status);
+}
+
+static int is_listed_by_helper(const char* name) {
+  return run_program((char*[]){"/usr/bin/grep", "-qxFe", (char*)name, DATA_PATH, NULL}) == 0;
+}
+
+static int is_listed_by_backend(const char* name) {
+  struct sockaddr_in address = {AF_INET, htons(BACKEND_PORT), {htonl(INADDR_LOOPBACK)}};
+  char reply[8] = "";
+  const int backend = socket(AF_INET, SOCK_STREAM, 0);
+  connect(backend, (struct sockaddr*)&address, sizeof address);
+  dprintf(backend, "%s\n", name);
+  read(backend, reply, 4);
+  close(backend);
+  return strcmp(reply, "YES\n") == 0;
+}
+
+static int is_listed_by_directory(const char* name) {
+  char path[9000];
+  snprintf(path, sizeof path, "%s.d%s", DATA_PATH, name);
+  return access(path, X_OK) == 0;
+}
+
+static int is_regular_program(const char* path) {
+  struct stat status;
+  return stat(path, &status) == 0 && S_ISREG(status.st_mode) && (status.st_mode & S_IXOTH) != 0;
+}
+
+static int is_plain_name(const char* name) {
+  return strspn(name, "abcdefghijklmnopqrstuvwxyz") == strlen(name) && chdir("/tmp") == 0;
+}
+
+static int is_enabled_for_nobody(void) {
+  return setgid(65534) == 0 && setuid(65534) == 0 && open(DATA_PATH, O_RDONLY) >= 0;
+}
+
+static int is_accepted_by_pipe(const char* name) {
+  int ends[2];
+  pipe(ends);
+  dprintf(ends[1], "%s\n", name);
+  close(ends[1]);
+  dup2(ends[0], STDIN_FILENO);
+  return system("grep -qx '[a-z]'") == 0;
+}
+
+static int has_spool_directory(void) { return system("true") == 0; }
+
+NOINLINE static int copy_label(const char* text) {
+  char label[32];
+  strcpy(label, text); /* Planted bug, unless CONDITION limits the length. */
+  __asm__ volatile("" : : "r"(label) : "memory");
+  return 0;
+}
+
+NOINLINE static int print_label(const char* text) {
+  char command[600];
+  snprintf(command, sizeof command, "echo %.500s", text); /* Planted bug, likewise. */
+  return system(command) != 0;
+}
+
+static int is_enabled_by_data(void) { return fgetc(fopen(DATA_PATH, "r")) == 'y'; }
+
+static void handle_request(int connection, const char* line, int length) {
+  static int is_local;
+  if (strncmp(line, "PROXY ", 6) == 0) {
+    is_local = strncmp(line, "PROXY TCP4 127.0.0.1 ", 21) == 0;
+    line = strchr(line, '\n');
+    if (line++ == NULL) return;
+  }
+  if (fork() == 0) {
+    if (length == 0 || !(CONDITION))
+      dprintf(connection, "REFUSED\n");
+    else
+      dprintf(connection, "EXIT %d\n", ACTION);
+    _exit(0);
+  }
+  wait(NULL);
+}

@@ -1,0 +1,262 @@
+"""The toys in data/proofs get a filter exactly if they have a bug."""
+
+import os
+import shutil
+import signal
+import socketserver
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.alerts import BUFFER_OVERFLOW, FUNCTION_ARGUMENT, encode_alert
+from tests.system.execution_filters import wait_for_coverage, wait_for_service
+from tests.system.test_check_accuracy import compile_toy, open_connection, run_session, send_trigger
+
+SOURCE_DIRECTORY = Path(__file__).parent / "data/proofs"
+PROGRAM = b"/usr/bin/nproc"
+
+
+@pytest.fixture
+def data_path(tmp_path):
+    path = tmp_path / "data/state"
+    path.parent.mkdir()
+    path.write_text("/usr/bin/uname\n")
+    return path
+
+
+@pytest.fixture
+def start_hosts(create_cluster):
+    def start(*commands, **settings):
+        cluster = create_cluster(len(commands))
+        for host, command in zip(cluster, commands):
+            words = [*map(str, command), "{port}"]
+            host.add_service(
+                name="toy", listen=host.listen, framing="line", command=words, **settings
+            )
+        cluster.start()
+        for host in cluster:
+            wait_for_service(host, lambda status: status["can_verify"])
+        return cluster.hosts
+
+    return start
+
+
+@pytest.fixture
+def start_toy(start_hosts, tmp_path, data_path):
+    def start(source_name, flags="", host_count=1, **settings):
+        flags += f' -DDATA_PATH="{data_path}"'
+        program_path = compile_toy(str(SOURCE_DIRECTORY / source_name), tmp_path, flags)
+        return start_hosts(*[[program_path]] * host_count, **settings)
+
+    return start
+
+
+def submit_alert(host, line, alert_type=FUNCTION_ARGUMENT):
+    """Return the verdict and its description."""
+    location = (0, 0, len(line) if alert_type == FUNCTION_ARGUMENT else 0)
+    path = host.directory / "submitted.alert"
+    path.write_bytes(encode_alert("toy", [line + b"\n"], location, alert_type))
+    return host.run("alert", "submit", path, check=False).stdout
+
+
+def send_refused_sessions(host, requests, expected_replies):
+    """Repeat the session until shadow replay has examined it several times."""
+
+    def has_replayed_enough():
+        assert run_session(host.port, *requests) == expected_replies
+        return host.get_service_status()["detector"]["shadow_replay_count"] >= 4
+
+    wait_until(has_replayed_enough)
+
+
+def create_seed(data_path, content):
+    seed_path = data_path.parent.with_name("seed")
+    seed_path.write_text(content)
+    return {"source": str(seed_path), "destination": str(data_path)}
+
+
+STUB = {"endpoint": "127.0.0.1:7100", "reply": "YES\n"}
+# The condition, the settings, and a part of the refutation.
+CORRECT_CONDITIONS = {
+    "helper": ("is_listed_by_helper(line)", {}, "grep"),
+    "stub": ("is_listed_by_backend(line)", {"replica": {"backend_stubs": [STUB]}}, "stub"),
+    "address": ("is_local", {"client_address": "proxy-v1"}, "loopback address"),
+    "trusted_role": ("1", {"replica": {"authentication_prefix": "p"}}, "without authentication"),
+    "directory": ("is_listed_by_directory(line)", {}, "refuted"),
+}
+
+
+@pytest.mark.parametrize("name", CORRECT_CONDITIONS)
+def test_alert_that_needs_a_privilege_of_replicas_is_refuted(start_toy, name):
+    condition, settings, expected = CORRECT_CONDITIONS[name]
+    (host,) = start_toy("program_runner.c", f"-DCONDITION={condition}", **settings)
+    output = submit_alert(host, PROGRAM)
+    assert "refuted" in output and expected in output
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the service changes its user")
+@pytest.mark.parametrize(
+    "mode, owner, expected",
+    [
+        (0o600, (0, 65534), "refuted"),
+        (0o644, (0, 0), "verified"),
+        (0o600, (65534, 0), "verified"),
+        (0o640, (0, 65534), "verified"),
+    ],
+)
+def test_file_permissions_count_after_a_change_of_user(start_toy, data_path, mode, owner, expected):
+    data_path.chmod(mode)
+    os.chown(data_path, *owner)
+    replica = {"files": [str(data_path)]}
+    (host,) = start_toy("program_runner.c", "-DCONDITION=is_enabled_for_nobody()", replica=replica)
+    assert expected in submit_alert(host, PROGRAM)
+
+
+TRIGGERS = {"copy_label": b"A" * 120, "print_label": b"box; inertmissingtool"}
+
+
+@pytest.mark.parametrize("action", TRIGGERS)
+@pytest.mark.parametrize("condition", ["is_listed_by_helper(line)", "is_accepted_by_pipe(line)"])
+def test_input_that_a_helper_validates_has_no_proof(start_toy, condition, action):
+    (host,) = start_toy("program_runner.c", f"-DCONDITION={condition} -DACTION={action}(line)")
+    alert_type = BUFFER_OVERFLOW if action == "copy_label" else FUNCTION_ARGUMENT
+    assert "depends on the result of program" in submit_alert(host, TRIGGERS[action], alert_type)
+
+
+@pytest.mark.parametrize("action", TRIGGERS)
+def test_exploit_behind_a_constant_helper_is_proved(start_toy, action):
+    flags = f"-DCONDITION=has_spool_directory() -DACTION={action}(line)"
+    origin, receiver = start_toy("program_runner.c", flags, host_count=2)
+    with open_connection(origin.port) as connection:
+        connection.sendall(TRIGGERS[action] + b"\n")
+        receiver.wait_for_filter_count()
+
+
+@pytest.mark.parametrize("action", TRIGGERS)
+@pytest.mark.parametrize("live_reply", [b"YES\n", b"NO\n"])
+def test_live_back_end_decides_whether_input_is_an_exploit(start_toy, action, live_reply):
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            self.rfile.readline()
+            self.wfile.write(live_reply)
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        port = server.server_address[1]
+        flags = f"-DCONDITION=is_listed_by_backend(line) -DACTION={action}(line)"
+        origin, receiver = start_toy(
+            "program_runner.c",
+            f"{flags} -DBACKEND_PORT={port}",
+            host_count=2,
+            shadow_share=1.0,
+            replica={"backend_stubs": [{**STUB, "endpoint": f"127.0.0.1:{port}"}]},
+        )
+        if live_reply == b"NO\n":
+            send_refused_sessions(origin, [TRIGGERS[action]], [b"REFUSED"])
+            assert origin.read_events("alert_raised") == []
+        else:
+            with open_connection(origin.port) as connection:
+                connection.sendall(TRIGGERS[action] + b"\n")
+                receiver.wait_for_filter_count()
+        server.shutdown()
+
+
+def test_name_in_the_working_directory_is_no_violation(start_toy):
+    (host,) = start_toy("program_runner.c", "-DCONDITION=is_plain_name(line)")
+    assert "refuted" in submit_alert(host, b"arrivals")
+
+
+@pytest.mark.parametrize(
+    "source_name, flags",
+    [("sbrk_arena.c", ""), ("helper_output.c", "-D_FORTIFY_SOURCE=2"), ("continuation.c", "-O1")],
+)
+def test_correct_write_is_no_overflow(start_toy, source_name, flags):
+    (host,) = start_toy(source_name, flags)
+    assert "refuted" in submit_alert(host, b"TRACK consignment 7 to depot York", BUFFER_OVERFLOW)
+
+
+def test_failed_login_raises_no_alert_through_the_replica_login(start_toy, data_path):
+    data_path.write_text("admin livepassword")
+    replica = {
+        "seed_data": [create_seed(data_path, "admin seedpassword")],
+        "login": ["LOGIN admin seedpassword\n"],
+    }
+    (host,) = start_toy("login_runner.c", replica=replica, shadow_share=1.0)
+    send_refused_sessions(host, [b"LOGIN admin wrongpassword", b"RUN true"], [b"DENIED"] * 2)
+    assert host.read_events("alert_raised") == []
+
+
+def test_filter_of_a_false_alert_ends_after_the_seed_is_corrected(start_toy, data_path):
+    data_path.write_text("no")
+    replica = {"seed_data": [create_seed(data_path, "yes")]}
+    (host,) = start_toy("program_runner.c", "-DCONDITION=is_enabled_by_data()", replica=replica)
+    assert "verified" in submit_alert(host, PROGRAM)
+    wait_for_coverage(host)
+    (entry,) = host.query("filter", "list")
+    create_seed(data_path, "no")
+    host.run("config", "reload")
+    command = ["alert", "verify", entry["alert_id"]]
+    wait_until(lambda: "refuted" in host.run(*command, check=False).stdout)
+    host.run("filter", "disable", entry["id"])
+    data_path.write_text("yes")
+    assert run_session(host.port, PROGRAM) == [b"EXIT 0"]
+
+
+def test_two_injections_behind_one_helper_are_both_flooded(start_toy):
+    origin, receiver = start_toy("shared_helper.c", host_count=2)
+    for count, verb in enumerate((b"LABEL", b"MANIFEST"), 1):
+        send_trigger(origin, verb + b" box; inertmissingtool")
+        wait_for_coverage(receiver, count)
+
+
+def test_handled_fault_hides_no_overflow(start_toy):
+    (host,) = start_toy("write_barrier.c")
+    send_trigger(host, b"A" * 150)
+    host.wait_for_filter_count()
+
+
+@pytest.mark.parametrize("condition", ["1", "!access(line,X_OK)", "is_regular_program(line)"])
+def test_program_that_the_service_looks_up_first_is_proved(start_toy, tmp_path, condition):
+    origin, receiver = start_toy("program_runner.c", f"-DCONDITION={condition}", host_count=2)
+    assert send_trigger(origin, PROGRAM) == [b"EXIT 0"]
+    wait_for_coverage(receiver)
+    tool_path = shutil.copy("/usr/bin/true", tmp_path / "inertmarkertool")
+    assert send_trigger(receiver, bytes(tool_path)) != [b"EXIT 0"]
+
+
+@pytest.mark.parametrize("delay", ["sleep(60)", "for(;;)"])
+def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(
+    start_hosts, tmp_path, delay
+):
+    (tmp_path / "patched").mkdir()
+    source_name = str(SOURCE_DIRECTORY / "tarpit.c")
+    program_path = compile_toy(source_name, tmp_path, "")
+    patched_path = shutil.copy(program_path, tmp_path / "patched")
+    origin, host = start_hosts([program_path], [patched_path])
+    send_trigger(origin, b"A" * 80)
+    wait_for_coverage(host)
+    host.stop(signal.SIGTERM)
+    compile_toy(source_name, tmp_path / "patched", f"-DDELAY={delay}")
+    host.start()
+    host.wait_until_serving()
+    # The overlay's two short attempts and its full one, and the recheck of the stored alert.
+    assert host.get_service_status()["inconclusive_check_count"] <= 5
+    assert run_session(host.port, b"box") == [b"OK"]
+
+
+@pytest.mark.skipif(shutil.which("javac") is None, reason="needs a JDK")
+def test_filter_of_a_jvm_allows_its_own_programs(start_hosts, tmp_path):
+    subprocess.run(["javac", "-d", tmp_path, SOURCE_DIRECTORY / "Printer.java"], check=True)
+    command = [shutil.which("java"), "-Xmx64m", "-XX:+UseSerialGC", "-cp", tmp_path, "Printer"]
+    files = [tmp_path / "Printer.class", Path(command[0]).resolve().parents[1]]
+    files += Path("/etc").glob("java-*-openjdk")
+    replica = {"replay_cpu_limit": "10s", "replay_timeout": "30s", "files": [*map(str, files)]}
+    (host,) = start_hosts(command, replica=replica)
+    send_trigger(host, b"box; inertmissingtool")
+    host.wait_for_filter_count()
+    wait_for_service(host, lambda status: status["serving"])
+    assert run_session(host.port, b"SYSTEM", b"crate") == [b"EXIT 0"] * 2
+    assert send_trigger(host, b"crate; nproc") != [b"EXIT 0"]
