@@ -370,10 +370,12 @@ void ProtectedService::handle_detection(Detection detection) {
   const bool has_reached_service =
       detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe;
   Proof proof = record_proof(finding.alert, finding.bug);
-  write_proof_event("alert_raised", proof,
-                    {{"detector", to_string(detection.source)},
-                     {"client", to_string(detection.client)},
-                     {"reached_service", has_reached_service}});
+  nlohmann::json fields{{"detector", to_string(detection.source)}};
+  if (detection.is_attributed) {
+    fields.update(
+        {{"client", to_string(detection.client)}, {"reached_service", has_reached_service}});
+  }
+  write_proof_event("alert_raised", proof, std::move(fields));
   publish_alert(proof);
   pending_checks_.push_back(
       {.alert = std::move(finding.alert), .proof = std::move(proof), .is_detection = true});

@@ -272,13 +272,30 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       // A part of a session suffices if the live service has crashed.
       if (analysis.source == DetectionSource::CrashMonitor ||
           (candidate.is_complete && analysis.source != DetectionSource::Screening)) {
-        report_known_bug(bug, *candidate.session);
+        if (attribute_violation(bug, candidate, analysis.source))
+          report_known_bug(bug, *candidate.session);
       }
     }
     if (!result.finding || is_stopped_) return;
     ++counters_.detection_count;
-    const Endpoint& client = analysis.candidates[result.finding->candidate_index].session->client;
-    handlers_.on_detection({std::move(*result.finding), analysis.source, client});
+    const Candidate& candidate = analysis.candidates[result.finding->candidate_index];
+    const bool is_attributed = attribute_violation(result.finding->bug, candidate, analysis.source);
+    handlers_.on_detection(
+        {std::move(*result.finding), analysis.source, candidate.session->client, is_attributed});
+  }
+
+  // A cut can turn harmless input into an exploit, as a mail body without its DATA command. Returns
+  // false for one of a session that the service has answered, and then replays the whole session,
+  // which reports its client if it commits the violation too.
+  bool attribute_violation(const Bug& bug, const Candidate& candidate, DetectionSource source) {
+    const ObservedSession& session = *candidate.session;
+    if (candidate.is_complete || candidate.has_guessed_sources || !session.is_answered ||
+        source == DetectionSource::Screening ||
+        (source == DetectionSource::ExecMonitor && bug.type == ViolationType::FunctionArgument))
+      return true;
+    if (!session.is_truncated)
+      classify_session(JobKind::Shadow, source, session, [](const SessionResult&) {});
+    return false;
   }
 
   void report_known_bug(const Bug& bug, const ObservedSession& session) const {

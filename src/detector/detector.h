@@ -22,6 +22,8 @@ struct Detection {
   // The input reached the live service unless this is Screening.
   DetectionSource source = DetectionSource::CrashMonitor;
   Endpoint client;
+  // False if only a part of the client's session is known to commit the violation.
+  bool is_attributed = true;
 };
 
 struct DetectorCounters {

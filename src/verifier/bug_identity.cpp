@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "verifier/candidate_violation.h"
+#include "verifier/replay_backend.h"
 
 namespace tocsin {
 namespace {
@@ -35,10 +36,11 @@ std::string describe_overflow(const SlotWrite& write) {
 
 // The check of a critical call also requires the function that called the helper. The code location
 // of a static executable has that caller already.
-std::string describe_critical_call(const std::string& code_location, const CallFrames& frames) {
+std::string describe_critical_call(const std::string& code_location, const CallFrames& frames,
+                                   ReplayBackend& backend) {
   const auto helper = std::ranges::find(frames, false, &CallFrame::is_runtime_library);
   if (helper == frames.begin() || frames.end() - helper < 2 || helper[1].is_runtime_library ||
-      helper[1].function_begin == 0)
+      helper[1].function_begin == 0 || backend.is_only_caller(helper[1], *helper))
     return code_location;
   const CodeAddress caller{helper[1].address.module, helper[1].function_begin};
   return caller.module == helper->address.module
@@ -49,13 +51,14 @@ std::string describe_critical_call(const std::string& code_location, const CallF
 }  // namespace
 
 Bug identify_bug(const Bug& use, const Violation& violation,
-                 const std::optional<ObservedWrite>& write, const KnownBugs& known_bugs) {
+                 const std::optional<ObservedWrite>& write, const KnownBugs& known_bugs,
+                 ReplayBackend& backend) {
   std::vector<std::string> names;  // The first is the identity of a new bug.
   const bool is_own_branch =
       violation.branch_kind != BranchKind::Return && violation.branch.is_known();
   if (is_own_branch) names.push_back(to_string(violation.branch));
   if (use.type == ViolationType::FunctionArgument)
-    names.push_back(describe_critical_call(use.code_location, violation.call_stack));
+    names.push_back(describe_critical_call(use.code_location, violation.call_stack, backend));
   if (write) {
     names.push_back(describe_overflow(write->write));
     for (const CodeAddress& address : write->owner_returns) names.push_back(to_string(address));

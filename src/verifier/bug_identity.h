@@ -12,12 +12,14 @@
 // - Overflow of a heap allocation: the same, for the innermost frame outside system libraries.
 // - Hijacked call, jump or code: the branch.
 // - Hardening check: the call.
-// - Function argument: the call, and the function that called its function.
+// - Function argument: the call, and its function's caller unless no other is possible.
 //
 // Two violations share an identity only if one execution filter covers both. So the return that a
 // stack overflow hijacks, the store instruction and the violation's type, which all depend on the
 // input's length and content, are left out, and an overflow inside one object is named by its use.
 namespace tocsin {
+
+class ReplayBackend;
 
 using KnownBugs = std::set<Bug>;
 
@@ -26,6 +28,6 @@ using KnownBugs = std::set<Bug>;
 // version 0.4.0 from a critical call alone.
 [[nodiscard]] Bug identify_bug(const Bug& use, const Violation& violation,
                                const std::optional<ObservedWrite>& write,
-                               const KnownBugs& known_bugs);
+                               const KnownBugs& known_bugs, ReplayBackend& backend);
 
 }  // namespace tocsin

@@ -13,7 +13,9 @@ using Assumption = Result<std::optional<std::string>>;
 
 // Up to this many helpers fail in every combination, and more only together or as the last.
 constexpr std::size_t kMaxCombinedHelperCount = 3;
-constexpr std::array<ByteView, 2> kHelperOutputs = {"1\n", "helper: 1.0\n"};
+constexpr std::array<ByteView, 3> kHelperOutputs = {
+    "1\n", "helper: 1.0\n",
+    "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef  /helper\n"};
 constexpr std::size_t kMinStubWordBytes = 3;
 // A shorter word is a key or a login, and not the value that overflows.
 constexpr std::size_t kMinOverflowingWordBytes = 32;

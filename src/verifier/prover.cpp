@@ -85,7 +85,7 @@ class Prover {
         violation.branch = returns.size() == 1 ? returns.front() : CodeAddress();
       }
     }
-    Bug bug = identify_bug(use, violation, outcome.write, known_bugs_);
+    Bug bug = identify_bug(use, violation, outcome.write, known_bugs_, replayer_.get_backend());
     const bool has_ended_at_violation =
         outcome.signal_number != 0 && use.type != ViolationType::FunctionArgument;
     std::vector<std::string> skipped_programs;

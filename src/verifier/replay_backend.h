@@ -56,6 +56,11 @@ class ReplayBackend {
       const ReplayScript& /*script*/, bool /*includes_mapped_files*/) {
     return std::vector<std::string>();
   }
+  // Whether the function of `caller` is certain to be the only one that calls that of `callee`.
+  [[nodiscard]] virtual bool is_only_caller(const CallFrame& /*caller*/,
+                                            const CallFrame& /*callee*/) {
+    return false;
+  }
   // While it is set, an absent program that the input names passes access and stat in native runs
   // and trials. Returns false if the back end cannot do that.
   virtual bool set_program_assumption(bool /*is_enabled*/) { return false; }

@@ -98,6 +98,12 @@ Result<bool> Replayer::add_trace(Observation& observation) {
       observation.outcome.end == ReplayEnd::LimitExceeded) {
     return false;
   }
+  // A JVM hands its command to this launcher through a pipe, where a slow trace would lose the
+  // input.
+  if (std::ranges::any_of(observation.outcome.exec_calls, [](const ObservedExec& call) {
+        return call.path.ends_with("/jspawnhelper");
+      }))
+    return false;
   Result<Trace> trace = trace_input(observation, /*tracks_input=*/true);
   if (trace && trace->end == TraceEnd::LimitExceeded)
     trace = trace_input(observation, /*tracks_input=*/false);

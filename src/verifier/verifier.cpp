@@ -1,5 +1,7 @@
 #include "verifier/verifier.h"
 
+#include <algorithm>
+
 namespace tocsin {
 namespace {
 
@@ -15,6 +17,16 @@ std::string describe_refutation(const Observation& observation) {
                      to_string(observation.outcome.end));
 }
 
+// Whether the claimed bytes have reached an exec call, so that no lookup has stopped them.
+bool has_claimed_argument(const Observation& observation, const Claim& claim) {
+  const ByteView input = observation.input;
+  const ByteView claimed =
+      input.substr(std::min(claim.range.begin, input.size()), claim.range.end - claim.range.begin);
+  return std::ranges::any_of(observation.outcome.exec_calls, [&](const ObservedExec& call) {
+    return flatten_exec_call(call.path, call.arguments).find(claimed) != Bytes::npos;
+  });
+}
+
 Result<Verification> verify_script(Replayer& replayer, const ReplayScript& script,
                                    const ProofRequest& request, const KnownBugs& known_bugs) {
   const bool inspects_heap =
@@ -22,7 +34,8 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, inspects_heap));
   TOCSIN_ASSIGN_OR_RETURN(proof, prove_violation(replayer, observation, request, known_bugs));
   if (!proof && request.claim.type == ViolationType::FunctionArgument &&
-      observation.candidates.empty() && observation.outcome.end == ReplayEnd::Completed) {
+      observation.candidates.empty() && !has_claimed_argument(observation, request.claim) &&
+      observation.outcome.end == ReplayEnd::Completed) {
     TOCSIN_ASSIGN_OR_RETURN(other_proof, prove_checked_program(replayer, script, observation,
                                                                request.claim, known_bugs));
     proof = std::move(other_proof);

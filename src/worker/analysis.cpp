@@ -110,6 +110,11 @@ class CandidateAnalysis {
       return (observation.divergence || has_replaced_login) &&
              !request_.executed_programs->contains(proof.program->original_file_name);
     }
+    // No substitute may suit a service that parses its helper's output. The live one has survived.
+    if (!proof.skipped_programs.empty() && proof.challenge.messages.empty() &&
+        !request_.follows_crash && observation.outcome.signal_number != 0 &&
+        !recorded.recorded_replies.back().empty())
+      return true;
     if (!has_replaced_login || !observation.divergence || recorded.recorded_replies.back().empty())
       return false;
     // A replica refuses the client's own login. The live service has too, if it answered alike.

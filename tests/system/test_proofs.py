@@ -171,7 +171,12 @@ def test_name_in_the_working_directory_is_no_violation(start_toy):
 
 @pytest.mark.parametrize(
     "source_name, flags",
-    [("sbrk_arena.c", ""), ("helper_output.c", "-D_FORTIFY_SOURCE=2"), ("continuation.c", "-O1")],
+    [
+        ("sbrk_arena.c", ""),
+        ("helper_output.c", "-D_FORTIFY_SOURCE=2 -DPREFIX_BYTES=0"),
+        ("helper_output.c", "-D_FORTIFY_SOURCE=2 -DPREFIX_BYTES=66"),
+        ("continuation.c", "-O1"),
+    ],
 )
 def test_correct_write_is_no_overflow(start_toy, source_name, flags):
     (host,) = start_toy(source_name, flags)
@@ -212,6 +217,36 @@ def test_two_injections_behind_one_helper_are_both_flooded(start_toy):
         wait_for_coverage(receiver, count)
 
 
+def test_function_with_one_caller_keeps_the_identity_of_version_0_4_0(start_toy):
+    (host,) = start_toy("program_runner.c", "-DCONDITION=1 -DACTION=print_label(line)")
+    send_trigger(host, TRIGGERS["print_label"])
+    wait_for_coverage(host)
+    assert "," not in host.query("filter", "list")[0]["site"]
+
+
+@pytest.mark.parametrize("command_count", [20, 300])
+def test_harmless_session_is_not_blamed_for_a_part_of_it(start_toy, command_count):
+    (host,) = start_toy("mail.c", shadow_share=0.0)
+    requests = [b"RCPT depot"] * command_count + [b"DATA", b"A" * 120]
+    assert run_session(host.port, *requests) == [b"OK"] * len(requests)
+    os.kill(host.get_service_status()["pid"], signal.SIGSEGV)
+    (event,) = wait_until(lambda: host.read_events("alert_raised"))
+    assert "client" not in event and "reached_service" not in event
+    wait_for_coverage(host)
+    assert host.read_events("known_bug_reached") == []
+
+
+def test_private_library_in_a_data_directory_does_not_join_the_build(start_toy, data_path):
+    directory = data_path.with_suffix(".d")
+    directory.mkdir(0o700)
+    compile_toy("plugin.c", directory, "-shared -fPIC").rename(directory / "libupload.so")
+    (directory / "libupload.so").chmod(0o600)
+    (host,) = start_toy("artifact_store.c")
+    build_id = host.get_service_status()["build_id"]
+    assert "refuted" in submit_alert(host, b"LIST")
+    assert host.get_service_status()["build_id"] == build_id
+
+
 def test_handled_fault_hides_no_overflow(start_toy):
     (host,) = start_toy("write_barrier.c")
     send_trigger(host, b"A" * 150)
@@ -219,12 +254,12 @@ def test_handled_fault_hides_no_overflow(start_toy):
 
 
 @pytest.mark.parametrize("condition", ["1", "!access(line,X_OK)", "is_regular_program(line)"])
-def test_program_that_the_service_looks_up_first_is_proved(start_toy, tmp_path, condition):
+def test_program_that_the_service_looks_up_first_is_proved(start_toy, condition):
     origin, receiver = start_toy("program_runner.c", f"-DCONDITION={condition}", host_count=2)
     assert send_trigger(origin, PROGRAM) == [b"EXIT 0"]
     wait_for_coverage(receiver)
-    tool_path = shutil.copy("/usr/bin/true", tmp_path / "inertmarkertool")
-    assert send_trigger(receiver, bytes(tool_path)) != [b"EXIT 0"]
+    # The toy's environment names this file, so the check accepts every path that it spells out.
+    assert send_trigger(receiver, PROGRAM.replace(b"nproc", b"whoami")) != [b"EXIT 0"]
 
 
 @pytest.mark.parametrize("delay", ["sleep(60)", "for(;;)"])

@@ -1,5 +1,7 @@
 #include "verifier/linux/replica_backend.h"
 
+#include <algorithm>
+
 #include "execution_filter/linux/derivation.h"
 #include "execution_filter/linux/filter_plans.h"
 #include "platform/heap.h"
@@ -95,6 +97,31 @@ Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayS
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   TOCSIN_RETURN_IF_ERROR(replica.replay_script(script, {.stop_handler = &observer}));
   return observer.take_paths();
+}
+
+bool ReplicaBackend::is_only_caller(const CallFrame& caller, const CallFrame& callee) {
+  constexpr std::uint64_t kShortJumpBytes = 130;
+  constexpr ByteView kCallOpcode = "\xe8";
+  const ModuleImage* const image = images_->find_module(callee.address.module);
+  const std::uint64_t entry = callee.function_begin;
+  if (image == nullptr || caller.address.module != callee.address.module ||
+      image->is_address_taken(entry) || !image->list_export_names(entry).empty())
+    return false;
+  // A short jump can be a tail call from a neighbouring function.
+  for (std::uint64_t offset = entry - std::min(entry, kShortJumpBytes);
+       offset < entry + kShortJumpBytes; ++offset) {
+    const ByteView code = image->get_code(offset, 2);
+    if (code.size() == 2 && (code[0] == '\xeb' || (code[0] & 0xf0) == 0x70) &&
+        offset + 2 + static_cast<std::int8_t>(code[1]) == entry)
+      return false;
+  }
+  std::vector<std::uint64_t> fields = image->list_displacements({entry, entry + 1});
+  std::erase(fields,
+             entry - sizeof(std::int32_t));  // The zeros of the padding before the function.
+  return !fields.empty() && std::ranges::all_of(fields, [&](std::uint64_t field) {
+    return field > caller.function_begin && field < caller.function_end &&
+           image->get_code(field - 1, 1) == kCallOpcode;
+  });
 }
 
 Result<> ReplicaBackend::warm_up() {

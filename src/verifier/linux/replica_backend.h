@@ -22,6 +22,7 @@ class ReplicaBackend final : public ReplayBackend {
   [[nodiscard]] std::string explain_replay(const ReplayScript& script) override;
   Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script,
                                                      bool includes_mapped_files) override;
+  bool is_only_caller(const CallFrame& caller, const CallFrame& callee) override;
   bool set_program_assumption(bool is_enabled) override {
     assumes_named_program_ = is_enabled;
     return true;
