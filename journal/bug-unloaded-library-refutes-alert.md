@@ -6,7 +6,6 @@
 - **Cause:** Replicas had only the files that the live service had mapped, so the replay never reached the bug.
 - **Fix:** A failed replay reports the paths that it could not find. Those that are libraries on the host join the
   build, and the check is repeated.
-- **Limit:** Linux only. On Windows the bug is open (`lazy-dll-filter-not-loaded`), because its replicas do not report
-  failed lookups.
+  [Windows](bug-windows-unloaded-dll.md) observes the lookups with breakpoints.
 - **Test:** `test_hosts_that_have_not_loaded_a_plugin_get_its_filter_and_keep_it`,
   `test_bug_in_a_plugin_behind_symlinks_is_proved`.

@@ -69,6 +69,11 @@ answered, and the service never restarted (`TOCSIN_VARIANT_COUNT=1000`).
   scan of pending polls. With `max_connection_count = 64` on the drill's Windows hosts, 15 of 15 passed. While the
   wineserver was starved, variants also passed screening and reached the execution filter, probably because a replica
   that is silent for 50 ms counts as finished.
+- That stall is probably Wine's. A host with a closed gate received 200 connections/s until it held 4,000, on three
+  cores (real processes). The wineserver's CPU time for each 500 rose from 0.35 s to 1.05 s, while the guard
+  and the agent each used 0.07 to 0.21 s. Status took 20 ms at most, so the stall itself did not recur. In a program
+  without any of Tocsin's code, 2,000 pending polls doubled the time of a transfer on another socket (78 to 148 us);
+  as many idle sockets or pending reads did not.
 
 ## A restarted host passed variants unscreened
 

@@ -36,6 +36,18 @@ std::optional<ShellDialect> find_shell_dialect(string_view name) {
 // Directories that hold general-purpose programs, so a prefix of one confines nothing.
 constexpr string_view kSystemPath = "/bin:/sbin:/usr/bin:/usr/sbin:/usr/local/bin:/usr/local/sbin";
 
+constexpr bool kHasWindowsPaths = std::filesystem::path::preferred_separator == '\\';
+constexpr string_view kSeparators = kHasWindowsPaths ? "/\\" : "/";
+
+bool is_windows_system_prefix(string_view prefix) {
+  std::string normal;
+  for (const unsigned char character : prefix)
+    normal += character == '\\' ? '/' : static_cast<char>(std::tolower(character));
+  if (normal.size() >= 2 && normal[1] == ':') normal.erase(0, 2);
+  return string_view("/windows/system32/").starts_with(normal) ||
+         string_view("/windows/syswow64/").starts_with(normal);
+}
+
 // A program that runs the command in its arguments.
 struct Wrapper {
   string_view name;
@@ -216,6 +228,26 @@ Bytes get_exec_signature(const std::string& path, const std::vector<std::string>
   return signature;
 }
 
+string_view get_program_file_name(string_view name) {
+  return name.substr(name.find_last_of(kSeparators) + 1);
+}
+
+std::size_t find_parent_reference(string_view name, std::size_t start_index) {
+  return std::min(name.find("../", start_index),
+                  kHasWindowsPaths ? name.find("..\\", start_index) : string_view::npos);
+}
+
+std::vector<std::size_t> list_client_end_indices(string_view name) {
+  constexpr std::size_t kMaxIndexCount = kHasWindowsPaths ? 4 : 1;
+  constexpr std::size_t kMinStemBytes = 4;
+  const std::size_t min_index = name.size() - get_program_file_name(name).size() + kMinStemBytes;
+  std::vector<std::size_t> indices = {name.size()};
+  for (std::size_t index = name.size(); index-- > min_index && indices.size() < kMaxIndexCount;) {
+    if (std::ispunct(static_cast<unsigned char>(name[index])) != 0) indices.push_back(index);
+  }
+  return indices;
+}
+
 bool is_program_chosen_by_client(string_view name, std::size_t first_client_index,
                                  const CallPolicy& policy) {
   if (first_client_index >= name.size() ||
@@ -227,7 +259,8 @@ bool is_program_chosen_by_client(string_view name, std::size_t first_client_inde
   for (std::string directory; std::getline(directories, directory, ':');) {
     if ((directory + '/').starts_with(prefix)) return true;
   }
-  return name.find("../", first_client_index) != string_view::npos;
+  return (kHasWindowsPaths && is_windows_system_prefix(prefix)) ||
+         find_parent_reference(name, first_client_index) != string_view::npos;
 }
 
 }  // namespace tocsin

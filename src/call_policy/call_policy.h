@@ -28,6 +28,14 @@ struct CallPolicy {
 [[nodiscard]] Bytes get_exec_signature(const std::string& path,
                                        const std::vector<std::string>& arguments);
 
+// Returns the part of `name` after its last directory separator.
+[[nodiscard]] std::string_view get_program_file_name(std::string_view name);
+// Returns the index of the first "../", or on Windows also "..\", from start_index on, or npos.
+[[nodiscard]] std::size_t find_parent_reference(std::string_view name, std::size_t start_index = 0);
+// Returns, in descending order, the lengths at which a client's part of `name` may end: that of the
+// name, and on Windows, which has no tracer, each that leaves a suffix such as ".exe".
+[[nodiscard]] std::vector<std::size_t> list_client_end_indices(std::string_view name);
+
 // Decides whether a client that supplies `name` from first_client_index on chooses the program.
 // It does not if the service's own prefix confines it to programs that the service provides, as
 // "/srv/cgi-bin/" or "report-" do.

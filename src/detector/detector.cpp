@@ -124,11 +124,13 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     if (!was_pending) pending_events_.first_exec_time = current_time;
     const std::vector<SourceText> names = find_program_names(path, arguments);
     for (const SourceText& name : names)
-      executed_programs_.add_name(name.text.substr(name.text.rfind('/') + 1), current_time);
+      executed_programs_.add_name(Bytes(get_program_file_name(name.text)), current_time);
     // The first of several names is a shell or a wrapper, whose short name most input contains.
     const auto commands = std::span(names).subspan(names.size() > 1 ? 1 : 0);
     for (const SourceText& name : commands) {
-      add_program_name(name.text.substr(name.text.rfind('/') + 1));
+      const ByteView file_name = get_program_file_name(name.text);
+      for (const std::size_t length : list_client_end_indices(file_name))
+        add_program_name(Bytes(file_name.substr(0, length)));
     }
     Bytes signature = get_exec_signature(path, arguments);
     const bool is_new_call =

@@ -112,35 +112,47 @@ bool may_choose_program(const ObservedExec& call, const SourceText& name,
                                      prefix.size() + first_client_index - dot_bytes, policy);
 }
 
+// The part of a program's name that a client supplies.
+struct ClientRange {
+  std::size_t begin = 0;
+  std::size_t end = 0;
+};
+
 CandidateViolation make_exec_candidate(const ObservedExec& call, TracedBytes flat_call,
                                        const std::vector<SourceText>& names, const SourceText& name,
-                                       std::size_t first_client_index, const Bytes& input,
+                                       ClientRange range, const Bytes& input,
                                        const CallPolicy& policy) {
-  const std::span<const std::size_t> offsets = std::span(name.offsets).subspan(first_client_index);
+  const auto offsets = std::span(name.offsets).subspan(range.begin, range.end - range.begin);
   const auto challenged = offsets.first(std::min(offsets.size(), kMaxChallengedNameBytes));
   const std::string prefix = get_implied_prefix(call, name);
   const bool is_injected = is_injected_name(get_values(flat_call), names, name, input);
-  return {.bug = {ViolationType::FunctionArgument, call.code_location},
-          .sink = std::move(flat_call),
-          .challenged_indices = {challenged.begin(), challenged.end()},
-          .is_injected = is_injected,
-          .needs_absolute_path = first_client_index == 0 && !prefix.empty() &&
-                                 (prefix == "/" || !is_program_chosen_by_client(
-                                                       prefix + name.text, prefix.size(), policy)),
-          .original_file_name = name.text.substr(name.text.rfind('/') + 1)};
+  return {
+      .bug = {ViolationType::FunctionArgument, call.code_location},
+      .sink = std::move(flat_call),
+      .challenged_indices = {challenged.begin(), challenged.end()},
+      .is_injected = is_injected,
+      .needs_absolute_path = range.begin == 0 && !prefix.empty() &&
+                             (prefix == "/" || !is_program_chosen_by_client(prefix + name.text,
+                                                                            prefix.size(), policy)),
+      .original_file_name = std::string(get_program_file_name(name.text)),
+      .has_parent_reference = find_parent_reference(name.text, range.begin) != std::string::npos};
 }
 
 // Without expressions, the client's part of a name is taken to be the whole name, the part from a
 // "../" on, or the base name, provided that the input contains that part.
-std::optional<std::size_t> guess_first_client_index(const ObservedExec& call,
-                                                    const SourceText& source, bool is_interpreter,
-                                                    const Bytes& input, const CallPolicy& policy) {
+std::optional<ClientRange> guess_client_range(const ObservedExec& call, const SourceText& source,
+                                              bool is_interpreter, const Bytes& input,
+                                              const CallPolicy& policy) {
   const std::string& name = source.text;
-  const std::size_t base_name_index = is_interpreter ? 0 : name.rfind('/') + 1;
-  for (const std::size_t index : std::set{std::size_t{0}, name.find("../"), base_name_index}) {
-    if (index < name.size() && may_choose_program(call, source, index, policy) &&
-        !find_encoded_bytes(input, name, index, name.size() - index).empty()) {
-      return index;
+  const std::size_t base_name_index =
+      is_interpreter ? 0 : name.size() - get_program_file_name(name).size();
+  for (const std::size_t end : list_client_end_indices(name)) {
+    for (const std::size_t begin :
+         std::set{std::size_t{0}, find_parent_reference(name), base_name_index}) {
+      if (begin < end && may_choose_program(call, source, begin, policy) &&
+          !find_encoded_bytes(input, name, begin, end - begin).empty()) {
+        return ClientRange{begin, end};
+      }
     }
   }
   return std::nullopt;
@@ -157,10 +169,10 @@ std::vector<CandidateViolation> guess_exec_candidates(const std::vector<Observed
       if (searched_names.size() == kMaxSearchedNameCount) return candidates;
       if (!searched_names.emplace(call.code_location, name.text).second) continue;
       const bool is_interpreter = names.size() > 1 && &name == &names.front();
-      if (const auto index = guess_first_client_index(call, name, is_interpreter, input, policy)) {
+      if (const auto range = guess_client_range(call, name, is_interpreter, input, policy)) {
         candidates.push_back(make_exec_candidate(
             call, make_constant_bytes(flatten_exec_call(call.path, call.arguments)), names, name,
-            *index, input, policy));
+            *range, input, policy));
       }
     }
   }
@@ -234,8 +246,8 @@ std::optional<CandidateViolation> find_chosen_program(const Trace& trace, const 
     const std::size_t first_client_index =
         std::ranges::find_if(name.offsets, is_free) - name.offsets.begin();
     if (!may_choose_program(observed, name, first_client_index, policy)) continue;
-    CandidateViolation candidate =
-        make_exec_candidate(observed, flat_call, names, name, first_client_index, input, policy);
+    CandidateViolation candidate = make_exec_candidate(
+        observed, flat_call, names, name, {first_client_index, name.text.size()}, input, policy);
     candidate.condition_count = call.condition_count;
     return candidate;
   }

@@ -39,6 +39,14 @@ Filter make_proof_filter(Replayer& replayer, const ReplayScript& script, Proof p
   filter.execution = replayer.get_backend()
                          .derive_execution_filter(proof.violation, exploit)
                          .value_or(ExecutionFilter());
+  // A challenge replaces the ".." with which `script` leaves a directory, and the checks accept
+  // that.
+  if (!filter.execution.covers_bug && proof.program && &exploit != &script &&
+      proof.program->has_parent_reference) {
+    filter.execution = replayer.get_backend()
+                           .derive_execution_filter(proof.violation, script)
+                           .value_or(std::move(filter.execution));
+  }
   filter.can_block = !proof.depends_on_end_of_input;
   if (const auto& write = proof.violation.write) {
     const auto caller = std::ranges::find_if_not(write->call_stack, &CallFrame::is_runtime_library);

@@ -5,6 +5,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
+#include <mutex>
 #include <thread>
 
 #include "agent/run_agent.h"
@@ -19,44 +20,72 @@ namespace {
 
 constexpr const wchar_t* kServiceName = L"Tocsin";
 constexpr Duration kRestartDelay = std::chrono::seconds(2);
-// Protected services get their stop_timeout.
-constexpr DWORD kStopHintMs = 90'000;
+constexpr DWORD kStopHintMs = 10'000;  // The checkpoint advances every second.
+constexpr Duration kShutdownMargin = std::chrono::seconds(30);
 constexpr std::uint64_t kMaxLogBytes = std::uint64_t{16} << 20;
 
 std::string service_config_path;
 SERVICE_STATUS_HANDLE status_handle = nullptr;
 
 void report_state(DWORD state) {
+  // A service that accepts only SHUTDOWN is killed after a few seconds.
   constexpr DWORD kControls =
-      SERVICE_ACCEPT_STOP | SERVICE_ACCEPT_SHUTDOWN | SERVICE_ACCEPT_PARAMCHANGE;
-  SERVICE_STATUS status{.dwServiceType = SERVICE_WIN32_OWN_PROCESS,
-                        .dwCurrentState = state,
-                        .dwControlsAccepted = state == SERVICE_RUNNING ? kControls : 0,
-                        .dwWaitHint = state == SERVICE_STOP_PENDING ? kStopHintMs : 0};
+      SERVICE_ACCEPT_STOP | SERVICE_ACCEPT_PRESHUTDOWN | SERVICE_ACCEPT_PARAMCHANGE;
+  static auto& mutex = *new std::mutex();  // It outlasts the thread of handle_control.
+  static SERVICE_STATUS status{};
+  const std::lock_guard lock(mutex);
+  if (status.dwCurrentState == SERVICE_STOPPED) return;
+  const bool is_stopping = state == SERVICE_STOP_PENDING;
+  status = {.dwServiceType = SERVICE_WIN32_OWN_PROCESS,
+            .dwCurrentState = state,
+            .dwControlsAccepted = state == SERVICE_RUNNING ? kControls : 0,
+            .dwCheckPoint = is_stopping ? status.dwCheckPoint + 1 : 0,
+            .dwWaitHint = is_stopping ? kStopHintMs : 0};
   SetServiceStatus(status_handle, &status);
 }
 
-void WINAPI handle_control(DWORD control) {
+DWORD WINAPI handle_control(DWORD control, DWORD /*event_type*/, void* /*event_data*/,
+                            void* /*context*/) {
   if (control == SERVICE_CONTROL_PARAMCHANGE) std::raise(kReloadSignal);
-  if (control != SERVICE_CONTROL_STOP && control != SERVICE_CONTROL_SHUTDOWN) return;
+  if (control == SERVICE_CONTROL_PARAMCHANGE || control == SERVICE_CONTROL_INTERROGATE)
+    return NO_ERROR;
+  if (control != SERVICE_CONTROL_STOP && control != SERVICE_CONTROL_PRESHUTDOWN)
+    return ERROR_CALL_NOT_IMPLEMENTED;
   report_state(SERVICE_STOP_PENDING);
   // An agent that is just starting misses the first signal.
   std::thread([] {
-    for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) std::raise(SIGTERM);
+    for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
+      std::raise(SIGTERM);
+      report_state(SERVICE_STOP_PENDING);
+    }
   }).detach();
+  return NO_ERROR;
+}
+
+void change_service_setting(DWORD level, void* value, std::string_view purpose) {
+  const SC_HANDLE manager = OpenSCManagerW(nullptr, nullptr, SC_MANAGER_CONNECT);
+  const SC_HANDLE service =
+      OpenServiceW(manager, kServiceName, SERVICE_CHANGE_CONFIG | SERVICE_START);
+  if (!ChangeServiceConfig2W(service, level, value))
+    spdlog::warn("{}", make_win32_error("cannot {}", purpose).value().message);
+  CloseServiceHandle(service);
+  CloseServiceHandle(manager);
 }
 
 // Windows Installer cannot set these.
 void enable_restart_after_crash() {
-  const SC_HANDLE manager = OpenSCManagerW(nullptr, nullptr, SC_MANAGER_CONNECT);
-  const SC_HANDLE service =
-      OpenServiceW(manager, kServiceName, SERVICE_CHANGE_CONFIG | SERVICE_START);
   SC_ACTION restart{SC_ACTION_RESTART, /*Delay=*/500};
   SERVICE_FAILURE_ACTIONSW actions{.dwResetPeriod = 60, .cActions = 1, .lpsaActions = &restart};
-  if (!ChangeServiceConfig2W(service, SERVICE_CONFIG_FAILURE_ACTIONS, &actions))
-    spdlog::warn("{}", make_win32_error("cannot enable restarts after a crash").value().message);
-  CloseServiceHandle(service);
-  CloseServiceHandle(manager);
+  change_service_setting(SERVICE_CONFIG_FAILURE_ACTIONS, &actions, "enable restarts after a crash");
+}
+
+// At a shutdown, the protected services get their stop_timeout.
+void set_shutdown_timeout(const Config& config) {
+  Duration timeout = SupervisorSettings().stop_timeout;
+  for (const ServiceConfig& service : config.services)
+    timeout = std::max(timeout, service.supervisor.stop_timeout);
+  SERVICE_PRESHUTDOWN_INFO setting{to_timeout_ms(timeout + kShutdownMargin)};
+  change_service_setting(SERVICE_CONFIG_PRESHUTDOWN_INFO, &setting, "set the shutdown timeout");
 }
 
 // The protected services inherit the log, and the console that carries Ctrl-Break.
@@ -84,13 +113,15 @@ void WINAPI run_service(DWORD /*argument_count*/, wchar_t** /*arguments*/) {
   auto& stop_signals = *new asio::signal_set(io_context, SIGTERM);
   const asio::signal_set reload_signals(io_context, kReloadSignal);
   stop_signals.async_wait([](std::error_code /*error*/, int /*signal_number*/) {});
-  status_handle = RegisterServiceCtrlHandlerW(kServiceName, handle_control);
+  status_handle = RegisterServiceCtrlHandlerExW(kServiceName, handle_control, nullptr);
   redirect_output(Path(service_config_path).replace_filename("agent.log"));
   enable_restart_after_crash();
   report_state(SERVICE_RUNNING);
   std::string last_error;
   do {
-    const Result<> result = load_config(service_config_path).and_then(run_agent);
+    const Result<Config> config = load_config(service_config_path);
+    if (config) set_shutdown_timeout(*config);
+    const Result<> result = config.and_then(run_agent);
     if (!result && std::exchange(last_error, result.error().message) != result.error().message)
       spdlog::error("{}", last_error);
   } while (io_context.run_for(kRestartDelay) == 0);

@@ -41,13 +41,13 @@ std::vector<ExecutionCheck> list_checks(const Violation& violation) {
 }  // namespace
 
 Result<std::vector<ExecutionCheck>> select_checks(const Violation& violation,
-                                                  const TargetProcess& process) {
+                                                  const ImagesByName& images) {
   std::vector<ExecutionCheck> checks = list_checks(violation);
   if (checks.empty())
     return make_error("the violation has no function of the service on its stack");
   for (ExecutionCheck& check : checks) {
-    if (const LoadedModule* module = process.find_module(check.location.module))
-      check.code_hash = hash_function_code(*module->image, check.location.offset);
+    if (const auto image = images.find(check.location.module); image != images.end())
+      check.code_hash = hash_function_code(*image->second, check.location.offset);
     if (check.code_hash == 0) {
       return make_error("the {} check needs a function with unwind information, and has {}",
                         to_string(check.kind), to_string(check.location));

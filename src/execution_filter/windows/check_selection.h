@@ -7,6 +7,6 @@ namespace tocsin {
 
 // Chooses the checks for a violation from the modules of a replica. Fails if no template fits.
 [[nodiscard]] Result<std::vector<ExecutionCheck>> select_checks(const Violation& violation,
-                                                                const TargetProcess& process);
+                                                                const ImagesByName& images);
 
 }  // namespace tocsin

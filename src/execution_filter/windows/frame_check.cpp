@@ -18,23 +18,23 @@ class FrameCheck {
       : process_(process), should_repair_(should_repair), on_violation_(std::move(on_violation)) {}
 
   void record_entry(const StoppedThread& thread) {
-    std::erase_if(activations_, [this](const auto& entry) {
-      return !process_.get_threads().contains(entry.first);
-    });
     const std::uint64_t stack_pointer = thread.registers.Rsp;
-    Activations& activations = activations_[thread.id];
-    // An exception or longjmp has ended these.
-    activations.erase(activations.begin(), activations.upper_bound(stack_pointer));
-    activations[stack_pointer] = {
-        thread.registers,
+    // An exception, a longjmp or the end of their thread has ended these.
+    std::erase_if(activations_, [&](const auto& entry) {
+      return entry.second.thread_id == thread.id
+                 ? entry.first < stack_pointer
+                 : !process_.get_threads().contains(entry.second.thread_id);
+    });
+    activations_[stack_pointer] = {
+        thread.id, thread.registers,
         process_.read_memory(stack_pointer, should_repair_ ? kRepairedStackBytes : kSlotBytes)};
   }
 
   // A jump is an exit only if the frame has been removed.
   void check_exit(bool is_return, StoppedThread& thread) {
     const std::uint64_t stack_pointer = thread.registers.Rsp;
-    const auto entry = activations_[thread.id].find(stack_pointer);
-    if (entry == activations_[thread.id].end()) {
+    const auto entry = activations_.find(stack_pointer);
+    if (entry == activations_.end()) {
       // The activation is older than the check, or its stack pointer is corrupted.
       if (is_return &&
           !is_valid_return_address(process_, process_.read_word(stack_pointer).value_or(0)))
@@ -42,7 +42,7 @@ class FrameCheck {
       return;
     }
     const Activation activation = entry->second;
-    if (is_return) activations_[thread.id].erase(entry);
+    if (is_return) activations_.erase(entry);
     const auto is_preserved = [&](auto member) {
       return thread.registers.*member == activation.registers.*member;
     };
@@ -57,15 +57,16 @@ class FrameCheck {
 
  private:
   struct Activation {
+    DWORD thread_id = 0;
     CONTEXT registers;
     Bytes stack;  // From the return address up.
   };
-  using Activations = std::map<std::uint64_t, Activation>;  // By the stack pointer at the entry.
 
   const TargetProcess& process_;
   bool should_repair_;
   FrameViolationHandler on_violation_;
-  std::map<DWORD, Activations> activations_;  // By thread.
+  // By the stack pointer at the entry. A fiber can leave a function on another thread.
+  std::map<std::uint64_t, Activation> activations_;
 };
 
 bool can_leave_function(const FunctionCode& code, std::uint64_t offset) {

@@ -85,9 +85,13 @@ void LongLivedReplica::observe_background_tasks() {
 }
 
 ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) {
-  const ReplicaConnection& socket = step_->connection->socket;
+  ReplicaConnection& socket = step_->connection->socket;
   if (socket.is_settled()) return StepState::Complete;
   if (!socket.is_silent()) return StepState::Waiting;
+  // The replica may read the input after the scan of its threads, so another round follows.
+  const bool was_consumed =
+      std::exchange(step_->was_consumed, !socket.is_input_pending(is_only_connection));
+  if (!was_consumed || !step_->was_consumed) return StepState::Waiting;
   // A service that serves one client at a time has not even accepted this connection.
   const bool may_be_queued =
       !socket.is_datagram() && !is_only_connection && !socket.has_ever_replied();

@@ -45,6 +45,7 @@ class DebuggingMonitor final : public ServiceMonitor {
   void set_stop_timeout(Duration timeout) override { settings_.stop_timeout = timeout; }
 
   void restart_service(bool is_forced) override {
+    if (const auto run = is_forced ? stopping_run_.lock() : nullptr) run->kill_service();
     end_run(is_forced ? Duration::zero() : settings_.stop_timeout);
     link_->post_event(ServiceEnd{"it was restarted"});
   }
@@ -141,6 +142,8 @@ class DebuggingMonitor final : public ServiceMonitor {
   void end_run(Duration stop_timeout) {
     std::exchange(link_, std::make_shared<EventLink>(*this))->close();
     is_ready_ = false;
+    // Until that run has ended, its successors fail to start.
+    if (stopping_run_.expired()) stopping_run_ = run_;
     if (run_) stop_in_background(std::exchange(run_, nullptr), stop_timeout);
   }
 
@@ -176,6 +179,7 @@ class DebuggingMonitor final : public ServiceMonitor {
   std::map<BugId, std::string> failures_;
   std::shared_ptr<EventLink> link_ = std::make_shared<EventLink>(*this);
   std::shared_ptr<ServiceRun> run_;
+  std::weak_ptr<ServiceRun> stopping_run_;
   TimePoint start_time_;
   std::optional<TimePoint> settle_deadline_;
   Duration retry_delay_{};

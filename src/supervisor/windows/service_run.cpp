@@ -1,5 +1,7 @@
 #include "supervisor/windows/service_run.h"
 
+#include <spdlog/spdlog.h>
+
 #include "platform/clock.h"
 #include "platform/private_files.h"
 #include "platform/windows/io/open_file.h"
@@ -97,7 +99,7 @@ bool ServiceRun::has_opened_port() {
 
 bool ServiceRun::is_idle() {
   auto lock = debugger_.lock_state();
-  return IdleScanner(debugger_.get_process()).scan_threads(lock) != Activity::Running;
+  return scanner_.scan_threads(lock) != Activity::Running;
 }
 
 RunningService ServiceRun::describe_service() {
@@ -129,22 +131,31 @@ void ServiceRun::request_stop(Duration timeout) {
   const TargetProcess& process = debugger_.get_process();
   if (process.get_threads().empty()) return;
   lock.unlock();
-  if (GetConsoleCP() != 0 && GenerateConsoleCtrlEvent(CTRL_BREAK_EVENT, process.get_process_id()))
-    WaitForSingleObject(process.get_handle(), to_timeout_ms(timeout));
+  if (GetConsoleCP() == 0 || !GenerateConsoleCtrlEvent(CTRL_BREAK_EVENT, process.get_process_id()))
+    return spdlog::warn("killing pid={}: no console carries Ctrl-Break to it",
+                        process.get_process_id());
+  WaitForSingleObject(process.get_handle(), to_timeout_ms(timeout));
+}
+
+void ServiceRun::kill_service() {
+  const auto lock = debugger_.lock_state();
+  if (!debugger_.get_process().get_threads().empty()) debugger_.get_process().kill_process();
 }
 
 void ServiceRun::handle_module(const LoadedModule& module) {
   if (const Result<> result = hooks_.add_hooks(module); !result)
     on_event_(ServiceEnd{result.error().message});
   enforcer_.handle_module(module);
-  if (module.is_system_library || spec_.code_files.contains(module.path)) return;
-  spec_.code_files[module.path] = compute_sha256(module.image->get_file_content());
-  if (is_ready_) on_event_(BuildChange{});
+  if (module.is_system_library || !loaded_paths_.insert(module.path).second) return;
+  // The file of a requested library may have been replaced since the request.
+  const Digest digest = compute_sha256(module.image->get_file_content());
+  if (std::exchange(spec_.code_files[module.path], digest) != digest && is_ready_)
+    on_event_(BuildChange{});
 }
 
 void ServiceRun::handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
                               bool is_first_chance) {
-  if (is_ending_ || (is_first_chance && !is_processor_fault(exception))) return;
+  if (is_ending_) return;
   const ReplayOutcome fault = analyze_fault(debugger_.get_process(), thread, exception);
   const ServiceCrash crash{get_current_time(), debugger_.get_process().get_process_id(),
                            fault.signal_number, fault.transfer};

@@ -37,6 +37,8 @@ class ServiceRun final : private Debugger::Observer {
 
   // Sends Ctrl-Break, and waits up to `timeout` for the service to exit.
   void request_stop(Duration timeout);
+  // Also ends the wait of request_stop.
+  void kill_service();
 
  private:
   [[nodiscard]] Result<LaunchedProcess> launch_service(const Path& lock_path, LaunchOptions options,
@@ -52,7 +54,9 @@ class ServiceRun final : private Debugger::Observer {
   FileDescriptor predecessor_lock_;
   Debugger debugger_{*this};
   ServiceHooks hooks_;
+  IdleScanner scanner_{debugger_.get_process()};
   ExecutionFilterEnforcer enforcer_;
+  std::set<std::string> loaded_paths_;
   std::optional<ServiceCrash> handled_fault_;  // It counts as a crash if the service then exits.
   bool is_ready_ = false;
   bool is_ending_ = false;

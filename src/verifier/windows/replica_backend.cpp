@@ -4,6 +4,7 @@
 
 #include "execution_filter/windows/check_selection.h"
 #include "execution_filter/windows/enforcer.h"
+#include "sandbox/windows/replay/lookup_observer.h"
 #include "sandbox/windows/replay/replay.h"
 
 namespace tocsin {
@@ -13,7 +14,23 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
                                                     const RunLimits& limits) {
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
   if (probes.watch) replica->watch_slots(*probes.watch);
-  return run_replay(*replica, script, limits.cpu_limit, probes.conditions.is_client_remote);
+  Result<ReplayOutcome> outcome =
+      run_replay(*replica, script, limits.cpu_limit, probes.conditions.is_client_remote);
+  images_.merge(replica->get_images());
+  return outcome;
+}
+
+// A library that a replica loads from outside its slot always counts as absent.
+Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayScript& script,
+                                                                   bool /*includes_mapped_files*/) {
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
+  std::shared_ptr<LookupObserver> observer;
+  replica->add_extension([&, &observed = *replica](Debugger& debugger) {
+    return observer = std::make_shared<LookupObserver>(debugger, observed);
+  });
+  TOCSIN_RETURN_IF_ERROR(run_replay(*replica, script, get_settings().limits.replay_cpu_limit));
+  const auto lock = replica->lock_state();
+  return observer->list_absent_paths();
 }
 
 Result<Trace> ReplicaBackend::trace_session(const Session& /*session*/,
@@ -33,7 +50,7 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
     auto enforcer = std::make_shared<ExecutionFilterEnforcer>(
         debugger, EnforcementMode::Live, read_configuration_texts(replicas_.get_spec()),
         [&](const ExecutionFilterHit& /*hit*/) { has_hit = true; });
-    if (const auto checks = select_checks(violation, debugger.get_process())) {
+    if (const auto checks = select_checks(violation, images_)) {
       filter.checks = *checks;
     } else {
       filter.limitation = checks.error().message;

@@ -15,6 +15,8 @@ class ReplicaBackend final : public ReplayBackend {
   Result<Trace> trace_session(const Session& session, const TraceOptions& options) override;
   Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
                                                   const ReplayScript& script) override;
+  Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script,
+                                                     bool includes_mapped_files) override;
   [[nodiscard]] const ReplicaSettings& get_settings() const override {
     return replicas_.get_spec().settings;
   }
@@ -28,6 +30,7 @@ class ReplicaBackend final : public ReplayBackend {
 
   ReplicaPool& replicas_;
   ServiceProfile profile_;  // Empty: replicas differ in their addresses.
+  ImagesByName images_;     // Of all replays, because a new replica has yet to load some of them.
   std::string replica_error_;
 };
 

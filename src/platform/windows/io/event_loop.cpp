@@ -7,35 +7,16 @@
 #include <unordered_set>
 
 #include "platform/windows/io/poll_interest.h"
-#include "platform/windows/win32.h"
+#include "platform/windows/io/socket_driver.h"
 
 namespace tocsin {
 namespace {
 
-constexpr DWORD kAfdPollControlCode = 0x12024;
 constexpr DWORD kBaseHandleControlCode = 0x48000022;  // SIO_BASE_HANDLE
-
-constexpr ULONG kReceiveEvent = 0x1;
-constexpr ULONG kSendEvent = 0x4;
-constexpr ULONG kDisconnectEvent = 0x8;
-constexpr ULONG kAbortEvent = 0x10;
-constexpr ULONG kLocalCloseEvent = 0x20;
-constexpr ULONG kAcceptEvent = 0x80;
-constexpr ULONG kConnectFailureEvent = 0x100;
 
 constexpr ULONG kErrorEvents = kAbortEvent | kConnectFailureEvent;
 constexpr ULONG kInputEvents = kReceiveEvent | kAcceptEvent | kDisconnectEvent | kErrorEvents;
 constexpr ULONG kStreamEvents = kReceiveEvent | kSendEvent | kDisconnectEvent | kErrorEvents;
-
-// AFD_POLL_INFO with one entry.
-struct PollRequest {
-  std::int64_t timeout = INT64_MAX;
-  ULONG socket_count = 1;
-  ULONG is_exclusive = 0;
-  SOCKET socket = INVALID_SOCKET;
-  ULONG events = 0;
-  LONG status = 0;
-};
 
 // Outlives its watch while the kernel can write to it.
 struct Registration : OVERLAPPED {
@@ -139,9 +120,7 @@ struct EventLoop::Poller {
     return events;
   }
 
-  FileDescriptor driver = adopt_handle(CreateFileW(
-      LR"(\\.\GLOBALROOT\Device\Afd\Tocsin)", SYNCHRONIZE, FILE_SHARE_READ | FILE_SHARE_WRITE,
-      nullptr, OPEN_EXISTING, FILE_FLAG_OVERLAPPED, nullptr));
+  FileDescriptor driver = open_socket_driver(FILE_FLAG_OVERLAPPED);
   FileDescriptor port = adopt_handle(CreateIoCompletionPort(to_handle(driver), nullptr, 0, 1));
   std::unordered_map<Registration*, std::unique_ptr<Registration>> registrations;
   std::unordered_set<Registration*> changed_registrations;

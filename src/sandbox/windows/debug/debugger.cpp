@@ -1,5 +1,7 @@
 #include "sandbox/windows/debug/debugger.h"
 
+#include "sandbox/windows/debug/fault_analysis.h"
+
 namespace tocsin {
 
 void Debugger::start_process(Launcher launcher) {
@@ -58,6 +60,7 @@ bool Debugger::handle_event(const DEBUG_EVENT& event) {
       break;
     case EXIT_THREAD_DEBUG_EVENT:
       process_.threads_.erase(event.dwThreadId);
+      unreported_exceptions_.erase(event.dwThreadId);
       std::ignore = breakpoints_.finish_step(event.dwThreadId);
       break;
     case EXIT_PROCESS_DEBUG_EVENT:
@@ -99,15 +102,39 @@ bool Debugger::handle_exception(DWORD thread_id, const EXCEPTION_DEBUG_INFO& inf
       return SetThreadContext(handle, &thread.registers);
     if (!std::exchange(has_passed_loader_breakpoint_, true)) return true;
   }
-  observer_.handle_fault(thread, exception, information.dwFirstChance != 0);
-  if (information.dwFirstChance == 0) process_.kill_process();
+  const bool is_first_chance = information.dwFirstChance != 0;
+  if (is_first_chance && !is_processor_fault(exception)) {
+    unreported_exceptions_.insert_or_assign(thread_id, std::pair(thread, exception));
+    return false;
+  }
+  unreported_exceptions_.erase(thread_id);
+  observer_.handle_fault(thread, exception, is_first_chance);
+  if (!is_first_chance) process_.kill_process();
   return false;
 }
 
 void Debugger::add_module(HANDLE file, void* base) {
-  if (const LoadedModule* module =
-          process_.add_module(adopt_handle(file), reinterpret_cast<std::uint64_t>(base)))
-    observer_.handle_module(*module);
+  const LoadedModule* module =
+      process_.add_module(adopt_handle(file), reinterpret_cast<std::uint64_t>(base));
+  if (module == nullptr) return;
+  if (module->is_system_library && module->name == "kernelbase.dll")
+    enable_top_level_handler(*module);
+  observer_.handle_module(*module);
+}
+
+// Under a debugger UnhandledExceptionFilter does not call the process's handler. The two have the
+// same signature, so the thread runs the handler instead.
+void Debugger::enable_top_level_handler(const LoadedModule& kernelbase) {
+  std::ignore = breakpoints_.add_export_breakpoint(
+      kernelbase, "SetUnhandledExceptionFilter", this,
+      [this](const StoppedThread& thread) { top_level_handler_ = thread.registers.Rcx; });
+  std::ignore = breakpoints_.add_export_breakpoint(
+      kernelbase, "UnhandledExceptionFilter", this, [this](StoppedThread& thread) {
+        if (!process_.is_executable(top_level_handler_)) return;
+        if (const auto entry = unreported_exceptions_.extract(thread.id))
+          observer_.handle_fault(entry.mapped().first, entry.mapped().second, true);
+        thread.registers.Rip = top_level_handler_;
+      });
 }
 
 }  // namespace tocsin

@@ -21,7 +21,8 @@ class Debugger {
     virtual void handle_thread(const TargetThread& /*thread*/) {}
     // Returns false unless the observer has set a watchpoint.
     virtual bool handle_watchpoint(const StoppedThread& /*thread*/) { return false; }
-    // After the first chance the process's own handlers run. After the second it is killed.
+    // After the first chance the process's own handlers run. After the second it is killed. The
+    // first chance of an exception that is no processor fault counts only at the top-level handler.
     virtual void handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
                               bool is_first_chance) = 0;
     // The last call. It also reports a failed launch.
@@ -49,11 +50,14 @@ class Debugger {
   bool handle_event(const DEBUG_EVENT& event);
   bool handle_exception(DWORD thread_id, const EXCEPTION_DEBUG_INFO& information);
   void add_module(HANDLE file, void* base);
+  void enable_top_level_handler(const LoadedModule& kernelbase);
 
   Observer& observer_;
   std::mutex mutex_;
   TargetProcess process_;
   Breakpoints breakpoints_{process_};
+  std::uint64_t top_level_handler_ = 0;
+  std::map<DWORD, std::pair<StoppedThread, EXCEPTION_RECORD>> unreported_exceptions_;  // By thread.
   bool is_stopping_ = false;
   bool has_passed_loader_breakpoint_ = false;
   std::thread thread_;

@@ -17,11 +17,16 @@ int to_signal_number(DWORD exception_code) {
   return exception_code == EXCEPTION_ACCESS_VIOLATION ? kSegmentationSignal : kAbortSignal;
 }
 
-// The other codes of __fastfail, such as that of abort(), say nothing about a buffer.
+// Codes of __fastfail that mingw-w64 10 lacks.
+constexpr ULONG_PTR kControlFlowGuardCode = 10;  // FAST_FAIL_GUARD_ICALL_CHECK_FAILURE
+constexpr ULONG_PTR kShadowStackCode = 57;       // FAST_FAIL_CONTROL_INVALID_RETURN_ADDRESS
+
+// The other codes, such as that of abort(), say nothing about overwritten memory.
 bool is_reported_overflow(const EXCEPTION_RECORD& exception) {
+  const ULONG_PTR code = exception.ExceptionInformation[0];
   return exception.ExceptionCode == STATUS_STACK_BUFFER_OVERRUN && exception.NumberParameters > 0 &&
-         (exception.ExceptionInformation[0] == FAST_FAIL_STACK_COOKIE_CHECK_FAILURE ||
-          exception.ExceptionInformation[0] == FAST_FAIL_RANGE_CHECK_FAILURE);
+         (code == FAST_FAIL_STACK_COOKIE_CHECK_FAILURE || code == FAST_FAIL_RANGE_CHECK_FAILURE ||
+          code == kControlFlowGuardCode || code == kShadowStackCode);
 }
 
 class FaultAnalysis {
@@ -45,9 +50,10 @@ class FaultAnalysis {
       inspect_stack();
     }
     if (is_reported_overflow(exception) && !outcome_.call_stack.empty()) {
-      // The innermost frame is the compiler's report function.
       outcome_.end = ReplayEnd::HardeningAbort;
-      outcome_.call_stack.erase(outcome_.call_stack.begin());
+      // The innermost frame is a report function, unless the processor has made the check.
+      if (exception.ExceptionInformation[0] != kShadowStackCode)
+        outcome_.call_stack.erase(outcome_.call_stack.begin());
       outcome_.code_location = to_string(find_service_address(outcome_.call_stack));
     }
     return std::move(outcome_);

@@ -57,6 +57,7 @@ bool PeImage::read_headers() {
     return false;
   }
   header_ = headers->OptionalHeader;
+  is_library_ = (headers->FileHeader.Characteristics & IMAGE_FILE_DLL) != 0;
   const ByteView table = get_range(content_, offset + offsetof(IMAGE_NT_HEADERS64, OptionalHeader) +
                                                  headers->FileHeader.SizeOfOptionalHeader);
   for (std::size_t index = 0; index < headers->FileHeader.NumberOfSections; ++index)

@@ -45,6 +45,7 @@ class PeImage {
 
   [[nodiscard]] ByteView get_file_content() const { return content_; }
   [[nodiscard]] std::uint64_t get_size_bytes() const { return header_.SizeOfImage; }
+  [[nodiscard]] bool is_library() const { return is_library_; }
   // From `offset` to the end of its section.
   [[nodiscard]] ByteView get_bytes(std::uint64_t offset) const;
   [[nodiscard]] std::vector<ByteView> list_data_sections() const;
@@ -71,6 +72,7 @@ class PeImage {
 
   ByteView content_;
   IMAGE_OPTIONAL_HEADER64 header_{};
+  bool is_library_ = false;
   IMAGE_EXPORT_DIRECTORY exports_{};
   std::vector<IMAGE_SECTION_HEADER> sections_;
   std::span<const FunctionFragment> fragments_;

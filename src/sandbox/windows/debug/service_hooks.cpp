@@ -5,22 +5,6 @@
 #include "sandbox/windows/debug/stack_unwinder.h"
 
 namespace tocsin {
-namespace {
-
-std::wstring read_wide_string(const TargetProcess& process, std::uint64_t address) {
-  constexpr std::size_t kMaxCommandLineLength = 32768;
-  std::wstring text;
-  for (const std::size_t length : {std::size_t{1024}, kMaxCommandLineLength}) {
-    const Bytes data = process.read_memory(address, length * sizeof(wchar_t));
-    text.assign(data.size() / sizeof(wchar_t), L'\0');
-    std::memcpy(text.data(), data.data(), text.size() * sizeof(wchar_t));
-    text.resize(std::wcslen(text.c_str()));
-    if (text.size() < length) break;
-  }
-  return text;
-}
-
-}  // namespace
 
 Result<> ServiceHooks::add_hooks(const LoadedModule& module) {
   const auto add_hook = [&](std::string_view name, auto handler) {
@@ -95,8 +79,8 @@ void ServiceHooks::handle_listen(const StoppedThread& thread) {
 }
 
 void ServiceHooks::handle_process_creation(StoppedThread& thread) {
-  ObservedExec call = describe_process_creation(read_wide_string(process_, thread.registers.Rdx),
-                                                read_wide_string(process_, thread.registers.R8));
+  ObservedExec call = describe_process_creation(process_.read_wide_string(thread.registers.Rdx),
+                                                process_.read_wide_string(thread.registers.R8));
   call.call_stack =
       to_call_frames(list_stack_frames(process_, to_branch_registers(thread.registers)));
   call.code_location = to_string(find_service_address(call.call_stack));

@@ -9,11 +9,15 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kConstantRegionBytes = 65536;
+// A code location is printable ASCII of at most 512 bytes, and an escaped byte takes 4.
+constexpr std::size_t kMaxEscapedNameBytes = 96;
 
 std::string to_lower_case(std::wstring text) {
   CharLowerBuffW(text.data(), static_cast<DWORD>(text.size()));
   return to_utf8(text);
 }
+
+}  // namespace
 
 bool is_system_path(const Path& path) {
   std::wstring directory(MAX_PATH, L'\0');
@@ -22,8 +26,6 @@ bool is_system_path(const Path& path) {
   return name.starts_with(to_lower_case(directory + LR"(\system32\)")) ||
          name.starts_with(to_lower_case(directory + LR"(\winsxs\)"));
 }
-
-}  // namespace
 
 BranchRegisters to_branch_registers(const CONTEXT& registers) {
   BranchRegisters result{.rip = registers.Rip};
@@ -67,6 +69,19 @@ Bytes TargetProcess::read_memory(std::uint64_t address, std::size_t length) cons
 
 std::optional<std::uint64_t> TargetProcess::read_word(std::uint64_t address) const {
   return decode_value<std::uint64_t>(read_memory(address, sizeof(std::uint64_t)));
+}
+
+std::wstring TargetProcess::read_wide_string(std::uint64_t address) const {
+  constexpr std::size_t kMaxLength = 32768;
+  std::wstring text;
+  for (const std::size_t length : {std::size_t{1024}, kMaxLength}) {
+    const Bytes data = read_memory(address, length * sizeof(wchar_t));
+    text.assign(data.size() / sizeof(wchar_t), L'\0');
+    std::memcpy(text.data(), data.data(), text.size() * sizeof(wchar_t));
+    text.resize(std::wcslen(text.c_str()));
+    if (text.size() < length) break;
+  }
+  return text;
 }
 
 MemoryReader TargetProcess::make_memory_reader() const {
@@ -114,6 +129,7 @@ const LoadedModule* TargetProcess::add_module(const FileDescriptor& file, std::u
   if (!image) return nullptr;
   const Path path = get_final_path(file);
   std::string name = to_lower_case(path.filename().native());
+  if (!is_printable_ascii(name)) name = escape_bytes(name, kMaxEscapedNameBytes);
   // Wine keeps its system libraries elsewhere, all in one directory.
   const LoadedModule* ntdll = find_module("ntdll.dll");
   const bool is_system_library =

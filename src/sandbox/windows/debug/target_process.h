@@ -12,10 +12,12 @@ namespace tocsin {
 struct LoadedModule {
   std::uint64_t base = 0;
   std::string path;
-  std::string name;                // In lower case.
+  std::string name;                // In lower case. Bytes that are not ASCII are escaped.
   bool is_system_library = false;  // It is in the system directory or in WinSxS.
   std::shared_ptr<const PeImage> image;
 };
+
+using ImagesByName = std::map<std::string, std::shared_ptr<const PeImage>>;
 
 struct TargetThread {
   HANDLE handle = nullptr;  // The debug API owns it.
@@ -30,6 +32,8 @@ struct StoppedThread {
 };
 
 [[nodiscard]] BranchRegisters to_branch_registers(const CONTEXT& registers);
+
+[[nodiscard]] bool is_system_path(const Path& path);
 
 // The memory, modules and threads of a process under a Debugger. Not thread-safe.
 class TargetProcess {
@@ -47,6 +51,7 @@ class TargetProcess {
   // The result ends at the first unreadable page.
   [[nodiscard]] Bytes read_memory(std::uint64_t address, std::size_t length) const;
   [[nodiscard]] std::optional<std::uint64_t> read_word(std::uint64_t address) const;
+  [[nodiscard]] std::wstring read_wide_string(std::uint64_t address) const;
   [[nodiscard]] MemoryReader make_memory_reader() const;
   bool write_memory(std::uint64_t address, ByteView data) const;
   [[nodiscard]] bool is_executable(std::uint64_t address) const;

@@ -3,7 +3,8 @@
 namespace tocsin {
 
 ClientConnection::ClientConnection(Replica& replica, std::size_t max_reply_bytes, bool is_remote)
-    : protocol_(replica.get_spec().protocol),
+    : replica_(replica),
+      protocol_(replica.get_spec().protocol),
       max_reply_bytes_(max_reply_bytes),
       preamble_(is_remote ? replica.get_spec().settings.remote_preamble.value_or("")
                           : replica.get_spec().settings.connection_preamble) {
@@ -15,6 +16,7 @@ void ClientConnection::send_input(ByteView input) {
   reply_.clear();
   transfer_time_ = get_current_time();
   ++input_count_;
+  replica_.restart_input_timeouts();
   if (is_datagram()) {
     std::ignore = send_some(socket_.get(), Bytes(preamble_).append(input));
     return;
@@ -26,7 +28,7 @@ void ClientConnection::send_input(ByteView input) {
 void ClientConnection::end_input() {
   reply_.clear();
   transfer_time_ = get_current_time();
-  is_end_unsent_ = !is_datagram();
+  is_input_ended_ = is_end_unsent_ = !is_datagram();
   send_data();
 }
 
@@ -42,6 +44,15 @@ bool ClientConnection::transfer_data() {
   if (!send_data() && !has_received) return false;
   transfer_time_ = get_current_time();
   return true;
+}
+
+bool ClientConnection::is_input_pending(bool is_only_connection) {
+  if (is_settled()) return false;
+  const UnreadInput unread = replica_.scan_sockets();
+  const bool is_pending = unread.has_data || (unread.has_connection && is_only_connection);
+  was_read_late_ |= is_pending;
+  // Reading the end of the input does not clear its event, so only a slow reader is awaited.
+  return is_pending || (unread.has_end && is_input_ended_ && was_read_late_);
 }
 
 bool ClientConnection::send_data() {

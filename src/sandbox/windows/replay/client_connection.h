@@ -8,8 +8,8 @@ namespace tocsin {
 // The client's end of one TCP connection or UDP flow to a replica. Only construction blocks.
 class ClientConnection {
  public:
-  // Windows does not show whether another process has read its input. So a replica that has not
-  // answered counts as finished only if it is blocked this long after the input.
+  // A replica that has not answered counts as finished only if it is blocked this long after the
+  // input, and has read it.
   static constexpr Duration kSilencePeriod = std::chrono::milliseconds(50);
 
   // A connection that cannot be opened is closed from the start.
@@ -32,6 +32,9 @@ class ClientConnection {
   [[nodiscard]] bool is_silent() const {
     return get_current_time() - transfer_time_ >= kSilencePeriod;
   }
+  // Whether the replica has yet to take the last input. A service that serves one client at a time
+  // may never accept a connection that is not the only one.
+  [[nodiscard]] bool is_input_pending(bool is_only_connection);
   [[nodiscard]] bool is_datagram() const { return protocol_ == Protocol::Udp; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Winsock resets a connection that is closed with input unread.
@@ -48,6 +51,7 @@ class ClientConnection {
   bool send_data();
   bool receive_data();
 
+  Replica& replica_;
   Protocol protocol_;
   std::size_t max_reply_bytes_;
   Bytes preamble_;
@@ -57,6 +61,8 @@ class ClientConnection {
   TimePoint transfer_time_ = get_current_time();
   std::uint64_t input_count_ = 0;
   bool is_end_unsent_ = false;
+  bool is_input_ended_ = false;
+  bool was_read_late_ = false;
   bool is_closed_ = false;
   bool is_reset_ = false;
   bool has_ever_replied_ = false;

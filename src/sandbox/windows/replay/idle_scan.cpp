@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "platform/clock.h"
+
 namespace tocsin {
 namespace {
 
@@ -21,6 +23,35 @@ constexpr std::array kWaitFunctions = {"NtAlpcSendWaitReceivePort",
                                        "NtWaitForMultipleObjects",
                                        "NtWaitForSingleObject",
                                        "NtWaitForWorkViaWorkerFactory"};
+// These usually return at once, but wait if their handle is synchronous.
+constexpr std::array kIoFunctions = {"NtDeviceIoControlFile",
+                                     "NtFsControlFile",
+                                     "NtLockFile",
+                                     "NtNotifyChangeDirectoryFile",
+                                     "NtNotifyChangeDirectoryFileEx",
+                                     "NtNotifyChangeKey",
+                                     "NtNotifyChangeMultipleKeys"};
+constexpr Duration kMinIoWaitTime = std::chrono::milliseconds(50);
+// For every other system call. It exceeds the time of a write or a flush.
+constexpr Duration kMinOtherWaitTime = std::chrono::seconds(1);
+
+bool is_in_system_call_stub(const TargetProcess& process, std::uint64_t address) {
+  constexpr ByteView kStubStart = "\x4c\x8b\xd1\xb8";  // mov r10, rcx; mov eax, NUMBER
+  const LoadedModule* module = process.find_module(address);
+  return module != nullptr && module->is_system_library &&
+         module->image->get_bytes(address - module->base - kSystemCallStubBytes)
+                 .substr(0, kSystemCallStubBytes)
+                 .find(kStubStart) != ByteView::npos;
+}
+
+Duration read_cpu_time(HANDLE thread) {
+  FILETIME unused_time{};
+  FILETIME kernel_time{};
+  FILETIME user_time{};
+  GetThreadTimes(thread, &unused_time, &unused_time, &kernel_time, &user_time);
+  return Duration(
+      100 * (std::bit_cast<std::int64_t>(kernel_time) + std::bit_cast<std::int64_t>(user_time)));
+}
 
 // A thread that has been woken still has the registers of its wait. Where the system reports no
 // state, as under Wine, this is false, and callers rely on a period of silence.
@@ -70,40 +101,60 @@ std::optional<std::map<DWORD, std::uint64_t>> read_instruction_pointers(
 void IdleScanner::find_system_calls() {
   for (const char* library_name : {"ntdll.dll", "win32u.dll"}) {
     const LoadedModule* module = process_.find_module(library_name);
-    for (const std::string_view name : kWaitFunctions) {
-      const auto offset = module == nullptr ? std::nullopt : module->image->find_export(name);
-      if (!offset) continue;
-      wait_functions_.insert(module->base + *offset);
+    if (module == nullptr) continue;
+    const auto add_function = [&](std::string_view name, Duration min_wait_time) {
+      const auto offset = module->image->find_export(name);
+      if (!offset) return;
+      min_wait_times_[module->base + *offset] = min_wait_time;
       if (name == "NtDelayExecution") sleep_function_ = module->base + *offset;
-    }
+    };
+    for (const char* name : kWaitFunctions) add_function(name, Duration::zero());
+    for (const char* name : kIoFunctions) add_function(name, kMinIoWaitTime);
   }
 }
 
+bool IdleScanner::is_waiting(DWORD thread_id, HANDLE thread, std::uint64_t address) {
+  const auto function = min_wait_times_.upper_bound(address - kSystemCallStubBytes);
+  const bool is_listed = function != min_wait_times_.end() && function->first < address;
+  const Duration min_wait_time = is_listed ? function->second : kMinOtherWaitTime;
+  if (min_wait_time == Duration::zero() || !is_in_system_call_stub(process_, address)) {
+    pending_calls_.erase(thread_id);
+    return is_listed && min_wait_time == Duration::zero();
+  }
+  PendingCall& call = pending_calls_[thread_id];
+  const TimePoint current_time = get_current_time();
+  if (call.address != address) call = {address, current_time, read_cpu_time(thread)};
+  if (call.is_waiting || current_time - call.start_time < min_wait_time) return call.is_waiting;
+  // A loop of short calls uses CPU time. Under Wine the scans charge the thread a little too.
+  const Duration cpu_time = read_cpu_time(thread);
+  call = {address, current_time, cpu_time, cpu_time - call.initial_cpu_time < min_wait_time / 5};
+  return call.is_waiting;
+}
+
 Activity IdleScanner::scan_threads(std::unique_lock<std::mutex>& lock) {
-  if (wait_functions_.empty()) find_system_calls();
+  if (min_wait_times_.empty()) find_system_calls();
   sleeping_thread_ids_.clear();
   auto addresses = read_instruction_pointers(process_, lock);
   if (!addresses || process_.get_threads().empty()) return Activity::Running;
+  std::erase_if(pending_calls_, [&](const auto& call) { return !addresses->contains(call.first); });
+  bool is_running = false;
   for (const auto& [id, thread] : process_.get_threads()) {
     const std::uint64_t address = (*addresses)[id];  // 0 for a new thread.
-    const auto function = wait_functions_.upper_bound(address - kSystemCallStubBytes);
-    if (function == wait_functions_.end() || *function >= address) return Activity::Running;
-    if (*function == sleep_function_ && !periodic_thread_ids_.contains(id))
+    if (!is_waiting(id, thread.handle, address)) {
+      is_running = true;
+    } else if (address - sleep_function_ < kSystemCallStubBytes &&
+               !periodic_thread_ids_.contains(id)) {
       sleeping_thread_ids_.insert(id);
+    }
   }
+  if (is_running) return Activity::Running;
   return sleeping_thread_ids_.empty() ? Activity::Blocked : Activity::Sleeping;
 }
 
 Duration sum_cpu_times(const TargetProcess& process) {
-  std::int64_t tick_count = 0;
-  for (const auto& [id, thread] : process.get_threads()) {
-    FILETIME unused_time{};
-    FILETIME kernel_time{};
-    FILETIME user_time{};
-    GetThreadTimes(thread.handle, &unused_time, &unused_time, &kernel_time, &user_time);
-    tick_count += std::bit_cast<std::int64_t>(kernel_time) + std::bit_cast<std::int64_t>(user_time);
-  }
-  return Duration(100 * tick_count);
+  Duration sum{};
+  for (const auto& [id, thread] : process.get_threads()) sum += read_cpu_time(thread.handle);
+  return sum;
 }
 
 }  // namespace tocsin

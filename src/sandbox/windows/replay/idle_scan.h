@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/time.h"
 #include "sandbox/windows/debug/target_process.h"
 
 namespace tocsin {
@@ -13,7 +14,7 @@ enum class Activity : std::uint8_t {
 };
 
 // Finds the instants at which no thread of a process runs: each is inside a system call that waits,
-// and the scheduler has not made it ready.
+// and the scheduler has not made it ready. A call that need not wait must also have lasted.
 class IdleScanner {
  public:
   explicit IdleScanner(const TargetProcess& process) : process_(process) {}
@@ -24,10 +25,19 @@ class IdleScanner {
   void ignore_current_sleeps() { periodic_thread_ids_.merge(sleeping_thread_ids_); }
 
  private:
+  struct PendingCall {
+    std::uint64_t address = 0;
+    TimePoint start_time;
+    Duration initial_cpu_time{};
+    bool is_waiting = false;
+  };
+
   void find_system_calls();
+  [[nodiscard]] bool is_waiting(DWORD thread_id, HANDLE thread, std::uint64_t address);
 
   const TargetProcess& process_;
-  std::set<std::uint64_t> wait_functions_;
+  std::map<std::uint64_t, Duration> min_wait_times_;  // By the address of a function.
+  std::map<DWORD, PendingCall> pending_calls_;        // By thread.
   std::uint64_t sleep_function_ = 0;
   std::set<DWORD> sleeping_thread_ids_;
   std::set<DWORD> periodic_thread_ids_;

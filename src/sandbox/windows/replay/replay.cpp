@@ -84,14 +84,13 @@ class Replay {
     wait_until_finished(connection.socket);
   }
 
-  void wait_until_finished(const ClientConnection& socket) {
+  void wait_until_finished(ClientConnection& socket) {
     const TimePoint step_time = get_current_time();
     while (!outcome_) {
       pollfd entry = socket.get_poll_entry();
       wait_for_entry(entry, kScanInterval);
       transfer_data();
-      const Activity activity =
-          socket.is_settled() || socket.is_silent() ? replica_.scan_threads() : Activity::Running;
+      const Activity activity = scan_replica(socket);
       if (activity == Activity::Sleeping && get_current_time() - step_time > kMaxSleepLoopTime)
         replica_.ignore_current_sleeps();
       // A thread that is blocked in send continues once its reply has been read.
@@ -102,6 +101,16 @@ class Replay {
       if (activity == Activity::Blocked && !has_moved_data) return;
       if (!outcome_) outcome_ = check_limits();
     }
+  }
+
+  Activity scan_replica(ClientConnection& socket) {
+    if (!socket.is_settled() && !socket.is_silent()) return Activity::Running;
+    // A socket that is accepted during the first scan of the sockets appears in the second.
+    if (socket.is_input_pending(/*is_only_connection=*/true)) return Activity::Running;
+    const Activity activity = replica_.scan_threads();
+    return activity == Activity::Blocked && socket.is_input_pending(/*is_only_connection=*/true)
+               ? Activity::Running
+               : activity;
   }
 
   bool transfer_data() {

@@ -100,7 +100,31 @@ Duration Replica::read_cpu_time() {
   return sum_cpu_times(debugger_.get_process());
 }
 
+UnreadInput Replica::scan_sockets() {
+  return input_scanner_.scan_sockets(debugger_.get_process().get_handle());
+}
+
+ImagesByName Replica::get_images() {
+  const auto lock = lock_state();
+  return images_;
+}
+
+// A library that the service names by an absolute path is loaded from its copy too.
+void Replica::redirect_library(StoppedThread& thread) {
+  TargetProcess& process = debugger_.get_process();
+  const std::wstring path =
+      find_library_copy(*slot_, process.read_wide_string(thread.registers.Rcx)).native();
+  if (path.empty()) return;
+  thread.registers.Rcx = process.add_constant(
+      {reinterpret_cast<const char*>(path.c_str()), (path.size() + 1) * sizeof(wchar_t)});
+}
+
 void Replica::handle_module(const LoadedModule& module) {
+  images_[module.name] = module.image;
+  if (module.is_system_library && module.name == "kernelbase.dll" && spec_.code_files.size() > 1) {
+    std::ignore = debugger_.get_breakpoints().add_export_breakpoint(
+        module, "LoadLibraryExW", this, std::bind_front(&Replica::redirect_library, this));
+  }
   if (const Result<> result = hooks_.add_hooks(module); !result)
     end_replica({ReplayEnd::Timeout, result.error().message});
   if (extension_) extension_->handle_module(module);
@@ -122,7 +146,7 @@ bool Replica::handle_watchpoint(const StoppedThread& thread) {
 
 void Replica::handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
                            bool is_first_chance) {
-  if (events_.outcome || (is_first_chance && !is_processor_fault(exception))) return;
+  if (events_.outcome) return;
   ReplayOutcome outcome = analyze_fault(debugger_.get_process(), thread, exception);
   if (is_first_chance && outcome.end == ReplayEnd::Crash) {
     handled_fault_ = std::move(outcome);

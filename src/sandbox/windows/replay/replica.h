@@ -4,6 +4,7 @@
 #include "sandbox/windows/debug/debugger.h"
 #include "sandbox/windows/debug/service_hooks.h"
 #include "sandbox/windows/replay/idle_scan.h"
+#include "sandbox/windows/replay/input_scan.h"
 #include "sandbox/windows/replay/write_watcher.h"
 #include "sandbox/windows/spec/build_files.h"
 
@@ -49,8 +50,14 @@ class Replica final : private Debugger::Observer {
   // The threads that slept at the last scan are periodic jobs from now on.
   void ignore_current_sleeps() { scanner_.ignore_current_sleeps(); }
   [[nodiscard]] Duration read_cpu_time();
+  // See InputScanner.
+  [[nodiscard]] UnreadInput scan_sockets();
+  void restart_input_timeouts() { input_scanner_.restart_timeouts(); }
+  // Every module that the process has loaded, also if it has since unloaded it.
+  [[nodiscard]] ImagesByName get_images();
 
   [[nodiscard]] const ReplicaSpec& get_spec() const { return spec_; }
+  [[nodiscard]] const StagingSlot& get_slot() const { return *slot_; }
   [[nodiscard]] std::unique_lock<std::mutex> lock_state() { return debugger_.lock_state(); }
 
  private:
@@ -62,6 +69,7 @@ class Replica final : private Debugger::Observer {
   void handle_exit(const std::string& reason) override;
   bool handle_exec(const ObservedExec& call, const StoppedThread& thread);
   void end_replica(ReplayOutcome outcome);
+  void redirect_library(StoppedThread& thread);
 
   const ReplicaSpec& spec_;
   std::shared_ptr<const StagingSlot> slot_;
@@ -69,6 +77,8 @@ class Replica final : private Debugger::Observer {
   Debugger debugger_{*this};
   ServiceHooks hooks_;
   IdleScanner scanner_{debugger_.get_process()};
+  InputScanner input_scanner_;
+  ImagesByName images_;
   std::optional<WriteWatcher> watcher_;
   std::size_t watchpoint_count_ = 0;
   std::shared_ptr<ReplicaExtension> extension_;

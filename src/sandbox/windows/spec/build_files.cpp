@@ -37,6 +37,27 @@ void redirect_argument(std::string& argument, const StagingSlot& slot) {
 
 }  // namespace
 
+Path find_library_copy(const StagingSlot& slot, const Path& path) {
+  if (!path.is_absolute()) return {};
+  Path copy_path = get_mirror_path(slot.get_image_directory(), path);
+  std::error_code error;
+  // The loader supplies the extension.
+  const bool has_copy =
+      exists(copy_path.has_extension() ? copy_path : Path(copy_path) += ".dll", error);
+  return has_copy ? copy_path : Path();
+}
+
+Path get_original_path(const StagingSlot& slot, const Path& path) {
+  const std::wstring text = path.lexically_normal().native();
+  for (const Path& root : {slot.get_image_directory(), slot.get_work_directory()}) {
+    const std::wstring prefix = (absolute(root) / "").lexically_normal().native();
+    if (_wcsnicmp(text.c_str(), prefix.c_str(), prefix.size()) != 0) continue;
+    std::wstring rest = text.substr(prefix.size());
+    return rest.size() >= 2 && rest[1] == L'\\' ? Path(rest.insert(1, L":")) : Path();
+  }
+  return text;
+}
+
 Result<BuildFiles> BuildFiles::read(const ReplicaSpec& spec) {
   BuildFiles files(spec);
   for (const auto& [digests, contents] :
@@ -48,6 +69,10 @@ Result<BuildFiles> BuildFiles::read(const ReplicaSpec& spec) {
         return make_error("{} has changed since the service started; restart the service", path);
       contents->emplace(path, std::move(content));
     }
+  }
+  for (const std::string& path : spec.settings.requested_libraries) {
+    if (const auto entry = files.code_.find(path); entry != files.code_.end())
+      files.requested_code_.insert(*entry);
   }
   for (const SeedData& seed : spec.settings.seed_data) {
     TOCSIN_ASSIGN_OR_RETURN(paths, list_files(seed.source));
@@ -76,6 +101,7 @@ Result<LaunchOptions> BuildFiles::prepare_launch(const StagingSlot& slot,
   const Path work_directory = slot.get_work_directory();
   TOCSIN_RETURN_IF_ERROR(write_mirror(work_directory, configuration_));
   TOCSIN_RETURN_IF_ERROR(write_mirror(work_directory, seed_data_));
+  TOCSIN_RETURN_IF_ERROR(write_mirror(work_directory, requested_code_));
   std::error_code ignored_error;
   for (const std::string& directory : spec_->settings.scratch_directories)
     create_directories(get_mirror_path(work_directory, directory), ignored_error);

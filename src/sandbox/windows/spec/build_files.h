@@ -26,9 +26,15 @@ class BuildFiles {
 
   const ReplicaSpec* spec_;
   Contents code_;
+  Contents requested_code_;  // The service may look for it below its working directory.
   Contents configuration_;
   Contents seed_data_;
   std::size_t total_bytes_ = 0;
 };
+
+// Returns the slot's copy of the library at an absolute path, or an empty path.
+[[nodiscard]] Path find_library_copy(const StagingSlot& slot, const Path& path);
+// Returns what the live service would use instead of a replica's absolute path, or an empty path.
+[[nodiscard]] Path get_original_path(const StagingSlot& slot, const Path& path);
 
 }  // namespace tocsin

@@ -61,6 +61,11 @@ void apply_replica_settings(ReplicaSpec& spec, const ReplicaSettings& settings,
   spec.configuration_files.clear();
   const Result<> result = add_configured_files(spec, private_paths);
   spec.setup_error = result ? "" : result.error().message;
+  for (const std::string& path : settings.requested_libraries) {
+    if (spec.code_files.contains(path) || !check_is_public(path, private_paths)) continue;
+    if (const Result<Bytes> content = read_file(path, kMaxCopiedFileBytes))
+      spec.code_files[path] = compute_sha256(*content);
+  }
 }
 
 BuildId compute_build_id(const ReplicaSpec& spec) {
@@ -119,9 +124,6 @@ bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
   };
   return settings == other.settings && get_members(*spec_) == get_members(*other.spec_);
 }
-
-// No replay on Windows reports the paths that it has looked up.
-std::vector<std::string> select_libraries(const std::vector<std::string>& /*paths*/) { return {}; }
 
 nlohmann::json OpaqueReplicaSpec::describe_build() const {
   nlohmann::json files = nlohmann::json::array();

@@ -30,7 +30,7 @@ struct ReplicaSpec {
 // Lists `path` itself, or the files in and below it if it is a directory.
 [[nodiscard]] Result<std::vector<Path>> list_files(const Path& path);
 
-// Replaces spec.settings, configuration_files and setup_error.
+// Replaces spec.settings, configuration_files and setup_error, and adds requested libraries.
 void apply_replica_settings(ReplicaSpec& spec, const ReplicaSettings& settings,
                             const std::vector<std::string>& private_paths);
 

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "platform/windows/win32.h"
+
+// The poll request of AFD, the driver under Winsock.
+namespace tocsin {
+
+inline constexpr DWORD kAfdPollControlCode = 0x12024;
+
+inline constexpr ULONG kReceiveEvent = 0x1;
+inline constexpr ULONG kSendEvent = 0x4;
+inline constexpr ULONG kDisconnectEvent = 0x8;
+inline constexpr ULONG kAbortEvent = 0x10;
+inline constexpr ULONG kLocalCloseEvent = 0x20;
+inline constexpr ULONG kAcceptEvent = 0x80;
+inline constexpr ULONG kConnectFailureEvent = 0x100;
+
+// AFD_POLL_INFO with one entry.
+struct PollRequest {
+  std::int64_t timeout = INT64_MAX;
+  ULONG socket_count = 1;
+  ULONG is_exclusive = 0;
+  SOCKET socket = INVALID_SOCKET;
+  ULONG events = 0;
+  LONG status = 0;
+};
+
+[[nodiscard]] inline FileDescriptor open_socket_driver(DWORD flags) {
+  return adopt_handle(CreateFileW(LR"(\\.\GLOBALROOT\Device\Afd\Tocsin)", SYNCHRONIZE,
+                                  FILE_SHARE_READ | FILE_SHARE_WRITE, nullptr, OPEN_EXISTING, flags,
+                                  nullptr));
+}
+
+}  // namespace tocsin
