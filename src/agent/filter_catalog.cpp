@@ -108,8 +108,11 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   }
   if (!filter || stored.key != make_key(bug_id)) return inherit_filter(stored, filter);
   const bool needs_sync = is_saved && !context_.store.is_synced();
-  if (!records_.contains(bug_id))
-    records_[bug_id] = {.first_seen_unix_ms = take_first_seen_time(bug_id), .is_enforced = true};
+  if (!records_.contains(bug_id)) {
+    records_[bug_id] = {
+        .first_seen_unix_ms = take_first_seen_time(bug_id),
+        .is_enforced = is_disabled(bug_id) || !unreported_filters_.contains({build_id_, bug_id})};
+  }
   FilterRecord& record = records_.at(bug_id);
   uncovered_bugs_.erase(std::exchange(record.alert_id, stored.alert_id));
   record.bug = {filter->type, filter->code_location};
@@ -208,6 +211,7 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
   if (!records_.contains(bug_id)) {
     records_[bug_id] = {
         alert.id, {filter.type, filter.code_location}, take_first_seen_time(bug_id)};
+    unreported_filters_.emplace(key.build_id, bug_id);
   }
   FilterRecord& record = records_.at(bug_id);
   if (std::ranges::count(filter.execution.checks, CheckKind::CriticalCall, &ExecutionCheck::kind) >
@@ -296,6 +300,7 @@ void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag
   if (std::exchange(record.*flag, true)) return;
   if (flag == &FilterRecord::is_enforced) write_filter_event("filter_enforced", key.bug_id);
   if (record.has_saved_version && record.is_enforced) {
+    unreported_filters_.erase({key.build_id, key.bug_id});
     write_filter_event(
         "filter_saved", key.bug_id,
         {{"alert_id", record.alert_id.to_hex()}, {"disabled", is_disabled(key.bug_id)}});

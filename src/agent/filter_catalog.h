@@ -267,6 +267,8 @@ class FilterCatalog {
   std::map<std::pair<std::int64_t, std::int64_t>, TimePoint> expiry_deadlines_;
   asio::steady_timer expiry_timer_;
   std::set<BugId> refused_filter_ids_;
+  // Those without a filter_saved event. A change of the build can interrupt their progress.
+  std::set<std::pair<BuildId, BugId>> unreported_filters_;
   asio::steady_timer resend_timer_{context_.io_context};
   std::map<AlertId, BugId> uncovered_bugs_;  // Their alerts are checked again.
   std::set<BugId> unchecked_bugs_;           // The records without execution.covers_bug.

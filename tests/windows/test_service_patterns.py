@@ -44,9 +44,13 @@ def assert_is_blocked(host, trigger):
 @pytest.mark.parametrize("command", [b"L", b"D"], ids=["named", "scanned"])
 def test_hosts_that_have_not_loaded_a_dll_get_its_filter_and_keep_it(cluster, command):
     origin, receiver = start_services(cluster, host_count=2)
+    assert exchange(origin, command + b"benign\n") == b"0\n"
+    wait_until(lambda: len(origin.read_events("service_started")) == 2)
+    origin.wait_until_serving()
     exchange(origin, make_overflow(command))
     for host in (origin, receiver):
         wait_until_covered(host)
+    wait_until(lambda: origin.read_events("filter_saved"))
     receiver.stop()
     cluster.start([receiver])
     wait_until_covered(receiver)
