@@ -7,3 +7,4 @@
   counts, and only if it runs that path.
 - **Open.** A lookup by `open` or `realpath`, or an encoded file name, still gives no alert.
 - **Test.** `test_program_that_the_service_looks_up_first_is_proved` in `tests/system/test_proofs.py`.
+- **Expected failure.** `test_client_named_program_is_proved_behind_any_step` in `tests/system/test_open_proof_bugs.py`.

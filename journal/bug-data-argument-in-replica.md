@@ -9,3 +9,4 @@
 - **Open.** Data that the start only reads or truncates still enters if it is world-readable or named like
   configuration.
 - **Test.** `tests/system/test_local_access.py`: `test_replica_gets_no_data_argument`.
+- **Expected failure.** `test_replica_gets_no_public_data_argument` in `tests/system/test_open_proof_bugs.py`.

@@ -11,3 +11,5 @@
   or over 1 MiB. An overlay cannot freeze its lower directory.
 - **Test.** `private_directory_among_public_packages_is_data` and
   `file_that_the_service_adds_to_its_own_package_is_absent` in `tests/sandbox`.
+- **Expected failure.** `test_replica_of_a_root_service_gets_no_late_private_file` in
+  `tests/system/test_open_proof_bugs.py`.

@@ -5,6 +5,5 @@
 - **Cause:** With `glob`, `realpath` or a test of the directory, the failed lookup in the replica names a directory.
   Only libraries were requested.
 - **Fix:** If no absent path is a library, the nearest libraries below each absent directory are requested.
-- **Limit:** The search ends at 3 levels, 2,048 entries or 128 libraries. A scan of a directory that the replica has
-  in part causes no failed lookup, and is not noticed.
+- **Limit:** The search ends at 3 levels, 2,048 entries or 128 libraries.
 - **Test:** `test_plugin_that_is_found_through_its_directory_gets_checks`.

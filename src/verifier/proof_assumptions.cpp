@@ -94,7 +94,8 @@ class AssumptionSearch {
   }
 
   Assumption test_privileges() {
-    const bool skips_logins = !settings_.authentication_prefix.empty();
+    const bool skips_logins =
+        !settings_.authentication_prefix.empty() || observation_.has_restored_secrets;
     const bool has_changed_user = proof_.program && proof_.program->call.has_emulated_user;
     if (!skips_logins && !settings_.remote_preamble && !has_changed_user) return std::nullopt;
     TOCSIN_ASSIGN_OR_RETURN(is_interface, is_command_interface());

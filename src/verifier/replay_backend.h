@@ -61,6 +61,8 @@ class ReplayBackend {
                                             const CallFrame& /*callee*/) {
     return false;
   }
+  // The arguments, the environment and the private files of replicas, which can hold passwords.
+  [[nodiscard]] virtual std::vector<Bytes> list_private_texts() const { return {}; }
   // While it is set, an absent program that the input names passes access and stat in native runs
   // and trials. Returns false if the back end cannot do that.
   virtual bool set_program_assumption(bool /*is_enabled*/) { return false; }

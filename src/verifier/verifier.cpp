@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "verifier/secret_references.h"
+
 namespace tocsin {
 namespace {
 
@@ -28,12 +30,14 @@ bool has_claimed_argument(const Observation& observation, const Claim& claim) {
 }
 
 Result<Verification> verify_script(Replayer& replayer, const ReplayScript& script,
-                                   const ProofRequest& request, const KnownBugs& known_bugs) {
+                                   const ProofRequest& request, const KnownBugs& known_bugs,
+                                   bool has_restored_secrets = false) {
   const bool inspects_heap =
       request.claim.type.value_or(ViolationType::BufferOverflow) == ViolationType::BufferOverflow;
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, inspects_heap));
+  observation.has_restored_secrets = has_restored_secrets;
   TOCSIN_ASSIGN_OR_RETURN(proof, prove_violation(replayer, observation, request, known_bugs));
-  if (!proof && request.claim.type == ViolationType::FunctionArgument &&
+  if (!proof && !has_restored_secrets && request.claim.type == ViolationType::FunctionArgument &&
       observation.candidates.empty() && !has_claimed_argument(observation, request.claim) &&
       observation.outcome.end == ReplayEnd::Completed) {
     TOCSIN_ASSIGN_OR_RETURN(other_proof, prove_checked_program(replayer, script, observation,
@@ -52,10 +56,14 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
 
 Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimMatching matching,
                                   TracingPolicy tracing, const KnownBugs& known_bugs) {
+  ReplayScript script = to_script(alert);
+  const bool has_restored_secrets =
+      script.layout.count_connections() > 1 &&
+      restore_secrets(script, replayer.get_backend().list_private_texts());
   Result<Verification> verification = verify_script(
-      replayer, to_script(alert),
-      {{alert.type, to_input_range(alert.messages, alert.location), matching}, tracing},
-      known_bugs);
+      replayer, script,
+      {{alert.type, to_input_range(alert.messages, alert.location), matching}, tracing}, known_bugs,
+      has_restored_secrets);
   // The violation may lie just beyond the limit.
   if (verification && !verification->proof && replayer.get_statistics().has_reached_replica_limit) {
     verification->result = {

@@ -6,6 +6,8 @@
 #include "platform/clock.h"
 #include "verifier/divergence.h"
 #include "verifier/minimiser.h"
+#include "verifier/secret_references.h"
+#include "verifier/verifier.h"
 
 namespace tocsin {
 namespace {
@@ -169,11 +171,28 @@ class CandidateAnalysis {
           std::min(proof.range.begin + kMaxPartialTargetBytes, observation.input.size());
     }
     const ReplayScript& script = observation.script;
-    return {.alert = {.type = proof.violation.type,
+    const Alert alert{.type = proof.violation.type,
                       .messages = script.messages,
                       .location = to_input_location(script.messages, proof.range),
-                      .layout = script.layout},
-            .bug = proof.bug};
+                      .layout = script.layout};
+    return {.alert = redact_alert(alert, proof.bug), .bug = proof.bug};
+  }
+
+  // Returns `alert` itself unless receivers can prove it without another client's password.
+  Alert redact_alert(const Alert& alert, const Bug& bug) {
+    ReplayScript script = to_script(alert);
+    if (script.layout.count_connections() < 2 ||
+        !redact_secrets(script, replayer_.get_backend().list_private_texts()))
+      return alert;
+    Alert redacted = alert;
+    redacted.messages = std::move(script.messages);
+    for (int attempt = 0; attempt < kMaxRemovalAttemptCount; ++attempt) {
+      const auto verification = verify_alert(replayer_, redacted, ClaimMatching::Exact,
+                                             TracingPolicy::Never, known_bugs_);
+      if (verification)
+        return verification->proof && verification->proof->bug == bug ? redacted : alert;
+    }
+    return alert;
   }
 
   Replayer& replayer_;

@@ -1,6 +1,7 @@
 #include "worker/job_runner.h"
 
 #include "verifier/input_filter.h"
+#include "verifier/secret_references.h"
 #include "verifier/verifier.h"
 #include "worker/analysis.h"
 #include "worker/protocol.h"
@@ -134,8 +135,10 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
     analysis.set_alert(encode_alert(result.finding->alert));
     analysis.set_candidate_index(result.finding->candidate_index);
     *report.mutable_bug() = encode_bug(result.finding->bug);
-    return send_verdict_and_make_filter(std::move(report), to_script(result.finding->alert),
-                                        *proof);
+    ReplayScript script = to_script(result.finding->alert);
+    if (script.layout.count_connections() > 1)
+      restore_secrets(script, replayer_.get_backend().list_private_texts());
+    return send_verdict_and_make_filter(std::move(report), script, *proof);
   }
   if (request.exec_signatures().empty() && request.event_count() > result.explained_event_count &&
       result.error.empty() && !result.has_reproduced_crash) {

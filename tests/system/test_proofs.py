@@ -247,6 +247,31 @@ def test_private_library_in_a_data_directory_does_not_join_the_build(start_toy, 
     assert host.get_service_status()["build_id"] == build_id
 
 
+def test_plugin_beside_a_loaded_one_joins_the_build(start_toy, data_path):
+    directory = data_path.with_suffix(".d")
+    directory.mkdir()
+    for name in ("libcore.so", "libhook.so"):
+        compile_toy("plugin.c", directory, "-shared -fPIC").rename(directory / name)
+    (host,) = start_toy("program_runner.c", "-DCONDITION=has_plugin() -DLOADS_CORE_PLUGIN")
+    assert "verified" in submit_alert(host, PROGRAM)
+
+
+def test_alert_refers_to_the_password_of_another_client(start_toy, data_path):
+    password = b"dummy0password"
+    data_path.write_bytes(b"admin " + password)
+    data_path.chmod(0o600)
+    replica = {"files": [str(data_path)]}
+    origin, receiver = start_toy("shared_login.c", host_count=2, replica=replica)
+    assert run_session(origin.port, b"LOGIN admin " + password) == [b"OK"]
+    run_session(origin.port, b"A" * 120)
+    for host in (origin, receiver):
+        wait_for_coverage(host)
+    alert_path = receiver.directory / "exported.alert"
+    (entry,) = receiver.query("filter", "list")
+    receiver.run("alert", "export", entry["alert_id"], "-o", alert_path)
+    assert b"LOGIN admin " in alert_path.read_bytes() and password not in alert_path.read_bytes()
+
+
 def test_handled_fault_hides_no_overflow(start_toy):
     (host,) = start_toy("write_barrier.c")
     send_trigger(host, b"A" * 150)

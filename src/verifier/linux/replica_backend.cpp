@@ -93,7 +93,7 @@ Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayS
                                                                    bool includes_mapped_files) {
   if (!can_load_libraries_) can_load_libraries_ = can_load_libraries(replicas_.get_spec());
   if (!*can_load_libraries_) return std::vector<std::string>();
-  AbsentPathObserver observer(includes_mapped_files ? &replicas_.get_spec() : nullptr);
+  AbsentPathObserver observer(replicas_.get_spec(), includes_mapped_files);
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   TOCSIN_RETURN_IF_ERROR(replica.replay_script(script, {.stop_handler = &observer}));
   return observer.take_paths();
@@ -122,6 +122,20 @@ bool ReplicaBackend::is_only_caller(const CallFrame& caller, const CallFrame& ca
     return field > caller.function_begin && field < caller.function_end &&
            image->get_code(field - 1, 1) == kCallOpcode;
   });
+}
+
+std::vector<Bytes> ReplicaBackend::list_private_texts() const {
+  constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10;
+  const ReplicaSpec& spec = replicas_.get_spec();
+  std::vector<Bytes> texts = spec.arguments;
+  for (const std::string& variable : spec.environment)
+    texts.push_back(variable.substr(variable.find('=') + 1));
+  for (const auto& [path, file] : spec.files) {
+    if (file.is_private && file.content.size() <= kMaxFileBytes &&
+        file.content.find('\0') == Bytes::npos)
+      texts.push_back(file.content);
+  }
+  return texts;
 }
 
 Result<> ReplicaBackend::warm_up() {

@@ -23,6 +23,7 @@ class ReplicaBackend final : public ReplayBackend {
   Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script,
                                                      bool includes_mapped_files) override;
   bool is_only_caller(const CallFrame& caller, const CallFrame& callee) override;
+  [[nodiscard]] std::vector<Bytes> list_private_texts() const override;
   bool set_program_assumption(bool is_enabled) override {
     assumes_named_program_ = is_enabled;
     return true;

@@ -7,11 +7,25 @@
 
 #include "platform/linux/process/procfs.h"
 #include "sandbox/linux/binary/elf_file.h"
+#include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/path_arguments.h"
 #include "sandbox/opaque_replica_spec.h"
 
 namespace tocsin {
+namespace {
+
+bool is_partial_plugin_directory(const ReplicaSpec& build, const Path& directory) {
+  if (is_within_any_directory(directory.native(), build.runtime_directories) ||
+      build.files.contains(directory / "libc.so.6"))
+    return false;
+  return std::ranges::any_of(build.files, [&](const auto& entry) {
+    return entry.second.role == FileRole::Code && has_library_name(entry.first) &&
+           Path(entry.first).parent_path() == directory;
+  });
+}
+
+}  // namespace
 
 bool can_load_libraries(const ReplicaSpec& spec) {
   return std::ranges::any_of(spec.files, [](const auto& entry) {
@@ -34,10 +48,16 @@ std::optional<Path> AbsentPathObserver::read_absent_path(int task_id) const {
   if (!registers) return std::nullopt;
   if (static_cast<std::int64_t>(registers->rax) == -ENOENT)
     return read_path_argument(task_id, *registers);
-  if (build_ == nullptr || registers->orig_rax != SYS_mmap || (registers->rdx & PROT_EXEC) == 0)
+  if (registers->orig_rax == SYS_getdents64) {
+    const Path directory =
+        read_task_link(task_id, fmt::format("fd/{}", static_cast<int>(registers->rdi)));
+    return is_partial_plugin_directory(build_, directory) ? std::optional(directory) : std::nullopt;
+  }
+  if (!includes_mapped_files_ || registers->orig_rax != SYS_mmap ||
+      (registers->rdx & PROT_EXEC) == 0)
     return std::nullopt;
   const Path path = read_task_link(task_id, fmt::format("fd/{}", static_cast<int>(registers->r8)));
-  if (!path.is_absolute() || build_->files.contains(path)) return std::nullopt;
+  if (!path.is_absolute() || build_.files.contains(path)) return std::nullopt;
   return path;
 }
 

@@ -12,11 +12,14 @@ namespace tocsin {
 [[nodiscard]] bool can_load_libraries(const ReplicaSpec& spec);
 
 // Collects the paths that a replica looks up in vain. Each may be a library that the live service
-// has not loaded yet.
+// has not loaded yet. A plug-in directory that the replica lists counts too: it has only the loaded
+// ones.
 class AbsentPathObserver final : public StopHandler {
  public:
-  // With `build`, it also collects the libraries that the replica maps from a runtime directory.
-  explicit AbsentPathObserver(const ReplicaSpec* build) : build_(build) {}
+  // With includes_mapped_files, it also collects the libraries that the replica maps from a runtime
+  // directory.
+  AbsentPathObserver(const ReplicaSpec& build, bool includes_mapped_files)
+      : build_(build), includes_mapped_files_(includes_mapped_files) {}
 
   StopAction handle_event(const TaskEvent& event) override;
   // Distinct, in the order of the calls.
@@ -25,7 +28,8 @@ class AbsentPathObserver final : public StopHandler {
  private:
   [[nodiscard]] std::optional<Path> read_absent_path(int task_id) const;
 
-  const ReplicaSpec* build_;
+  const ReplicaSpec& build_;
+  bool includes_mapped_files_;
   std::vector<std::string> paths_;
 };
 

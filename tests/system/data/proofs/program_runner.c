@@ -1,5 +1,7 @@
 // Runs the program that a line names, or another ACTION, if CONDITION holds. A service whose
 // condition admits only the operator's programs or clients has no bug.
+#include <dlfcn.h>
+#include <glob.h>
 #include <sys/stat.h>
 
 #include "../checks/serial_main.h"
@@ -62,6 +64,27 @@ static int is_accepted_by_pipe(const char* name) {
   close(ends[1]);
   dup2(ends[0], STDIN_FILENO);
   return system("grep -qx '[a-z]'") == 0;
+}
+
+static int has_plugin(void) {
+  glob_t paths;
+  return glob(DATA_PATH ".d/libhook*.so", 0, NULL, &paths) == 0 &&
+         dlopen(paths.gl_pathv[0], RTLD_NOW) != NULL;
+}
+
+#ifdef LOADS_CORE_PLUGIN
+__attribute__((constructor)) static void load_core_plugin(void) {
+  dlopen(DATA_PATH ".d/libcore.so", RTLD_NOW);
+}
+#endif
+
+NOINLINE static int copy_name(const char* text) {
+  char* const name = malloc(40);
+  char** const record = malloc(40);
+  *record = name;
+  strcpy(name, text); /* Planted bug: no length check. */
+  __asm__ volatile("" : : "r"(record) : "memory");
+  return **record;
 }
 
 static int has_spool_directory(void) { return system("true") == 0; }

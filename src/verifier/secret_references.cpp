@@ -1,0 +1,85 @@
+#include "verifier/secret_references.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/text.h"
+
+namespace tocsin {
+namespace {
+
+// A reference is this tag, the word's length and its index in one byte each, and padding.
+constexpr ByteView kTag = "\xff<ref>";
+constexpr std::size_t kMinSecretBytes = kTag.size() + 2;
+
+using WordsByLength = std::map<std::size_t, std::vector<Bytes>, std::greater<>>;
+
+WordsByLength list_secret_words(const std::vector<Bytes>& private_texts) {
+  WordsByLength words_by_length;
+  for (const Bytes& text : private_texts) {
+    for (const Bytes& word : split_words(text, " \t\r\n\"'=:,;<>")) {
+      if (word.size() >= kMinSecretBytes && word.size() <= UINT8_MAX && !word.starts_with('/'))
+        words_by_length[word.size()].push_back(word);
+    }
+  }
+  for (auto& [length, words] : words_by_length) {
+    std::sort(words.begin(), words.end());
+    words.erase(std::unique(words.begin(), words.end()), words.end());
+    words.resize(std::min<std::size_t>(words.size(), UINT8_MAX));
+  }
+  return words_by_length;
+}
+
+bool may_be_other_client(const ReplayScript& script, std::size_t message_index) {
+  const auto get_connection = [&](std::size_t index) {
+    return script.layout.get_route(index).connection_index;
+  };
+  const std::uint8_t connection = get_connection(message_index);
+  return connection != get_connection(script.messages.size() - 1) &&
+         std::ranges::none_of(script.layout.bindings, [&](const Binding& binding) {
+           return get_connection(binding.source_message_index) == connection &&
+                  get_connection(binding.target.message_index) != connection;
+         });
+}
+
+}  // namespace
+
+bool redact_secrets(ReplayScript& script, const std::vector<Bytes>& private_texts) {
+  const WordsByLength words_by_length = list_secret_words(private_texts);
+  const Session original_messages = script.messages;
+  for (std::size_t message_index = 0; message_index < script.messages.size(); ++message_index) {
+    if (!may_be_other_client(script, message_index)) continue;
+    Bytes& message = script.messages[message_index];
+    for (const auto& [length, words] : words_by_length) {
+      for (std::size_t index = 0; index < words.size(); ++index) {
+        Bytes reference = Bytes(kTag) + static_cast<char>(length) + static_cast<char>(index);
+        reference.resize(length, '\xff');
+        for (std::size_t offset = 0; (offset = message.find(words[index], offset)) != Bytes::npos;
+             offset += length)
+          message.replace(offset, length, reference);
+      }
+    }
+  }
+  return script.messages != original_messages;
+}
+
+bool restore_secrets(ReplayScript& script, const std::vector<Bytes>& private_texts) {
+  const WordsByLength words_by_length = list_secret_words(private_texts);
+  const Session original_messages = script.messages;
+  for (std::size_t message_index = 0; message_index < script.messages.size(); ++message_index) {
+    if (!may_be_other_client(script, message_index)) continue;
+    Bytes& message = script.messages[message_index];
+    for (std::size_t offset = 0; (offset = message.find(kTag, offset)) != Bytes::npos &&
+                                 offset + kMinSecretBytes <= message.size();
+         ++offset) {
+      const std::size_t length = static_cast<std::uint8_t>(message[offset + kTag.size()]);
+      const std::size_t index = static_cast<std::uint8_t>(message[offset + kTag.size() + 1]);
+      const auto words = words_by_length.find(length);
+      if (words != words_by_length.end() && offset + length <= message.size())
+        message.replace(offset, length, words->second[index % words->second.size()]);
+    }
+  }
+  return script.messages != original_messages;
+}
+
+}  // namespace tocsin

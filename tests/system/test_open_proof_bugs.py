@@ -1,0 +1,97 @@
+"""Expected failures for the open bugs of proofs and replicas. journal/ describes each."""
+
+import contextlib
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.alerts import BUFFER_OVERFLOW
+from tests.system.execution_filters import wait_for_service
+from tests.system.test_check_accuracy import compile_toy, open_connection, run_session
+from tests.system.test_local_access import SECRET, add_canary_service, requires_root
+from tests.system.test_proofs import PROGRAM, SOURCE_DIRECTORY, STUB, TRIGGERS, submit_alert
+from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
+
+# flake8: noqa: F811
+pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+
+
+@pytest.mark.parametrize(
+    "condition", ["realpath(line,NULL)", "has_spool_directory()"], ids=["realpath", "helper"]
+)
+def test_client_named_program_is_proved_behind_any_step(start_toy, condition):
+    (host,) = start_toy("program_runner.c", f"-DCONDITION={condition}")
+    assert "verified" in submit_alert(host, PROGRAM)
+
+
+def test_overflow_is_proved_behind_a_helper_that_accepts_it(start_toy, data_path):
+    data_path.write_bytes(TRIGGERS["copy_label"])
+    flags = "-DCONDITION=is_listed_by_helper(line) -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags)
+    assert "verified" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
+
+
+def test_alert_that_only_a_stub_accepts_is_refuted(start_toy):
+    flags = "-DCONDITION=is_listed_by_backend(line) -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags, replica={"backend_stubs": [STUB]})
+    assert "refuted" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
+
+
+def test_heap_overflow_under_jemalloc_is_proved(start_toy):
+    flags = "-DCONDITION=1 -DACTION=copy_name(line) -Wl,--no-as-needed -l:libjemalloc.so.2"
+    (host,) = start_toy("program_runner.c", flags)
+    assert "verified" in submit_alert(host, b"A" * 120, BUFFER_OVERFLOW)
+
+
+def test_exploit_longer_than_max_session_bytes_gives_an_alert(start_toy):
+    flags = "-DCONDITION=length>7000 -DACTION=copy_label(line+6900)"
+    (host,) = start_toy("program_runner.c", flags, max_session_bytes=4096, max_frame_bytes=1024)
+    with contextlib.suppress(TimeoutError), open_connection(host.port) as connection:
+        connection.sendall(b"A" * 7100 + b"\n")
+        wait_until(lambda: host.read_events("alert_raised") + host.read_events("crash_unexplained"))
+    assert host.read_events("alert_raised")
+
+
+def test_alert_omits_a_password_that_no_private_file_holds(start_toy, data_path):
+    data_path.write_text(f"admin {SECRET}")
+    (host,) = start_toy("shared_login.c", replica={"files": [str(data_path)]})
+    run_session(host.port, f"LOGIN admin {SECRET}".encode())
+    run_session(host.port, b"A" * 120)
+    (event,) = wait_until(lambda: host.read_events("alert_raised"))
+    alert_path = host.directory / "exported.alert"
+    host.run("alert", "export", event["alert_id"], "-o", alert_path)
+    assert SECRET.encode() not in alert_path.read_bytes()
+
+
+def test_replica_gets_no_public_data_argument(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1)
+    path = tmp_path / "records.yaml"
+    path.write_text(SECRET)
+    add_canary_service(host, arguments=[path], replica={"probe_request": f"read {path}"})
+    cluster.start()
+    assert SECRET not in host.query("service", "test", "canary")["reply"]
+
+
+@requires_root
+def test_replica_of_a_root_service_gets_no_late_private_file(start_hosts, tmp_path):
+    package_directory = tmp_path / "lib/reader"
+    package_directory.mkdir(parents=True)
+    (package_directory / "template").touch()
+    (tmp_path / "bin").mkdir()
+    flags = f'-DDATA_PATH="{package_directory}"'
+    program_path = compile_toy(str(SOURCE_DIRECTORY / "package_reader.c"), tmp_path / "bin", flags)
+    (host,) = start_hosts([program_path], replica={"probe_request": "READ\n"})
+    (package_directory / "session.key").touch(0o600)
+    (package_directory / "session.key").write_text(SECRET)
+    assert SECRET not in host.query("service", "test", "toy")["reply"]
+
+
+@requires_root
+def test_service_behind_setpriv_gets_a_replica(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    wrapper = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+    command = [*wrapper, "/usr/bin/python3", "-m", "http.server", "-b", "127.0.0.1", "{port}"]
+    host.add_service(name="web", listen=host.listen, command=command, working_directory="/usr/share")
+    cluster.start()
+    status = wait_for_service(host, lambda status: status["can_verify"] or status["verification_error"])
+    assert status["can_verify"]
