@@ -77,12 +77,12 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
     node_->handle_check_result(last_check_id_, verdict, claim_.bug_id, time_);
   }
 
-  // Its next alert waits, and that of peer 8 does not.
-  void expect_throttled_peer(HostIndex peer) {
+  // Its next alert waits, and that of unthrottled_peer does not.
+  void expect_throttled_peer(HostIndex peer, HostIndex unthrottled_peer = 8) {
     checked_variants_.clear();
     ASSERT_TRUE(push_record(peer, make_record(50, Build::Vulnerable, 50)));
     advance_time(1s);
-    ASSERT_TRUE(push_record(8, make_record(51, Build::Vulnerable, 51)));
+    ASSERT_TRUE(push_record(unthrottled_peer, make_record(51, Build::Vulnerable, 51)));
     EXPECT_THAT(checked_variants_, ElementsAre(51));
   }
 
@@ -244,6 +244,7 @@ TEST_F(NodeTest, garbled_copy_and_false_claim_do_not_suppress_the_true_alert) {
   EXPECT_EQ(sent_batches_.at(0).records.at(0).claim, claim_);
   EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
   node_->handle_filter_enforced(claim_, time_);
+  EXPECT_EQ(get_status().counters.penalty_count, 2);
   expect_throttled_peer(2);
 }
 
@@ -257,7 +258,8 @@ TEST_F(NodeTest, penalises_the_origin_of_a_relayed_forgery_and_the_relay_of_a_ba
   ASSERT_TRUE(push_record(2, record, LogKind::Relayed));
   finish_check(CheckVerdict::Refuted);
   EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
-  expect_throttled_peer(5);
+  EXPECT_EQ(get_status().counters.penalty_count, 2);
+  expect_throttled_peer(5, /*unthrottled_peer=*/2);
 }
 
 TEST_F(NodeTest, unsigned_forgery_does_not_use_up_the_check_for_another_build) {

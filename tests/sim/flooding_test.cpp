@@ -102,6 +102,17 @@ TEST_P(Flooding, protects_an_unpatched_twentieth_without_penalising_relays) {
   EXPECT_FALSE(get_host(1).has_filter());
 }
 
+// A refutation throttles without muting, so only penalty_count shows it.
+TEST_P(Flooding, honest_fleet_of_mixed_builds_gives_no_penalty) {
+  auto hosts = make_sites({100, 60, 40});
+  for (std::size_t index = 0; index < hosts.size(); ++index) hosts[index].build = Build(index % 4);
+  start_fleet(hosts);
+  send_variants();
+  EXPECT_TRUE(wait_until_protected());
+  fleet_->run_for(10s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::penalty_count), 0);
+}
+
 TEST_P(Flooding, alert_crosses_a_site_that_cannot_verify_it) {
   auto hosts = make_sites({40, 60, 40});
   for (std::size_t index = 40; index < 100; ++index) {

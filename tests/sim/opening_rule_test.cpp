@@ -131,7 +131,7 @@ TEST_P(OpeningRule, brief_sandbox_failure_is_awaited_and_a_lasting_one_is_not) {
     raise_alerts(1, 4);
     get_host(0).break_sandbox(duration);
     expect_safe_restart(0, duration == 1s ? 4 : 0, 4s);
-    EXPECT_EQ(fleet_->count_muted_honest_hosts(), 0);
+    EXPECT_EQ(fleet_->sum_counter(&overlay::Counters::penalty_count), 0);
   }
 }
 

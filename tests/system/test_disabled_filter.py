@@ -25,6 +25,11 @@ def exchange_messages(host, messages):
         return echo
 
 
+def count_refused_inputs(host):
+    status = host.get_service_status()["guard"]
+    return status["blocked_count"] + status["shed_count"]
+
+
 @pytest.mark.parametrize(
     "framing, is_pipelined",
     [
@@ -53,7 +58,9 @@ def test_blocks_a_trigger_after_one_of_a_disabled_filter(create_cluster, framing
     exchange_messages(host, [encode_frame(b"SE")])
 
     messages = [exempt + enforced] if is_pipelined else [exempt, enforced]
+    previous_count = count_refused_inputs(host)
     assert exchange_messages(host, messages) == exempt
+    assert count_refused_inputs(host) == previous_count + 1  # The guard has ended the connection.
     assert not host.read_events("filter_bypassed")
 
 

@@ -1,0 +1,39 @@
+# Review of the tests that 0.5.0 changed
+
+A model that wrote none of the changes did this review. It read every line changed or deleted between a488f1a and 415bf42 in
+`tests`, `harness`, `drill`, `benchmarks`, `toys` and `docs/guarantees.md`. No seed was changed, and no load reduced.
+
+## Weaker than before
+
+| Change | What was lost | Result |
+|---|---|---|
+| `ReplicaLogin` no longer keeps an overlong password | Nothing showed that an exploit in a password is still proven | **Bug.** `test_exploit_in_a_password_gives_a_filter` has four cases that 0.4.0 passes. The one that needs particular letters now fails, and is an expected failure |
+| `node_test` expects throttling instead of muting | The relay of a forgery could be throttled unnoticed | The mechanism had to change, since muting kept hosts closed. The assertions on the relay and on `penalty_count` are restored |
+| The same change, in the unchanged `muted_honest_count` of drills and simulations | It no longer sees a refutation that is charged to an honest host | **Partly restored:** two simulations without hostile hosts assert `penalty_count` 0. With hostile hosts, status would have to name throttled peers |
+| P4's checker rule covers only the replying service's alerts | 0.4.0 also required the alerts of other services, unless they started late; before a679e6f, of all | **Not restored:** services now open separately, so the old rule would fail by design. One `short` and one `services` record passed the oldest rule too |
+| `test_disabled_filter.py` accepts a reset | Any reset passed | Needed: the trigger is now shed, not blocked, since its history is erased. The test now asserts that the guard ended the connection |
+| `releases_waiting_sessions_whose_clients_have_gone` waits for `hold_timeout` | Early release in a backlog | Needed: untried input must wait. A session now stays that long even after its client's reset |
+
+## As strict, or stricter
+
+| Change | Reason |
+|---|---|
+| Two deleted tests of unterminated exploits; the byte-by-byte variant | An invented end of stream is no proof. The replacements hold the input, block at the real end, and add longer variants |
+| `serves_a_session_whose_joined_head_and_tail_form_a_trigger` | An erased history is no proof; the trigger still must not reach the service |
+| `stops_the_last_segment_of_a_trigger_that_began_before_the_filter` | The old replica model answered what the service had not. With it the trigger is still stopped, by a clean end |
+| `"<reset>"` for shed input; `test_resend.py` | Each pins one ending, and a loss must be visible |
+| Skip policy; `screen` without an agent | Less input may skip screening; `should_skip_in_flood` is gone |
+| `tcp_proxy_test` reconnections | A connection must reach a running service once, not three times |
+| A hang is inconclusive in `check_test` | A limit refutes nothing. The overlay still counts it as a refutation |
+| `[[ data && data ]] && one` | Bash syntax; `shell_grammar_test` has it for Bash, and compares both dialects with real shells |
+| `TokenFormats` | It compares the same bytes, and also requires that bound values are overwritten |
+| a1ac352 | 15 is the first invalid transform. Status 400 counts as no reply, but exact block counts remain, and benign requests need 200 |
+| c5cb7c6 | The exempted warning is true, and must match the coverage count. Two other rules can no longer pass on it |
+| 0.3.0 store: 4 filters and 1 disabled, not 5 | The same five, counted separately |
+| Damaged stores | Intact records must now survive, and the skipped offset is tested |
+| Hardened rebuild in `test_fleet_reports.py` | It was an expected failure for a while, and passes again |
+| No refusal of IPv6 in `test_adopt.py` | `test_ipv6_clients.py` requires service instead |
+| Exit status 143 after SIGTERM | It is the service's own manner of exit |
+| Roster keys in `test_limits.py` | One had small order; the sizes are unchanged |
+| Two sentences of `docs/guarantees.md` | Both were exceptions, so the promises are stronger. `late_service_catches_up_while_the_other_serves` and `screens_a_backlog_that_the_gate_has_released` test them |
+| Other changes | New signatures, options of fixtures and argument parsing |
