@@ -9,4 +9,5 @@
   modules of all replays.
 - **Cost:** One more replay for each refutation. Loading the copy of a DLL that is named by an absolute path matters
   only where a replica cannot read the original, which Wine cannot show.
+- **Limit:** An uploaded DLL joins the build if a refuted script opens it by name.
 - **Test:** `test_hosts_that_have_not_loaded_a_dll_get_its_filter_and_keep_it`.

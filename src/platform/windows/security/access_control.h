@@ -21,6 +21,7 @@ class SecurityAttributes {
 };
 
 inline constexpr const char* kLocalSystemSid = "S-1-5-18";
+inline constexpr const char* kLocalServiceSid = "S-1-5-19";
 inline constexpr const char* kAdministratorsSid = "S-1-5-32-544";
 inline constexpr const char* kLowIntegritySid = "S-1-16-4096";
 

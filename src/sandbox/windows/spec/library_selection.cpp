@@ -2,6 +2,7 @@
 #include <set>
 
 #include "platform/windows/io/open_file.h"
+#include "platform/windows/security/access_control.h"
 #include "sandbox/opaque_replica_spec.h"
 #include "sandbox/windows/debug/target_process.h"
 
@@ -23,6 +24,14 @@ Path find_library(const Path& path) {
   return image && (*image)->is_library() && !is_system_path(final_path) ? final_path : Path();
 }
 
+// What a service has written is data, such as an upload.
+bool is_owned_by_service(const Path& path) {
+  const auto security = open_file(path, READ_CONTROL).and_then([](const FileDescriptor& file) {
+    return read_object_security(to_handle(file));
+  });
+  return security && security->owner_sid == kLocalServiceSid;
+}
+
 // Appends the libraries at the smallest depth below `root` that has any. A service that scans its
 // plug-in directory never looks up the library in a replica.
 void append_nearest_libraries(const Path& root, std::size_t& visited_entry_count,
@@ -30,7 +39,7 @@ void append_nearest_libraries(const Path& root, std::size_t& visited_entry_count
   constexpr int kMaxDepth = 3;
   constexpr std::size_t kMaxEntryCount = 2048;
   constexpr std::size_t kMaxLibraryCount = 128;
-  if (!is_drive_path(root)) return;
+  if (!is_drive_path(root) || !root.has_relative_path()) return;
   const std::size_t previous_count = libraries.size();
   std::vector<Path> directories = {root};
   for (int depth = 0; depth < kMaxDepth && libraries.size() == previous_count; ++depth) {
@@ -41,7 +50,8 @@ void append_nearest_libraries(const Path& root, std::size_t& visited_entry_count
         if (++visited_entry_count > kMaxEntryCount || libraries.size() >= kMaxLibraryCount) return;
         if (entry->is_directory(error)) {
           directories.push_back(entry->path());
-        } else if (const Path library = find_library(entry->path()); !library.empty()) {
+        } else if (const Path library = find_library(entry->path());
+                   !library.empty() && !is_owned_by_service(library)) {
           libraries.push_back(library.string());
         }
       }

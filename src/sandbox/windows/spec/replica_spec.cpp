@@ -42,6 +42,14 @@ Result<> add_configured_files(ReplicaSpec& spec, const std::vector<std::string>&
   return {};
 }
 
+// Whether the argument has a path with a drive or a share, alone or after an option.
+bool has_local_path(std::string_view argument) {
+  const bool is_url = argument.find("://") != std::string_view::npos;
+  return argument.starts_with(R"(\\)") || argument.find(R"(=\\)") != std::string_view::npos ||
+         argument.find(":\\") != std::string_view::npos ||
+         (!is_url && argument.find(":/") != std::string_view::npos);
+}
+
 }  // namespace
 
 Result<std::vector<Path>> list_files(const Path& path) try {
@@ -76,9 +84,7 @@ BuildId compute_build_id(const ReplicaSpec& spec) {
   Bytes identity;
   for (const Bytes& file : files) append_framed_message(identity, file);
   for (const std::string& argument : spec.arguments) {
-    const bool is_local = argument.find('\\') != std::string::npos ||
-                          argument.find(":/") != std::string::npos ||
-                          argument == std::to_string(spec.fixed_port);
+    const bool is_local = has_local_path(argument) || argument == std::to_string(spec.fixed_port);
     append_framed_message(identity, is_local ? "" : argument);
   }
   return {compute_sha256(identity).bytes};
