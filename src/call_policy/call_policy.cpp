@@ -225,6 +225,10 @@ Bytes get_exec_signature(const std::string& path, const std::vector<std::string>
   for (const SourceText& name : find_program_names(path, arguments)) {
     signature.append(name.text).push_back('\0');
   }
+  // A shell runs the file that its first operand names.
+  if (arguments.size() > 1 && !arguments[1].starts_with('-') &&
+      find_shell_dialect(string_view(path).substr(path.rfind('/') + 1)))
+    signature.append(arguments[1]).push_back('\0');
   return signature;
 }
 

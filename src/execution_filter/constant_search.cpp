@@ -92,16 +92,22 @@ const ConstantSection* find_directory_variable(ConstantSections sections,
 
 // Whether a path or name starts with `start`, and accepts_rest holds for the text that follows.
 template <typename Predicate>
+bool has_path_start(ConstantSections sections, const ConstantSection& section, string_view start,
+                    Predicate accepts_rest) {
+  const auto accepts_match = [&](std::size_t index, string_view rest) {
+    const string_view preceding = section.text.substr(0, index);
+    return accepts_rest(rest) &&
+           (index == 0 || is_path_delimiter(preceding.back()) || preceding.ends_with("%s") ||
+            is_merged_tail(section, index, start));
+  };
+  return has_match(section.text, start, accepts_match) &&
+         can_configure_directory(sections, section);
+}
+
+template <typename Predicate>
 bool contains_path_start(ConstantSections sections, string_view start, Predicate accepts_rest) {
   return std::ranges::any_of(sections, [&](const ConstantSection& section) {
-    const auto accepts_match = [&](std::size_t index, string_view rest) {
-      const string_view preceding = section.text.substr(0, index);
-      return accepts_rest(rest) &&
-             (index == 0 || is_path_delimiter(preceding.back()) || preceding.ends_with("%s") ||
-              is_merged_tail(section, index, start));
-    };
-    return has_match(section.text, start, accepts_match) &&
-           can_configure_directory(sections, section);
+    return has_path_start(sections, section, start, accepts_rest);
   });
 }
 
@@ -149,17 +155,26 @@ bool contains_prefix(ConstantSections sections, string_view prefix) {
           contains_path_start(sections, directory, is_path_end));
 }
 
-bool contains_directory(ConstantSections sections, string_view directory) {
-  if (find_directory_variable(sections, kTemporaryVariables, directory) != nullptr) return false;
+DirectorySource find_directory_source(ConstantSections sections, string_view directory) {
+  DirectorySource source = DirectorySource::None;
+  if (find_directory_variable(sections, kTemporaryVariables, directory) != nullptr) return source;
   for (const string_view& name : kUserVariables) {
     const ConstantSection* const variable =
         find_directory_variable(sections, {&name, 1}, directory);
-    if (variable != nullptr && is_variable_named(sections, variable->text)) return true;
+    if (variable != nullptr && is_variable_named(sections, variable->text))
+      return DirectorySource::Setting;
   }
-  return contains_path_start(sections, directory, [](string_view rest) {
+  const auto is_file_name = [](string_view rest) {
     const auto end = std::ranges::find_if_not(rest, is_name_character) - rest.begin();
     return end != 0 && (rest.substr(end).empty() || is_path_delimiter(rest[end]));
-  });
+  };
+  for (const ConstantSection& section : sections) {
+    if (!has_path_start(sections, section, directory, is_file_name)) continue;
+    if (section.text.find_first_of(string_view("\n\0", 2)) == string_view::npos)
+      return DirectorySource::Setting;
+    source = DirectorySource::Text;
+  }
+  return source;
 }
 
 std::vector<string_view> list_format_strings(ConstantSections sections) {

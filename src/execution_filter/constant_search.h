@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <span>
 #include <string_view>
@@ -28,10 +29,16 @@ using ConstantSections = std::span<const ConstantSection>;
 // every process has, such as HOME.
 [[nodiscard]] bool contains_prefix(ConstantSections sections, std::string_view prefix);
 
-// Whether the service can compute `directory`, which ends with a separator: it holds a file whose
-// path is a constant, or a variable such as HOME has it and the service names that variable. A
-// directory for temporary files is none.
-[[nodiscard]] bool contains_directory(ConstantSections sections, std::string_view directory);
+enum class DirectorySource : std::uint8_t {
+  None,     // Also for a directory of temporary files.
+  Text,     // It holds a file that a constant or a configuration file names, perhaps one of data.
+  Setting,  // It holds the executable, a listed file, or one that an argument or variable names. Or
+            // it is the value of a variable such as HOME, which the service names.
+};
+
+// Returns how the service can compute `directory`, which ends with a separator.
+[[nodiscard]] DirectorySource find_directory_source(ConstantSections sections,
+                                                    std::string_view directory);
 
 // Whether `text` is an environment variable that the service does not name, and that not every
 // process has.

@@ -1,6 +1,7 @@
 #include "execution_filter/execution_filter.h"
 
 #include <array>
+#include <set>
 
 #include "execution_filter/execution_filter.pb.h"
 
@@ -25,6 +26,26 @@ Result<> check_text(std::string_view name, std::string_view text) {
   if (text.size() <= kMaxExecutionFilterTextBytes && is_printable_ascii(text)) return {};
   return make_error("execution filter {}=\"{}\" is not at most {} bytes of printable ASCII", name,
                     escape_bytes(text), kMaxExecutionFilterTextBytes);
+}
+
+// Returns the variants that a check of this kind lets pass, or an empty string.
+std::string_view describe_residual_variants(CheckKind kind) {
+  switch (kind) {
+    case CheckKind::Frame:
+      return "an overflow that stays within the function's locals";
+    case CheckKind::HeapCopies:
+    case CheckKind::HeapStores:
+      return "an overflow within one allocation, of a separately mapped one or by another "
+             "function, "
+             "and a write into another allocation through an address that the copy's caller has "
+             "not computed";
+    case CheckKind::Transfer:
+      return "another valid target, and another function's call of a pointer that is not a global";
+    case CheckKind::CriticalCall:
+      return "a program that the service names itself, and another caller; screening judges these";
+    default:
+      return {};
+  }
 }
 
 }  // namespace
@@ -118,9 +139,14 @@ std::string describe_execution_filter(const ExecutionFilter& filter) {
   std::string text = filter.covers_bug ? "its execution filter covers the bug\n"
                                        : fmt::format("no execution filter covers the bug: {}\n",
                                                      filter.limitation);
+  std::set<std::string_view> residuals;
   for (const ExecutionCheck& check : filter.checks) {
     text += fmt::format("  {} check at {}\n", to_string(check.kind), to_string(check.location));
+    if (filter.covers_bug) residuals.insert(describe_residual_variants(check.kind));
   }
+  residuals.erase("");
+  for (const std::string_view residual : residuals)
+    text += fmt::format("  not checked: {}\n", residual);
   return text;
 }
 

@@ -36,17 +36,6 @@ bool contains_in_order(string_view script, const FunctionLiterals& literals) {
   return script.ends_with(literals.back());
 }
 
-// Appends the parts of `text` between its printf conversions.
-void append_format_literals(string_view text, FunctionLiterals& literals) {
-  for (std::size_t index = 0; (index = text.find('%')) != string_view::npos;) {
-    literals.push_back(text.substr(0, index));
-    const std::size_t last_index = text.find_first_of("diouxXeEfFgGaAcspnm%", index + 1);
-    text.remove_prefix(std::min(last_index, text.size() - 1) + 1);
-    if (text == ";") return;  // It ends a record, not a command that another one follows.
-  }
-  literals.push_back(text);
-}
-
 // Returns the number of bytes in the first character, or 0 if it is not text.
 std::size_t measure_character(ByteView bytes) {
   const char first = bytes.front();
@@ -72,8 +61,10 @@ class ServiceText {
   [[nodiscard]] bool has_prefix(string_view prefix) const {
     return contains_prefix(constants_.sections, prefix);
   }
-  [[nodiscard]] bool has_directory(string_view directory) const {
-    return contains_directory(constants_.sections, directory);
+  [[nodiscard]] bool provides_program(string_view directory, string_view path) const {
+    const DirectorySource source = find_directory_source(constants_.sections, directory);
+    if (source != DirectorySource::Text) return source == DirectorySource::Setting;
+    return !constants_.may_be_uploaded || !constants_.may_be_uploaded(path);
   }
   [[nodiscard]] string_view get_working_directory() const { return constants_.working_directory; }
 
@@ -208,8 +199,8 @@ bool is_in_own_directory(string_view path, ServiceText& text, const CallPolicy& 
   const std::size_t end = path.find_last_of(kSeparators) + 1;
   const string_view directory = path.substr(0, end);
   return end > 1 && is_confining_prefix(path, end, text.get_working_directory(), policy) &&
-         (text.has_directory(directory) ||
-          text.has_directory(normalize_prefix(directory, text.get_working_directory())));
+         (text.provides_program(directory, path) ||
+          text.provides_program(normalize_prefix(directory, text.get_working_directory()), path));
 }
 
 // A name is the service's own if its file name is, or a prefix that confines it, as "report-" does.
@@ -301,6 +292,16 @@ string_view get_text_prefix(ByteView bytes) {
   while (end < bytes.size() && measure_character(bytes.substr(end)) != 0)
     end += measure_character(bytes.substr(end));
   return bytes.substr(0, end);
+}
+
+void append_format_literals(string_view text, FunctionLiterals& literals) {
+  for (std::size_t index = 0; (index = text.find('%')) != string_view::npos;) {
+    literals.push_back(text.substr(0, index));
+    const std::size_t last_index = text.find_first_of("diouxXeEfFgGaAcspnm%", index + 1);
+    text.remove_prefix(std::min(last_index, text.size() - 1) + 1);
+    if (text == ";") return;  // It ends a record, not a command that another one follows.
+  }
+  literals.push_back(text);
 }
 
 void append_string_literals(ByteView bytes, FunctionLiterals& literals) {

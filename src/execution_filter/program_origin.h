@@ -18,6 +18,8 @@ struct ServiceConstants {
   std::function<std::vector<FunctionLiterals>(std::string_view script)> list_literals;
   // Optional, and called only for a call that the above do not explain.
   std::function<std::vector<Bytes>()> read_data_files;
+  // Optional: whether a client may have put the program at this path.
+  std::function<bool(std::string_view path)> may_be_uploaded{};
   std::string working_directory;  // Empty if it is unknown.
 };
 
@@ -30,6 +32,8 @@ struct ServiceConstants {
 
 // Returns the printable ASCII, white space and UTF-8 sequences at the start of `bytes`.
 [[nodiscard]] std::string_view get_text_prefix(ByteView bytes);
+// Appends the parts of `text` between its printf conversions.
+void append_format_literals(std::string_view text, FunctionLiterals& literals);
 // Appends the string at the start of `bytes`, cut at printf conversions.
 void append_string_literals(ByteView bytes, FunctionLiterals& literals);
 

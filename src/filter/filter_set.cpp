@@ -11,6 +11,7 @@ namespace tocsin {
 struct FilterSet::Contents {
   std::set<FilterId> filter_ids;
   std::set<FilterId> end_dependent_ids;
+  std::set<FilterId> critical_call_ids;
   SpecificIndex specific_index;
 };
 
@@ -28,6 +29,8 @@ void FilterSet::add_filter(const FilterId& filter_id, Filter filter) {
   remove_filter(filter_id);
   contents_->filter_ids.insert(filter_id);
   if (filter.depends_on_end_of_input) contents_->end_dependent_ids.insert(filter_id);
+  if (filter.type == ViolationType::FunctionArgument)
+    contents_->critical_call_ids.insert(filter_id);
   if (filter.specific && filter.can_block)
     contents_->specific_index.add_filter(filter_id, std::move(*filter.specific));
 }
@@ -35,6 +38,7 @@ void FilterSet::add_filter(const FilterId& filter_id, Filter filter) {
 void FilterSet::remove_filter(const FilterId& filter_id) {
   contents_->filter_ids.erase(filter_id);
   contents_->end_dependent_ids.erase(filter_id);
+  contents_->critical_call_ids.erase(filter_id);
   contents_->specific_index.remove_filter(filter_id);
 }
 
@@ -43,6 +47,8 @@ void FilterSet::remove_all_filters() { *contents_ = {}; }
 std::size_t FilterSet::size() const { return contents_->filter_ids.size(); }
 
 bool FilterSet::depends_on_end_of_input() const { return !contents_->end_dependent_ids.empty(); }
+
+bool FilterSet::has_critical_call() const { return !contents_->critical_call_ids.empty(); }
 
 FilterVerdict FilterSet::classify_last_frame(const SessionView& session) const {
   if (empty()) return {};

@@ -56,6 +56,7 @@ class FilterSet {
   [[nodiscard]] std::size_t size() const;
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] bool depends_on_end_of_input() const;  // Any of the filters.
+  [[nodiscard]] bool has_critical_call() const;
 
   // Block if the session matches an input filter, Pass if the set is empty, and otherwise Screen.
   [[nodiscard]] FilterVerdict classify_last_frame(const SessionView& session) const;

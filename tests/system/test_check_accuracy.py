@@ -117,6 +117,13 @@ def test_program_in_a_directory_of_the_service_still_runs(start_toy, tmp_path, l
     assert_hits_live_check(host, b"Eother/inertmissingtool")
 
 
+def test_new_program_beside_a_data_file_is_refused(start_toy, tmp_path):
+    (tmp_path / "uploads").mkdir()
+    host = start_toy("client_program.c", f'-DINDEX_PATH="{tmp_path}/uploads/index.db"')
+    raise_alert(host, b"/usr/bin/inertmissingtool")
+    assert_hits_live_check(host, bytes(shutil.copy("/usr/bin/true", tmp_path / "uploads/parcel")))
+
+
 def test_file_that_an_unused_variable_names_allows_no_program(start_toy, tmp_path):
     (tmp_path / "notes.txt").write_text("/usr/bin/nproc\n")
     host = start_toy("client_program.c", environment=[f"OTHER_NOTES={tmp_path}/notes.txt"])
@@ -165,11 +172,12 @@ def test_blocked_variant_does_not_hide_the_next_from_screening(start_toy):
     assert (status["execution_hit_count"], status["guard"]["blocked_count"]) == (0, 10)
 
 
-def test_input_filter_pins_bytes_that_pass_through_a_message_queue(start_toy):
-    host = start_toy("message_queue.c")
+@pytest.mark.parametrize("channel", ["system_v_queue", "control_message", "ioctl"])
+def test_input_filter_pins_bytes_that_pass_through_the_kernel(start_toy, channel):
+    host = start_toy("message_queue.c", f"-DPASS_TYPE=pass_through_{channel}")
     raise_alert(host, b"L" + b"A" * 100)
     wait_until(lambda: host.read_events("filter_replaced"))
-    assert run_session(host.port, b"N" + b"n" * 100) == [b"NOTE 100"]
+    assert run_session(host.port, b"N" + b"A" * 100) == [b"NOTE 100"]
 
 
 def test_reloading_a_plugin_maps_no_further_trampolines(start_toy, tmp_path):
@@ -193,8 +201,41 @@ def test_bug_without_a_check_is_a_warning(start_toy):
     host.wait_for_status(lambda status: "no execution filter covers" in str(status["warnings"]))
 
 
-@pytest.mark.xfail(strict=True, reason="a write wholly inside another allocation passes")
-def test_heap_write_at_a_client_offset_stays_in_its_allocation(start_toy):
-    host = start_toy("heap_offset.c", "-no-pie")
+@pytest.mark.parametrize("flags", ["-no-pie", "-O0", "-Os", "-O3"])
+def test_heap_write_at_a_client_offset_stays_in_its_allocation(start_toy, flags):
+    host = start_toy("heap_offset.c", flags)
     raise_alert(host, b"0000 " + b"A" * 64)
+    assert run_session(host.port, b"0000 a", b"0016 b", b"0039 c") == [b"OK"] * 3
     assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
+    (entry,) = host.query("filter", "list")
+    assert "not checked: an overflow within" in str(host.query("filter", "show", entry["id"]))
+    for request in (b"0100 BBBBBBBB", b"-032 BB"):
+        wait_until(lambda: run_session(get_backend_port(host), b"0000 a") == [b"OK"])
+        assert_hits_live_check(host, request)
+
+
+@pytest.mark.parametrize("first_flags", ["-O0", ""], ids=["other_code", "same_code"])
+def test_plugin_is_checked_although_another_has_its_name(start_toy, tmp_path, first_flags):
+    flags = ""
+    for name, plugin_flags in (("FIRST", first_flags), ("SECOND", "")):
+        (tmp_path / name).mkdir()
+        path = compile_toy("plugin.c", tmp_path / name, f"-shared -fPIC {plugin_flags}")
+        flags += f' -D{name}_PATH="{path}"'
+    host = start_toy("two_plugins.c", flags)
+    raise_alert(host, b"A" * 96)
+    assert run_session(host.port, b"box") == [b"OK 3"]
+    assert_hits_live_check(host, b"B" * 104)
+
+
+def test_injection_through_another_caller_is_blocked(start_toy):
+    host = start_toy("two_callers.c")
+    raise_alert(host, b"box; inertmissingtool")
+    assert run_session(host.port, b"Rbox") == [b"REPRINTED 0"]
+    assert send_trigger(host, b"Rcrate; inertothertool") in (None, [b""])
+
+
+def test_client_may_not_choose_the_shell_that_the_service_also_runs(start_toy):
+    host = start_toy("own_shell.c")
+    raise_alert(host, b"/bin/sh /inertmissingscript")
+    assert run_session(host.port, b"ROTATE") == [b"EXIT 0"]
+    assert send_trigger(host, b"/bin/sh /inertotherscript") in (None, [b""])

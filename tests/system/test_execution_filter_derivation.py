@@ -137,13 +137,25 @@ def count_seccomp_filters(pid):
     return int(Path(f"/proc/{pid}/status").read_text().partition("Seccomp_filters:")[2].split()[0])
 
 
-def test_covers_a_service_whose_seccomp_filter_forbids_executable_memory(create_cluster):
+def start_confined_fixture(create_cluster):
     sys_mmap, sys_mprotect, sys_seccomp, kill_process = 9, 10, 317, 1 << 31
     rules = [
         f"{sys_seccomp} {number} {kill_process} {mmap.PROT_EXEC}"
         for number in (sys_mmap, sys_mprotect)
     ]
-    host, port = start_fixture(create_cluster, "o2", "0", *rules)
+    return start_fixture(create_cluster, "o2", "0", *rules)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_covers_a_confined_process_without_a_restart(create_cluster):
+    origin, port = start_confined_fixture(create_cluster)
+    run_command(origin.port, "stack_memcpy", LETTERS[:400])
+    origin.wait_for_filter_count(1)
+    assert wait_for_service(origin)["covered_filter_count"] == 1
+
+
+def test_covers_a_service_whose_seccomp_filter_forbids_executable_memory(create_cluster):
+    host, port = start_confined_fixture(create_cluster)
     expected_reply = wait_until(lambda: run_command(host.port, "stack_memcpy", b"abc"))
     run_command(host.port, "stack_memcpy", LETTERS[:400])
     host.wait_for_filter_count(1)

@@ -103,6 +103,8 @@ class CheckSelector {
 
   Result<> add_check(CheckKind kind, const CodeAddress& location) {
     const ModuleImage* const image = images_.find_module(location.module);
+    if (image == nullptr && location.is_known())
+      return make_error("the build has no file named {}", location.module);
     if (image == nullptr || image->get_frame_table().find_function(location.offset).second == 0) {
       return make_error("the {} check needs a function with call frame information, and has {}",
                         to_string(kind), to_string(location));

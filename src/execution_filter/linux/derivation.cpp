@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 
 #include "execution_filter/linux/check_selection.h"
 #include "execution_filter/linux/code/check_relocation.h"
@@ -79,7 +80,7 @@ class Trial final : public StopHandler {
     const auto request = static_cast<runtime::Request>(registers.rdi);
     has_adopted_frame_ |= request == runtime::Request::AdoptFrame;
     if (request == runtime::Request::VerifyTarget && targets_.size() < kMaxExecutionCheckCount)
-      targets_.push_back(ModuleMap(task_id).to_code_address(registers.rcx));
+      targets_.push_back(images_->read_modules(task_id).to_code_address(registers.rcx));
   }
 
   [[nodiscard]] bool is_code_present(int task_id) const {
@@ -155,9 +156,7 @@ Result<ExecutionFilter> select_and_try_checks(const Violation& violation,
   return filter;
 }
 
-}  // namespace
-
-Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
+Result<ExecutionFilter> derive_in_named_modules(const Violation& violation,
                                                 const std::shared_ptr<BuildImages>& images,
                                                 const TrialSetup& setup) {
   TOCSIN_ASSIGN_OR_RETURN(filter, select_and_try_checks(violation, images, setup));
@@ -175,6 +174,48 @@ Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
   branch_filter.checks = std::move(filter.checks);
   branch_filter.signatures.merge(filter.signatures);
   return branch_filter;
+}
+
+std::vector<CodeAddress*> list_code_addresses(Violation& violation) {
+  std::vector<CodeAddress*> addresses = {&violation.branch};
+  for (CallFrame& frame : violation.call_stack) addresses.push_back(&frame.address);
+  if (!violation.write) return addresses;
+  for (CallFrame& frame : violation.write->call_stack) addresses.push_back(&frame.address);
+  return addresses;
+}
+
+// A code address has only a file name. Returns the violation for each further file of such a name.
+std::vector<Violation> list_alias_violations(Violation violation, const BuildImages& images) {
+  std::set<std::string> modules;
+  for (const CodeAddress* const address : list_code_addresses(violation))
+    modules.insert(address->module);
+  std::vector<Violation> violations;
+  for (const std::string& module : modules) {
+    for (const std::string& alias : images.list_aliases(module)) {
+      for (CodeAddress* const address : list_code_addresses(violations.emplace_back(violation))) {
+        if (address->module == module) address->module = alias;
+      }
+    }
+  }
+  return violations;
+}
+
+}  // namespace
+
+Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
+                                                const std::shared_ptr<BuildImages>& images,
+                                                const TrialSetup& setup) {
+  TOCSIN_ASSIGN_OR_RETURN(filter, derive_in_named_modules(violation, images, setup));
+  if (!filter.checks.empty()) return filter;
+  for (const Violation& candidate : list_alias_violations(violation, *images)) {
+    TOCSIN_ASSIGN_OR_RETURN(alias_filter, derive_in_named_modules(candidate, images, setup));
+    // An alias holds for one build only. A check applies to each file of the name that has its
+    // code.
+    for (ExecutionCheck& check : alias_filter.checks)
+      check.location.module = images->remove_alias(check.location.module);
+    if (!alias_filter.checks.empty()) return alias_filter;
+  }
+  return filter;
 }
 
 }  // namespace tocsin

@@ -240,12 +240,13 @@ class Enforcer final : public ExecutionFilterEnforcer {
 
   // The task is about to run the file that /proc/TASK/link_name leads to.
   void observe_module(int task_id, Task& task, std::string_view link_name) const {
-    const std::string module = get_module_name({.path = read_task_link(task_id, link_name)});
+    const std::string module =
+        get_module_name({.path = plans_.images->add_alias(read_task_link(task_id, link_name))});
     const auto has_module = [&](const auto& plan) { return plan->get_module() == module; };
     task.is_loading_module |=
         (module == kLibcModule && task.space->patches.get_runtime_address() != 0) ||
         std::ranges::any_of(plans_.functions, has_module);
-    if (!checked_modules_.contains(module)) return;
+    if (!checked_modules_.contains(plans_.images->remove_alias(module))) return;
     auto file = open_regular_file(fmt::format("/proc/{}/{}", task_id, link_name));
     if (!file) return;
     ModuleVersion version{module, std::make_shared<const FileDescriptor>(std::move(*file))};

@@ -14,26 +14,42 @@ constexpr std::size_t kMaxFunctionCount = 1024;
 using FunctionKey = std::pair<std::string, std::uint64_t>;
 using ChecksByFunction = std::map<FunctionKey, std::vector<BugCheck>>;
 
+// Returns the check for each file that has its module's name and its code.
+std::vector<ExecutionCheck> list_check_copies(BuildImages& images, const ExecutionFilter& filter,
+                                              ExecutionCheck check) {
+  std::vector<std::string> modules = images.list_aliases(check.location.module);
+  modules.insert(modules.begin(), check.location.module);
+  std::vector<ExecutionCheck> copies;
+  for (const std::string& module : modules) {
+    check.location.module = module;
+    if (const auto copy = relocate_check(images, filter, check)) copies.push_back(*copy);
+  }
+  return copies;
+}
+
 Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPlans& plans,
                     ChecksByFunction& checks_by_function) {
   const bool has_persistent_code =
       std::ranges::count(filter.checks, CheckKind::CodeOverwrite, &ExecutionCheck::kind) != 0;
   bool has_writer = false;
   for (const ExecutionCheck& original : filter.checks) {
-    const auto relocated = relocate_check(*plans.images, filter, original);
-    if (!relocated) return make_error("{}{}", kMissingCodeFailure, to_string(original.location));
-    const ExecutionCheck& check = *relocated;
-    const auto& [module, offset] = check.location;
-    const ModuleImage& image = *plans.images->find_module(module);
-    if (check.kind == CheckKind::CriticalCall) {
-      plans.critical_calls[bug_id].push_back(
-          {module, image.get_frame_table().find_function(offset).first});
+    const std::vector<ExecutionCheck> copies = list_check_copies(*plans.images, filter, original);
+    if (copies.empty())
+      return make_error("{}{}", kMissingCodeFailure, to_string(original.location));
+    if (original.kind == CheckKind::CriticalCall) {
+      const auto& [module, offset] = copies.front().location;
+      const FrameTable& frames = plans.images->find_module(module)->get_frame_table();
+      plans.critical_calls[bug_id].push_back({module, frames.find_function(offset).first});
       continue;
     }
     const bool is_writer =
-        check.kind >= CheckKind::StackCopies && check.kind <= CheckKind::HeapStores;
-    checks_by_function[{module, find_function_entry(image, offset)}].push_back(
-        {bug_id, check, is_writer && !std::exchange(has_writer, true), has_persistent_code});
+        original.kind >= CheckKind::StackCopies && original.kind <= CheckKind::HeapStores;
+    const bool is_outermost_writer = is_writer && !std::exchange(has_writer, true);
+    for (const ExecutionCheck& check : copies) {
+      const auto& [module, offset] = check.location;
+      checks_by_function[{module, find_function_entry(*plans.images->find_module(module), offset)}]
+          .push_back({bug_id, check, is_outermost_writer, has_persistent_code});
+    }
   }
   return {};
 }

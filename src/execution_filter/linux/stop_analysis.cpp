@@ -152,7 +152,10 @@ std::optional<CallVerdict> classify_exec_call(const FilterPlans& plans, int task
         find_function_start(*plans.images, modules.to_code_address(frame.address - 1)));
   }
   const auto is_on_stack = [&](const CodeAddress& function) {
-    return std::ranges::count(functions, function) != 0;
+    return std::ranges::any_of(functions, [&](const CodeAddress& frame) {
+      return frame.offset == function.offset && plans.images->remove_alias(frame.module) ==
+                                                    plans.images->remove_alias(function.module);
+    });
   };
   for (const auto& [bug_id, required_functions] : plans.critical_calls) {
     if (!std::ranges::all_of(required_functions, is_on_stack)) continue;

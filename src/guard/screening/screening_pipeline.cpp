@@ -85,6 +85,7 @@ void ScreeningPipeline::handle_new_filter() {
   set_policy({.has_live_hit = skip_policy_.protection.has_live_hit});
   ++context_.screening_generation;
   permitted_exec_signatures_.clear();
+  harmless_program_count_ = 0;
 }
 
 void ScreeningPipeline::handle_filter_removal() {
@@ -95,6 +96,7 @@ void ScreeningPipeline::handle_filter_removal() {
 void ScreeningPipeline::restart_screeners() {
   ++context_.screening_generation;
   permitted_exec_signatures_.clear();
+  harmless_program_count_ = 0;
   for (ScreenerPool* pool : {&shared_pool_, &isolation_pool_, &confirmation_pool_})
     pool->stop_screeners();
   if (!agent_.is_open()) classifications_.abandon_outstanding_requests();

@@ -159,6 +159,7 @@ class ScreeningPipeline {
   void shed_probable_exploits(std::vector<ScreeningJob*> jobs, TimePoint current_time);
 
   // screening_stages.cpp: what follows each run.
+  [[nodiscard]] bool must_classify_programs(const ScreeningJob& job) const;
   [[nodiscard]] bool has_failed(const ScreeningJob& job, const RunResult& result) const;
   void handle_result(ScreeningJob& job, const RunResult& result);
   void handle_isolated_failure(ScreeningJob& job, const RunResult& result);
@@ -232,6 +233,7 @@ class ScreeningPipeline {
   // Until then, reused replicas are no evidence, because a fresh one has refuted a hit.
   TimePoint refutation_expiry_time_;
   std::set<Bytes> permitted_exec_signatures_;
+  std::size_t harmless_program_count_ = 0;  // Classifications of new programs without a violation.
   TokenBucket<16, 200> confirmation_budget_;     // While the CPU is congested.
   TokenBucket<256, 200> classification_budget_;  // For input that has not failed.
   TokenBucket<8, 20> sample_budget_;             // For input that exceeds_waiting_risk on arrival.

@@ -12,16 +12,25 @@ constexpr std::size_t kMaxRetryCount = 16;
 constexpr std::size_t kMaxDiscardedRunCount = 3;
 constexpr Duration kRefutationExpiry = std::chrono::minutes(10);
 constexpr std::size_t kMaxPermittedSignatureCount = 4096;
+constexpr std::size_t kMaxHarmlessProgramCount = 256;
 // Each can hold one of the service's workers, and with none free no reply shows the delay.
 constexpr std::size_t kMaxQueuedConfirmationCount = 24;
 constexpr std::size_t kMaxOptionalClassificationCount = 8;
 
 }  // namespace
 
-// An execution filter knows which calls are violations. Without one, only the agent does.
+// Without an execution filter, only the agent knows which calls are violations.
+bool ScreeningPipeline::must_classify_programs(const ScreeningJob& job) const {
+  return job.input.is_cut_off || !skip_policy_.protection.is_checked;
+}
+
+// A critical-call check judges only the proven callers, and accepts each program that the service
+// names. So the agent sees new programs too, unless the service keeps running further ones.
 bool ScreeningPipeline::has_failed(const ScreeningJob& job, const RunResult& result) const {
   if (result.outcome() != screening_wire::CLEAN) return true;
-  return (job.input.is_cut_off || !skip_policy_.protection.is_checked) &&
+  const bool may_classify =
+      context_.filters.has_critical_call() && harmless_program_count_ < kMaxHarmlessProgramCount;
+  return (must_classify_programs(job) || may_classify) &&
          !std::ranges::all_of(result.exec_signatures(), [this](const Bytes& signature) {
            return permitted_exec_signatures_.contains(signature);
          });
@@ -322,8 +331,10 @@ bool ScreeningPipeline::should_shed_failure(const ScreeningJob& job) {
 void ScreeningPipeline::handle_classification(ScreeningJob& job, const ScreeningVerdict& verdict) {
   if (verdict.outcome == ScreeningOutcome::Inconclusive) {
     if (job.has_complete_run && !job.has_failed_alone && !job.has_inexact_failure &&
-        job.exec_signatures.empty())
+        (job.exec_signatures.empty() || !must_classify_programs(job))) {
+      harmless_program_count_ += !job.exec_signatures.empty();
       return finish_job(job, ScreeningAction::Pass);
+    }
     ++context_.counters.inconclusive_count;
     if (++job.retry_count > kMaxRetryCount) return shed_job(job, ShedCause::Inconclusive);
     return enter_stage(job, job.stage, job.scope);
@@ -339,6 +350,8 @@ void ScreeningPipeline::handle_classification(ScreeningJob& job, const Screening
     return finish_job(job, ScreeningAction::Split);
   if (verdict.outcome == ScreeningOutcome::EndedEarly && job.discards_history)
     return finish_job(job, ScreeningAction::Retry);
+  harmless_program_count_ += !std::ranges::includes(
+      permitted_exec_signatures_, std::set(job.exec_signatures.begin(), job.exec_signatures.end()));
   if (verdict.outcome == ScreeningOutcome::Pass) {
     if (permitted_exec_signatures_.size() > kMaxPermittedSignatureCount)
       permitted_exec_signatures_.clear();

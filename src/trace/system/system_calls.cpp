@@ -1,7 +1,9 @@
 #include "trace/system/system_calls.h"
 
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/random.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -20,6 +22,44 @@ std::uint64_t get_buffer_size(const BufferArgument& buffer, const SystemCall& ca
   const bool is_result = buffer.count_index == BufferArgument::kResult;
   return buffer.header_size +
          buffer.element_size * (is_result ? result : call.arguments[buffer.count_index]);
+}
+
+// Requests of terminals and sockets are older than the encoding of a size.
+std::uint64_t get_ioctl_input_size(std::uint32_t request) {
+  constexpr std::uint64_t kMaxLegacyBytes = 64;
+  switch (request) {
+    case FIONREAD:
+    case FIOCLEX:
+    case FIONCLEX:
+    case TCGETS:
+    case TIOCGWINSZ:
+    case TIOCOUTQ:
+      return 0;
+    case FIONBIO:
+    case FIOASYNC:
+      return sizeof(int);
+    default:
+      if (_IOC_DIR(request) == _IOC_NONE) return kMaxLegacyBytes;
+      return (_IOC_DIR(request) & _IOC_WRITE) != 0 ? _IOC_SIZE(request) : 0;
+  }
+}
+
+// Returns the address and size of each input that no SystemCallSignature can describe.
+std::vector<std::pair<std::uint64_t, std::uint64_t>> list_nested_inputs(AddressSpace& memory,
+                                                                        const SystemCall& call) {
+  if (call.number == SYS_ioctl)
+    return {{call.arguments[2], get_ioctl_input_size(call.arguments[1])}};
+  std::uint64_t count = call.number == SYS_sendmsg ? 1 : 0;
+  if (call.number == SYS_sendmmsg) count = std::min<std::uint32_t>(call.arguments[2], IOV_MAX);
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> inputs;
+  for (std::uint64_t header = call.arguments[1]; count-- > 0; header += sizeof(mmsghdr)) {
+    const auto load_field = [&](std::size_t offset) { return memory.load_word(header + offset); };
+    inputs.emplace_back(load_field(offsetof(msghdr, msg_name)),
+                        static_cast<socklen_t>(load_field(offsetof(msghdr, msg_namelen))));
+    inputs.emplace_back(load_field(offsetof(msghdr, msg_control)),
+                        load_field(offsetof(msghdr, msg_controllen)));
+  }
+  return inputs;
 }
 
 // glibc's malloc draws a key with which free detects double frees. Comparisons with it have the
@@ -113,6 +153,10 @@ SystemCall SystemCalls::prepare_call(Task& task) {
       const std::uint64_t size = std::min(get_buffer_size(buffer, call, 0), kPageSize);
       state_.pin_input_values(state_.load_bytes(memory, address, size));
     }
+  }
+  for (const auto& [address, size] : list_nested_inputs(memory, call)) {
+    if (address != 0)
+      state_.pin_input_values(state_.load_bytes(memory, address, std::min(size, kPageSize)));
   }
   if (call.number == SYS_execve || call.number == SYS_execveat) record_exec(task, call);
   descriptors_.remove_closed_entries(call);

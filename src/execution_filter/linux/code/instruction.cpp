@@ -101,6 +101,30 @@ void describe_indirect_target(const ZydisDecodedOperand& operand, Instruction& i
   instruction.indirect_target = target;
 }
 
+void describe_sum(ZydisMnemonic mnemonic, const ZydisDecodedOperand& source,
+                  Instruction& instruction) {
+  const bool is_memory = source.type == ZYDIS_OPERAND_TYPE_MEMORY;
+  if (mnemonic == ZYDIS_MNEMONIC_MOV && source.type == ZYDIS_OPERAND_TYPE_REGISTER) {
+    instruction.addend = convert_register(source.reg.value);
+  } else if (mnemonic == ZYDIS_MNEMONIC_LEA) {
+    const runtime::Operand address = convert_address(source.mem);
+    instruction.addend = address.base;
+    if (address.index != runtime::kNoRegister)
+      instruction.summand = {.index = address.index, .scale = address.scale};
+  } else if (mnemonic == ZYDIS_MNEMONIC_ADD && !(is_memory && is_thread_local(source.mem))) {
+    instruction.addend = instruction.assigned_register;
+    if (source.type == ZYDIS_OPERAND_TYPE_REGISTER)
+      instruction.summand = {.base = convert_register(source.reg.value)};
+    if (is_memory) {
+      instruction.summand = convert_address(source.mem);
+      instruction.summand->is_indirect = true;
+      if (instruction.relative_reference)
+        instruction.summand->displacement =
+            static_cast<std::int64_t>(*instruction.relative_reference);
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<Instruction> decode_instruction(ByteView code, std::uint64_t offset) {
@@ -129,6 +153,8 @@ std::optional<Instruction> decode_instruction(ByteView code, std::uint64_t offse
             convert_register(static_cast<ZydisRegister>(instruction.written_register));
     }
   }
+  if (instruction.assigned_register != runtime::kNoRegister && decoded.operand_width == 64)
+    describe_sum(decoded.mnemonic, operands[1], instruction);
   const auto& immediate = decoded.raw.imm[0];
   if (immediate.is_relative) {
     instruction.direct_target = instruction.get_end() + immediate.value.s;

@@ -39,6 +39,10 @@ struct Instruction {
   runtime::Register assigned_register =
       runtime::kNoRegister;              // written_register, if it is general.
   std::optional<runtime::Operand> load;  // The address that it reads.
+  // A 64-bit mov, add or lea that sets assigned_register to `addend` plus `summand`, and perhaps a
+  // constant. `summand` is absent from a copy.
+  runtime::Register addend = runtime::kNoRegister;
+  std::optional<runtime::Operand> summand;
 
   [[nodiscard]] std::uint64_t get_end() const { return offset + bytes.size(); }
   [[nodiscard]] bool falls_through() const {

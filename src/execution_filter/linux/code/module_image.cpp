@@ -295,13 +295,43 @@ BuildImages::BuildImages(const ReplicaSpec& build)
     if (!variable.starts_with("SHELL=") && !variable.starts_with("_=")) texts_.push_back(variable);
   }
   for (const auto& [path, file] : build.files) {
-    if (file.descriptor) descriptors_.emplace(get_module_name({.path = path}), file.descriptor);
+    if (file.descriptor) add_module(path, file.descriptor);
     if (file.role == FileRole::Seed && file.content.find('\0') == Bytes::npos)
       seed_texts_.push_back(file.content);
     if (file.role != FileRole::Configuration) continue;
     texts_.push_back(path);
     if (!file.content.starts_with(ELFMAG)) texts_.push_back(file.content);
   }
+}
+
+void BuildImages::add_module(const std::string& path,
+                             const std::shared_ptr<const FileDescriptor>& file) {
+  const std::string name = get_module_name({.path = path});
+  if (descriptors_.emplace(name, file).second) return;
+  const std::string alias = fmt::format("{}#{}", name, list_aliases(name).size() + 2);
+  descriptors_.emplace(alias, file);
+  aliases_[path] = alias;
+}
+
+std::vector<std::string> BuildImages::list_aliases(const std::string& module) const {
+  std::vector<std::string> aliases;
+  for (const auto& [path, alias] : aliases_) {
+    if (get_module_name({.path = path}) == module) aliases.push_back(alias);
+  }
+  return aliases;
+}
+
+std::string BuildImages::remove_alias(const std::string& module) const {
+  for (const auto& [path, alias] : aliases_) {
+    if (alias == module) return get_module_name({.path = path});
+  }
+  return module;
+}
+
+std::string BuildImages::add_alias(std::string path) const {
+  const auto alias = aliases_.find(path);
+  if (alias == aliases_.end()) return path;
+  return Path(path).replace_filename(alias->second);
 }
 
 std::shared_ptr<BuildImages> BuildImages::replace_module(
@@ -328,8 +358,9 @@ const ModuleImage* BuildImages::find_module(const std::string& module) {
 
 ModuleMap BuildImages::read_modules(int task_id) {
   std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);
-  for (const auto& [module, inode] : replacement_inodes_) {
-    for (MemoryMapping& mapping : mappings) {
+  for (MemoryMapping& mapping : mappings) {
+    mapping.path = add_alias(std::move(mapping.path));
+    for (const auto& [module, inode] : replacement_inodes_) {
       if (mapping.inode != inode && get_module_name(mapping) == module) mapping.path += " (other)";
     }
   }

@@ -81,6 +81,12 @@ class BuildImages {
       const std::string& module, std::shared_ptr<const FileDescriptor> file) const;
   [[nodiscard]] const ModuleFiles& get_module_files() const { return descriptors_; }
 
+  // Of several files with one name, the first by path has that name, and the others are "NAME#2"
+  // etc.
+  [[nodiscard]] std::vector<std::string> list_aliases(const std::string& module) const;
+  [[nodiscard]] std::string remove_alias(const std::string& module) const;
+  [[nodiscard]] std::string add_alias(std::string path) const;  // Replaces the file name.
+
   // `module` is a file name, as in CodeAddress. Returns null if the build has no such ELF file.
   [[nodiscard]] const ModuleImage* find_module(const std::string& module);
   [[nodiscard]] std::optional<CodeAddress> find_export(std::string_view name);
@@ -93,7 +99,10 @@ class BuildImages {
   [[nodiscard]] const std::vector<Bytes>& get_unlisted_paths() const { return unlisted_paths_; }
 
  private:
+  void add_module(const std::string& path, const std::shared_ptr<const FileDescriptor>& file);
+
   ModuleFiles descriptors_;
+  std::map<std::string, std::string> aliases_;  // By path.
   std::map<std::string, std::shared_ptr<const ModuleImage>> images_;
   std::map<std::string, std::uint64_t> replacement_inodes_;  // By module.
   std::map<std::string, FileMetadata> metadata_;  // Of descriptors_, once it has been needed.

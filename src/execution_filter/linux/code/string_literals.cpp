@@ -37,7 +37,14 @@ std::vector<string_view> list_function_literals(const ModuleImage& image, std::u
       reference = address - link_address;
     }
     if (reference && image.get_code(*reference, 1).empty()) {
-      append_string_literals(image.get_bytes(*reference, kMaxLiteralBytes), literals);
+      // Only a load can take a part of a terminated string. Its address stands for all of it.
+      const ByteView bytes = image.get_bytes(*reference, kMaxLiteralBytes);
+      const string_view text = get_text_prefix(bytes);
+      if (instruction.load || !bytes.substr(text.size()).starts_with('\0')) {
+        append_string_literals(bytes, literals);
+      } else {
+        append_format_literals(text, literals);
+      }
     }
     // One character is usually a number or an operand of a comparison, unless it is stored.
     const string_view text = get_text_prefix(instruction.immediate);

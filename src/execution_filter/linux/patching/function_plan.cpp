@@ -1,6 +1,7 @@
 #include "execution_filter/linux/patching/function_plan.h"
 
 #include <algorithm>
+#include <span>
 
 #include "execution_filter/linux/code/library_copies.h"
 #include "execution_filter/linux/patching/patch_windows.h"
@@ -42,6 +43,23 @@ bool is_data_store(const ModuleImage& image, const CodeFragment& fragment, Posit
     if (position->immediate.size() >= 4 || position->relative_reference) break;
   }
   return false;
+}
+
+// Returns the addition of two variables from which the call at `index` gets `destination`, or null.
+const Instruction* find_pointer_addition(const CodeFragment& code, std::size_t index,
+                                         runtime::Register destination) {
+  while (const Instruction* const assignment = find_last_assignment(code, index, destination)) {
+    const auto following = std::span(code).first(index).subspan(assignment - code.data());
+    const bool is_preserved = std::ranges::count(runtime::kCalleeSavedRegisters, destination) != 0;
+    if (assignment->addend == runtime::kNoRegister ||
+        (!is_preserved &&
+         std::ranges::count(following, ControlFlow::Call, &Instruction::flow) != 0))
+      break;
+    if (assignment->summand) return assignment;
+    index = assignment - code.data();
+    destination = assignment->addend;
+  }
+  return nullptr;
 }
 
 class HookSelector {
@@ -205,6 +223,28 @@ class HookSelector {
     add_step(*position, is_heap ? runtime::kLimitToAllocation : runtime::kLimitToFrame).write =
         *write;
     if (is_heap) add_step(fragments_.front().front(), runtime::kEnterWriter);
+    const bool is_copy = write->is_call || write->length == runtime::WriteLength::Counted;
+    if (is_heap && is_copy && position->offset == current_->check.location.offset)
+      add_base_pointer(fragment, position, *write);
+  }
+
+  // A client may also choose where the proven copy starts.
+  void add_base_pointer(const CodeFragment& fragment, Position call,
+                        const runtime::WriteRule& write) {
+    const Instruction* const addition =
+        find_pointer_addition(fragment, call - fragment.begin(), write.destination.base);
+    if (addition == nullptr || write.destination_kind != runtime::DestinationKind::Buffer) return;
+    // Another path to the call may bring another pointer.
+    const auto joins_path = [&](const Instruction& jump) {
+      return jump.direct_target > addition->offset && jump.direct_target <= call->offset;
+    };
+    for (const CodeFragment& part : fragments_) {
+      if (std::ranges::any_of(part, joins_path)) return;
+    }
+    runtime::Hook& hook = add_step(*addition, runtime::kRecordBase);
+    hook.addend = addition->addend;
+    hook.target = *addition->summand;
+    add_step(*call, runtime::kLimitToAllocation).has_base = true;
   }
 
   void add_code_write(const CodeFragment& fragment, Position position) {

@@ -65,6 +65,14 @@ class DataFileReader {
     }
   }
 
+  [[nodiscard]] bool may_be_uploaded(const Path& name) const {
+    const Path path = root_ + (directories_.front() / name).native();
+    struct stat status {};
+    return stat(path.c_str(), &status) == 0 &&
+           (may_hold_input(path.c_str(), status) ||
+            (read_file_metadata(path.parent_path()).mode & S_IWOTH) != 0);
+  }
+
   [[nodiscard]] std::vector<Bytes> take_texts() { return std::move(texts_); }
 
  private:
@@ -133,6 +141,10 @@ std::vector<Bytes> read_data_files(int task_id, std::span<const ByteView> consta
     }
   }
   return reader.take_texts();
+}
+
+bool may_be_uploaded(int task_id, std::string_view path, std::int64_t first_alert_unix_ms) {
+  return DataFileReader(task_id, first_alert_unix_ms).may_be_uploaded(path);
 }
 
 }  // namespace tocsin

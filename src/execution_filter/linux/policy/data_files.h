@@ -19,4 +19,9 @@ namespace tocsin {
                                                  std::span<const Bytes> configuration,
                                                  std::int64_t first_alert_unix_ms);
 
+// Whether the file exists, and either every user can write its directory or it would not count as
+// a data file for being writable and new.
+[[nodiscard]] bool may_be_uploaded(int task_id, std::string_view path,
+                                   std::int64_t first_alert_unix_ms);
+
 }  // namespace tocsin

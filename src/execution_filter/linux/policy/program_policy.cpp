@@ -26,6 +26,10 @@ bool has_client_chosen_program(int task_id, const ObservedExec& call,
   ServiceConstants constants{
       .list_literals =
           [&](std::string_view script) { return list_string_literals(images, callers, script); },
+      .may_be_uploaded =
+          [&](std::string_view path) {
+            return may_be_uploaded(task_id, path, plans.first_alert_unix_ms);
+          },
       .working_directory = read_task_link(task_id, "cwd")};
   std::set<const ModuleImage*> modules;
   for (const CodeAddress& caller : callers) modules.insert(images.find_module(caller.module));

@@ -70,8 +70,10 @@ bool run_steps(Context& context, const Hook& hook, ThreadRecord& thread) {
   if (steps & kEndSkipping) thread.skip_end = 0;
   if (steps & kVerifyFrame) verify_frame(context, hook, thread);
   if (steps & kFailFrame) call_tracer(Request::ReportHit, hook, kVerifyFrame);
+  if (steps & kRecordBase) record_base(context, hook, thread);
   if (steps & kSaveStack) save_stack(context, hook);
   bool is_skipped = (steps & kWriteSteps) && check_write(context, hook, thread);
+  if (hook.has_base) thread.base_pointer = 0;
   if ((steps & (kVerifyTarget | kVerifyCode)) && check_target(context, hook)) {
     context.registers[kRax] = 0;
     is_skipped = true;

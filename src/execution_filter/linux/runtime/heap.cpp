@@ -81,6 +81,26 @@ Region get_region(const Hook& hook, std::uint64_t address) {
   return region.end != 0 ? region : load_region(hook, address);
 }
 
+void record_base(const Context& context, const Hook& hook, ThreadRecord& thread) {
+  const auto first = static_cast<std::int64_t>(context.registers[hook.addend]);
+  const auto second = static_cast<std::int64_t>(evaluate_operand(context, hook.target));
+  thread.base_pointer = first > second ? first : second;
+}
+
+// Only what malloc has returned counts: a compiler may bias any other pointer out of its object.
+bool leaves_allocation(const Hook& hook, std::uint64_t pointer, std::uint64_t address) {
+  if (pointer == 0 || pointer % kChunkAlignment != 0) return false;
+  const Region heap = get_region(hook, pointer);
+  const std::uint64_t size_word = pointer - kWordBytes;
+  if (heap.first_size_word == 0 || size_word < heap.first_size_word) return false;
+  const std::uint64_t size = read_chunk_size(size_word);
+  if (size == 0 || size % kChunkAlignment != 0 || size > heap.end + kWordBytes - size_word ||
+      (pointer <= address && address <= size_word + size))
+    return false;
+  return walk_from_anchor(heap, pointer) == size_word &&
+         walk_chunks(heap, heap.first_size_word, pointer) == size_word;
+}
+
 std::uint64_t find_allocation_limit(const Hook& hook, ThreadRecord& thread, std::uint64_t begin,
                                     std::uint64_t end) {
   if (end - begin <= kMaxUnclassifiedBytes && !may_contain_size_word(begin, end)) return kNoLimit;

@@ -42,6 +42,7 @@ enum Step : std::uint32_t {
   kVerifyTarget = 1U << 14,
   kVerifyCode = 1U << 15,
   kReleaseFrame = 1U << 16,
+  kRecordBase = 1U << 17,  // The instruction adds an offset to the pointer for a checked copy.
 };
 
 // base + index * scale + displacement, or the word at that address.
@@ -103,6 +104,8 @@ struct Hook {
   FrameRule frame;                       // Known only in a function that has a Frame check.
   WriteRule write;
   Operand target;
+  Register addend = kNoRegister;  // kRecordBase: the instruction adds it and `target`.
+  bool has_base = false;          // A kRecordBase hook computes write.destination.
 };
 
 // The stack that a trampoline and enter_runtime build. At a trap, r15 points to it.
@@ -162,6 +165,7 @@ struct ActiveFrame {
 struct alignas(128) ThreadRecord {
   ActiveFrame frame;  // The last one that made a call.
   std::uint64_t allocation_begin, allocation_end, allocation_header;
+  std::uint64_t base_pointer;          // From kRecordBase, until the copy.
   std::uint64_t skip_begin, skip_end;  // What has been skipped of an overflow.
   std::uint64_t skip_generation;       // They are void unless this equals State::skip_generation.
   // A call with WriteLength::Input that may overflow.

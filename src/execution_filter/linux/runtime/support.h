@@ -82,6 +82,9 @@ std::uint64_t find_frame_limit(const ActiveFrame& frame, std::uint64_t begin, st
 // heap.cpp
 std::uint64_t find_allocation_limit(const Hook& hook, ThreadRecord& thread, std::uint64_t begin,
                                     std::uint64_t end);
+void record_base(const Context& context, const Hook& hook, ThreadRecord& thread);
+// Whether `pointer` starts an allocation, and `address` is not inside it.
+bool leaves_allocation(const Hook& hook, std::uint64_t pointer, std::uint64_t address);
 // Returns the mapping or heap that contains `address`, or zeros.
 Region get_region(const Hook& hook, std::uint64_t address);
 

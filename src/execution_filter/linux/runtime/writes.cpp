@@ -131,7 +131,10 @@ Overflow find_overflow(const Context& context, const Hook& hook, ThreadRecord& t
     }
   }
   if ((hook.steps & kLimitToAllocation) == 0) return {};
-  return {find_allocation_limit(hook, thread, begin, end), &hook, kLimitToAllocation};
+  // A write that starts in another allocation, or in none, has no valid byte.
+  const bool is_displaced = hook.has_base && leaves_allocation(hook, thread.base_pointer, begin);
+  return {is_displaced ? begin : find_allocation_limit(hook, thread, begin, end), &hook,
+          kLimitToAllocation};
 }
 
 // The length of input is unknown until it arrives. One element past the limit shows an overflow,

@@ -1,5 +1,9 @@
 #include "serial_main.h"
 
+#ifdef INDEX_PATH
+__attribute__((constructor)) static void open_index(void) { open(INDEX_PATH, O_RDONLY); }
+#endif
+
 NOINLINE static void handle_request(int connection, const char* line, int length) {
   int status;
   if (fork() == 0) {

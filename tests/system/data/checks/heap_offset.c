@@ -13,10 +13,17 @@ __attribute__((constructor)) static void create_upload(void) {
   upload = malloc(sizeof *upload);
   upload->report = report_progress;
 }
+__attribute__((noipa)) static void copy_fragment(char* destination, const char* text, int length) {
+  memcpy(destination, text, length);
+  __asm__ volatile("" : : : "memory");
+}
+#ifndef COPY
+#define COPY memcpy
+#endif
 /* A request is a four-digit offset, a space and a fragment. */
 NOINLINE static void handle_request(int connection, const char* line, int length) {
   if (length < 5) return;
-  memcpy(content + atoi(line), line + 5, length - 5); /* Planted bug: no range check. */
+  COPY(content + atoi(line), line + 5, length - 5); /* Planted bug: no range check. */
   free(scratch);
   scratch = malloc(2000);
   upload->report(connection);

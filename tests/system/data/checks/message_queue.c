@@ -1,3 +1,6 @@
+#include <mqueue.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
 #include <sys/msg.h>
 
 #include "serial_main.h"
@@ -5,7 +8,46 @@ struct Job {
   long priority;
   char type;
 };
-static char queue_job_type(char type) {
+#ifndef PASS_TYPE
+#define PASS_TYPE pass_through_system_v_queue
+#endif
+static char pass_through_posix_queue(char type) {
+  struct mq_attr attributes = {.mq_maxmsg = 1, .mq_msgsize = 1};
+  char received = 0;
+  mqd_t queue = mq_open("/tocsin-test-jobs", O_RDWR | O_CREAT, 0600, &attributes);
+  mq_unlink("/tocsin-test-jobs");
+  mq_send(queue, &type, 1, 0);
+  mq_receive(queue, &received, 1, NULL);
+  mq_close(queue);
+  return received;
+}
+/* The type is the TTL of a datagram that the socket sends to itself. */
+static char pass_through_control_message(char type) {
+  struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t length = sizeof address;
+  int descriptor = socket(AF_INET, SOCK_DGRAM, 0), enabled = 1;
+  bind(descriptor, (struct sockaddr*)&address, length);
+  getsockname(descriptor, (struct sockaddr*)&address, &length);
+  setsockopt(descriptor, IPPROTO_IP, IP_RECVTTL, &enabled, sizeof enabled);
+  struct {
+    struct cmsghdr header;
+    int value;
+  } control = {{CMSG_LEN(sizeof(int)), IPPROTO_IP, IP_TTL}, type}, received = {};
+  struct msghdr message = {&address, length, NULL, 0, &control, sizeof control};
+  struct msghdr reply = {.msg_control = &received, .msg_controllen = sizeof received};
+  if (sendmsg(descriptor, &message, 0) == 0) recvmsg(descriptor, &reply, 0);
+  close(descriptor);
+  return received.value;
+}
+/* Only the type 'N' gives the name of an interface. */
+static char pass_through_ioctl(char type) {
+  struct ifreq request = {.ifr_name = {type ^ 'N' ^ 'l', 'o'}};
+  int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
+  int result = ioctl(descriptor, SIOCGIFINDEX, &request);
+  close(descriptor);
+  return result == 0 ? 'N' : 'L';
+}
+static char pass_through_system_v_queue(char type) {
   struct Job sent = {1, type}, received = {0};
   int queue = msgget(IPC_PRIVATE, 0600);
   msgsnd(queue, &sent, 1, 0);
@@ -22,7 +64,7 @@ NOINLINE static int store_label(const char* text, int length) {
 NOINLINE static void handle_request(int connection, const char* line, int length) {
   static char note[8192];
   if (length == 0) return;
-  if (queue_job_type(line[0]) == 'N')
+  if (PASS_TYPE(line[0]) == 'N')
     dprintf(connection, "NOTE %zu\n", strlen(strcpy(note, line + 1)));
   else
     dprintf(connection, "LABEL %d\n", store_label(line + 1, length - 1));

@@ -1,0 +1,66 @@
+"""Open bugs of execution filters. Each test fails on its last assertion."""
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.execution_filters import wait_for_service
+from tests.system.test_check_accuracy import (
+    compile_toy,
+    get_backend_port,
+    raise_alert,
+    run_session,
+    send_trigger,
+    start_toy,
+)
+
+__all__ = ["start_toy"]
+
+pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+
+
+def test_program_from_a_binary_file_still_runs(start_toy, tmp_path):
+    record_path = tmp_path / "record.db"
+    record_path.write_bytes(b"basename\0\1\2")
+    environment = [f"TOY_FILE={record_path}"]
+    host = start_toy("check_gaps.c", "-DHANDLER=run_recorded_program", environment=environment)
+    raise_alert(host, b"box; inertmissingtool")
+    assert run_session(get_backend_port(host), b"box") == [b"OK 0"]
+
+
+def test_overflow_within_the_locals_is_stopped(start_toy):
+    host = start_toy("check_gaps.c", "-DHANDLER=copy_to_local")
+    raise_alert(host, b"A" * 100)
+    assert send_trigger(host, b"B" * 33) != [b"OK 1"]
+
+
+def test_heap_offset_that_a_caller_adds_is_checked(start_toy):
+    host = start_toy("heap_offset.c", "-DCOPY=copy_fragment")
+    raise_alert(host, b"0000 " + b"A" * 64)
+    assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
+
+
+def test_check_keeps_the_handler_of_a_blocked_sigtrap(start_toy):
+    host = start_toy("check_gaps.c", "-DHANDLER=copy_with_blocked_signals")
+    raise_alert(host, b"A" * 200)
+    assert wait_until(lambda: run_session(get_backend_port(host), b"b" * 90)) == [b"OK 1"]
+
+
+def test_request_through_a_posix_message_queue_passes_screening(start_toy):
+    host = start_toy("message_queue.c", "-DPASS_TYPE=pass_through_posix_queue")
+    raise_alert(host, b"L" + b"A" * 100)
+    assert run_session(host.port, b"N" + b"n" * 200) == [b"NOTE 200"]
+
+
+def test_library_with_a_random_name_is_checked(start_toy, tmp_path):
+    library_path = str(compile_toy("plugin.c", tmp_path, "-shared -fPIC"))
+    (tmp_path / "service").mkdir()
+    host = start_toy(
+        "check_gaps.c",
+        "-DHANDLER=call_extracted_library",
+        environment=[f"TOY_LIBRARY={library_path}"],
+        replica={"files": [library_path]},
+        working_directory=str(tmp_path / "service"),
+    )
+    send_trigger(host, b"A" * 96)
+    host.wait_for_filter_count(1)
+    assert wait_for_service(host)["covered_filter_count"] == 1
