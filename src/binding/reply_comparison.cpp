@@ -158,6 +158,15 @@ std::vector<ValuePair> find_final_binary_values(ByteView live, ByteView replica)
   const std::size_t replica_offset = count_interim_bytes(replica, live);
   std::vector<ValuePair> values =
       find_binary_values(live.substr(live_offset), replica.substr(replica_offset));
+  // The header of an asynchronous reply has other fields, so zeros face a value that is no handle.
+  const auto starts_with_zeros = [](ByteView bytes) {
+    return bytes.substr(0, 4).find_first_not_of('\0') == ByteView::npos;
+  };
+  std::erase_if(values, [&](const ValuePair& value) {
+    return value.live.begin < live_offset + replica_offset &&
+           (starts_with_zeros(value.live.slice(live.substr(live_offset))) ||
+            starts_with_zeros(value.replica.slice(replica.substr(replica_offset))));
+  });
   for (ValuePair& value : values) {
     value.live = {value.live.begin + live_offset, value.live.end + live_offset};
     value.replica = {value.replica.begin + replica_offset, value.replica.end + replica_offset};

@@ -109,6 +109,17 @@ TEST(ReplyShape, ignores_an_interim_message_before_either_reply) {
   EXPECT_FALSE(have_same_shape(prompt, interim));
 }
 
+TEST(ReplyShape, takes_no_value_from_the_header_fields_of_an_asynchronous_reply) {
+  const Bytes start = "\0\0\0\x1c\xfe\1\2\3"s;
+  const Bytes asynchronous_fields = "\6\0\0\0\0\0\0\0\x91\x92\x93\x94"s;
+  const Bytes body = "\1\1\1\1\1\1\1\1\1\1\1\1"s;
+  const Bytes prompt = start + "\0\0\0\0\x85\x86\x87\x88\x81\x82\x83\x84"s + body;
+  const Bytes delayed =
+      "\0\0\0\x10\xfe\1\2\3"s + asynchronous_fields + start + asynchronous_fields + body;
+  EXPECT_TRUE(find_chosen_values(prompt, delayed).empty());
+  EXPECT_TRUE(find_chosen_values(delayed, prompt).empty());
+}
+
 TEST(ReplyShape, differs_when_the_result_differs) {
   EXPECT_TRUE(have_same_shape("HTTP/1.1 200 OK\r\n\r\n[1]", "HTTP/1.1 200 OK\r\n\r\n[]"));
   EXPECT_TRUE(have_same_shape(":120\r\n", ":1\r\n"));

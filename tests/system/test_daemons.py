@@ -129,8 +129,7 @@ def test_rpc_over_a_named_pipe_replays(package_path, tmp_path):
         host.run_shell(f"{ON_CLIENT} smbclient -N -L {SERVER_ADDRESS} | grep 'Printer Drivers'")
         result = replay_recent_sessions(host, "samba")
         assert "Printer Drivers" in result["reply"].replace(r"\x00", "")
-        if not result["passed"]:
-            pytest.xfail("see journal/bug-samba-rpc-replay.md: " + result["error"])
+        assert result["passed"], result["error"]
 
 
 def test_error_names_the_capabilities_that_a_unit_lacks(package_path, tmp_path):
