@@ -234,6 +234,23 @@ TEST_P(Lease, roster_that_replaces_every_witness_closes_no_gate) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
 }
 
+using RollingRestart = FleetFixture;
+
+TEST_P(RollingRestart, closes_no_other_host) {
+  constexpr HostIndex kBatchSize = 50;
+  start_fleet(make_sites({120, 40, 40}));
+  fleet_->run_for(6s);
+  for (HostIndex first = 0; first < fleet_->get_hosts().size(); first += kBatchSize) {
+    for (HostIndex host = first; host < first + kBatchSize; ++host) get_host(host).kill_agent();
+    fleet_->run_for(2s);
+    EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+    for (HostIndex host = first; host < first + kBatchSize; ++host) get_host(host).start_agent();
+    fleet_->run_for(10ms);
+    ASSERT_TRUE(wait_until_serving(10s));
+    EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+  }
+}
+
 TEST_P(Lease, hosts_that_a_roster_adds_count_once_they_have_given_a_quorum) {
   auto hosts = make_sites({50, 30, 20});
   const auto is_added = [](HostIndex host) { return host % 5 != 0; };
@@ -267,6 +284,7 @@ TEST_P(Lease, hosts_that_a_roster_adds_count_once_they_have_given_a_quorum) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Lease, list_seeds());
+INSTANTIATE_TEST_SUITE_P(Seed, RollingRestart, list_seeds(8));
 
 }  // namespace
 }  // namespace tocsin::sim

@@ -50,6 +50,26 @@ def replace_build_ids(store_path, services):
             )
 
 
+def install_old_store(host, services):
+    host.stop(signal.SIGTERM)
+    for path in host.data_directory.glob("store.db*"):
+        path.unlink()
+    store_path = shutil.copy(OLD_STORE_PATH, host.data_directory / "store.db")
+    replace_build_ids(store_path, services)
+    return store_path
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_new_host_gets_the_filter_ids_of_a_store_of_version_0_3_0(create_cluster):
+    upgraded_host, _ = cluster = create_cluster(2, freight.FREIGHT)
+    install_old_store(upgraded_host, upgraded_host.get_status()["services"])
+    upgraded_host.start()
+    for host in cluster:
+        host.wait_for_filter_count(2)
+    old_ids, new_ids = ({entry["id"] for entry in host.query("filter", "list")} for host in cluster)
+    assert new_ids == old_ids
+
+
 @pytest.mark.parametrize("is_same_build", [True, False])
 def test_store_of_version_0_3_0_opens_whole_and_gains_execution_filters(
     create_cluster, is_same_build
@@ -60,12 +80,8 @@ def test_store_of_version_0_3_0_opens_whole_and_gains_execution_filters(
         host.add_toy(TOYS[name], listen=f"127.0.0.1:{cluster.ports.reserve_ports()}")
     cluster.start()
     services = host.get_status()["services"]
-    host.stop(signal.SIGTERM)
-    for path in host.data_directory.glob("store.db*"):
-        path.unlink()
-    store_path = shutil.copy(OLD_STORE_PATH, host.data_directory / "store.db")
     other_builds = [{**service, "build_id": "ab" * 32} for service in services]
-    replace_build_ids(store_path, services if is_same_build else other_builds)
+    store_path = install_old_store(host, services if is_same_build else other_builds)
 
     with contextlib.closing(sqlite3.connect(store_path)) as database:
         old_ids = {row[0].hex() for row in database.execute("SELECT bug_id FROM filters")}

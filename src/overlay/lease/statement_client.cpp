@@ -11,12 +11,14 @@ constexpr Duration kMaxDemandInterval = 4s;
 constexpr Duration kMaxCallLateness = 40ms;
 constexpr Duration kLateDemandInterval = 450ms;
 constexpr std::int64_t kInvalidSignatureCost = kMaxWitnessCount;
+// Periodic rounds find a witness that returns later.
+constexpr Duration kMaxRestartDuration = 6s;
 
 }  // namespace
 
 void StatementClient::demand_statements() {
   state_.is_urgent = is_urgent();
-  if (!state_.is_urgent) {
+  if (!state_.is_urgent && !has_lost_witnesses()) {
     if (get_time() > demand_time_ + kMaxDemandInterval) demand_count_ = 0;
     return;
   }
@@ -97,8 +99,23 @@ bool StatementClient::is_urgent() const {
   return 8 * expiring_count > fresh_count || (lacks_margin && state_.has_just_opened());
 }
 
+// Restarted witnesses have new chains, and must count again before the next ones restart. That
+// calls for rounds, but not for the request rates of a low lease.
+bool StatementClient::has_lost_witnesses() const {
+  if (!context_.is_lease_open || std::ranges::any_of(state_.plans, &CellPlan::is_overloaded))
+    return false;
+  std::size_t fresh_count = 0;
+  std::size_t lost_count = 0;
+  for (const WitnessEntry& entry : state_.table.get_entries()) {
+    const Duration age = state_.table.get_age(entry);
+    if (age < kMaxRestartDuration) ++(age < kLeaseDuration ? fresh_count : lost_count);
+  }
+  return 8 * lost_count > fresh_count;
+}
+
 StatementDemand StatementClient::make_demand() const {
-  StatementDemand demand{make_nonce((get_time() - state_.clock_origin).count()), is_urgent()};
+  StatementDemand demand{make_nonce((get_time() - state_.clock_origin).count()),
+                         is_urgent() || has_lost_witnesses()};
   for (const WitnessEntry& entry : state_.table.get_entries()) {
     if (state_.table.needs_statement(entry) && demand.witness_tags.size() < UINT8_MAX) {
       demand.witness_tags.push_back(entry.get_tag());

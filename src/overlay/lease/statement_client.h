@@ -23,6 +23,7 @@ class StatementClient : public Role {
  private:
   void run() override { demand_statements(); }
   [[nodiscard]] bool is_urgent() const;
+  [[nodiscard]] bool has_lost_witnesses() const;
   [[nodiscard]] StatementDemand make_demand() const;
   [[nodiscard]] Nonce make_nonce(std::uint64_t time) const;
 
