@@ -12,9 +12,8 @@ the agent can give to the guard.
 
 In 0.4.0: No: a regression.
 
-Fix: The supervisor sets the same flag again if the build is unchanged.
+Fix: The supervisor sets the same flag again if the build is unchanged. Only the agent used to wake
+held clients, so the guard now polls the flag while a client waits for it.
 
-Test: `test_signal_that_reloads_nothing_needs_no_agent`.
-
-Open: a client that arrives while the flag is clear stays held, because nothing wakes it when the
-flag is set again. `test_client_that_arrives_with_such_a_signal_needs_no_agent` is expected to fail.
+Tests: `test_signal_that_reloads_nothing_needs_no_agent` and
+`test_client_that_arrives_with_such_a_signal_needs_no_agent`.

@@ -164,7 +164,7 @@ void ProtectedService::open_pending_backend() {
   const RunningService& service = *last_start_;
   catalog_.handle_filter_report();  // A supervisor of version 0.3.0 sends none.
   stop_reason_.clear();
-  context_.guard.set_backend(config_.name, service.backend, service.build_flag);
+  context_.guard.set_backend(config_.name, service.backend, service.build_flag, service.routes);
   catalog_.get_live_enforcement().set_backend_open(true);
   context_.events.write_event("service_started", {{"service", config_.name},
                                                   {"build_id", service.build_id.to_hex()},

@@ -1,6 +1,7 @@
 #include "agent/control_requests.h"
 #include "cli/agent_client.h"
 #include "cli/command_groups.h"
+#include "cli/file_arguments.h"
 #include "cli/text_output.h"
 #include "pcap/session_capture.h"
 
@@ -106,6 +107,7 @@ Result<> export_alert(const AlertOptions& options) {
       content, is_capture ? encode_capture(options, loaded) : encode_alert(loaded.alert));
   if (options.output_path.empty() || options.output_path == "-")
     return write_all(fileno(stdout), content);
+  if (is_capture) TOCSIN_RETURN_IF_ERROR(check_output_path(options.output_path, {options.alert}));
   return write_file(options.output_path, content, 0600);
 }
 

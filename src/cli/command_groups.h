@@ -8,6 +8,12 @@
 // Each function is defined in its own file, and called from main().
 namespace tocsin {
 
+// A validator for options whose default is the widest scope, which an unset shell variable must not
+// select.
+[[nodiscard]] inline std::string reject_empty_value(const std::string& value) {
+  return value.empty() ? "the value is empty" : "";
+}
+
 void add_init_command(CLI::App& program);
 void add_up_command(CLI::App& program);
 void add_run_agent_command(CLI::App& program);

@@ -115,20 +115,17 @@ void add_directive_command(CLI::App& group, DirectiveKind kind, bool is_cancella
   if (!is_cancellation)
     parser.add_option("--for", options.duration, "Duration, such as 2h; at most 30 days")
         ->required();
-  // An unset shell variable must not select the whole fleet.
-  const auto reject_empty = [](const std::string& value) -> std::string {
-    return value.empty() ? "the value is empty" : "";
-  };
   parser.add_option("--key", options.key_path, "The operator's private key file")->required();
-  parser.add_option("--site", options.directive.site, "Default: all sites")->check(reject_empty);
+  parser.add_option("--site", options.directive.site, "Default: all sites")
+      ->check(reject_empty_value);
   if (kind != DirectiveKind::AllowQueries)
     parser.add_option("--service", options.directive.service, "Default: all services")
-        ->check(reject_empty);
+        ->check(reject_empty_value);
   parser.add_option("--reason", options.directive.reason, "Text for status and the event log");
   parser
       .add_option("-o,--output", options.file_path,
                   "Write a file for `tocsin fleet apply`, and use no agent")
-      ->check(reject_empty);
+      ->check(reject_empty_value);
 }
 
 }  // namespace

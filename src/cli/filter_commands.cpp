@@ -130,8 +130,10 @@ void add_filter_commands(CLI::App& program) {
       .add_option("file", test.options.input_paths,
                   "An alert file, or one file of raw bytes for each message")
       ->required();
-  disable.parser.add_option("--for", disable.options.duration,
-                            "Duration, such as 2h; default: until `filter enable`");
+  disable.parser
+      .add_option("--for", disable.options.duration,
+                  "Duration, such as 2h; default: until `filter enable`")
+      ->check(reject_empty_value);
   disable.parser.add_option("--reason", disable.options.reason,
                             "Text for `filter show` and the event log");
 }

@@ -16,6 +16,16 @@ struct Endpoint {
   bool operator==(const Endpoint&) const = default;
 };
 
+// TCP clients of public_address, an IPv4 address or "0.0.0.0", go to backend.address instead of the
+// usual address of the private port backend.port.
+struct BackendRoute {
+  std::string public_address;
+  Endpoint backend;
+
+  bool operator==(const BackendRoute&) const = default;
+};
+inline constexpr std::size_t kMaxBackendRouteCount = 256;
+
 // Parses "127.0.0.1:7000" or "[::1]:7000". The port is in 1..65535.
 [[nodiscard]] Result<Endpoint> parse_endpoint(std::string_view text);
 [[nodiscard]] std::string to_string(const Endpoint& endpoint);

@@ -1,6 +1,7 @@
 #include "config/file_checks.h"
 
 #include "config/tls_identities.h"
+#include "platform/service_program.h"
 #include "platform/users.h"
 
 namespace tocsin {
@@ -28,11 +29,10 @@ Result<> check_service_files(const SupervisorSettings& settings) {
   for (const SeedData& seed : settings.replica.seed_data) {
     TOCSIN_RETURN_IF_ERROR(check_path_exists("replica.seed_data.source", seed.source));
   }
-  // A bare program name is searched in the agent's PATH, which may differ from this command's.
-  const Path program = settings.command.front();
-  return program.has_parent_path()
-             ? check_path_exists("command", (settings.working_directory / program).string())
-             : Result<>();
+  const Result<Path> program = find_service_program(
+      settings.command.front(), settings.working_directory, settings.environment);
+  if (!program) return make_error("command: {}", escape_bytes(program.error().message));
+  return {};
 }
 
 }  // namespace

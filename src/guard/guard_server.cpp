@@ -11,7 +11,15 @@ using guard_wire::Response;
 
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
-Result<> set_backend(ServiceContext& service, const Endpoint& endpoint, FileDescriptor flag_file) {
+Result<> set_backend(ServiceContext& service, const Command& command, FileDescriptor flag_file) {
+  decltype(service.routes) routes;
+  for (const guard_wire::Route& route : command.routes()) {
+    TOCSIN_ASSIGN_OR_RETURN(target, to_socket_address(decode_message(route.backend())));
+    TOCSIN_ASSIGN_OR_RETURN(source, to_socket_address({route.public_address(), target.port()}));
+    routes[source] = target;
+  }
+  service.routes = std::move(routes);
+  const Endpoint endpoint = decode_message(command.backend());
   std::optional<SocketAddress> backend;
   if (!endpoint.address.empty()) {
     TOCSIN_ASSIGN_OR_RETURN(address, to_socket_address(endpoint));
@@ -158,8 +166,7 @@ Result<> GuardServer::execute_command(const Command& command, Response& response
       command.carries_descriptor() ? agent_.take_descriptor() : FileDescriptor();
   ServiceContext* service = services_.find_service(command.service());
   if (service == nullptr) return make_error("service \"{}\" is not configured", command.service());
-  if (command.has_backend())
-    return set_backend(*service, decode_message(command.backend()), std::move(descriptor));
+  if (command.has_backend()) return set_backend(*service, command, std::move(descriptor));
   if (command.has_screener()) {
     service->screening.attach_screener(command.screener(), std::move(descriptor));
     return {};

@@ -13,6 +13,7 @@ constexpr std::size_t kShadowSampleOverheadBytes = 4096;
 constexpr Duration kSuppressedEventDelay = std::chrono::milliseconds(250);
 // Directives follow the wall clock, which can be stepped.
 constexpr std::int64_t kExpiryPollIntervalMs = 1000;
+constexpr Duration kBuildFlagPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -42,6 +43,14 @@ void ServiceContext::check_observe_expiry() {
   }
   observe_timer_.start(std::chrono::milliseconds(
       std::min(settings.observe_expiry_unix_ms - unix_time_ms, kExpiryPollIntervalMs)));
+}
+
+void ServiceContext::watch_build_flag() { build_flag_timer_.start_if_idle(kBuildFlagPollInterval); }
+
+void ServiceContext::poll_build_flag() {
+  if (waiting_sessions.empty()) return;
+  if (gate.is_build_flag_clear()) return watch_build_flag();
+  wake_waiting_sessions();
 }
 
 void ServiceContext::report_block(const BugId& bug_id, const SocketAddress& client, ByteView frame,

@@ -41,6 +41,8 @@ class ServiceContext : public InspectionContext {
 
   // Starts the timer of each session that waits for the gate or the back end, oldest first.
   void wake_waiting_sessions();
+  // Wakes them once the build flag is set. A supervisor can set it again without the agent.
+  void watch_build_flag();
 
   // Call it after each change of `settings`.
   void check_observe_expiry();
@@ -62,6 +64,8 @@ class ServiceContext : public InspectionContext {
   ScreeningPipeline screening;
   FileDescriptor diagnostics_socket = open_diagnostics_socket();
   BlockStatistics blocks;
+  // From a public address and a private port to the back end; see BackendRoute.
+  std::map<SocketAddress, SocketAddress> routes;
   std::map<std::uint64_t, EventLoop::Timer*> waiting_sessions;
   tls::Context tls_context;  // Null without settings.tls.
   TimePoint last_block_time = TimePoint::min();
@@ -73,9 +77,11 @@ class ServiceContext : public InspectionContext {
  private:
   void send_block_event(const BlockEvent& event);
   void send_suppressed_events();
+  void poll_build_flag();
 
   EventLoop::Timer block_timer_{resources.loop, [this] { send_suppressed_events(); }};
   EventLoop::Timer observe_timer_{resources.loop, [this] { check_observe_expiry(); }};
+  EventLoop::Timer build_flag_timer_{resources.loop, [this] { poll_build_flag(); }};
   std::minstd_rand shadow_generator_;
   RateLimiter shadow_limiter_;
 };

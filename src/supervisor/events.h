@@ -23,6 +23,7 @@ struct RunningService {
   std::shared_ptr<const SharedFlag> build_flag;
   // False under a supervisor of version 0.3.0, which can outlive the upgrade of its agent.
   bool accepts_filter_updates = true;
+  std::vector<BackendRoute> routes;
 };
 
 // A task of the live service faulted or aborted. A fault from which its handler recovers is not

@@ -16,6 +16,7 @@ def request_status(path):
 OPERATIONS = {
     "read": lambda path: Path(path).read_text(errors="replace"),
     "stat": os.lstat,
+    "mkdir": os.mkdir,
     "unlink": os.unlink,
     "status": request_status,
 }

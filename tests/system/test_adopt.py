@@ -86,3 +86,11 @@ def test_unsuitable_units_are_refused(host):
         (["nginx", "--undo"], "has no table"),
     ]:
         assert reason in host.run("service", "adopt", *arguments, check=False).stderr
+
+
+def test_adoption_opens_no_loopback_socket_to_remote_clients(host):
+    listeners = "listener 1883 127.0.0.1\nlistener 1883 ::\n"
+    host.write_file("/etc/mosquitto/mosquitto.conf", listeners)
+    host.start_unit("mosquitto")
+    result = host.run("service", "adopt", "mosquitto", check=False)
+    assert "remote IPv4 clients would reach tcp 127.0.0.1:1883" in result.stderr

@@ -93,6 +93,19 @@ def test_service_cannot_replace_a_symlink_to_the_data_directory(create_cluster, 
         assert run_operation(host, f"unlink {path}") == "failed", path
 
 
+def test_service_can_write_to_the_empty_volume_of_the_data_directory(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1)
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    host.data_directory.rename(volume / "agent")
+    host.data_directory.symlink_to(volume / "agent")
+    add_canary_service(host)
+    cluster.start()
+    assert run_operation(host, f"mkdir {volume}/records") == "ok None"
+    assert (volume / "records").is_dir()
+    assert run_operation(host, f"stat {volume}/agent/store.db") == "failed"
+
+
 @requires_root
 def test_service_cannot_read_the_key_through_a_bind_mount(create_cluster, tmp_path):
     (host,) = create_cluster(1)

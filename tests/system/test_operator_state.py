@@ -40,7 +40,7 @@ def sign_roster(cluster, rows, key_path=None):
     return f"{stem}.signed"
 
 
-@pytest.mark.parametrize("mistake", ["command", "user"])
+@pytest.mark.parametrize("mistake", ["command", "program", "executable", "user"])
 def test_check_and_reload_refuse_the_same_file_and_the_service_keeps_running(
     create_cluster, mistake
 ):
@@ -48,6 +48,9 @@ def test_check_and_reload_refuse_the_same_file_and_the_service_keeps_running(
     pid = host.get_service_status()["pid"]
     if mistake == "command":
         replace_config_text(host, "/freightd", "/freigthd")
+    elif mistake in ("program", "executable"):
+        name = "freigthd" if mistake == "program" else host.config_path
+        replace_config_text(host, str(TOY_DIRECTORY / "freightd"), str(name))
     else:
         listen, backend = (f"127.0.0.2:{port}" for port in (host.port, host.peer_port))
         host.add_service(name="other", listen=listen, backend=backend, user="rooot")
@@ -267,6 +270,26 @@ def test_agent_enforces_its_filter_on_a_read_only_disk(create_cluster):
     start_with_wrapper(host, "unshare", "-rm", "sh", "-c", script, "sh", host.data_directory)
     host.wait_until_serving()
     freight.assert_protected(host)
+
+
+def test_empty_duration_disables_no_filter(create_cluster):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    freight.protect_cluster(cluster)
+    (entry,) = host.query("filter", "list")
+    assert host.run("filter", "disable", entry["id"], "--for", "", check=False).returncode == 2
+    freight.assert_protected(host)
+
+
+def test_capture_does_not_replace_its_alert_file(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1, FREIGHT)
+    freight.protect_cluster(cluster)
+    (entry,) = host.query("alert", "list")
+    path = tmp_path / "worm.alert"
+    host.run("alert", "export", entry["id"], "-o", path)
+    content = path.read_bytes()
+    result = host.run("alert", "export", path, "-o", path, "--format", "pcap", check=False)
+    assert path.read_bytes() == content
+    assert "also an input" in result.stderr
 
 
 @pytest.mark.parametrize("command", ["drill", "simulate"])

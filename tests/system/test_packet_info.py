@@ -10,6 +10,30 @@ from tests.system.systemd_host import create_systemd_host
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
+SITE_SERVER = """
+import select, signal, socket
+sites = {}
+
+def open_sites(*_):
+    previous = list(sites)
+    for address in open("/opt/addresses").read().split():
+        sites[socket.create_server((address, 80))] = address
+        for _ in range(1_000_000):  # The start goes on after the first listen.
+            pass
+    for listener in previous:
+        del sites[listener]
+        listener.close()
+
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+open_sites()
+while True:
+    if signal.sigtimedwait([signal.SIGHUP], 0):
+        open_sites()
+    for listener in select.select(list(sites), [], [], 0.1)[0]:
+        with listener.accept()[0] as client:
+            client.recv(100)
+            client.sendall(sites[listener].encode())
+"""
 WAN_SCRIPT = """
 ip link add wan0 up type veth peer name wan0 netns client
 ip -n client link set wan0 up
@@ -60,3 +84,32 @@ def test_apache_serves_the_site_of_each_address(package_path, tmp_path):
         host.wait_until_serving()
         for address in addresses:
             assert host.run_shell(f"{ON_CLIENT} curl -gs 'http://{address}'").stdout == address
+
+
+def test_each_address_reaches_its_own_socket(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as host:
+        host.run_shell(WAN_SCRIPT)
+        host.run_shell("ip address add 198.51.100.3/24 dev wan0")
+        host.run_shell("ip address add 198.51.100.4/24 dev wan0")
+        host.write_file("/opt/sites.py", SITE_SERVER)
+        host.write_file("/opt/addresses", "198.51.100.1 198.51.100.3")
+        host.install_example("apache")
+        command = "tocsin exec --service apache -- /usr/bin/python3 /opt/sites.py"
+        settings = f"[Service]\nType=simple\nExecStop=\nExecStart=\nExecStart={command}\n"
+        host.write_file("/etc/systemd/system/apache2.service.d/z.conf", settings)
+        host.run_shell("systemctl daemon-reload")
+        host.start_unit("apache2")
+        host.wait_until_serving()
+
+        def fetch_reply(address):
+            script = f"exec 3<>/dev/tcp/{address}/80; echo >&3; cat <&3"
+            return host.run_shell(f"{ON_CLIENT} timeout 5 bash -c '{script}'", check=False).stdout
+
+        for _ in range(2):
+            for address in ("198.51.100.3", "198.51.100.1"):
+                assert fetch_reply(address) == address
+            host.run("service", "restart", "apache", "--force")
+        host.wait_until_serving()
+        host.write_file("/opt/addresses", "198.51.100.4")
+        host.run_shell("systemctl kill --kill-whom=main --signal=HUP apache2")
+        wait_until(lambda: fetch_reply("198.51.100.4") == "198.51.100.4")

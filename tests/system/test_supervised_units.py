@@ -191,7 +191,6 @@ def test_signal_that_reloads_nothing_needs_no_agent(host):
     wait_until(lambda: host.run_shell(script, check=False).stdout)
 
 
-@pytest.mark.xfail(strict=False, reason="only the agent wakes a client that the guard has held")
 def test_client_that_arrives_with_such_a_signal_needs_no_agent(host):
     signal_store_without_agent(host)
     assert run_command(host, "ping")
@@ -207,6 +206,18 @@ def test_adoption_starts_the_units_that_its_stop_has_ended(host):
     host.run("service", "adopt", "store", "--apply")
     states = host.run_shell("systemctl is-active store app job idle", check=False).stdout
     assert states.split() == ["active", "active", "active", "inactive"]
+
+
+def test_adoption_finishes_after_sigterm(host):
+    start_store(host, "simple")
+    host.write_file("/opt/interrupt.sh", "kill $(cat /run/adopt.pid); rm -f /run/adopt.pid\n")
+    settings = "[Service]\nExecStopPost=+/bin/sh /opt/interrupt.sh\n"
+    host.run_shell("mkdir /etc/systemd/system/store.service.d")
+    host.write_file("/etc/systemd/system/store.service.d/interrupt.conf", settings)
+    host.run_shell("systemctl daemon-reload")
+    script = "echo $$ >/run/adopt.pid; exec tocsin service adopt store --apply"
+    assert host.run_shell(script, check=False).returncode == 0
+    assert run_command(host, "ping")
 
 
 @pytest.mark.parametrize("old_version, is_restarted", [("0.3.0", True), ("0.4.0", False)])

@@ -40,9 +40,11 @@ Result<> write_config(const Path& path, ByteView content) {
   return make_system_error("cannot restore the owner of {}", path.native());
 }
 
-// The operator may be connected through the very service that restarts.
-void ignore_terminal_signals() {
-  for (const int signal_number : {SIGHUP, SIGINT, SIGPIPE}) std::signal(signal_number, SIG_IGN);
+// The operator may be connected through the very service that restarts. An interrupted change would
+// leave a configuration that no reload accepts.
+void ignore_stop_signals() {
+  for (const int signal_number : {SIGHUP, SIGINT, SIGPIPE, SIGTERM})
+    std::signal(signal_number, SIG_IGN);
 }
 
 Result<> enable_transparent_guard() {
@@ -93,7 +95,7 @@ Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context
   TOCSIN_RETURN_IF_ERROR(context.reload_agent());  // Nothing stops unless the agent answers.
   // A stop propagates to these, and a start does not.
   TOCSIN_ASSIGN_OR_RETURN(dependent_units, list_dependent_units(plan.unit_name));
-  ignore_terminal_signals();
+  ignore_stop_signals();
   if (is_guard_restart_required(plan)) TOCSIN_RETURN_IF_ERROR(enable_transparent_guard());
   TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
   const Result<> result = hand_over_ports(plan, context);
@@ -130,7 +132,7 @@ Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& cont
                       context.config_path.native(), unit_name);
   }
   TOCSIN_RETURN_IF_ERROR(remainder);
-  ignore_terminal_signals();
+  ignore_stop_signals();
   TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
   // While the guard holds the ports, the service could not start without it.
   if (Result<> reloaded = context.reload_agent(); !reloaded) {

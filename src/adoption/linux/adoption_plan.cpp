@@ -45,6 +45,21 @@ Result<> check_unit(const RunningUnit& unit) {
   return {};
 }
 
+// The guard's "::" also accepts IPv4 clients, and they must not get a socket of local clients.
+Result<> check_loopback_sockets(const std::vector<UnitSocket>& sockets) {
+  for (const UnitSocket& socket : sockets) {
+    const auto has_sibling = [&](std::string_view address) {
+      return std::ranges::any_of(sockets, [&](const UnitSocket& other) {
+        return has_same_port(socket, other) && other.endpoint.address == address;
+      });
+    };
+    if (!is_ipv6(socket) && !is_public(socket) && has_sibling("::") && !has_sibling("0.0.0.0"))
+      return make_error("remote IPv4 clients would reach {} through the listener for [::]",
+                        describe_socket(socket));
+  }
+  return {};
+}
+
 void restrict_to_ipv4(std::vector<UnitSocket>& sockets, AdoptionPlan& plan) {
   if (std::ranges::none_of(sockets, is_ipv6)) return;
   plan.notes.emplace_back("IPv6 clients will not be served.");
@@ -72,6 +87,7 @@ Result<std::vector<UnitSocket>> select_listeners(const RunningUnit& unit,
     }
   }
   plan.is_transparent = choices.allowed_networks.empty() && std::ranges::any_of(sockets, is_public);
+  if (plan.is_transparent) TOCSIN_RETURN_IF_ERROR(check_loopback_sockets(sockets));
   if (choices.may_drop_ipv6) restrict_to_ipv4(sockets, plan);
   const auto get_sort_key = [](const UnitSocket& socket) {
     const auto& [address, port] = socket.endpoint;
@@ -148,7 +164,8 @@ std::string format_unit_settings(const RunningUnit& unit) {
         "SystemCallFilter=ptrace pidfd_open pidfd_getfd process_vm_readv process_vm_writev "
         "seccomp epoll_create1 epoll_ctl epoll_wait getsid rt_sigqueueinfo rt_sigtimedwait "
         "setsid\n";
-  if (is_restricted("RestrictAddressFamilies")) text += "RestrictAddressFamilies=AF_UNIX AF_INET\n";
+  if (is_restricted("RestrictAddressFamilies"))
+    text += "RestrictAddressFamilies=AF_UNIX AF_INET AF_NETLINK\n";
   const std::string user = unit.get_property("User");
   const std::string capabilities = unit.get_property("CapabilityBoundingSet");
   if ((user.empty() || user == "root") && capabilities.find("cap_setuid") != std::string::npos &&

@@ -281,9 +281,15 @@ void GuardClient::configure(const std::vector<GuardServiceSettings>& services,
 }
 
 void GuardClient::set_backend(const std::string& service, const std::optional<Endpoint>& backend,
-                              const std::shared_ptr<const SharedFlag>& build_flag) {
+                              const std::shared_ptr<const SharedFlag>& build_flag,
+                              const std::vector<BackendRoute>& routes) {
   Command command = make_command(service);
   *command.mutable_backend() = encode_message(backend.value_or(Endpoint()));
+  for (const BackendRoute& route : routes) {
+    guard_wire::Route& entry = *command.add_routes();
+    entry.set_public_address(route.public_address);
+    *entry.mutable_backend() = encode_message(route.backend);
+  }
   command.set_carries_descriptor(build_flag != nullptr);
   implementation_->send_gate_command(command, build_flag ? build_flag->get_descriptor() : nullptr);
 }

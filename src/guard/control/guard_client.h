@@ -73,7 +73,8 @@ class GuardClient {
   // With std::nullopt (the service is down) new clients wait. Once build_flag is cleared, all input
   // waits for the next back end.
   void set_backend(const std::string& service, const std::optional<Endpoint>& backend,
-                   const std::shared_ptr<const SharedFlag>& build_flag = nullptr);
+                   const std::shared_ptr<const SharedFlag>& build_flag = nullptr,
+                   const std::vector<BackendRoute>& routes = {});
 
   // For all services. A deadline in the past closes the gates.
   void set_lease_deadline(TimePoint deadline, const std::vector<std::string>& closed_services = {});

@@ -21,8 +21,10 @@ struct Gate {
   // The supervisor clears it when the service leaves the build that the filters belong to.
   std::shared_ptr<const SharedFlag> build_flag;
 
+  [[nodiscard]] bool is_build_flag_clear() const { return build_flag && !build_flag->is_set(); }
+
   [[nodiscard]] GateState get_state(GatePolicy policy, TimePoint current_time) const {
-    if (!has_filters || (build_flag && !build_flag->is_set())) return GateState::Starting;
+    if (!has_filters || is_build_flag_clear()) return GateState::Starting;
     if (current_time < lease_deadline) return GateState::Open;
     if (current_time < override_deadline) return GateState::Overridden;
     return policy == GatePolicy::Screen ? GateState::Screening : GateState::Holding;

@@ -45,6 +45,13 @@ void ClientSession::set_wait_reason(WaitReason reason) {
     request_screening();
   }
   if (reason != WaitReason::None) hold_timer_.start_if_idle(service_.settings.hold_timeout);
+  // The flag may have been set since the inspector read it.
+  if (reason == WaitReason::Gate &&
+      (service_.gate.is_build_flag_clear() ||
+       service_.gate.admit_client(service_.settings, inspector_.get_session().client.address(),
+                                  get_current_time()) != Admission::Hold)) {
+    service_.watch_build_flag();
+  }
   if (std::exchange(wait_reason_, reason) == reason) return;
 
   if (reason == WaitReason::None) hold_timer_.cancel();
@@ -82,12 +89,12 @@ SocketAddress ClientSession::get_backend_address() const {
 }
 
 Result<FileDescriptor> ClientSession::connect_to_backend(
-    const std::optional<asio::ip::address>& public_address) const {
+    const SocketAddress& backend, const std::optional<asio::ip::address>& public_address) const {
   std::optional<asio::ip::address> source;
   if (service_.settings.client_address == ClientAddressMode::Transparent) {
     source = inspector_.get_session().client.address();
   }
-  return start_connect(get_listener().protocol, get_backend_address(), source, public_address);
+  return start_connect(get_listener().protocol, backend, source, public_address);
 }
 
 bool ClientSession::take_backend_change() {

@@ -40,10 +40,10 @@ class ClientSession : private SessionInspector::Delegate {
   }
   // If true, the inspector forwards no frame at current_time that screening has not passed.
   [[nodiscard]] bool must_screen_input(TimePoint current_time);
-  // These two require service_.backend.
+  // Requires service_.backend.
   [[nodiscard]] SocketAddress get_backend_address() const;
   [[nodiscard]] Result<FileDescriptor> connect_to_backend(
-      const std::optional<asio::ip::address>& public_address) const;
+      const SocketAddress& backend, const std::optional<asio::ip::address>& public_address) const;
   // Whether the service may have restarted since the previous call, or since the session began.
   [[nodiscard]] bool take_backend_change();
 

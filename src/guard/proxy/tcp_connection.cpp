@@ -252,6 +252,19 @@ Result<> TcpConnection::read_proxy_header() {
   return {};
 }
 
+// Like the kernel, prefers a socket of the exact address to a wildcard.
+SocketAddress TcpConnection::select_backend_address() const {
+  SocketAddress backend = get_backend_address();
+  if (service_.routes.empty() || backend.address().is_v6()) return backend;
+  const asio::ip::address destination = get_local_address(client_.get_descriptor()).address();
+  if (destination.is_v6()) return backend;
+  for (const asio::ip::address& address : {destination, asio::ip::address()}) {
+    const auto route = service_.routes.find({address, backend.port()});
+    if (route != service_.routes.end()) return route->second;
+  }
+  return backend;
+}
+
 TcpConnection::WaitReason TcpConnection::establish_backend() {
   if (!backend_.is_open()) {
     const bool is_gate_closed = inspector_.is_gate_closed(get_current_time());
@@ -260,7 +273,7 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
       return is_gate_closed ? WaitReason::Gate : WaitReason::Backend;
     }
     if (resume_timer_.is_pending()) return WaitReason::Backend;
-    backend_address_ = get_backend_address();
+    backend_address_ = select_backend_address();
     if (!reserve_backlog_slot()) return WaitReason::Backend;
     std::ignore = take_backend_change();
     std::optional<asio::ip::address> public_address;
@@ -276,6 +289,13 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
   } else if (!backend_.is_writable()) {
     check_connect_progress();
   } else {
+    const Result<> result = connect_to_backend(backend_address_, public_address)
+                                .and_then([this](FileDescriptor descriptor) {
+                                  enable_reset_on_close(descriptor.get());
+                                  return backend_.open(std::move(descriptor));
+                                });
+    if (!result) schedule_reconnect();
+  } else if (backend_.is_writable()) {
     // Connecting to an unused port in the ephemeral range can connect a socket to itself.
     if (get_local_address(backend_.get_descriptor()) == backend_address_) {
       schedule_reconnect();

@@ -84,6 +84,7 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] bool reserve_backlog_slot();
   [[nodiscard]] bool reserve_deferred_backlog_slot();
   void check_connect_progress();
+  [[nodiscard]] SocketAddress select_backend_address() const;
   void handle_backend_end();
   void handle_unused_backend_end();
   void relay_output();

@@ -78,6 +78,10 @@ class MentionedPaths {
   std::string contents_;
 };
 
+bool is_named_for_agent(const Path& directory) {
+  return directory.filename().native().find("tocsin") != std::string::npos;
+}
+
 // Editors and package managers keep copies under names such as ".tocsin.toml.swp".
 bool is_private_entry(const Path& entry, const std::vector<std::string>& private_paths) {
   const std::string name = entry.filename();
@@ -94,9 +98,7 @@ std::optional<AgentDirectory> inspect_directory(const std::string& path,
                                                 const std::vector<std::string>& private_links) {
   const unsigned mode = read_file_metadata(path).mode;
   if (!S_ISDIR(mode) || (mode & S_IWOTH) != 0 || path == "/") return std::nullopt;
-  const bool admits_other_files =
-      Path(path).filename().native().find("tocsin") != std::string::npos &&
-      access(path.c_str(), W_OK) != 0;
+  const bool admits_other_files = is_named_for_agent(path) && access(path.c_str(), W_OK) != 0;
   AgentDirectory directory{path};
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
@@ -124,7 +126,12 @@ std::vector<AgentDirectory> list_agent_directories(const std::vector<std::string
                                                    const ProgramInvocation& invocation,
                                                    const std::string& working_directory) {
   std::set<std::string, std::greater<>> parents;
-  for (const Path path : private_paths) parents.insert(path.parent_path());
+  for (const Path path : private_paths) {
+    // Nobody replaces a directory, so the mount that hides it lasts.
+    if (!S_ISDIR(read_file_metadata(path).mode) || access(path.parent_path().c_str(), W_OK) != 0 ||
+        is_named_for_agent(path.parent_path()))
+      parents.insert(path.parent_path());
+  }
   for (const Path path : private_links) parents.insert(path.parent_path());
   std::vector<AgentDirectory> directories;
   std::optional<MentionedPaths> mentioned;

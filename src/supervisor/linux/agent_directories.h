@@ -22,8 +22,9 @@ struct AgentDirectory {
 // - Its working directory, command and environment, and the small files that they name, mention no
 //   path in the directory.
 // - The directory holds only the agent's files and symlinks. If its name has "tocsin" and the
-// service cannot
-//   write to it, it may hold others.
+//   service cannot write to it, it may hold others.
+// - Unless its name has "tocsin", it is no writable directory whose private paths are all
+//   directories, such as a new volume with the data_directory.
 [[nodiscard]] std::vector<AgentDirectory> list_agent_directories(
     const std::vector<std::string>& private_paths, const std::vector<std::string>& private_links,
     const ProgramInvocation& invocation, const std::string& working_directory);

@@ -77,6 +77,11 @@ struct EventEncoder {
     ready.set_backend_address(service.backend.address);
     ready.set_backend_port(service.backend.port);
     ready.set_accepts_filter_updates(service.accepts_filter_updates);
+    for (const BackendRoute& route : service.routes) {
+      wire::Route& entry = *ready.add_routes();
+      entry.set_public_address(route.public_address);
+      entry.set_backend(to_string(route.backend));
+    }
     ready.set_carries_build_flag(service.build_flag != nullptr);
     if (service.build_flag) descriptors.push_back(service.build_flag->get_descriptor()->get());
   }
@@ -136,8 +141,17 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
   TOCSIN_ASSIGN_OR_RETURN(
       backend, parse_endpoint(to_string(Endpoint{
                    ready.backend_address(), static_cast<std::uint16_t>(ready.backend_port())})));
-  return RunningService{build_id,   std::move(spec), backend,
-                        process_id, build_flag,      ready.accepts_filter_updates()};
+  if (static_cast<std::size_t>(ready.routes_size()) > kMaxBackendRouteCount)
+    return make_error("route_count={} exceeds {}", ready.routes_size(), kMaxBackendRouteCount);
+  std::vector<BackendRoute> routes;
+  for (const wire::Route& route : ready.routes()) {
+    TOCSIN_ASSIGN_OR_RETURN(source, parse_endpoint(route.public_address() + ":1"));
+    TOCSIN_ASSIGN_OR_RETURN(target, parse_endpoint(route.backend()));
+    routes.push_back({source.address, target});
+  }
+  return RunningService{build_id,         std::move(spec), backend,
+                        process_id,       build_flag,      ready.accepts_filter_updates(),
+                        std::move(routes)};
 }
 
 Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash) {

@@ -110,6 +110,10 @@ void ServiceRun::process_events() {
   reload_delay_.send_due_signal();
   processes_.check_listener();
   if (is_ready_ && !end_) report_listener_change();
+  if (routes_.take_due_check() && is_ready_ && !end_ && !build_report_time_ &&
+      !processes_.is_terminating() && routes_.list_routes() != reported_routes_) {
+    report_build();
+  }
   if (startup_deadline_ && get_current_time() >= *startup_deadline_) {
     startup_deadline_.reset();
     report_event_(ServiceStop{"the service runs but " + port_.describe_missing_listener()});
@@ -125,7 +129,7 @@ Duration ServiceRun::get_poll_timeout() const {
   if (has_pending_events_ || end_) return Duration::zero();
   return std::min({get_report_timeout(), timeout_keeper_.get_poll_timeout(),
                    filters_.get_poll_timeout(), processes_.get_poll_timeout(),
-                   reload_delay_.get_poll_timeout()});
+                   reload_delay_.get_poll_timeout(), routes_.get_poll_timeout()});
 }
 
 Duration ServiceRun::get_report_timeout() const {
@@ -395,6 +399,7 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
   if (registers.orig_rax == SYS_listen || (registers.orig_rax == SYS_bind && is_performed)) {
     const FileDescriptor socket =
         duplicate_task_descriptor(task_id, process_id, static_cast<int>(registers.rdi));
+    if (const auto route = port_.find_route(socket.get())) routes_.add_socket(*route, socket.get());
     processes_.observe_socket(process_id, socket.get(), registers.orig_rax == SYS_listen);
     follow_server();
   }
@@ -424,7 +429,10 @@ void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   if (packet_info_) packet_info_->observe_syscall_stop(task_id, registers);
   if (!is_tracing_syscalls()) return;
   ++syscall_stop_count_;
-  if (!is_ready_ && recorder_.is_complete()) return report_build();  // listen has returned.
+  if (!is_ready_ && recorder_.is_complete()) {  // listen has returned.
+    if (!expects_routes_ || is_input_syscall(task_id, registers, port_)) report_build();
+    return;
+  }
   if (is_syscall_entry(registers)) {
     // The start must end before any input is read, or a client could influence the build.
     if (!is_ready_ && port_.is_listening() && is_input_syscall(task_id, registers, port_)) {
@@ -451,10 +459,12 @@ void ServiceRun::report_build() {
   ReplicaSpec spec = recorder_.get_spec();
   filters_.set_build(spec);
   const BuildId build_id = hasher_.compute_build_id(spec);
+  reported_routes_ = routes_.list_routes();
   if (is_outage_reported_) return;
   reported_main_id_ = processes_.get_main_id();
   report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), reported_main_id_,
-                               build_flag_.set_build(build_id)});
+                               build_flag_.set_build(build_id), /*accepts_filter_updates=*/true,
+                               reported_routes_});
 }
 
 }  // namespace tocsin

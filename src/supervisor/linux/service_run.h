@@ -15,6 +15,7 @@
 #include "supervisor/linux/packet_info_translator.h"
 #include "supervisor/linux/protocol.h"
 #include "supervisor/linux/reload_signals.h"
+#include "supervisor/linux/route_table.h"
 #include "supervisor/linux/service_launcher.h"
 #include "supervisor/linux/service_processes.h"
 #include "supervisor/linux/timeout_keeper.h"
@@ -53,6 +54,11 @@ class ServiceRun {
   void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
   // For a service that was launched with translates_packet_info.
   void translate_packet_info() { packet_info_.emplace(port_); }
+  // For a restart: the run is not ready at its first listen, since further sockets will follow.
+  void expect_routes() { expects_routes_ = true; }
+  [[nodiscard]] bool has_routes() const {
+    return is_ready_ ? !reported_routes_.empty() : expects_routes_;
+  }
   void forward_signal(const ReceivedSignal& signal);
   // See ServiceProcesses. The run then lasts until no process is left.
   void begin_termination(bool is_signalled);
@@ -104,6 +110,8 @@ class ServiceRun {
   bool is_init_released_ = false;
   PrivatePort port_;
   ServiceProcesses processes_;
+  RouteTable routes_;
+  std::vector<BackendRoute> reported_routes_;
   std::vector<FileDescriptor> retained_sockets_;  // From the main process's fatal stop on.
   BuildRecorder recorder_;
   BuildHasher& hasher_;
@@ -117,6 +125,7 @@ class ServiceRun {
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.
   bool is_ready_ = false;
+  bool expects_routes_ = false;
   bool has_peeked_ = false;  // The service has used MSG_PEEK on a client's input.
   bool has_pending_events_ = false;
   std::size_t syscall_stop_count_ = 0;

@@ -213,6 +213,7 @@ class Supervisor {
   void handle_end(ServiceEnd end) {
     notifications_.relay_messages(is_restarting_);
     if (run_) previous_recorder_ = run_->get_recorder();
+    if (run_) had_routes_ = run_->has_routes();
     auto sockets = run_ && !is_stopping_ ? run_->release_sockets() : std::vector<FileDescriptor>();
     run_.reset();
     orphans_.adopt_sockets(std::move(sockets));
@@ -321,6 +322,7 @@ class Supervisor {
     run_.emplace(std::move(launched), is_isolated_, std::move(port), std::move(recorder), hasher_,
                  build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
     if (launch.translates_packet_info) run_->translate_packet_info();
+    if (had_routes_) run_->expect_routes();
     run_->set_filters(filter_update_);
     return {};
   }
@@ -351,6 +353,7 @@ class Supervisor {
   std::optional<TimePoint> user_job_deadline_;
   bool is_main_only_stop_ = false;   // KillMode=process or mixed.
   std::set<int> forwarded_signals_;  // During this run.
+  bool had_routes_ = false;          // The previous run.
   bool has_notified_readiness_ = false;
   bool is_restarting_ = false;
   bool is_stopping_ = false;

@@ -4,6 +4,7 @@
 
 #include "platform/clock.h"
 #include "platform/private_files.h"
+#include "platform/service_program.h"
 #include "platform/windows/io/open_file.h"
 #include "platform/windows/security/access_control.h"
 #include "sandbox/windows/debug/fault_analysis.h"
@@ -38,9 +39,8 @@ Result<ReplicaSpec> describe_command(const SupervisorSettings& settings) {
       .fixed_port = settings.service_port != 0 ? settings.service_port
                                                : settings.backend.value_or(Endpoint()).port,
       .staging_directory = Path(settings.lock_directory).replace_extension(".replicas").string()};
-  const Path name = settings.command.at(0);
   TOCSIN_ASSIGN_OR_RETURN(
-      program, find_program((name.has_parent_path() ? directory / name : name).string()));
+      program, find_service_program(settings.command.at(0), directory, settings.environment));
   spec.arguments.front() = get_final_path(program).string();
   // A debugger otherwise changes the layout of the heap.
   set_variable(spec.environment, "_NO_DEBUG_HEAP=1");

@@ -7,6 +7,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 #include <sys/utsname.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -16,7 +17,9 @@
 #include <csignal>
 #include <cstring>
 
+#include "common/text.h"
 #include "platform/child_process.h"
+#include "platform/service_program.h"
 
 namespace tocsin {
 
@@ -156,6 +159,30 @@ void set_variable(std::vector<std::string>& environment, std::string_view assign
   if (prefix.empty()) return;
   std::erase_if(environment, [&](const std::string& entry) { return entry.starts_with(prefix); });
   environment.emplace_back(assignment);
+}
+
+Result<Path> search_program(const std::string& name, const Path& working_directory,
+                            const std::vector<std::string>& environment) {
+  std::vector<std::string> directories = {"/usr/local/bin", "/usr/bin", "/bin"};
+  for (const std::string& variable : environment) {
+    if (variable.starts_with("PATH=")) directories = split_words(variable.substr(5), ":");
+  }
+  if (name.find('/') != std::string::npos) directories = {working_directory};
+  for (const std::string& directory : directories) {
+    const Path path = working_directory / directory / name;
+    struct stat file {};
+    if (stat(path.c_str(), &file) == 0 && S_ISREG(file.st_mode) && (file.st_mode & 0111) != 0)
+      return path;
+  }
+  return make_error("program={} does not exist or is not executable", name);
+}
+
+Result<Path> find_service_program(const std::string& name, const Path& working_directory,
+                                  const std::vector<std::string>& assignments) {
+  std::vector<std::string> environment = get_environment();
+  for (const std::string& assignment : assignments) set_variable(environment, assignment);
+  std::error_code error;
+  return search_program(name, absolute("." / working_directory, error), environment);
 }
 
 Result<int> spawn_program(const ProgramInvocation& invocation) {

@@ -11,6 +11,7 @@
 
 #include "common/time.h"
 #include "platform/file_descriptor.h"
+#include "platform/files.h"
 
 // Signals, limits and descriptors of processes that supervise other processes.
 namespace tocsin {
@@ -68,6 +69,9 @@ void close_other_descriptors(std::vector<int> kept_descriptors);
 [[nodiscard]] std::vector<std::string> get_environment();
 // `assignment` has the form NAME=VALUE.
 void set_variable(std::vector<std::string>& environment, std::string_view assignment);
+// Resolves a program name with the PATH of `environment`.
+[[nodiscard]] Result<Path> search_program(const std::string& name, const Path& working_directory,
+                                          const std::vector<std::string>& environment);
 // Applies to programs that the caller and its descendants execute.
 [[nodiscard]] Result<> disable_address_randomization();
 

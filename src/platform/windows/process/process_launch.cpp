@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "platform/service_program.h"
 #include "platform/windows/io/open_file.h"
 
 namespace tocsin {
@@ -89,6 +90,15 @@ Result<std::string> find_program(const std::string& name) {
                           nullptr));
   if (path.empty()) return make_win32_error("cannot execute {}", name);
   return to_utf8(path);
+}
+
+Result<Path> find_service_program(const std::string& name, const Path& working_directory,
+                                  const std::vector<std::string>& /*assignments*/) {
+  const Path directory =
+      std::filesystem::absolute(working_directory.empty() ? "." : working_directory);
+  TOCSIN_ASSIGN_OR_RETURN(
+      program, find_program(Path(name).has_parent_path() ? (directory / name).string() : name));
+  return Path(program);
 }
 
 Result<LaunchedProcess> launch_process(const LaunchOptions& options) {

@@ -66,10 +66,24 @@ PrivatePort::Listener* PrivatePort::find_bound_listener(int socket) {
       accepts_ipv6_clients_ && (bound->address == "::1" || bound->address == "::");
   for (Listener& listener : listeners_) {
     if (get_socket_protocol(socket) == listener.protocol && bound->port == listener.endpoint.port &&
-        (is_for_ipv6 || bound->address == listener.endpoint.address))
+        (is_for_ipv6 || bound->address == listener.endpoint.address || find_route(socket)))
       return &listener;
   }
   return nullptr;
+}
+
+std::optional<PrivatePort::SocketRoute> PrivatePort::find_route(int socket) const {
+  const std::optional<Endpoint> bound = get_bound_endpoint(socket);
+  if (!bound || get_socket_protocol(socket) != Protocol::Tcp || get_endpoint().address == "::1")
+    return std::nullopt;
+  for (const Listener& listener : listeners_) {
+    if (listener.protocol != Protocol::Tcp || listener.endpoint.port != bound->port) continue;
+    for (const auto& [requested, assigned] : listener.assigned_addresses) {
+      if (assigned == bound->address && requested.find(':') == std::string::npos)
+        return SocketRoute{{requested, *bound}, *bound == listener.endpoint};
+    }
+  }
+  return std::nullopt;
 }
 
 std::string PrivatePort::choose_address(Listener& listener, const std::string& requested_address,
@@ -130,7 +144,9 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
   if (registers.orig_rax == SYS_getsockname)
     return translate_socket_name(task_id, registers, socket.get());
   if (!is_bind) {
-    if (Listener* const listener = find_bound_listener(socket.get())) listener->is_listening = true;
+    const std::optional<SocketRoute> route = find_route(socket.get());
+    Listener* const listener = find_bound_listener(socket.get());
+    if (listener != nullptr && (!route || route->is_default)) listener->is_listening = true;
     if (const auto bound = get_bound_endpoint(socket.get()); bound && reservations_ != nullptr)
       reservations_->admit_service_socket(socket.get(), Protocol::Tcp, bound->port);
     return false;

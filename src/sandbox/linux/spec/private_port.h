@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "common/endpoint.h"
@@ -52,6 +53,15 @@ class PrivatePort {
   [[nodiscard]] bool is_first_listener_socket(int socket) {
     return find_bound_listener(socket) == &listeners_.front();
   }
+
+  struct SocketRoute {
+    BackendRoute route;
+    bool is_default = false;  // route.backend is its listener's endpoint.
+
+    bool operator==(const SocketRoute&) const = default;
+  };
+  // For a private TCP socket for which the service has requested an IPv4 address.
+  [[nodiscard]] std::optional<SocketRoute> find_route(int socket) const;
 
  private:
   struct Listener {

@@ -21,17 +21,7 @@ std::vector<PrivateListener> list_replica_listeners(const ReplicaSpec& spec) {
 }
 
 Result<Path> find_program(const std::string& name, const ReplicaSpec& spec) {
-  std::vector<std::string> directories = {"/usr/local/bin", "/usr/bin", "/bin"};
-  for (const std::string& variable : spec.environment) {
-    if (variable.starts_with("PATH=")) directories = split_words(variable.substr(5), ":");
-  }
-  if (name.find('/') != std::string::npos) directories = {spec.working_directory};
-  for (const std::string& directory : directories) {
-    const Path path = Path(spec.working_directory) / directory / name;
-    const unsigned mode = read_file_metadata(path).mode;
-    if (S_ISREG(mode) && (mode & 0111) != 0) return path;
-  }
-  return make_error("program={} does not exist or is not executable", name);
+  return search_program(name, spec.working_directory, spec.environment);
 }
 
 Result<ReplicaSpec> describe_command(const std::vector<std::string>& command,
