@@ -237,10 +237,16 @@ std::vector<ServicePort> list_service_ports(const ServiceConfig& service) {
   for (const ListenerSettings& listener : guard.extra_listeners) {
     const std::uint16_t port = listener.backend_port != 0 ? listener.backend_port : backend.port;
     ports.push_back({"listener.listen", listener.protocol, listener.listen});
-    // A further address of the first listener shares its back end.
+    // A further address of an earlier listener shares its back end.
     if (listener.backend_port == 0 && listener.protocol == guard.protocol &&
         listener.listen.port == guard.listen.port)
       continue;
+    const auto is_same_port = [&](const ListenerSettings& other) {
+      return other.protocol == listener.protocol && other.listen.port == listener.listen.port &&
+             other.backend_port == listener.backend_port &&
+             other.service_port == listener.service_port;
+    };
+    if (&*std::ranges::find_if(guard.extra_listeners, is_same_port) != &listener) continue;
     ports.push_back({"listener.backend_port", listener.protocol, {backend.address, port}});
   }
   return ports;

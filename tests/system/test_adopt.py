@@ -94,3 +94,48 @@ def test_adoption_opens_no_loopback_socket_to_remote_clients(host):
     host.start_unit("mosquitto")
     result = host.run("service", "adopt", "mosquitto", check=False)
     assert "remote IPv4 clients would reach tcp 127.0.0.1:1883" in result.stderr
+
+
+def test_two_address_families_share_a_second_port(host):
+    addresses = [(address, port) for port in (1883, 1884) for address in ("127.0.0.1", "::1")]
+    listeners = "".join(f"listener {port} {address}\n" for address, port in addresses)
+    host.write_file("/etc/mosquitto/mosquitto.conf", f"allow_anonymous true\n{listeners}")
+    host.start_unit("mosquitto")
+    host.run_shell("timeout --signal=KILL 50 tocsin service adopt mosquitto --apply")
+    for address, port in addresses:
+        host.run_shell(f"mosquitto_pub -h {address} -p {port} -t depot -m parcel -q 1")
+
+
+def test_socket_of_one_interface_is_not_opened_to_others(host):
+    script = """
+import socket, time
+server = socket.socket()
+server.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+server.bind(("", 7000))
+server.listen()
+time.sleep(600)
+"""
+    host.write_file("/opt/server.py", script)
+    unit = "[Service]\nExecStart=/usr/bin/python3 /opt/server.py\n"
+    host.write_file("/etc/systemd/system/local.service", unit)
+    host.start_unit("local")
+    wait_until(lambda: ":7000" in host.run_shell("ss -Hltn").stdout)
+    assert "interface=lo" in host.run("service", "adopt", "local", check=False).stderr
+
+
+def test_adopted_nginx_upgrades_its_binary(host):
+    host.start_unit("nginx")
+    host.run("service", "adopt", "nginx", "--apply")
+    old_pid = host.run_shell("cat /run/nginx.pid").stdout
+    host.run_shell(f"kill -USR2 {old_pid}")
+    script = "cat /run/nginx.pid; grep emerg /var/log/nginx/error.log"
+    wait_until(lambda: host.run_shell(script, check=False).stdout not in ("", old_pid))
+    assert "emerg" not in host.run_shell(script, check=False).stdout
+    assert "</html>" in host.run_shell(REQUESTS_BY_UNIT["nginx"][0]).stdout
+
+
+def test_missing_ipv6_rule_is_a_listener_error(host):
+    host.start_unit("nginx")
+    host.run("service", "adopt", "nginx", "--apply")
+    host.run_shell("ip -6 rule flush table 17400")
+    assert "replies from ::1" in host.get_service_status()["listener_error"]

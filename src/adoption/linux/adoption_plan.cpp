@@ -45,6 +45,16 @@ Result<> check_unit(const RunningUnit& unit) {
   return {};
 }
 
+// The guard listens on every interface, and reaches the service only through the loopback one.
+Result<> check_interfaces(const std::vector<UnitSocket>& sockets) {
+  for (const UnitSocket& socket : sockets) {
+    if (!socket.interface_name.empty() && is_public(socket))
+      return make_error("{} is bound to interface={}; configure an address instead",
+                        describe_socket(socket), socket.interface_name);
+  }
+  return {};
+}
+
 // The guard's "::" also accepts IPv4 clients, and they must not get a socket of local clients.
 Result<> check_loopback_sockets(const std::vector<UnitSocket>& sockets) {
   for (const UnitSocket& socket : sockets) {
@@ -86,6 +96,7 @@ Result<std::vector<UnitSocket>> select_listeners(const RunningUnit& unit,
       plan.notes.push_back(describe_socket(socket) + " stays unguarded.");
     }
   }
+  TOCSIN_RETURN_IF_ERROR(check_interfaces(sockets));
   plan.is_transparent = choices.allowed_networks.empty() && std::ranges::any_of(sockets, is_public);
   if (plan.is_transparent) TOCSIN_RETURN_IF_ERROR(check_loopback_sockets(sockets));
   if (choices.may_drop_ipv6) restrict_to_ipv4(sockets, plan);
@@ -126,7 +137,10 @@ std::string format_extra_listeners(const std::vector<UnitSocket>& listeners,
   for (auto listener = listeners.begin() + 1; listener != listeners.end(); ++listener) {
     text += "\n[[service.listener]]\n" + format_listener_keys(*listener);
     if (listener->endpoint.port == listeners[0].endpoint.port) continue;
-    while (!used_ports.insert(backend_port).second) ++backend_port;
+    // The addresses of one port are adjacent, and lead to one private port.
+    if (!has_same_port(*listener, *(listener - 1))) {
+      while (!used_ports.insert(backend_port).second) ++backend_port;
+    }
     text += fmt::format("service_port = {}\nbackend_port = {}\n", listener->endpoint.port,
                         backend_port);
   }

@@ -1,10 +1,12 @@
 #include "adoption/linux/running_unit.h"
 
 #include <fmt/format.h>
+#include <net/if.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 
 #include "common/text.h"
 #include "platform/child_process.h"
@@ -52,7 +54,11 @@ std::optional<UnitSocket> describe_listener(int socket, const std::string& execu
   getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &is_listening, &length);
   if (sockaddr peer{}; protocol == Protocol::Udp)
     is_listening = endpoint->port < kFirstEphemeralPort && getpeername(socket, &peer, &length) != 0;
-  return is_listening ? std::optional(UnitSocket{*protocol, *endpoint, executable}) : std::nullopt;
+  if (is_listening == 0) return std::nullopt;
+  std::array<char, IFNAMSIZ + 1> interface_name{};
+  length = IFNAMSIZ;
+  getsockopt(socket, SOL_SOCKET, SO_BINDTODEVICE, interface_name.data(), &length);
+  return UnitSocket{*protocol, *endpoint, executable, interface_name.data()};
 }
 
 void inspect_process(int process_id, RunningUnit& unit) {

@@ -14,7 +14,8 @@ namespace tocsin {
 struct UnitSocket {
   Protocol protocol = Protocol::Tcp;
   Endpoint endpoint;
-  std::string executable;  // Of the oldest process that holds it.
+  std::string executable;      // Of the oldest process that holds it.
+  std::string interface_name;  // From SO_BINDTODEVICE, or empty.
 };
 
 // What systemd and the kernel know about a service unit that is running.

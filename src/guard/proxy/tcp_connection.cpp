@@ -279,23 +279,16 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
     std::optional<asio::ip::address> public_address;
     if (service_.settings.client_address == ClientAddressMode::Transparent && !proxied_server_)
       public_address = get_local_address(client_.get_descriptor()).address();
-    const Result<> result =
-        connect_to_backend(public_address).and_then([this](FileDescriptor descriptor) {
-          enable_reset_on_close(descriptor.get());
-          return backend_.open(std::move(descriptor));
-        });
-    connect_time_ = get_current_time();
-    result ? resume_timer_.start(kConnectTimeout) : schedule_reconnect();
-  } else if (!backend_.is_writable()) {
-    check_connect_progress();
-  } else {
     const Result<> result = connect_to_backend(backend_address_, public_address)
                                 .and_then([this](FileDescriptor descriptor) {
                                   enable_reset_on_close(descriptor.get());
                                   return backend_.open(std::move(descriptor));
                                 });
-    if (!result) schedule_reconnect();
-  } else if (backend_.is_writable()) {
+    connect_time_ = get_current_time();
+    result ? resume_timer_.start(kConnectTimeout) : schedule_reconnect();
+  } else if (!backend_.is_writable()) {
+    check_connect_progress();
+  } else {
     // Connecting to an unused port in the ephemeral range can connect a socket to itself.
     if (get_local_address(backend_.get_descriptor()) == backend_address_) {
       schedule_reconnect();

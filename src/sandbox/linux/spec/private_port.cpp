@@ -5,12 +5,24 @@
 
 #include <algorithm>
 
+#include "platform/linux/network/local_addresses.h"
 #include "platform/linux/network/public_address.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/replay/call_analysis.h"
 
 namespace tocsin {
+namespace {
+
+void write_address(Bytes& socket_name, const std::string& address, bool is_ipv6) {
+  const in6_addr mapped = to_mapped_address(address);
+  const ByteView bytes(reinterpret_cast<const char*>(&mapped), sizeof(mapped));
+  const ByteView field = is_ipv6 ? bytes : bytes.substr(bytes.size() - sizeof(in_addr));
+  socket_name.replace(is_ipv6 ? offsetof(sockaddr_in6, sin6_addr) : offsetof(sockaddr_in, sin_addr),
+                      field.size(), field);
+}
+
+}  // namespace
 
 PrivatePort::PrivatePort(Protocol protocol, const Endpoint& endpoint,
                          const std::vector<PrivateListener>& extra_listeners,
@@ -54,6 +66,15 @@ const std::string& PrivatePort::Listener::assign_address(const std::string& requ
   return entry->second;
 }
 
+std::optional<std::string> PrivatePort::Listener::find_requested_address(
+    const std::string& bound_address) const {
+  for (const auto& [requested, assigned] : assigned_addresses) {
+    if (assigned == bound_address) return requested;
+  }
+  if (bound_address.starts_with("::") && !ipv6_address.empty()) return ipv6_address;
+  return std::nullopt;
+}
+
 const PrivatePort::Listener* PrivatePort::find_missing_listener() const {
   const auto listener = std::ranges::find(listeners_, false, &Listener::is_listening);
   return listener == listeners_.end() ? nullptr : &*listener;
@@ -78,10 +99,9 @@ std::optional<PrivatePort::SocketRoute> PrivatePort::find_route(int socket) cons
     return std::nullopt;
   for (const Listener& listener : listeners_) {
     if (listener.protocol != Protocol::Tcp || listener.endpoint.port != bound->port) continue;
-    for (const auto& [requested, assigned] : listener.assigned_addresses) {
-      if (assigned == bound->address && requested.find(':') == std::string::npos)
-        return SocketRoute{{requested, *bound}, *bound == listener.endpoint};
-    }
+    const auto requested = listener.find_requested_address(bound->address);
+    if (requested && requested->find(':') == std::string::npos)
+      return SocketRoute{{*requested, *bound}, *bound == listener.endpoint};
   }
   return std::nullopt;
 }
@@ -123,6 +143,11 @@ bool PrivatePort::translate_socket_name(int task_id, const Registers& registers,
   if (listener == listeners_.end()) return false;
   // With a transparent guard, the service can then open data ports that its client reaches.
   Bytes address = find_public_socket_name(socket);
+  // A successor that inherits a listener compares its name with its own configuration.
+  if (get_socket_protocol(socket) == Protocol::Tcp && read_peer_name(socket).empty()) {
+    if (const auto requested = listener->find_requested_address(endpoint->address))
+      write_address(address, *requested, is_ipv6_socket(socket));
+  }
   Bytes port;
   append_big_endian(port, listener->service_port);
   address.replace(offsetof(sockaddr_in, sin_port), port.size(), port);  // Also that of sin6_port.

@@ -75,6 +75,8 @@ class PrivatePort {
 
     [[nodiscard]] const std::string& assign_address(const std::string& requested_address,
                                                     bool is_ipv6_socket);
+    [[nodiscard]] std::optional<std::string> find_requested_address(
+        const std::string& bound_address) const;
   };
 
   [[nodiscard]] const Listener* find_missing_listener() const;
