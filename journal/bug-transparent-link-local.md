@@ -8,4 +8,4 @@ Found by independent model testers at a488f1a: `transparent_link_local_hangs`.
 
 **Fix.** The address is bound with the scope of the loopback interface.
 
-**Tests.** `tests/known_bugs`, `transparent_link_local_hangs`, which needs routes in a network namespace.
+**Tests.** `test_link_local_client_is_served`.

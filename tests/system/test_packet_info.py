@@ -113,3 +113,15 @@ def test_each_address_reaches_its_own_socket(package_path, tmp_path):
         host.write_file("/opt/addresses", "198.51.100.4")
         host.run_shell("systemctl kill --kill-whom=main --signal=HUP apache2")
         wait_until(lambda: fetch_reply("198.51.100.4") == "198.51.100.4")
+
+
+def test_link_local_client_is_served(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as host:
+        host.run_shell("ip address add fe80::1/64 dev server0 nodad")
+        host.run_shell("ip -n client address add fe80::2/64 dev client0 nodad")
+        host.write_file("/var/www/html/index.html", "depot")
+        host.install_example("apache")
+        host.start_unit("apache2")
+        host.wait_until_serving()
+        command = f"{ON_CLIENT} curl -gs -m 30 'http://[fe80::1%25client0]'"
+        assert host.run_shell(command).stdout == "depot"

@@ -200,7 +200,9 @@ def test_new_clients_wait_for_the_next_run_during_a_restart(service):
     assert service.read_log() == CLEAN_RESTART
 
 
-@pytest.mark.xfail(strict=True, reason="an isolated service has its own PID namespace")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an isolated service has its own PID namespace"
+)
 def test_service_knows_the_process_id_that_the_host_uses(service):
     service.start_with_agent()
     assert service.run_command("ping") == service.host.get_service_status()["pid"]
