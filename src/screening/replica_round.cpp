@@ -9,6 +9,7 @@ void ReplicaRound::clear_result() {
 }
 
 void ReplicaRound::record_exec(const ObservedExec& call) {
+  has_skipped_program_ |= call.is_skipped;
   Bytes signature = get_exec_signature(call.path, call.arguments);
   if (round_.exec_signatures_size() < kMaxExecSignatureCount &&
       std::ranges::count(round_.exec_signatures(), signature) == 0) {

@@ -14,6 +14,8 @@ class ReplicaRound {
   // Returns what the replica has done since clear_round.
   [[nodiscard]] const screening_wire::Result& get_round() const { return round_; }
   [[nodiscard]] bool has_ended() const { return round_.has_replica_ended(); }
+  // In any round.
+  [[nodiscard]] bool has_skipped_program() const { return has_skipped_program_; }
 
  protected:
   // `settings` must outlive this object.
@@ -30,6 +32,7 @@ class ReplicaRound {
  private:
   const ScreenerSettings& settings_;
   screening_wire::Result round_;
+  bool has_skipped_program_ = false;
 };
 
 }  // namespace tocsin

@@ -83,6 +83,7 @@ bool ScreenedSession::start_step() {
       operation_index_ == requests_.front().operations_size()) {
     return false;
   }
+  if (requests_.front().simulates_helper_output()) context_.replica->simulate_helper_output();
   const Operation& operation = requests_.front().operations(operation_index_);
   Connection* const connection = prepare_connection(operation);
   if (connection == nullptr) {
@@ -305,7 +306,8 @@ void ScreenedSession::finish_request() {
     result_.set_request_id(request.request_id());
     if (const Connection* connection = find_connection(0))
       result_.set_applied_guesses(connection->guesses.applied);
-    result_.set_is_first_run(request_step_count_ == context_.replica_step_count);
+    result_.set_is_first_run(request_step_count_ == context_.replica_step_count &&
+                             !context_.replica->has_skipped_program());
     *context_.results.add_results() = result_;
   }
   result_.Clear();

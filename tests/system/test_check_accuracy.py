@@ -97,6 +97,16 @@ def test_check_accepts_correct_run_and_stops_trigger(start_toy, source_name):
     assert_hits_live_check(host, trigger)
 
 
+def test_screening_blocks_behind_a_skipped_helper_only_what_its_output_cannot_prevent(start_toy):
+    host = start_toy("helper_output.c")
+    raise_alert(host, b"A" * 120)
+    for _ in range(3):
+        assert run_session(host.port, b"SYSTEM") == [b"OK Linux"]
+    send_trigger(host, b"SYSTEM" + b"C" * 120)
+    assert host.get_service_status()["guard"]["blocked_count"] == 1
+    assert host.get_service_status()["execution_hit_count"] == 0
+
+
 def test_program_from_a_file_in_etc_still_runs(start_toy):
     """Debian's /etc/host.conf starts with "multi". The shell's status for that name is 127."""
     host = start_toy("configured_program.c", '-DCONFIGURATION_PATH="/etc/host.conf"')

@@ -309,6 +309,9 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
   job.replica_number = replica_number_;
   request.set_client_key(std::hash<asio::ip::address>()(job.entry.client));
   request.set_replaces_replica(job.stage == ScreeningStage::Confirmation);
+  // A hit that needs a helper's empty output is no proof. If it is real, the live check stops it.
+  request.set_simulates_helper_output(request.replaces_replica() &&
+                                      skip_policy_.protection.is_covered);
   request.set_awaits_timers(has_missed_exploit_ &&
                             (!is_shared || jobs_.size() <= kMaxTimerBacklogCount));
   request.set_literal_guesses(job.scope.literal_guesses | job.guess_trials.get_quantities());

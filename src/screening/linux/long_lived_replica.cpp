@@ -18,6 +18,8 @@ constexpr Duration kSlowRoundDuration = std::chrono::milliseconds(10);
 constexpr Duration kMinRoundTimeout = std::chrono::seconds(30);
 constexpr Duration kStateCheckInterval = std::chrono::milliseconds(100);
 constexpr int kMaxEventBatchCount = 256;
+// Two fields, the first of which is also a number. It is too short to overflow a buffer.
+constexpr ByteView kHelperOutput = "1 line\n";
 
 }  // namespace
 
@@ -77,7 +79,13 @@ void LongLivedReplica::clear_round() {
   if (has_ended()) return;
   enforcer_->end_skipped_writes();
   clear_result();
-  monitor_.emplace(sandbox_, ViolationMonitor::Detail::OutcomeOnly);
+  monitor_.emplace(sandbox_, ViolationMonitor::Detail::OutcomeOnly, conditions_);
+}
+
+void LongLivedReplica::simulate_helper_output() {
+  if (!conditions_.helper_output.empty()) return;
+  conditions_.helper_output = kHelperOutput;
+  monitor_.emplace(sandbox_, ViolationMonitor::Detail::OutcomeOnly, conditions_);
 }
 
 void LongLivedReplica::restart_limits() {

@@ -46,6 +46,8 @@ class LongLivedReplica : public ReplicaRound {
   void restart_scan() { scanner_.restart_scan(); }
   void observe_background_tasks() { scanner_.observe_background_tasks(); }
   void set_isolation(bool is_isolated) { scanner_.set_isolation(is_isolated); }
+  // As in screening_wire::Request. Call it before the input of a round runs.
+  void simulate_helper_output();
 
   // Whether another connection could bring the service to its limit on tasks or descriptors.
   [[nodiscard]] bool is_full() const;
@@ -82,6 +84,7 @@ class LongLivedReplica : public ReplicaRound {
   std::size_t peak_socket_count_ = 0;
   TimePoint next_state_check_time_;
 
+  ReplayConditions conditions_;
   std::optional<ViolationMonitor> monitor_;
   TimePoint round_start_time_;
   std::optional<Duration> round_initial_cpu_time_;  // Sampled only in a slow round.
