@@ -1,7 +1,7 @@
 """Shared code of the load scripts. Run them from the root of a built checkout.
 
-The agent and the service get HOST_CPU_COUNT CPUs, and the clients get the remaining ones. All
-traffic stays on loopback in a private network namespace.
+The agent and the service get HOST_CPU_COUNT CPUs, and the clients get the remaining ones, or
+else share them. All traffic stays on loopback in a private network namespace.
 """
 
 import argparse
@@ -29,11 +29,10 @@ from harness.cluster import Cluster, Host, list_descendant_pids, wait_until  # n
 from toys import load_all_toys  # noqa: E402
 
 HOST_CPU_COUNT = 4
-MIN_CLIENT_CPU_COUNT = 2
 SESSION_TIMEOUT_SECONDS = 5
 NAMESPACE_VARIABLE = "LOAD_SCRIPT_IN_NAMESPACE"
 ALL_CPUS = sorted(os.sched_getaffinity(0))
-HOST_CPUS, CLIENT_CPUS = ALL_CPUS[-HOST_CPU_COUNT:], ALL_CPUS[:-HOST_CPU_COUNT]
+HOST_CPUS, CLIENT_CPUS = ALL_CPUS[-HOST_CPU_COUNT:], ALL_CPUS[:-HOST_CPU_COUNT] or ALL_CPUS
 
 REQUESTS_PER_SESSION = 6
 # Returns (request, expected_reply) for a request index.
@@ -57,10 +56,8 @@ def run_script(
             os.environ | {NAMESPACE_VARIABLE: "1"},
         )
     try:
-        if len(CLIENT_CPUS) < MIN_CLIENT_CPU_COUNT:
-            raise RuntimeError(
-                f"cpu_count={len(ALL_CPUS)}, expected {HOST_CPU_COUNT + MIN_CLIENT_CPU_COUNT} or more"
-            )
+        if len(ALL_CPUS) < HOST_CPU_COUNT:
+            raise RuntimeError(f"cpu_count={len(ALL_CPUS)}, expected {HOST_CPU_COUNT} or more")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

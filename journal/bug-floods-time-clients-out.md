@@ -1,0 +1,21 @@
+# Floods from the clients' own addresses time benign sessions out
+
+Found by independent model testers at a488f1a: `flood-from-shared-addresses`, `flood-holds-service-threads`, `flood-saturates-shared-replica`, `flood-sheds-benign-input-untried`, `flood-skips-screening-of-new-variant`. **Open.**
+
+**Symptom.** Beyond the replicas' capacity, benign sessions wait until their clients give up. None is reset untried.
+
+**Cause.** A variant's first requests are those of a benign session, and come from the same addresses, so all must be screened.
+
+**Attempts.** Version 0.4.0 passed some of these floods by skipping screening or shedding untried input, which restarted services and reset benign clients. Both were removed. Ranking by content, the connection window and shedding of isolated hits remain, and do not suffice.
+
+**Rates.** `python3 -m benchmarks.protected_load TOY --phases attack_same_addresses --seconds 4 --rate 100 --no-large --tls-group X25519 --variant-rate RATE`, one run each, on four cores of a 32-core AMD EPYC that ran five toys at once:
+
+| Variants/s without a benign failure | Toys |
+|---|---|
+| 1,000 | 27 of 38 |
+| 250 | `archives`, `dispatch`, `docks`, `gatehouse`, `invoices`, `labels`, `payroll`, `shipments`, `spooler` |
+| 100 | `portal` |
+
+`permits` gave no result, also with version 0.4.0. That version passed 30 toys at 1,000/s: also `gatehouse`, `shipments` and `spooler`. From other addresses, both pass all 37 at 1,000/s.
+
+**Tests.** Expected failures: `flood_holds_service_threads`, `flood_of_masked_variants`, `flood_saturates_shared_replica`.
