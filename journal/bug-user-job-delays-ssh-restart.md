@@ -11,7 +11,8 @@ service_processes.cpp:161 does not signal the script's child.
 
 In 0.4.0: Yes.
 
-Fix: If systemd signalled only the main process, other users' processes in other sessions get
-SIGKILL 3 s after the rest has ended.
+Open. An attempt gave other users' processes in other sessions SIGKILL after 3 s. It was undone
+because it lost data (bug-stop-kills-worker-of-other-user.md). Leaving the job running, as systemd
+would, is not possible either: its seccomp filter needs the supervisor as its tracer.
 
-Test: `test_job_of_another_user_does_not_delay_a_stop`.
+Test: `test_job_of_another_user_does_not_delay_a_stop` is expected to fail.

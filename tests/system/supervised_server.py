@@ -55,6 +55,12 @@ def run_command(command):
         subprocess.Popen(["sleep", "600"], pass_fds=[listener.fileno()])
     if command == "detached-job":
         subprocess.run("setsid sleep 600 &", shell=True, check=True)
+    if command == "notify":
+        if (helper_pid := os.fork()) == 0:
+            SYSTEMD.sd_notify(0, b"STATUS=helper")
+            os._exit(0)
+        os.waitpid(helper_pid, 0)
+        SYSTEMD.sd_notify(0, b"ERRNO=1")
     if command == "exit":
         os._exit(0)
     if command == "close":
@@ -69,7 +75,10 @@ def run_command(command):
 def serve_clients():
     while listener.fileno() >= 0:
         with listener.accept()[0] as client:
-            client.sendall(b"%d" % run_command(client.recv(64).decode()))
+            command = client.recv(64).decode()
+            client.sendall(b"%d" % run_command(command))
+            if command == "stay":
+                client.recv(64)
 
 
 if "sigwait" in MODES:
@@ -77,10 +86,15 @@ if "sigwait" in MODES:
 for number in SIGNALS:
     signal.signal(number, handle_signal)
 write_log("started")
+if "setuid" in MODES:
+    os.setuid(65534)
 if "inherit" in MODES:
     listener = socket.socket(fileno=0)
 else:
     listener = socket.create_server(("127.0.0.1", int(PORT)))
+if "worker" in MODES and os.fork():
+    os.wait()
+    os._exit(0)
 if "daemon" in MODES:
     ready_read, ready_write = os.pipe()
     if os.fork():

@@ -151,6 +151,27 @@ def test_start_does_not_time_out_without_the_agent(host):
     wait_until(lambda: "ActiveState=active" in read_state(host))
 
 
+def test_start_without_the_agent_survives_reloads_of_systemd(host):
+    write_exec_unit(host, f"Type=notify\nTimeoutStartSec=3\nExecStart={EXEC_COMMAND}")
+    host.run_shell("systemctl daemon-reload; systemctl stop tocsin")
+    assert host.run_shell("timeout 3.4 systemctl start store", check=False).returncode == 124
+    for _ in range(5):
+        host.run_shell("systemctl daemon-reload")
+    assert "ActiveState=activating" in read_state(host)
+
+
+@pytest.mark.parametrize(
+    "settings, result",
+    [("WatchdogSec=3", "watchdog"), ("Type=notify\nTimeoutStartSec=3", "timeout")],
+)
+def test_hung_start_is_ended_by_the_timeouts_of_the_unit(host, settings, result):
+    command = f"{EXEC_PREFIX} /bin/sleep 600"
+    write_exec_unit(host, f"{settings}\nRestart=no\nLimitCORE=0\nExecStart={command}")
+    host.start_unit("tocsin")
+    host.run_shell("systemctl start --no-block store")
+    wait_until(lambda: f"Result={result}" in read_state(host))
+
+
 def test_exec_in_a_start_script_does_not_repeat_a_broadcast(host):
     number = int(signal.SIGRTMIN + 1)  # Unlike SIGTERM, two of these are never merged.
     host.write_file("/opt/start.sh", f"trap : TERM {number}\n{EXEC_COMMAND} sigwait\n")
@@ -163,10 +184,66 @@ def test_exec_in_a_start_script_does_not_repeat_a_broadcast(host):
     assert read_log(host) == ["started", str(number), "15", "saved"]
 
 
+def test_worker_of_another_user_saves_during_a_stop(host):
+    worker = "setsid setpriv --reuid=nobody /usr/bin/python3 /opt/server.py 7001 /var/lib/worker"
+    host.run_shell("install -d -o nobody /var/lib/worker")
+    host.write_file("/opt/start.sh", f"{worker} &\nexec {SERVER_COMMAND}\n")
+    settings = "User=root\nKillMode=process\n"
+    write_exec_unit(host, f"{settings}ExecStart={EXEC_PREFIX} /bin/sh /opt/start.sh")
+    host.start_unit("tocsin store")
+    wait_until(lambda: run_command(host, "ping") and read_log(host, "worker"))
+    host.run_shell("cd /var/lib/worker; touch hold; (sleep 5; rm hold) & systemctl stop store")
+    assert read_log(host, "worker") == CLEAN_RESTART[:3]
+
+
+def test_pause_after_a_signal_is_no_unit_stop(host):
+    write_exec_unit(host, f"ExecStart={EXEC_COMMAND}")
+    host.start_unit("tocsin store")
+    pid = wait_until(lambda: run_command(host, "ping"))
+    host.run_shell("for name in HUP STOP CONT; do systemctl kill -s $name store; sleep 0.5; done")
+    assert run_command(host, "ping") == pid
+    host.run_shell(f"kill -ABRT {pid}")
+    wait_until(lambda: run_command(host, "ping") not in ("", pid))
+    assert "NRestarts=0" in read_state(host)
+
+
+def test_unit_restarts_if_the_restart_after_a_crash_fails(host):
+    host.write_file("/opt/start.sh", f"mkdir /run/store/lock && exec {SERVER_COMMAND}\n")
+    write_exec_unit(host, f"RuntimeDirectory=store\nExecStart={EXEC_PREFIX} /bin/sh /opt/start.sh")
+    host.start_unit("tocsin store")
+    pid = wait_until(lambda: run_command(host, "ping"))
+    host.run_shell(f"kill -ABRT {pid}")
+    wait_until(lambda: {"ActiveState=failed", "NRestarts=1"} & set(read_state(host)))
+    assert "NRestarts=1" in read_state(host)
+    wait_until(lambda: run_command(host, "ping"))
+
+
+@pytest.mark.parametrize("access, expected_status", [("main", ""), ("all", "helper")])
+def test_adoption_keeps_the_notify_access(host, access, expected_status):
+    drop_in = f"[Service]\nNotifyAccess={access}\n"
+    host.write_file("/etc/systemd/system/store.service.d/access.conf", drop_in)
+    start_store(host, "notify")
+    host.run("service", "adopt", "store", "--apply")
+    wait_until(lambda: run_command(host, "notify"))
+    wait_until(lambda: host.run_shell("systemctl show -P StatusErrno store").stdout.strip() == "1")
+    assert host.run_shell("systemctl show -P StatusText store").stdout.strip() == expected_status
+
+
+@pytest.mark.parametrize("allowed_calls", ["@setuid", "setuid"])
+def test_server_changes_its_user_in_a_unit_that_denies_privileged_calls(host, allowed_calls):
+    filters = ["@system-service", "~@privileged", allowed_calls, "ptrace pidfd_getfd seccomp"]
+    settings = "".join(f"SystemCallFilter={calls}\n" for calls in filters)
+    write_exec_unit(host, f"User=root\n{settings}ExecStart={EXEC_COMMAND} setuid")
+    host.start_unit("tocsin store")
+    wait_until(lambda: "Result=success" not in read_state(host) or run_command(host, "ping"))
+    assert "Result=success" in read_state(host)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no process can outlive its supervisor")
 def test_job_of_another_user_does_not_delay_a_stop(host):
     job = "setsid setpriv --reuid=nobody env --ignore-signal=TERM sleep 600"
     host.write_file("/opt/start.sh", f"{job} &\nexec {SERVER_COMMAND}\n")
-    settings = "User=root\nKillMode=process\nTimeoutStopSec=20\n"
+    settings = "User=root\nKillMode=process\nTimeoutStopSec=10\n"
     write_exec_unit(host, f"{settings}ExecStart={EXEC_PREFIX} /bin/sh /opt/start.sh")
     host.start_unit("tocsin store")
     wait_until(lambda: run_command(host, "ping"))

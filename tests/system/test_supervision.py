@@ -13,10 +13,12 @@ import pytest
 from harness.cluster import (
     TIMEOUT_SECONDS,
     TOCSIN,
+    TOY_DIRECTORY,
     is_process_running,
     list_descendant_pids,
     wait_until,
 )
+from tests.system.freight import FREIGHT, assert_serves_benign_sessions, send_trigger
 
 SERVER_PATH = Path(__file__).with_name("supervised_server.py")
 SIGTERM = str(int(signal.SIGTERM))
@@ -154,6 +156,24 @@ def test_port_probe_does_not_limit_the_start_time(service):
     assert wait_until(lambda: service.run_command("ping"))
 
 
+@pytest.mark.parametrize("probe_seconds", [0, 0.1])
+def test_port_probe_is_not_the_program_of_replicas(create_cluster, probe_seconds):
+    (host,) = create_cluster(1)
+    probe = (
+        "import socket, sys, time; listener = socket.create_server(('127.0.0.1', int(sys.argv[1])))"
+        f"; time.sleep({probe_seconds})"
+    )
+    script = f'/usr/bin/python3 -c "{probe}" "$2"; exec "$@"'
+    command = ["sh", "-c", script, "wrapper", str(TOY_DIRECTORY / "freightd"), "{port}"]
+    host.add_toy(FREIGHT, command=command, replica={"skip_wrappers": True})
+    host.start()
+    host.wait_until_serving()
+    wait_until(lambda: read_process_name(host.get_service_status().get("pid")) == "freightd")
+    assert_serves_benign_sessions(host)
+    send_trigger(host)
+    host.wait_for_status(lambda status: status["filter_count"] == 1)
+
+
 def test_server_inherits_the_listener_from_a_launcher_with_another_name(service):
     launcher_path = shutil.copy("/usr/bin/python3", service.directory / "launcher")
     source = (
@@ -164,6 +184,46 @@ def test_server_inherits_the_listener_from_a_launcher_with_another_name(service)
     wait_until(lambda: read_process_name(service.host.get_service_status()["pid"]) == "python3")
     assert service.run_command("ping")
     assert service.read_log() == ["started"]
+
+
+@pytest.mark.parametrize("has_early_client", [False, True])
+@pytest.mark.parametrize("starts_session", [False, True])
+def test_launched_server_outlives_its_launcher(service, starts_session, has_early_client):
+    launcher_path = shutil.copy("/usr/bin/python3", service.directory / "launcher")
+    source = f"""import os, socket, subprocess, sys, time
+listener = socket.create_server(('127.0.0.1', int(sys.argv[3])))
+subprocess.Popen(sys.argv[1:], start_new_session={starts_session}, stdin=listener)
+while os.path.exists('{service.hold_path}'): time.sleep(0.01)"""
+    service.hold_path.touch()
+    service.start_with_agent("inherit", script=f'exec {launcher_path} -c "{source}" "$@"')
+    assert service.run_command("ping")
+    host = service.host
+    with socket.socket() as client:
+        if has_early_client:
+            client.connect(("127.0.0.1", host.port))
+            client.sendall(b"stay")
+            assert client.recv(64)
+        service.hold_path.unlink()
+        wait_until(
+            lambda: SIGTERM in service.read_log()
+            or read_process_name(host.get_service_status()["pid"]) == "python3"
+        )
+        assert service.read_log() == ["started"]
+
+
+def test_worker_saves_after_a_crash_of_the_main_process(service):
+    service.start_with_agent("worker")
+    assert service.run_command("ping")
+    os.kill(service.host.get_service_status()["pid"], signal.SIGABRT)
+    service.wait_for_start(2)
+    assert service.read_log() == CLEAN_RESTART
+
+
+def test_job_that_ignores_sigterm_does_not_delay_the_restart_after_a_crash(service):
+    script = 'trap "" TERM; sleep 600 & exec "$@"'
+    service.start_with_agent("worker", script=script, stop_timeout="600s")
+    os.kill(service.host.get_service_status()["pid"], signal.SIGABRT)
+    service.wait_for_start(2)
 
 
 def test_daemon_outlives_a_launcher_that_gives_up(service):

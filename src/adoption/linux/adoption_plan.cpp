@@ -172,6 +172,8 @@ std::string format_unit_settings(const RunningUnit& unit) {
     text += "Environment=TOCSIN_HIDE_NOTIFY_SOCKET=1\n";
   if (type.starts_with("notify") || unit.get_property("NotifyAccess") == "main")
     text += "NotifyAccess=all\n";
+  if (unit.get_property("NotifyAccess") == "main" || unit.get_property("NotifyAccess") == "exec")
+    text += "Environment=TOCSIN_NOTIFY_ACCESS=main\n";
   const auto is_restricted = [&](const char* name) { return unit.get_property(name).size() > 1; };
   if (is_restricted("SystemCallFilter"))
     text +=

@@ -49,6 +49,7 @@ class BuildRecorder {
   // A complete recording covers a whole start. If it is also current, no file or symlink that it
   // depends on has changed, and a restart can use it without observing every syscall again.
   void mark_complete() { is_complete_ = true; }
+  void mark_incomplete() { is_complete_ = false; }
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   [[nodiscard]] bool is_current() const {
     return is_complete_ && first_error_.empty() && builder_.is_current();

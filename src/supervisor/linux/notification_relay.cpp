@@ -1,6 +1,8 @@
 #include "supervisor/linux/notification_relay.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -17,6 +19,7 @@
 #include "platform/linux/process/ptrace.h"
 #include "platform/random.h"
 #include "platform/socket_option.h"
+#include "supervisor/linux/service_manager.h"
 
 namespace tocsin {
 namespace {
@@ -24,7 +27,16 @@ namespace {
 constexpr std::size_t kMaxMessageBytes = 4096;  // As in systemd.
 constexpr int kMaxBatchCount = 64;
 constexpr Duration kSendTimeout = std::chrono::seconds(30);
-constexpr Duration kExtensionInterval = std::chrono::seconds(1);
+// A daemon-reload restores the unit's original deadline, and then reads notifications before it
+// runs timers. So the interval must be shorter than any daemon-reload.
+constexpr Duration kExtensionInterval = std::chrono::milliseconds(5);
+// With NotifyAccess=main, systemd logs a warning for each message from below a start script.
+constexpr Duration kScriptExtensionInterval = std::chrono::seconds(1);
+// The extension is a multiple of the time waited. The service thus keeps nearly all of its
+// TimeoutStartSec=, whose value is unknown here, and a short wait hardly delays the watchdog.
+constexpr int kExtensionFactor = 10;
+constexpr Duration kMinExtension = std::chrono::seconds(2);
+constexpr Duration kMaxExtension = std::chrono::seconds(90);  // The default of TimeoutStartSec=.
 
 struct Notification {
   std::string text;
@@ -76,6 +88,8 @@ NotificationRelay::NotificationRelay(bool has_service_manager) {
   const char* const manager_path = std::getenv("NOTIFY_SOCKET");
   if (!has_service_manager || manager_path == nullptr) return;
   manager_path_ = manager_path;
+  const char* const access = std::getenv("TOCSIN_NOTIFY_ACCESS");
+  accepts_only_main_ = access != nullptr && std::string_view(access) == "main";
   const std::string path = fmt::format("@tocsin-notify-{:016x}", generate_random_uint64());
   FileDescriptor socket = open_datagram_socket();
   if (!set_option(socket.get(), SOL_SOCKET, SO_PASSCRED) ||
@@ -87,6 +101,7 @@ NotificationRelay::NotificationRelay(bool has_service_manager) {
 
 std::vector<std::string> NotificationRelay::adapt_environment(
     std::vector<std::string> environment) const {
+  std::erase(environment, "TOCSIN_NOTIFY_ACCESS=main");
   if (std::erase(environment, "TOCSIN_HIDE_NOTIFY_SOCKET=1") != 0) {
     std::erase(environment, "NOTIFY_SOCKET=" + manager_path_);
   } else if (!path_.empty()) {
@@ -95,14 +110,22 @@ std::vector<std::string> NotificationRelay::adapt_environment(
   return environment;
 }
 
-void NotificationRelay::relay_messages(bool is_restarting) {
+void NotificationRelay::relay_messages(bool is_restarting,
+                                       const std::function<bool(int)>& is_main_process) {
   for (int count = 0; count < kMaxBatchCount && socket_.is_valid(); ++count) {
     const std::optional<Notification> notification = receive_notification(socket_.get());
     if (!notification) return;
     // Anyone can send to an abstract socket. A task of the service may have changed its user.
     const ucred& sender = notification->sender;
     if (sender.uid != geteuid() && !is_unreaped_task(sender.pid)) continue;
+    if (accepts_only_main_ && !is_main_process(sender.pid) &&
+        announced_main_line_ != fmt::format("MAINPID={}", sender.pid)) {
+      continue;
+    }
     std::vector<std::string> lines = split_words(notification->text, "\n");
+    for (const std::string& line : lines) {
+      if (line.starts_with("MAINPID=")) announced_main_line_ = line;
+    }
     std::erase_if(lines, [&](const std::string& line) {
       return line.starts_with("MAINPID") || (is_restarting && line == "STOPPING=1");
     });
@@ -116,8 +139,19 @@ void NotificationRelay::notify_readiness() const { send_message("READY=1", {}); 
 
 void NotificationRelay::extend_start_timeout() {
   if (get_extension_timeout() > Duration::zero()) return;
-  next_extension_time_ = get_current_time() + kExtensionInterval;
-  send_message("EXTEND_TIMEOUT_USEC=90000000", {});  // The default of TimeoutStartSec=.
+  const TimePoint time = get_current_time();
+  next_extension_time_ =
+      time + (is_below_start_script() ? kScriptExtensionInterval : kExtensionInterval);
+  if (!first_extension_time_) first_extension_time_ = time;
+  // One unread message suffices. More would fill the queue that all units share.
+  int unread_bytes = 0;
+  if (ioctl(extension_socket_.get(), SIOCOUTQ, &unread_bytes) == 0 && unread_bytes > 0) return;
+  const auto extension = std::chrono::duration_cast<std::chrono::microseconds>(
+      std::clamp(kExtensionFactor * (time - *first_extension_time_), kMinExtension, kMaxExtension));
+  if (!extension_socket_.is_valid()) extension_socket_ = open_datagram_socket();
+  if (!apply_address(connect, extension_socket_.get(), manager_path_)) return;
+  const std::string text = fmt::format("EXTEND_TIMEOUT_USEC={}", extension.count());
+  std::ignore = send_with_descriptors(extension_socket_.get(), text, {});
 }
 
 Duration NotificationRelay::get_extension_timeout() const {

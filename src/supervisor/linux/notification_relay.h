@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,10 +22,12 @@ class NotificationRelay {
   [[nodiscard]] std::vector<std::string> adapt_environment(
       std::vector<std::string> environment) const;
 
-  // Call it before reaping tasks, while each sender can still be identified.
-  void relay_messages(bool is_restarting);
+  // Call it before reaping tasks, while each sender can still be identified. The manager sees only
+  // one sender, so the relay applies the service's NotifyAccess=: with TOCSIN_NOTIFY_ACCESS=main it
+  // accepts only processes that satisfy is_main_process or that these have named in MAINPID=.
+  void relay_messages(bool is_restarting, const std::function<bool(int)>& is_main_process);
   void notify_readiness() const;
-  // While this is called repeatedly, the unit's start does not time out.
+  // While this is called repeatedly, neither the unit's start nor its watchdog times out.
   void extend_start_timeout();
   [[nodiscard]] Duration get_extension_timeout() const;
 
@@ -37,7 +41,11 @@ class NotificationRelay {
   std::string manager_path_;
   std::string path_;  // Empty if the service uses manager_path_.
   FileDescriptor socket_;
+  bool accepts_only_main_ = false;
+  std::string announced_main_line_;  // The latest accepted "MAINPID=...".
   bool has_announced_stop_ = false;
+  FileDescriptor extension_socket_;
+  std::optional<TimePoint> first_extension_time_;
   TimePoint next_extension_time_;
 };
 

@@ -13,6 +13,11 @@ namespace tocsin {
 
 bool is_started_by_service_manager() { return std::getenv("INVOCATION_ID") != nullptr; }
 
+bool is_below_start_script() {
+  const char* const started_id = std::getenv("SYSTEMD_EXEC_PID");
+  return started_id != nullptr && std::to_string(getpid()) != started_id;
+}
+
 int find_service_manager_id() {
   const char* const started_id = std::getenv("SYSTEMD_EXEC_PID");
   for (int process_id = getppid(); started_id != nullptr && process_id > 1;) {

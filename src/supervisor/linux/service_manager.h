@@ -7,6 +7,8 @@
 namespace tocsin {
 
 [[nodiscard]] bool is_started_by_service_manager();
+// True if the manager has started an ancestor of the caller.
+[[nodiscard]] bool is_below_start_script();
 // The parent of the process that the manager started, which may be a start script.
 [[nodiscard]] int find_service_manager_id();
 

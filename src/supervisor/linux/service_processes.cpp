@@ -11,6 +11,7 @@
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/procfs.h"
+#include "supervisor/linux/input_wait.h"
 #include "supervisor/linux/orphaned_connections.h"
 
 namespace tocsin {
@@ -35,6 +36,8 @@ bool is_process(int task_id) { return read_status_number(task_id, "Tgid") == tas
 void ServiceProcesses::observe_exec(int process_id) {
   if (launch_session_id_ == 0) launch_session_id_ = getsid(process_id);
   executed_ids_.insert(process_id);
+  if (has_listened_ && inspect_sockets(process_id).has_connection)
+    connection_heir_ids_.insert(process_id);
   const std::string executable =
       is_main_or_server(process_id) ? read_task_link(process_id, "exe") : "";
   if (process_id == main_id_) main_executable_ = executable;
@@ -53,7 +56,7 @@ void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen
   watch_.add_socket(socket);
   const bool is_first = !std::exchange(has_listened_, true);
   if (is_first) outage_time_.reset();
-  if (has_daemonised_ && !is_terminating_ && (is_first || main_id_ == 0)) {
+  if (has_daemonised_ && !is_terminating_ && !is_ending_by_crash_ && (is_first || main_id_ == 0)) {
     main_id_ = find_root_ancestor(server_id_);
     main_end_.reset();
   }
@@ -69,6 +72,8 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
   if (is_main) main_end_ = end;
   if (task_ids_.empty()) return main_end_.value_or(end);
   executed_ids_.erase(event.task_id);
+  connection_heir_ids_.erase(event.task_id);
+  ignoring_ids_.erase(event.task_id);
   receiver_ids_.erase(event.task_id);
   if (is_server) {
     has_server_crashed_ = end.has_crashed;
@@ -82,12 +87,36 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
   if (is_terminating_) {
     if (terminated_ids_.erase(event.task_id) != 0 || is_main) terminate_root_processes();
   } else if (is_main) {
-    if (has_server_crashed_ && (is_server || !watch_.is_listening())) return end;
-    handle_main_end(end, is_server || main_executable_ == server_executable_);
+    if (has_server_crashed_ && (is_server || !watch_.is_listening())) {
+      handle_crash();
+    } else {
+      handle_main_end(end, is_server || main_executable_ == server_executable_);
+    }
   }
+  if (is_ending_by_crash_ && has_only_ignoring_processes()) return main_end_;
   if (is_server && server_id_ != 0 && !read_task_link(server_id_, "exe").empty())
     record_server_identity();
   return std::nullopt;
+}
+
+void ServiceProcesses::handle_crash() {
+  is_ending_by_crash_ = true;
+  termination_time_ = get_current_time();
+  outage_time_ = termination_time_;
+  std::ranges::copy_if(task_ids_, std::inserter(ignoring_ids_, ignoring_ids_.end()), [](int id) {
+    return (read_signal_set(id, "SigIgn") >> (SIGTERM - 1) & 1) != 0;
+  });
+}
+
+// A process's new children inherit the disposition. One that was signalled may have changed it.
+bool ServiceProcesses::has_only_ignoring_processes() const {
+  return std::ranges::all_of(task_ids_, [this](int id) {
+    while (task_ids_.contains(id) && !ignoring_ids_.contains(id) && !terminated_ids_.contains(id) &&
+           is_terminating_) {
+      id = read_status_number(id, is_process(id) ? "PPid" : "Tgid");
+    }
+    return ignoring_ids_.contains(id);
+  });
 }
 
 void ServiceProcesses::record_server_identity() {
@@ -121,26 +150,54 @@ bool ServiceProcesses::has_server_name(int process_id) const {
          read_command_name(process_id) == server_name_;
 }
 
+ServiceProcesses::HeldSockets ServiceProcesses::inspect_sockets(int process_id) const {
+  HeldSockets sockets;
+  for (const int descriptor : list_task_descriptors(process_id)) {
+    const FileDescriptor socket = duplicate_task_descriptor(process_id, process_id, descriptor);
+    if (!port_.is_private_socket(socket.get())) continue;
+    if (is_listening_socket(socket.get()) || get_socket_protocol(socket.get()) == Protocol::Udp) {
+      sockets.listener_descriptors.insert(descriptor);
+    } else {
+      sockets.has_connection = true;
+    }
+  }
+  return sockets;
+}
+
 // A background job or a session's process can inherit the listener without ever accepting on it.
 bool ServiceProcesses::can_succeed_server(int process_id) const {
   if (!is_process(process_id) || read_task_state(process_id) == 'Z') return false;
   const Path executable = read_task_link(process_id, "exe");
   if (executable.empty()) return true;  // It is not dumpable, so its descriptors are hidden too.
-  const bool is_other_program = !has_server_name(process_id);
-  // A launcher starts the server as a daemon.
-  if (is_other_program && getsid(process_id) == server_session_id_) return false;
-  bool has_listener = false;
-  bool has_connection = false;
-  for (const int descriptor : list_task_descriptors(process_id)) {
-    const FileDescriptor socket = duplicate_task_descriptor(process_id, process_id, descriptor);
-    if (!port_.is_private_socket(socket.get())) continue;
-    const bool is_listener =
-        is_listening_socket(socket.get()) || get_socket_protocol(socket.get()) == Protocol::Udp;
-    (is_listener ? has_listener : has_connection) = true;
+  const HeldSockets sockets = inspect_sockets(process_id);
+  if (sockets.listener_descriptors.empty()) return false;
+  if (has_server_name(process_id)) {
+    return !sockets.has_connection || executed_ids_.contains(process_id) ||
+           getsid(process_id) != launch_session_id_;
   }
-  if (is_other_program && has_connection) return false;
-  return has_listener && (!has_connection || executed_ids_.contains(process_id) ||
-                          getsid(process_id) != launch_session_id_);
+  // Another program must use the listener, or be a daemon that may still be starting.
+  const bool uses_listener = std::ranges::any_of(task_ids_, [&](int task_id) {
+    return is_thread_of_process(task_id, process_id) &&
+           is_waiting_for_input(task_id, sockets.listener_descriptors);
+  });
+  if (uses_listener) return true;
+  if (sockets.has_connection) return !connection_heir_ids_.contains(process_id);
+  return getsid(process_id) != server_session_id_;
+}
+
+// A server that was still starting when its launcher exited has kSuccessorTimeout to use the
+// listener.
+void ServiceProcesses::appoint_late_successor() {
+  if (!main_end_ || is_terminating_ || !has_daemonised_ || server_id_ != 0 ||
+      get_exit_status(main_end_->event) != 0) {
+    return;
+  }
+  server_id_ = find_successor();
+  if (server_id_ == 0) return;
+  record_server_identity();
+  main_id_ = server_id_;
+  main_executable_ = server_executable_;
+  main_end_.reset();
 }
 
 // Returns 0 if there is none. A master precedes its workers, and a new master the old one's
@@ -185,12 +242,16 @@ void ServiceProcesses::forward_signal(const ReceivedSignal& signal) const {
 void ServiceProcesses::begin_termination(bool is_signalled) {
   is_signalled_ |= is_signalled;
   is_terminating_ = true;
-  if (server_id_ != 0) server_user_id_ = read_status_number(server_id_, "Uid");
   if (main_id_ == 0) terminate_root_processes();
 }
 
 void ServiceProcesses::request_termination() {
-  if (!std::exchange(is_terminating_, true)) terminate_root_processes();
+  if (std::exchange(is_terminating_, true)) return;
+  if (!is_ending_by_crash_) return terminate_root_processes();
+  // As systemd does after a crash, and without the delay of one generation after another.
+  for (const int task_id : task_ids_) {
+    if (is_process(task_id)) terminate_process(task_id);
+  }
 }
 
 void ServiceProcesses::terminate_root_processes() {
@@ -238,15 +299,6 @@ void ServiceProcesses::observe_syscall_stop(int task_id, const Registers& regist
   if (std::ranges::none_of(task_ids_, is_later_command)) terminate_process(child_id);
 }
 
-bool ServiceProcesses::has_only_user_jobs() const {
-  return is_terminating_ && main_id_ == 0 && server_id_ == 0 && server_user_id_ &&
-         std::ranges::all_of(task_ids_, [this](int id) {
-           const int session_id = getsid(id);
-           return session_id != server_session_id_ && session_id != launch_session_id_ &&
-                  read_status_number(id, "Uid") != server_user_id_;
-         });
-}
-
 bool ServiceProcesses::is_repeated_termination(int process_id, bool is_from_supervisor) {
   return !receiver_ids_.insert(process_id).second && is_from_supervisor &&
          terminated_ids_.contains(process_id) && process_id != main_id_;
@@ -260,6 +312,8 @@ bool ServiceProcesses::needs_termination() const {
 void ServiceProcesses::check_listener() {
   if (!has_listened_ || get_current_time() < next_check_time_) return;
   next_check_time_ = get_current_time() + kCheckInterval;
+  if (is_ending_by_crash_) return;
+  appoint_late_successor();
   failed_check_count_ = watch_.is_listening() ? 0 : std::min(failed_check_count_ + 1, 2);
   if (failed_check_count_ == 0) {
     outage_time_.reset();

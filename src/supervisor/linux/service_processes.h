@@ -19,8 +19,8 @@ struct ProcessEnd {
 // - The *server* listens on the private port.
 // - The *main process* gets the forwarded signals, and its end is the service's. It starts as the
 //   command's process, and passes to the server's topmost ancestor if it daemonises.
-// Invariant: the run ends with processes left only if the server has crashed. Otherwise they get
-// SIGTERM at most once, and the caller decides how long to wait.
+// Invariant: the run ends with processes left only if the server has crashed and they ignore
+// SIGTERM. Otherwise they get SIGTERM at most once, and the caller decides how long to wait.
 class ServiceProcesses {
  public:
   // Both must outlive this object.
@@ -52,8 +52,6 @@ class ServiceProcesses {
   void follow_wrapper(int task_id);
   [[nodiscard]] bool is_following(int task_id) const { return task_id == followed_wrapper_id_; }
   void observe_syscall_stop(int task_id, const Registers& registers);
-  // True if a termination has left only processes of other users in other sessions.
-  [[nodiscard]] bool has_only_user_jobs() const;
 
   [[nodiscard]] int get_main_id() const { return main_id_; }
   [[nodiscard]] int get_server_id() const { return server_id_; }
@@ -64,6 +62,8 @@ class ServiceProcesses {
   [[nodiscard]] bool is_terminating() const { return is_terminating_; }
   // A start script's test of the port does not count once it has exited.
   [[nodiscard]] bool has_listened() const { return has_listened_; }
+  // True from a crash that ends the run until the remaining processes have ended.
+  [[nodiscard]] bool is_ending_by_crash() const { return is_ending_by_crash_; }
   [[nodiscard]] bool has_daemonised() const { return has_daemonised_; }
   [[nodiscard]] const std::optional<ProcessEnd>& get_main_end() const { return main_end_; }
   // True if the main process has ended without a successor, and the others must be stopped.
@@ -73,8 +73,17 @@ class ServiceProcesses {
   [[nodiscard]] Duration get_poll_timeout() const;
 
  private:
+  struct HeldSockets {
+    std::set<int> listener_descriptors;
+    bool has_connection = false;
+  };
+
+  [[nodiscard]] HeldSockets inspect_sockets(int process_id) const;
   void record_server_identity();
   void handle_main_end(const ProcessEnd& end, bool was_server);
+  void handle_crash();
+  [[nodiscard]] bool has_only_ignoring_processes() const;
+  void appoint_late_successor();
   [[nodiscard]] int find_successor() const;
   [[nodiscard]] bool has_server_name(int process_id) const;
   // The child of process_id that is the server or its ancestor, or 0.
@@ -97,7 +106,8 @@ class ServiceProcesses {
   std::string server_name_;        // From /proc/PID/comm, which does not resolve symlinks.
   int server_session_id_ = 0;
   int launch_session_id_ = 0;
-  std::set<int> executed_ids_;  // The processes that have called execve since their fork.
+  std::set<int> executed_ids_;         // The processes that have called execve since their fork.
+  std::set<int> connection_heir_ids_;  // They held a client's connection at their execve.
   bool has_listened_ = false;
   bool has_server_crashed_ = false;
   bool has_daemonised_ = false;
@@ -106,10 +116,11 @@ class ServiceProcesses {
   TimePoint termination_time_;          // With main_end_.
   bool is_terminating_ = false;
   bool is_signalled_ = false;
+  bool is_ending_by_crash_ = false;
+  std::set<int> ignoring_ids_;  // The processes that ignored SIGTERM at the time of that crash.
   int followed_wrapper_id_ = 0;
-  std::optional<int> server_user_id_;  // At begin_termination.
-  std::set<int> terminated_ids_;       // The supervisor has sent them SIGTERM.
-  std::set<int> receiver_ids_;         // They have received SIGTERM from anyone.
+  std::set<int> terminated_ids_;  // The supervisor has sent them SIGTERM.
+  std::set<int> receiver_ids_;    // They have received SIGTERM from anyone.
 
   TimePoint next_check_time_;
   int failed_check_count_ = 0;

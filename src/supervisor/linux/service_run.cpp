@@ -109,6 +109,7 @@ void ServiceRun::process_events() {
   timeout_keeper_.expire_calls(task_ids_);
   reload_delay_.send_due_signal();
   processes_.check_listener();
+  follow_server();
   if (is_ready_ && !end_) report_listener_change();
   if (routes_.take_due_check() && is_ready_ && !end_ && !build_report_time_ &&
       !processes_.is_terminating() && routes_.list_routes() != reported_routes_) {
@@ -252,13 +253,28 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
   exec_calls_by_task_.erase(event.task_id);
   if (packet_info_) packet_info_->remove_task(event.task_id);
   const bool is_main = event.task_id == processes_.get_main_id();
+  const bool had_listened = processes_.has_listened();
   const std::optional<ProcessEnd> end =
       is_init ? ProcessEnd{event} : processes_.observe_termination(event, has_faulted);
   if (!end) {
-    if (is_main) retained_sockets_.clear();  // They would keep the survivors' connections open.
+    if (had_listened && !processes_.has_listened() && !processes_.is_terminating())
+      resume_startup();
+    // They would keep the survivors' connections open.
+    if (is_main && !processes_.is_ending_by_crash()) retained_sockets_.clear();
     return follow_server();
   }
   end_ = describe_end(*end);
+}
+
+// The listener was only a start script's test of the port, so the server's start is still to come.
+void ServiceRun::resume_startup() {
+  if (std::exchange(is_ready_, false)) report_event_(ServiceStop{"the service is still starting"});
+  is_outage_reported_ = false;
+  build_report_time_.reset();
+  build_flag_.clear();
+  port_.forget_first_listener();
+  recorder_.mark_incomplete();
+  startup_deadline_ = get_current_time() + recorder_.get_spec().settings.limits.startup_timeout;
 }
 
 ServiceEnd ServiceRun::describe_end(const ProcessEnd& end) const {
@@ -320,6 +336,8 @@ void ServiceRun::observe_reload(int stopped_task_id) {
 
 // Only if the run ends with this process: a duplicate would keep a survivor's connections open.
 void ServiceRun::handle_fatal_stop(int task_id) {
+  if (processes_.is_ending_by_crash())
+    return retain_sockets(task_id, read_status_number(task_id, "Tgid"));
   const int main_id = processes_.get_main_id();
   const auto is_main_task = [&](int id) { return read_status_number(id, "Tgid") == main_id; };
   if (retained_sockets_.empty() && is_main_task(task_id) &&

@@ -85,6 +85,7 @@ class ServiceRun {
   [[nodiscard]] bool handle_reload_signal(const TaskEvent& event);
   void observe_reload(int stopped_task_id);
   [[nodiscard]] ServiceEnd describe_end(const ProcessEnd& end) const;
+  void resume_startup();
   void follow_server();
   void report_listener_change();
   // Returns true if the task has been resumed, and repeats its call once it is patched.

@@ -122,6 +122,12 @@ void SignalRelay::receive_signals() {
 }
 
 std::optional<ReceivedSignal> SignalRelay::take_signal() {
+  // The manager does not sleep between the two signals of a stop either.
+  if (waiting_signals_.empty() && previous_manager_signal_ &&
+      has_finished_broadcast(manager_id_, get_current_time() - previous_manager_signal_->time)) {
+    receive_signals();
+    if (waiting_signals_.empty()) previous_manager_signal_.reset();
+  }
   if (waiting_signals_.empty()) return std::nullopt;
   auto [signal, sender_id, time] = waiting_signals_.front();
   if (witness_socket_.is_valid() && sender_id == manager_id_) {
@@ -137,7 +143,7 @@ std::optional<ReceivedSignal> SignalRelay::take_signal() {
 }
 
 Duration SignalRelay::get_poll_timeout() const {
-  return waiting_signals_.empty() ? Duration::max() : kPollInterval;
+  return waiting_signals_.empty() && !previous_manager_signal_ ? Duration::max() : kPollInterval;
 }
 
 void restore_inherited_signals() {

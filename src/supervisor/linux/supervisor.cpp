@@ -21,8 +21,6 @@ constexpr Duration kMinLaunchInterval = 10ms;
 constexpr Duration kMaxLaunchInterval = 2s;
 // The time in which a wrapper may start its server again, before the supervisor does.
 constexpr Duration kMaxServerAbsence = 5s;
-// From the end of a stopped server to SIGKILL for its users' jobs, if the manager would not wait.
-constexpr Duration kUserJobTimeout = 3s;
 const ServiceEnd kRequestedRestart{"the agent restarted the service", 0, true, true};
 
 // Linux takes ephemeral ports from 32768..60999 by default, and operators rarely configure ports
@@ -64,7 +62,7 @@ class Supervisor {
       orphans_.close_expired_connections();
       if (entries[1].revents != 0) signals_.receive_signals();
       while (const auto signal = signals_.take_signal()) handle_signal(*signal);
-      if (entries[2].revents != 0) notifications_.relay_messages(is_restarting_);
+      if (entries[2].revents != 0) relay_notifications();
       if (run_) advance_run();
       if (auto request = link_.exchange_messages((entries[0].revents & ~POLLOUT) != 0)) {
         std::visit([&](auto& body) { handle_request(body); }, *request);
@@ -101,6 +99,12 @@ class Supervisor {
     return launch_time_ + launch_interval_ - get_current_time();
   }
 
+  void relay_notifications() {
+    notifications_.relay_messages(is_restarting_, [this](int process_id) {
+      return run_ && run_->get_processes().is_main_or_server(process_id);
+    });
+  }
+
   void advance_run() {
     // This precedes the task events: if a stop signal has ended the main process, it was sent to
     // the supervisor first, and has been received by now.
@@ -119,9 +123,6 @@ class Supervisor {
       print_diagnostic(fmt::format("tocsin-supervisor: killing service={} after stop_timeout={}ms",
                                    settings_->name, to_milliseconds(settings_->stop_timeout)));
       handle_end(is_restarting_ ? kRequestedRestart : run_->get_main_end());
-    } else if (is_main_only_stop_ && run_->get_processes().has_only_user_jobs()) {
-      if (!user_job_deadline_) user_job_deadline_ = get_current_time() + kUserJobTimeout;
-      if (get_current_time() >= *user_job_deadline_) handle_end(run_->get_main_end());
     }
   }
 
@@ -153,7 +154,6 @@ class Supervisor {
     const bool is_interrupt = signal.number == SIGINT || signal.number == SIGQUIT;
     // A service may survive those two, so alone they are not final for `tocsin exec`.
     const bool is_final = signal.number == SIGTERM || signal.is_unit_stop;
-    if (signal.is_unit_stop) is_main_only_stop_ = !signal.is_broadcast;
     if (is_final || (is_interrupt && (is_spawned() || !run_))) {
       is_stopping_ = true;
       if (!run_) result_ = 0;
@@ -211,7 +211,7 @@ class Supervisor {
   }
 
   void handle_end(ServiceEnd end) {
-    notifications_.relay_messages(is_restarting_);
+    relay_notifications();
     if (run_) previous_recorder_ = run_->get_recorder();
     if (run_) had_routes_ = run_->has_routes();
     auto sockets = run_ && !is_stopping_ ? run_->release_sockets() : std::vector<FileDescriptor>();
@@ -224,14 +224,20 @@ class Supervisor {
     // The service manager expects the unit to end after its own signal, such as a watchdog's.
     const bool was_signalled = std::exchange(forwarded_signals_, {}).contains(end.signal_number);
     is_stopping_ |= notifications_.has_announced_stop();
-    if (!is_spawned() && (is_stopping_ || was_signalled || !end.was_ready || !end.has_crashed)) {
-      if (end.exit_status != 0) print_diagnostic("tocsin exec: " + end.reason);
-      result_ = end.exit_status;
-      fatal_signal_ = end.signal_number;
-    }
     const bool was_healthy =
         end.was_ready &&
         (end.has_crashed || get_current_time() - launch_time_ > kMaxLaunchInterval);
+    if (!is_spawned() && (is_stopping_ || was_signalled || !end.was_ready || !end.has_crashed)) {
+      if (end.exit_status != 0) print_diagnostic("tocsin exec: " + end.reason);
+      // The restart after a crash may have failed for lack of the unit's own steps, such as
+      // ExecStartPre=. The unit then ends with that crash, so that Restart= applies to it.
+      const bool has_restart_failed =
+          crash_end_ && !is_stopping_ && !was_healthy && end.signal_number == 0;
+      const ServiceEnd& unit_end = has_restart_failed ? *crash_end_ : end;
+      result_ = unit_end.exit_status;
+      fatal_signal_ = unit_end.signal_number;
+    }
+    crash_end_ = end.has_crashed && end.exit_status != 0 ? std::optional(end) : std::nullopt;
     launch_interval_ =
         was_healthy ? kMinLaunchInterval
                     : std::clamp(2 * launch_interval_, kMinLaunchInterval, kMaxLaunchInterval);
@@ -350,10 +356,9 @@ class Supervisor {
   Duration launch_interval_{};
   std::optional<TimePoint> kill_time_;  // Set once the service has been asked to stop.
   std::optional<TimePoint> broadcast_stop_time_;
-  std::optional<TimePoint> user_job_deadline_;
-  bool is_main_only_stop_ = false;   // KillMode=process or mixed.
-  std::set<int> forwarded_signals_;  // During this run.
-  bool had_routes_ = false;          // The previous run.
+  std::optional<ServiceEnd> crash_end_;  // Of the previous run, if that crashed.
+  std::set<int> forwarded_signals_;      // During this run.
+  bool had_routes_ = false;              // The previous run.
   bool has_notified_readiness_ = false;
   bool is_restarting_ = false;
   bool is_stopping_ = false;

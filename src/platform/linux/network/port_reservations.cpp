@@ -4,6 +4,8 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -15,28 +17,55 @@
 namespace tocsin {
 namespace {
 
-bool change_owner(int socket, uid_t user_id) {
-  struct stat status {};
-  return (fstat(socket, &status) == 0 && status.st_uid == user_id) ||
-         fchown(socket, user_id, static_cast<gid_t>(-1)) == 0;
+// A unit's SystemCallFilter= kills the caller of a denied syscall, so a child makes the first call.
+// The IDs of -1 make it change nothing.
+bool is_syscall_allowed(long number) {
+  if (prctl(PR_GET_SECCOMP) == 0) return true;
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    prctl(PR_SET_DUMPABLE, 0);
+    syscall(number, -1, -1, -1);
+    _exit(0);
+  }
+  int status = 0;
+  return child_id > 0 && waitpid(child_id, &status, 0) == child_id && WIFEXITED(status);
 }
 
-// Sets the owner of new sockets. Restores the two attributes that setfsuid resets (prctl(2)).
-class ScopedFileSystemUser {
+bool change_owner(int socket, uid_t user_id) {
+  struct stat status {};
+  if (fstat(socket, &status) == 0 && status.st_uid == user_id) return true;
+  static const bool can_call_fchown = is_syscall_allowed(SYS_fchown);
+  return can_call_fchown && fchown(socket, user_id, static_cast<gid_t>(-1)) == 0;
+}
+
+// Sets the owner of the thread's new sockets, if the unit allows it. Restores the two attributes
+// that a change of user resets (prctl(2)).
+class ScopedSocketOwner {
  public:
-  explicit ScopedFileSystemUser(uid_t user_id) {
+  explicit ScopedSocketOwner(uid_t user_id) {
     prctl(PR_GET_PDEATHSIG, &parent_death_signal_);
-    setfsuid(user_id);
+    set_owner(user_id);
   }
-  ScopedFileSystemUser(const ScopedFileSystemUser&) = delete;
-  ScopedFileSystemUser& operator=(const ScopedFileSystemUser&) = delete;
-  ~ScopedFileSystemUser() {
-    setfsuid(geteuid());
+  ScopedSocketOwner(const ScopedSocketOwner&) = delete;
+  ScopedSocketOwner& operator=(const ScopedSocketOwner&) = delete;
+  ~ScopedSocketOwner() {
+    set_owner(previous_user_id_);
     prctl(PR_SET_PDEATHSIG, parent_death_signal_);
     prctl(PR_SET_DUMPABLE, dumpable_mode_);
   }
 
  private:
+  static void set_owner(uid_t user_id) {
+    static const bool can_call_setfsuid = is_syscall_allowed(SYS_setfsuid);
+    if (can_call_setfsuid) {
+      setfsuid(user_id);
+      return;
+    }
+    static const bool can_call_setresuid = is_syscall_allowed(SYS_setresuid);
+    if (can_call_setresuid) syscall(SYS_setresuid, -1, user_id, -1);
+  }
+
+  uid_t previous_user_id_ = geteuid();
   int dumpable_mode_ = prctl(PR_GET_DUMPABLE);
   int parent_death_signal_ = 0;
 };
@@ -113,15 +142,20 @@ void PortReservations::admit_service_socket(int socket, Protocol protocol, std::
   std::vector<std::string> outdated_addresses;
   for (const auto& [key, reservation] : sockets_) {
     if (std::get<Protocol>(key) != protocol || std::get<std::uint16_t>(key) != port) continue;
+    if (!reservation.is_valid()) continue;
     set_option(socket, SOL_SOCKET, SO_REUSEPORT);
     if (!change_owner(reservation.get(), status.st_uid))
       outdated_addresses.push_back(std::get<std::string>(key));
   }
   // A unit can grant CAP_SETUID without CAP_CHOWN. The reservation is then made again as that user.
   for (const std::string& address : outdated_addresses) {
-    const ScopedFileSystemUser user(status.st_uid);
-    sockets_.erase({protocol, port, address});
+    const ScopedSocketOwner owner(status.st_uid);
+    const Key key{protocol, port, address};
+    sockets_.erase(key);
     reserve_endpoint(protocol, {address, port});
+    // With another owner it would keep the service itself from the endpoint.
+    if (sockets_.contains(key) && !change_owner(sockets_[key].get(), status.st_uid))
+      sockets_[key].reset();
   }
 }
 

@@ -32,7 +32,7 @@ class PortReservations {
 
   [[nodiscard]] bool has_listener(Protocol protocol, const Endpoint& endpoint) const;
 
-  std::map<Key, FileDescriptor> sockets_;
+  std::map<Key, FileDescriptor> sockets_;  // Invalid if the service's user cannot be the owner.
 };
 
 }  // namespace tocsin

@@ -37,6 +37,8 @@ class PrivatePort {
 
   // True once the service has called listen (TCP) or bind (UDP) for every listener.
   [[nodiscard]] bool is_listening() const { return find_missing_listener() == nullptr; }
+  // Undoes the first listener's listen or bind for is_listening.
+  void forget_first_listener() { listeners_.front().is_listening = false; }
   // True if the address is "::1" and the service has bound a port with IPv4 sockets only.
   [[nodiscard]] bool has_only_ipv4_sockets() const;
   // Completes "the service ...". Requires !is_listening().
