@@ -9,7 +9,8 @@
 - **Fix.** A replica accepts the password only if it has it too. So the alert refers to that word of the service's
   arguments, environment or private files, and each receiver inserts its own. A client-named program has no proof with
   such a reference, because any peer can write one.
-- **Cost.** Hosts with version 0.4.0, and Windows hosts, refute an alert with a reference.
+- **Cost.** A reference reveals the word's length and 8 bits of its hash. An index among the host's words came first, and
+  failed on hosts with other words. Hosts with version 0.4.0, and Windows hosts, refute an alert with a reference.
 - **Open.** A password stays if it has under 8 bytes or a separator, or if the replica holds it only hashed, encoded or
   in a world-readable file. `replica.login` covers these. The expected failure is
   `test_alert_omits_a_password_that_no_private_file_holds` in `tests/system/test_open_proof_bugs.py`.

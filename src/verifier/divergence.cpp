@@ -41,4 +41,11 @@ std::optional<std::string> describe_divergence(const ReplayScript& script,
                      to_string(outcome.end), outcome.detail);
 }
 
+bool has_other_last_reply(const ReplayScript& script, const ReplayOutcome& outcome) {
+  const std::vector<Bytes>& recorded = script.recorded_replies;
+  return !recorded.empty() && !recorded.back().empty() &&
+         (outcome.replies.size() < recorded.size() ||
+          !binding::have_same_shape(recorded.back(), outcome.replies[recorded.size() - 1]));
+}
+
 }  // namespace tocsin

@@ -8,4 +8,7 @@ namespace tocsin {
 [[nodiscard]] std::optional<std::string> describe_divergence(const ReplayScript& script,
                                                              const ReplayOutcome& outcome);
 
+// Whether the live service has answered the last message, and not as the replica has.
+[[nodiscard]] bool has_other_last_reply(const ReplayScript& script, const ReplayOutcome& outcome);
+
 }  // namespace tocsin

@@ -36,6 +36,18 @@ Bytes change_longest_word(Bytes input) {
   return input;
 }
 
+// Whether `text` holds a part of changed_input that differs from original_input.
+bool has_changed_bytes(ByteView text, ByteView changed_input, ByteView original_input) {
+  constexpr std::size_t kPartBytes = 4;
+  for (std::size_t offset = 0;
+       offset + kPartBytes <= std::min(changed_input.size(), original_input.size()); ++offset) {
+    const ByteView part = changed_input.substr(offset, kPartBytes);
+    if (part != original_input.substr(offset, kPartBytes) && text.find(part) != ByteView::npos)
+      return true;
+  }
+  return false;
+}
+
 class AssumptionSearch {
  public:
   AssumptionSearch(Replayer& replayer, const Observation& observation, const Proof& proof,
@@ -129,7 +141,22 @@ class AssumptionSearch {
             ? replace_input(script_, change_longest_word(observation_.input))
             : script_;
     TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(changed));
-    return list_helper_inputs(outcome) != list_helper_inputs(observation_.outcome);
+    const auto inputs = list_helper_inputs(outcome);
+    const auto original_inputs = list_helper_inputs(observation_.outcome);
+    if (inputs == original_inputs) return false;
+    if (inputs.size() != original_inputs.size()) return true;
+    // Arguments that hold a time or a temporary name differ in every run.
+    TOCSIN_ASSIGN_OR_RETURN(repetition, replayer_.replay_script(observation_.script));
+    const auto repeated_inputs = list_helper_inputs(repetition);
+    const Bytes changed_input = concatenate_messages(changed.messages);
+    for (std::size_t index = 0; index < inputs.size(); ++index) {
+      if (inputs[index] == original_inputs[index]) continue;
+      if (inputs[index].second != original_inputs[index].second ||
+          index >= repeated_inputs.size() || repeated_inputs[index] == original_inputs[index] ||
+          has_changed_bytes(inputs[index].first, changed_input, observation_.input))
+        return true;
+    }
+    return false;
   }
 
   Assumption test_helpers() {

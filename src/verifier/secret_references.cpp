@@ -8,11 +8,17 @@
 namespace tocsin {
 namespace {
 
-// A reference is this tag, the word's length and its index in one byte each, and padding.
+// A reference is this tag, the word's length and its hash in one byte each, and padding.
 constexpr ByteView kTag = "\xff<ref>";
 constexpr std::size_t kMinSecretBytes = kTag.size() + 2;
 
 using WordsByLength = std::map<std::size_t, std::vector<Bytes>, std::greater<>>;
+
+char hash_word(ByteView word) {
+  std::uint32_t hash = 2166136261;  // FNV-1a.
+  for (const char byte : word) hash = (hash ^ static_cast<std::uint8_t>(byte)) * 16777619;
+  return static_cast<char>(hash >> 24);
+}
 
 WordsByLength list_secret_words(const std::vector<Bytes>& private_texts) {
   WordsByLength words_by_length;
@@ -25,7 +31,6 @@ WordsByLength list_secret_words(const std::vector<Bytes>& private_texts) {
   for (auto& [length, words] : words_by_length) {
     std::sort(words.begin(), words.end());
     words.erase(std::unique(words.begin(), words.end()), words.end());
-    words.resize(std::min<std::size_t>(words.size(), UINT8_MAX));
   }
   return words_by_length;
 }
@@ -51,10 +56,10 @@ bool redact_secrets(ReplayScript& script, const std::vector<Bytes>& private_text
     if (!may_be_other_client(script, message_index)) continue;
     Bytes& message = script.messages[message_index];
     for (const auto& [length, words] : words_by_length) {
-      for (std::size_t index = 0; index < words.size(); ++index) {
-        Bytes reference = Bytes(kTag) + static_cast<char>(length) + static_cast<char>(index);
+      for (const Bytes& word : words) {
+        Bytes reference = Bytes(kTag) + static_cast<char>(length) + hash_word(word);
         reference.resize(length, '\xff');
-        for (std::size_t offset = 0; (offset = message.find(words[index], offset)) != Bytes::npos;
+        for (std::size_t offset = 0; (offset = message.find(word, offset)) != Bytes::npos;
              offset += length)
           message.replace(offset, length, reference);
       }
@@ -73,10 +78,12 @@ bool restore_secrets(ReplayScript& script, const std::vector<Bytes>& private_tex
                                  offset + kMinSecretBytes <= message.size();
          ++offset) {
       const std::size_t length = static_cast<std::uint8_t>(message[offset + kTag.size()]);
-      const std::size_t index = static_cast<std::uint8_t>(message[offset + kTag.size() + 1]);
+
       const auto words = words_by_length.find(length);
-      if (words != words_by_length.end() && offset + length <= message.size())
-        message.replace(offset, length, words->second[index % words->second.size()]);
+      if (words == words_by_length.end() || offset + length > message.size()) continue;
+      const auto word =
+          std::ranges::find(words->second, message[offset + kTag.size() + 1], hash_word);
+      if (word != words->second.end()) message.replace(offset, length, *word);
     }
   }
   return script.messages != original_messages;

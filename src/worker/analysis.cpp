@@ -72,12 +72,12 @@ class CandidateAnalysis {
   [[nodiscard]] std::optional<Proof> take_proof() { return std::move(proof_); }
 
  private:
-  // Whether the live service has crashed without answering, or has run the candidate's program.
+  // Whether the live service has crashed without a reply or after the replica's, or has run the
+  // candidate's program.
   [[nodiscard]] bool is_confirmed_live(const ReplayScript& recorded,
                                        const Observation& observation) const {
     if (observation.outcome.signal_number != 0 || !observation.outcome.damaged_slots.empty()) {
-      return request_.follows_crash &&
-             (recorded.recorded_replies.empty() || recorded.recorded_replies.back().empty());
+      return request_.follows_crash && !has_other_last_reply(recorded, observation.outcome);
     }
     return request_.executed_programs &&
            std::ranges::any_of(observation.candidates, [&](const CandidateViolation& candidate) {

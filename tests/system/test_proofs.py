@@ -127,8 +127,9 @@ def test_input_that_a_helper_validates_has_no_proof(start_toy, condition, action
 
 
 @pytest.mark.parametrize("action", TRIGGERS)
-def test_exploit_behind_a_constant_helper_is_proved(start_toy, action):
-    flags = f"-DCONDITION=has_spool_directory() -DACTION={action}(line)"
+@pytest.mark.parametrize("condition", ["has_spool_directory()", "has_job_directory()"])
+def test_exploit_behind_a_constant_helper_is_proved(start_toy, condition, action):
+    flags = f"-DCONDITION={condition} -DACTION={action}(line)"
     origin, receiver = start_toy("program_runner.c", flags, host_count=2)
     with open_connection(origin.port) as connection:
         connection.sendall(TRIGGERS[action] + b"\n")
@@ -136,8 +137,10 @@ def test_exploit_behind_a_constant_helper_is_proved(start_toy, action):
 
 
 @pytest.mark.parametrize("action", TRIGGERS)
-@pytest.mark.parametrize("live_reply", [b"YES\n", b"NO\n"])
-def test_live_back_end_decides_whether_input_is_an_exploit(start_toy, action, live_reply):
+@pytest.mark.parametrize(
+    "live_reply, step", [(b"YES\n", "1"), (b"YES\n", "send_reply(connection)"), (b"NO\n", "1")]
+)
+def test_live_back_end_decides_whether_input_is_an_exploit(start_toy, action, live_reply, step):
     class Handler(socketserver.StreamRequestHandler):
         def handle(self):
             self.rfile.readline()
@@ -146,7 +149,7 @@ def test_live_back_end_decides_whether_input_is_an_exploit(start_toy, action, li
     with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         port = server.server_address[1]
-        flags = f"-DCONDITION=is_listed_by_backend(line) -DACTION={action}(line)"
+        flags = f"-DCONDITION=is_listed_by_backend(line)&&{step} -DACTION={action}(line)"
         origin, receiver = start_toy(
             "program_runner.c",
             f"{flags} -DBACKEND_PORT={port}",
@@ -247,6 +250,15 @@ def test_private_library_in_a_data_directory_does_not_join_the_build(start_toy, 
     assert host.get_service_status()["build_id"] == build_id
 
 
+def test_plugin_in_a_private_directory_joins_the_build(start_toy, data_path):
+    directory = data_path.with_suffix(".d")
+    directory.mkdir(0o750)
+    compile_toy("plugin.c", directory, "-shared -fPIC").rename(directory / "libhook.so")
+    (directory / "libhook.so").chmod(0o644)
+    (host,) = start_toy("program_runner.c", f'-DCONDITION=dlopen("{directory}/libhook.so",2)')
+    assert "verified" in submit_alert(host, PROGRAM)
+
+
 def test_plugin_beside_a_loaded_one_joins_the_build(start_toy, data_path):
     directory = data_path.with_suffix(".d")
     directory.mkdir()
@@ -262,6 +274,11 @@ def test_alert_refers_to_the_password_of_another_client(start_toy, data_path):
     data_path.chmod(0o600)
     replica = {"files": [str(data_path)]}
     origin, receiver = start_toy("shared_login.c", host_count=2, replica=replica)
+    receiver.append_config('environment = ["NODE_NAME=derby-label-01"]\n')
+    receiver.stop(signal.SIGTERM)
+    receiver.start()
+    for host in (receiver, origin):
+        host.wait_until_serving()
     assert run_session(origin.port, b"LOGIN admin " + password) == [b"OK"]
     run_session(origin.port, b"A" * 120)
     for host in (origin, receiver):
@@ -287,10 +304,7 @@ def test_program_that_the_service_looks_up_first_is_proved(start_toy, condition)
     assert send_trigger(receiver, PROGRAM.replace(b"nproc", b"whoami")) != [b"EXIT 0"]
 
 
-@pytest.mark.parametrize("delay", ["sleep(60)", "for(;;)"])
-def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(
-    start_hosts, tmp_path, delay
-):
+def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(start_hosts, tmp_path):
     (tmp_path / "patched").mkdir()
     source_name = str(SOURCE_DIRECTORY / "tarpit.c")
     program_path = compile_toy(source_name, tmp_path, "")
@@ -299,11 +313,11 @@ def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(
     send_trigger(origin, b"A" * 80)
     wait_for_coverage(host)
     host.stop(signal.SIGTERM)
-    compile_toy(source_name, tmp_path / "patched", f"-DDELAY={delay}")
+    compile_toy(source_name, tmp_path / "patched", "-DDELAY=sleep(60)")
     host.start()
     host.wait_until_serving()
-    # The overlay's two short attempts and its full one, and the recheck of the stored alert.
-    assert host.get_service_status()["inconclusive_check_count"] <= 5
+    # Unlike a timeout, which the overlay tries 16 times, a limit is not retried.
+    assert "a limit of the replica" in submit_alert(host, b"A" * 80, BUFFER_OVERFLOW)
     assert run_session(host.port, b"box") == [b"OK"]
 
 

@@ -30,6 +30,12 @@ bool may_be_library(const Path& path) {
          has_library_name(path);
 }
 
+// A directory that the service lists may hold its clients' uploads.
+bool is_private_data(const Path& path) {
+  const unsigned mode = read_file_metadata(path).mode;
+  return (mode & 0111) == 0 && !is_world_readable(path, mode);
+}
+
 // Appends the libraries at the smallest depth below `root` that has any. A service that scans its
 // plug-in directory, or resolves a path by components, never looks up the library in a replica.
 void append_nearest_libraries(const Path& root, std::size_t& visited_entry_count,
@@ -48,7 +54,7 @@ void append_nearest_libraries(const Path& root, std::size_t& visited_entry_count
         if (++visited_entry_count > kMaxEntryCount || libraries.size() >= kMaxLibraryCount) return;
         if (entry->is_directory(error)) {
           directories.push_back(entry->path());
-        } else if (may_be_library(entry->path())) {
+        } else if (may_be_library(entry->path()) && !is_private_data(entry->path())) {
           libraries.push_back(entry->path());
         }
       }

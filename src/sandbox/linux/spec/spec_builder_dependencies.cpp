@@ -103,11 +103,10 @@ void ReplicaSpecBuilder::add_requested_library(const Path& path) {
     if (!file || !is_shared_library(file->get())) return false;
     const Path canonical_path = read_descriptor_path(file->get());
     if (is_within_any_directory(canonical_path.native(), private_paths_)) return false;
-    // A private file of the service's user that is not executable is data, such as an upload.
+    // A file that only the service's user can read, and not execute, is data such as an upload.
     struct stat status {};
     if (fstat(file->get(), &status) != 0 ||
-        (status.st_uid == spec_.user_id && (status.st_mode & S_IXUSR) == 0 &&
-         !is_world_readable(canonical_path, status.st_mode)))
+        (status.st_uid == spec_.user_id && (status.st_mode & (S_IXUSR | S_IRGRP | S_IROTH)) == 0))
       return false;
     add_symlinks(library);
     if (spec_.files.contains(canonical_path)) return false;

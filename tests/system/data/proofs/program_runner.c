@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <glob.h>
 #include <sys/stat.h>
+#include <time.h>
 
 #include "../checks/serial_main.h"
 
@@ -86,6 +87,16 @@ NOINLINE static int copy_name(const char* text) {
   __asm__ volatile("" : : "r"(record) : "memory");
   return **record;
 }
+
+static int has_job_directory(void) {
+  struct timespec time;
+  char command[64];
+  clock_gettime(CLOCK_REALTIME, &time);
+  snprintf(command, sizeof command, "true %09ld", time.tv_nsec);
+  return system(command) == 0;
+}
+
+static int send_reply(int connection) { return dprintf(connection, "OK\n"); }
 
 static int has_spool_directory(void) { return system("true") == 0; }
 
