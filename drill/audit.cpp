@@ -117,9 +117,11 @@ void record_agent_reports(DrillContext& context) {
           fmt::format("host-{} has no status: {}", host, status.error().message));
       continue;
     }
-    context.record.add_host_event(host, "status_read",
-                                  {{"counters", select_counters(*status)},
-                                   {"muted_hosts", status->at("overlay").at("muted_hosts")}});
+    context.record.add_host_event(
+        host, "status_read",
+        {{"counters", select_counters(*status)},
+         {"muted_hosts", status->at("overlay").at("muted_hosts")},
+         {"throttled_hosts", status->at("overlay").value("throttled_hosts", Json::array())}});
     if (context.get_host(host).get_saved_time() != kNever && status->at("filter_count") == 0) {
       context.record.add_failure(fmt::format("host-{} no longer has its saved filter", host));
     }

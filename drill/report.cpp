@@ -151,7 +151,8 @@ Json describe_benign_traffic(const FleetHistory& history, scenario::Summary& sum
 std::size_t count_muted_honest_hosts(const FleetHistory& history) {
   std::set<std::string> muted_names;
   for (const HostHistory& host : history.hosts) {
-    muted_names.merge(host.status.value("muted_hosts", std::set<std::string>()));
+    for (const char* key : {"muted_hosts", "throttled_hosts"})
+      muted_names.merge(host.status.value(key, std::set<std::string>()));
   }
   std::size_t count = 0;
   for (std::size_t index = 0; index < history.hosts.size(); ++index) {

@@ -110,9 +110,10 @@ std::uint64_t SimulatedFleet::sum_counter(std::uint64_t overlay::Counters::*coun
 std::size_t SimulatedFleet::count_muted_honest_hosts() const {
   std::size_t count = 0;
   visit_honest_hosts([&](const SimulatedHost& host) {
-    for (const HostIndex muted : host.get_status().muted_hosts) {
-      if (hosts_[muted].is_honest()) ++count;
-    }
+    const overlay::NodeStatus status = host.get_status();
+    const auto is_honest = [this](HostIndex index) { return hosts_[index].is_honest(); };
+    count += std::ranges::count_if(status.muted_hosts, is_honest) +
+             std::ranges::count_if(status.throttled_hosts, is_honest);
   });
   return count;
 }

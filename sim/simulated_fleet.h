@@ -44,6 +44,7 @@ class SimulatedFleet {
   [[nodiscard]] std::size_t count_hosts(const HostPredicate& predicate) const;
   [[nodiscard]] std::uint64_t sum_counter(std::uint64_t overlay::Counters::*counter) const;
   // The number of pairs in which one honest host has muted another.
+  // Throttled ones count too.
   [[nodiscard]] std::size_t count_muted_honest_hosts() const;
   [[nodiscard]] std::size_t get_max_valid_check_count() const;
 

@@ -120,12 +120,16 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
 
 Json describe_overlay(const overlay::NodeStatus& node, const TransportStatus& transport,
                       const Roster& roster) {
-  Json muted_hosts = Json::array();
-  for (const HostIndex host : node.muted_hosts) muted_hosts.push_back(roster.get_host(host).name);
+  const auto list_names = [&](const std::vector<HostIndex>& hosts) {
+    Json names = Json::array();
+    for (const HostIndex host : hosts) names.push_back(roster.get_host(host).name);
+    return names;
+  };
   const overlay::Counters& counters = node.counters;
   return {{"flood_peer_count", node.flood_peer_count},
           {"queued_alert_count", node.queued_alert_count},
-          {"muted_hosts", std::move(muted_hosts)},
+          {"muted_hosts", list_names(node.muted_hosts)},
+          {"throttled_hosts", list_names(node.throttled_hosts)},
           {"dial_count", counters.dial_count},
           {"handshake_count", transport.handshake_count},
           {"sent_bytes", transport.sent_bytes + transport.datagrams.sent_bytes},

@@ -408,12 +408,12 @@ NodeStatus Node::get_status(TimePoint current_time) const {
                     .counters = context.counters};
   components_->lease.fill_status(status, current_time);
   for (const auto& [host_id, account] : context.accounts) {
-    if (account.mute_end_time <= current_time) continue;
-    if (const auto host = context.membership->find_host(host_id)) {
-      status.muted_hosts.push_back(*host);
-    }
+    const auto host = context.membership->find_host(host_id);
+    if (host && account.mute_end_time > current_time) status.muted_hosts.push_back(*host);
+    if (host && account.throttle_end_time > current_time) status.throttled_hosts.push_back(*host);
   }
   std::sort(status.muted_hosts.begin(), status.muted_hosts.end());
+  std::sort(status.throttled_hosts.begin(), status.throttled_hosts.end());
   return status;
 }
 

@@ -52,7 +52,8 @@ struct NodeStatus {
   std::size_t peer_count = 0;                // Established links.
   std::size_t flood_peer_count = 0;
   std::size_t queued_alert_count = 0;
-  std::vector<HostIndex> muted_hosts;
+  std::vector<HostIndex> muted_hosts;      // For a malformed message.
+  std::vector<HostIndex> throttled_hosts;  // For a claim that this host has refuted.
   Counters counters;
 };
 

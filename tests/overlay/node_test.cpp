@@ -230,6 +230,7 @@ TEST_F(NodeTest, refuted_peer_stays_throttled_after_it_reconnects) {
   EXPECT_THAT(checked_variants_, ElementsAre(1, 3));
   EXPECT_EQ(get_status().counters.penalty_count, 1);
   EXPECT_THAT(get_status().muted_hosts, ElementsAre());
+  EXPECT_THAT(get_status().throttled_hosts, ElementsAre(1));
   EXPECT_TRUE(sent_batches_.empty());
 }
 

@@ -142,7 +142,10 @@ TEST_P(OpeningRule, alerts_that_only_this_host_refutes_neither_mute_peers_nor_de
     raise_alerts(1, 6);
     get_host(0).set_replica_misconfiguration(true);
     expect_safe_restart(0, 0, 3s);
-    EXPECT_EQ(fleet_->count_muted_honest_hosts(), 0);
+    const auto has_muted_peer = [](const SimulatedHost& host) {
+      return !host.get_status().muted_hosts.empty();
+    };
+    EXPECT_EQ(fleet_->count_hosts(has_muted_peer), 0);
   }
 }
 
