@@ -75,6 +75,16 @@ def test_command_without_an_effect_fails(create_cluster):
     assert result.returncode != 0 and "enable-filters" in result.stderr
 
 
+def test_restarted_host_does_not_ignore_the_sender_of_a_directive_that_it_had(create_cluster):
+    _, host = cluster = create_cluster(2, FREIGHT, site_count=2)
+    for round_number in range(1, 17):
+        issue_directive(cluster, "open-gates", "--for", "1h")
+        # An ignored sender is heard again after 10 s.
+        wait_until(lambda n=round_number: len(host.read_events("directive_received")) >= n, 7)
+        host.stop(signal.SIGTERM)
+        cluster.start([host])
+
+
 def test_querier_is_authorised_by_its_roster_name(create_cluster):
     querier, remote = cluster = create_cluster(2, FREIGHT, site_count=2)
     result = issue_directive(cluster, "allow-queries", "absent", "--for", "1h", check=False)
