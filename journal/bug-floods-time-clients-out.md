@@ -16,6 +16,6 @@ Found by independent model testers at a488f1a: `flood-from-shared-addresses`, `f
 | 250 | `archives`, `dispatch`, `docks`, `gatehouse`, `invoices`, `labels`, `payroll`, `shipments`, `spooler` |
 | 100 | `portal` |
 
-`permits` gave no result, also with version 0.4.0. That version passed 30 toys at 1,000/s: also `gatehouse`, `shipments` and `spooler`. From other addresses, both pass all 37 at 1,000/s.
+`permits` gave no result, also with version 0.4.0. That version passed 30 toys at 1,000/s: also `gatehouse`, `shipments` and `spooler`. `shipments` and `docks` restarted once there, before [a fix](bug-short-handle-lets-variant-pass.md) that was shown only for `shipments`. From other addresses, both pass all 37 at 1,000/s.
 
 **Tests.** Expected failures: `flood_holds_service_threads`, `flood_of_masked_variants`, `flood_saturates_shared_replica`.

@@ -172,6 +172,22 @@ TEST_F(ScreeningProofTest, serves_input_that_hits_on_a_reopened_connection) {
   connection.exchange_messages("body");
 }
 
+TEST_F(ScreeningProofTest, blocks_a_hit_after_a_short_handle_that_the_exploit_does_not_need) {
+  replica_model_ = [](const ReplicaRun& run) {
+    screening_wire::Result result = run_marker_replica(run);
+    if (run.completes_text("TRIGGER")) {
+      result.set_applied_guesses(binding::kNumberGuesses & -binding::kNumberGuesses);
+      result.set_is_reopened(run.has_changed_guess);
+    }
+    return result;
+  };
+  add_filter();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("USE 123456");
+  EXPECT_TRUE(is_stopped(connection, "TRIGGER"));
+  EXPECT_EQ(get_status().counters.blocked_count, 1);
+}
+
 TEST_F(ScreeningProofTest, holds_a_partial_request_that_would_hit_until_its_rest_arrives) {
   replica_model_ = run_line_replica;
   add_filter();

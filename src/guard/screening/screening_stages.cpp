@@ -63,7 +63,8 @@ bool ScreeningPipeline::probe_guesses(ScreeningJob& job, const RunResult& result
       result.outcome() == screening_wire::HIT || result.outcome() == screening_wire::CRASH;
   if (job.stage == ScreeningStage::Shared) return false;
   if (job.guess_trials.get_shifted_guess() != 0) {
-    job.guess_trials.finish_probe(is_failure);
+    // A service that closes the connection has refused the number, even if later input fails.
+    job.guess_trials.finish_probe(is_failure && !result.is_reopened());
   } else if (job.stage == ScreeningStage::Literal && !job.scope.has_history && is_failure) {
     job.scope.has_history = true;
   } else if (!is_failure || !job.guess_trials.start_probes(result.applied_guesses())) {
