@@ -180,6 +180,7 @@ class Replay final : public InputSource {
   }
 
   void handle_event(const TaskEvent& event) {
+    ++event_count_;
     const ResumeMode mode = handler_ != nullptr ? ResumeMode::StopAtSyscall : get_resume_mode();
     if (assumed_program_ && event.kind == TaskEventKind::Syscall)
       assumed_program_->observe_syscall_stop(event.task_id, monitor_.count_exec_calls());
@@ -261,7 +262,8 @@ class Replay final : public InputSource {
 
   bool is_stalled() {
     if (!options_.stall_limit || !stall_meter_.needs_sample(used_cpu_time_)) return false;
-    std::uint64_t progress = feeder_.get_sent_message_count();
+    // The child of posix_spawn makes over a hundred traced calls, and causes no page fault.
+    std::uint64_t progress = feeder_.get_sent_message_count() + event_count_;
     for (const int process_id : tasks_.get_process_ids())
       progress += read_page_fault_count(process_id);
     return stall_meter_.add_sample(used_cpu_time_, progress);
@@ -336,6 +338,7 @@ class Replay final : public InputSource {
   Duration next_memory_check_cpu_time_ = kMemoryCheckCpuInterval;
   std::uint64_t resident_bytes_ = 0;
   Duration used_cpu_time_{};
+  std::uint64_t event_count_ = 0;
   Duration used_sleep_time_{};
   bool is_sleeping_ = false;  // The last iteration found the service waiting for a timeout.
 
