@@ -4,4 +4,7 @@
 - **Symptom.** An expensive exploit could make a host look patched.
 - **Cause.** Reaching a limit counted as completion.
 - **Fix.** The local verdict is inconclusive. Still open: the overlay treats it as refuted, and screening passes the input.
-- **Test.** `reports_the_replica_limit_for_input_that_hangs`.
+  An inconclusive verdict in the overlay would keep a returning host closed for ever, because it awaits a verdict on its
+  own build. A verdict without a penalty would let forgeries reach the limit at no cost. Neither was built.
+- **Test.** `reports_the_replica_limit_for_input_that_hangs`. `test_replica_limit_is_not_charged_to_the_sender_of_a_true_alert`
+  is expected to fail.
