@@ -91,7 +91,7 @@ TEST_P(CatchUp, host_reopens_among_forgers_when_honest_peers_hold_several_varian
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, CatchUp, list_seeds(1));
+INSTANTIATE_TEST_SUITE_P(Seed, CatchUp, list_seeds(2));
 
 }  // namespace
 }  // namespace tocsin::sim

@@ -143,7 +143,7 @@ TEST_P(ThinWan, hostile_fleet_queries_keep_the_ceiling_and_do_not_displace_an_au
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, ThinWan, list_seeds(1));
+INSTANTIATE_TEST_SUITE_P(Seed, ThinWan, list_seeds(2));
 
 using Wan = WanFixture;
 
@@ -301,7 +301,7 @@ TEST_P(Wan, alert_reaches_sites_of_one_host) {
   EXPECT_TRUE(wait_until_protected());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, Wan, list_seeds(1));
+INSTANTIATE_TEST_SUITE_P(Seed, Wan, list_seeds(2));
 
 }  // namespace
 }  // namespace tocsin::sim

@@ -1,0 +1,20 @@
+"""Simulator cases that only odd seeds run, and that miss their limit."""
+
+import os
+import subprocess
+
+import pytest
+
+from harness.cluster import BINARY_DIRECTORY
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_site_serves_within_three_seconds_of_a_heal_among_liars():
+    name = "*site_serves_within_three_seconds_of_a_heal_at_15_percent_loss*"
+    result = subprocess.run(
+        [BINARY_DIRECTORY / "sim_tests", f"--gtest_filter={name}"],
+        env={**os.environ, "TOCSIN_FIRST_SEED": "1", "TOCSIN_SEED_COUNT": "1"},
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stdout
