@@ -149,6 +149,27 @@ def test_server_saves_although_its_wrapper_defers_a_trap(service, shell, pipelin
     assert service.read_log() == CLEAN_RESTART
 
 
+WRAPPER_SCRIPTS = {
+    "forwarding": '"$@" & trap "kill $!" TERM; wait; wait',
+    "polling": '"$@" & trap "kill $!; wait; exit" TERM; while sleep 0.2; do :; done',
+    "ignoring": 'trap "" TERM; "$@"; exit',
+    "subshell": 'trap : TERM; (trap : TERM; "$@"; exit); exit',
+    "substitution": 'trap : TERM; output=$("$@"); exit',
+    "rewaiting": 'trap : TERM; "$@" & wait; wait',
+    "later-command": 'trap exit TERM; "$@" & sleep 600; exit',
+}
+
+
+@pytest.mark.parametrize("shell", ["dash", "bash"])
+@pytest.mark.parametrize("kind", WRAPPER_SCRIPTS)
+def test_server_gets_one_sigterm_whatever_its_wrapper_does(service, shell, kind):
+    script = f"""exec {shell} -c '{WRAPPER_SCRIPTS[kind]}' wrapper "$@" """
+    service.start_with_agent(script=script, stop_timeout="5s")
+    service.host.run("service", "restart", "store")
+    service.wait_for_start(2)
+    assert service.read_log() == CLEAN_RESTART
+
+
 def test_port_probe_does_not_limit_the_start_time(service):
     probe = "import socket, sys; socket.create_server(('127.0.0.1', int(sys.argv[1]))).close()"
     service.start_with_agent(script=f'"$1" -c "{probe}" "$3"; sleep 7; exec "$@"')

@@ -28,7 +28,8 @@ using namespace std::chrono_literals;
 constexpr const char* kSupervisorProgram = "tocsin-supervisor";
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMinWarningInterval = 10s;
-// The supervisor enforces stop_timeout itself. This margin ends only one that hangs.
+// The supervisor enforces stop_timeout itself, for a wrapper and then for its server. This margin
+// ends only one that hangs.
 constexpr Duration kExitTimeout = 30s;
 constexpr Duration kPredecessorPollInterval = 10ms;
 constexpr Duration kMessagePollInterval = 2ms;
@@ -178,7 +179,7 @@ class Client final : public ServiceMonitor {
     instance_lock_.reset();
     if (!process_) return;
     std::make_shared<StoppingSupervisor>(retry_timer_.get_executor(), std::move(*process_),
-                                         settings_.stop_timeout + kExitTimeout)
+                                         2 * settings_.stop_timeout + kExitTimeout)
         ->poll_for_exit();
     process_.reset();
   }

@@ -254,6 +254,15 @@ void ServiceProcesses::request_termination() {
   }
 }
 
+bool ServiceProcesses::terminate_unsignalled_server() {
+  if (server_id_ == 0 || server_id_ == main_id_ || is_signalled_ ||
+      receiver_ids_.contains(server_id_) || terminated_ids_.contains(server_id_)) {
+    return false;
+  }
+  terminate_process(server_id_);
+  return true;
+}
+
 void ServiceProcesses::terminate_root_processes() {
   if (is_signalled_) return;
   for (const int process_id : list_root_processes()) terminate_process(process_id);

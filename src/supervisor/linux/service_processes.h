@@ -44,6 +44,9 @@ class ServiceProcesses {
   void begin_termination(bool is_signalled);
   // Like begin_termination, and sends the first SIGTERM now.
   void request_termination();
+  // Sends SIGTERM to a server to which its wrapper has passed none on. Returns false if there is
+  // none.
+  [[nodiscard]] bool terminate_unsignalled_server();
   // Call when SIGTERM is about to be delivered. Returns true if it is the supervisor's, and the
   // process has had one from its parent.
   [[nodiscard]] bool is_repeated_termination(int process_id, bool is_from_supervisor);

@@ -63,6 +63,9 @@ class ServiceRun {
   // See ServiceProcesses. The run then lasts until no process is left.
   void begin_termination(bool is_signalled);
   void request_termination();
+  [[nodiscard]] bool terminate_unsignalled_server() {
+    return processes_.terminate_unsignalled_server();
+  }
   // Keeps the namespaces of an ended run for a restart. The result then reaps the remaining
   // processes. Null without isolation.
   [[nodiscard]] std::unique_ptr<IdleInitProcess> release_init_process();

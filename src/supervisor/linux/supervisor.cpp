@@ -120,6 +120,10 @@ class Supervisor {
         idle_init_ = run_->release_init_process();
       handle_end(end);
     } else if (kill_time_ && get_current_time() >= *kill_time_) {
+      if (run_->terminate_unsignalled_server()) {
+        kill_time_ = get_current_time() + settings_->stop_timeout;
+        return;
+      }
       print_diagnostic(fmt::format("tocsin-supervisor: killing service={} after stop_timeout={}ms",
                                    settings_->name, to_milliseconds(settings_->stop_timeout)));
       handle_end(is_restarting_ ? kRequestedRestart : run_->get_main_end());
