@@ -106,6 +106,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void report_crash(std::optional<std::uint64_t> target_address) {
     ++counters_.crash_count;
     pending_events_.has_crashed = true;
+    if (target_address)
+      last_target_bytes_ = encode_address(*target_address).substr(0, kAddressHintBytes);
     search_for_violation(target_address);
   }
 
@@ -295,6 +297,13 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
         source == DetectionSource::Screening ||
         (source == DetectionSource::ExecMonitor && bug.type == ViolationType::FunctionArgument))
       return true;
+    // The live service has branched to an address that the input holds.
+    if (source == DetectionSource::CrashMonitor && session.is_truncated &&
+        !last_target_bytes_.empty() &&
+        std::ranges::any_of(candidate.script.messages, [&](const Bytes& message) {
+          return message.find(last_target_bytes_) != Bytes::npos;
+        }))
+      return true;
     if (!session.is_truncated)
       classify_session(JobKind::Shadow, source, session, [](const SessionResult&) {});
     return false;
@@ -479,6 +488,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   TimePoint search_start_time_;
   TimePoint last_violation_time_ = TimePoint::min();
   std::optional<TracedCrash> traced_crash_;
+  Bytes last_target_bytes_;  // Of the latest crash that had a target.
   DesignedCalls designed_calls_;
   ExecutedPrograms executed_programs_;
   std::vector<Bug> bugs_in_analysis_;

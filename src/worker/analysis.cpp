@@ -109,13 +109,12 @@ class CandidateAnalysis {
     const bool has_replaced_login = std::ranges::any_of(layout.routes, is_login) ||
                                     std::ranges::any_of(layout.bindings, is_login);
     if (proof.program) {
-      return (observation.divergence || has_replaced_login) &&
+      return (observation.divergence || has_replaced_login || !proof.skipped_programs.empty()) &&
              !request_.executed_programs->contains(proof.program->original_file_name);
     }
-    // No substitute may suit a service that parses its helper's output. The live one has survived.
-    if (!proof.skipped_programs.empty() && proof.challenge.messages.empty() &&
-        !request_.follows_crash && observation.outcome.signal_number != 0 &&
-        !recorded.recorded_replies.back().empty())
+    // The live service has survived, so its helper has refused the input or printed other text.
+    if (!proof.skipped_programs.empty() && !request_.follows_crash &&
+        observation.outcome.signal_number != 0 && !recorded.recorded_replies.back().empty())
       return true;
     if (!has_replaced_login || !observation.divergence || recorded.recorded_replies.back().empty())
       return false;

@@ -37,6 +37,14 @@ def test_alert_that_only_a_stub_accepts_is_refuted(start_toy):
     assert "refuted" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
 
 
+def test_injection_beside_a_sleeping_thread_gives_an_alert(start_toy):
+    flags = "-DCONDITION=start_timer_thread() -DACTION=print_label(line) -DKEEPS_THREADS"
+    (host,) = start_toy("program_runner.c", flags, replica={"replay_timeout": "1s"})
+    run_session(host.port, TRIGGERS["print_label"])
+    wait_until(lambda: host.read_events("alert_raised") or "retried" in host.log_path.read_text())
+    assert host.read_events("alert_raised")
+
+
 def test_heap_overflow_under_jemalloc_is_proved(start_toy):
     flags = "-DCONDITION=1 -DACTION=copy_name(line) -Wl,--no-as-needed -l:libjemalloc.so.2"
     (host,) = start_toy("program_runner.c", flags)

@@ -168,6 +168,26 @@ def test_live_back_end_decides_whether_input_is_an_exploit(start_toy, action, li
         server.shutdown()
 
 
+RACES_WITH_REPLY = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+
+
+@pytest.mark.parametrize(
+    "action", ["print_label", pytest.param("copy_label", marks=RACES_WITH_REPLY)]
+)
+def test_request_that_a_live_helper_refuses_raises_no_alert(start_toy, action):
+    flags = f"-DCONDITION=is_accepted_by_fixed_helper() -DACTION={action}(line)"
+    (host,) = start_toy("program_runner.c", flags, shadow_share=1.0)
+    send_refused_sessions(host, [TRIGGERS[action]], [b"REFUSED"])
+    assert host.read_events("alert_raised") == []
+
+
+def test_answered_exploit_in_a_long_session_names_its_client(start_toy):
+    (host,) = start_toy("shared_login.c", "-O1 -DANSWERS_EXPLOIT", shadow_share=0.0)
+    run_session(host.port, *[b"#" * 8000] * 100, b"A" * 120)
+    (event,) = wait_until(lambda: host.read_events("alert_raised"))
+    assert event.get("reached_service")
+
+
 def test_name_in_the_working_directory_is_no_violation(start_toy):
     (host,) = start_toy("program_runner.c", "-DCONDITION=is_plain_name(line)")
     assert "refuted" in submit_alert(host, b"arrivals")

@@ -2,6 +2,7 @@
 // condition admits only the operator's programs or clients has no bug.
 #include <dlfcn.h>
 #include <glob.h>
+#include <pthread.h>
 #include <sys/stat.h>
 #include <time.h>
 
@@ -96,7 +97,19 @@ static int has_job_directory(void) {
   return system(command) == 0;
 }
 
+static void* expire_session(void* argument) {
+  sleep(60);
+  return argument;
+}
+
+static int start_timer_thread(void) {
+  pthread_t thread;
+  return pthread_create(&thread, NULL, expire_session, NULL) == 0;
+}
+
 static int send_reply(int connection) { return dprintf(connection, "OK\n"); }
+
+static int is_accepted_by_fixed_helper(void) { return system("false") == 0; }
 
 static int has_spool_directory(void) { return system("true") == 0; }
 
@@ -127,6 +140,9 @@ static void handle_request(int connection, const char* line, int length) {
       dprintf(connection, "REFUSED\n");
     else
       dprintf(connection, "EXIT %d\n", ACTION);
+#ifdef KEEPS_THREADS
+    pthread_exit(NULL);
+#endif
     _exit(0);
   }
   wait(NULL);
