@@ -80,6 +80,7 @@ CORRECT_RUNS = {
     "pipeline.c": ("", b"PRINT box; inertmissingtool", [b"PRINT box", b"COUNT crate"]),
     "packed_table.c": ("-no-pie", b"a" + b"A" * 39, [b"a 1", b"d 1", b"q 1"]),
     "code_templates.c": ("", b'"' + b"\xcc" * 24, [b"+", b"++*", b"+**+"]),
+    "biased_pointer.c": ("-Os", b"4 " + b"A" * 100, [b"1 box", b"4 box"]),
     "catch_handler.cpp": ("", b"A" * 120, [b"12", b"twelve"]),
 }
 

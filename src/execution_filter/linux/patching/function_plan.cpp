@@ -62,6 +62,33 @@ const Instruction* find_pointer_addition(const CodeFragment& code, std::size_t i
   return nullptr;
 }
 
+// A compiler subtracts constants from a pointer in advance, as for rows[index - 1], and may keep
+// the result on the stack. Returns whether `source` has, before `index`, a value that it only
+// copied.
+bool is_unbiased(const CodeFragment& code, std::size_t index, runtime::Register source) {
+  if (source == runtime::kNoRegister) return false;
+  const auto is_assignment = [&](const Instruction& instruction) {
+    const bool is_pop = instruction.bytes.size() <= 2 && instruction.load;
+    return instruction.assigned_register == source && !is_pop;
+  };
+  for (; index > 0; --index) {
+    // Another path joins here, and may bring the value of any other assignment.
+    const bool is_join =
+        std::ranges::count(code, code[index].offset, &Instruction::direct_target) != 0;
+    if (is_join && (std::ranges::count_if(code, is_assignment) > 1 ||
+                    std::ranges::any_of(std::span(code).subspan(index), is_assignment)))
+      return false;
+    const Instruction& previous = code[index - 1];
+    if (previous.flow == ControlFlow::Call && source == runtime::kRax) return true;
+    if (!is_assignment(previous)) continue;
+    const char opcode = previous.modrm_index == 0 ? '\0' : previous.bytes[previous.modrm_index - 1];
+    if (opcode != '\x89' && opcode != '\x8b') return false;  // The two forms of mov.
+    if (previous.load) return previous.load->base != runtime::kRsp;
+    return is_unbiased(code, index - 1, previous.addend);
+  }
+  return true;
+}
+
 class HookSelector {
  public:
   HookSelector(const ModuleImage& image, const std::vector<CodeFragment>& fragments,
@@ -244,6 +271,13 @@ class HookSelector {
     runtime::Hook& hook = add_step(*addition, runtime::kRecordBase);
     hook.addend = addition->addend;
     hook.target = *addition->summand;
+    const std::size_t index = addition - fragment.data();
+    const runtime::Operand& target = hook.target;
+    hook.is_addend_unbiased = is_unbiased(fragment, index, hook.addend);
+    hook.is_target_unbiased =
+        target.is_indirect ? target.base != runtime::kRsp
+                           : target.scale <= 1 &&
+                                 is_unbiased(fragment, index, std::min(target.base, target.index));
     add_step(*call, runtime::kLimitToAllocation).has_base = true;
   }
 

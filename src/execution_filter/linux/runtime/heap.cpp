@@ -84,7 +84,8 @@ Region get_region(const Hook& hook, std::uint64_t address) {
 void record_base(const Context& context, const Hook& hook, ThreadRecord& thread) {
   const auto first = static_cast<std::int64_t>(context.registers[hook.addend]);
   const auto second = static_cast<std::int64_t>(evaluate_operand(context, hook.target));
-  thread.base_pointer = first > second ? first : second;
+  const bool is_unbiased = first > second ? hook.is_addend_unbiased : hook.is_target_unbiased;
+  thread.base_pointer = !is_unbiased ? 0 : first > second ? first : second;
 }
 
 // Only what malloc has returned counts: a compiler may bias any other pointer out of its object.

@@ -105,7 +105,8 @@ struct Hook {
   WriteRule write;
   Operand target;
   Register addend = kNoRegister;  // kRecordBase: the instruction adds it and `target`.
-  bool has_base = false;          // A kRecordBase hook computes write.destination.
+  bool is_addend_unbiased = false, is_target_unbiased = false;
+  bool has_base = false;  // A kRecordBase hook computes write.destination.
 };
 
 // The stack that a trampoline and enter_runtime build. At a trap, r15 points to it.
