@@ -125,3 +125,44 @@ def test_link_local_client_is_served(package_path, tmp_path):
         host.wait_until_serving()
         command = f"{ON_CLIENT} curl -gs -m 30 'http://[fe80::1%25client0]'"
         assert host.run_shell(command).stdout == "depot"
+
+
+STAGGERED_SERVER = """
+import socket, sys, threading, time
+
+def serve_clients(listener, address):
+    while True:
+        with listener.accept()[0] as client:
+            client.recv(100)
+            client.sendall(address.encode())
+
+time.sleep(0.5)
+for address in ("198.51.100.1", "198.51.100.3"):
+    listener = socket.create_server((address, 80))
+    threading.Thread(target=serve_clients, args=[listener, address]).start()
+    time.sleep(float(sys.argv[1]))
+"""
+LATE_SOCKET = pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="a run is ready 1 s after a listen"
+)
+
+
+@pytest.mark.parametrize("gap_seconds", [0.05, pytest.param(3, marks=LATE_SOCKET)])
+def test_held_client_waits_for_the_socket_of_its_address(package_path, tmp_path, gap_seconds):
+    with create_systemd_host(package_path, tmp_path) as host:
+        host.run_shell(WAN_SCRIPT)
+        host.run_shell("ip address add 198.51.100.3/24 dev wan0")
+        host.write_file("/opt/sites.py", STAGGERED_SERVER)
+        host.install_example("apache")
+        command = f"tocsin exec --service apache -- /usr/bin/python3 /opt/sites.py {gap_seconds}"
+        settings = f"[Service]\nType=simple\nExecStop=\nExecStart=\nExecStart={command}\n"
+        host.write_file("/etc/systemd/system/apache2.service.d/z.conf", settings)
+        host.start_unit("apache2")
+        script = "exec 3<>/dev/tcp/198.51.100.3/80; echo >&3; cat <&3"
+
+        def fetch_reply():
+            return host.run_shell(f"{ON_CLIENT} timeout 20 bash -c '{script}'", check=False).stdout
+
+        wait_until(lambda: fetch_reply() == "198.51.100.3")
+        host.run("service", "restart", "apache", "--force")
+        assert wait_until(fetch_reply) == "198.51.100.3"

@@ -121,7 +121,8 @@ void ServiceRun::process_events() {
   }
   if (end_ || !build_report_time_) return;
   if (get_current_time() >= *build_report_time_ ||
-      (!is_ready_ && BlockedTaskScanner().scan_tasks({task_ids_.begin(), task_ids_.end()}, {}))) {
+      (!is_ready_ && has_expected_routes() &&
+       BlockedTaskScanner().scan_tasks({task_ids_.begin(), task_ids_.end()}, {}))) {
     report_build();
   }
 }
@@ -172,6 +173,10 @@ void ServiceRun::begin_termination(bool is_signalled) {
 void ServiceRun::request_termination() {
   if (!has_executed_) end_ = {"the service was stopped before it started"};
   processes_.request_termination();
+}
+
+bool ServiceRun::has_expected_routes() const {
+  return routes_.list_routes().size() >= expected_route_count_;
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
@@ -448,7 +453,9 @@ void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   if (!is_tracing_syscalls()) return;
   ++syscall_stop_count_;
   if (!is_ready_ && recorder_.is_complete()) {  // listen has returned.
-    if (!expects_routes_ || is_input_syscall(task_id, registers, port_)) report_build();
+    if (expected_route_count_ == 0 ||
+        (is_input_syscall(task_id, registers, port_) && has_expected_routes()))
+      report_build();
     return;
   }
   if (is_syscall_entry(registers)) {

@@ -54,10 +54,11 @@ class ServiceRun {
   void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
   // For a service that was launched with translates_packet_info.
   void translate_packet_info() { packet_info_.emplace(port_); }
-  // For a restart: the run is not ready at its first listen, since further sockets will follow.
-  void expect_routes() { expects_routes_ = true; }
-  [[nodiscard]] bool has_routes() const {
-    return is_ready_ ? !reported_routes_.empty() : expects_routes_;
+  // For a restart: the run is not ready before it has as many routes again, or kMaxReadyDelay
+  // passes.
+  void expect_routes(std::size_t route_count) { expected_route_count_ = route_count; }
+  [[nodiscard]] std::size_t get_route_count() const {
+    return is_ready_ ? reported_routes_.size() : expected_route_count_;
   }
   void forward_signal(const ReceivedSignal& signal);
   // See ServiceProcesses. The run then lasts until no process is left.
@@ -104,6 +105,7 @@ class ServiceRun {
   void report_build();
   [[nodiscard]] Duration get_report_timeout() const;
   [[nodiscard]] bool is_tracing_syscalls() const;
+  [[nodiscard]] bool has_expected_routes() const;
 
   FileDescriptor error_socket_;
   int init_process_id_;  // 0 without isolation, and once the init process has been reaped.
@@ -129,9 +131,9 @@ class ServiceRun {
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.
   bool is_ready_ = false;
-  bool expects_routes_ = false;
   bool has_peeked_ = false;  // The service has used MSG_PEEK on a client's input.
   bool has_pending_events_ = false;
+  std::size_t expected_route_count_ = 0;
   std::size_t syscall_stop_count_ = 0;
   std::optional<TimePoint> startup_deadline_;  // Passing it is reported, and the run continues.
   TimePoint listen_time_;

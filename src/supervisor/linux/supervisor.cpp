@@ -217,7 +217,7 @@ class Supervisor {
   void handle_end(ServiceEnd end) {
     relay_notifications();
     if (run_) previous_recorder_ = run_->get_recorder();
-    if (run_) had_routes_ = run_->has_routes();
+    if (run_) previous_route_count_ = run_->get_route_count();
     auto sockets = run_ && !is_stopping_ ? run_->release_sockets() : std::vector<FileDescriptor>();
     run_.reset();
     orphans_.adopt_sockets(std::move(sockets));
@@ -332,7 +332,7 @@ class Supervisor {
     run_.emplace(std::move(launched), is_isolated_, std::move(port), std::move(recorder), hasher_,
                  build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
     if (launch.translates_packet_info) run_->translate_packet_info();
-    if (had_routes_) run_->expect_routes();
+    run_->expect_routes(previous_route_count_);
     run_->set_filters(filter_update_);
     return {};
   }
@@ -362,7 +362,7 @@ class Supervisor {
   std::optional<TimePoint> broadcast_stop_time_;
   std::optional<ServiceEnd> crash_end_;  // Of the previous run, if that crashed.
   std::set<int> forwarded_signals_;      // During this run.
-  bool had_routes_ = false;              // The previous run.
+  std::size_t previous_route_count_ = 0;
   bool has_notified_readiness_ = false;
   bool is_restarting_ = false;
   bool is_stopping_ = false;
