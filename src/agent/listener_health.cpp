@@ -1,19 +1,43 @@
 #include "agent/listener_health.h"
 
+#include "platform/inet_socket.h"
 #include "platform/routes.h"
+#include "platform/socket_queues.h"
 
 namespace tocsin {
 namespace {
 
 // Replies to clients of ::1 need no rule.
-bool has_ipv6_listener(const GuardServiceSettings& settings) {
+std::vector<ListenerSettings> list_ipv6_listeners(const GuardServiceSettings& settings) {
+  std::vector<ListenerSettings> listeners;
   for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
     const Endpoint listen = settings.get_listener(index).listen;
     if (listen.address.find(':') != std::string::npos && !listen.address.starts_with("::ffff:") &&
         !is_loopback(listen))
-      return true;
+      listeners.push_back(settings.get_listener(index));
   }
-  return false;
+  return listeners;
+}
+
+bool has_udp_socket(const SocketAddress& address) {
+  const SocketAddress source(address.protocol(), 0);
+  return query_udp_receive_buffer(open_diagnostics_socket().get(), source.data(), address.data())
+      .has_value();
+}
+
+// A dual-stack socket is bound to the loopback interface instead of an address. If the IPv4 rule
+// for that interface is missing, the supervisor binds it to the IPv4 address of the back end alone.
+bool needs_missing_interface_rule(std::uint16_t backend_port) {
+  const asio::ip::address ipv6_loopback = asio::ip::address_v6::loopback();
+  const asio::ip::address unassigned_address = asio::ip::make_address("127.255.255.254");
+  const auto has_rule = [](const asio::ip::address& server) {
+    return is_loopback_output_routed_locally(get_example_client_address(server));
+  };
+  if (has_udp_socket({unassigned_address, backend_port}))
+    return !has_rule(unassigned_address) ||
+           (is_routed_locally(ipv6_loopback) && !has_rule(ipv6_loopback));
+  return !has_rule(unassigned_address) && is_routed_locally(ipv6_loopback) &&
+         !has_udp_socket({ipv6_loopback, backend_port});
 }
 
 }  // namespace
@@ -31,17 +55,26 @@ std::string find_listener_fault(const GuardServiceSettings& settings,
   const asio::ip::address source = asio::ip::make_address(backend.address, error);
   if (error || settings.client_address != ClientAddressMode::Transparent) return "";
   std::vector<asio::ip::address> sources = {source};
-  if (has_ipv6_listener(settings) && is_routed_locally(asio::ip::address_v6::loopback()))
+  const std::vector<ListenerSettings> ipv6_listeners = list_ipv6_listeners(settings);
+  if (!ipv6_listeners.empty() && is_routed_locally(asio::ip::address_v6::loopback()))
     sources.emplace_back(asio::ip::address_v6::loopback());
   for (const asio::ip::address& address : sources) {
-    // Documentation addresses (RFC 5737 and RFC 3849) stand for any client.
-    if (!is_routed_locally(asio::ip::make_address(address.is_v4() ? "192.0.2.1" : "2001:db8::1"),
-                           address)) {
+    if (!is_routed_locally(get_example_client_address(address), address)) {
       return fmt::format(
           "client_address=\"transparent\" needs a routing rule that returns replies from {} to "
           "this "
           "host; see `ip rule`",
           address.to_string());
+    }
+  }
+  for (const ListenerSettings& listener : ipv6_listeners) {
+    if (listener.protocol == Protocol::Udp && guard.has_backend &&
+        needs_missing_interface_rule(listener.backend_port != 0 ? listener.backend_port
+                                                                : backend.port)) {
+      return fmt::format(
+          R"(UDP listen="{}" with client_address="transparent" needs the routing rules for `oif lo`; )"
+          "add them and restart the service",
+          to_string(listener.listen));
     }
   }
   return "";

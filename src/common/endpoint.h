@@ -16,8 +16,8 @@ struct Endpoint {
   bool operator==(const Endpoint&) const = default;
 };
 
-// TCP clients of public_address, an IPv4 address or "0.0.0.0", go to backend.address instead of the
-// usual address of the private port backend.port.
+// TCP clients of public_address, an IPv4 address, "0.0.0.0" or a dual-stack "::", go to
+// backend.address instead of the usual address of the private port backend.port.
 struct BackendRoute {
   std::string public_address;
   Endpoint backend;

@@ -96,6 +96,14 @@ def test_adoption_opens_no_loopback_socket_to_remote_clients(host):
     assert "remote IPv4 clients would reach tcp 127.0.0.1:1883" in result.stderr
 
 
+def test_adoption_opens_no_socket_to_clients_of_other_addresses(host):
+    listeners = f"listener 1883 {SERVER_ADDRESS}\nlistener 1883 ::\n"
+    host.write_file("/etc/mosquitto/mosquitto.conf", listeners)
+    host.start_unit("mosquitto")
+    result = host.run("service", "adopt", "mosquitto", check=False)
+    assert f"would reach tcp {SERVER_ADDRESS}:1883" in result.stderr
+
+
 def test_two_address_families_share_a_second_port(host):
     addresses = [(address, port) for port in (1883, 1884) for address in ("127.0.0.1", "::1")]
     listeners = "".join(f"listener {port} {address}\n" for address, port in addresses)

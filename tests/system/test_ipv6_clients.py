@@ -69,8 +69,7 @@ def run_client(host, address, port=7000):
     return host.run_shell(f"{ON_CLIENT} python3 /opt/client.py {address} {port}", check=False)
 
 
-@pytest.mark.parametrize("addresses", ["::", ":: 0.0.0.0", "0.0.0.0 ::"])
-def test_adopted_service_sees_the_clients_of_both_families(host, addresses):
+def adopt_server(host, addresses):
     host.write_file("/opt/server.py", SERVER_SOURCE)
     host.write_file("/opt/client.py", CLIENT_SOURCE)
     unit = f"[Service]\nUser=www-data\nExecStart=/usr/bin/python3 /opt/server.py {addresses}\n"
@@ -81,11 +80,48 @@ def test_adopted_service_sees_the_clients_of_both_families(host, addresses):
 
     host.run("service", "adopt", "mirror", "--apply")
     host.wait_until_serving()
+
+
+@pytest.mark.parametrize("addresses", ["::", ":: 0.0.0.0", "0.0.0.0 ::"])
+def test_adopted_service_sees_the_clients_of_both_families(host, addresses):
+    adopt_server(host, addresses)
     private_port = host.get_service_status()["backend"].rpartition(":")[2]
     for address, expected_address in CLIENT_ADDRESSES_BY_SERVER.items():
         result = run_client(host, address)
         assert result.stdout.split() == [expected_address] * 2, result.stderr
         assert "ConnectionRefusedError" in run_client(host, address, private_port).stderr
+
+
+@pytest.mark.parametrize("addresses", ["::", ":: 0.0.0.0"])
+def test_routing_rules_of_version_0_4_0_keep_serving_ipv4_clients(host, addresses):
+    adopt_server(host, addresses)
+    host.run_shell("for family in -4 -6; do ip $family rule delete oif lo table 17400; done")
+    host.run_shell("ip route replace local 0.0.0.0/0 dev lo table 17400")
+    host.run_shell("systemctl restart mirror")
+    wait_until(lambda: host.get_service_status()["running"])
+    assert run_client(host, SERVER_ADDRESS).stdout.split() == [CLIENT_ADDRESS] * 2
+    listener_error = host.get_service_status()["listener_error"]
+    if addresses == "::":
+        assert "oif lo" in listener_error
+    else:
+        assert listener_error == ""
+        assert run_client(host, "2001:db8::1").stdout.split() == ["2001:db8::2"] * 2
+
+
+def test_missing_ipv6_interface_rule_is_a_listener_error(host):
+    adopt_server(host, "::")
+    host.run_shell("ip -6 rule delete oif lo table 17400")
+    assert "oif lo" in host.get_service_status()["listener_error"]
+
+
+def test_clients_of_both_families_follow_a_rebind_to_a_dual_stack_socket(host):
+    adopt_server(host, "::")
+    first_socket = 'import socket; socket.create_server(("127.0.0.1", 7000)).close()'
+    host.write_file("/opt/server.py", first_socket + SERVER_SOURCE)
+    host.run_shell("systemctl restart mirror")
+    host.wait_until_serving()
+    for address, expected_address in CLIENT_ADDRESSES_BY_SERVER.items():
+        assert run_client(host, address).stdout.split() == [expected_address] * 2
 
 
 def test_apache_example_serves_an_ipv6_client(host):

@@ -55,17 +55,18 @@ Result<> check_interfaces(const std::vector<UnitSocket>& sockets) {
   return {};
 }
 
-// The guard's "::" also accepts IPv4 clients, and they must not get a socket of local clients.
-Result<> check_loopback_sockets(const std::vector<UnitSocket>& sockets) {
+// The guard's "::" accepts IPv4 clients of every address, which a socket of one must not get.
+Result<> check_ipv4_sockets(const std::vector<UnitSocket>& sockets) {
   for (const UnitSocket& socket : sockets) {
     const auto has_sibling = [&](std::string_view address) {
       return std::ranges::any_of(sockets, [&](const UnitSocket& other) {
         return has_same_port(socket, other) && other.endpoint.address == address;
       });
     };
-    if (!is_ipv6(socket) && !is_public(socket) && has_sibling("::") && !has_sibling("0.0.0.0"))
-      return make_error("remote IPv4 clients would reach {} through the listener for [::]",
-                        describe_socket(socket));
+    if (!is_ipv6(socket) && has_sibling("::") && !has_sibling("0.0.0.0"))
+      return make_error(
+          "remote IPv4 clients would reach {} at every address, through the listener for [::]",
+          describe_socket(socket));
   }
   return {};
 }
@@ -98,7 +99,7 @@ Result<std::vector<UnitSocket>> select_listeners(const RunningUnit& unit,
   }
   TOCSIN_RETURN_IF_ERROR(check_interfaces(sockets));
   plan.is_transparent = choices.allowed_networks.empty() && std::ranges::any_of(sockets, is_public);
-  if (plan.is_transparent) TOCSIN_RETURN_IF_ERROR(check_loopback_sockets(sockets));
+  if (plan.is_transparent) TOCSIN_RETURN_IF_ERROR(check_ipv4_sockets(sockets));
   if (choices.may_drop_ipv6) restrict_to_ipv4(sockets, plan);
   const auto get_sort_key = [](const UnitSocket& socket) {
     const auto& [address, port] = socket.endpoint;

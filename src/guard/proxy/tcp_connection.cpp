@@ -63,7 +63,7 @@ TcpConnection::TcpConnection(ServiceContext& service, std::size_t listener_index
                              TcpConnectionGroup& group, const SocketAddress& peer)
     : ClientSession(service, listener_index, peer),
       group_(group),
-      connect_entry_(group.connect_queue, resume_timer_),
+      connect_entry_(resume_timer_),
       client_(service.resources.loop, [this] { resume_transfer(); }),
       backend_(service.resources.loop, [this] { resume_transfer(); }),
       idle_timer_(service.resources.loop, [this] { run_idle_action(); }),
@@ -257,8 +257,9 @@ SocketAddress TcpConnection::select_backend_address() const {
   SocketAddress backend = get_backend_address();
   if (service_.routes.empty() || backend.address().is_v6()) return backend;
   const asio::ip::address destination = get_local_address(client_.get_descriptor()).address();
-  if (destination.is_v6()) return backend;
-  for (const asio::ip::address& address : {destination, asio::ip::address()}) {
+  for (const asio::ip::address& address : std::initializer_list<asio::ip::address>{
+           destination, asio::ip::address_v4::any(), asio::ip::address_v6::any()}) {
+    if (address.is_v4() && destination.is_v6()) continue;
     const auto route = service_.routes.find({address, backend.port()});
     if (route != service_.routes.end()) return route->second;
   }
@@ -315,6 +316,9 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
 // The kernel completes the guard's side of a connection that overflows the accept queue, and then
 // retransmits with an exponential back-off.
 bool TcpConnection::reserve_backlog_slot() {
+  connect_entry_.select_queue(group_.connect_queues[backend_address_.address()]);
+  if (std::exchange(group_.backlog_address, backend_address_) != backend_address_)
+    group_.free_backlog_count = 0;
   if (std::exchange(group_.backend_generation, service_.backend_generation) !=
       service_.backend_generation)
     group_.free_backlog_count = 0;

@@ -18,9 +18,12 @@ struct ProtocolChoice {
 
 // What the connections of one TCP listener share.
 struct TcpConnectionGroup {
-  ReleaseQueue connect_queue;
-  // A lower bound of the room in the service's accept queue, valid for backend_generation.
+  // One for each back-end address, since each can be a socket with its own accept queue.
+  std::map<asio::ip::address, ReleaseQueue> connect_queues;
+  // A lower bound of the room in the accept queue at backlog_address, valid for backend_generation.
+  // It is not kept for each address, because a dual-stack socket has two.
   std::size_t free_backlog_count = 0;
+  SocketAddress backlog_address;
   std::uint64_t backend_generation = 0;
   std::uint16_t backlog_query_count = 0;  // Wraps around.
   tls::TicketCache tls_tickets;

@@ -145,7 +145,7 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
     return make_error("route_count={} exceeds {}", ready.routes_size(), kMaxBackendRouteCount);
   std::vector<BackendRoute> routes;
   for (const wire::Route& route : ready.routes()) {
-    TOCSIN_ASSIGN_OR_RETURN(source, parse_endpoint(route.public_address() + ":1"));
+    TOCSIN_ASSIGN_OR_RETURN(source, parse_endpoint(to_string(Endpoint{route.public_address(), 1})));
     TOCSIN_ASSIGN_OR_RETURN(target, parse_endpoint(route.backend()));
     routes.push_back({source.address, target});
   }

@@ -9,7 +9,7 @@
 
 namespace tocsin {
 
-// Follows the TCP sockets that a service has asked to bind to IPv4 addresses, so that the guard can
+// Follows the TCP sockets on which a service has asked for IPv4 clients, so that the guard can
 // give each client to the socket that the kernel would have chosen.
 class RouteTable {
  public:

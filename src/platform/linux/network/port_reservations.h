@@ -26,11 +26,11 @@ class PortReservations {
   [[nodiscard]] int bind_service_socket(int socket, Protocol protocol, const Endpoint& endpoint);
   // Call it before a bound socket listens, when the kernel compares the owners again.
   void admit_service_socket(int socket, Protocol protocol, std::uint16_t port);
+  // Whether a socket receives the clients of a reserved endpoint. False without sock_diag.
+  [[nodiscard]] bool has_listener(Protocol protocol, const Endpoint& endpoint) const;
 
  private:
   using Key = std::tuple<Protocol, std::uint16_t, std::string>;
-
-  [[nodiscard]] bool has_listener(Protocol protocol, const Endpoint& endpoint) const;
 
   std::map<Key, FileDescriptor> sockets_;  // Invalid if the service's user cannot be the owner.
 };

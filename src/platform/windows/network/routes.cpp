@@ -10,4 +10,8 @@ bool is_routed_locally(const asio::ip::address& destination,
   return open_datagram_socket({destination, 0}).has_value();
 }
 
+bool is_loopback_output_routed_locally(const asio::ip::address& destination) {
+  return is_routed_locally(destination);
+}
+
 }  // namespace tocsin

@@ -9,6 +9,7 @@
 #include "platform/linux/network/public_address.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/ptrace_step.h"
+#include "platform/routes.h"
 #include "sandbox/linux/replay/call_analysis.h"
 
 namespace tocsin {
@@ -20,6 +21,13 @@ void write_address(Bytes& socket_name, const std::string& address, bool is_ipv6)
   const ByteView field = is_ipv6 ? bytes : bytes.substr(bytes.size() - sizeof(in_addr));
   socket_name.replace(is_ipv6 ? offsetof(sockaddr_in6, sin6_addr) : offsetof(sockaddr_in, sin_addr),
                       field.size(), field);
+}
+
+// The routing rules of version 0.4.0 select replies only by their source address.
+bool has_only_source_rule() {
+  const asio::ip::address loopback = asio::ip::address_v4::loopback();
+  const asio::ip::address client = get_example_client_address(loopback);
+  return is_routed_locally(client, loopback) && !is_loopback_output_routed_locally(client);
 }
 
 }  // namespace
@@ -71,7 +79,8 @@ std::optional<std::string> PrivatePort::Listener::find_requested_address(
   for (const auto& [requested, assigned] : assigned_addresses) {
     if (assigned == bound_address) return requested;
   }
-  if (bound_address.starts_with("::") && !ipv6_address.empty()) return ipv6_address;
+  if (bound_address == "::") return bound_address;
+  if (bound_address == "::1" && !ipv6_address.empty()) return ipv6_address;
   return std::nullopt;
 }
 
@@ -100,7 +109,9 @@ std::optional<PrivatePort::SocketRoute> PrivatePort::find_route(int socket) cons
   for (const Listener& listener : listeners_) {
     if (listener.protocol != Protocol::Tcp || listener.endpoint.port != bound->port) continue;
     const auto requested = listener.find_requested_address(bound->address);
-    if (requested && requested->find(':') == std::string::npos)
+    if (!requested || bound->address.starts_with("::")) continue;
+    if (requested == "::" ? listener.is_wildcard_dual_stack
+                          : requested->find(':') == std::string::npos)
       return SocketRoute{{*requested, *bound}, *bound == listener.endpoint};
   }
   return std::nullopt;
@@ -112,11 +123,28 @@ std::string PrivatePort::choose_address(Listener& listener, const std::string& r
       requested_address.find(':') != std::string::npos) {
     listener.ipv6_address = requested_address;
   }
-  if (requested_address != listener.ipv6_address)
-    return listener.assign_address(requested_address, is_ipv6_socket(socket));
-  const bool serves_ipv4 = requested_address == "::" && !is_ipv6_only_socket(socket);
-  return serves_ipv4 && listener.assign_address("::", true) == listener.endpoint.address ? "::"
-                                                                                         : "::1";
+  if (requested_address == "::") listener.is_wildcard_dual_stack = !is_ipv6_only_socket(socket);
+  const bool is_dual_stack = requested_address == "::" && listener.is_wildcard_dual_stack;
+  if (!is_dual_stack && requested_address == listener.ipv6_address) return "::1";
+  const std::string& address = listener.assign_address(requested_address, is_ipv6_socket(socket));
+  if (!is_dual_stack || !accepts_ipv6_clients_) return address;
+  if (listener.protocol == Protocol::Tcp || !has_only_source_rule()) return "::";
+  // No reply from "::" would reach the guard, so the socket serves one address family.
+  return address == listener.endpoint.address ? address : "::1";
+}
+
+void PrivatePort::release_closed_addresses(Listener& listener) const {
+  const auto is_open = [&](const std::string& address) {
+    return reservations_->has_listener(Protocol::Udp, {address, listener.endpoint.port});
+  };
+  if (listener.has_unobservable_socket || is_open("::1") ||
+      std::ranges::any_of(listener.assigned_addresses,
+                          [&](const auto& entry) { return is_open(entry.second); })) {
+    return;
+  }
+  listener.assigned_addresses.clear();
+  listener.ipv6_address.clear();
+  listener.is_endpoint_assigned = false;
 }
 
 bool PrivatePort::has_only_ipv4_sockets() const {
@@ -184,12 +212,16 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
            (!socket.is_valid() || get_socket_protocol(socket.get()) == candidate.protocol);
   });
   if (listener == listeners_.end()) return false;
+  const bool is_live_udp = listener->protocol == Protocol::Udp && reservations_ != nullptr;
+  if (is_live_udp) release_closed_addresses(*listener);
   const Endpoint assigned{choose_address(*listener, requested->address, socket.get()),
                           listener->endpoint.port};
   const int error_number =
       reservations_ != nullptr
           ? reservations_->bind_service_socket(socket.get(), listener->protocol, assigned)
           : bind_private_endpoint(socket.get(), assigned);
+  listener->has_unobservable_socket |=
+      is_live_udp && error_number == 0 && !reservations_->has_listener(Protocol::Udp, assigned);
   listener->is_listening |=
       listener->protocol == Protocol::Udp && error_number == 0 && is_private_socket(socket.get());
   skip_syscall(task_id, registers, -error_number);

@@ -62,7 +62,8 @@ class PrivatePort {
 
     bool operator==(const SocketRoute&) const = default;
   };
-  // For a private TCP socket for which the service has requested an IPv4 address.
+  // For a private TCP socket for which the service has requested an IPv4 address, or a dual-stack
+  // "::" that became one.
   [[nodiscard]] std::optional<SocketRoute> find_route(int socket) const;
 
  private:
@@ -73,7 +74,9 @@ class PrivatePort {
     std::map<std::string, std::string> assigned_addresses;
     bool is_endpoint_assigned = false;
     bool is_listening = false;
-    std::string ipv6_address;  // The requested address that IPv6 clients reach.
+    bool is_wildcard_dual_stack = false;   // The latest bind to "::" was without IPV6_V6ONLY.
+    bool has_unobservable_socket = false;  // PortReservations::has_listener has missed a UDP one.
+    std::string ipv6_address;              // The requested address that IPv6 clients reach.
 
     [[nodiscard]] const std::string& assign_address(const std::string& requested_address,
                                                     bool is_ipv6_socket);
@@ -85,6 +88,8 @@ class PrivatePort {
   [[nodiscard]] bool translate_socket_name(int task_id, const Registers& registers,
                                            int socket) const;
   [[nodiscard]] Listener* find_bound_listener(int socket);
+  // Once all UDP sockets of `listener` are closed, the next one gets the endpoint, as at the start.
+  void release_closed_addresses(Listener& listener) const;
   [[nodiscard]] std::string choose_address(Listener& listener, const std::string& requested_address,
                                            int socket) const;
 

@@ -1,0 +1,118 @@
+"""A service with several sockets on one port, at once or one after another."""
+
+import contextlib
+import socket
+import sys
+
+import pytest
+
+from harness.cluster import TIMEOUT_SECONDS, wait_until
+
+# Each argument is an address with its own socket and thread, and is the reply of that socket.
+THREADED_SOURCE = """
+import socket, sys, threading
+
+def serve_clients(listener, address):
+    while True:
+        with listener.accept()[0] as client:
+            client.recv(100)
+            client.sendall(address.encode())
+
+listeners = {socket.create_server((name, 8000), backlog=5): name for name in sys.argv[1:]}
+for arguments in listeners.items():
+    threading.Thread(target=serve_clients, args=arguments).start()
+"""
+# The arguments are a protocol, "lazy" or "eager" binding, and addresses. The request "rebind"
+# closes the current socket and moves the service to that of the next address.
+REBINDING_SOURCE = """
+import socket, sys
+
+def answer_request(listener, reply):
+    if listener.type == socket.SOCK_DGRAM:
+        request, peer = listener.recvfrom(100)
+        listener.sendto(reply, peer)
+        return request
+    with listener.accept()[0] as client:
+        request = client.recv(100)
+        client.sendall(reply)
+        return request
+
+def open_listener(address):
+    kind = socket.SOCK_STREAM if sys.argv[1] == "tcp" else socket.SOCK_DGRAM
+    listener = socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, kind)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    listener.bind((address, 8000))
+    if kind == socket.SOCK_STREAM:
+        listener.listen()
+    return listener
+
+listeners = map(open_listener, sys.argv[3:])
+for address, listener in zip(sys.argv[3:], listeners if sys.argv[2] == "lazy" else list(listeners)):
+    with listener:
+        while answer_request(listener, address.encode()) != b"rebind":
+            pass
+"""
+
+
+@pytest.fixture
+def start_service(create_cluster, tmp_path):
+    def start_host(source, *arguments, protocol="tcp"):
+        (host,) = cluster = create_cluster(1)
+        (tmp_path / "service.py").write_text(source)
+        host.add_service(
+            name="sites",
+            listen=f"0.0.0.0:{host.port}",
+            protocol=protocol,
+            service_port=8000,
+            allow=["127.0.0.0/8"],
+            command=[sys.executable, tmp_path / "service.py", *arguments],
+        )
+        cluster.start()
+        return host
+
+    return start_host
+
+
+def fetch_reply(
+    host, request=b"request", protocol="tcp", address="127.0.0.1", timeout_seconds=TIMEOUT_SECONDS
+):
+    kind = socket.SOCK_STREAM if protocol == "tcp" else socket.SOCK_DGRAM
+    with socket.socket(type=kind) as client, contextlib.suppress(OSError):
+        client.settimeout(timeout_seconds)
+        client.connect((address, host.port))
+        client.send(request)
+        return client.recv(100).decode()
+    return None
+
+
+def test_full_accept_queue_delays_only_its_own_address(start_service):
+    host = start_service(THREADED_SOURCE, "127.0.0.1", "127.0.0.3")
+    with contextlib.ExitStack() as stack:
+        clients = [
+            stack.enter_context(socket.create_connection(("127.0.0.3", host.port), TIMEOUT_SECONDS))
+            for _ in range(20)
+        ]
+        assert fetch_reply(host) == "127.0.0.1"
+        for client in clients:
+            client.send(b"request")
+        assert [client.recv(100) for client in clients] == [b"127.0.0.3"] * len(clients)
+
+
+@pytest.mark.parametrize("protocol", ["tcp", "udp"])
+def test_clients_follow_a_rebind(start_service, protocol):
+    addresses = ["127.0.0.1", "::", "0.0.0.0", "127.0.0.1", "::"]
+    host = start_service(REBINDING_SOURCE, protocol, "lazy", *addresses, protocol=protocol)
+    for previous_address, address in zip(addresses, addresses[1:]):
+        assert fetch_reply(host, b"rebind", protocol) == previous_address
+        wait_until(lambda: fetch_reply(host, protocol=protocol, timeout_seconds=1) == address)
+
+
+HAS_NO_ROUTES = pytest.mark.xfail(raises=AssertionError, reason="only TCP sockets have routes")
+
+
+@pytest.mark.parametrize("protocol", ["tcp", pytest.param("udp", marks=HAS_NO_ROUTES)])
+def test_clients_follow_a_socket_that_was_bound_before_the_first_closed(start_service, protocol):
+    arguments = [protocol, "eager", "127.0.0.3", "127.0.0.1"]
+    host = start_service(REBINDING_SOURCE, *arguments, protocol=protocol)
+    assert fetch_reply(host, b"rebind", protocol, address="127.0.0.3") == "127.0.0.3"
+    assert fetch_reply(host, protocol=protocol, timeout_seconds=10) == "127.0.0.1"
