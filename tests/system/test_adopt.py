@@ -15,7 +15,7 @@ REQUESTS_BY_UNIT = {
     "nginx": (f"{ON_CLIENT} curl -s {SERVER_ADDRESS}", "</html>"),
     "memcached": ("printf 'version\\r\\nquit\\r\\n' | curl -s telnet://127.0.0.1:11211", "VERSION"),
     "redis-server": ("redis-cli -h ::1 PING", "PONG"),
-    "smbd": (f"{ON_CLIENT} smbclient -N -c pwd //{SERVER_ADDRESS}/IPC$", "Current directory"),
+    "smbd": (f"{ON_CLIENT} smbclient -N -p 445 -L {SERVER_ADDRESS}", "IPC$"),
     "dnsmasq": (f"{ON_CLIENT} dig +tcp @{SERVER_ADDRESS} version.bind CH TXT", "dnsmasq-"),
 }
 
@@ -45,7 +45,7 @@ def test_unit_is_shown_adopted_and_restored(host, unit):
         assert "/var/www/html" in host.run("service", "test", unit, check=False).stderr
         host.run_shell("""sed -i 's|^files = .|&"/var/www/html",|' /etc/tocsin/tocsin.toml""")
         host.run("config", "reload")
-    wait_until(lambda: host.run("service", "test", unit, check=False).returncode == 0)
+    assert host.query("service", "test", unit)["passed"]
 
     host.run("service", "adopt", unit, "--undo")
     wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)

@@ -149,6 +149,27 @@ def test_awaits_timers_after_replies_once_a_variant_has_passed(create_cluster):
     assert send_request(host, b"STATUS") == status
 
 
+def check_variants_are_stopped(toy, host, origin, variant_count):
+    evidence = client.read_bug_evidence(toy, host.port)
+    client.run_session(toy, origin.port, toy.build_trigger())
+    host.wait_for_filter_count(1)
+    variants = toy.generate_variants(1, variant_count)
+    for session, variant in zip(toy.generate_benign_sessions(1, variant_count), variants):
+        assert client.count_failed_requests(toy, host.port, session) == 0
+        client.run_session(toy, host.port, variant)
+    assert evidence is not None and client.read_bug_evidence(toy, host.port) == evidence
+    assert get_guard_status(host)["inconclusive_count"] == 0
+
+
+def test_reused_replicas_stop_the_second_variant_of_each_thread(create_cluster):
+    toy = load_all_toys()["bookings-route"]  # It has 64 threads.
+    host, origin = cluster = create_cluster(2)
+    for member in cluster:
+        member.add_service(**toy.get_service_settings(TOY_DIRECTORY, member.listen))
+    cluster.start()
+    check_variants_are_stopped(toy, host, origin, 200)
+
+
 @pytest.mark.parametrize("options", [[], ["tls13"]])
 def test_screens_a_tls_service_whether_or_not_it_accepts_tls_1_2(create_cluster, options):
     toy = load_all_toys()["seals"]
@@ -158,14 +179,7 @@ def test_screens_a_tls_service_whether_or_not_it_accepts_tls_1_2(create_cluster,
         settings = toy.get_service_settings(TOY_DIRECTORY, member.listen)
         member.add_service(**settings | {"command": command})
     cluster.start()
-    evidence = client.read_bug_evidence(toy, host.port)
-    client.run_session(toy, origin.port, toy.build_trigger())
-    host.wait_for_filter_count(1)
-    for session, variant in zip(toy.generate_benign_sessions(1, 8), toy.generate_variants(1, 8)):
-        assert client.count_failed_requests(toy, host.port, session) == 0
-        client.run_session(toy, host.port, variant)
-    assert evidence is not None and client.read_bug_evidence(toy, host.port) == evidence
-    assert get_guard_status(host)["inconclusive_count"] == 0
+    check_variants_are_stopped(toy, host, origin, 8)
     # During the attack too, the service chooses the application protocol. This one has none.
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
