@@ -121,14 +121,15 @@ TEST_F(ConfinementTest, replica_cannot_leave_the_monitor_or_affect_other_process
 
 TEST_F(ConfinementTest, next_replica_sees_nothing_that_the_previous_one_left) {
   FixturePool pool("single", {.scratch_directories = {"/tmp/spool"}});
-  for (const char* command : {"write /tmp/spool/marker", "remove /tmp/spool", "chmod /tmp/spool",
-                              "rename /tmp/spool /tmp/other", "create-segment", "fork 3"}) {
+  for (const char* command :
+       {"write /tmp/spool/marker", "remove /tmp/spool", "chmod /tmp/spool",
+        "rename /tmp/spool /tmp/other", "create-segment", "create-queue", "fork 3"}) {
     SCOPED_TRACE(command);
     EXPECT_EQ(pool.run_command(command), "ok");
     EXPECT_THAT(pool.replay_session({"read /tmp/spool/marker", "write /tmp/spool/new",
-                                     "create-segment", "signal -1"})
+                                     "create-segment", "create-queue", "signal -1"})
                     .replies,
-                ElementsAre("failed", "ok", "ok", "failed"));
+                ElementsAre("failed", "ok", "ok", "ok", "failed"));
   }
 }
 

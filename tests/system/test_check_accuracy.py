@@ -191,6 +191,12 @@ def test_input_filter_pins_bytes_that_pass_through_the_kernel(start_toy, channel
     assert run_session(host.port, b"N" + b"A" * 100) == [b"NOTE 100"]
 
 
+def test_request_through_a_posix_message_queue_passes_screening(start_toy):
+    host = start_toy("message_queue.c", "-DPASS_TYPE=pass_through_posix_queue")
+    raise_alert(host, b"L" + b"A" * 100)
+    assert run_session(host.port, b"N" + b"n" * 200) == [b"NOTE 200"]
+
+
 def test_reloading_a_plugin_maps_no_further_trampolines(start_toy, tmp_path):
     plugin_path = compile_toy("plugin.c", tmp_path, "-shared -fPIC").rename(tmp_path / "label.so")
     host = start_toy("plugin_host.c", f'-DPLUGIN_PATH="{plugin_path}"')

@@ -45,12 +45,6 @@ def test_check_keeps_the_handler_of_a_blocked_sigtrap(start_toy):
     assert wait_until(lambda: run_session(get_backend_port(host), b"b" * 90)) == [b"OK 1"]
 
 
-def test_request_through_a_posix_message_queue_passes_screening(start_toy):
-    host = start_toy("message_queue.c", "-DPASS_TYPE=pass_through_posix_queue")
-    raise_alert(host, b"L" + b"A" * 100)
-    assert run_session(host.port, b"N" + b"n" * 200) == [b"NOTE 200"]
-
-
 def test_library_with_a_random_name_is_checked(start_toy, tmp_path):
     library_path = str(compile_toy("plugin.c", tmp_path, "-shared -fPIC"))
     (tmp_path / "service").mkdir()

@@ -167,6 +167,8 @@ Result<> Sandbox::advance_teardown() {
   }
   if (!tasks_.is_init_alive()) return make_error("the sandbox's init process has ended");
   if (tasks_.get_tasks().empty()) {
+    // A queue outlives its replica, and the sandbox has no mqueue mount that would list it.
+    if (has_posix_queue_) return make_error("a replica opened a POSIX message queue");
     replica_ = {};
     state_ = State::Vacant;
   }
@@ -248,6 +250,7 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
 void Sandbox::observe_syscall(int task_id, const Registers& registers) {
   replica_.has_signal_descriptor |=
       registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
+  has_posix_queue_ |= registers.orig_rax == SYS_mq_open;
   emulate_file_syscall(task_id, registers);
   if (context_.spec.user_id == 0)
     emulate_credential_syscall(task_id, registers, tasks_.get_credentials(task_id));

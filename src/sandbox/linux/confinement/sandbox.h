@@ -133,6 +133,7 @@ class Sandbox {
   FileDescriptor channel_;
   State state_ = State::Vacant;
   bool is_reused_ = false;
+  bool has_posix_queue_ = false;
   CurrentReplica replica_;
 };
 

@@ -52,6 +52,8 @@ void set_kernel_limits(const ReplicaSpec& spec) {
   set_limit(RLIMIT_NPROC, std::uint64_t{limits.max_task_count} + 8);
   set_limit(RLIMIT_FSIZE, limits.max_scratch_bytes + kMaxCopiedFileBytes);
   set_limit(RLIMIT_SIGPENDING, 1024);
+  // One queue of the kernel's default size. The live service can share the user's quota of 800 KiB.
+  set_limit(RLIMIT_MSGQUEUE, 82 << 10);
   set_resource_limit(0, RLIMIT_NOFILE, 1024, 16384);
 }
 
