@@ -90,6 +90,24 @@ def test_service_that_ignores_http1_is_offered_the_other_protocols(create_cluste
     assert send_command(host, b"request", protocols=["h2", "http/1.1"]) == b"depot.test h2"
 
 
+@pytest.mark.parametrize("trusts_certificate", [True, False])
+def test_negotiation_resets_no_connection_to_the_service(create_cluster, trusts_certificate):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host, "h2", "sigpipe")
+    cluster.start()
+    if trusts_certificate:
+        protocols = ["h2", "http/1.1"]
+    else:
+        protocols = ["h2"]
+        context = ssl.create_default_context()
+        context.set_alpn_protocols(protocols)
+        plain_connection = socket.create_connection(("127.0.0.1", host.port), 30)
+        with pytest.raises(ssl.SSLCertVerificationError):
+            context.wrap_socket(plain_connection, server_hostname="depot.test")
+    with connect(host, protocols):
+        assert not host.read_events("service_stopped")
+
+
 def test_handshake_waits_for_a_late_service_like_other_input(create_cluster):
     (host,) = cluster = create_cluster(1)
     add_tls_service(host, "late")

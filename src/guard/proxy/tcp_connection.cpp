@@ -102,6 +102,10 @@ bool TcpConnection::accept_client_stream() {
     abort_session();
     return false;
   }
+  if (phase_ == Phase::FailedHandshake) {
+    if (close_unused_backend()) on_finish_();
+    return false;
+  }
   if (phase_ != Phase::Handshake) return phase_ != Phase::ProxyHeader;
   if (const tls::ProtocolOffer* offer = client_.get_pending_offer();
       offer != nullptr && !client_.is_broken()) {
@@ -121,7 +125,8 @@ bool TcpConnection::accept_client_stream() {
   if (!client_.is_in_handshake()) {
     ++service_.counters.tls_failure_count;
     client_.end_output(false);  // A reset could destroy the TLS alert.
-    on_finish_();
+    phase_ = Phase::FailedHandshake;
+    if (close_unused_backend()) on_finish_();
   } else if (client_.is_readable()) {
     resume_timer_.start();
   }
@@ -655,6 +660,8 @@ void TcpConnection::run_idle_action() {
     phase_ = Phase::Connecting;
   } else if (action == IdleAction::FlushPartialFrame) {
     inspector_.flush_partial_frame();
+  } else if (phase_ == Phase::Handshake) {
+    phase_ = Phase::FailedHandshake;
   } else {
     return on_finish_();
   }

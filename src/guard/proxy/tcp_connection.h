@@ -56,7 +56,14 @@ class TcpConnection final : public ClientSession {
  private:
   static constexpr Duration kHandshakeTimeout = std::chrono::seconds(60);
 
-  enum class Phase : std::uint8_t { ProxyHeader, Handshake, FirstInput, Connecting, Relaying };
+  enum class Phase : std::uint8_t {
+    ProxyHeader,
+    Handshake,
+    FailedHandshake,  // Until close_unused_backend has finished.
+    FirstInput,
+    Connecting,
+    Relaying
+  };
   enum class IdleAction : std::uint8_t {
     None,
     Connect,
@@ -77,6 +84,8 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] bool accept_client_stream();
   void continue_negotiation(const tls::ProtocolOffer& offer);
   [[nodiscard]] tl::expected<Bytes, WaitReason> negotiate_protocol(const tls::ProtocolOffer& offer);
+  // Ends a connection that has only negotiated. Call it again on resumption until it returns true.
+  [[nodiscard]] bool close_unused_backend();
   [[nodiscard]] bool must_ask_service(const ProtocolChoice* choice) const;
   Bytes record_protocol_choice(const tls::ProtocolOffer& offer, Bytes protocol);
   [[nodiscard]] tls::Stream start_backend_handshake();
@@ -128,6 +137,7 @@ class TcpConnection final : public ClientSession {
   IdleAction idle_action_ = IdleAction::None;
   Duration retry_delay_{};
   TimePoint connect_time_;
+  TimePoint close_deadline_;  // Of close_unused_backend.
   // Set while it is unknown whether a restart has closed a connection that carried no data.
   std::optional<TimePoint> restart_deadline_;
   std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_reset.

@@ -8,6 +8,8 @@ namespace {
 // A reload can change the service's protocols without a restart.
 constexpr Duration kChoiceLifetime = std::chrono::seconds(1);
 constexpr std::size_t kMaxChoiceCount = 256;
+// For a service that ignores the end of its input.
+constexpr Duration kUnusedCloseTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -49,7 +51,7 @@ tl::expected<Bytes, TcpConnection::WaitReason> TcpConnection::negotiate_protocol
     const bool must_offer_rest = is_offer_reduced_ && stream->get_application_protocol().empty();
     if (stream->is_established() && !must_offer_rest)
       return record_protocol_choice(offer, stream->get_application_protocol());
-    backend_.abort();
+    if (!close_unused_backend()) return tl::unexpected(WaitReason::Backend);
     if (is_offer_reduced_) {
       is_http1_refused_ = true;
       resume_timer_.start();
@@ -57,6 +59,27 @@ tl::expected<Bytes, TcpConnection::WaitReason> TcpConnection::negotiate_protocol
     }
   }
   return choice != nullptr ? choice->protocol : offer.get_preferred_protocol();
+}
+
+// After a complete handshake, a reset would raise SIGPIPE in a service that sends a greeting or
+// close_notify. So its output is read to the end.
+bool TcpConnection::close_unused_backend() {
+  if (backend_.is_in_handshake() || backend_.get_tls() == nullptr ||
+      !backend_.get_tls()->is_established()) {
+    backend_.abort();
+    return true;
+  }
+  const TimePoint current_time = get_current_time();
+  if (!backend_.has_output_ended()) close_deadline_ = current_time + kUnusedCloseTimeout;
+  backend_.flush();
+  backend_.end_output();
+  std::ignore = backend_.receive(get_buffer());
+  if (!backend_.has_input_ended() && current_time < close_deadline_) {
+    resume_timer_.start(backend_.is_readable() ? Duration() : close_deadline_ - current_time);
+    return false;
+  }
+  backend_.close();
+  return true;
 }
 
 // During an attack an old answer spares the service the connections of blocked sessions.
