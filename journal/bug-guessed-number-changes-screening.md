@@ -10,6 +10,6 @@ Found by independent model testers at a488f1a: `translated_number_blocks_benign`
 
 **Cost.** At least one more isolated run for each request of a connection with such a number. For a clean address with a long history that run omits the history, until a variant has passed.
 
-**Open.** The verifier, which decides for a bug without an execution filter, still tries the translated reading first.
+**Open.** The verifier, which decides for a bug without an execution filter, still tries the translated reading first. Expected failure: `test_repeated_quantity_is_served_for_a_bug_without_an_execution_filter`.
 
 **Tests.** `test_quantities_are_screened_as_the_client_sent_them`, `test_variants_are_blocked_if_they_repeat_a_number_or_need_a_login`, `Guesses`.

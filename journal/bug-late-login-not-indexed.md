@@ -10,6 +10,6 @@ Found by independent model testers at a488f1a: `late_login_passes_screening`.
 
 **Cost.** The guard scans up to 2 KiB of every reply.
 
-**Open.** A login in the middle of a session whose replies the log has dropped, and an ID of up to four digits that is used on another connection.
+**Open.** A login in the middle of a session whose replies the log has dropped, and an ID of up to four digits that is used on another connection. Expected failures: `test_variant_behind_a_login_in_the_middle_of_a_long_session_is_blocked`, `test_variant_behind_a_short_id_of_another_connection_is_blocked`.
 
 **Tests.** `SessionSources.finds_the_first_and_the_latest_tokens_of_a_long_session`.

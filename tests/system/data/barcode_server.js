@@ -20,6 +20,15 @@ const routes = {
     return token;
   },
   "/private": (body) => tokens.has(body.token) ? encodeBarcode(body.text) : null,
+  // Only a replica's token has a character that needs a percent escape.
+  "/query-login": () => {
+    const separator = fs.readFileSync(accountsPath, "utf8") == "toypassword" ? "x" : "+";
+    const token = [8, 8].map((size) => crypto.randomBytes(size).toString("hex")).join(separator);
+    tokens.add(token);
+    return token;
+  },
+  "/query": (body) =>
+    routes["/private"]({...body, token: new URLSearchParams(body.query).get("token")}),
   "/open": (body) => `{"handle": ${lastHandle += body.is_skip ? 200 : 1}}`,
   "/use": (body) => body.handle == lastHandle ? encodeBarcode(body.text) : null,
   "/stock": (body) => `{"stock": ${stock -= body.used || 0}}`,
