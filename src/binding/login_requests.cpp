@@ -80,6 +80,24 @@ std::size_t measure_request(ByteView bytes, ByteView login_message) {
   return measure_lines(bytes, 1 + 2 * std::min<std::uint64_t>(count.value_or(0), bytes.size()));
 }
 
+struct FirstRequest {
+  std::size_t size = 0;  // 0 if it is incomplete.
+  bool is_login = false;
+};
+
+FirstRequest classify_first_request(ByteView bytes, const Session& login) {
+  FirstRequest result;
+  for (const Bytes& login_message : login) {
+    const ByteView request = bytes.substr(0, measure_request(bytes, login_message));
+    if (request.empty()) continue;
+    if (has_binary_header(login_message) ? has_same_command(request, login_message)
+                                         : measure_resemblance(request, login_message) > 0)
+      return {request.size(), true};
+    if (result.size == 0) result.size = request.size();
+  }
+  return result;
+}
+
 }  // namespace
 
 Bytes to_lower_case(ByteView text) {
@@ -139,24 +157,23 @@ bool has_same_command(ByteView message, ByteView login_message) {
                                          })));
 }
 
+std::size_t measure_whole_requests(ByteView message, const Session& login) {
+  std::size_t length = 0;
+  while (const std::size_t size = classify_first_request(message.substr(length), login).size)
+    length += size;
+  return length;
+}
+
 std::vector<ByteView> split_login_requests(ByteView message, const Session& login) {
   std::vector<ByteView> parts;
   std::size_t part_begin = 0;
   for (std::size_t begin = 0, size = 0; parts.size() < kMaxPartCount && begin < message.size();
        begin += size) {
     const ByteView rest = message.substr(begin);
-    bool is_login = false;
-    size = 0;
-    for (const Bytes& login_message : login) {
-      const std::size_t request_size = measure_request(rest, login_message);
-      if (request_size == 0 || is_login) continue;
-      const ByteView request = rest.substr(0, request_size);
-      is_login = has_binary_header(login_message) ? has_same_command(request, login_message)
-                                                  : measure_resemblance(request, login_message) > 0;
-      if (is_login || size == 0) size = request_size;
-    }
+    const FirstRequest request = classify_first_request(rest, login);
+    size = request.size;
     if (size == 0) break;
-    if (!is_login) continue;
+    if (!request.is_login) continue;
     if (part_begin < begin) parts.push_back(message.substr(part_begin, begin - part_begin));
     parts.push_back(rest.substr(0, size));
     part_begin = begin + size;

@@ -16,6 +16,9 @@ namespace tocsin::binding {
 // login_message more, as a failed attempt can.
 [[nodiscard]] bool has_same_command(ByteView message, ByteView login_message);
 
+// Returns the length of the whole requests that start `message`, in the framing of `login`.
+[[nodiscard]] std::size_t measure_whole_requests(ByteView message, const Session& login);
+
 // A client can send its login and other requests in one message. Returns the parts of the message,
 // with each line, frame, RESP array or HTTP request that resembles the login as a part of its own.
 [[nodiscard]] std::vector<ByteView> split_login_requests(ByteView message, const Session& login);

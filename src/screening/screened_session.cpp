@@ -166,6 +166,8 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
   if (operation.follows_reply_port()) {
     Connection* const opening_flow = find_connection(1);
     connection.socket.follow_reply_port(opening_flow != nullptr ? &opening_flow->socket : nullptr);
+    if (ReplicaConnection::kSupportsReplyPorts && connection.socket.is_closed())
+      result_.set_lacks_reply_port(true);
   }
   return &connection;
 }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <random>
 
@@ -160,6 +161,28 @@ TEST(LoginTranslator, replaces_a_login_that_is_divided_or_pipelined) {
       for (const Bytes& part : {own.substr(0, offset), own.substr(offset)})
         output += translator.translate_message(part, login).value_or(part);
       EXPECT_EQ(output, replica) << "offset=" << offset;
+    }
+  }
+}
+
+TEST(LoginTranslator, replaces_a_login_between_other_requests_for_every_segmentation) {
+  for (const auto& [other, own, replica] :
+       {std::array<Bytes, 3>{"NOOP\n", "AUTH clerk secret\n", "AUTH replica word\n"},
+        {"*1\r\n$4\r\nPING\r\n", "*2\r\n$4\r\nAUTH\r\n$6\r\nsecret\r\n",
+         "*2\r\n$4\r\nAUTH\r\n$4\r\nword\r\n"},
+        {"GET / HTTP/1.1\r\n\r\n", "POST /login HTTP/1.1\r\nContent-Length: 6\r\n\r\npw=own",
+         "POST /login HTTP/1.1\r\nContent-Length: 7\r\n\r\npw=word"}}) {
+    const Bytes input = fmt::format("{0}{1}{0}", other, own);
+    for (std::size_t end = 0; end <= input.size(); ++end) {
+      for (std::size_t begin = 0; begin <= end; ++begin) {
+        LoginTranslator translator;
+        Bytes output;
+        for (const Bytes& part :
+             {input.substr(0, begin), input.substr(begin, end - begin), input.substr(end)})
+          output += translator.translate_message(part, {replica}).value_or(part);
+        ASSERT_EQ(output, fmt::format("{0}{1}{0}", other, replica))
+            << "begin=" << begin << " end=" << end;
+      }
     }
   }
 }

@@ -248,6 +248,19 @@ TEST_F(ScreeningProofTest, blocks_an_unterminated_exploit_that_follows_an_answer
   }
 }
 
+TEST_F(ScreeningProofTest, blocks_an_unterminated_exploit_in_the_segment_of_an_answered_body) {
+  replica_model_ = run_semicolon_replica;
+  add_filter();
+  TestConnection connection = open_connection();
+  send_unanswered(connection, "STORE 5\r\n");
+  connection.client.send_bytes("body;TRIGGER");
+  ASSERT_EQ(connection.service.receive_bytes(5), "body;");
+  run_until([&] { return get_status().screening_session_count == 0; });
+  connection.client.end_output();
+  EXPECT_THAT(connection.service.receive_until_end(), testing::Not(HasSubstr("TRIGGER")));
+  EXPECT_EQ(get_status().counters.blocked_count, 1);
+}
+
 TEST_F(ScreeningProofTest, serves_a_request_whose_start_follows_an_answered_one_and_would_hit) {
   replica_model_ = run_semicolon_replica;
   add_filter();

@@ -21,12 +21,12 @@ def hosts(create_cluster):
     return cluster.hosts
 
 
-def connect_client(host, opens_transfer):
+def connect_client(host, opens_transfer, request=b"OPEN"):
     client = socket.socket(type=socket.SOCK_DGRAM)
     client.settimeout(TIMEOUT_SECONDS)
     address = ("127.0.0.1", host.port)
     if opens_transfer:
-        client.sendto(b"OPEN", address)
+        client.sendto(request, address)
         reply, address = client.recvfrom(100)
         assert reply == b"READY"
     client.connect(address)
@@ -65,3 +65,21 @@ def test_exploit_gives_an_alert_and_is_blocked_only_on_its_kind_of_port(hosts, i
     with connect_client(host, opens_transfer=False) as client:
         assert send_request(client, b"STATUS") == status
     assert get_guard_status(host)["inconclusive_count"] == 0
+
+
+def test_variant_is_blocked_if_the_opening_request_works_only_once(hosts):
+    origin, host = hosts
+    with connect_client(origin, opens_transfer=True) as client:
+        client.send(b"LABEL " + TRIGGER)
+        host.wait_for_filter_count(1)
+    for count in range(1, 4):
+        with connect_client(host, opens_transfer=True, request=b"CREATE %d" % count) as client:
+            for _ in range(20):
+                assert send_request(client, b"LABEL short") == b"OK"
+            client.send(b"LABEL " + VARIANT)
+            wait_until(
+                lambda: get_guard_status(host)["blocked_count"] == count
+                or host.read_events("filter_bypassed")
+            )
+            assert not host.read_events("filter_bypassed")
+            assert send_request(client, b"LABEL short") == b"OK"

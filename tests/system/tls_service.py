@@ -1,6 +1,7 @@
 """A TLS service that reports what it observes. Arguments: PORT CERTIFICATE KEY [OPTION...]
 
 proxy expects a PROXY header, h2 supports only that protocol, and late accepts only after SIGUSR1.
+sigpipe serves one client at a time, and ends when it writes to a connection that was reset.
 """
 
 import contextlib
@@ -59,5 +60,10 @@ signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 listener = socket.create_server(("127.0.0.1", int(port)))
 if "late" in options:
     signal.sigwait([signal.SIGUSR1])
+while "sigpipe" in options:
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    with listener.accept()[0] as connection:
+        serve_client(connection.dup())
+        connection.send(b"")
 while True:
     threading.Thread(target=serve_client, args=[listener.accept()[0]]).start()

@@ -3,6 +3,7 @@
 // Usage: transferd PORT
 // On PORT:
 //   OPEN        replies "READY" from a new port
+//   CREATE id   the same, but only once for each one-byte id
 //   NAME text   copies the text
 //   STATUS      returns the status text
 // On the new port, until it has been silent for IDLE_SECONDS:
@@ -64,13 +65,16 @@ static void start_transfer(const struct sockaddr_in* client) {
 int main(int argument_count, char** arguments) {
   toy_check_usage(argument_count == 2, "transferd PORT");
   const int listener = toy_open_socket(arguments[1], SOCK_DGRAM);
+  unsigned create_counts[256] = {0};
   for (;;) {
     char datagram[DATAGRAM_BYTES];
     struct sockaddr_in client = {0};
     socklen_t client_bytes = sizeof client;
     const ssize_t length =
         recvfrom(listener, datagram, sizeof datagram, 0, (struct sockaddr*)&client, &client_bytes);
-    if (length == 4 && memcmp(datagram, "OPEN", 4) == 0) {
+    if ((length == 4 && memcmp(datagram, "OPEN", 4) == 0) ||
+        (length == 8 && memcmp(datagram, "CREATE ", 7) == 0 &&
+         create_counts[(unsigned char)datagram[7]]++ == 0)) {
       start_transfer(&client);
     } else if (length >= 0) {
       char reply[TOY_STATUS_BYTES] = "OK";

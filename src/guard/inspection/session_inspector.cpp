@@ -17,6 +17,14 @@ bool may_end_inside_request(ByteView input, FrameKind last_kind) {
   return offset != ByteView::npos && offset + 1 < input.size();
 }
 
+// Returns std::nullopt if only later input can tell.
+std::optional<bool> starts_with_text_line(ByteView input) {
+  for (const unsigned char byte : input) {
+    if (byte < ' ' && byte != '\t' && byte != '\r') return byte == '\n';
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 SessionInspector::SessionInspector(InspectionContext& context, Delegate& delegate,
@@ -162,6 +170,9 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
   }
   session_->is_answered = false;
   session_->may_end_inside_request = may_end_inside_request(bytes, kind);
+  if (kind == FrameKind::Chunk && !has_text_lines_.has_value())
+    has_text_lines_ = starts_with_text_line(bytes);
+  session_->has_unterminated_line = has_unterminated_line(bytes);
   session_->ends_request = kind == FrameKind::Request;
   is_last_frame_screened_ = is_approved && !is_batch_unscreened_;
   copy_input(bytes);
@@ -230,6 +241,8 @@ ScreeningInput SessionInspector::start_screening(TimePoint current_time) {
   input.may_end_inside_request =
       input.frame_count > 0 &&
       may_end_inside_request(input.messages.back(), held_frames_[input.frame_count - 1].kind);
+  input.has_unterminated_line =
+      input.frame_count > 0 && has_unterminated_line(input.messages.back());
   batch_frame_count_ = input.frame_count;
   input.can_split = batch_frame_count_ > get_min_batch_frame_count();
   input.continuation = get_continuation();

@@ -145,6 +145,9 @@ class SessionInspector {
   // Returns Pass, with the frame in the log; or another action, with the log unchanged.
   FilterAction admit_frame(ByteView bytes, FrameKind kind, Admission admission,
                            TimePoint current_time);
+  [[nodiscard]] bool has_unterminated_line(ByteView last_input) const {
+    return has_text_lines_.value_or(false) && !last_input.ends_with('\n');
+  }
   void copy_input(ByteView last_frame);
   void append_to_log(ByteView bytes, FrameKind kind);
   [[nodiscard]] FilterVerdict classify_last_frame(Admission admission) const;
@@ -173,6 +176,8 @@ class SessionInspector {
   std::uint64_t screening_generation_ = 0;  // Of the latest screening request.
   TimePoint screening_time_;                // Of the same.
   std::optional<Deferral> deferral_;
+  std::optional<bool>
+      has_text_lines_;  // The stream has no framing, and starts with a line of text.
   State state_ = State::Idle;
   bool has_input_ended_ = false;
   bool has_hit_at_end_ = false;          // Some held input has had ScreeningAction::AwaitInput.

@@ -48,6 +48,7 @@ struct LoggedSession {
   // As in ScreeningInput, of the last frame.
   bool may_end_inside_request = false;
   bool ends_request = false;
+  bool has_unterminated_line = false;
   bool has_erased_history = false;  // The stream began before the record's first frame.
   bool has_rejected_input = false;  // A frame was blocked or shed.
   // Set while an open session's record exceeds kReducedSessionBytes.

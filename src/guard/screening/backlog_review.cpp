@@ -247,7 +247,7 @@ void ScreeningPipeline::update_ranking(ScreeningJob& job, TimePoint current_time
   job.is_unusual = is_unusual(job.features, classify_client(job));
   if (job.is_running || job.round_id != 0 || !(was_probable_exploit || job.is_probable_exploit()))
     return;
-  if (ScreenerPool* pool = find_pool(job.stage)) {
+  if (ScreenerPool* pool = find_pool(job)) {
     pool->cancel_request(job.entry);
     enter_stage(job, job.stage <= ScreeningStage::Shared ? choose_first_stage(job) : job.stage,
                 job.scope);

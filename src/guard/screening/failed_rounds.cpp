@@ -124,7 +124,7 @@ void ScreeningPipeline::release_candidates(const std::vector<ScreeningJob*>& can
                                               job->input.is_cut_off, get_current_time()) &&
          !is_unusual(job->features, classify_client(*job)));
     const bool needs_isolated_run = is_in_isolation(job) && !(is_exempt && job->has_complete_run);
-    isolation_pool_.cancel_request(job->entry);
+    if (ScreenerPool* pool = find_pool(*job)) pool->cancel_request(job->entry);
     rank_job(*job, get_current_time());
     if (needs_isolated_run) {
       enter_stage(*job, job->stage, job->scope);

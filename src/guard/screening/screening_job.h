@@ -34,6 +34,7 @@ struct IsolationScope {
   bool has_recent_sessions = false;  // The client's latest other sessions.
   bool has_end_of_input = false;
   binding::GuessSet literal_guesses = 0;
+  bool needs_fresh_replica = false;  // A reused one has not opened the session's reply port.
 };
 
 // One input on its way through screening.

@@ -97,6 +97,7 @@ void ScreeningPipeline::restart_screeners() {
   ++context_.screening_generation;
   permitted_exec_signatures_.clear();
   harmless_program_count_ = 0;
+  refused_flow_hashes_.clear();
   for (ScreenerPool* pool : {&shared_pool_, &isolation_pool_, &confirmation_pool_})
     pool->stop_screeners();
   if (!agent_.is_open()) classifications_.abandon_outstanding_requests();
@@ -152,7 +153,8 @@ bool ScreeningPipeline::is_at_request_boundary(const LoggedSession& session) con
 
 bool ScreeningPipeline::must_screen_end(const LoggedSession& session,
                                         TimePoint current_time) const {
-  return !is_at_request_boundary(session) || skip_policy_.protection.has_live_hit ||
+  return !is_at_request_boundary(session) || session.has_unterminated_line ||
+         skip_policy_.protection.has_live_hit ||
          !skip_policy_.may_pass_unscreened(
              clients_.classify_client(session.client.address(), current_time));
 }
@@ -257,17 +259,19 @@ ScreeningJob* ScreeningPipeline::find_job(std::uint64_t job_id) {
   return entry == jobs_.end() ? nullptr : &entry->second;
 }
 
-ScreenerPool* ScreeningPipeline::find_pool(ScreeningStage stage) {
+ScreenerPool* ScreeningPipeline::find_pool(const ScreeningJob& job) {
+  const ScreeningStage stage = job.stage;
   if (stage == ScreeningStage::Candidate || stage >= ScreeningStage::Unproven) return nullptr;
   if (stage == ScreeningStage::Shared) return &shared_pool_;
-  return stage == ScreeningStage::Confirmation ? &confirmation_pool_ : &isolation_pool_;
+  const bool is_fresh = stage == ScreeningStage::Confirmation || job.scope.needs_fresh_replica;
+  return is_fresh ? &confirmation_pool_ : &isolation_pool_;
 }
 
 void ScreeningPipeline::enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope) {
   job.stage = stage;
   job.scope = scope;
   job.is_running = false;
-  if (ScreenerPool* pool = find_pool(stage))
+  if (ScreenerPool* pool = find_pool(job))
     return pool->submit_request({job.entry.screening_id, job.entry.client, get_queue_rank(job)});
   if (stage < ScreeningStage::Classification) return;
   job.classification_id = classifications_.enqueue_request(
@@ -308,9 +312,9 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
   job.is_running = true;
   job.replica_number = replica_number_;
   request.set_client_key(std::hash<asio::ip::address>()(job.entry.client));
-  request.set_replaces_replica(job.stage == ScreeningStage::Confirmation);
+  request.set_replaces_replica(find_pool(job) == &confirmation_pool_);
   // A hit that needs a helper's empty output is no proof. If it is real, the live check stops it.
-  request.set_simulates_helper_output(request.replaces_replica() &&
+  request.set_simulates_helper_output(job.stage == ScreeningStage::Confirmation &&
                                       skip_policy_.protection.is_covered);
   request.set_awaits_timers(has_missed_exploit_ &&
                             (!is_shared || jobs_.size() <= kMaxTimerBacklogCount));
@@ -369,7 +373,7 @@ void ScreeningPipeline::handle_results(const ScreenerPool& pool,
   joinable_round_id_.reset();
   for (const RunResult& result : batch.results()) {
     ScreeningJob* const job = find_job(result.request_id());
-    if (job != nullptr && job->is_running && find_pool(job->stage) == &pool) {
+    if (job != nullptr && job->is_running && find_pool(*job) == &pool) {
       handle_result(*job, result);
     } else if (is_shared && result.outcome() != screening_wire::CLEAN &&
                result.outcome() != screening_wire::LOST) {
@@ -391,7 +395,7 @@ void ScreeningPipeline::handle_results(const ScreenerPool& pool,
 }
 
 ScreeningJob ScreeningPipeline::remove_job(ScreeningJob& job) {
-  if (ScreenerPool* pool = find_pool(job.stage); pool != nullptr && !job.is_running)
+  if (ScreenerPool* pool = find_pool(job); pool != nullptr && !job.is_running)
     pool->cancel_request(job.entry);
   if (job.classification_id != 0) classifications_.cancel_request(job.classification_id);
   leave_failed_round(job, 0);

@@ -122,7 +122,7 @@ class ScreeningPipeline {
   [[nodiscard]] bool follow_session(const ScreeningJob& job);
   void start_job(ScreeningJob job);
   [[nodiscard]] ScreeningJob* find_job(std::uint64_t job_id);
-  [[nodiscard]] ScreenerPool* find_pool(ScreeningStage stage);
+  [[nodiscard]] ScreenerPool* find_pool(const ScreeningJob& job);
   void enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope = {});
   void build_request(ScreeningJob& job, screening_wire::Request& request);
   [[nodiscard]] bool uses_archive(const ScreeningJob& job) const;
@@ -171,6 +171,8 @@ class ScreeningPipeline {
   [[nodiscard]] bool is_failure_exact(const ScreeningJob& job) const;
   // Returns whether the job runs again, with the session's archive.
   bool retry_with_archive(ScreeningJob& job, ScreeningStage stage);
+  // Returns whether the job runs again, in a fresh replica.
+  bool retry_opening_flow(ScreeningJob& job, const RunResult& result);
   void handle_unproven_hit(ScreeningJob& job);
   void hold_unproven_input(ScreeningJob& job);
   void await_continuation(ScreeningJob& job);
@@ -232,6 +234,8 @@ class ScreeningPipeline {
   bool has_hit_at_end_of_input_ = false;
   // Until then, reused replicas are no evidence, because a fresh one has refuted a hit.
   TimePoint refutation_expiry_time_;
+  // Hashes of the opening flows for which even a fresh replica opens no reply port.
+  std::set<std::size_t> refused_flow_hashes_;
   std::set<Bytes> permitted_exec_signatures_;
   std::size_t harmless_program_count_ = 0;  // Classifications of new programs without a violation.
   TokenBucket<16, 200> confirmation_budget_;     // While the CPU is congested.

@@ -16,6 +16,7 @@ constexpr std::size_t kMaxHarmlessProgramCount = 256;
 // Each can hold one of the service's workers, and with none free no reply shows the delay.
 constexpr std::size_t kMaxQueuedConfirmationCount = 24;
 constexpr std::size_t kMaxOptionalClassificationCount = 8;
+constexpr std::size_t kMaxRefusedFlowCount = 4096;
 
 }  // namespace
 
@@ -55,7 +56,29 @@ void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result
   if ((is_stale || is_unfinished) && result.outcome() == screening_wire::CLEAN)
     return enter_stage(job, ScreeningStage::Attribution);
   if (is_lost) return handle_lost_run(job, result);
-  if (!probe_guesses(job, result)) handle_finished_run(job, result);
+  if (!retry_opening_flow(job, result) && !probe_guesses(job, result))
+    handle_finished_run(job, result);
+}
+
+// A service may refuse a request that it has run before, such as a second upload of one file.
+bool ScreeningPipeline::retry_opening_flow(ScreeningJob& job, const RunResult& result) {
+  if (!job.session->opening_flow || job.stage <= ScreeningStage::Shared ||
+      job.stage == ScreeningStage::Confirmation)
+    return false;
+  if (!result.lacks_reply_port()) {
+    // The next shared replica can follow the session, so that few of its datagrams come here.
+    if (job.scope.needs_fresh_replica && !has_failed(job, result)) replace_reused_replicas();
+    return false;
+  }
+  const std::size_t hash =
+      std::hash<Bytes>()(concatenate_messages(job.session->opening_flow->messages));
+  if (job.scope.needs_fresh_replica) {
+    if (refused_flow_hashes_.size() == kMaxRefusedFlowCount) refused_flow_hashes_.clear();
+    refused_flow_hashes_.insert(hash);
+  }
+  job.scope.needs_fresh_replica = !refused_flow_hashes_.contains(hash);
+  if (job.scope.needs_fresh_replica) enter_stage(job, job.stage, job.scope);
+  return job.scope.needs_fresh_replica;
 }
 
 bool ScreeningPipeline::probe_guesses(ScreeningJob& job, const RunResult& result) {
@@ -134,7 +157,8 @@ void ScreeningPipeline::handle_finished_run(ScreeningJob& job, const RunResult& 
   job.has_reply = result.has_reply();
   job.ends_request = (job.has_reply && !job.input.may_end_inside_request) ||
                      job.input.ends_request || job.stage == ScreeningStage::EndProbe;
-  job.has_complete_run |= !is_failure || (result.hit_count() > 0 && !result.is_incomplete());
+  job.has_complete_run |= !is_failure || (result.hit_count() > 0 && !result.is_incomplete() &&
+                                          !result.lacks_reply_port());
   if (is_failure) return join_failed_round(&job, result);
   if (job.stage == ScreeningStage::Confirmation) {
     refutation_expiry_time_ = get_current_time() + kRefutationExpiry;
@@ -180,7 +204,9 @@ bool ScreeningPipeline::needs_end_probe(const ScreeningJob& job) const {
                               (classify_client(job) != ClientClass::Clean &&
                                !flood_control_.is_flooded(get_current_time()));
   return has_hit_at_end_of_input_ || context_.filters.depends_on_end_of_input() ||
-         job.input.follows_wait || (!job.ends_request && may_be_partial && job.has_short_history());
+         job.input.follows_wait ||
+         ((!job.ends_request || job.input.has_unterminated_line) && may_be_partial &&
+          job.has_short_history());
 }
 
 void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {

@@ -49,6 +49,8 @@ struct ScreeningInput {
   bool ends_request = false;  // The framing shows that the last frame is a whole request.
   // The last frame is a fragment or has an unterminated line, so a reply may answer only its start.
   bool may_end_inside_request = false;
+  // A stream of text lines ends inside one. That is a body, which a partial request may follow.
+  bool has_unterminated_line = false;
   bool can_split = false;  // ScreeningAction::Split would give a smaller batch.
   Continuation continuation = Continuation::NotAwaitable;
   bool follows_wait = false;  // It overlaps input that has had the decision AwaitInput.

@@ -14,6 +14,7 @@ namespace tocsin {
 class ReplicaConnection {
  public:
   static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
+  static constexpr bool kSupportsReplyPorts = true;
 
   // A connection that cannot be opened is closed from the start.
   ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index,

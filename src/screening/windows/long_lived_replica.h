@@ -48,6 +48,7 @@ class LongLivedReplica : public ReplicaRound {
 class ReplicaConnection : public ClientConnection {
  public:
   static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
+  static constexpr bool kSupportsReplyPorts = false;
 
   ReplicaConnection(LongLivedReplica& replica, std::size_t /*listener_index*/,
                     const TlsParameters& /*tls*/)
