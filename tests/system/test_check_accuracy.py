@@ -218,7 +218,9 @@ def test_bug_without_a_check_is_a_warning(start_toy):
     host.wait_for_status(lambda status: "no execution filter covers" in str(status["warnings"]))
 
 
-@pytest.mark.parametrize("flags", ["-no-pie", "-O0", "-Os", "-O3"])
+@pytest.mark.parametrize(
+    "flags", ["-no-pie", "-O0", "-Os", "-O3", "-Os -DHAS_BRANCH", "-O2 -DHAS_BRANCH"]
+)
 def test_heap_write_at_a_client_offset_stays_in_its_allocation(start_toy, flags):
     host = start_toy("heap_offset.c", flags)
     raise_alert(host, b"0000 " + b"A" * 64)

@@ -1,6 +1,7 @@
 #include "execution_filter/linux/patching/function_plan.h"
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "execution_filter/linux/code/library_copies.h"
@@ -62,29 +63,50 @@ const Instruction* find_pointer_addition(const CodeFragment& code, std::size_t i
   return nullptr;
 }
 
+// Code that nothing else reaches is taken for a target of the fragment's indirect jumps.
+std::vector<std::size_t> list_predecessors(const CodeFragment& code, std::size_t index) {
+  std::vector<std::size_t> predecessors;
+  std::vector<std::size_t> indirect_jumps;
+  if (index > 0 && (code[index - 1].falls_through() || code[index - 1].flow == ControlFlow::Call))
+    predecessors.push_back(index - 1);
+  for (std::size_t other = 0; other < code.size(); ++other) {
+    if (code[other].flow == ControlFlow::Call) continue;
+    if (code[other].direct_target == code[index].offset) predecessors.push_back(other);
+    if (code[other].indirect_target) indirect_jumps.push_back(other);
+  }
+  return predecessors.empty() ? indirect_jumps : predecessors;
+}
+
 // A compiler subtracts constants from a pointer in advance, as for rows[index - 1], and may keep
-// the result on the stack. Returns whether `source` has, before `index`, a value that it only
-// copied.
+// the result on the stack. Returns whether, on every path to `index`, `source` has a value that it
+// only copied.
 bool is_unbiased(const CodeFragment& code, std::size_t index, runtime::Register source) {
-  if (source == runtime::kNoRegister) return false;
-  const auto is_assignment = [&](const Instruction& instruction) {
-    const bool is_pop = instruction.bytes.size() <= 2 && instruction.load;
-    return instruction.assigned_register == source && !is_pop;
+  using RegisterUse = std::pair<std::size_t, runtime::Register>;  // Before that instruction.
+  std::vector<RegisterUse> pending = {{index, source}};
+  const auto follow_predecessor = [&](std::size_t previous_index, runtime::Register value) {
+    const Instruction& previous = code[previous_index];
+    if (previous.flow == ControlFlow::Call && value == runtime::kRax) return true;
+    if (previous.assigned_register == value) {
+      const char opcode =
+          previous.modrm_index == 0 ? '\0' : previous.bytes[previous.modrm_index - 1];
+      if (opcode != '\x89' && opcode != '\x8b') return false;  // The two forms of mov.
+      if (previous.load) return previous.load->base != runtime::kRsp;
+      value = previous.addend;
+    }
+    pending.emplace_back(previous_index, value);
+    return true;
   };
-  for (; index > 0; --index) {
-    // Another path joins here, and may bring the value of any other assignment.
-    const bool is_join =
-        std::ranges::count(code, code[index].offset, &Instruction::direct_target) != 0;
-    if (is_join && (std::ranges::count_if(code, is_assignment) > 1 ||
-                    std::ranges::any_of(std::span(code).subspan(index), is_assignment)))
-      return false;
-    const Instruction& previous = code[index - 1];
-    if (previous.flow == ControlFlow::Call && source == runtime::kRax) return true;
-    if (!is_assignment(previous)) continue;
-    const char opcode = previous.modrm_index == 0 ? '\0' : previous.bytes[previous.modrm_index - 1];
-    if (opcode != '\x89' && opcode != '\x8b') return false;  // The two forms of mov.
-    if (previous.load) return previous.load->base != runtime::kRsp;
-    return is_unbiased(code, index - 1, previous.addend);
+  std::set<RegisterUse> visited;
+  while (!pending.empty()) {
+    const auto [next_index, value] = pending.back();
+    pending.pop_back();
+    if (value == runtime::kNoRegister) return false;
+    if (!visited.emplace(next_index, value).second) continue;
+    const std::vector<std::size_t> predecessors = list_predecessors(code, next_index);
+    if (predecessors.empty() && next_index > 0 && !code[next_index].is_padding) return false;
+    for (const std::size_t previous_index : predecessors) {
+      if (!follow_predecessor(previous_index, value)) return false;
+    }
   }
   return true;
 }
