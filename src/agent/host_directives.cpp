@@ -4,6 +4,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
+#include <set>
 
 #include "agent/saved_state.h"
 #include "directive/directive.pb.h"
@@ -100,17 +101,28 @@ TimePoint HostDirectives::get_deadline(const Directive& directive) const {
   return update_time_ + std::chrono::milliseconds(directive.get_expiry_unix_ms() - unix_time_ms_);
 }
 
-nlohmann::json HostDirectives::describe_directives(std::string_view site,
-                                                   const std::vector<std::string>& services) const {
+nlohmann::json HostDirectives::describe_directives(
+    std::string_view site, const std::map<std::string, std::vector<std::string>>& services) const {
   nlohmann::json descriptions = nlohmann::json::array();
+  std::set<const Directive*> disabling_directives;
+  for (const auto& [service, filter_ids] : services) {
+    for (const std::string& filter_id : filter_ids) {
+      disabling_directives.insert(
+          find_current_directive({DirectiveKind::DisableFilters, site, service, filter_id}));
+    }
+  }
   for (const DirectiveSet::Entry& entry : set_.get_entries()) {
     const Directive& directive = entry.directive;
     const DirectiveState state = get_directive_state(directive, unix_time_ms_);
     const auto is_superseded = [&](std::string_view service) {
-      return set_.is_superseded(directive, unix_time_ms_, site, service);
+      return !disabling_directives.contains(&directive) &&
+             set_.is_superseded(directive, unix_time_ms_, site, service);
     };
     const bool has_ended = directive.service.empty() && !services.empty()
-                               ? std::ranges::all_of(services, is_superseded)
+                               ? std::ranges::all_of(services, is_superseded,
+                                                     [](const auto& service) {
+                                                       return std::string_view(service.first);
+                                                     })
                                : is_superseded(directive.service);
     if (state == DirectiveState::Expired || has_ended ||
         (!directive.site.empty() && directive.site != site))

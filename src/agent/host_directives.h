@@ -33,8 +33,10 @@ class HostDirectives {
   [[nodiscard]] TimePoint get_deadline(const Directive& directive) const;
   [[nodiscard]] const DirectiveSet& get_set() const { return set_; }
   // Lists those that are not expired, nor superseded on a host of `site` with these services.
-  [[nodiscard]] nlohmann::json describe_directives(std::string_view site,
-                                                   const std::vector<std::string>& services) const;
+  // An ID prefix can select a filter that a newer, longer ID does not, so each service comes with
+  // its filters' IDs.
+  [[nodiscard]] nlohmann::json describe_directives(
+      std::string_view site, const std::map<std::string, std::vector<std::string>>& services) const;
   // Whether a replacement of the operator key has ended a directive before its expiry.
   [[nodiscard]] bool has_dropped_directive() const;
 

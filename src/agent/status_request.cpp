@@ -176,9 +176,20 @@ Json describe_host(const Agent& agent,
               {"lease", describe_lease(node, *identity.roster, identity.index, get_current_time())},
               {"overlay", describe_overlay(node, transport, *identity.roster)},
               {"warnings", list_warnings(agent, node, transport)}};
-  std::vector<std::string> service_names;
-  for (const auto& [name, service] : agent.get_services()) service_names.push_back(name);
-  status["directives"] = agent.get_directives().describe_directives(host.site, service_names);
+  std::map<std::string, std::vector<std::string>> filter_ids_by_service;
+  for (const auto& [name, service] : agent.get_services()) {
+    std::vector<std::string>& filter_ids = filter_ids_by_service[name];
+    const FilterCatalog& catalog = service->get_catalog();
+    const auto add_suspended_ids = [&](const auto& filters) {
+      for (const auto& [bug_id, filter] : filters) {
+        if (catalog.is_suspended(bug_id)) filter_ids.push_back(bug_id.to_hex());
+      }
+    };
+    add_suspended_ids(catalog.get_records());
+    add_suspended_ids(catalog.get_inherited_filters());
+  }
+  status["directives"] =
+      agent.get_directives().describe_directives(host.site, filter_ids_by_service);
   for (const Json& directive : status["directives"]) {
     if (directive.at("in_effect") == false)
       status["warnings"].push_back(

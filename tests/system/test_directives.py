@@ -68,6 +68,9 @@ def test_command_without_an_effect_fails(create_cluster):
     issue_directive(cluster, "enable-filters", "00000000")
     filter_id = cluster.hosts[0].query("filter", "list")[0]["id"]
     issue_directive(cluster, "disable-filters", filter_id[:8], "--for", "1h")
+    mistyped_id = filter_id[:-1] + ("1" if filter_id.endswith("0") else "0")
+    assert issue_directive(cluster, "enable-filters", mistyped_id, check=False).returncode != 0
+    assert len(cluster.hosts[0].get_status()["directives"]) == 1
     issue_directive(cluster, "enable-filters", filter_id)
     assert cluster.hosts[0].get_status()["directives"] == []
     issue_directive(cluster, "disable-filters", filter_id, "--for", "1h")
