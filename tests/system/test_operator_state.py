@@ -27,14 +27,14 @@ def read_inventory(cluster):
     return list(csv.DictReader(io.StringIO((cluster.directory / "inventory.csv").read_text())))
 
 
-def sign_roster(cluster, rows, key_path=None):
+def sign_roster(cluster, rows, key_path=None, options=()):
     stem = cluster.directory / "next"
     with open(f"{stem}.csv", "w", newline="") as file:
         writer = csv.DictWriter(file, list(rows[0]))
         writer.writeheader()
         writer.writerows(rows)
-    previous_path = cluster.directory / "roster.signed"
-    run_tocsin("roster", "build", f"{stem}.csv", "--previous", previous_path, "-o", f"{stem}.json")
+    options = [*options, "--previous", cluster.directory / "roster.signed"]
+    run_tocsin("roster", "build", f"{stem}.csv", *options, "-o", f"{stem}.json")
     key_path = key_path or cluster.directory / "operator.key"
     run_tocsin("roster", "sign", f"{stem}.json", "--key", key_path, "-o", f"{stem}.signed")
     return f"{stem}.signed"
@@ -116,6 +116,24 @@ def test_roster_that_adds_many_absent_hosts_closes_no_host(create_cluster, tmp_p
     cluster.start([last])
     assert last.get_status()["roster_version"] == 2
     freight.protect_cluster(cluster)
+
+
+def test_saved_witnesses_do_not_open_a_host_that_starts_alone_with_a_larger_roster(create_cluster):
+    pilot, *others = cluster = create_cluster(5)
+    for host in cluster:
+        host.add_toy(FREIGHT)
+    rows = read_inventory(cluster)
+    roster_path = cluster.directory / "roster.signed"
+    os.replace(sign_roster(cluster, rows[:1], options=["--allow-removals", 4]), roster_path)
+    cluster.start([pilot])
+    wait_until(lambda: list(pilot.directory.rglob("witnesses")))
+    pilot.stop(signal.SIGTERM)
+    os.replace(sign_roster(cluster, rows), roster_path)
+    pilot.start()
+    pilot.wait_for_status(lambda status: status["services"][0]["can_verify"])
+    assert pilot.get_status()["lease"]["state"] == "no_quorum"
+    cluster.start(others)
+    pilot.wait_until_serving()
 
 
 def test_host_that_moves_to_another_site_leaves_the_directives_of_the_old_one(create_cluster):

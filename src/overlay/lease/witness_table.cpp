@@ -76,7 +76,7 @@ void WitnessTable::restore_committee() {
   if (saved_roster_version_ >= context_.membership->get_version()) return;
   for (const HostId host_id : std::span(fields).subspan(kHeaderFieldCount))
     entries_.push_back({.host_id = host_id, .committee_mask = kCurrentMask});
-  committees_ = {{kCurrentMask, entries_.size(), fields[2], fields[3], fields[4]}};
+  committees_ = {{kCurrentMask, entries_.size(), fields[2], fields[3], fields[4], true}};
 }
 
 void WitnessTable::set_committee(const Committee& committee) {
@@ -128,7 +128,7 @@ bool WitnessTable::advance_handover() {
 }
 
 bool WitnessTable::is_handover_overdue() const {
-  return !has_had_quorum_ && committees_.size() > 1 &&
+  return !has_had_quorum_ && get_committees().size() > 1 &&
          context_.current_time >= handover_start_time_ + kHandoverConfirmation;
 }
 
@@ -221,6 +221,8 @@ void WitnessTable::add_statement(WitnessEntry& entry, const StatementContent& co
     entry.attestation = {context_.current_time, content.alert_digest, content.is_serving,
                          content.has_backlog};
     entry.record.clear_slip();
+    if (content.is_serving && (entry.committee_mask & kPreviousMask) != 0)
+      committees_.back().needs_serving_witness = false;
   }
 }
 
@@ -253,7 +255,7 @@ bool WitnessTable::needs_statement(const WitnessEntry& entry) const {
 
 TimePoint WitnessTable::compute_deadline() const {
   TimePoint deadline = kDistantPast;
-  for (const CommitteeView& committee : committees_) {
+  for (const CommitteeView& committee : get_committees()) {
     deadline = std::max(deadline, compute_deadline(committee));
   }
   return deadline;

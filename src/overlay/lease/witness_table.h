@@ -56,6 +56,9 @@ class WitnessTable {
     std::size_t quorum = 0;
     std::size_t max_hostile_count = 0;
     std::size_t min_informed_count = 0;
+    // A saved committee counts once another of its witnesses serves. The hosts that a newer roster
+    // adds may have run, and received alerts, while all of it was down.
+    bool needs_serving_witness = false;
   };
 
   explicit WitnessTable(const Context& context) : context_(context) {}
@@ -78,7 +81,10 @@ class WitnessTable {
   // Null unless this host is a witness.
   [[nodiscard]] WitnessEntry* find_own_entry() const { return own_entry_; }
   // The committees that count, starting with the current one.
-  [[nodiscard]] std::span<const CommitteeView> get_committees() const { return committees_; }
+  [[nodiscard]] std::span<const CommitteeView> get_committees() const {
+    const bool omits_last = !committees_.empty() && committees_.back().needs_serving_witness;
+    return std::span(committees_).first(committees_.size() - (omits_last ? 1 : 0));
+  }
 
   // Checks untrusted heartbeats, with a bounded number of hashes. Returns for how many entries they
   // are the newest, and marks those for passing on if they may be new to the cell.
