@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "platform/linux/io/open_file.h"
+#include "sandbox/library_search.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/spec_encoding.h"
 
@@ -36,32 +37,6 @@ bool is_private_data(const Path& path) {
   return (mode & 0111) == 0 && !is_world_readable(path, mode);
 }
 
-// Appends the libraries at the smallest depth below `root` that has any. A service that scans its
-// plug-in directory, or resolves a path by components, never looks up the library in a replica.
-void append_nearest_libraries(const Path& root, std::size_t& visited_entry_count,
-                              std::vector<std::string>& libraries) {
-  constexpr int kMaxDepth = 3;
-  constexpr std::size_t kMaxEntryCount = 2048;
-  constexpr std::size_t kMaxLibraryCount = 128;
-  if (!root.is_absolute() || is_kernel_path(root)) return;
-  const std::size_t previous_count = libraries.size();
-  std::vector<Path> directories = {root};
-  for (int depth = 0; depth < kMaxDepth && libraries.size() == previous_count; ++depth) {
-    for (const Path& directory : std::exchange(directories, {})) {
-      std::error_code error;
-      for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-           entry.increment(error)) {
-        if (++visited_entry_count > kMaxEntryCount || libraries.size() >= kMaxLibraryCount) return;
-        if (entry->is_directory(error)) {
-          directories.push_back(entry->path());
-        } else if (may_be_library(entry->path()) && !is_private_data(entry->path())) {
-          libraries.push_back(entry->path());
-        }
-      }
-    }
-  }
-}
-
 }  // namespace
 
 std::vector<std::string> select_libraries(const std::vector<std::string>& paths) {
@@ -74,10 +49,11 @@ std::vector<std::string> select_libraries(const std::vector<std::string>& paths)
       readable_names.insert(Path(path).filename());
   }
   if (!libraries.empty()) return libraries;
-  std::size_t visited_entry_count = 0;
-  for (const std::string& path : paths)
-    append_nearest_libraries(path, visited_entry_count, libraries);
-  return libraries;
+  return find_nearest_libraries(
+      paths, [](const Path& root) { return root.is_absolute() && !is_kernel_path(root); },
+      [](const Path& path) {
+        return may_be_library(path) && !is_private_data(path) ? path : Path();
+      });
 }
 
 bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {

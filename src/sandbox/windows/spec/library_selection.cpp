@@ -3,6 +3,7 @@
 
 #include "platform/windows/io/open_file.h"
 #include "platform/windows/security/access_control.h"
+#include "sandbox/library_search.h"
 #include "sandbox/opaque_replica_spec.h"
 #include "sandbox/windows/debug/target_process.h"
 
@@ -32,33 +33,6 @@ bool is_owned_by_service(const Path& path) {
   return security && security->owner_sid == kLocalServiceSid;
 }
 
-// Appends the libraries at the smallest depth below `root` that has any. A service that scans its
-// plug-in directory never looks up the library in a replica.
-void append_nearest_libraries(const Path& root, std::size_t& visited_entry_count,
-                              std::vector<std::string>& libraries) {
-  constexpr int kMaxDepth = 3;
-  constexpr std::size_t kMaxEntryCount = 2048;
-  constexpr std::size_t kMaxLibraryCount = 128;
-  if (!is_drive_path(root) || !root.has_relative_path()) return;
-  const std::size_t previous_count = libraries.size();
-  std::vector<Path> directories = {root};
-  for (int depth = 0; depth < kMaxDepth && libraries.size() == previous_count; ++depth) {
-    for (const Path& directory : std::exchange(directories, {})) {
-      std::error_code error;
-      for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-           entry.increment(error)) {
-        if (++visited_entry_count > kMaxEntryCount || libraries.size() >= kMaxLibraryCount) return;
-        if (entry->is_directory(error)) {
-          directories.push_back(entry->path());
-        } else if (const Path library = find_library(entry->path());
-                   !library.empty() && !is_owned_by_service(library)) {
-          libraries.push_back(library.string());
-        }
-      }
-    }
-  }
-}
-
 }  // namespace
 
 std::vector<std::string> select_libraries(const std::vector<std::string>& paths) try {
@@ -70,10 +44,12 @@ std::vector<std::string> select_libraries(const std::vector<std::string>& paths)
       libraries.push_back(library.string());
   }
   if (!libraries.empty()) return libraries;
-  std::size_t visited_entry_count = 0;
-  for (const std::string& path : paths)
-    append_nearest_libraries(path, visited_entry_count, libraries);
-  return libraries;
+  return find_nearest_libraries(
+      paths, [](const Path& root) { return is_drive_path(root) && root.has_relative_path(); },
+      [](const Path& path) {
+        const Path library = find_library(path);
+        return library.empty() || is_owned_by_service(library) ? Path() : library;
+      });
 } catch (const std::filesystem::filesystem_error&) {
   return {};  // A path is not valid UTF-8.
 }
